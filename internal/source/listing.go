@@ -1,0 +1,60 @@
+package source
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// Target is what a user asks for. Exactly one of Repo, URL and ID is set.
+type Target struct {
+	Repo     string        `json:"repo,omitempty"`
+	Revision string        `json:"revision,omitempty"` // set with Repo
+	URL      string        `json:"url,omitempty"`
+	ID       manifest.Hash `json:"id,omitzero"`
+}
+
+// Listing is what a target meant at one moment: a fixed set of files.
+type Listing struct {
+	// Repo and Commit are set when a hub gave the listing.
+	Repo   string `json:"repo,omitempty"`
+	Commit string `json:"commit,omitempty"`
+	// URL is set when a bare HTTP server gave it.
+	URL string `json:"url,omitempty"`
+	// Private listings are only for callers whose token the hub has accepted.
+	Private bool `json:"private,omitempty"`
+	// Taken is when the origin gave the listing, by the asking node's clock. It
+	// only ranks remembered listings while the origin is down.
+	Taken time.Time `json:"taken,omitzero"`
+	Files []Entry   `json:"files"`
+}
+
+// Entry is one file of a listing.
+type Entry struct {
+	Path string `json:"path"`
+	Key  Key    `json:"key"`
+	// Root is the file's pieces root, known once some node has sealed the file.
+	Root manifest.Hash `json:"root,omitzero"`
+	// GitOID is the hub's git object name: of the pointer, for an LFS file.
+	GitOID string `json:"git_oid,omitempty"`
+	// ETag is the strong validator that a URL key was made from.
+	ETag string `json:"etag,omitempty"`
+	// Unranged is set when the origin is known to ignore Range.
+	Unranged bool `json:"unranged,omitempty"`
+}
+
+// Location is where the origin keeps one file.
+type Location struct {
+	Repo, Commit, URL string
+	Entry
+}
+
+// Locate returns where the origin keeps one of the listing's files.
+func (l Listing) Locate(e Entry) Location {
+	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Entry: e}
+}
+
+// HasOrigin reports whether anything but a peer can supply the file.
+func (l Location) HasOrigin() bool {
+	return l.Repo != "" || (l.URL != "" && l.Key.Kind == URL)
+}
