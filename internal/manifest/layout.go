@@ -2,11 +2,16 @@
 // a release. Everything here is a pure function of content and paths.
 package manifest
 
+import "fmt"
+
 // Sizes fixed by the specification.
 const (
 	BlockLength    = 16 << 10
 	MinPieceLength = 256 << 10
 	MaxPieceLength = 16 << 20
+
+	// MaxSize is the size of the largest file that has a manifest.
+	MaxSize = 4 << 40
 
 	// pieceTarget is how many pieces a file may have before they grow.
 	pieceTarget = 1024
@@ -38,4 +43,16 @@ func (l Layout) Offset(piece int) int64 { return int64(piece) * l.PieceLength }
 // Length returns a piece's length. Only the last can be short.
 func (l Layout) Length(piece int) int64 {
 	return min(l.PieceLength, l.Size-l.Offset(piece))
+}
+
+// ReleaseLayoutOf returns the layout of a file as a member of a release.
+func ReleaseLayoutOf(size int64) Layout {
+	return Layout{Size: size, PieceLength: MaxPieceLength}
+}
+
+func checkSize(size int64) error {
+	if size < 0 || size > MaxSize {
+		return fmt.Errorf("a size of %d bytes is outside 0 to 4 TiB", size)
+	}
+	return nil
 }

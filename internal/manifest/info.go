@@ -1,0 +1,79 @@
+package manifest
+
+import (
+	"strconv"
+	"strings"
+)
+
+// The info dictionary has one shape, so it is written directly. Its keys appear
+// here in the sorted order that bencoding demands.
+
+const releaseName = "release"
+
+func appendFileInfo(b []byte, size int64, digest, root Hash) []byte {
+	name := digest.String()
+	return appendInfo(b, name, LayoutOf(size).PieceLength, []ReleaseEntry{{Path: name, Size: size, Root: root}})
+}
+
+func appendReleaseInfo(b []byte, sorted []ReleaseEntry) []byte {
+	return appendInfo(b, releaseName, MaxPieceLength, sorted)
+}
+
+func appendInfo(b []byte, name string, pieceLength int64, sorted []ReleaseEntry) []byte {
+	b = appendTree(append(b, "d9:file tree"...), sorted, 0)
+	b = append(b, "12:meta versioni2e"...)
+	b = appendString(append(b, "4:name"...), name)
+	b = appendInt(append(b, "12:piece length"...), pieceLength)
+	return append(b, 'e')
+}
+
+// appendTree writes the folder that holds the entries, whose paths all begin
+// with that folder's own path of prefix bytes.
+func appendTree(b []byte, sorted []ReleaseEntry, prefix int) []byte {
+	b = append(b, 'd')
+	for len(sorted) > 0 {
+		name, _, isFolder := strings.Cut(sorted[0].Path[prefix:], "/")
+		b = appendString(b, name)
+		n := 1
+		if isFolder {
+			folder := sorted[0].Path[:prefix+len(name)+1]
+			for n < len(sorted) && strings.HasPrefix(sorted[n].Path, folder) {
+				n++
+			}
+			b = appendTree(b, sorted[:n], len(folder))
+		} else {
+			b = appendFileNode(b, sorted[0])
+		}
+		sorted = sorted[n:]
+	}
+	return append(b, 'e')
+}
+
+func appendFileNode(b []byte, e ReleaseEntry) []byte {
+	b = appendInt(append(b, "d0:d6:length"...), e.Size)
+	if e.Size > 0 {
+		b = appendHashes(append(b, "11:pieces root"...), e.Root)
+	}
+	return append(b, "ee"...)
+}
+
+func appendInt(b []byte, n int64) []byte {
+	return append(strconv.AppendInt(append(b, 'i'), n, 10), 'e')
+}
+
+func appendString(b []byte, s string) []byte {
+	return append(appendLength(b, len(s)), s...)
+}
+
+// appendHashes writes the hashes as one string.
+func appendHashes(b []byte, hashes ...Hash) []byte {
+	b = appendLength(b, len(hashes)*len(Hash{}))
+	for _, h := range hashes {
+		b = append(b, h[:]...)
+	}
+	return b
+}
+
+func appendLength(b []byte, n int) []byte {
+	return append(strconv.AppendInt(b, int64(n), 10), ':')
+}
