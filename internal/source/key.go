@@ -5,6 +5,11 @@ package source
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -23,9 +28,14 @@ const (
 	URL
 )
 
+// kindNames are the kinds as a key's text spells them.
+var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url"}
+
+const gitDigestLength = 20
+
 // MaxSize bounds the files that a key can name, and with it every per-piece
 // table that a key received from a peer can make a node allocate.
-const MaxSize = 4 << 40
+const MaxSize = manifest.MaxSize
 
 // Key is the name under which a file's swarm meets.
 type Key struct {
@@ -34,11 +44,93 @@ type Key struct {
 	Size   int64
 }
 
+// URLKey returns the key of a file on a bare HTTP server. The ETag is the
+// header's value, quotes included, and must be strong.
+func URLKey(url, etag string, size int64) (Key, error) {
+	url, err := NormalizeURL(url)
+	if err != nil {
+		return Key{}, err
+	}
+	if !StrongETag(etag) {
+		return Key{}, fmt.Errorf("%q is not a strong ETag", etag)
+	}
+	named := fmt.Appendf(nil, "d4:etag%d:%s3:url%d:%se", len(etag), etag, len(url), url)
+	key := Key{Kind: URL, Digest: sha256.Sum256(named), Size: size}
+	if !key.Valid() {
+		return Key{}, fmt.Errorf("a size of %d bytes is outside 0 to 4 TiB", size)
+	}
+	return key, nil
+}
+
+// StrongETag reports whether an ETag header's value promises identical bytes.
+func StrongETag(etag string) bool {
+	if len(etag) < 3 || etag[0] != '"' || etag[len(etag)-1] != '"' {
+		return false
+	}
+	return !strings.ContainsFunc(etag[1:len(etag)-1], func(r rune) bool {
+		return r <= ' ' || r == '"' || r == 0x7f
+	})
+}
+
+// ParseKey reads the text that String writes for a valid key, and no other.
+func ParseKey(text string) (Key, error) {
+	kind, rest, _ := strings.Cut(text, "-")
+	hexDigest, size, _ := strings.Cut(rest, "-")
+
+	// Errors can be ignored: a part that is misread does not survive the round trip.
+	var k Key
+	for i, name := range kindNames {
+		if name == kind {
+			k.Kind = Kind(i)
+		}
+	}
+	digest, _ := hex.DecodeString(hexDigest)
+	copy(k.Digest[:], digest)
+	k.Size, _ = strconv.ParseInt(size, 10, 64)
+	if !k.Valid() || k.String() != text {
+		return Key{}, fmt.Errorf("%q is not a source key, which reads KIND-DIGEST-SIZE", text)
+	}
+	return k, nil
+}
+
+// String returns KIND-DIGEST-SIZE, which is safe as a file name and in a URL.
+func (k Key) String() string {
+	switch {
+	case !k.Valid():
+		return fmt.Sprintf("invalid%d-%s-%d", k.Kind, k.Digest, k.Size)
+	case k.Kind == GitBlob:
+		return fmt.Sprintf("%s-%x-%d", kindNames[k.Kind], k.Digest[:gitDigestLength], k.Size)
+	default:
+		return fmt.Sprintf("%s-%s-%d", kindNames[k.Kind], k.Digest, k.Size)
+	}
+}
+
+// MarshalText implements encoding.TextMarshaler. The zero Key is empty text.
+func (k Key) MarshalText() ([]byte, error) {
+	if k == (Key{}) {
+		return []byte{}, nil
+	}
+	return []byte(k.String()), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) (err error) {
+	if len(text) == 0 {
+		*k = Key{}
+		return nil
+	}
+	*k, err = ParseKey(string(text))
+	return err
+}
+
 // Layout returns how the file divides into pieces.
 func (k Key) Layout() manifest.Layout { return manifest.LayoutOf(k.Size) }
 
 // Valid reports whether the key could name a file.
 func (k Key) Valid() bool {
+	if k.Kind == GitBlob && [12]byte(k.Digest[gitDigestLength:]) != [12]byte{} {
+		return false
+	}
 	return k.Kind >= SHA256 && k.Kind <= URL && k.Size >= 0 && k.Size <= MaxSize
 }
 

@@ -6,14 +6,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
-// Target is what a user asks for. Exactly one of Repo, URL and ID is set.
-type Target struct {
-	Repo     string        `json:"repo,omitempty"`
-	Revision string        `json:"revision,omitempty"` // set with Repo
-	URL      string        `json:"url,omitempty"`
-	ID       manifest.Hash `json:"id,omitzero"`
-}
-
 // Listing is what a target meant at one moment: a fixed set of files.
 type Listing struct {
 	// Repo and Commit are set when a hub gave the listing.

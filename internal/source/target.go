@@ -1,0 +1,86 @@
+package source
+
+import (
+	"cmp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+// DefaultRevision is the revision of a target that names none.
+const DefaultRevision = "main"
+
+// maxNameLength is the hub's limit on an organisation's or repository's name.
+const maxNameLength = 96
+
+// Target is what a user asks for. Exactly one of Repo, URL and ID is set.
+type Target struct {
+	Repo     string        `json:"repo,omitempty"`
+	Revision string        `json:"revision,omitempty"` // set with Repo
+	URL      string        `json:"url,omitempty"`
+	ID       manifest.Hash `json:"id,omitzero"`
+}
+
+// ParseTarget reads ORG/NAME[@REV], NAME[@REV], an HTTP or HTTPS URL, or an
+// identifier. Spellings of one target give equal values. Its errors are of kind
+// problem.Invalid.
+func ParseTarget(text string) (Target, error) {
+	if strings.Contains(text, "://") {
+		url, err := NormalizeURL(text)
+		return Target{URL: url}, err
+	}
+	if id, err := manifest.ParseHash(strings.ToLower(text)); err == nil {
+		if id.IsZero() {
+			return Target{}, problem.New(problem.Invalid, "%s is not the identifier of anything", text)
+		}
+		return Target{ID: id}, nil
+	}
+	repo, revision, pinned := strings.Cut(text, "@")
+	if !validRepo(repo) {
+		return Target{}, problem.New(problem.Invalid,
+			"%q is not a target: give ORG/NAME[@REV], an http(s) URL or a 64-digit identifier", text)
+	}
+	if !pinned {
+		revision = DefaultRevision
+	}
+	if !validRevision(revision) {
+		return Target{}, problem.New(problem.Invalid, "%q has no valid revision: give a branch, tag or commit after @", text)
+	}
+	return Target{Repo: repo, Revision: revision}, nil
+}
+
+// String returns the target as ParseTarget reads it.
+func (t Target) String() string {
+	switch {
+	case t.Repo != "":
+		return t.Repo + "@" + cmp.Or(t.Revision, DefaultRevision)
+	case t.URL != "":
+		return t.URL
+	default:
+		return t.ID.String()
+	}
+}
+
+// validRepo also keeps a name from escaping the URL or folder it is put in.
+func validRepo(repo string) bool {
+	org, name, hasOrg := strings.Cut(repo, "/")
+	return validName(org) && (!hasOrg || validName(name))
+}
+
+func validName(name string) bool {
+	return name != "" && len(name) <= maxNameLength && consistsOf(name, alphanumerics+"._-") &&
+		name[0] != '.' && name[0] != '-' && !strings.Contains(name, "..")
+}
+
+// validRevision follows git's rules for the name of a reference.
+func validRevision(revision string) bool {
+	for part := range strings.SplitSeq(revision, "/") {
+		if part == "" || part[0] == '.' {
+			return false
+		}
+	}
+	return utf8.ValidString(revision) && !strings.Contains(revision, "..") &&
+		!strings.ContainsAny(revision, ` ~^:?*[\`) && !strings.ContainsFunc(revision, isControl)
+}
