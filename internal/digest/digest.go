@@ -11,6 +11,8 @@ import (
 	"encoding/binary"
 )
 
+//go:generate go run -C asm . -pkg digest -out ../compress_amd64.s -stubs ../compress_amd64.go
+
 const (
 	// BlockSize is the number of bytes that SHA-256 consumes at a time.
 	BlockSize = sha256.BlockSize
@@ -33,9 +35,7 @@ func Initial() State {
 // Advance returns the state that follows s once data is consumed. It panics
 // unless len(data) is a multiple of BlockSize.
 func Advance(s State, data []byte) State {
-	if len(data)%BlockSize != 0 {
-		panic("digest: data is not a whole number of blocks")
-	}
+	requireBlocks(data)
 	return advance(s, data)
 }
 
@@ -48,12 +48,22 @@ func Finish(s State, tail []byte, total int64) [32]byte {
 }
 
 // Leaves sets dst[i] to the SHA-256 of the i-th LeafSize bytes of data. The
-// last leaf may be short. It panics if dst has too few elements.
+// last leaf may be short. It panics if dst has too few elements. It is
+// cheapest on multiples of 16 leaves.
 func Leaves(dst [][32]byte, data []byte) {
-	for i := 0; len(data) > 0; i++ {
-		n := min(len(data), LeafSize)
-		dst[i] = sha256.Sum256(data[:n])
-		data = data[n:]
+	fastest.leaves(dst, data)
+}
+
+// AdvanceLeaves does the work of both Advance and Leaves. On a CPU with the SHA
+// extensions it costs little more than Advance alone.
+func AdvanceLeaves(s State, dst [][32]byte, data []byte) State {
+	requireBlocks(data)
+	return fastest.advanceLeaves(s, dst, data)
+}
+
+func requireBlocks(data []byte) {
+	if len(data)%BlockSize != 0 {
+		panic("digest: data is not a whole number of blocks")
 	}
 }
 

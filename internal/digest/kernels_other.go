@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package digest
+
+func detect() kernels { return kernels{} }
