@@ -1,0 +1,53 @@
+package history
+
+import "time"
+
+// Fault is one thing that the lab did to the system.
+type Fault struct {
+	Kind FaultKind     `json:"kind"`
+	At   time.Duration `json:"at"`
+	// Until is when the fault was lifted: At for one that takes no time, and the
+	// end of the run for one that never was.
+	Until time.Duration `json:"until"`
+	// Victims names the nodes that were hit. For a split they are the smaller side.
+	Victims []string `json:"victims,omitempty"`
+	// Site is set for a fault that hits a site as a whole.
+	Site string `json:"site,omitempty"`
+	// Bytes is how much data a Rot damaged on each victim, if that is known.
+	Bytes int64 `json:"bytes,omitempty"`
+	// Detail is for people to read, such as "coordinator at 50%".
+	Detail string `json:"detail,omitempty"`
+}
+
+// FaultKind is a class of fault.
+type FaultKind string
+
+// Faults of nodes, which have victims.
+const (
+	Kill      FaultKind = "kill"       // the daemon dies without warning, and may be restarted
+	Stop      FaultKind = "stop"       // the daemon leaves in good order, and may be restarted
+	PowerLoss FaultKind = "power-loss" // a kill that also loses unsynced writes
+	Pause     FaultKind = "pause"      // the daemon is frozen
+	Throttle  FaultKind = "throttle"   // the node's link is slowed
+	Cut       FaultKind = "cut"        // the node is cut off, in one direction or both
+	Split     FaultKind = "split"      // the victims reach each other but not the rest of their site
+	ClockStep FaultKind = "clock-step" // the node's clock jumps
+	Cancel    FaultKind = "cancel"     // the node's pulls are interrupted
+	Wipe      FaultKind = "wipe"       // the disk is emptied, or put back to an older state
+	Rot       FaultKind = "rot"        // stored data or bookkeeping is damaged
+	FillDisk  FaultKind = "fill-disk"  // the disk has no room left
+	Tamper    FaultKind = "tamper"     // a user changes a delivered file
+)
+
+// Faults of sites, which have no victims.
+const (
+	CutSite  FaultKind = "cut-site" // the site cannot reach the other sites
+	HubFault FaultKind = "hub"      // the hub misbehaves; its log shows how
+)
+
+// DamagesDisk reports whether the fault may destroy data that was durable.
+func (k FaultKind) DamagesDisk() bool { return k == Wipe || k == Rot || k == Tamper }
+
+// Silences reports whether the victims cannot be heard while the fault lasts,
+// although their daemons live.
+func (k FaultKind) Silences() bool { return k == Pause || k == Cut || k == Split }

@@ -1,0 +1,96 @@
+// Package history is the record of one lab run: what was asked, what was done
+// to the system, and what came back. The runner writes it; the checker and the
+// report read nothing else, so a saved history can be judged again later.
+//
+// Every time in a history is an offset from [History.Start], and every file is
+// named by the SHA-256 of its content, in hexadecimal.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+)
+
+// History is everything that the lab saw in one run.
+type History struct {
+	Scenario    string        `json:"scenario"`
+	Description string        `json:"description,omitempty"`
+	Seed        uint64        `json:"seed"`
+	Start       time.Time     `json:"start"`
+	End         time.Duration `json:"end"`
+	// Notes are caveats for the reader, such as links that were not shaped.
+	Notes []string `json:"notes,omitempty"`
+
+	// WANRate is the bytes a second that each pair of sites may trade, or zero
+	// when the sites do not pool their origin links.
+	WANRate int64 `json:"wan_rate,omitempty"`
+	// DeadAfter is the silence after which the nodes were told to count a peer
+	// as dead. Zero means the default.
+	DeadAfter time.Duration `json:"dead_after,omitempty"`
+
+	Sites []Site `json:"sites"`
+	Nodes []Node `json:"nodes"`
+	Files []File `json:"files"`
+
+	Pulls   []Pull   `json:"pulls"`
+	Adds    []Add    `json:"adds,omitempty"`
+	Faults  []Fault  `json:"faults,omitempty"`
+	Lives   []Life   `json:"lives"`
+	Samples []Sample `json:"samples"`
+	Hub     HubLog   `json:"hub"`
+}
+
+// Site is a group of nodes behind one origin link.
+type Site struct {
+	Name string `json:"name"`
+	// OriginRate is in bytes a second. Zero means uncapped.
+	OriginRate int64 `json:"origin_rate"`
+}
+
+// Node is one machine.
+type Node struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Listen is the node's --listen address, by which other nodes name it.
+	Listen string `json:"listen"`
+	// IP is the address that the hub sees. It is set only if no other node has it.
+	IP string `json:"ip,omitempty"`
+	// Rate is the node's own link in bytes a second. Zero means uncapped.
+	Rate int64 `json:"rate,omitempty"`
+}
+
+// File is one content that the origin served, under however many paths.
+type File struct {
+	SHA256 string `json:"sha256"`
+	Size   int64  `json:"size"`
+	// Name is where the content first appeared, for people to read.
+	Name string `json:"name"`
+	// GitOID is the git object name of a file that is kept in git itself.
+	GitOID string `json:"git_oid,omitempty"`
+	// Bare is set for a file on a plain HTTP server, which gives no digest.
+	Bare bool `json:"bare,omitempty"`
+}
+
+// Save writes the history to a file as JSON.
+func (h *History) Save(path string) error {
+	data, err := json.Marshal(h)
+	if err != nil {
+		return fmt.Errorf("encode history: %w", err)
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// Load reads a history that [History.Save] wrote.
+func Load(path string) (*History, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var h History
+	if err := json.Unmarshal(data, &h); err != nil {
+		return nil, fmt.Errorf("%s is not the history of a run: %w", path, err)
+	}
+	return &h, nil
+}
