@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"hash"
 	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/digest"
 )
 
 // PieceHasher computes the hash of one piece: its entry in the piece layer, or
@@ -11,7 +13,7 @@ import (
 // but long runs of whole blocks are the fastest.
 type PieceHasher struct {
 	layout Layout
-	leaves []Hash
+	leaves [][sha256.Size]byte
 	// block holds the first filled bytes of an unfinished block.
 	// Invariant: 0 <= filled < BlockLength.
 	block  hash.Hash
@@ -25,18 +27,21 @@ func NewPieceHasher(layout Layout) *PieceHasher {
 
 // Write adds the next bytes of the piece. It never fails.
 func (h *PieceHasher) Write(p []byte) (int, error) {
-	n := len(p)
+	h.add(p)
+	return len(p), nil
+}
+
+func (h *PieceHasher) add(p []byte) {
 	if h.filled > 0 {
 		p = h.fill(p)
 	}
 	if blocks := len(p) / BlockLength; blocks > 0 {
 		have := len(h.leaves)
 		h.leaves = slices.Grow(h.leaves, blocks)[:have+blocks]
-		hashBlocks(h.leaves[have:], p[:blocks*BlockLength])
+		digest.Leaves(h.leaves[have:], p[:blocks*BlockLength])
 		p = p[blocks*BlockLength:]
 	}
 	h.fill(p)
-	return n, nil
 }
 
 // fill adds what fits to the unfinished block, and returns the rest.
@@ -54,7 +59,10 @@ func (h *PieceHasher) fill(p []byte) []byte {
 // Sum returns the hash of the bytes written since the last Reset, or the zero
 // Hash if there were none. It does not change the hasher's state.
 func (h *PieceHasher) Sum() Hash {
-	leaves := slices.Clone(h.leaves)
+	leaves := make([]Hash, len(h.leaves), len(h.leaves)+1)
+	for i, leaf := range h.leaves {
+		leaves[i] = leaf
+	}
 	if h.filled > 0 {
 		leaves = append(leaves, Hash(h.block.Sum(nil)))
 	}
@@ -80,14 +88,6 @@ func (h *PieceHasher) Reset() {
 // HashPiece returns the hash of a piece that is wholly in memory.
 func HashPiece(layout Layout, piece []byte) Hash {
 	h := NewPieceHasher(layout)
-	_, _ = h.Write(piece) // never fails
+	h.add(piece)
 	return h.Sum()
-}
-
-// hashBlocks sets leaves[i] to the SHA-256 of block i of data, which holds
-// exactly len(leaves) whole blocks.
-func hashBlocks(leaves []Hash, data []byte) {
-	for i := range leaves {
-		leaves[i] = sha256.Sum256(data[i*BlockLength : (i+1)*BlockLength])
-	}
 }

@@ -2,6 +2,8 @@ package manifest
 
 import (
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 )
@@ -50,4 +52,43 @@ func parent(left, right Hash) Hash {
 	copy(pair[:], left[:])
 	copy(pair[sha256.Size:], right[:])
 	return sha256.Sum256(pair[:])
+}
+
+// Coarsen turns the hashes of consecutive pieces into those of longer pieces of
+// the same file. The run must start where a longer piece starts, and end where
+// one ends.
+func Coarsen(from Layout, pieces []Hash, pieceLength int64) []Hash {
+	if len(pieces) == 0 {
+		return nil
+	}
+	to := Layout{Size: from.Size, PieceLength: pieceLength}
+	if to.Pieces() == 1 {
+		return []Hash{Root(from, pieces)}
+	}
+	return slices.Clone(climb(slices.Clone(pieces), from.pieceLevel(), to.pieceLevel()))
+}
+
+// checkPieces reports whether every piece of the layout has a hash.
+func checkPieces(layout Layout, pieces []Hash) error {
+	if err := checkSize(layout.Size); err != nil {
+		return err
+	}
+	if len(pieces) != layout.Pieces() {
+		return fmt.Errorf("a file of %d bytes has %d pieces, not %d", layout.Size, layout.Pieces(), len(pieces))
+	}
+	if i := slices.Index(pieces, Hash{}); i >= 0 {
+		return fmt.Errorf("the hash of piece %d is missing", i)
+	}
+	return nil
+}
+
+// checkLayer reports whether the pieces are those of the file with that root.
+func checkLayer(layout Layout, root Hash, pieces []Hash) error {
+	if err := checkPieces(layout, pieces); err != nil {
+		return err
+	}
+	if Root(layout, pieces) != root {
+		return errors.New("the piece hashes do not lead to the pieces root")
+	}
+	return nil
 }

@@ -1,14 +1,50 @@
 package manifest
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// The info dictionary has one shape, so it is written directly. Its keys appear
-// here in the sorted order that bencoding demands.
+// Manifest is a File or a Release.
+type Manifest interface {
+	// ID returns the identifier, which is the BitTorrent v2 infohash.
+	ID() Hash
+	// Encode returns a .torrent file. Without webseeds, which must not be empty
+	// strings, that is the canonical manifest.
+	Encode(webseeds ...string) []byte
+}
 
 const releaseName = "release"
+
+// layer is one file's piece hashes, under the root that they lead to.
+type layer struct {
+	root   Hash
+	pieces []Hash
+}
+
+// encode writes a whole manifest. Every dictionary has a fixed shape, so keys
+// are written directly, in the sorted order that bencoding demands.
+func encode(info []byte, layers []layer, webseeds []string) []byte {
+	layers = slices.DeleteFunc(layers, func(l layer) bool { return len(l.pieces) <= 1 })
+	slices.SortFunc(layers, func(a, b layer) int { return bytes.Compare(a.root[:], b.root[:]) })
+	layers = slices.CompactFunc(layers, func(a, b layer) bool { return a.root == b.root })
+
+	b := slices.Concat([]byte("d4:info"), info, []byte("12:piece layersd"))
+	for _, l := range layers {
+		b = appendHashes(appendHashes(b, l.root), l.pieces...)
+	}
+	b = append(b, 'e')
+	if len(webseeds) > 0 {
+		b = append(b, "8:url-listl"...)
+		for _, url := range webseeds {
+			b = appendString(b, url)
+		}
+		b = append(b, 'e')
+	}
+	return append(b, 'e')
+}
 
 func appendFileInfo(b []byte, size int64, digest, root Hash) []byte {
 	name := digest.String()
