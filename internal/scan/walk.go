@@ -1,0 +1,106 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// Entry is a regular file as it was at one moment. Entries are comparable, and
+// differ if the file has been written in between.
+type Entry struct {
+	// Location is where to open the file, and Path is its path in a release.
+	Location, Path string
+	Size           int64
+	// A writer can put the modification time back, but not the change time.
+	modified, changed int64
+}
+
+// Walk returns the files of the release in a folder, in the order of
+// manifest.ComparePaths. It opens none of them.
+func Walk(ctx context.Context, folder string) ([]Entry, error) {
+	entries, err := appendFolder(ctx, nil, folder, "")
+	if err == nil && len(entries) == 0 {
+		return nil, refuse(folder, manifest.ErrNoFiles)
+	}
+	return entries, err
+}
+
+// appendFolder adds the files below a folder whose path in the release, with
+// its final slash, is prefix.
+func appendFolder(ctx context.Context, entries []Entry, folder, prefix string) ([]Entry, error) {
+	children, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, refuse(folder, err)
+	}
+	for _, child := range children {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		// Not filepath.Join, which would resolve "link/.." unlike the system.
+		location := strings.TrimSuffix(folder, "/") + "/" + child.Name()
+		switch {
+		case manifest.Excluded(child.Name()):
+		case child.IsDir():
+			entries, err = appendFolder(ctx, entries, location, prefix+child.Name()+"/")
+		default:
+			entries, err = appendFile(entries, location, prefix+child.Name(), child.Type())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+func appendFile(entries []Entry, location, path string, kind fs.FileMode) ([]Entry, error) {
+	if err := manifest.CheckPath(path); err != nil {
+		return nil, refuse(location, err)
+	}
+	if kind == fs.ModeSymlink {
+		if target, err := os.Stat(location); err != nil || !target.Mode().IsRegular() {
+			return nil, refuse(location, errors.New("a symbolic link must lead to a readable regular file"))
+		}
+	}
+	entry, err := examine(location, path)
+	return append(entries, entry), err
+}
+
+// examine describes the regular file at a location, following links.
+func examine(location, path string) (Entry, error) {
+	var stat unix.Stat_t
+	switch err := unix.Stat(location, &stat); {
+	case err != nil:
+		return Entry{}, refuse(location, err)
+	case stat.Mode&unix.S_IFMT != unix.S_IFREG:
+		return Entry{}, refuse(location, errors.New("only a regular file can be hashed, not a pipe, socket or device"))
+	case stat.Size > manifest.MaxSize:
+		return Entry{}, refuse(location, errors.New("a file may have at most 4 TiB"))
+	}
+	return Entry{Location: location, Path: path, Size: stat.Size, modified: stat.Mtim.Nano(), changed: stat.Ctim.Nano()}, nil
+}
+
+// checkUnchanged walks the folder again, and names the first file that differs.
+func checkUnchanged(ctx context.Context, folder string, before []Entry) error {
+	after, err := Walk(ctx, folder)
+	if err != nil {
+		return err
+	}
+	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
+		before, after = before[1:], after[1:]
+	}
+	switch {
+	case len(after) > 0 && (len(before) == 0 || manifest.ComparePaths(after[0].Path, before[0].Path) < 0):
+		return refuse(after[0].Location, ErrChanged)
+	case len(before) > 0:
+		return refuse(before[0].Location, ErrChanged)
+	default:
+		return nil
+	}
+}
