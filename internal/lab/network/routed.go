@@ -1,0 +1,154 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// routed is a network of namespaces. Each site has a router, with one link to
+// each of its nodes, one to the hub and one to each other site's router.
+type routed struct {
+	addresses Addresses
+	hub       *namespace
+	routers   []*namespace
+	nodes     [][]*namespace
+	// drops numbers the routing tables that Drop creates.
+	drops atomic.Int32
+}
+
+// firstDropTable lies above the kernel's reserved routing tables.
+const firstDropTable = 1000
+
+// Namespaces builds a network with the given links. It needs root, and touches
+// nothing in the machine's own network.
+func Namespaces(layout Layout) (Network, error) {
+	r := &routed{addresses: Addresses{10, 0}}
+	if err := errors.Join(layout.Check(), r.build(layout)); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *routed) build(layout Layout) (err error) {
+	if r.hub, err = newNamespace(); err != nil {
+		return err
+	}
+	for site, rates := range layout.Nodes {
+		r.nodes = append(r.nodes, make([]*namespace, len(rates)))
+		if err := r.addRouter(site, layout.Between); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for site, rates := range layout.Nodes {
+		for index, rate := range rates {
+			group.Go(func() error { return r.addNode(Host{site, index}, rate) })
+		}
+	}
+	return group.Wait()
+}
+
+func (r *routed) addRouter(site int, between map[[2]int]int64) error {
+	router, err := newNamespace()
+	if err != nil {
+		return err
+	}
+	r.routers = append(r.routers, router)
+	for other := range site {
+		if err := connect(r.towards(site, other), r.towards(other, site), between[[2]int{other, site}]); err != nil {
+			return err
+		}
+	}
+	a := r.addresses
+	return connect(
+		end{router, "hub", a.router(site), Only(a.Hub(site))},
+		end{r.hub, fmt.Sprint("site", site), a.Hub(site), a.Site(site)}, 0)
+}
+
+// towards returns a router's end of its link to another site.
+func (r *routed) towards(site, other int) end {
+	return end{r.routers[site], fmt.Sprint("site", other), r.addresses.router(site), r.addresses.Site(other)}
+}
+
+func (r *routed) addNode(h Host, rate int64) (err error) {
+	if r.nodes[h.Site][h.Index], err = newNamespace(); err != nil {
+		return err
+	}
+	node, router := r.ends(h)
+	return connect(node, router, rate)
+}
+
+// ends returns the two ends of a node's link.
+func (r *routed) ends(h Host) (node, router end) {
+	a := r.addresses
+	return end{r.nodes[h.Site][h.Index], "eth0", a.Node(h), a.All()},
+		end{r.routers[h.Site], fmt.Sprint("node", h.Index), a.router(h.Site), Only(a.Node(h))}
+}
+
+func (r *routed) Addresses() Addresses                { return r.addresses }
+func (r *routed) OnNode(h Host, f func() error) error { return r.nodes[h.Site][h.Index].do(f) }
+func (r *routed) OnHub(f func() error) error          { return r.hub.do(f) }
+
+func (r *routed) Limit(h Host, send, receive int64) error {
+	node, router := r.ends(h)
+	return errors.Join(node.limit(send), router.limit(receive))
+}
+
+// Drop gives the routers a table in which the destinations lead nowhere, and
+// sends the sources' packets through it. Dropping in the router, not the node,
+// means that the sender gets no error.
+func (r *routed) Drop(from, to []netip.Prefix) (func() error, error) {
+	table := firstDropTable + int(r.drops.Add(1))
+	rules := func(apply func(*netlink.Rule) error) error {
+		for _, source := range from {
+			rule := netlink.NewRule()
+			rule.Src, rule.Table, rule.Priority = ipNet(source), table, table
+			if err := apply(rule); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := r.onRouters(func() error {
+		for _, destination := range to {
+			if err := netlink.RouteReplace(&netlink.Route{Table: table, Dst: ipNet(destination), Type: unix.RTN_BLACKHOLE}); err != nil {
+				return err
+			}
+		}
+		return rules(netlink.RuleAdd)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cut a link: %w", err)
+	}
+	return func() error { return r.onRouters(func() error { return rules(netlink.RuleDel) }) }, nil
+}
+
+func (r *routed) onRouters(f func() error) error {
+	for _, router := range r.routers {
+		if err := router.do(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *routed) Close() error {
+	r.hub.close()
+	for _, router := range r.routers {
+		router.close()
+	}
+	for _, site := range r.nodes {
+		for _, node := range site {
+			node.close()
+		}
+	}
+	return nil
+}
