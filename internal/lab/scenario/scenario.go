@@ -1,0 +1,125 @@
+// Package scenario reads the files that describe a lab run, and turns one and a
+// seed into a [Plan]: every node, file, pull and fault, with nothing left to
+// chance. docs/lab.md describes the format.
+package scenario
+
+import "time"
+
+// Scenario is a scenario file. Rates are bytes a second, and zero is unlimited.
+type Scenario struct {
+	// Name comes from the file's name.
+	Name string `toml:"-"`
+	// About says in a sentence what the scenario shows.
+	About string `toml:"about"`
+	// Seed fixes the run's random choices. Zero means a fresh seed every time.
+	Seed uint64 `toml:"seed"`
+	// Timeout is the --timeout of every pull.
+	Timeout time.Duration `toml:"timeout"`
+	// AskAtBoot starts the clock with the daemons, rather than once every node
+	// sees its whole site.
+	AskAtBoot bool `toml:"ask_at_boot"`
+	// Remote tells every site about the others.
+	Remote bool `toml:"remote"`
+	// WANRate is the daemons' --wan-rate. It implies Remote.
+	WANRate Bytes `toml:"wan_rate"`
+	// ServeFlags are added to every `kettle serve`.
+	ServeFlags []string `toml:"serve_flags"`
+
+	Links     Links   `toml:"links"`
+	Overrides []Link  `toml:"link"`
+	Hub       Hub     `toml:"hub"`
+	Sites     []Site  `toml:"site"`
+	Repos     []Repo  `toml:"repo"`
+	Holds     []Hold  `toml:"hold"`
+	Asks      []Ask   `toml:"ask"`
+	Faults    []Fault `toml:"fault"`
+}
+
+// Links holds the rates that apply where nothing overrides them.
+type Links struct {
+	Origin  Bytes `toml:"origin"`  // from the hub to each site
+	Node    Bytes `toml:"node"`    // each node's own link, each way
+	Between Bytes `toml:"between"` // each pair of sites, each way
+}
+
+// Link overrides the rate between two sites, or else that of some nodes.
+type Link struct {
+	Selection
+	Between []string `toml:"between"`
+	Rate    Bytes    `toml:"rate"`
+}
+
+// Selection picks nodes: those named, or else those of a site, or else all. If
+// Count is set, that many of them are drawn at random.
+type Selection struct {
+	Nodes []string `toml:"nodes"`
+	Site  string   `toml:"site"`
+	Count int      `toml:"count"`
+}
+
+// Hub says how the stand-in hub behaves.
+type Hub struct {
+	// ConnectionRate caps each response.
+	ConnectionRate Bytes `toml:"connection_rate"`
+	// Latency delays each response.
+	Latency time.Duration `toml:"latency"`
+	// Quota is the number of API requests that a site may make in QuotaWindow.
+	Quota       int           `toml:"quota"`
+	QuotaWindow time.Duration `toml:"quota_window"`
+	// LinkLife is how long a signed link lasts.
+	LinkLife time.Duration `toml:"link_life"`
+	// Token, if set, is required by the hub and given to every pull.
+	Token string `toml:"token"`
+}
+
+// Site is a group of nodes behind one origin link. Its nodes are called NAME-0,
+// NAME-1 and so on.
+type Site struct {
+	Name  string `toml:"name"`
+	Nodes int    `toml:"nodes"`
+	// Origin overrides the rate of the site's origin link.
+	Origin Bytes `toml:"origin"`
+}
+
+// Repo is a repository on the hub.
+type Repo struct {
+	Name string `toml:"name"`
+	// Size is divided among Shards files, whose sizes differ from their mean by
+	// up to about the fraction Skew.
+	Size   Bytes   `toml:"size"`
+	Shards int     `toml:"shards"`
+	Skew   float64 `toml:"skew"`
+	// Files are further files, by path.
+	Files map[string]Bytes `toml:"files"`
+	// Bare makes nodes ask for the repository's one file by a plain URL.
+	Bare bool `toml:"bare"`
+	// Release is added to the time of every ask for the repository.
+	Release time.Duration `toml:"release"`
+	// Popularity weighs the repository when an ask names none. The default is 1.
+	Popularity float64 `toml:"popularity"`
+}
+
+// Hold gives nodes a repository before the clock starts.
+type Hold struct {
+	Selection
+	Repo string `toml:"repo"`
+	// Pull gets it by `kettle pull`. Otherwise the lab writes the files and runs `kettle add`.
+	Pull bool `toml:"pull"`
+}
+
+// Ask has nodes pull a repository. A node that holds it already, or has been
+// given the same ask, is passed over unless it is named.
+type Ask struct {
+	Selection
+	// Repo, if empty, is drawn for each node by popularity.
+	Repo string `toml:"repo"`
+	// Each node asks at a random time between At and At+Spread.
+	At      time.Duration `toml:"at"`
+	Spread  time.Duration `toml:"spread"`
+	Include []string      `toml:"include"`
+	Exclude []string      `toml:"exclude"`
+	// Timeout overrides the scenario's.
+	Timeout time.Duration `toml:"timeout"`
+	// Fails says that the pull has no source, and so must fail.
+	Fails bool `toml:"fails"`
+}
