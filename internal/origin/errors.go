@@ -1,0 +1,126 @@
+package origin
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+// fail returns a problem about the request's subject.
+func (r request) fail(kind problem.Kind, format string, args ...any) *problem.Error {
+	return problem.New(kind, "%s: %s", r.subject, fmt.Sprintf(format, args...))
+}
+
+// garbled reports an answer that cannot be what was asked for.
+func (r request) garbled(format string, args ...any) *problem.Error {
+	return r.fail(problem.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",
+		fmt.Sprintf(format, args...))
+}
+
+func (r request) changed() *problem.Error {
+	return r.fail(problem.Changed, "the origin now serves different content; pull again to get the new version")
+}
+
+// unreachable explains why a hop got no response.
+func (r request) unreachable(ctx context.Context, at *url.URL, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
+	_, misnamed := errors.AsType[x509.HostnameError](err)
+	if unknown || misnamed {
+		return r.fail(problem.Invalid,
+			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
+			at.Host, r.scrub(at, err))
+	}
+	return r.fail(problem.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
+		at.Host, r.scrub(at, err))
+}
+
+// scrub returns an error's text without secrets. The transport quotes malformed
+// responses, which may echo the request.
+func (r request) scrub(at *url.URL, err error) string {
+	text := err.Error()
+	for _, secret := range []string{r.token, at.RawQuery} {
+		if secret != "" {
+			text = strings.ReplaceAll(text, secret, "…")
+		}
+	}
+	return fmt.Sprintf("%.200s", text)
+}
+
+// refused explains a response whose status is not the expected one. It never
+// quotes the server, whose words may hold anything.
+func (r request) refused(resp *http.Response) *problem.Error {
+	status, host := resp.StatusCode, resp.Request.URL.Host
+	switch {
+	case status == http.StatusTooManyRequests:
+		err := r.fail(problem.Throttled, "%s is limiting requests; wait, or use a token with a higher quota", host)
+		err.RetryAfter = max(retryAfter(resp.Header), minPause)
+		return err
+	case status < 400 || status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooEarly:
+		err := r.garbled("status %d %s", status, http.StatusText(status))
+		err.RetryAfter = retryAfter(resp.Header)
+		return err
+	}
+
+	switch resp.Header.Get("X-Error-Code") {
+	case "RepoNotFound":
+		return r.notFound(problem.RepoNotFound)
+	case "RevisionNotFound":
+		return r.notFound(problem.RevisionNotFound)
+	case "EntryNotFound":
+		return r.notFound(problem.FileNotFound)
+	case "GatedRepo":
+		return r.gated()
+	}
+
+	switch status {
+	case http.StatusNotFound, http.StatusGone:
+		return r.notFound(r.missing)
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return r.denied(host, status)
+	case http.StatusProxyAuthRequired:
+		return r.fail(problem.Denied, "the proxy wants credentials; add them to HTTP_PROXY and HTTPS_PROXY")
+	}
+	return r.fail(problem.Invalid, "%s rejected the request with status %d %s; check the name and the address",
+		host, status, http.StatusText(status))
+}
+
+func (r request) notFound(kind problem.Kind) *problem.Error {
+	switch kind {
+	case problem.RepoNotFound:
+		return r.fail(kind, "the hub shows no such repository; check the name, and if it is private "+
+			"set HF_TOKEN to a token that may read it")
+	case problem.RevisionNotFound:
+		return r.fail(kind, "the repository has no such revision; check the branch, tag or commit")
+	default:
+		return r.fail(problem.FileNotFound, "the origin has no such file; check the name")
+	}
+}
+
+func (r request) gated() *problem.Error {
+	return r.fail(problem.Denied,
+		"the repository is gated; accept its terms on the hub, and set HF_TOKEN to that account's token")
+}
+
+func (r request) denied(host string, status int) *problem.Error {
+	advice := "check that HF_TOKEN holds a valid token that may read it"
+	if r.bare {
+		advice = "check that the link is public and has not expired"
+	}
+	return r.fail(problem.Denied, "%s denies access (status %d); %s", host, status, advice)
+}
+
+// withheld reports whether err says that the caller may not see something. Hubs
+// deny that private things exist.
+func withheld(err error) bool {
+	return problem.Is(err, problem.Denied) || problem.Is(err, problem.RepoNotFound) ||
+		problem.Is(err, problem.FileNotFound)
+}

@@ -1,0 +1,129 @@
+package origin
+
+import (
+	"net/http"
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Bounds on the pause that an origin can ask for.
+const (
+	minPause = time.Second
+	maxPause = time.Hour
+)
+
+// retryAfter returns the longest pause that Retry-After or an exhausted
+// RateLimit policy asks for, or zero.
+func retryAfter(h http.Header) time.Duration {
+	pause := seconds(h.Get("Retry-After"))
+	if until, err := http.ParseTime(h.Get("Retry-After")); err == nil {
+		pause = until.Sub(serverTime(h))
+	}
+	for policy := range strings.SplitSeq(strings.Join(h.Values("RateLimit"), ","), ",") {
+		if left := parameter(policy, "r"); left == "0" || left == "" {
+			pause = max(pause, seconds(parameter(policy, "t")))
+		}
+	}
+	return min(max(pause, 0), maxPause)
+}
+
+// serverTime returns the sender's clock, so that its deadlines can be read
+// however wrong ours is.
+func serverTime(h http.Header) time.Time {
+	if date, err := http.ParseTime(h.Get("Date")); err == nil {
+		return date
+	}
+	return time.Now()
+}
+
+// seconds reads a count of seconds. Anything else is zero.
+func seconds(text string) time.Duration {
+	n, _ := strconv.ParseUint(text, 10, 32) // saturates
+	return time.Duration(n) * time.Second
+}
+
+// parameter returns the unquoted value of name in a list like `a;name="value"`.
+func parameter(list, name string) string {
+	for field := range strings.SplitSeq(list, ";") {
+		key, value, _ := strings.Cut(field, "=")
+		if strings.EqualFold(strings.TrimSpace(key), name) {
+			return strings.Trim(value, "\" \t,")
+		}
+	}
+	return ""
+}
+
+// nextLink returns the target of the Link header's "next" relation, if any.
+func nextLink(h http.Header) (string, bool) {
+	for link := range strings.SplitSeq(strings.Join(h.Values("Link"), ","), "<") {
+		target, parameters, _ := strings.Cut(link, ">")
+		for relation := range strings.FieldsSeq(parameter(parameters, "rel")) {
+			if strings.EqualFold(relation, "next") {
+				return target, true
+			}
+		}
+	}
+	return "", false
+}
+
+// contentRange is a parsed Content-Range header.
+type contentRange struct {
+	offset, length int64
+	size           int64 // of the whole file, or -1 if the server does not say
+}
+
+var contentRangeSyntax = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^bytes (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)$`)
+})
+
+func parseContentRange(text string) (contentRange, bool) {
+	match := contentRangeSyntax().FindStringSubmatch(text)
+	if match == nil {
+		return contentRange{}, false
+	}
+	first, _ := strconv.ParseInt(match[1], 10, 64) // 18 digits always fit
+	last, _ := strconv.ParseInt(match[2], 10, 64)
+	size, err := strconv.ParseInt(match[3], 10, 64)
+	if err != nil {
+		size = -1
+	}
+	return contentRange{offset: first, length: last - first + 1, size: size}, first <= last && (size < 0 || last < size)
+}
+
+// strongETag returns a response's ETag, or "" if it has none that promises
+// identical bytes.
+func strongETag(h http.Header) string {
+	const maxLength = 1 << 10
+	tag := h.Get("ETag")
+	unprintable := strings.ContainsFunc(tag, func(r rune) bool { return r < ' ' || r > '~' })
+	if strings.HasPrefix(strings.ToUpper(tag), "W/") || tag == `""` || len(tag) > maxLength || unprintable {
+		return ""
+	}
+	return tag
+}
+
+// isEncoded reports whether a body is not the file's own bytes.
+func isEncoded(h http.Header) bool {
+	encoding := h.Get("Content-Encoding")
+	return encoding != "" && !strings.EqualFold(encoding, "identity")
+}
+
+func isHTML(h http.Header) bool {
+	return strings.HasPrefix(strings.ToLower(h.Get("Content-Type")), "text/html")
+}
+
+// isErrorPage reports whether a 200 carries a web page in place of a file that
+// cannot be one: a login form or a maintenance notice. Names of other kinds get
+// the benefit of the doubt, since servers guess text/html for many texts.
+func isErrorPage(resp *http.Response, name string) bool {
+	switch strings.ToLower(path.Ext(name)) {
+	case ".safetensors", ".gguf", ".bin", ".pt", ".pth", ".ckpt", ".onnx", ".h5", ".npz", ".npy",
+		".parquet", ".json", ".tar", ".tgz", ".gz", ".xz", ".zst", ".zip":
+		return resp.StatusCode == http.StatusOK && isHTML(resp.Header)
+	}
+	return false
+}

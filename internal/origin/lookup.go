@@ -1,0 +1,169 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Bounds on one answer of the hub's API.
+const (
+	maxAnswerSize = 32 << 20
+	apiTimeout    = 30 * time.Second
+)
+
+// Lookup asks the origin what a repository's revision, or a URL, holds now.
+// Success proves that token, which may be empty, gives access to the files.
+//
+// known, if not nil, is a whole earlier listing. Its files are reused when the
+// revision still names the same commit.
+//
+// For a URL whose content cannot be named, Lookup returns ErrUnversioned along
+// with a listing whose one entry has only a path.
+func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error) {
+	switch {
+	case target.Repo != "":
+		return c.lookupRepo(ctx, target.Repo, cmp.Or(target.Revision, "main"), token, known)
+	case target.URL != "":
+		return c.lookupURL(ctx, target.URL, token)
+	}
+	return source.Listing{}, problem.New(problem.Invalid,
+		"only peers can look up an identifier; name a repository or a URL to use the origin")
+}
+
+// revision is the hub's description of a repository at one commit.
+type revision struct {
+	Commit   string `json:"sha"`
+	Private  *bool  `json:"private"`
+	Gated    any    `json:"gated"` // false, or how access is approved
+	Siblings []struct {
+		Path string `json:"rfilename"`
+	} `json:"siblings"`
+}
+
+func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known *source.Listing) (source.Listing, error) {
+	r := request{token: token, subject: repo + "@" + name, missing: problem.RepoNotFound}
+	rev, err := c.pin(ctx, r, repo, name)
+	if err != nil {
+		return source.Listing{}, err
+	}
+	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: time.Now()}
+	if known != nil && known.Repo == repo && known.Commit == rev.Commit && rev.within(known.Files) {
+		listing.Files = slices.Clone(known.Files)
+	} else if listing.Files, err = c.tree(ctx, r, repo, rev); err != nil {
+		return source.Listing{}, err
+	}
+	if listing.Private, err = c.restricted(ctx, listing, rev, token); err != nil {
+		return source.Listing{}, err
+	}
+	return listing, nil
+}
+
+// pin asks which commit a revision names.
+func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev revision, err error) {
+	if r.url, err = c.apiURL(repo, "revision", name); err != nil {
+		return rev, err
+	}
+	if _, err = c.getJSON(ctx, r, &rev); err != nil {
+		return rev, err
+	}
+	if !isObjectName(rev.Commit) {
+		return rev, r.garbled("an answer that names no commit")
+	}
+	if isObjectName(name) && rev.Commit != name {
+		return rev, r.garbled("commit %s instead", rev.Commit)
+	}
+	return rev, nil
+}
+
+// within reports whether files has every path that the revision mentions. A
+// listing that lost a page would otherwise pass for a whole, smaller release.
+func (rev revision) within(files []source.Entry) bool {
+	listed := make(map[string]bool, len(files))
+	for _, file := range files {
+		listed[file.Path] = true
+	}
+	for _, sibling := range rev.Siblings {
+		if !listed[sibling.Path] {
+			return false
+		}
+	}
+	return true
+}
+
+// restricted reports whether only some callers may read the listing's files,
+// and fails if token's holder is not one of them.
+func (c *Client) restricted(ctx context.Context, listing source.Listing, rev revision, token string) (bool, error) {
+	switch {
+	case rev.Gated != nil && rev.Gated != false:
+		// Anyone may list a gated repository.
+		return true, c.proveAccess(ctx, listing, token)
+	case rev.Private != nil:
+		return *rev.Private, nil
+	case token == "":
+		return false, nil
+	default:
+		// A mirror that does not say is taken to be private until shown otherwise.
+		public := len(listing.Files) > 0 && c.proveAccess(ctx, listing, "") == nil
+		return !public, ctx.Err()
+	}
+}
+
+// proveAccess resolves the largest file, since a gated repository leaves its
+// small README and licence open to all.
+func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token string) error {
+	if len(listing.Files) == 0 {
+		return nil
+	}
+	loc := listing.Locate(slices.MaxFunc(listing.Files, func(a, b source.Entry) int {
+		return cmp.Compare(a.Key.Size, b.Key.Size)
+	}))
+	r, err := c.fileRequest(loc, token)
+	if err != nil {
+		return err
+	}
+	// A cached link would prove only that the token used to work.
+	_, err = c.resolve(ctx, r, loc.Key)
+	return err
+}
+
+// getJSON decodes one answer of the hub's API into value.
+func (c *Client) getJSON(ctx context.Context, r request, value any) (http.Header, error) {
+	timed, cancel := context.WithTimeout(ctx, apiTimeout)
+	defer cancel()
+	header, text, err := c.getAll(timed, r)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+		return nil, r.garbled("no whole answer in %v", apiTimeout)
+	case err != nil:
+		return nil, err
+	case len(text) > maxAnswerSize:
+		return nil, r.hostile("an answer is over %d MiB", maxAnswerSize>>20)
+	case json.Unmarshal(text, value) != nil:
+		return nil, r.garbled("something other than a listing")
+	}
+	return header, nil
+}
+
+// getAll reads a 200's body, stopping just past maxAnswerSize.
+func (c *Client) getAll(ctx context.Context, r request) (http.Header, []byte, error) {
+	resp, err := c.send(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		discard(resp)
+		return nil, nil, r.refused(resp)
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(newBody(r, resp, unknownLength), maxAnswerSize+1))
+	return resp.Header, text, err
+}

@@ -1,0 +1,147 @@
+package origin
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Bounds on a listing, so that a hostile hub cannot exhaust memory or time. The
+// hub's own limit is 100,000 files, in pages of 1,000.
+const (
+	maxFiles     = 100_000
+	maxPathBytes = 16 << 20
+	maxPages     = 10_000
+)
+
+// errMasked marks an entry whose digest the hub hides from the caller.
+var errMasked = errors.New("the digest is masked")
+
+// treeEntry is one file or folder as the hub lists it.
+type treeEntry struct {
+	Type string `json:"type"`
+	Path string `json:"path"`
+	Size *int64 `json:"size"`
+	OID  string `json:"oid"`
+	LFS  *struct {
+		OID  string `json:"oid"`
+		Size *int64 `json:"size"`
+	} `json:"lfs"`
+}
+
+// tree returns every file of a commit, sorted by path.
+func (c *Client) tree(ctx context.Context, r request, repo string, rev revision) (_ []source.Entry, err error) {
+	if r.url, err = c.apiURL(repo, "tree", rev.Commit); err != nil {
+		return nil, err
+	}
+	r.url.RawQuery = "recursive=true&expand=false"
+
+	var list fileList
+	for range maxPages {
+		var page []treeEntry
+		header, err := c.getJSON(ctx, r, &page)
+		if err != nil {
+			return nil, err
+		}
+		if err := list.add(page); errors.Is(err, errMasked) {
+			return nil, r.gated()
+		} else if err != nil {
+			return nil, r.hostile("%v", err)
+		}
+		target, more := nextLink(header)
+		if !more {
+			return list.finish(r, rev)
+		}
+		if r.url, err = r.url.Parse(target); err != nil || !c.onHub(r.url) {
+			return nil, r.hostile("its next page is on another host, and a mirror must rewrite Link headers")
+		}
+	}
+	return nil, r.hostile("it has over %d pages", maxPages)
+}
+
+// hostile reports a listing that no honest hub would send.
+func (r request) hostile(format string, args ...any) *problem.Error {
+	return r.fail(problem.Invalid, "the hub's listing cannot be used: %.300s; check --hub, or tell the repository's owner",
+		fmt.Sprintf(format, args...))
+}
+
+// fileList gathers the files of a tree's pages.
+type fileList struct {
+	files     []source.Entry
+	pathBytes int
+}
+
+func (l *fileList) add(page []treeEntry) error {
+	for _, listed := range page {
+		if listed.Type == "directory" {
+			continue
+		}
+		file, err := listed.entry()
+		if err != nil {
+			return fmt.Errorf("%.100q: %w", listed.Path, err)
+		}
+		l.files = append(l.files, file)
+		l.pathBytes += len(file.Path)
+		if len(l.files) > maxFiles || l.pathBytes > maxPathBytes {
+			return fmt.Errorf("it has over %d files or %d MiB of paths", maxFiles, maxPathBytes>>20)
+		}
+	}
+	return nil
+}
+
+// finish checks what can only be checked of the whole list.
+func (l *fileList) finish(r request, rev revision) ([]source.Entry, error) {
+	slices.SortFunc(l.files, func(a, b source.Entry) int { return strings.Compare(a.Path, b.Path) })
+	paths := make([]string, len(l.files))
+	for i, file := range l.files {
+		paths[i] = file.Path
+	}
+	if err := manifest.CheckPaths(paths); err != nil {
+		return nil, r.hostile("%v", err)
+	}
+	if !rev.within(l.files) {
+		return nil, r.garbled("a listing that lacks some of the commit's files")
+	}
+	return l.files, nil
+}
+
+// entry names a listed file by the digest of its content. The outer oid of an
+// LFS file is only that of its pointer.
+func (t treeEntry) entry() (source.Entry, error) {
+	kind, digest, digits, size := source.GitBlob, t.OID, objectNameLength, t.Size
+	if t.LFS != nil {
+		kind, digest, digits, size = source.SHA256, t.LFS.OID, 2*len(manifest.Hash{}), t.LFS.Size
+	}
+	switch {
+	case t.Type != "file":
+		return source.Entry{}, errors.New("it is neither a file nor a folder")
+	case strings.HasPrefix(digest, "*"):
+		return source.Entry{}, errMasked
+	case !isHex(digest, digits):
+		return source.Entry{}, errors.New("its digest is malformed")
+	case size == nil || *size < 0 || *size > source.MaxSize:
+		return source.Entry{}, errors.New("its size is missing or impossible")
+	}
+	file := source.Entry{Path: t.Path, Key: source.Key{Kind: kind, Size: *size}}
+	if isObjectName(t.OID) {
+		file.GitOID = t.OID
+	}
+	_, err := hex.Decode(file.Key.Digest[:], []byte(digest))
+	return file, err
+}
+
+// objectNameLength is the number of digits in a git commit's or blob's name.
+const objectNameLength = 40
+
+func isObjectName(text string) bool { return isHex(text, objectNameLength) }
+
+func isHex(text string, digits int) bool {
+	return len(text) == digits && strings.Trim(text, "0123456789abcdef") == ""
+}
