@@ -79,7 +79,7 @@ func fileName(u *url.URL) string {
 		}
 		return r
 	}, u.Path[strings.LastIndexByte(u.Path, '/')+1:])
-	if manifest.CheckPaths([]string{name}) != nil {
+	if manifest.CheckPath(name) != nil {
 		return fallbackName
 	}
 	return name

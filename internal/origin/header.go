@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // Bounds on the pause that an origin can ask for.
@@ -97,13 +99,10 @@ func parseContentRange(text string) (contentRange, bool) {
 // strongETag returns a response's ETag, or "" if it has none that promises
 // identical bytes.
 func strongETag(h http.Header) string {
-	const maxLength = 1 << 10
-	tag := h.Get("ETag")
-	unprintable := strings.ContainsFunc(tag, func(r rune) bool { return r < ' ' || r > '~' })
-	if strings.HasPrefix(strings.ToUpper(tag), "W/") || tag == `""` || len(tag) > maxLength || unprintable {
-		return ""
+	if tag := h.Get("ETag"); source.StrongETag(tag) {
+		return tag
 	}
-	return tag
+	return ""
 }
 
 // isEncoded reports whether a body is not the file's own bytes.

@@ -56,7 +56,7 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 		return source.Listing{}, err
 	}
 	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: time.Now()}
-	if known != nil && known.Repo == repo && known.Commit == rev.Commit && rev.within(known.Files) {
+	if rev.listedBy(known, repo) {
 		listing.Files = slices.Clone(known.Files)
 	} else if listing.Files, err = c.tree(ctx, r, repo, rev); err != nil {
 		return source.Listing{}, err
@@ -82,6 +82,12 @@ func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev rev
 		return rev, r.garbled("commit %s instead", rev.Commit)
 	}
 	return rev, nil
+}
+
+// listedBy reports whether known, which may be nil, lists this very commit.
+func (rev revision) listedBy(known *source.Listing, repo string) bool {
+	return known != nil && known.Repo == repo && known.Commit == rev.Commit &&
+		len(known.Files) > 0 && rev.within(known.Files)
 }
 
 // within reports whether files has every path that the revision mentions. A
@@ -112,7 +118,7 @@ func (c *Client) restricted(ctx context.Context, listing source.Listing, rev rev
 		return false, nil
 	default:
 		// A mirror that does not say is taken to be private until shown otherwise.
-		public := len(listing.Files) > 0 && c.proveAccess(ctx, listing, "") == nil
+		public := c.proveAccess(ctx, listing, "") == nil
 		return !public, ctx.Err()
 	}
 }
@@ -120,9 +126,6 @@ func (c *Client) restricted(ctx context.Context, listing source.Listing, rev rev
 // proveAccess resolves the largest file, since a gated repository leaves its
 // small README and licence open to all.
 func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token string) error {
-	if len(listing.Files) == 0 {
-		return nil
-	}
 	loc := listing.Locate(slices.MaxFunc(listing.Files, func(a, b source.Entry) int {
 		return cmp.Compare(a.Key.Size, b.Key.Size)
 	}))

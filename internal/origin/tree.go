@@ -98,16 +98,19 @@ func (l *fileList) add(page []treeEntry) error {
 
 // finish checks what can only be checked of the whole list.
 func (l *fileList) finish(r request, rev revision) ([]source.Entry, error) {
-	slices.SortFunc(l.files, func(a, b source.Entry) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortFunc(l.files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	paths := make([]string, len(l.files))
 	for i, file := range l.files {
 		paths[i] = file.Path
 	}
-	if err := manifest.CheckPaths(paths); err != nil {
-		return nil, r.hostile("%v", err)
-	}
 	if !rev.within(l.files) {
 		return nil, r.garbled("a listing that lacks some of the commit's files")
+	}
+	if len(paths) == 0 {
+		return nil, r.fail(problem.FileNotFound, "the revision has no files; check that the upload has finished")
+	}
+	if err := manifest.CheckPaths(paths); err != nil {
+		return nil, r.hostile("%v", err)
 	}
 	return l.files, nil
 }
