@@ -1,0 +1,170 @@
+// Package catalog keeps on disk the listings that a node has seen, so that a
+// dead hub does not stop a pull and an identifier can be turned back into files.
+//
+// The catalog holds nothing that cannot be learnt again: a damaged record is
+// removed and counts as never seen.
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Credential is an opaque fingerprint of a hub token, or zero for no token.
+type Credential = [16]byte
+
+// Catalog is a folder of listings. It is safe for concurrent use, by one process.
+type Catalog struct {
+	dir string
+
+	// writing serialises changes. It is taken before mu and, unlike mu, is held
+	// across fsync, so that a busy disk does not hold up Recall.
+	writing sync.Mutex
+
+	// mu guards the fields below, and which file each record's name refers to.
+	mu sync.Mutex
+	// shelves summarises the records of each shelf that has been read so far.
+	shelves map[string]map[address]summary
+	// whole is set once every shelf has been read.
+	whole bool
+}
+
+// Open returns the catalog in dir, creating the folder if need be. It reads
+// nothing until it is asked.
+func Open(dir string) (*Catalog, error) {
+	if err := makeDir(dir); err != nil {
+		return nil, diskProblem(err)
+	}
+	return &Catalog{dir: dir, shelves: map[string]map[address]summary{}}, nil
+}
+
+// Save durably remembers that target meant l to the holder of credential. It
+// writes nothing if that is no news.
+//
+// With a repository or URL as target, l must be the origin's whole listing. With
+// any other target, the zero one included, l is recalled by identifier only.
+//
+// Call Save again once files are sealed, with their Root set: roots accumulate,
+// and the files sealed in one call can be recalled as a release of their own.
+// ids gives those files' identifiers by path. It may be nil; then only files
+// with SHA256 keys are recalled singly, and every empty file counts as sealed.
+func (c *Catalog) Save(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, credential, l, ids)
+	if err != nil {
+		return err
+	}
+	at := news.address()
+
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	merged, changed := c.merge(at, news)
+	if !changed {
+		return nil
+	}
+	return diskProblem(c.write(at, merged))
+}
+
+// merge returns the stored record with news added, and whether it is worth writing.
+func (c *Catalog) merge(at address, news record) (record, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shelf := c.shelf(at.shelf)
+	old, ok := c.read(at)
+	if !ok {
+		return news, true
+	}
+	merged := old.merge(news)
+	if !bytes.Equal(encode(old.timeless()), encode(merged.timeless())) {
+		return merged, true
+	}
+	// Only the times moved. They matter on disk only if they change a ranking.
+	for revision := range news.Revisions {
+		for other, s := range shelf {
+			if taken, ok := s.revisions[revision]; ok && other != at && !taken.Before(old.Revisions[revision]) {
+				return merged, !bytes.Equal(encode(old), encode(merged))
+			}
+		}
+	}
+	if s, ok := shelf[at]; ok {
+		s.revisions = merged.Revisions
+		shelf[at] = s
+	}
+	return merged, false
+}
+
+// Recall returns the newest listing of target that credential's holder may see.
+//
+// For an identifier it returns just the release or the file so named. A single
+// file takes its base name as its path, and loses its origin if that moves it.
+func (c *Catalog) Recall(target source.Target, credential Credential) (source.Listing, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if target.Repo == "" && target.URL == "" {
+		return c.recallID(target.ID, credential)
+	}
+	revision := revisionOf(target)
+	shelf := c.shelf(shelfOf(target.Repo, target.URL))
+	for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.names(revision) }) {
+		if r, ok := c.read(found.at); ok && r.allows(credential) {
+			r.Listing.Taken = found.taken
+			return r.Listing, true
+		}
+	}
+	return source.Listing{}, false
+}
+
+func (c *Catalog) recallID(id manifest.Hash, credential Credential) (best source.Listing, ok bool) {
+	c.readShelves()
+	for _, shelf := range c.shelves {
+		for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.taken, s.mayHold(id) }) {
+			r, readable := c.read(found.at)
+			if !readable || !r.allows(credential) {
+				continue
+			}
+			if l, holds := r.identify(id); holds {
+				if !ok || better(l, best) {
+					best, ok = l, true
+				}
+				break
+			}
+		}
+	}
+	return best, ok
+}
+
+// better orders listings of the same content: a public one can be shared, and
+// one with an origin survives the loss of every peer.
+func better(a, b source.Listing) bool {
+	if a.Private != b.Private {
+		return b.Private
+	}
+	if sourced := cmp.Or(a.Repo, a.URL) != ""; sourced != (cmp.Or(b.Repo, b.URL) != "") {
+		return sourced
+	}
+	return a.Taken.After(b.Taken)
+}
+
+// Forget removes an item that All returned. Forgetting one twice is harmless.
+func (c *Catalog) Forget(item Item) error {
+	if item.at == (address{}) {
+		return problem.New(problem.Invalid, "only an item from the catalog can be forgotten")
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	err := c.remove(item.at)
+	c.mu.Unlock()
+	if os.IsNotExist(err) {
+		return nil
+	} else if err != nil {
+		return diskProblem(err)
+	}
+	return diskProblem(c.tidy(item.at.shelf))
+}

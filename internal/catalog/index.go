@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// address is where a record is kept. A shelf is a folder with all the records of
+// one repository or URL, so that recalling one by name reads no others.
+type address struct{ shelf, name string }
+
+// unnamedShelf has the records that are recalled by identifier only.
+const unnamedShelf = "unnamed"
+
+func shelfOf(repo, url string) string { return fileName(fmt.Appendf(nil, "%q %q", repo, url)) }
+
+func fileName(identity []byte) string {
+	sum := sha256.Sum256(identity)
+	return hex.EncodeToString(sum[:16])
+}
+
+// address puts all reports about one commit in one place, and likewise for one
+// set of files that no commit names.
+func (r record) address() address {
+	l := r.Listing
+	shelf := shelfOf(l.Repo, l.URL)
+	identity := fmt.Appendf(nil, "%q %q %q", l.Repo, l.Commit, l.URL)
+	if len(r.Revisions) == 0 {
+		// A private and a public source of the same files must both stay true.
+		shelf, identity = unnamedShelf, fmt.Append(identity, l.Private)
+	}
+	if len(r.Revisions) == 0 || l.Repo == "" {
+		for _, file := range l.Files {
+			identity = fmt.Appendf(identity, " %q %s", file.Path, file.Key)
+		}
+	}
+	return address{shelf: shelf, name: fileName(identity)}
+}
+
+// summary is the part of a record that stays in memory: enough to choose which
+// records to read, at four bytes a file.
+type summary struct {
+	commit    string
+	taken     time.Time
+	revisions map[string]time.Time
+	prefixes  []uint32 // of every identifier within the record
+}
+
+func summarise(r record) summary {
+	s := summary{commit: r.Listing.Commit, taken: r.Listing.Taken, revisions: r.Revisions}
+	for id := range r.identified() {
+		s.prefixes = append(s.prefixes, prefix(id))
+	}
+	return s
+}
+
+func prefix(id manifest.Hash) uint32 { return binary.BigEndian.Uint32(id[:]) }
+
+func (s summary) mayHold(id manifest.Hash) bool { return slices.Contains(s.prefixes, prefix(id)) }
+
+// names reports whether a revision has named the record, and when it last did.
+func (s summary) names(revision string) (time.Time, bool) {
+	if revision != "" && revision == s.commit {
+		return s.taken, true
+	}
+	taken, ok := s.revisions[revision]
+	return taken, ok
+}
+
+// match is a record that may answer a question.
+type match struct {
+	at    address
+	taken time.Time
+}
+
+// rank returns the records that matches accepts, newest first.
+func rank(records map[address]summary, matches func(summary) (time.Time, bool)) []match {
+	var found []match
+	for at, s := range records {
+		if taken, ok := matches(s); ok {
+			found = append(found, match{at, taken})
+		}
+	}
+	slices.SortFunc(found, func(a, b match) int {
+		return cmp.Or(b.taken.Compare(a.taken), strings.Compare(a.at.name, b.at.name))
+	})
+	return found
+}
+
+// shelf returns the summaries of a shelf, reading it the first time. Shelves
+// that do not exist take no memory, however many are asked for. c.mu is held.
+func (c *Catalog) shelf(name string) map[address]summary {
+	if shelf, ok := c.shelves[name]; ok {
+		return shelf
+	}
+	files, err := os.ReadDir(filepath.Join(c.dir, name))
+	if err != nil {
+		return nil
+	}
+	shelf := make(map[address]summary, len(files))
+	for _, file := range files {
+		at := address{shelf: name, name: file.Name()}
+		if r, ok := c.read(at); ok {
+			shelf[at] = summarise(r)
+		}
+	}
+	c.shelves[name] = shelf
+	return shelf
+}
+
+// readShelves makes c.shelves cover the whole catalog. c.mu is held.
+func (c *Catalog) readShelves() {
+	if c.whole {
+		return
+	}
+	folders, err := os.ReadDir(c.dir)
+	for _, folder := range folders {
+		c.shelf(folder.Name())
+	}
+	c.whole = err == nil
+}

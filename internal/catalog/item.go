@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Item is one remembered listing, as All reports it.
+type Item struct {
+	source.Listing
+	// Revisions are the branches and tags that last named this commit.
+	Revisions []string
+	// ID is the whole release's identifier, or zero until every file has a root.
+	ID manifest.Hash
+
+	at          address
+	credentials []Credential
+}
+
+// Allows reports whether the holder of credential may see the item.
+func (i Item) Allows(credential Credential) bool {
+	return !i.Private || slices.Contains(i.credentials, credential)
+}
+
+// All yields every listing, private ones included, newest first. It reads them
+// one at a time, and the loop may call the catalog's other methods.
+func (c *Catalog) All() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for _, found := range c.everything() {
+			if item, ok := c.item(found.at); ok && !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Catalog) everything() []match {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readShelves()
+	all := map[address]summary{}
+	for _, shelf := range c.shelves {
+		maps.Copy(all, shelf)
+	}
+	return rank(all, func(s summary) (time.Time, bool) { return s.taken, true })
+}
+
+func (c *Catalog) item(at address) (Item, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, ok := c.read(at)
+	if !ok {
+		return Item{}, false
+	}
+	item := Item{Listing: r.Listing, at: at, credentials: r.Credentials}
+	item.ID, _ = releaseID(r.Listing.Files)
+	for _, revision := range slices.Sorted(maps.Keys(r.Revisions)) {
+		named := rank(c.shelves[at.shelf], func(s summary) (time.Time, bool) { return s.names(revision) })
+		if revision != r.Listing.Commit && len(named) > 0 && named[0].at == at {
+			item.Revisions = append(item.Revisions, revision)
+		}
+	}
+	return item, true
+}
