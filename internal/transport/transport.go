@@ -1,0 +1,154 @@
+// Package transport carries links over TCP and mutual TLS. It moves piece bytes
+// between sockets and the node's disk, and hands every message to a Handler.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// handshakeTimeout covers the dial, TLS and both hellos.
+	handshakeTimeout = 10 * time.Second
+	// maxHandshakes bounds what strangers can make a node hold.
+	maxHandshakes = 2048
+)
+
+// Handler hears what links receive. Each link calls it from a goroutine of its
+// own, in order, and reads no further while a call blocks.
+type Handler interface {
+	Received(link wire.Link, m wire.Message)
+	// Sink returns where the bytes of an announced piece go.
+	Sink(link wire.Link, piece *wire.Piece) Sink
+	// Closed is a link's last call. It may also come for links that the handler
+	// closed itself, or never heard from.
+	Closed(link wire.Link, cause wire.Cause)
+}
+
+// Sink takes one piece. It keeps its failures to itself: the link reads on.
+type Sink interface {
+	Write(chunk []byte)
+	// Commit follows the last chunk; Abort comes instead if the piece is cut short.
+	Commit()
+	Abort()
+}
+
+// Config describes this end of every link.
+type Config struct {
+	// Self is where to listen. Unset, the node can link only to itself.
+	Self    wire.Addr
+	Site    string
+	TLS     *tls.Config
+	Handler Handler
+}
+
+// Transport owns a node's sockets.
+type Transport struct {
+	cfg      Config
+	listener net.Listener
+	ctx      context.Context //nolint:containedctx // It spans the links, which have no caller to pass one.
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	sentData, sentControl atomic.Int64
+}
+
+// Listen binds the node's address.
+func Listen(cfg Config) (*Transport, error) {
+	t := &Transport{cfg: cfg}
+	t.ctx, t.stop = context.WithCancel(context.Background())
+	if !cfg.Self.IsValid() {
+		return t, nil
+	}
+	listener, err := new(net.ListenConfig).Listen(t.ctx, "tcp", cfg.Self.String())
+	if err != nil {
+		t.stop()
+		return nil, fmt.Errorf("%w; give --listen a free port on one of this machine's addresses", err)
+	}
+	t.listener = listener
+	t.running.Go(t.accept)
+	return t, nil
+}
+
+// Close ends every link and waits for their goroutines.
+func (t *Transport) Close() {
+	t.stop()
+	if t.listener != nil {
+		_ = t.listener.Close()
+	}
+	t.running.Wait()
+}
+
+// Sent returns how many piece bytes, and how many other bytes, have been sent.
+func (t *Transport) Sent() (data, control int64) {
+	return t.sentData.Load(), t.sentControl.Load()
+}
+
+// Dial implements wire.Dialer. A link to the node itself needs no socket.
+func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.Link {
+	l := t.newLink(wire.Hello{From: peer, Site: site, Purpose: purpose})
+	if peer == t.cfg.Self {
+		near, far := net.Pipe()
+		other := t.newLink(l.peer)
+		t.running.Go(func() { l.run(plain(near)) })
+		t.running.Go(func() { other.run(plain(far)) })
+		return l
+	}
+	t.running.Go(func() {
+		stream, err := t.connect(l)
+		if err != nil {
+			l.cancel()
+			t.cfg.Handler.Closed(l, causeOf(err))
+			return
+		}
+		l.run(stream)
+	})
+	return l
+}
+
+func (t *Transport) accept() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		conn, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // Out of descriptors, most likely: let some links end.
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		handshakes <- struct{}{}
+		t.running.Go(func() {
+			stream := secure(conn, tls.Server, t.cfg.TLS)
+			hello, err := t.greet(t.ctx, stream, 0)
+			<-handshakes
+			if err == nil {
+				t.newLink(hello).run(stream)
+			}
+		})
+	}
+}
+
+// Upload queues a piece on one of this transport's links. If data cannot be
+// read, the request is refused.
+func Upload(to wire.Link, piece *wire.Piece, data io.ReaderAt) {
+	if l, ok := to.(*link); ok {
+		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, &upload{piece: piece, data: data}) })
+	}
+}
+
+// Cancel refuses a request whose piece is queued or part of the way out.
+func Cancel(on wire.Link, request uint32) {
+	if l, ok := on.(*link); ok {
+		l.enqueue(func(q *queue) { q.refuse(request) })
+	}
+}

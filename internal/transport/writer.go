@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A peer that lets a queue grow past these has stopped reading, or asks for more
+// than any window allows. It loses the link, so that memory stays bounded.
+const (
+	maxQueuedMessages = 1 << 15
+	maxQueuedUploads  = 1 << 10
+)
+
+// queue is what a link has yet to send.
+type queue struct {
+	stream   *stream // nil until the handshake is done
+	messages []wire.Message
+	uploads  []*upload
+	writing  bool // a writer goroutine is running
+	closed   bool
+}
+
+type upload struct {
+	piece *wire.Piece
+	data  io.ReaderAt
+	sent  int64
+}
+
+// chunk is one data frame's worth of an upload.
+type chunk struct {
+	*upload
+	offset, length int64
+}
+
+// enqueue changes the queue, and starts a writer if that leaves work to do.
+func (l *link) enqueue(change func(*queue)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q := &l.queue
+	if q.closed || l.ctx.Err() != nil {
+		return
+	}
+	change(q)
+	switch {
+	case len(q.messages) > maxQueuedMessages || len(q.uploads) > maxQueuedUploads:
+		l.cancel()
+	case q.stream != nil && !q.writing && len(q.messages)+len(q.uploads) > 0:
+		q.writing = true
+		s := q.stream
+		l.transport.running.Go(func() { l.write(s) })
+	}
+}
+
+func (q *queue) refuse(request uint32) {
+	i := slices.IndexFunc(q.uploads, func(u *upload) bool { return u.piece.ID == request })
+	if i >= 0 {
+		q.uploads = slices.Delete(q.uploads, i, i+1)
+		q.messages = append(q.messages, &wire.Refuse{ID: request})
+	}
+}
+
+// take removes all messages and at most one chunk. With nothing to take, it
+// marks the writer as gone.
+func (l *link) take() (messages []wire.Message, c chunk, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q := &l.queue
+	messages, q.messages = q.messages, nil
+	if len(q.uploads) > 0 {
+		u := q.uploads[0]
+		if u.sent == 0 {
+			messages = append(messages, u.piece)
+		}
+		layout := u.piece.Key.Layout()
+		left := layout.Length(u.piece.Index) - u.sent
+		c = chunk{u, layout.Offset(u.piece.Index) + u.sent, min(left, wire.MaxData)}
+		if u.sent += c.length; c.length == left {
+			q.uploads = slices.Delete(q.uploads, 0, 1)
+		}
+	}
+	q.writing = len(messages) > 0 || c.upload != nil
+	if !q.writing && q.closed {
+		l.cancel()
+	}
+	return messages, c, q.writing
+}
+
+func (l *link) write(s *stream) {
+	var head bytes.Buffer
+	for {
+		messages, c, ok := l.take()
+		if !ok {
+			return
+		}
+		head.Reset()
+		if err := l.writeFrames(s, &head, messages, c); err != nil {
+			l.cancel()
+			return
+		}
+	}
+}
+
+func (l *link) writeFrames(s *stream, head *bytes.Buffer, messages []wire.Message, c chunk) error {
+	var data []byte
+	if c.upload != nil {
+		buffer := buffers.Get().(*[bufferLength]byte)
+		defer buffers.Put(buffer)
+		data = buffer[:c.length]
+		if n, _ := c.data.ReadAt(data, c.offset); n < len(data) {
+			data, messages = nil, append(messages, l.abandon(c.upload))
+		}
+	}
+	for _, m := range messages {
+		if err := wire.Encode(head, m); err != nil {
+			return err
+		}
+	}
+	l.transport.sentControl.Add(int64(head.Len()))
+	if data == nil {
+		_, err := s.Write(head.Bytes())
+		return err
+	}
+	var header [wire.HeaderLength]byte
+	wire.PutHeader(header[:], wire.DataFrame, len(data))
+	head.Write(header[:])
+	l.transport.sentData.Add(c.length)
+	return s.writeAll(head.Bytes(), data)
+}
+
+// abandon gives up an upload that cannot be read.
+func (l *link) abandon(u *upload) *wire.Refuse {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.uploads = slices.DeleteFunc(l.queue.uploads, func(other *upload) bool { return other == u })
+	return &wire.Refuse{ID: u.piece.ID}
+}

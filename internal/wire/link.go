@@ -1,0 +1,88 @@
+// Package wire defines what nodes say to each other, and the link over which
+// they say it. docs/protocol.md is its prose form.
+package wire
+
+import "net/netip"
+
+// Version is the protocol version. Fields and message types may be added
+// within a version, since receivers skip what they do not know.
+const Version = 1
+
+// Addr is a node's listen address, which is also its name.
+type Addr = netip.AddrPort
+
+// Purpose says which conversation a link carries.
+type Purpose uint8
+
+// The purposes of a link.
+const (
+	// ForSite links find the site's coordinator and report to it.
+	ForSite Purpose = 1 + iota
+	// ForPieces links join two neighbours.
+	ForPieces
+	// ForRemote links let one site's coordinator question another's.
+	ForRemote
+)
+
+// Link is an ordered, reliable conversation with one peer. No method blocks,
+// so decision code can hold links without doing I/O. What is sent after a
+// failure is dropped; the owner hears of the failure exactly once, unless it
+// closed the link itself.
+type Link interface {
+	Peer() Addr
+	// Site names the peer's site.
+	Site() string
+	Purpose() Purpose
+	// Send queues a message, which the caller must not change afterwards.
+	Send(Message)
+	// Progress counts the piece bytes received so far, verified or not.
+	Progress() int64
+	// Close ends the link once what is queued has been sent.
+	Close()
+}
+
+// Dialer opens links. A link can be used at once: messages wait for the handshake.
+type Dialer interface {
+	Dial(peer Addr, site string, purpose Purpose) Link
+}
+
+// Cause is why a link ended.
+type Cause uint8
+
+// The causes of a link's end.
+const (
+	// Broken says nothing about the peer.
+	Broken Cause = iota
+	// Refused means that the peer's machine is up and nothing listens there.
+	Refused
+	// Stranger means that the peer has another fleet key or protocol version.
+	Stranger
+	// OtherSite means that the peer is not in the site it was dialled as.
+	OtherSite
+	// Garbled means that the peer broke the protocol.
+	Garbled
+)
+
+// String says what the cause means to an operator.
+func (c Cause) String() string {
+	switch c {
+	case Refused:
+		return "nothing listens there; start kettle serve or correct the address"
+	case Stranger:
+		return "it has another fleet key or protocol version; give every node the same --key-file"
+	case OtherSite:
+		return "it belongs to another site; check --site, --join and --remote"
+	case Garbled:
+		return "it broke the protocol"
+	default:
+		return "it does not answer; check the address and the firewall"
+	}
+}
+
+// Hello opens every link, in both directions.
+type Hello struct {
+	Version int     `cbor:"1,keyasint"`
+	From    Addr    `cbor:"2,keyasint"`
+	Site    string  `cbor:"3,keyasint"`
+	Purpose Purpose `cbor:"4,keyasint"`
+}

@@ -1,0 +1,47 @@
+package wire
+
+import (
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Question is a target as one token sees it. Equal questions share an answer.
+type Question struct {
+	Target source.Target `cbor:"1,keyasint"`
+	// Credential is a keyed fingerprint of the token, or zero for none.
+	Credential [16]byte `cbor:"2,keyasint,omitzero"`
+}
+
+// Lookup asks the coordinator what a target means. Sent the other way, it tells
+// one of the members that asked to put the question to the origin.
+type Lookup struct {
+	Question Question `cbor:"1,keyasint"`
+	// Known is an earlier answer, which spares listing the same commit again.
+	Known *source.Listing `cbor:"2,keyasint,omitzero"`
+}
+
+// Answer replies to a Lookup. A passing problem is not final: it says what the
+// asker is waiting for.
+type Answer struct {
+	Question Question        `cbor:"1,keyasint"`
+	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
+	Problem  *problem.Error  `cbor:"3,keyasint,omitzero"`
+	// Remembered is set if the listing came from a node, not from the origin.
+	Remembered bool `cbor:"4,keyasint,omitzero"`
+}
+
+// Withdraw says that the member no longer waits for an answer.
+type Withdraw struct {
+	Question Question `cbor:"1,keyasint"`
+}
+
+// Recall asks a member, or another site, for a listing that it remembers.
+type Recall struct {
+	Question Question `cbor:"1,keyasint"`
+}
+
+// Memory replies to a Recall.
+type Memory struct {
+	Question Question        `cbor:"1,keyasint"`
+	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
+}

@@ -1,0 +1,38 @@
+package wire
+
+import "github.com/kettle-swarm/kettle/internal/source"
+
+// Poll asks another site's coordinator about some files. Any other node of that
+// site replies with its Standing.
+type Poll struct {
+	Keys []source.Key `cbor:"1,keyasint,omitempty"`
+}
+
+// Bulletin replies to a Poll.
+type Bulletin struct {
+	// Rate is what the site's origin link achieves, in bytes a second; zero if unknown.
+	Rate int64 `cbor:"1,keyasint,omitzero"`
+	// Successors are where to ask should this coordinator vanish.
+	Successors []Addr  `cbor:"2,keyasint,omitempty"`
+	Files      []Stock `cbor:"3,keyasint,omitempty"`
+}
+
+// Stock is what a site has of one file.
+type Stock struct {
+	Key source.Key `cbor:"1,keyasint"`
+	// Suppliers are a few members that between them hold all that the site holds.
+	Suppliers []Supplier `cbor:"2,keyasint,omitempty"`
+	// Pooling is set if the site takes a share of the origin's work.
+	Pooling bool `cbor:"3,keyasint,omitzero"`
+	// Fetching are the pieces on their way from the origin.
+	Fetching Bits `cbor:"4,keyasint,omitempty"`
+	// Proving is set if the site may have more once it has checked its disks.
+	Proving bool `cbor:"5,keyasint,omitzero"`
+}
+
+// Supplier is a member that another site may take pieces from.
+type Supplier struct {
+	Addr   Addr `cbor:"1,keyasint"`
+	Held   Bits `cbor:"2,keyasint,omitempty"`
+	Sealed bool `cbor:"3,keyasint,omitzero"`
+}

@@ -1,0 +1,189 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Standing says whom the sender follows.
+type Standing struct {
+	// Ask requests the receiver's standing, now and whenever it changes.
+	Ask bool `cbor:"1,keyasint,omitzero"`
+	// Coordinator is unset while the sender seeks one.
+	Coordinator Addr `cbor:"2,keyasint,omitzero"`
+	// Members is the size of that coordinator's following.
+	Members int `cbor:"3,keyasint,omitzero"`
+	// Eligible is set if the sender would coordinate when its turn came.
+	Eligible bool `cbor:"4,keyasint,omitzero"`
+	// Gathering is set by a new coordinator that still accepts rosters.
+	Gathering bool `cbor:"5,keyasint,omitzero"`
+	// Roster is the digest of the sender's roster.
+	Roster uint64 `cbor:"6,keyasint,omitzero"`
+}
+
+// Relay asks a follower to join the rest of this link to its coordinator.
+type Relay struct{}
+
+// Enrol starts a member's session. A full Report follows it.
+type Enrol struct {
+	Member Addr   `cbor:"1,keyasint"`
+	Rack   string `cbor:"2,keyasint,omitzero"`
+	// Digest sums up the member's roster. Roster spells it out, for a gathering
+	// coordinator whose own differs.
+	Digest uint64 `cbor:"3,keyasint,omitzero"`
+	Roster []Addr `cbor:"4,keyasint,omitempty"`
+}
+
+// Goodbye says that the member is leaving, so nobody need wait for it.
+type Goodbye struct{}
+
+// Beat is the coordinator's sign of life, with the changes to the roster.
+type Beat struct {
+	Members int `cbor:"1,keyasint"`
+	// Interval is how often the member should report.
+	Interval time.Duration `cbor:"2,keyasint"`
+	// Reset makes Joined the whole roster.
+	Reset    bool     `cbor:"3,keyasint,omitzero"`
+	Joined   []Addr   `cbor:"4,keyasint,omitempty"`
+	Gone     []Addr   `cbor:"5,keyasint,omitempty"`
+	Warnings []string `cbor:"6,keyasint,omitempty"`
+}
+
+// Report is a member's sign of life, with what changed since its last one.
+type Report struct {
+	Holdings []Holding `cbor:"1,keyasint,omitempty"`
+	// Leases lists, in a session's first report, the leases still being worked.
+	Leases []Lease `cbor:"2,keyasint,omitempty"`
+	// Returns take effect after Holdings.
+	Returns    []Return `cbor:"3,keyasint,omitempty"`
+	Neighbours int      `cbor:"4,keyasint,omitzero"`
+	Shunned    []Addr   `cbor:"5,keyasint,omitempty"`
+}
+
+// State is how far a member has come with a file.
+type State uint8
+
+// The states of a holding.
+const (
+	// Gone means that the member neither holds nor wants the file.
+	Gone State = iota
+	// Unproven means that something is on disk that has to be hashed again.
+	Unproven
+	// Partial means that the pieces in Held are verified against their claims.
+	Partial
+	// Doubted means that every piece is held, and the whole has the wrong digest.
+	Doubted
+	// Sealed means that the whole file is verified.
+	Sealed
+)
+
+// Holding is everything that the coordinator knows of one member and one file.
+type Holding struct {
+	Key   source.Key `cbor:"1,keyasint"`
+	State State      `cbor:"2,keyasint,omitzero"`
+	// Held is set in state Partial.
+	Held Bits `cbor:"3,keyasint,omitempty"`
+	// ID is set in state Sealed for URL keys, where nothing else exposes a split.
+	ID   manifest.Hash `cbor:"4,keyasint,omitzero"`
+	Want Want          `cbor:"5,keyasint,omitzero"`
+	// Lonely asks for more neighbours.
+	Lonely bool `cbor:"6,keyasint,omitzero"`
+	// Starved says that no neighbour has anything that the member needs.
+	Starved bool `cbor:"7,keyasint,omitzero"`
+}
+
+// Want describes a member's wish for a file. The zero value is no wish.
+type Want struct {
+	// Release is the same nonzero number for all files of one listing. The
+	// origin link is shared out between releases.
+	Release uint64 `cbor:"1,keyasint,omitzero"`
+	// Origin is set if the member knows where the origin keeps the file.
+	Origin bool `cbor:"2,keyasint,omitzero"`
+	// Unranged is set if that origin sends only whole files.
+	Unranged bool `cbor:"3,keyasint,omitzero"`
+}
+
+// Any reports whether the file is wanted.
+func (w Want) Any() bool { return w.Release != 0 }
+
+// LeaseID names a lease. IDs are random, so they outlive their coordinator.
+type LeaseID uint64
+
+// Lease lets one member bring a run of pieces into the site.
+type Lease struct {
+	ID    LeaseID    `cbor:"1,keyasint"`
+	Key   source.Key `cbor:"2,keyasint"`
+	First int        `cbor:"3,keyasint,omitzero"`
+	Count int        `cbor:"4,keyasint"`
+	// From and Site name a holder in another site. Unset, the source is the origin.
+	From Addr   `cbor:"5,keyasint,omitzero"`
+	Site string `cbor:"6,keyasint,omitzero"`
+	// Audit has the member compare its doubted copy with the source's.
+	Audit bool `cbor:"7,keyasint,omitzero"`
+}
+
+// Bytes returns the length of the run.
+func (l Lease) Bytes() int64 {
+	layout := l.Key.Layout()
+	return min(layout.Offset(l.First+l.Count), layout.Size) - layout.Offset(l.First)
+}
+
+// Return ends a lease.
+type Return struct {
+	ID LeaseID `cbor:"1,keyasint"`
+	// Bytes is how much the source delivered, in Elapsed.
+	Bytes   int64         `cbor:"2,keyasint,omitzero"`
+	Elapsed time.Duration `cbor:"3,keyasint,omitzero"`
+	// Wasted bounds what the source sent that became no held piece.
+	Wasted int64 `cbor:"4,keyasint,omitzero"`
+	// Problem is set if the source failed.
+	Problem *problem.Error `cbor:"5,keyasint,omitzero"`
+}
+
+// Revoke asks for a lease back.
+type Revoke struct {
+	ID LeaseID `cbor:"1,keyasint"`
+}
+
+// Prove asks a member to hash an unproven file, because someone needs it.
+type Prove struct {
+	Key source.Key `cbor:"1,keyasint"`
+}
+
+// Introduce names peers that hold or want a file.
+type Introduce struct {
+	Key   source.Key `cbor:"1,keyasint"`
+	Peers []Addr     `cbor:"2,keyasint"`
+	// Rescue is set when the peers have what the member is starved of, so that
+	// it dials them however many neighbours it has.
+	Rescue bool `cbor:"3,keyasint,omitzero"`
+}
+
+// Notice says why a file is not moving. An empty one withdraws the last.
+type Notice struct {
+	Key     source.Key `cbor:"1,keyasint"`
+	Waiting string     `cbor:"2,keyasint,omitzero"`
+	// Problem is set if waiting cannot help.
+	Problem *problem.Error `cbor:"3,keyasint,omitzero"`
+}
+
+// Standby updates a successor's copy of what no member can report.
+type Standby struct {
+	// Reset discards the copy first.
+	Reset bool `cbor:"1,keyasint,omitzero"`
+	// Whole is set if the copy covers every member of the roster.
+	Whole    bool      `cbor:"2,keyasint,omitzero"`
+	Accounts []Account `cbor:"3,keyasint,omitempty"`
+}
+
+// Account is what a file has cost the origin. An empty one is closed.
+type Account struct {
+	Key source.Key `cbor:"1,keyasint"`
+	// Paid are the pieces that a member who is not dead may hold.
+	Paid Bits `cbor:"2,keyasint,omitempty"`
+	// Spent is the slack used up, in bytes.
+	Spent int64 `cbor:"3,keyasint,omitzero"`
+}
