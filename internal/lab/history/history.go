@@ -71,6 +71,11 @@ type File struct {
 	GitOID string `json:"git_oid,omitempty"`
 	// Bare is set for a file on a plain HTTP server, which gives no digest.
 	Bare bool `json:"bare,omitempty"`
+	// Unranged is set if a download of the file cannot be resumed.
+	Unranged bool `json:"unranged,omitempty"`
+	// Unvalidated is set if the server gives no strong validator either, so that
+	// nobody can know whether an earlier copy is still current.
+	Unvalidated bool `json:"unvalidated,omitempty"`
 }
 
 // Save writes the history to a file as JSON.

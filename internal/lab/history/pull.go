@@ -20,6 +20,8 @@ type Pull struct {
 	// Delivered is what the lab found under the destination once the pull had
 	// ended, however it ended, with the lab's own hashes.
 	Delivered []Entry `json:"delivered,omitempty"`
+	// Hashed is when the lab had read Delivered, if that was later than End.
+	Hashed time.Duration `json:"hashed,omitempty"`
 	// Sightings are the files seen at the final paths while the pull ran: one
 	// for each time that a path appeared or changed.
 	Sightings []Sighting `json:"sightings,omitempty"`

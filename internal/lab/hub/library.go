@@ -121,14 +121,15 @@ func (l *library) hash(recipes []recipe) []*blob {
 	return blobs
 }
 
-// publish makes a blob readable. The caller holds the lock.
-func (l *library) publish(b *blob, name string, bare bool) {
+// publish makes a blob readable, and returns its record. The caller holds the lock.
+func (l *library) publish(b *blob, name string) *history.File {
 	if l.blobs[b.sha256] == nil {
 		l.blobs[b.sha256] = b
 		l.files = append(l.files, history.File{SHA256: b.sha256, Size: b.size, Name: name})
 	}
 	f := &l.files[slices.IndexFunc(l.files, func(f history.File) bool { return f.SHA256 == b.sha256 })]
-	f.GitOID, f.Bare = cmp.Or(f.GitOID, b.gitOID), f.Bare || bare
+	f.GitOID = cmp.Or(f.GitOID, b.gitOID)
+	return f
 }
 
 // Commit points a branch at a new commit that holds exactly the given files.
@@ -155,7 +156,7 @@ func (l *library) Commit(repoName, branch string, files []File) (history.Release
 	fmt.Fprintln(&text, repoName, branch, len(r.revisions[branch]))
 	for i, f := range files {
 		c.entries = append(c.entries, entry{f, blobs[i]})
-		l.publish(blobs[i], repoName+"/"+f.Path, false)
+		l.publish(blobs[i], repoName+"/"+f.Path)
 		fmt.Fprintln(&text, f.Path, blobs[i].sha256)
 	}
 	c.sha = gitOID(text.String())
@@ -169,7 +170,10 @@ func (l *library) PutBare(f BareFile) {
 	b := l.hash([]recipe{f.recipe()})[0]
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.publish(b, f.Path, true)
+	record := l.publish(b, f.Path)
+	record.Bare = true
+	record.Unvalidated = f.ETag != StrongETag
+	record.Unranged = f.Unranged || record.Unvalidated
 	l.bare[f.Path] = append(l.bare[f.Path], &bareVersion{f, b})
 }
 
