@@ -1,0 +1,209 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// File is an open file of the store. Held, Durable, Claim, Layer, Path, Err and
+// Write never wait for the disk.
+type File struct {
+	store  *Store
+	key    source.Key
+	layout manifest.Layout
+	ledger ledger
+
+	ctx     context.Context // ends when the file fails or is closed; its cause says why
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	closing func() error
+
+	// One-slot signals, so that a sender never waits.
+	stalled chan struct{} // the frontier needs a piece read back
+	chained chan struct{} // the frontier has crossed the last link
+	dirty   chan struct{} // there is something to sync
+
+	// The locks, in the order in which they are taken.
+	changing sync.Mutex   // serialises sealing, repairing and closing
+	syncing  sync.Mutex   // no piece is dropped during a sync; guards named
+	writing  sync.Mutex   // makes checking a piece's owner and writing to it one step
+	swapping sync.RWMutex // guards data; held for writing together with the three above
+	mu       sync.Mutex   // guards the last group of fields; never held during I/O
+
+	named bool // the file's names are durable
+	data  disk.File
+
+	// Guarded by changing.
+	frozen bool      // data has the sealed name, and must not be written
+	stamp  disk.Info // data, as it was before it was last proven
+	record Record    // Sealed only once this process has proven it
+
+	table   *table
+	owners  map[int]*Writer // of pieces that are being written; never of a held piece
+	drops   int             // counts the times that held pieces were given up
+	durable int64           // at most table.bytes
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Err returns why the file can no longer be written or sealed, or nil: it was
+// closed, it was changed from outside, or the disk failed to keep what it had
+// accepted. Closing it and opening it again recovers what is good.
+func (f *File) Err() error { return context.Cause(f.ctx) }
+
+// fail makes err the file's lasting error, unless it has one.
+func (f *File) fail(err error) error {
+	f.stop(classify(err))
+	return f.Err()
+}
+
+// Held returns a copy of the set of verified pieces.
+func (f *File) Held() *bitset.BitSet {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.table.held.Clone()
+}
+
+// Durable returns how many bytes are verified and would survive a power cut.
+func (f *File) Durable() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.durable
+}
+
+// Claim returns the claim of a held piece.
+func (f *File) Claim(piece int) (Claim, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.table.has(piece) {
+		return Claim{}, false
+	}
+	claim := f.table.proofs[piece].Claim
+	claim.Start = f.table.start(piece, claim.Start)
+	return claim, true
+}
+
+// Layer returns the hash of each piece, zero for those that are not held.
+func (f *File) Layer() []manifest.Hash {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.table.layer()
+}
+
+// Path returns where the data is once the file is sealed.
+func (f *File) Path() string { return f.store.path(f.key, sealedSuffix) }
+
+// ReadAt implements io.ReaderAt. It fails with ErrMissing unless every byte
+// asked for is in a held piece.
+func (f *File) ReadAt(p []byte, off int64) (int, error) {
+	if off >= f.layout.Size {
+		return 0, io.EOF
+	}
+	want := p[:min(int64(len(p)), f.layout.Size-off)]
+	if !f.holds(off, off+int64(len(want))) {
+		return 0, ErrMissing
+	}
+	f.swapping.RLock()
+	n, err := f.data.ReadAt(want, off)
+	f.swapping.RUnlock()
+	switch {
+	case errors.Is(err, fs.ErrClosed):
+		return n, ErrClosed
+	case n < len(want):
+		return n, disk.Problem(err)
+	case n < len(p):
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *File) holds(from, to int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for piece := int(from / f.layout.PieceLength); f.layout.Offset(piece) < to; piece++ {
+		if !f.table.has(piece) {
+			return false
+		}
+	}
+	return from >= 0
+}
+
+// Changed reports whether someone else has removed, replaced or resized the
+// data, or written to it since it was sealed. It costs one stat. A changed file
+// should be closed and opened again.
+func (f *File) Changed() bool {
+	if errors.Is(f.Err(), ErrChanged) {
+		return true
+	}
+	if !f.changing.TryLock() {
+		return false // our own renames would show; Seal looks for itself
+	}
+	defer f.changing.Unlock()
+	info, same := f.look()
+	return !same || f.frozen && !info.Modified.Equal(f.stamp.Modified)
+}
+
+// look reports whether the data's name still leads to our inode, at its size.
+// The caller holds changing.
+func (f *File) look() (info disk.Info, same bool) {
+	suffix := partSuffix
+	if f.frozen {
+		suffix = sealedSuffix
+	}
+	info, err := f.store.fs.Stat(f.store.path(f.key, suffix))
+	return info, err == nil && info.Inode == f.stamp.Inode && info.Size == f.layout.Size
+}
+
+// Touch records that the file was used now.
+func (f *File) Touch() error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if err := f.Err(); err != nil {
+		return err
+	}
+	h, _ := f.ledger.header()
+	h.used = now()
+	f.store.remember(h.record(f.key))
+	return disk.Problem(f.ledger.putHeader(h))
+}
+
+// Close syncs the file and ends every call that is waiting on it. A file that
+// was never sealed and has no pieces leaves nothing on disk.
+func (f *File) Close() error { return f.closing() }
+
+func (f *File) close() error {
+	f.store.retire(f.key)
+	defer f.store.release(f.key, nil)
+	f.stop(ErrClosed)
+	f.workers.Wait()
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	// A commit that passed its check before the stop ends before this lock.
+	f.writing.Lock()
+	empty := !f.frozen && f.table.bytes == 0
+	f.writing.Unlock()
+
+	var err error
+	if empty {
+		err = f.store.erase(f.key)
+	} else if errors.Is(f.Err(), ErrClosed) {
+		err = f.flush()
+	}
+	f.swapping.Lock()
+	defer f.swapping.Unlock()
+	return disk.Problem(errors.Join(err, f.data.Close(), f.ledger.Close()))
+}

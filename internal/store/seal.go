@@ -1,0 +1,177 @@
+package store
+
+import (
+	"context"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// Seal proves the whole file against its key, and makes it read-only and durable
+// at Path. It fails with ErrMissing unless every piece is held, and with
+// ErrDigest, keeping the pieces, if they do not add up to the key's digest.
+//
+// Call it before every delivery. It costs one stat if nothing has touched the
+// sealed data. Otherwise it hashes the pieces again, and fails with ErrChanged
+// if they differ.
+func (f *File) Seal(ctx context.Context) (record Record, err error) {
+	err = f.change(ctx, func(ctx context.Context) error {
+		if held, _ := f.progress(); held < f.layout.Size {
+			return ErrMissing
+		}
+		if err := f.confirm(ctx); err != nil {
+			return err
+		}
+		if !f.record.Sealed {
+			if err := f.seal(ctx); err != nil {
+				return err
+			}
+		}
+		record = f.record
+		record.Modified = f.stamp.Modified
+		return nil
+	})
+	return record, err
+}
+
+// change runs do with changing held, and a context that also ends with the file.
+func (f *File) change(ctx context.Context, do func(context.Context) error) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if err := f.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(f.ctx, cancel)()
+	err := do(ctx)
+	if err != nil && f.Err() != nil {
+		return f.Err()
+	}
+	return classify(err)
+}
+
+// confirm makes sure that the data is still what was proven. Its user can write
+// to a delivered inode and forge the modification time, so any touch at all, even
+// a new link, calls for hashing.
+func (f *File) confirm(ctx context.Context) error {
+	info, same := f.look()
+	if !same {
+		return f.fail(ErrChanged)
+	}
+	if !f.frozen || info == f.stamp {
+		return nil
+	}
+	bad, err := f.findBad(ctx)
+	if err != nil {
+		return err
+	}
+	if len(bad) > 0 {
+		return f.fail(ErrChanged)
+	}
+	f.stamp = info
+	return nil
+}
+
+func (f *File) seal(ctx context.Context) error {
+	sum, err := f.awaitSum(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkDigest(ctx, f.key, f.data, sum); err != nil {
+		return err
+	}
+	var twin string
+	if !f.frozen {
+		if twin = f.store.linkTwin(ctx, sum, f.data, f.key.Size); twin != "" {
+			defer func() { _ = f.store.unlink(twin) }()
+		}
+	}
+	h := header{sum, manifest.Root(f.layout, f.Layer()), now()}
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if err := f.ledger.putHeader(h); err != nil && !f.frozen {
+		return err // only a cache, which a full disk need not refresh
+	}
+	if !f.frozen {
+		if err := f.freeze(twin); err != nil {
+			return f.fail(err)
+		}
+	} else if err := f.syncAll(); err != nil {
+		return err
+	}
+	f.record = h.record(f.key)
+	f.store.remember(f.record)
+	return nil
+}
+
+// awaitSum waits for the frontier of a complete file to cross the last link.
+func (f *File) awaitSum(ctx context.Context) (manifest.Hash, error) {
+	for {
+		f.mu.Lock()
+		sum, done := f.table.sum()
+		f.mu.Unlock()
+		if done {
+			return sum, nil
+		}
+		select {
+		case <-f.chained:
+		case <-ctx.Done():
+			return sum, ctx.Err()
+		}
+	}
+}
+
+// freeze gives the data its sealed name, or gives that name to twin instead. The
+// caller holds changing and syncing.
+func (f *File) freeze(twin string) error {
+	// Data before name: a sealed name with holes could only be repaired by a copy.
+	if err := f.syncAll(); err != nil {
+		return err
+	}
+	s, part := f.store, f.store.path(f.key, partSuffix)
+	if twin == "" {
+		if err := s.fs.Rename(part, f.Path()); err != nil {
+			return err
+		}
+		f.frozen = true
+		if err := f.data.Freeze(); err != nil {
+			return err
+		}
+	} else if err := f.becomeTwin(twin); err != nil {
+		return err
+	}
+	if err := s.fs.SyncDir(s.content); err != nil {
+		return err
+	}
+	// The old data goes only once its replacement is durable.
+	if err := s.unlink(part); err != nil {
+		return err
+	}
+	var err error
+	f.stamp, err = f.data.Stat()
+	return err
+}
+
+func (f *File) becomeTwin(twin string) error {
+	if err := f.store.fs.Rename(twin, f.Path()); err != nil {
+		return err
+	}
+	f.frozen = true
+	data, err := f.store.fs.Open(f.Path(), disk.Read)
+	if err != nil {
+		return err
+	}
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.swap(data)
+	return nil
+}
+
+// swap replaces the data. The caller holds changing, syncing and writing.
+func (f *File) swap(data disk.File) {
+	f.swapping.Lock()
+	defer f.swapping.Unlock()
+	_ = f.data.Close() // what matters in it is also in the new data
+	f.data = data
+}

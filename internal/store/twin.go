@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"io"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// twins returns the keys that were sealed with the given content. Their data is
+// unproven.
+func (s *Store) twins(sum manifest.Hash, size int64) (keys []source.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, r := range s.records {
+		if r.Sealed && r.SHA256 == sum && key.Size == size {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// borrow gives a key that has no data the data and claims of a twin, to be proven
+// like any others, and reports whether it did.
+func (s *Store) borrow(key source.Key) bool {
+	if key.Kind != source.SHA256 {
+		return false
+	}
+	for _, twin := range s.twins(key.Digest, key.Size) {
+		from, err := s.fs.Open(s.path(twin, ledgerSuffix), disk.Read)
+		if err != nil {
+			continue
+		}
+		claims, _ := ledger{from}.claims(key.Layout().Pieces())
+		_ = from.Close()
+		if s.writeLedger(key, header{used: now()}, claims) == nil &&
+			s.fs.Link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// linkTwin returns a temporary link to sealed data with the very bytes of data,
+// or "" if there is none. Keeping the older inode keeps its deliveries shared too.
+func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) string {
+	for _, twin := range s.twins(sum, size) {
+		temp := s.tempPath()
+		if s.fs.Link(s.path(twin, sealedSuffix), temp) == nil && s.equal(ctx, temp, data, size) {
+			return temp
+		}
+		_ = s.unlink(temp)
+	}
+	return ""
+}
+
+// equal reports whether the file at path has exactly the bytes of data, durably.
+func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size int64) bool {
+	other, err := s.fs.Open(path, disk.Read)
+	if err != nil {
+		return false
+	}
+	defer other.Close()
+	before, err := other.Stat()
+	if err != nil || before.Size != size ||
+		stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) != nil {
+		return false
+	}
+	after, err := other.Stat()
+	return err == nil && after == before && other.Sync() == nil
+}
+
+// writeLedger writes and syncs the whole ledger of a key that is not open.
+func (s *Store) writeLedger(key source.Key, h header, claims []Claim) error {
+	file, err := s.fs.Open(s.path(key, ledgerSuffix), disk.Update)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := (ledger{file}).putClaims(claims); err != nil {
+		return err
+	}
+	if err := (ledger{file}).putHeader(h); err != nil {
+		return err
+	}
+	return file.Sync()
+}
