@@ -51,7 +51,7 @@ func URLKey(url, etag string, size int64) (Key, error) {
 	if err != nil {
 		return Key{}, err
 	}
-	if !StrongETag(etag) {
+	if etag = strings.Trim(etag, " \t"); !StrongETag(etag) {
 		return Key{}, fmt.Errorf("%q is not a strong ETag", etag)
 	}
 	named := fmt.Appendf(nil, "d4:etag%d:%s3:url%d:%se", len(etag), etag, len(url), url)
