@@ -36,6 +36,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand()
+	root.AddCommand(newHashCommand(), newTorrentCommand())
 	return root
 }

@@ -78,6 +78,23 @@ func Release(ctx context.Context, folder string, opts Options) (manifest.Release
 	return manifest.NewRelease(files)
 }
 
+// Torrent returns the manifest that is encoded in a file.
+func Torrent(path string) (manifest.Manifest, error) {
+	if _, err := examine(path, ""); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, refuse(path, err)
+	}
+	defer file.Close()
+	m, _, err := manifest.Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("%q: %w", path, err)
+	}
+	return m, nil
+}
+
 // ErrChanged marks a file that was written, added or removed during a scan.
 var ErrChanged = errors.New("changed while it was being read; try again once nothing is writing to it")
 

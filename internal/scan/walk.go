@@ -79,7 +79,7 @@ func examine(location, path string) (Entry, error) {
 	case err != nil:
 		return Entry{}, refuse(location, err)
 	case stat.Mode&unix.S_IFMT != unix.S_IFREG:
-		return Entry{}, refuse(location, errors.New("only a regular file can be hashed, not a pipe, socket or device"))
+		return Entry{}, refuse(location, errors.New("not a regular file; pipes, sockets and devices have no identifier"))
 	case stat.Size > manifest.MaxSize:
 		return Entry{}, refuse(location, errors.New("a file may have at most 4 TiB"))
 	}
