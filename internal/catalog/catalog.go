@@ -76,28 +76,34 @@ func (c *Catalog) merge(at address, news record) (record, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	shelf := c.shelf(at.shelf)
-	old, ok := c.read(at)
+	stored, ok := c.read(at)
 	if !ok {
 		return news, true
 	}
-	merged := old.merge(news)
-	if !bytes.Equal(encode(old.timeless()), encode(merged.timeless())) {
+	known := stored
+	s, summarised := shelf[at]
+	if summarised {
+		known.Listing.Taken, known.Revisions = s.taken, s.revisions
+	}
+	merged := known.merge(news)
+	if !summarised || !same(stored.timeless(), merged.timeless()) {
 		return merged, true
 	}
-	// Only the times moved. They matter on disk only if they change a ranking.
+	// Only the times moved, as they do with every lookup. They stay in memory
+	// unless the disk would rank another commit first.
 	for revision := range news.Revisions {
-		for other, s := range shelf {
-			if taken, ok := s.revisions[revision]; ok && other != at && !taken.Before(old.Revisions[revision]) {
-				return merged, !bytes.Equal(encode(old), encode(merged))
+		for other, rival := range shelf {
+			if taken, ok := rival.revisions[revision]; ok && other != at && !taken.Before(stored.Revisions[revision]) {
+				return merged, !same(stored, merged)
 			}
 		}
 	}
-	if s, ok := shelf[at]; ok {
-		s.revisions = merged.Revisions
-		shelf[at] = s
-	}
+	s.taken, s.revisions = merged.Listing.Taken, merged.Revisions
+	shelf[at] = s
 	return merged, false
 }
+
+func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }
 
 // Recall returns the newest listing of target that credential's holder may see.
 //

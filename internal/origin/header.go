@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -97,9 +98,10 @@ func parseContentRange(text string) (contentRange, bool) {
 }
 
 // strongETag returns a response's ETag, or "" if it has none that promises
-// identical bytes.
+// identical bytes and can travel in a listing.
 func strongETag(h http.Header) string {
-	if tag := h.Get("ETag"); source.StrongETag(tag) {
+	const maxLength = 1 << 10
+	if tag := h.Get("ETag"); source.StrongETag(tag) && len(tag) <= maxLength && utf8.ValidString(tag) {
 		return tag
 	}
 	return ""

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -51,15 +52,35 @@ type revision struct {
 
 func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known *source.Listing) (source.Listing, error) {
 	r := request{token: token, subject: repo + "@" + name, missing: problem.RepoNotFound}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tree := sync.OnceValues(func() ([]source.Entry, error) { return c.tree(ctx, r, repo, name) })
+	if isObjectName(name) && (known == nil || known.Commit != name) {
+		// A commit's tree need not wait for the pin. A branch's must: the tree does
+		// not say which commit it is of, and the branch may move in between.
+		var early sync.WaitGroup
+		early.Go(func() { _, _ = tree() })
+		defer func() { cancel(); early.Wait() }()
+	}
 	rev, err := c.pin(ctx, r, repo, name)
 	if err != nil {
 		return source.Listing{}, err
 	}
+
 	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: time.Now()}
-	if rev.listedBy(known, repo) {
+	switch {
+	case rev.listedBy(known, repo):
 		listing.Files = slices.Clone(known.Files)
-	} else if listing.Files, err = c.tree(ctx, r, repo, rev); err != nil {
+	case name == rev.Commit:
+		listing.Files, err = tree()
+	default:
+		listing.Files, err = c.tree(ctx, r, repo, rev.Commit)
+	}
+	if err != nil {
 		return source.Listing{}, err
+	}
+	if !rev.within(listing.Files) {
+		return source.Listing{}, r.garbled("a listing that lacks some of the commit's files")
 	}
 	if listing.Private, err = c.restricted(ctx, listing, rev, token); err != nil {
 		return source.Listing{}, err

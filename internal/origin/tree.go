@@ -37,8 +37,8 @@ type treeEntry struct {
 }
 
 // tree returns every file of a commit, sorted by path.
-func (c *Client) tree(ctx context.Context, r request, repo string, rev revision) (_ []source.Entry, err error) {
-	if r.url, err = c.apiURL(repo, "tree", rev.Commit); err != nil {
+func (c *Client) tree(ctx context.Context, r request, repo, commit string) (_ []source.Entry, err error) {
+	if r.url, err = c.apiURL(repo, "tree", commit); err != nil {
 		return nil, err
 	}
 	r.url.RawQuery = "recursive=true&expand=false"
@@ -57,7 +57,7 @@ func (c *Client) tree(ctx context.Context, r request, repo string, rev revision)
 		}
 		target, more := nextLink(header)
 		if !more {
-			return list.finish(r, rev)
+			return list.finish(r)
 		}
 		if r.url, err = r.url.Parse(target); err != nil || !c.onHub(r.url) {
 			return nil, r.hostile("its next page is on another host, and a mirror must rewrite Link headers")
@@ -97,14 +97,11 @@ func (l *fileList) add(page []treeEntry) error {
 }
 
 // finish checks what can only be checked of the whole list.
-func (l *fileList) finish(r request, rev revision) ([]source.Entry, error) {
+func (l *fileList) finish(r request) ([]source.Entry, error) {
 	slices.SortFunc(l.files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	paths := make([]string, len(l.files))
 	for i, file := range l.files {
 		paths[i] = file.Path
-	}
-	if !rev.within(l.files) {
-		return nil, r.garbled("a listing that lacks some of the commit's files")
 	}
 	if len(paths) == 0 {
 		return nil, r.fail(problem.FileNotFound, "the revision has no files; check that the upload has finished")

@@ -1,0 +1,136 @@
+package origin
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+func plainFile(path string, size int64) string {
+	return fmt.Sprintf(`{"type":"file","path":%q,"size":%d,"oid":%q}`, path, size, commit)
+}
+
+func lfsFile(digest string) string {
+	return fmt.Sprintf(`{"type":"file","path":"a","size":9,"oid":%q,"lfs":{"oid":%q,"size":9}}`, commit, digest)
+}
+
+func page(entries ...string) string { return "[" + strings.Join(entries, ",") + "]" }
+
+// scriptedHub lists one file, "a", in its revision, and says nothing of privacy.
+func scriptedHub(t *testing.T, tree, resolve http.HandlerFunc) *Client {
+	mux := http.NewServeMux()
+	mux.Handle("/mirror/api/models/org/model/revision/main", answer(200, `{"sha":"`+commit+`","siblings":[{"rfilename":"a"}]}`))
+	mux.Handle("/mirror/api/models/org/model/tree/"+commit, tree)
+	mux.Handle("/mirror/org/model/resolve/"+commit+"/a", resolve)
+	return newClient(t, serve(t, mux.ServeHTTP)+"/mirror/")
+}
+
+func TestHostileListings(t *testing.T) {
+	elsewhere := serve(t, func(http.ResponseWriter, *http.Request) { t.Error("a link to another host was followed") })
+	a := plainFile("a", 1)
+	longPaths := page(strings.Repeat(plainFile(strings.Repeat("a", 1<<20), 1)+",", 2) + a)
+	for name, test := range map[string]struct {
+		tree http.HandlerFunc
+		want problem.Kind
+	}{
+		"sound":             {answer(200, page(a, `{"type":"directory","path":"d"}`)), ""},
+		"parent":            {answer(200, page(a, plainFile("../b", 1))), problem.Invalid},
+		"absolute":          {answer(200, page(a, plainFile("/etc/b", 1))), problem.Invalid},
+		"duplicate":         {answer(200, page(a, a)), problem.Invalid},
+		"file as folder":    {answer(200, page(a, plainFile("a/b", 1))), problem.Invalid},
+		"negative size":     {answer(200, page(plainFile("a", -1))), problem.Invalid},
+		"huge size":         {answer(200, page(plainFile("a", source.MaxSize+1))), problem.Invalid},
+		"no size":           {answer(200, page(`{"type":"file","path":"a","oid":"`+commit+`"}`)), problem.Invalid},
+		"bad digest":        {answer(200, page(lfsFile("beef"))), problem.Invalid},
+		"masked digest":     {answer(200, page(lfsFile(strings.Repeat("*", 64)))), problem.Denied},
+		"lost file":         {answer(200, page(plainFile("b", 1))), problem.Unavailable},
+		"no files":          {answer(200, page()), problem.FileNotFound},
+		"web page":          {answer(200, "<html>"), problem.Unavailable},
+		"cut":               {answer(200, page(a), "Content-Length", "9999"), problem.Unavailable},
+		"oversized":         {answer(200, strings.Repeat(" ", maxAnswerSize+1)), problem.Invalid},
+		"next is elsewhere": {answer(200, page(a), "Link", "<"+elsewhere+`>; rel="next"`), problem.Invalid},
+		"next is itself":    {answer(200, page(), "Link", `<?again>; rel="next"`), problem.Invalid},
+		"endless paths":     {answer(200, longPaths, "Link", `<?again>; rel="next"`), problem.Invalid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, err := scriptedHub(t, test.tree, serveContent).Lookup(t.Context(), repo, token, nil)
+			wantKind(t, err, test.want)
+		})
+	}
+}
+
+func TestCommitMustBeAnObjectName(t *testing.T) {
+	c := newClient(t, serve(t, answer(200, `{"sha":"../../elsewhere"}`)))
+	_, err := c.Lookup(t.Context(), repo, "", nil)
+	wantKind(t, err, problem.Unavailable)
+}
+
+func TestSilentMirrorIsPrivateUnlessItServesAnyone(t *testing.T) {
+	for status, private := range map[int]bool{200: false, 401: true, 503: true} {
+		c := scriptedHub(t, answer(200, page(plainFile("a", 1))), func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") == "" {
+				w.WriteHeader(status)
+			}
+		})
+		if l := lookup(t, c, repo); l.Private != private {
+			t.Errorf("status %d to strangers: Private = %v", status, l.Private)
+		}
+	}
+}
+
+func TestProbeOfAnEndlessBodyEnds(t *testing.T) {
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		answer(200, "", "ETag", `"v1"`, "Content-Length", fmt.Sprint(1<<40))(w, r)
+		for chunk := make([]byte, 1<<10); r.Context().Err() == nil; {
+			_, _ = w.Write(chunk)
+		}
+	})
+	if file := lookup(t, newClient(t, ""), source.Target{URL: server}).Files[0]; !file.Unranged || file.Key.Size != 1<<40 {
+		t.Errorf("got %+v", file)
+	}
+}
+
+func TestFileName(t *testing.T) {
+	for path, want := range map[string]string{
+		"/a/b.bin?c/d": "b.bin",
+		"/a%20b":       "a b",
+		"/..%2F..%2Fa": "a",
+		"/a%5Cb%0A":    "a_b_",
+		"/%2E%2E":      fallbackName,
+		"/.git":        fallbackName,
+		"/a/":          fallbackName,
+		"":             fallbackName,
+	} {
+		u, err := url.Parse("http://host" + path)
+		must(t, err)
+		if got := fileName(u); got != want {
+			t.Errorf("fileName(%q) = %q, want %q", path, got, want)
+		}
+	}
+}
+
+func FuzzTreePage(f *testing.F) {
+	f.Add(page(plainFile("b/c", 1), lfsFile(strings.Repeat("0a", 32))))
+	f.Add(page(`{"type":"file","lfs":{}}`, "null"))
+	f.Fuzz(func(t *testing.T, text string) {
+		var entries []treeEntry
+		var list fileList
+		if json.Unmarshal([]byte(text), &entries) != nil || list.add(entries) != nil {
+			return
+		}
+		files, _ := list.finish(request{})
+		for _, file := range files {
+			if !file.Key.Valid() || manifest.CheckPath(file.Path) != nil {
+				t.Errorf("accepted %+v", file)
+			}
+		}
+	})
+}
