@@ -25,7 +25,7 @@ type view interface {
 }
 
 // Display is a pull.Observer that shows what it hears. It must be ended with
-// Succeed or Fail.
+// either Succeed or Close.
 type Display struct {
 	began   time.Time
 	stop    chan struct{}
@@ -108,8 +108,8 @@ func (d *Display) Placed(f pull.File) {
 // Succeed ends the display of a finished pull.
 func (d *Display) Succeed(r pull.Result) { d.end(&r) }
 
-// Fail ends the display of an unfinished pull, and says what it lacks and why.
-func (d *Display) Fail() (lacking string) { return d.end(nil).lacking() }
+// Close ends the display without a result, and says what the pull lacks and why.
+func (d *Display) Close() (lacking string) { return d.end(nil).lacking() }
 
 func (d *Display) end(r *pull.Result) frame {
 	close(d.stop)

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"github.com/kettle-swarm/kettle/internal/deliver"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/status"
@@ -38,7 +39,7 @@ type File struct {
 	Size  int64         `json:"size"`
 	ID    manifest.Hash `json:"id"`
 	// Method says how it got there from the node's copy.
-	Method string `json:"method"`
+	Method deliver.Method `json:"method"`
 }
 
 // Result is a finished pull.
