@@ -8,10 +8,15 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -22,27 +27,37 @@ type Credential = [16]byte
 
 // Catalog is a folder of listings. It is safe for concurrent use, by one process.
 type Catalog struct {
+	fs  disk.FS
 	dir string
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held
 	// across fsync, so that a busy disk does not hold up Recall.
 	writing sync.Mutex
 
-	// mu guards the fields below, and which file each record's name refers to.
+	// whole is set once every shelf has been read.
+	whole atomic.Bool
+
+	// mu guards shelves, and which file each record's name refers to.
 	mu sync.Mutex
 	// shelves summarises the records of each shelf that has been read so far.
 	shelves map[string]map[address]summary
-	// whole is set once every shelf has been read.
-	whole bool
 }
 
 // Open returns the catalog in dir, creating the folder if need be. It reads
 // nothing until it is asked.
 func Open(dir string) (*Catalog, error) {
-	if err := makeDir(dir); err != nil {
-		return nil, diskProblem(err)
+	if err := os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700); err != nil {
+		return nil, disk.Problem(err)
 	}
-	return &Catalog{dir: dir, shelves: map[string]map[address]summary{}}, nil
+	return openOn(disk.OS{}, filepath.Clean(dir))
+}
+
+func openOn(filesystem disk.FS, dir string) (*Catalog, error) {
+	c := &Catalog{fs: filesystem, dir: dir, shelves: map[string]map[address]summary{}}
+	if err := c.makeDir(dir); err != nil {
+		return nil, disk.Problem(err)
+	}
+	return c, nil
 }
 
 // Save durably remembers that target meant l to the holder of credential. It
@@ -68,7 +83,7 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 	if !changed {
 		return nil
 	}
-	return diskProblem(c.write(at, merged))
+	return disk.Problem(c.write(at, merged))
 }
 
 // merge returns the stored record with news added, and whether it is worth writing.
@@ -110,11 +125,11 @@ func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }
 // For an identifier it returns just the release or the file so named. A single
 // file takes its base name as its path, and loses its origin if that moves it.
 func (c *Catalog) Recall(target source.Target, credential Credential) (source.Listing, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if target.Repo == "" && target.URL == "" {
 		return c.recallID(target.ID, credential)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	revision := revisionOf(target)
 	shelf := c.shelf(shelfOf(target.Repo, target.URL))
 	for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.names(revision) }) {
@@ -128,6 +143,8 @@ func (c *Catalog) Recall(target source.Target, credential Credential) (source.Li
 
 func (c *Catalog) recallID(id manifest.Hash, credential Credential) (best source.Listing, ok bool) {
 	c.readShelves()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, shelf := range c.shelves {
 		for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.taken, s.mayHold(id) }) {
 			r, readable := c.read(found.at)
@@ -167,10 +184,10 @@ func (c *Catalog) Forget(item Item) error {
 	c.mu.Lock()
 	err := c.remove(item.at)
 	c.mu.Unlock()
-	if os.IsNotExist(err) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return diskProblem(err)
+		return disk.Problem(err)
 	}
-	return diskProblem(c.tidy(item.at.shelf))
+	return disk.Problem(c.tidy(item.at.shelf))
 }

@@ -2,22 +2,25 @@ package catalog
 
 import (
 	"errors"
-	"os"
+	"io"
+	"io/fs"
 	"path/filepath"
-	"syscall"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/disk"
 )
 
 // draftName is where the next record is written before it takes its place. There
 // is one writer at a time, so crashes leave one draft at most.
 const draftName = "draft"
 
+// maxRecordSize is more than the largest listing needs. A longer file is damaged.
+const maxRecordSize = 1 << 30
+
 func (c *Catalog) path(at address) string { return filepath.Join(c.dir, at.shelf, at.name) }
 
 // read returns a stored record, or removes it if it is damaged. c.mu is held.
 func (c *Catalog) read(at address) (record, bool) {
-	file, err := os.ReadFile(c.path(at))
+	file, err := c.readFile(c.path(at))
 	if err != nil {
 		return record{}, false
 	}
@@ -33,8 +36,8 @@ func (c *Catalog) read(at address) (record, bool) {
 
 // remove deletes a record. c.mu is held.
 func (c *Catalog) remove(at address) error {
-	err := os.Remove(c.path(at))
-	if err == nil || os.IsNotExist(err) {
+	err := c.fs.Remove(c.path(at))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		delete(c.shelves[at.shelf], at)
 	}
 	return err
@@ -43,27 +46,27 @@ func (c *Catalog) remove(at address) error {
 // write replaces a record, atomically and durably. c.writing is held.
 func (c *Catalog) write(at address, r record) error {
 	draft, folder := filepath.Join(c.dir, draftName), filepath.Join(c.dir, at.shelf)
-	if err := makeDir(folder); err != nil {
+	if err := c.makeDir(folder); err != nil {
 		return err
 	}
-	if err := writeSynced(draft, encode(r)); err != nil {
-		return errors.Join(err, os.RemoveAll(draft))
+	if err := c.writeDraft(draft, encode(r)); err != nil {
+		return err
 	}
 	if err := c.publish(draft, at, summarise(r)); err != nil {
 		return err
 	}
-	return syncDir(folder)
+	return c.fs.SyncDir(folder)
 }
 
 func (c *Catalog) publish(draft string, at address, s summary) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	shelf := c.shelf(at.shelf)
-	if err := os.Rename(draft, c.path(at)); err != nil {
+	if err := c.fs.Rename(draft, c.path(at)); err != nil {
 		return err
 	}
 	if shelf == nil {
-		c.whole = false // the shelf could not be read: try again when asked
+		c.whole.Store(false) // the shelf could not be read: try again when asked
 		return nil
 	}
 	shelf[at] = s
@@ -74,53 +77,48 @@ func (c *Catalog) publish(draft string, at address, s summary) error {
 // empty. c.writing is held.
 func (c *Catalog) tidy(shelf string) error {
 	folder := filepath.Join(c.dir, shelf)
-	if err := syncDir(folder); err != nil {
+	if err := c.fs.SyncDir(folder); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if os.Remove(folder) == nil {
+	if c.fs.Remove(folder) == nil {
 		delete(c.shelves, shelf)
 	}
 	return nil
 }
 
 // makeDir durably creates a folder that only its owner can read.
-func makeDir(dir string) error {
-	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+func (c *Catalog) makeDir(dir string) error {
+	if err := c.fs.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
 		return nil
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	} else if err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(dir))
+	return c.fs.SyncDir(filepath.Dir(dir))
 }
 
-func writeSynced(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func (c *Catalog) readFile(path string) ([]byte, error) {
+	f, err := c.fs.Open(path, disk.Read)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.NewSectionReader(f, 0, maxRecordSize))
+}
+
+// writeDraft durably writes a new file. An old draft is removed and not reused:
+// after a power cut it may be a second name for a record.
+func (c *Catalog) writeDraft(path string, data []byte) error {
+	if err := c.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f, err := c.fs.Open(path, disk.Update)
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil {
+	if _, err = f.WriteAt(data, 0); err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-func diskProblem(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
-		return problem.New(problem.NoSpace, "cannot update the catalog: %v; free some space in the data folder", err)
-	}
-	return problem.New(problem.Disk, "cannot update the catalog: %v; check the data folder's permissions and disk", err)
 }

@@ -84,12 +84,13 @@ func TestNewerFormatIsLeftAlone(t *testing.T) {
 
 func TestFailedSaveKeepsTheOldRecord(t *testing.T) {
 	c, _ := saved(t)
-	must(t, os.Mkdir(filepath.Join(c.dir, draftName), 0o700))
+	must(t, os.MkdirAll(filepath.Join(c.dir, draftName, "obstacle"), 0o700))
 	l, ids := seal(listing(1, 10), 2)
 	if err := c.Save(branch, nobody, l, ids); !problem.Is(err, problem.Disk) {
 		t.Fatalf("got %v", err)
 	}
 	recalls(t, c, branch, nobody, listing(1, 10))
+	must(t, os.RemoveAll(filepath.Join(c.dir, draftName)))
 	must(t, c.Save(branch, nobody, l, ids))
 	recalls(t, c, branch, nobody, l)
 }

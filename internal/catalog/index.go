@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -103,13 +102,13 @@ func (c *Catalog) shelf(name string) map[address]summary {
 	if shelf, ok := c.shelves[name]; ok {
 		return shelf
 	}
-	files, err := os.ReadDir(filepath.Join(c.dir, name))
+	files, err := c.fs.List(filepath.Join(c.dir, name))
 	if err != nil {
 		return nil
 	}
 	shelf := make(map[address]summary, len(files))
 	for _, file := range files {
-		at := address{shelf: name, name: file.Name()}
+		at := address{shelf: name, name: file}
 		if r, ok := c.read(at); ok {
 			shelf[at] = summarise(r)
 		}
@@ -118,14 +117,17 @@ func (c *Catalog) shelf(name string) map[address]summary {
 	return shelf
 }
 
-// readShelves makes c.shelves cover the whole catalog. c.mu is held.
+// readShelves makes c.shelves cover the whole catalog. It takes c.mu for one
+// shelf at a time, so that recalls by name go on meanwhile.
 func (c *Catalog) readShelves() {
-	if c.whole {
+	if c.whole.Load() {
 		return
 	}
-	folders, err := os.ReadDir(c.dir)
+	folders, err := c.fs.List(c.dir)
 	for _, folder := range folders {
-		c.shelf(folder.Name())
+		c.mu.Lock()
+		c.shelf(folder)
+		c.mu.Unlock()
 	}
-	c.whole = err == nil
+	c.whole.Store(err == nil)
 }

@@ -40,9 +40,9 @@ func (c *Catalog) All() iter.Seq[Item] {
 }
 
 func (c *Catalog) everything() []match {
+	c.readShelves()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readShelves()
 	all := map[address]summary{}
 	for _, shelf := range c.shelves {
 		maps.Copy(all, shelf)
