@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
 )
 
 const (
@@ -110,22 +112,28 @@ func (f *File) syncAll() error {
 		return err
 	}
 	held, _ := f.progress()
-	err := errors.Join(f.data.Sync(), f.ledger.Sync())
+	err := errors.Join(syncFile(f.data), syncFile(f.ledger))
 	if err == nil && !f.named {
 		err = f.store.fs.SyncDir(f.store.content)
 	}
 	if err != nil {
-		// A second sync would report success without saving what the first one
-		// lost. So the file stays failed, and the next Open must read the disk.
-		err = classify(err)
-		f.stop(err)
-		f.data.Evict()
-		f.ledger.Evict()
-		return err
+		// A second sync would report success without saving what the first lost.
+		_ = f.fail(err)
+		return classify(err)
 	}
 	f.named = true
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.durable = held
 	return nil
+}
+
+// syncFile syncs a file. What a failure leaves only in the cache is evicted, so
+// that the next Open does not find it there and take it to be saved.
+func syncFile(file disk.File) error {
+	err := file.Sync()
+	if err != nil {
+		file.Evict()
+	}
+	return err
 }

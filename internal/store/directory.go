@@ -107,6 +107,13 @@ func (s *Store) takeInventory() error {
 	if err != nil {
 		return err
 	}
+	// A killed process may have left a seal's rename in the cache. It must not be
+	// undone after a twin has linked to its data.
+	if len(names) > 0 {
+		if err := s.fs.SyncDir(s.content); err != nil {
+			return err
+		}
+	}
 	present := map[string]bool{}
 	for _, name := range names {
 		present[name] = true

@@ -22,7 +22,7 @@ const maxGitBlob = 64 << 20
 // it is small, then for each extra key. They all share one inode.
 //
 // A key that is open is completed and sealed through its File, so whoever has it
-// open should look at Held afterwards.
+// open should look at Held and Err afterwards.
 func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Key) ([]Record, error) {
 	before, err := src.Stat()
 	if err != nil {
@@ -172,9 +172,10 @@ func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 		if f == nil {
 			break
 		}
-		if err := f.fill(ctx, in); !errors.Is(err, ErrClosed) {
+		if err := f.fill(ctx, in); err == nil || f.Err() == nil {
 			return err
 		}
+		_ = f.Close() // it has failed for good, and its owner will find that in Err
 	}
 	defer s.release(key, nil)
 	// Claims first: recovery prefers sealed data, and must be able to prove it.

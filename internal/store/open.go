@@ -83,10 +83,14 @@ func (f *File) openFiles() (err error) {
 	if err == nil {
 		f.stamp, err = f.data.Stat()
 	}
-	if err == nil && f.frozen && !f.stamp.ReadOnly && f.stamp.Links == 1 {
-		_ = f.data.Freeze() // a crash cut the seal short; at worst deliveries are copies
-		f.stamp, err = f.data.Stat()
+	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
+		return err
 	}
+	// A crash cut the seal short. At worst, deliveries will be copies.
+	if s.fs.SyncDir(s.content) == nil {
+		_ = f.data.Freeze()
+	}
+	f.stamp, err = f.data.Stat()
 	return err
 }
 
@@ -120,18 +124,21 @@ func (f *File) resetHeader() error {
 	return f.ledger.putHeader(h)
 }
 
-// recover builds the table from what is on disk.
+// recover builds the table from what is on disk, and makes it durable.
 func (f *File) recover(ctx context.Context) (err error) {
 	h, headed := f.ledger.header()
 	claims, intact := f.ledger.claims(f.layout.Pieces())
 	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
-	if unclaimed && (f.frozen || !headed || !intact) {
+	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
 		f.table = f.salvage(ctx, h)
 	}
-	if f.table == nil {
-		if f.table, err = prove(ctx, f.data, f.layout, claims); err != nil {
-			return err
-		}
+	if f.table != nil {
+		err = f.ledger.putClaims(f.table.claims())
+	} else {
+		f.table, err = prove(ctx, f.data, f.layout, claims)
+	}
+	if err != nil {
+		return err
 	}
 	switch {
 	case !f.frozen:
@@ -161,7 +168,6 @@ func (f *File) salvage(ctx context.Context, h header) *table {
 	if err != nil || checkDigest(ctx, f.key, f.data, sum) != nil || f.key.Kind == source.URL && sum != h.sum {
 		return nil
 	}
-	_ = f.ledger.putClaims(t.claims()) // failing that, the next Open salvages again
 	return t
 }
 

@@ -90,8 +90,9 @@ func (f *File) seal(ctx context.Context) error {
 	h := header{sum, manifest.Root(f.layout, f.Layer()), now()}
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
-	if err := f.ledger.putHeader(h); err != nil && !f.frozen {
-		return err // only a cache, which a full disk need not refresh
+	old, _ := f.ledger.header()
+	if err := f.ledger.putHeader(h); err != nil && (old.sum != h.sum || old.root != h.root) {
+		return err // but a full disk need not stop a file that was sealed before
 	}
 	if !f.frozen {
 		if err := f.freeze(twin); err != nil {
@@ -135,21 +136,23 @@ func (f *File) freeze(twin string) error {
 			return err
 		}
 		f.frozen = true
-		if err := f.data.Freeze(); err != nil {
-			return err
-		}
 	} else if err := f.becomeTwin(twin); err != nil {
 		return err
 	}
 	if err := s.fs.SyncDir(s.content); err != nil {
 		return err
 	}
-	// The old data goes only once its replacement is durable.
-	if err := s.unlink(part); err != nil {
-		return err
-	}
+	// Only now can a power cut not bring the old name back, to data that is
+	// read-only, or gone.
 	var err error
-	f.stamp, err = f.data.Stat()
+	if twin == "" {
+		err = f.data.Freeze()
+	} else {
+		err = s.unlink(part)
+	}
+	if err == nil {
+		f.stamp, err = f.data.Stat()
+	}
 	return err
 }
 

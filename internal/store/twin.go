@@ -69,7 +69,7 @@ func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size i
 		return false
 	}
 	after, err := other.Stat()
-	return err == nil && after == before && other.Sync() == nil
+	return err == nil && after == before && syncFile(other) == nil
 }
 
 // writeLedger writes and syncs the whole ledger of a key that is not open.
@@ -85,5 +85,5 @@ func (s *Store) writeLedger(key source.Key, h header, claims []Claim) error {
 	if err := (ledger{file}).putHeader(h); err != nil {
 		return err
 	}
-	return file.Sync()
+	return syncFile(file)
 }
