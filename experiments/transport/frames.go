@@ -43,7 +43,8 @@ func receiveFrames(addr string, dst sink) {
 
 // A link carries frames in the way that -mode chooses.
 type link struct {
-	stream net.Conn
+	stream net.Conn // carries requests
+	frames net.Conn
 	under  *underlay
 	buf    []byte
 	aead   cipher.AEAD // in sealed mode only
@@ -53,12 +54,12 @@ type link struct {
 func newLink(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *link {
 	l := &link{under: &underlay{Conn: raw, reader: raw}, buf: make([]byte, *frame+tagSize)}
 	if *mode == "plain" {
-		l.stream = raw
+		l.stream, l.frames = raw, raw
 		return l
 	}
 	conn := secure(l.under, tlsConfig())
 	check(conn.Handshake())
-	l.stream = conn
+	l.stream, l.frames = conn, conn
 	switch *mode {
 	case "buffered":
 		l.under.reader = bufio.NewReaderSize(raw, *frame)
@@ -66,7 +67,7 @@ func newLink(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *link {
 		// Not a protocol to use: it bounds what leaving TLS records could save.
 		state := conn.ConnectionState()
 		key := must(state.ExportKeyingMaterial("frames", nil, 16))
-		l.stream, l.aead = raw, must(cipher.NewGCM(must(aes.NewCipher(key))))
+		l.frames, l.aead = raw, must(cipher.NewGCM(must(aes.NewCipher(key))))
 	}
 	return l
 }
@@ -82,14 +83,14 @@ func (l *link) send(data []byte) {
 	}
 	l.under.corked = *mode == "corked" || *mode == "buffered"
 	parts := net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(data))), data}
-	must(parts.WriteTo(l.stream))
+	must(parts.WriteTo(l.frames))
 	l.under.flush()
 }
 
 func (l *link) receive() []byte {
-	must(io.ReadFull(l.stream, l.buf[:headerSize]))
+	must(io.ReadFull(l.frames, l.buf[:headerSize]))
 	data := l.buf[:binary.BigEndian.Uint32(l.buf)]
-	must(io.ReadFull(l.stream, data))
+	must(io.ReadFull(l.frames, data))
 	if l.aead != nil {
 		return must(l.aead.Open(data[:0], l.nextNonce(), data, nil))
 	}
