@@ -54,8 +54,8 @@ func Leaves(dst [][32]byte, data []byte) {
 	fastest.leaves(dst, data)
 }
 
-// AdvanceLeaves does the work of both Advance and Leaves. On a CPU with the SHA
-// extensions it costs little more than Advance alone.
+// AdvanceLeaves does the work of both Advance and Leaves. With the SHA extensions
+// it makes one pass, in which the two share their message schedule.
 func AdvanceLeaves(s State, dst [][32]byte, data []byte) State {
 	requireBlocks(data)
 	return fastest.advanceLeaves(s, dst, data)

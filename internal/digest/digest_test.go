@@ -9,7 +9,7 @@ import (
 // noise returns n bytes that depend on seed alone.
 func noise(seed byte, n int) []byte {
 	data := make([]byte, n)
-	rand.NewChaCha8([32]byte{seed}).Read(data)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
 	return data
 }
 

@@ -31,14 +31,29 @@ func (h *PieceHasher) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// Advance adds p as Write does, and returns digest.Advance(s, p). For whole
+// blocks that can be cheaper than doing one after the other.
+func (h *PieceHasher) Advance(s digest.State, p []byte) digest.State {
+	if h.filled > 0 || len(p)%BlockLength != 0 {
+		h.add(p)
+		return digest.Advance(s, p)
+	}
+	return digest.AdvanceLeaves(s, h.grow(len(p)/BlockLength), p)
+}
+
+// grow returns room for n more leaves.
+func (h *PieceHasher) grow(n int) [][sha256.Size]byte {
+	have := len(h.leaves)
+	h.leaves = slices.Grow(h.leaves, n)[:have+n]
+	return h.leaves[have:]
+}
+
 func (h *PieceHasher) add(p []byte) {
 	if h.filled > 0 {
 		p = h.fill(p)
 	}
 	if blocks := len(p) / BlockLength; blocks > 0 {
-		have := len(h.leaves)
-		h.leaves = slices.Grow(h.leaves, blocks)[:have+blocks]
-		digest.Leaves(h.leaves[have:], p[:blocks*BlockLength])
+		digest.Leaves(h.grow(blocks), p[:blocks*BlockLength])
 		p = p[blocks*BlockLength:]
 	}
 	h.fill(p)

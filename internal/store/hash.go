@@ -88,6 +88,10 @@ func newProver(layout manifest.Layout, start digest.State) *prover {
 }
 
 func (p *prover) Write(chunk []byte) (int, error) {
+	if l := &p.linker; l.state != unknown && l.used == 0 && len(chunk)%digest.BlockSize == 0 {
+		l.state = p.tree.Advance(l.state, chunk)
+		return len(chunk), nil
+	}
 	_, _ = p.tree.Write(chunk)
 	return p.linker.Write(chunk)
 }

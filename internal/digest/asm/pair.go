@@ -6,8 +6,8 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
-// Each SHA256RNDS2 waits for the one before, which leaves the unit idle about
-// half the time. These kernels fill the gaps with a second state.
+// Each SHA256RNDS2 waits for the one before, which leaves the unit idle part
+// of the time. These kernels fill the gaps with a second state.
 
 func compressPair(c tables) {
 	TEXT("compressPair", NOSPLIT, "func(a, b *[8]uint32, p, q *byte, blocks int)")
