@@ -10,7 +10,7 @@ import (
 )
 
 // draftName is where the next record is written before it takes its place. There
-// is one writer at a time, so crashes leave one draft at most.
+// is one writer at a time, so crashes leave one draft a shelf at most.
 const draftName = "draft"
 
 // maxRecordSize is more than the largest listing needs. A longer file is damaged.
@@ -45,7 +45,8 @@ func (c *Catalog) remove(at address) error {
 
 // write replaces a record, atomically and durably. c.writing is held.
 func (c *Catalog) write(at address, r record) error {
-	draft, folder := filepath.Join(c.dir, draftName), filepath.Join(c.dir, at.shelf)
+	folder := filepath.Join(c.dir, at.shelf)
+	draft := filepath.Join(folder, draftName)
 	if err := c.makeDir(folder); err != nil {
 		return err
 	}
@@ -77,6 +78,7 @@ func (c *Catalog) publish(draft string, at address, s summary) error {
 // empty. c.writing is held.
 func (c *Catalog) tidy(shelf string) error {
 	folder := filepath.Join(c.dir, shelf)
+	_ = c.fs.Remove(filepath.Join(folder, draftName)) // there is seldom one
 	if err := c.fs.SyncDir(folder); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func TestDamagedRecordIsRemovedAndLearntAgain(t *testing.T) {
 	for _, damage := range [][]byte{nil, make([]byte, 4096), checksummed([]byte("{}")), encode(other)} {
 		c, path := saved(t)
 		must(t, os.WriteFile(path, damage, 0o600))
-		must(t, os.WriteFile(filepath.Join(c.dir, draftName), damage, 0o600))
+		must(t, os.WriteFile(filepath.Join(filepath.Dir(path), draftName), damage, 0o600))
 		lacks(t, c, branch, nobody)
 		lacks(t, c, source.Target{ID: manifest.Hash{1}}, nobody)
 		if _, err := os.Stat(path); !os.IsNotExist(err) {
@@ -83,14 +83,14 @@ func TestNewerFormatIsLeftAlone(t *testing.T) {
 }
 
 func TestFailedSaveKeepsTheOldRecord(t *testing.T) {
-	c, _ := saved(t)
-	must(t, os.MkdirAll(filepath.Join(c.dir, draftName, "obstacle"), 0o700))
+	c, path := saved(t)
+	must(t, os.MkdirAll(filepath.Join(filepath.Dir(path), draftName, "obstacle"), 0o700))
 	l, ids := seal(listing(1, 10), 2)
 	if err := c.Save(branch, nobody, l, ids); !problem.Is(err, problem.Disk) {
 		t.Fatalf("got %v", err)
 	}
 	recalls(t, c, branch, nobody, listing(1, 10))
-	must(t, os.RemoveAll(filepath.Join(c.dir, draftName)))
+	must(t, os.RemoveAll(filepath.Join(filepath.Dir(path), draftName)))
 	must(t, c.Save(branch, nobody, l, ids))
 	recalls(t, c, branch, nobody, l)
 }

@@ -108,6 +108,9 @@ func (c *Catalog) shelf(name string) map[address]summary {
 	}
 	shelf := make(map[address]summary, len(files))
 	for _, file := range files {
+		if file == draftName {
+			continue
+		}
 		at := address{shelf: name, name: file}
 		if r, ok := c.read(at); ok {
 			shelf[at] = summarise(r)
