@@ -32,6 +32,10 @@ func checkIdentifiers(x *history.Index, v *Verdict) {
 			files.enter(naming{p.Node, e.SHA256, e.Path, e.ID})
 			contents = append(contents, e.Path+"\x00"+e.SHA256)
 		}
+		if _, ofFile := files.byID[p.ID]; ofFile && len(p.Delivered) == 1 { // it was pulled as a file, not as a release
+			files.enter(naming{p.Node, p.Delivered[0].SHA256, p.Target, p.ID})
+			continue
+		}
 		slices.Sort(contents)
 		releases.enter(naming{p.Node, strings.Join(contents, "\x00"), p.Target, p.ID})
 	}
