@@ -3,11 +3,13 @@ package progress
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/mattn/go-runewidth"
+	"github.com/vbauerster/cupwriter"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
@@ -42,19 +44,36 @@ type bar struct {
 	text atomic.Value // string
 }
 
-func newBars(out io.Writer, width, height int) *bars {
+func newBars(out *os.File, width, height int) *bars {
 	width = min(width, maxWidth)
-	b := &bars{out: out, nameWidth: width * 2 / 5, room: min(maxFileBars, height-5), files: map[string]*bar{}}
-	b.container = mpb.New(mpb.WithOutput(out), mpb.WithWidth(width), mpb.WithRefreshRate(b.period()))
-	b.footer.Store("")
-	b.last, _ = b.container.Add(0, mpb.BarFillerFunc(b.fillFooter), mpb.BarFillerTrim(), mpb.BarPriority(1<<30)) // fails only after done
+	b := &bars{out: out, nameWidth: width * 2 / 5, room: min(maxFileBars, height-6), files: map[string]*bar{}}
+	console := cupwriter.New(fromMargin{out}, false)
+	console.SetTermFd(int(out.Fd()))
+	b.container = mpb.New(mpb.WithConsoleWriter(console), mpb.WithWidth(width), mpb.WithRefreshRate(b.period()))
+	// Add fails only on a container that has ended.
+	b.last, _ = b.container.Add(0, b.footerLine(0, ""), mpb.BarFillerTrim(), mpb.BarPriority(1<<30),
+		mpb.BarBtmExtender(b.footerLine(1, "\n"), b.footerLine(2, "\n")))
 	return b
 }
 
-func (b *bars) fillFooter(w io.Writer, stat decor.Statistics) error {
-	text, _ := b.footer.Load().(string)
-	_, err := io.WriteString(w, runewidth.Truncate(text, stat.AvailableWidth-1, "…"))
-	return err
+// fromMargin starts every frame at the left margin, wherever an echoed ^C or
+// any other key has left the cursor.
+type fromMargin struct{ io.Writer }
+
+func (w fromMargin) Write(frame []byte) (int, error) {
+	n, err := w.Writer.Write(append([]byte{'\r'}, frame...))
+	return max(0, n-1), err
+}
+
+// footerLine draws one line of the wrapped footer, if it has that many.
+func (b *bars) footerLine(n int, end string) mpb.BarFillerFunc {
+	return func(w io.Writer, stat decor.Statistics) (err error) {
+		text, _ := b.footer.Load().(string)
+		if lines := strings.Split(runewidth.Wrap(text, stat.AvailableWidth), "\n"); n < len(lines) {
+			_, err = io.WriteString(w, lines[n]+end)
+		}
+		return err
+	}
 }
 
 func (*bars) period() time.Duration { return 125 * time.Millisecond }
