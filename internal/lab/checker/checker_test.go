@@ -102,7 +102,11 @@ func TestIdentical(t *testing.T) {
 		"tampering after the lab had hashed": func(r run) { corrupt(r.fault(history.Tamper, 20*s, 20*s, "a0")) },
 	}, checker.Identical)
 	expect(t, map[string]func(run){
-		"a flawless run":                  func(run) {},
+		"a flawless run": func(run) {},
+		"a file that was there before": func(r run) {
+			r.Adds = []history.Add{{Node: "a0", File: "x"}}
+			r.Pulls[0].Delivered = append(r.Pulls[0].Delivered, second("x"))
+		},
 		"one of two commits":              func(r run) { moved(r, second("old")) },
 		"a flipped bit with no digest":    func(r run) { corrupt(r); r.Hub.Responses[0].Flipped, r.Hub.Responses[0].Class = true, history.Bare },
 		"tampering before the lab hashed": func(r run) { corrupt(r.fault(history.Tamper, 20*s, 20*s, "a0")); r.Pulls[0].Hashed = 30 * s },
@@ -138,6 +142,10 @@ func TestOriginBound(t *testing.T) {
 		"a flip excuses one repair":      func(r run) { r.refetch(20*s, size+bound+1); r.Hub.Responses[0].Flipped = true },
 		"a flip in another site":         func(r run) { r.refetch(20*s, size); r.Hub.Responses[1].Flipped = true },
 		"a cut excuses its own bytes":    func(r run) { r.refetch(3*s, bound+1); r.refetch(s, size/2).Spoiled = "cut-body" },
+		"a crash, with only the pulls' word for what was held": func(r run) {
+			r.end(history.Killed, 7*s, siteA...).restart(8*s, siteA...).refetch(9*s, size/2)
+			r.Samples, r.Pulls[0].Held = nil, []history.Held{{At: 7 * s, Bytes: size * 6 / 10}}
+		},
 		"endless flips": func(r run) {
 			for range 4 {
 				r.refetch(20*s, size).Flipped = true
@@ -203,6 +211,9 @@ func TestNeverPartial(t *testing.T) {
 		"success with no source":         func(r run) { r.Pulls[0].Expect = history.Failure },
 	}, checker.NeverPartial)
 	expect(t, map[string]func(run){
+		"a file that its user had spoiled": func(r run) {
+			r.fault(history.Tamper, -s, -s, "a0").fail().Delivered = []history.Entry{{Path: "model.bin", Size: size, SHA256: "edited"}}
+		},
 		"a loud failure":   func(r run) { r.fail() },
 		"waiting":          func(r run) { r.fail().Ending = history.Outlived },
 		"a temporary name": func(r run) { r.Pulls[0].Sightings[0].Entry = history.Entry{Path: ".model.bin.tmp", Size: 5} },

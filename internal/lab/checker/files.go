@@ -19,13 +19,27 @@ func checkIdentical(x *history.Index, v *Verdict) {
 			continue
 		}
 		closest := []string{"the lab knows of no right answer"}
+		delivered := append(p.Got(), strays(x, p)...)
 		for j, release := range p.Wanted {
-			if found := truth.differences(release, p.Delivered); j == 0 || len(found) < len(closest) {
+			if found := truth.differences(release, delivered); j == 0 || len(found) < len(closest) {
 				closest = found
 			}
 		}
 		v.require(len(closest) == 0, "%s succeeded, but %s", describe(p), strings.Join(closest[:min(3, len(closest))], "; "))
 	}
+}
+
+// strays returns the files in a pull's destination that nothing on its node
+// asked for.
+func strays(x *history.Index, p *history.Pull) []history.Entry {
+	got := p.Got()
+	return slices.DeleteFunc(slices.Clone(p.Delivered), func(e history.Entry) bool {
+		return slices.Contains(got, e) ||
+			slices.ContainsFunc(x.Adds, func(a history.Add) bool { return a.Node == p.Node && a.File == e.SHA256 }) ||
+			slices.ContainsFunc(x.Pulls, func(other history.Pull) bool {
+				return other.Node == p.Node && other.Start <= p.End && wants(&other, e.SHA256)
+			})
+	})
 }
 
 // checkNeverPartial is promise 5: at no moment does a final path hold anything
@@ -46,8 +60,8 @@ func checkNeverPartial(x *history.Index, v *Verdict) {
 		if p.Ending == history.Exited {
 			v.require(strings.TrimSpace(p.Output) != "", "%s failed with code %d and did not say why", describe(p), p.Exit)
 		}
-		if !damagedAfter(x, p) {
-			for _, e := range p.Delivered {
+		for _, e := range p.Delivered {
+			if !damagedAfter(x, p) && !inherited(x, p, e) {
 				v.require(truth.admits(p, e), "%s did not succeed, and left %s with %d bytes that are not the file", describe(p), e.Path, e.Size)
 			}
 		}
@@ -59,6 +73,13 @@ func checkNeverPartial(x *history.Index, v *Verdict) {
 func damagedAfter(x *history.Index, p *history.Pull) bool {
 	return damaged(x, p.Node, p.Start, max(p.End, p.Hashed), history.Tamper) ||
 		damaged(x, p.Node, p.End, p.Hashed, history.Wipe, history.Rot)
+}
+
+// inherited reports whether a file may be one that the lab spoiled before the
+// pull began, and that the pull never came to replace.
+func inherited(x *history.Index, p *history.Pull, e history.Entry) bool {
+	return damaged(x, p.Node, -forever, p.Start, history.Tamper, history.Rot) &&
+		!slices.ContainsFunc(p.Sightings, func(s history.Sighting) bool { return s.Path == e.Path })
 }
 
 func damaged(x *history.Index, node string, from, to time.Duration, kinds ...history.FaultKind) bool {

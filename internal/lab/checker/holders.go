@@ -149,14 +149,13 @@ func (h *holders) safe(at time.Duration, absences map[string][]absence) (most in
 }
 
 // held returns how much of the file a node is known to have held at a time.
-func (h *holders) held(node string, at time.Duration) int64 {
+func (h *holders) held(node string, at time.Duration) (known int64) {
 	if slices.ContainsFunc(h.x.Adds, func(a history.Add) bool { return a.Node == node && a.File == h.file.SHA256 && a.At <= at }) {
 		return h.file.Size
 	}
 	for _, p := range h.pulls {
-		if p.Node == node && p.Complete() && p.End <= at &&
-			slices.ContainsFunc(p.Delivered, func(e history.Entry) bool { return e.SHA256 == h.file.SHA256 }) {
-			return h.file.Size
+		if p.Node == node {
+			known = max(known, h.told(p, at))
 		}
 	}
 	for _, s := range slices.Backward(h.x.SamplesOf(node)) {
@@ -165,11 +164,25 @@ func (h *holders) held(node string, at time.Duration) int64 {
 		}
 		for _, progress := range s.Status.Files {
 			if f, _ := h.x.FileOf(progress.Key); f == h.file {
-				return progress.Held
+				return max(known, progress.Held)
 			}
 		}
 	}
-	return 0
+	return known
+}
+
+// told returns how much of the file a pull had said by a time that it held. It
+// reports one sum, of which all its other files may be a part.
+func (h *holders) told(p *history.Pull, at time.Duration) (held int64) {
+	if p.Complete() && p.End <= at && slices.ContainsFunc(p.Delivered, func(e history.Entry) bool { return e.SHA256 == h.file.SHA256 }) {
+		return h.file.Size
+	}
+	for _, sum := range p.Held {
+		if sum.At <= at && len(p.Wanted) == 1 {
+			held = max(0, sum.Bytes-(p.Wanted[0].Size()-h.file.Size))
+		}
+	}
+	return held
 }
 
 // cutOff returns the origin bytes that long partitions account for. Nodes that

@@ -28,12 +28,13 @@ func checkIdentifiers(x *history.Index, v *Verdict) {
 			continue
 		}
 		var contents []string
-		for _, e := range p.Delivered {
+		got := p.Got()
+		for _, e := range got {
 			files.enter(naming{p.Node, e.SHA256, e.Path, e.ID})
 			contents = append(contents, e.Path+"\x00"+e.SHA256)
 		}
-		if _, ofFile := files.byID[p.ID]; ofFile && len(p.Delivered) == 1 { // it was pulled as a file, not as a release
-			files.enter(naming{p.Node, p.Delivered[0].SHA256, p.Target, p.ID})
+		if _, ofFile := files.byID[p.ID]; ofFile && len(got) == 1 { // it was pulled as a file, not as a release
+			files.enter(naming{p.Node, got[0].SHA256, p.Target, p.ID})
 			continue
 		}
 		slices.Sort(contents)

@@ -116,12 +116,31 @@ func (x *Index) FaultsOf(node string) []Fault { return x.faults[node] }
 // Healthy reports whether the lab left a pull's node alone while the pull ran.
 // Faults of the hub and of other nodes leave a pull healthy.
 func (x *Index) Healthy(p *Pull) bool {
-	if p.Ending == Killed || p.Ending == Stopped {
+	if p.Ending == Killed || p.Ending == Stopped || p.Earlier > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(x.faults[p.Node], func(f Fault) bool {
 		return f.At <= p.End && max(f.At, f.Until) >= p.Start
 	})
+}
+
+// Repeated reports whether a later pull took up the request of one that was killed.
+func (x *Index) Repeated(p *Pull) bool {
+	return p.Ending == Killed && slices.ContainsFunc(x.Pulls, func(later Pull) bool {
+		return later.Node == p.Node && later.Start > p.Start && later.Start-later.Earlier == p.Start-p.Earlier
+	})
+}
+
+// Got returns the delivered files that the pull asked for. Its destination may
+// also hold those of earlier pulls.
+func (p *Pull) Got() []Entry {
+	wanted := map[string]bool{}
+	for _, release := range p.Wanted {
+		for _, e := range release.Files {
+			wanted[e.Path] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(p.Delivered), func(e Entry) bool { return !wanted[e.Path] })
 }
 
 // Cell names one file in one site.

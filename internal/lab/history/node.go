@@ -13,6 +13,11 @@ type Life struct {
 	End    time.Duration `json:"end"`
 	Ending Ending        `json:"ending"`
 	Usage  Usage         `json:"usage"`
+	// IdleRSS is the daemon's resident memory just before the first pull.
+	IdleRSS int64 `json:"idle_rss,omitempty"`
+	// Sockets is the most that the daemon was seen to have open, listeners
+	// included. In a large run only some nodes are counted.
+	Sockets int `json:"sockets,omitempty"`
 	// LinkIn counts the bytes that entered the node's link during this life, by
 	// the kernel's count. It is zero for a node with no link of its own.
 	LinkIn int64 `json:"link_in,omitempty"`
@@ -29,7 +34,7 @@ const (
 	Outlived Ending = "outlived" // it was still running when the run ended
 )
 
-// Usage is what a process cost.
+// Usage is what a process cost. A daemon's CPU counts from the first pull on.
 type Usage struct {
 	CPU     time.Duration `json:"cpu"` // user and system together
 	PeakRSS int64         `json:"peak_rss"`

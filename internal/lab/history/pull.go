@@ -8,8 +8,11 @@ type Pull struct {
 	Target string        `json:"target"`
 	Start  time.Duration `json:"start"` // just before the process started
 	End    time.Duration `json:"end"`
-	Ending Ending        `json:"ending"`
-	Exit   int           `json:"exit"` // meaningful when Ending is Exited
+	// Earlier is how long the user had waited by Start, if this pull repeats one
+	// that a fault killed.
+	Earlier time.Duration `json:"earlier,omitempty"`
+	Ending  Ending        `json:"ending"`
+	Exit    int           `json:"exit"` // meaningful when Ending is Exited
 	// Output is the end of what the pull wrote to standard error.
 	Output string `json:"output,omitempty"`
 	Expect Expect `json:"expect,omitempty"`
@@ -42,8 +45,8 @@ type Pull struct {
 // Complete reports whether the pull told its user that it had succeeded.
 func (p *Pull) Complete() bool { return p.Ending == Exited && p.Exit == 0 }
 
-// Wait returns how long the pull ran.
-func (p *Pull) Wait() time.Duration { return p.End - p.Start }
+// Wait returns how long the user waited, from the first request.
+func (p *Pull) Wait() time.Duration { return p.Earlier + p.End - p.Start }
 
 // Expect is what a scenario demands of a pull on a healthy node.
 type Expect string

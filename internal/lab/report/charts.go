@@ -23,25 +23,13 @@ func (r *Report) siteClass(name string) string {
 	return fmt.Sprint("site", max(0, slices.IndexFunc(r.Sites, func(s Site) bool { return s.Name == name }))%palette)
 }
 
-// span returns when the first pull started and the last ended.
-func (r *Report) span() (from, to time.Duration) {
-	for i, p := range r.x.Pulls {
-		if i == 0 || p.Start < from {
-			from = p.Start
-		}
-		to = max(to, p.End)
-	}
-	return from, to
-}
-
 // timePlot returns an empty chart over the time of the pulls, with the faults marked.
 func (r *Report) timePlot(height float64, y axis) *plot {
-	from, to := r.span()
-	end := to.Seconds() * 1.02
-	p := newPlot(fullWidth, height, newAxis(from.Seconds(), end, " s").upTo(end), y)
+	end := r.clock(r.to) * 1.02
+	p := newPlot(fullWidth, height, newAxis(0, end, " s").upTo(end), y)
 	for i, f := range r.x.Faults {
-		at := p.X.position(f.At.Seconds())
-		p.Marks = append(p.Marks, mark{i + 1, describeFault(f), at, max(0, p.X.position(f.Until.Seconds())-at)})
+		at := p.X.position(r.clock(f.At))
+		p.Marks = append(p.Marks, mark{i + 1, describeFault(f), at, max(0, p.X.position(r.clock(f.Until))-at)})
 	}
 	return p
 }
@@ -51,13 +39,15 @@ func (r *Report) progressChart() *plot {
 	chart := r.timePlot(320, newAxis(0, 100, "%"))
 	var healthy, hit []*history.Pull
 	for i := range r.x.Pulls {
-		if p := &r.x.Pulls[i]; r.x.Healthy(p) {
+		if p := &r.x.Pulls[i]; r.headlines(p) {
 			healthy = append(healthy, p)
 		} else {
 			hit = append(hit, p)
 		}
 	}
-	slices.SortStableFunc(healthy, func(a, b *history.Pull) int { return cmp.Compare(overFloor(a), overFloor(b)) })
+	slices.SortStableFunc(healthy, func(a, b *history.Pull) int {
+		return cmp.Or(cmp.Compare(overFloor(a), overFloor(b)), cmp.Compare(a.Wait(), b.Wait()))
+	})
 	title := func(p *history.Pull) string {
 		return fmt.Sprintf("%s: %s, %s of its floor", p.Node, formatSeconds(p.Wait().Seconds()), formatRatio(overFloor(p)))
 	}
@@ -71,7 +61,8 @@ func (r *Report) progressChart() *plot {
 		worst := healthy[len(healthy)-1]
 		for _, floor := range []time.Duration{worst.Floor, worst.PooledFloor} {
 			if floor > 0 {
-				start, end := worst.Start.Seconds(), (worst.Start + floor).Seconds()
+				start := r.clock(worst.Start - worst.Earlier)
+				end := start + floor.Seconds()
 				visible := min(end, chart.X.Max)
 				chart.add("limit", "floor of "+worst.Node, point{start, 0}, point{visible, 100 * (visible - start) / (end - start)})
 			}
@@ -86,12 +77,15 @@ func (r *Report) progress(p *history.Pull) []point {
 	if len(held) == 0 {
 		held = r.heldBySamples(p, release)
 	}
-	points := []point{{p.Start.Seconds(), 0}}
+	var points []point
+	if p.Earlier == 0 {
+		points = append(points, point{r.clock(p.Start), 0})
+	}
 	for _, h := range thin(held, maxPoints) {
-		points = append(points, point{h.At.Seconds(), 100 * divide(float64(h.Bytes), float64(release.Size()))})
+		points = append(points, point{r.clock(h.At), 100 * divide(float64(h.Bytes), float64(release.Size()))})
 	}
 	if p.Complete() {
-		points = append(points, point{p.End.Seconds(), 100})
+		points = append(points, point{r.clock(p.End), 100})
 	}
 	return points
 }
@@ -118,8 +112,8 @@ func (r *Report) heldBySamples(p *history.Pull, release history.Release) (held [
 // linkChart draws the rate of each site's origin link, under its cap.
 func (r *Report) linkChart() *plot {
 	const mebibyte = 1 << 20
-	_, end := r.span()
-	steps := int(end/history.LinkStep) + 1
+	first := int(max(r.from, 0) / history.LinkStep)
+	steps := int(r.to/history.LinkStep) + 1 - first
 	stride := max(2, (steps+maxPoints-1)/maxPoints)
 	width := (time.Duration(stride) * history.LinkStep).Seconds()
 
@@ -127,8 +121,9 @@ func (r *Report) linkChart() *plot {
 	lines := make([][]point, len(r.Sites))
 	for i, s := range r.Sites {
 		sent := make([]int64, steps)
-		copy(sent, r.x.Hub.Links[s.Name])
-		at := 0.0
+		log := r.x.Hub.Links[s.Name]
+		copy(sent, log[min(first, len(log)):])
+		at := r.clock(time.Duration(first) * history.LinkStep)
 		for bucket := range slices.Chunk(sent, stride) {
 			var sum int64
 			for _, n := range bucket {
@@ -164,7 +159,7 @@ func (r *Report) waitChart() *plot {
 			continue
 		}
 		group := hit
-		if r.x.Healthy(p) {
+		if r.headlines(p) {
 			group = r.x.Node(p.Node).Site
 		}
 		ratios[group] = append(ratios[group], overFloor(p))

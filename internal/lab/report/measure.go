@@ -2,7 +2,9 @@ package report
 
 import (
 	"math"
+	"net/http"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/lab/history"
 	"github.com/kettle-swarm/kettle/internal/status"
@@ -51,7 +53,7 @@ func measureWaits(x *history.Index, include func(*history.Pull) bool) (w Waits) 
 	var worst *history.Pull
 	for i := range x.Pulls {
 		p := &x.Pulls[i]
-		if !include(p) {
+		if !include(p) || x.Repeated(p) {
 			continue
 		}
 		w.Pulls++
@@ -104,11 +106,12 @@ func measureTraffic(x *history.Index, sites ...history.Site) Traffic {
 	for _, size := range wanted {
 		t.Wanted += size
 	}
+	start, _ := span(x.History)
 	for _, r := range x.Hub.Responses {
-		if within(r.Site) {
+		if within(r.Site) && r.End >= start { // what came earlier only set the scene
 			t.Origin += r.Sent
 			t.Requests[r.Class]++
-			if r.Status == 429 {
+			if r.Status == http.StatusTooManyRequests {
 				t.Refused++
 			}
 		}
@@ -126,8 +129,8 @@ func measureTraffic(x *history.Index, sites ...history.Site) Traffic {
 
 // sought returns the files that a pull got, or else those that it first asked for.
 func sought(p *history.Pull) history.Release {
-	if (p.Complete() && len(p.Delivered) > 0) || len(p.Wanted) == 0 {
-		return history.Release{Files: p.Delivered}
+	if p.Complete() || len(p.Wanted) == 0 {
+		return history.Release{Files: p.Got()}
 	}
 	return p.Wanted[0]
 }
@@ -140,53 +143,13 @@ func lastStatus(x *history.Index, life history.Life) status.Node {
 	return samples[len(samples)-1].Status
 }
 
-// Costs are what the run took from the machines.
-type Costs struct {
-	// Delivered is the size of what all successful pulls got.
-	Delivered int64 `json:"delivered"`
-	// CPU is that of all daemons and pulls, over their whole lives.
-	CPU       float64 `json:"cpu_seconds"`
-	CPUPerGiB float64 `json:"cpu_seconds_per_gib"`
-	// The peaks of resident memory: of any daemon, of any pull, and of any node's
-	// daemon and pull added together.
-	PeakDaemon   int64 `json:"peak_daemon"`
-	PeakPull     int64 `json:"peak_pull"`
-	PeakTogether int64 `json:"peak_together"`
-	// Control is all that nodes sent each other besides pieces, and ControlShare
-	// is that over the piece bytes they received.
-	Control      int64   `json:"control"`
-	ControlShare float64 `json:"control_share"`
-	// Neighbours is the most that any node had at once.
-	Neighbours int `json:"neighbours"`
-}
-
-func measureCosts(x *history.Index) (c Costs) {
-	daemons := map[string]int64{}
-	var data int64
-	for _, life := range x.Lives {
-		c.CPU += life.Usage.CPU.Seconds()
-		daemons[life.Node] = max(daemons[life.Node], life.Usage.PeakRSS)
-		c.PeakDaemon = max(c.PeakDaemon, life.Usage.PeakRSS)
-		last := lastStatus(x, life)
-		c.Control += last.Control
-		data += total(last.Received)
-	}
-	c.PeakTogether = c.PeakDaemon
-	for i := range x.Pulls {
-		p := &x.Pulls[i]
-		c.CPU += p.Usage.CPU.Seconds()
-		c.PeakPull = max(c.PeakPull, p.Usage.PeakRSS)
-		c.PeakTogether = max(c.PeakTogether, daemons[p.Node]+p.Usage.PeakRSS)
-		if p.Complete() {
-			c.Delivered += sought(p).Size()
+// span returns when the first pull started and the last ended.
+func span(h *history.History) (from, to time.Duration) {
+	for i, p := range h.Pulls {
+		if i == 0 || p.Start < from {
+			from = p.Start
 		}
+		to = max(to, p.End)
 	}
-	for _, s := range x.Samples {
-		c.Neighbours = max(c.Neighbours, s.Status.Neighbours)
-	}
-	c.CPUPerGiB = divide(c.CPU, float64(c.Delivered)/(1<<30))
-	c.ControlShare = divide(float64(c.Control), float64(data))
-	return c
+	return from, to
 }
-
-func total(b status.Bytes) int64 { return b.Origin + b.Site + b.Remote }

@@ -36,6 +36,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		"ratio":     formatRatio,
 		"seconds":   formatSeconds,
 		"fault":     describeFault,
+		"clock":     r.clock,
 		"siteClass": r.siteClass,
 	}).Parse(pageTemplate)
 	if err != nil {

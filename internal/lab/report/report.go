@@ -41,6 +41,8 @@ type Report struct {
 	Checks checker.Result `json:"checks"`
 
 	x *history.Index
+	// from and to are when the first pull started and the last ended.
+	from, to time.Duration
 }
 
 // Site is one site's part of a report.
@@ -48,7 +50,7 @@ type Site struct {
 	Name       string `json:"name"`
 	Nodes      int    `json:"nodes"`
 	OriginRate int64  `json:"origin_rate"`
-	// Waits covers the site's healthy pulls.
+	// Waits covers the site's part of [Report.Headline].
 	Waits Waits `json:"waits"`
 	Traffic
 }
@@ -89,10 +91,11 @@ func New(h *history.History) *Report {
 		Checks:  checker.Check(h),
 		x:       x,
 	}
+	r.from, r.to = span(h)
 	r.OK = r.Checks.OK()
 	for _, s := range h.Sites {
 		site := Site{Name: s.Name, OriginRate: s.OriginRate, Traffic: measureTraffic(x, s)}
-		site.Waits = measureWaits(x, func(p *history.Pull) bool { return x.Node(p.Node).Site == s.Name && x.Healthy(p) })
+		site.Waits = measureWaits(x, func(p *history.Pull) bool { return x.Node(p.Node).Site == s.Name && r.headlines(p) })
 		for _, n := range h.Nodes {
 			if n.Site == s.Name {
 				site.Nodes++
@@ -106,6 +109,21 @@ func New(h *history.History) *Report {
 	}
 	return r
 }
+
+// Headline returns the waits that the run is judged by: those of the healthy
+// pulls, or of all if the faults spared none.
+func (r *Report) Headline() Waits {
+	if r.Healthy.Pulls == 0 {
+		return r.All
+	}
+	return r.Healthy
+}
+
+// headlines reports whether a pull is among those of [Report.Headline].
+func (r *Report) headlines(p *history.Pull) bool { return r.Healthy.Pulls == 0 || r.x.Healthy(p) }
+
+// clock returns a time of the history in seconds since the first pull.
+func (r *Report) clock(at time.Duration) float64 { return (at - r.from).Seconds() }
 
 // WriteJSON writes the report for programs to read.
 func (r *Report) WriteJSON(w io.Writer) error {

@@ -91,7 +91,7 @@ func render(t *testing.T, write func(io.Writer) error, wants ...string) string {
 
 func TestOutputs(t *testing.T) {
 	r := report.New(troubled())
-	render(t, r.WriteTable, "healthy nodes", "2.000×", "pooled floor", "pause a0 for 20.0 s", "promise 3")
+	render(t, r.WriteTable, "healthy nodes", "2.000×", "pooled floor", "pause a0 for 20.0 s", "promise 3", "result: worst/floor=2.000 origin/size=1.100 cpu/GiB=5.12")
 	render(t, r.WriteHTML, "&lt;troubled&gt;", "<polyline", `class="mark"`, "2.000×", "No promise broken")
 	var decoded report.Report
 	if err := json.Unmarshal([]byte(render(t, r.WriteJSON)), &decoded); err != nil || decoded.All != r.All {
@@ -104,4 +104,15 @@ func TestARunInWhichNothingHappened(t *testing.T) {
 	render(t, r.WriteTable, "not tested")
 	render(t, r.WriteHTML)
 	render(t, r.WriteJSON)
+}
+
+func TestARepeatedPullWaitsFromItsFirstRequest(t *testing.T) {
+	h := historytest.Flawless(1, 1)
+	again := h.Pulls[0]
+	again.Start, again.Earlier, again.End = 8*time.Second, 8*time.Second, 15*time.Second
+	h.Pulls[0].Ending, h.Pulls[0].End = history.Killed, 7*time.Second
+	h.Pulls = append(h.Pulls, again)
+	if w := report.New(h).Headline(); w.Pulls != 1 || w.Unfinished != 0 || w.OverFloor.Worst != 1.5 {
+		t.Errorf("the waits are %+v", w)
+	}
 }

@@ -52,7 +52,7 @@ func (r *Report) WriteTable(w io.Writer) error {
 			fmt.Fprintf(&text, "and %s more\n", plural(len(r.x.Faults)-i, "fault"))
 			break
 		}
-		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", f.At.Seconds(), describeFault(f))
+		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.clock(f.At), describeFault(f))
 	}
 	for _, t := range []table{r.waitTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles), r.costTable()} {
 		if len(t.Rows) > 0 {
@@ -62,7 +62,13 @@ func (r *Report) WriteTable(w io.Writer) error {
 	if _, err := fmt.Fprintln(w, text.String()); err != nil {
 		return err
 	}
-	return r.Checks.WriteText(w)
+	if err := r.Checks.WriteText(w); err != nil {
+		return err
+	}
+	// The last line is for scripts, and keeps its form.
+	_, err := fmt.Fprintf(w, "\nresult: worst/floor=%.3f origin/size=%.3f cpu/GiB=%.2f wait=%.2f unfinished=%d ok=%t\n",
+		r.Headline().OverFloor.Worst, r.WorstOrigin, r.Costs.CPUPerGiB, r.Headline().Seconds.Worst, r.Headline().Unfinished, r.OK)
+	return err
 }
 
 func (r *Report) summary() string {
@@ -82,7 +88,7 @@ func (r *Report) waitTable() table {
 			row("  over pooled floor", "", w.OverPooled, formatRatio)
 		}
 	}
-	if r.Healthy.Pulls != r.All.Pulls {
+	if r.Healthy.Pulls != r.All.Pulls && r.Healthy.Pulls > 0 {
 		add("healthy nodes", r.Healthy)
 	}
 	add("all nodes", r.All)
@@ -139,11 +145,11 @@ func (r *Report) fileTable(limit int) table {
 
 func (r *Report) costTable() table {
 	c := r.Costs
-	return table{
-		Head: []string{"CPU per GiB", "peak daemon", "peak pull", "together", "control traffic", "neighbours"},
-		Rows: [][]string{{
-			formatSeconds(c.CPUPerGiB), formatBytes(c.PeakDaemon), formatBytes(c.PeakPull), formatBytes(c.PeakTogether),
-			formatPercent(c.ControlShare), formatCount(c.Neighbours),
-		}},
-	}
+	t := table{Head: []string{"Costs", "", "", ""}}
+	t.add("CPU per GiB delivered", formatSeconds(c.CPUPerGiB), "memory, idle daemon", formatBytes(c.Idle))
+	t.add("CPU, median daemon", formatSeconds(c.MedianCPU), "peak, daemon", formatBytes(c.PeakDaemon))
+	t.add("CPU, coordinator", formatSeconds(c.CoordinatorCPU), "peak, pull", formatBytes(c.PeakPull))
+	t.add("control traffic", formatPercent(c.ControlShare), "peak, together", formatBytes(c.PeakTogether))
+	t.add("sockets, coordinator", formatCount(c.CoordinatorSockets), "sockets, other nodes", formatCount(c.Sockets))
+	return t
 }
