@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,13 +63,20 @@ func runHash(ctx context.Context, opts hashOptions, path string, stdout, stderr 
 // scanWithProgress hashes a path. On a terminal it shows a bar, which leaves
 // nothing behind.
 func scanWithProgress(ctx context.Context, path string, stderr io.Writer) (manifest.Manifest, error) {
+	// The heap is mostly read buffers, which cost the collector nothing to mark.
+	// Left to double between collections, it would waste as much again.
+	defer debug.SetGCPercent(debug.SetGCPercent(25))
+
 	file, ok := stderr.(*os.File)
 	if !ok || !term.IsTerminal(int(file.Fd())) || os.Getenv("TERM") == "dumb" {
 		return scan.Path(ctx, path, scan.Options{})
 	}
-	progress := mpb.New(mpb.WithOutput(file), mpb.WithRefreshRate(100*time.Millisecond))
-	defer progress.Wait()
-	bar := progress.New(0,
+	// An echoed ^C shifts the line. So the bar stays short enough not to wrap, and
+	// its line is wiped from the margin.
+	defer fmt.Fprint(file, "\r\x1b[K")
+	bars := mpb.New(mpb.WithOutput(file), mpb.WithWidth(24), mpb.WithRefreshRate(100*time.Millisecond))
+	defer bars.Wait()
+	bar := bars.New(0,
 		mpb.BarStyle().Lbound("").Filler("━").Tip("╸").Padding("·").Rbound(""),
 		mpb.PrependDecorators(decor.Name("Hashing")),
 		mpb.AppendDecorators(
