@@ -336,7 +336,7 @@ func TestFailureAtEveryStep(t *testing.T) {
 				if l.err != nil {
 					steps++ // the story was cut short, so there may be more
 				}
-				if l.err != nil && !problem.Is(l.err, problem.Disk) && !problem.Is(l.err, problem.NoSpace) && !errors.Is(l.err, ErrMissing) {
+				if l.err != nil && !problem.Is(l.err, problem.Disk) && !problem.Is(l.err, problem.NoSpace) && !errors.Is(l.err, ErrIncomplete) {
 					t.Fatalf("%v failed, and the caller got %v", failed, l.err)
 				}
 				if err := recoverTwice(t, l.fs.Kill(), l.made, random); err != nil {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,8 +40,8 @@ func TestRotCostsOnlyTheRottenPiece(t *testing.T) {
 				return f
 			},
 			"verify": func(f *File) *File {
-				if bad, err := f.Verify(t.Context()); err != nil || !slices.Equal(bad, []int{1}) {
-					t.Fatalf("dropped %v (%v)", bad, err)
+				if ok, err := f.Verify(t.Context()); err != nil || ok {
+					t.Fatalf("good is %v (%v)", ok, err)
 				}
 				return f
 			},
@@ -89,6 +88,26 @@ func TestAnUnreadablePieceIsTheOnlyLoss(t *testing.T) {
 	small.finish(t, f)
 }
 
+// forEachRemedy runs a test with each way to put a changed file right.
+func forEachRemedy(t *testing.T, name string, test func(*testing.T, func(*File) *File)) {
+	t.Run(name+"/verify", func(t *testing.T) {
+		test(t, func(f *File) *File {
+			if ok, err := f.Verify(t.Context()); ok || err != nil || f.Changed() {
+				t.Fatalf("good is %v (%v)", ok, err)
+			}
+			return f
+		})
+	})
+	t.Run(name+"/reopen", func(t *testing.T) {
+		test(t, func(f *File) *File {
+			check(t, f.Close())
+			f, err := f.store.Reopen(t.Context(), f.key)
+			check(t, err)
+			return f
+		})
+	})
+}
+
 func TestADeliveredFileChangedByItsUser(t *testing.T) {
 	s := newSample(fourPieces)
 	for name, tc := range map[string]struct {
@@ -102,7 +121,7 @@ func TestADeliveredFileChangedByItsUser(t *testing.T) {
 		"emptied":             {change: func([]byte) []byte { return nil }},
 		"appended to":         {change: func(b []byte) []byte { return append(b, 0) }, good: []int{0, 1, 2, 3}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		forEachRemedy(t, name, func(t *testing.T, remedy func(*File) *File) {
 			dir := t.TempDir()
 			store := openStore(t, disk.OS{}, dir)
 			f := openFile(t, store, s.key)
@@ -126,8 +145,7 @@ func TestADeliveredFileChangedByItsUser(t *testing.T) {
 				t.Error("the change was forgotten")
 			}
 
-			check(t, f.Close())
-			f = openFile(t, store, s.key)
+			f = remedy(f)
 			s.expect(t, f, tc.good...)
 			s.finish(t, f)
 			if !bytes.Equal(contents(t, disk.OS{}, delivered), tc.change(bytes.Clone(s.data))) {
@@ -137,15 +155,52 @@ func TestADeliveredFileChangedByItsUser(t *testing.T) {
 	}
 }
 
-func TestRemovedDataIsNeverSealed(t *testing.T) {
+func TestRemovedDataIsNotSealedUntilRescued(t *testing.T) {
 	store := openStore(t, disk.OS{}, t.TempDir())
 	f := openFile(t, store, small.key)
 	small.write(t, f, 0, 1)
-	check(t, os.Remove(store.path(small.key, partSuffix)))
-	_, err := f.Seal(t.Context())
+	for _, suffix := range []string{partSuffix, sealedSuffix} {
+		check(t, os.Remove(store.path(small.key, suffix)))
+		_, err := f.Seal(t.Context())
+		wantError(t, err, ErrChanged)
+		if ok, err := f.Verify(t.Context()); ok || err != nil {
+			t.Fatalf("good is %v (%v)", ok, err)
+		}
+		small.expect(t, f, 0, 1)
+		small.finish(t, f)
+	}
+}
+
+func TestReopenTrustsOnlyACleanCloseAndOnlyForServing(t *testing.T) {
+	fake := disktest.New()
+	store := openStore(t, fake, dataDir)
+	_, err := store.Reopen(t.Context(), small.key)
+	wantError(t, err, ErrAbsent)
+	f := openFile(t, store, small.key)
+	small.finish(t, f)
+	unclean := fake.Kill()
+	check(t, store.Close())
+
+	reopen := func(fs *disktest.FS, proven, sealed bool) *File {
+		t.Helper()
+		store := openStore(t, fs, dataDir)
+		listed := store.Inventory()[0]
+		f, err := store.Reopen(t.Context(), small.key)
+		check(t, err)
+		if record, _ := f.Record(); listed.Proven != proven || record.Sealed != sealed {
+			t.Fatalf("listed as %+v, and opened as %+v", listed, record)
+		}
+		return f
+	}
+	small.finish(t, reopen(unclean.Kill(), false, true))
+	small.finish(t, reopen(fake.Kill(), true, true))
+
+	check(t, unclean.Rot(f.Path(), 0))
+	small.expect(t, reopen(unclean, false, false), 1)
+	check(t, fake.Rot(f.Path(), 0))
+	_, err = reopen(fake, true, true).Seal(t.Context())
 	wantError(t, err, ErrChanged)
-	check(t, f.Close())
-	small.expect(t, openFile(t, store, small.key))
+	small.expect(t, reopen(fake.Kill(), false, false), 1)
 }
 
 func TestDamagedLedgers(t *testing.T) {
@@ -203,7 +258,7 @@ func TestSalvageRefusesWrongData(t *testing.T) {
 }
 
 func FuzzLedger(f *testing.F) {
-	good := entry{[32]byte{1}, [32]byte{2}, 3}.encode(1)
+	good := entry{[32]byte{1}, [32]byte{2}, [3]int64{3}}.encode(1)
 	f.Add(append(make([]byte, entrySize), good[:]...), uint16(0))
 	f.Add([]byte("short"), uint16(999))
 	f.Fuzz(func(t *testing.T, data []byte, bit uint16) {
@@ -216,7 +271,7 @@ func FuzzLedger(f *testing.F) {
 			t.Fatalf("%d bytes gave %d claims, intact %v", len(data), len(claims), intact)
 		}
 
-		want := entry{number: int64(bit) + 1}
+		want := entry{numbers: [3]int64{1, int64(bit), -1}}
 		copy(want.first[:], data)
 		encoded := want.encode(7)
 		if got, ok := decodeEntry(encoded, 7); !ok || got != want {

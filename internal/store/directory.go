@@ -142,9 +142,12 @@ func (s *Store) readRecord(key source.Key, sealed bool) Record {
 		_ = file.Close()
 	}
 	if !sealed {
-		h = header{used: h.used}
+		return Record{Key: key, Used: h.used}
 	}
-	return h.record(key)
+	record := h.record(key)
+	info, err := s.fs.Stat(s.path(key, sealedSuffix))
+	record.Proven = err == nil && h.vouchesFor(info, key)
+	return record
 }
 
 // erase unlinks everything stored under a key.

@@ -14,8 +14,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// File is an open file of the store. Held, Durable, Claim, Layer, Path, Err and
-// Write never wait for the disk.
+// File is an open file of the store. Held, Durable, Claim, Layer, Record, Path,
+// Err and Write never wait for the disk.
 type File struct {
 	store  *Store
 	key    source.Key
@@ -45,12 +45,13 @@ type File struct {
 	// Guarded by changing.
 	frozen bool      // data has the sealed name, and must not be written
 	stamp  disk.Info // data, as it was before it was last proven
-	record Record    // Sealed only once this process has proven it
+	spoilt bool      // hashing showed that frozen data has changed
 
 	table   *table
 	owners  map[int]*Writer // of pieces that are being written; never of a held piece
 	drops   int             // counts the times that held pieces were given up
 	durable int64           // at most table.bytes
+	record  Record
 }
 
 func signal(c chan<- struct{}) {
@@ -61,8 +62,8 @@ func signal(c chan<- struct{}) {
 }
 
 // Err returns why the file can no longer be written or sealed, or nil: it was
-// closed, it was changed from outside, or the disk failed to keep what it had
-// accepted. Closing it and opening it again recovers what is good.
+// closed, or the disk failed in a way that leaves its state in doubt.
+// Closing it and opening it again recovers what is good.
 func (f *File) Err() error { return context.Cause(f.ctx) }
 
 // fail makes err the file's lasting error, unless it has one.
@@ -104,6 +105,22 @@ func (f *File) Layer() []manifest.Hash {
 	return f.table.layer()
 }
 
+// Record returns the file's record, and whether it is sealed.
+func (f *File) Record() (Record, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.record, f.record.Sealed
+}
+
+// setRecord changes the file's record, here and in the inventory.
+func (f *File) setRecord(r Record) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r.Proven = r.Sealed
+	f.record = r
+	f.store.remember(r)
+}
+
 // Path returns where the data is once the file is sealed.
 func (f *File) Path() string { return f.store.path(f.key, sealedSuffix) }
 
@@ -143,18 +160,19 @@ func (f *File) holds(from, to int64) bool {
 }
 
 // Changed reports whether someone else has removed, replaced or resized the
-// data, or written to it since it was sealed. It costs one stat. A changed file
-// should be closed and opened again.
+// data, or written to it since it was sealed. It costs one stat. Verify puts a
+// changed file right.
 func (f *File) Changed() bool {
-	if errors.Is(f.Err(), ErrChanged) {
-		return true
-	}
 	if !f.changing.TryLock() {
 		return false // our own renames would show; Seal looks for itself
 	}
 	defer f.changing.Unlock()
+	return f.changed()
+}
+
+func (f *File) changed() bool {
 	info, same := f.look()
-	return !same || f.frozen && !info.Modified.Equal(f.stamp.Modified)
+	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)
 }
 
 // look reports whether the data's name still leads to our inode, at its size.
@@ -177,7 +195,9 @@ func (f *File) Touch() error {
 	}
 	h, _ := f.ledger.header()
 	h.used = now()
-	f.store.remember(h.record(f.key))
+	record, _ := f.Record()
+	record.Used = h.used
+	f.setRecord(record)
 	return disk.Problem(f.ledger.putHeader(h))
 }
 
@@ -203,7 +223,21 @@ func (f *File) close() error {
 	} else if errors.Is(f.Err(), ErrClosed) {
 		err = f.flush()
 	}
+	f.vouch()
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
 	return disk.Problem(errors.Join(err, f.data.Close(), f.ledger.Close()))
+}
+
+// vouch spares the next Reopen its hashing, if the file is sealed and unchanged.
+// Losing this write costs only time, so it is not synced.
+func (f *File) vouch() {
+	record, sealed := f.Record()
+	if !sealed {
+		return
+	}
+	if record.Proven = errors.Is(f.Err(), ErrClosed) && !f.changed(); record.Proven {
+		_ = f.ledger.putHeader(header{record.SHA256, record.Root, record.Used, markOf(f.stamp)})
+	}
+	f.store.remember(record)
 }

@@ -90,7 +90,7 @@ func TestWrongPiecesAreRefused(t *testing.T) {
 	_, err := f.ReadAt(make([]byte, 1), 0)
 	wantError(t, err, ErrMissing)
 	_, err = f.Seal(t.Context())
-	wantError(t, err, ErrMissing)
+	wantError(t, err, ErrIncomplete)
 }
 
 func TestTheLatestWriterOwnsThePiece(t *testing.T) {
@@ -130,8 +130,8 @@ func TestRacingWritersAndRepairs(t *testing.T) {
 				case 2:
 					_ = put(f, piece, &s.claims[piece], flipped(s.piece(piece)))
 				case 3:
-					if bad, err := f.Verify(t.Context()); err != nil || len(bad) > 0 || f.Changed() {
-						t.Errorf("pieces %v went bad (%v)", bad, err)
+					if ok, err := f.Verify(t.Context()); err != nil || !ok || f.Changed() {
+						t.Errorf("a held piece went bad (%v)", err)
 					}
 				default:
 					_ = put(f, piece, nil, s.piece(piece))

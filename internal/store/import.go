@@ -99,6 +99,12 @@ type staged struct {
 	header header
 }
 
+func (in staged) record(key source.Key) Record {
+	record := in.header.record(key)
+	record.Proven = true
+	return record
+}
+
 // ingest hashes the data at path and seals it under all its keys, provided that
 // steady reports that its source has not changed meanwhile.
 func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, steady func() bool) ([]Record, error) {
@@ -123,21 +129,37 @@ func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, ste
 	if !steady() {
 		return nil, problem.New(problem.Changed, "the file changed while it was being added; add it again once nothing writes to it")
 	}
-	if twin := s.linkTwin(ctx, sum, data, info.Size); twin != "" {
+	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
+	if twin, mark := s.linkTwin(ctx, sum, data, info.Size); twin != "" {
 		defer func() { _ = s.unlink(twin) }()
-		path = twin
+		in.path, in.header.closed = twin, mark
 	} else if err := data.Sync(); err != nil {
 		return nil, err
 	}
-	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now()}}
-	records := make([]Record, len(keys))
-	for i, key := range keys {
+	for _, key := range s.closedFirst(keys) {
 		if err := s.install(ctx, key, in); err != nil {
 			return nil, err
 		}
-		records[i] = in.header.record(key)
+	}
+	records := make([]Record, len(keys))
+	for i, key := range keys {
+		records[i] = in.record(key)
 	}
 	return records, nil
+}
+
+// closedFirst puts open keys last, so that their seals find a twin to share.
+func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range keys {
+		if s.open[key] == nil {
+			ordered = slices.Insert(ordered, 0, key)
+		} else {
+			ordered = append(ordered, key)
+		}
+	}
+	return ordered
 }
 
 // importKeys returns every key for the data that own, its SHA256 key, names.
@@ -160,62 +182,4 @@ func importKeys(ctx context.Context, data io.ReaderAt, own source.Key, extra []s
 		keys = append(keys, key)
 	}
 	return keys, nil
-}
-
-// install seals staged data under one key, in place of whatever was there.
-func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
-	for {
-		f, err := s.acquire(ctx, key)
-		if err != nil {
-			return err
-		}
-		if f == nil {
-			break
-		}
-		if err := f.fill(ctx, in); err == nil || f.Err() == nil {
-			return err
-		}
-		_ = f.Close() // it has failed for good, and its owner will find that in Err
-	}
-	defer s.release(key, nil)
-	// Claims first: recovery prefers sealed data, and must be able to prove it.
-	if err := s.writeLedger(key, in.header, in.table.claims()); err != nil {
-		return err
-	}
-	if err := s.publish(in.path, key); err != nil {
-		return err
-	}
-	if err := s.fs.SyncDir(s.content); err != nil {
-		return err
-	}
-	s.remember(in.header.record(key))
-	return s.unlink(s.path(key, partSuffix))
-}
-
-// fill completes and seals an open file from staged data.
-func (f *File) fill(ctx context.Context, in staged) error {
-	for {
-		if _, err := f.Adopt(in.table.layer()); err != nil {
-			return err
-		}
-		for piece, p := range in.table.proofs {
-			if _, held := f.Claim(piece); held {
-				continue
-			}
-			w := f.Write(piece, &p.Claim)
-			err := streamPiece(ctx, w, in.data, f.layout, piece)
-			if err == nil {
-				_, err = w.Commit()
-			}
-			w.Abort()
-			if err != nil && !errors.Is(err, ErrHeld) && !errors.Is(err, ErrSuperseded) {
-				return err
-			}
-		}
-		// A piece that another writer took over may be missing, or different.
-		if slices.Equal(f.Layer(), in.table.layer()) {
-			_, err := f.Seal(ctx)
-			return err
-		}
-	}
 }

@@ -19,15 +19,15 @@ const entrySize = 128
 // Where an entry's fields start. The bytes between the last two are zero.
 const (
 	secondAt   = 32
-	numberAt   = 64
-	slotAt     = 72
+	numbersAt  = 64
+	slotAt     = 88
 	checksumAt = entrySize - 4
 )
 
 // entry is the content of one slot of a ledger. An empty slot is all zeros.
 type entry struct {
 	first, second [32]byte
-	number        int64
+	numbers       [3]int64
 }
 
 func (e entry) encode(slot int) (b [entrySize]byte) {
@@ -36,7 +36,9 @@ func (e entry) encode(slot int) (b [entrySize]byte) {
 	}
 	copy(b[:], e.first[:])
 	copy(b[secondAt:], e.second[:])
-	binary.BigEndian.PutUint64(b[numberAt:], uint64(e.number))
+	for i, number := range e.numbers {
+		binary.BigEndian.PutUint64(b[numbersAt+8*i:], uint64(number))
+	}
 	binary.BigEndian.PutUint32(b[slotAt:], uint32(slot))
 	binary.BigEndian.PutUint32(b[checksumAt:], crc32.ChecksumIEEE(b[:checksumAt]))
 	return b
@@ -44,7 +46,10 @@ func (e entry) encode(slot int) (b [entrySize]byte) {
 
 // decodeEntry accepts exactly what encode produces for that slot.
 func decodeEntry(b [entrySize]byte, slot int) (e entry, ok bool) {
-	e = entry{[32]byte(b[:]), [32]byte(b[secondAt:]), int64(binary.BigEndian.Uint64(b[numberAt:]))}
+	e = entry{first: [32]byte(b[:]), second: [32]byte(b[secondAt:])}
+	for i := range e.numbers {
+		e.numbers[i] = int64(binary.BigEndian.Uint64(b[numbersAt+8*i:]))
+	}
 	if e.encode(slot) != b {
 		return entry{}, false
 	}
@@ -55,6 +60,19 @@ func decodeEntry(b [entrySize]byte, slot int) (e entry, ok bool) {
 type header struct {
 	sum, root manifest.Hash
 	used      time.Time
+	// closed is the sealed data as it was when last closed in a proven state. It
+	// is zero while the file is open, and so after an unclean stop.
+	closed mark
+}
+
+// mark identifies one version of sealed data, short of forgery and rot.
+type mark struct{ inode, modified int64 }
+
+func markOf(info disk.Info) mark { return mark{int64(info.Inode), info.Modified.UnixNano()} }
+
+// vouchesFor reports whether sealed data shows no change since it was proven.
+func (h header) vouchesFor(info disk.Info, key source.Key) bool {
+	return !h.sum.IsZero() && h.closed == markOf(info) && info.Size == key.Size
 }
 
 func (h header) record(key source.Key) Record {
@@ -79,7 +97,7 @@ func (l ledger) put(slot int, e entry) error {
 }
 
 func (l ledger) putHeader(h header) error {
-	return l.put(0, entry{h.sum, h.root, h.used.UnixNano()})
+	return l.put(0, entry{h.sum, h.root, [3]int64{h.used.UnixNano(), h.closed.inode, h.closed.modified}})
 }
 
 // putClaim records a claim. The zero Claim empties the slot.
@@ -105,7 +123,7 @@ func (l ledger) header() (header, bool) {
 	if e == (entry{}) {
 		return header{}, false
 	}
-	return header{e.first, e.second, time.Unix(0, e.number)}, true
+	return header{e.first, e.second, time.Unix(0, e.numbers[0]), mark{e.numbers[1], e.numbers[2]}}, true
 }
 
 // claims returns a claim for each piece, zero where the slot is empty or

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/disk"
@@ -19,6 +18,33 @@ import (
 // It fails with ErrOpen if the key is open already, and with a NoSpace problem if
 // the missing pieces would not fit. The context governs only this call.
 func (s *Store) Open(ctx context.Context, key source.Key) (*File, error) {
+	return s.openFile(ctx, key, false)
+}
+
+// Reopen is Open for serving peers, who check every piece themselves. It fails
+// with ErrAbsent instead of creating a file, needs no room for missing pieces,
+// and does not hash a file whose record is Proven; Seal still would. A file that
+// was sealed and is whole comes back sealed.
+func (s *Store) Reopen(ctx context.Context, key source.Key) (*File, error) {
+	f, err := s.openFile(ctx, key, true)
+	if err != nil {
+		return nil, err
+	}
+	if _, sealed := f.Record(); !sealed && f.wasSealed() {
+		if _, err := f.Seal(ctx); err != nil && !errors.Is(err, ErrDigest) {
+			return nil, errors.Join(err, f.Close())
+		}
+	}
+	return f, nil
+}
+
+func (f *File) wasSealed() bool {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	return f.frozen
+}
+
+func (s *Store) openFile(ctx context.Context, key source.Key, serving bool) (*File, error) {
 	if !key.Valid() {
 		return nil, problem.New(problem.Invalid, "%v cannot name a file", key)
 	}
@@ -30,11 +56,11 @@ func (s *Store) Open(ctx context.Context, key source.Key) (*File, error) {
 	f := &File{
 		store: s, key: key, layout: key.Layout(),
 		stalled: make(chan struct{}, 1), chained: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
-		owners: map[int]*Writer{},
+		owners: map[int]*Writer{}, record: Record{Key: key},
 	}
 	f.ctx, f.stop = context.WithCancelCause(context.Background())
 	f.closing = sync.OnceValue(f.close)
-	if err := f.load(ctx); err != nil {
+	if err := f.load(ctx, serving); err != nil {
 		f.abandon()
 		s.release(key, nil)
 		return nil, classify(err)
@@ -46,7 +72,7 @@ func (s *Store) Open(ctx context.Context, key source.Key) (*File, error) {
 }
 
 // load finds the key's data, or makes it, and builds the table.
-func (f *File) load(ctx context.Context) error {
+func (f *File) load(ctx context.Context, serving bool) error {
 	s := f.store
 	_, noSealed := s.fs.Stat(f.Path())
 	_, noPart := s.fs.Stat(s.path(f.key, partSuffix))
@@ -60,14 +86,29 @@ func (f *File) load(ctx context.Context) error {
 	case !errors.Is(noSealed, fs.ErrNotExist):
 		return noSealed
 	case errors.Is(noPart, fs.ErrNotExist):
-		if f.frozen = s.borrow(f.key); !f.frozen {
+		if f.frozen = s.borrow(f.key); !f.frozen && serving {
+			_ = s.erase(f.key) // in case its data was deleted by hand
+			return ErrAbsent
+		} else if !f.frozen {
 			return f.create()
 		}
 	}
 	if err := f.openFiles(); err != nil {
 		return err
 	}
-	return f.recover(ctx)
+	h, _ := f.ledger.header()
+	vouched := f.frozen && h.vouchesFor(f.stamp, f.key)
+	if h.closed != (mark{}) {
+		h.closed = mark{}
+		_ = f.ledger.putHeader(h) // a full disk must still serve
+	}
+	if serving && vouched && f.resume(h) {
+		return nil
+	}
+	if err := f.recover(ctx); err != nil || serving {
+		return err
+	}
+	return s.admit(f.key, f.key.Size-max(f.table.bytes, f.stamp.Allocated))
 }
 
 func (f *File) openFiles() (err error) {
@@ -116,59 +157,11 @@ func (f *File) create() error {
 // resetHeader records that the file is not sealed.
 func (f *File) resetHeader() error {
 	h := header{used: now()}
-	f.record = Record{}
-	f.store.remember(h.record(f.key))
+	f.setRecord(h.record(f.key))
 	if err := f.ledger.Truncate(int64(f.layout.Pieces()+1) * entrySize); err != nil {
 		return err
 	}
 	return f.ledger.putHeader(h)
-}
-
-// recover builds the table from what is on disk, and makes it durable.
-func (f *File) recover(ctx context.Context) (err error) {
-	h, headed := f.ledger.header()
-	claims, intact := f.ledger.claims(f.layout.Pieces())
-	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
-	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
-		f.table = f.salvage(ctx, h)
-	}
-	if f.table != nil {
-		err = f.ledger.putClaims(f.table.claims())
-	} else {
-		f.table, err = prove(ctx, f.data, f.layout, claims)
-	}
-	if err != nil {
-		return err
-	}
-	switch {
-	case !f.frozen:
-		if err = f.store.admit(f.key, min(f.key.Size-f.table.bytes, f.key.Size-f.stamp.Allocated)); err == nil {
-			err = f.resetHeader()
-		}
-	case !f.table.complete() || f.stamp.Size != f.key.Size:
-		err = f.thaw(ctx)
-	default:
-		f.store.remember(h.record(f.key))
-	}
-	if err != nil {
-		return err
-	}
-	f.announce()
-	return f.flush() // what a killed process wrote may still be only in the cache
-}
-
-// salvage returns a complete table if the data is whole although its claims are
-// lost, and otherwise nil. A URL key has only the seal's digest to go by.
-func (f *File) salvage(ctx context.Context, h header) *table {
-	if f.key.Kind == source.URL && h.sum.IsZero() {
-		return nil
-	}
-	t, err := survey(ctx, f.data, f.layout)
-	sum, _ := t.sum()
-	if err != nil || checkDigest(ctx, f.key, f.data, sum) != nil || f.key.Kind == source.URL && sum != h.sum {
-		return nil
-	}
-	return t
 }
 
 // abandon undoes a load that failed.

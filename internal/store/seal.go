@@ -2,32 +2,33 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
 // Seal proves the whole file against its key, and makes it read-only and durable
-// at Path. It fails with ErrMissing unless every piece is held, and with
+// at Path. It fails with ErrIncomplete unless every piece is held, and with
 // ErrDigest, keeping the pieces, if they do not add up to the key's digest.
 //
 // Call it before every delivery. It costs one stat if nothing has touched the
 // sealed data. Otherwise it hashes the pieces again, and fails with ErrChanged
-// if they differ.
+// if they differ, until Verify has put that right.
 func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
 		if held, _ := f.progress(); held < f.layout.Size {
-			return ErrMissing
+			return ErrIncomplete
 		}
 		if err := f.confirm(ctx); err != nil {
 			return err
 		}
-		if !f.record.Sealed {
+		if _, sealed := f.Record(); !sealed {
 			if err := f.seal(ctx); err != nil {
 				return err
 			}
 		}
-		record = f.record
+		record, _ = f.Record()
 		record.Modified = f.stamp.Modified
 		return nil
 	})
@@ -57,7 +58,7 @@ func (f *File) change(ctx context.Context, do func(context.Context) error) error
 func (f *File) confirm(ctx context.Context) error {
 	info, same := f.look()
 	if !same {
-		return f.fail(ErrChanged)
+		return ErrChanged
 	}
 	if !f.frozen || info == f.stamp {
 		return nil
@@ -66,8 +67,8 @@ func (f *File) confirm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(bad) > 0 {
-		return f.fail(ErrChanged)
+	if f.spoilt = len(bad) > 0; f.spoilt {
+		return ErrChanged
 	}
 	f.stamp = info
 	return nil
@@ -83,11 +84,11 @@ func (f *File) seal(ctx context.Context) error {
 	}
 	var twin string
 	if !f.frozen {
-		if twin = f.store.linkTwin(ctx, sum, f.data, f.key.Size); twin != "" {
+		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
 	}
-	h := header{sum, manifest.Root(f.layout, f.Layer()), now()}
+	h := header{sum: sum, root: manifest.Root(f.layout, f.Layer()), used: now()}
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	old, _ := f.ledger.header()
@@ -101,8 +102,13 @@ func (f *File) seal(ctx context.Context) error {
 	} else if err := f.syncAll(); err != nil {
 		return err
 	}
-	f.record = h.record(f.key)
-	f.store.remember(f.record)
+	if twin != "" {
+		f.stamp.Touched = time.Time{} // its user may have written to it since the comparison
+		if err := f.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	f.setRecord(h.record(f.key))
 	return nil
 }
 

@@ -1,9 +1,8 @@
 // Package store keeps one copy of each file on a machine, piece by piece.
 //
-// Its one rule is that nothing on disk is believed: a piece is held only if this
-// process has hashed it and found it to match its claim, and a file is sealed
-// only if this process has found it to match its key. docs/storage.md gives the
-// format and derives the order of writes.
+// Nothing on disk is believed: a piece is held only if it was hashed and found to
+// match its claim, and Seal succeeds only on bytes that this process has hashed.
+// docs/storage.md gives the format and derives the order of writes.
 //
 // Everything is safe for concurrent use, except that a Writer serves one
 // goroutine. Failures of the disk are problems of kind NoSpace or Disk.
@@ -32,12 +31,14 @@ import (
 var (
 	ErrOpen       = errors.New("the file is in use")
 	ErrClosed     = errors.New("the file or its store is closed")
+	ErrAbsent     = errors.New("the file is not in the store")
+	ErrIncomplete = errors.New("the file lacks pieces")
 	ErrHeld       = errors.New("the piece is already held")
 	ErrMissing    = errors.New("a piece is not held")
 	ErrSuperseded = errors.New("another writer has taken the piece over")
 	ErrClaim      = errors.New("the piece does not match its claim")
 	ErrDigest     = errors.New("the file does not match the origin's digest")
-	ErrChanged    = errors.New("the stored file was changed from outside and must be opened again")
+	ErrChanged    = errors.New("the stored file was changed from outside")
 )
 
 // Claim is what travels with a piece.
@@ -53,6 +54,9 @@ type Record struct {
 	Key              source.Key
 	Sealed           bool
 	SHA256, Root, ID manifest.Hash
+	// Proven says that the file was proven by this process, or by one that closed
+	// it cleanly, and showed no outside change when last looked at.
+	Proven bool
 	// Used is when the file was created, last sealed or last touched.
 	Used time.Time
 	// Modified is the data's modification time when it was proven. Only records
@@ -97,8 +101,7 @@ func Open(fs disk.FS, dir string) (*Store, error) {
 	return s, nil
 }
 
-// Inventory returns what the disk says it has, unproven, in key order. It does
-// no I/O.
+// Inventory returns what the disk says it has, in key order. It does no I/O.
 func (s *Store) Inventory() []Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -240,8 +243,8 @@ func (s *Store) remember(r Record) {
 // the errors that callers compare.
 func classify(err error) error {
 	for _, plain := range []error{
-		context.Canceled, context.DeadlineExceeded, ErrOpen, ErrClosed, ErrHeld,
-		ErrMissing, ErrSuperseded, ErrClaim, ErrDigest, ErrChanged,
+		context.Canceled, context.DeadlineExceeded, ErrOpen, ErrClosed, ErrAbsent, ErrHeld,
+		ErrMissing, ErrIncomplete, ErrSuperseded, ErrClaim, ErrDigest, ErrChanged,
 	} {
 		if errors.Is(err, plain) {
 			return err

@@ -205,17 +205,15 @@ func TestImportCompletesAnOpenFile(t *testing.T) {
 	}
 }
 
-func TestImportReplacesAnOpenFileThatWasChanged(t *testing.T) {
+func TestImportRepairsAnOpenFileThatWasChanged(t *testing.T) {
 	store := openStore(t, disk.OS{}, t.TempDir())
 	f := openFile(t, store, small.key)
 	small.finish(t, f)
 	edit(t, f.Path(), flipped)
 	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
-	if check(t, err); !f.Changed() {
-		t.Error("the old file is still trusted")
-	}
-	check(t, f.Close())
-	small.expect(t, openFile(t, store, small.key), 0, 1)
+	check(t, err)
+	small.expect(t, f, 0, 1)
+	small.finish(t, f)
 }
 
 func TestAFailedImportLeavesNothing(t *testing.T) {

@@ -49,6 +49,23 @@ func newTable(layout manifest.Layout) *table {
 	return t
 }
 
+// sealedTable returns the table that a sealed file's ledger describes, without
+// hashing the data, or nil if the ledger disagrees with itself.
+func sealedTable(layout manifest.Layout, h header, claims []Claim) *table {
+	t := newTable(layout)
+	for piece, claim := range claims {
+		end := digest.State(h.sum)
+		if piece+1 < len(claims) {
+			end = claims[piece+1].Start
+		}
+		t.set(piece, proof{claim, end})
+	}
+	if _, done := t.sum(); !done || manifest.Root(layout, t.layer()) != h.root {
+		return nil
+	}
+	return t
+}
+
 func (t *table) has(piece int) bool {
 	return piece >= 0 && piece < len(t.proofs) && t.held.Test(uint(piece))
 }

@@ -44,32 +44,30 @@ func (s *Store) borrow(key source.Key) bool {
 }
 
 // linkTwin returns a temporary link to sealed data with the very bytes of data,
-// or "" if there is none. Keeping the older inode keeps its deliveries shared too.
-func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) string {
+// and its mark from before the comparison, or "" if there is none. Keeping the
+// older inode keeps its deliveries shared too.
+func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) (string, mark) {
 	for _, twin := range s.twins(sum, size) {
 		temp := s.tempPath()
-		if s.fs.Link(s.path(twin, sealedSuffix), temp) == nil && s.equal(ctx, temp, data, size) {
-			return temp
+		if s.fs.Link(s.path(twin, sealedSuffix), temp) != nil {
+			continue
+		}
+		if info, err := s.fs.Stat(temp); err == nil && info.Size == size && s.equal(ctx, temp, data, size) {
+			return temp, markOf(info)
 		}
 		_ = s.unlink(temp)
 	}
-	return ""
+	return "", mark{}
 }
 
-// equal reports whether the file at path has exactly the bytes of data, durably.
+// equal reports whether the file at path starts with the bytes of data, durably.
 func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size int64) bool {
 	other, err := s.fs.Open(path, disk.Read)
 	if err != nil {
 		return false
 	}
 	defer other.Close()
-	before, err := other.Stat()
-	if err != nil || before.Size != size ||
-		stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) != nil {
-		return false
-	}
-	after, err := other.Stat()
-	return err == nil && after == before && syncFile(other) == nil
+	return syncFile(other) == nil && stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) == nil
 }
 
 // writeLedger writes and syncs the whole ledger of a key that is not open.

@@ -112,6 +112,7 @@ func (w *Writer) Commit() (Claim, error) {
 	}
 	_ = w.finish(ErrHeld)
 	f.hold(w.piece, found)
+	f.store.reserve(f.key, f.layout.Size-f.table.bytes)
 	signal(f.dirty)
 	return found.Claim, nil
 }
@@ -145,7 +146,6 @@ func (f *File) hold(piece int, p proof) {
 // announce tells whoever waits on the table that it has changed. The caller
 // holds mu.
 func (f *File) announce() {
-	f.store.reserve(f.key, f.layout.Size-f.table.bytes)
 	if _, done := f.table.sum(); done {
 		signal(f.chained)
 	} else if f.table.has(f.table.frontier) {
