@@ -29,8 +29,8 @@ chunk of the shortest piece length is a subtree of any piece, and 128 of them ar
 
 We took that window for the whole memory bill, and were wrong. Go lets the heap double between collections, buffers
 included, and a folder of 100,000 small files and one of 20 GiB peaked at 147 MiB. With the collector's target at 25%
-it peaks at 93 MiB, and the large file alone at 48 MiB. Memory still grows with the number of files: these
-figures suggest that 128 MiB is passed somewhat short of 200,000.
+it peaks at 93 MiB, and the large file alone at 48 MiB. Memory still grows with the number of files, and
+we measured no larger folder.
 
 ## Files that change
 
