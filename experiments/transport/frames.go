@@ -53,6 +53,10 @@ type link struct {
 
 func newLink(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *link {
 	l := &link{under: &underlay{Conn: raw, reader: raw}, buf: make([]byte, *frame+tagSize)}
+	if *socket > 0 {
+		check(raw.(*net.TCPConn).SetWriteBuffer(*socket))
+		check(raw.(*net.TCPConn).SetReadBuffer(*socket))
+	}
 	if *mode == "plain" {
 		l.stream, l.frames = raw, raw
 		return l

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 )
 
-const connections = 4
-
 func sendHTTP(listener net.Listener, src source) {
 	buffers := sync.Pool{New: func() any { return new(make([]byte, *frame)) }}
 	check(http.Serve(tls.NewListener(listener, tlsConfig()), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -33,10 +31,10 @@ func sendHTTP(listener net.Listener, src source) {
 }
 
 func receiveHTTP(addr string, dst sink) {
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig(), MaxIdleConnsPerHost: connections}}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig(), MaxIdleConnsPerHost: *connections}}
 	var next atomic.Int64
 	var workers sync.WaitGroup
-	for range connections {
+	for range *connections {
 		workers.Go(func() {
 			buf := make([]byte, *frame)
 			for end := next.Add(*piece); end <= *size; end = next.Add(*piece) {

@@ -23,15 +23,17 @@ import (
 )
 
 var (
-	mode   = flag.String("mode", "frames", "http, frames, corked, buffered, sealed or plain")
-	piece  = flag.Int64("piece", 4<<20, "bytes per request")
-	frame  = flag.Int("frame", 256<<10, "bytes per frame, read and write")
-	size   = flag.Int64("size", 1<<30, "bytes in the file")
-	window = flag.Int64("window", 16<<20, "bytes requested and not yet received")
-	read   = flag.String("read", "pread", "how the sender reads: pread or mmap")
-	write  = flag.String("write", "pwrite", "how the receiver writes: pwrite, fallocate, mmap or discard")
-	dir    = flag.String("dir", "/dev/shm", "where both files live")
-	serve  = flag.String("serve", "", "be the sender of this file")
+	mode        = flag.String("mode", "frames", "http, frames, corked, buffered, sealed or plain")
+	piece       = flag.Int64("piece", 4<<20, "bytes per request")
+	frame       = flag.Int("frame", 256<<10, "bytes per frame, read and write")
+	size        = flag.Int64("size", 1<<30, "bytes in the file")
+	window      = flag.Int64("window", 16<<20, "bytes requested and not yet received")
+	read        = flag.String("read", "pread", "how the sender reads: pread or mmap")
+	write       = flag.String("write", "pwrite", "how the receiver writes: pwrite, fallocate, mmap or discard")
+	dir         = flag.String("dir", "/dev/shm", "where both files live")
+	connections = flag.Int("connections", 4, "connections in http mode")
+	socket      = flag.Int("socket", 0, "bytes of socket buffer for frames; 0 lets the kernel choose")
+	serve       = flag.String("serve", "", "be the sender of this file")
 )
 
 func main() {
