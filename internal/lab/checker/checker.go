@@ -143,8 +143,8 @@ type size int64
 
 func (s size) String() string { return humanize.IBytes(uint64(max(s, 0))) }
 
-func describe(p *history.Pull) string {
-	return fmt.Sprintf("the pull of %s on %s at %.1f s", p.Target, p.Node, p.Start.Seconds())
+func describe(x *history.Index, p *history.Pull) string {
+	return fmt.Sprintf("the pull of %s on %s at %.1f s", p.Target, p.Node, x.Clock(p.Start))
 }
 
 func short(hash string) string { return hash[:min(len(hash), 12)] }

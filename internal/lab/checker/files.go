@@ -25,7 +25,7 @@ func checkIdentical(x *history.Index, v *Verdict) {
 				closest = found
 			}
 		}
-		v.require(len(closest) == 0, "%s succeeded, but %s", describe(p), strings.Join(closest[:min(3, len(closest))], "; "))
+		v.require(len(closest) == 0, "%s succeeded, but %s", describe(x, p), strings.Join(closest[:min(3, len(closest))], "; "))
 	}
 }
 
@@ -50,19 +50,19 @@ func checkNeverPartial(x *history.Index, v *Verdict) {
 		p := &x.Pulls[i]
 		for _, s := range p.Sightings {
 			if !damaged(x, p.Node, p.Start, s.At, history.Tamper) {
-				v.require(truth.admits(p, s.Entry), "during %s, %s was seen with %d bytes that are not the file", describe(p), s.Path, s.Size)
+				v.require(truth.admits(p, s.Entry), "during %s, %s was seen with %d bytes that are not the file", describe(x, p), s.Path, s.Size)
 			}
 		}
 		if p.Complete() {
-			v.require(p.Expect != history.Failure, "%s succeeded, although nothing could supply it", describe(p))
+			v.require(p.Expect != history.Failure, "%s succeeded, although nothing could supply it", describe(x, p))
 			continue
 		}
 		if p.Ending == history.Exited {
-			v.require(strings.TrimSpace(p.Output) != "", "%s failed with code %d and did not say why", describe(p), p.Exit)
+			v.require(strings.TrimSpace(p.Output) != "", "%s failed with code %d and did not say why", describe(x, p), p.Exit)
 		}
 		for _, e := range p.Delivered {
 			if !damagedAfter(x, p) && !inherited(x, p, e) {
-				v.require(truth.admits(p, e), "%s did not succeed, and left %s with %d bytes that are not the file", describe(p), e.Path, e.Size)
+				v.require(truth.admits(p, e), "%s did not succeed, and left %s with %d bytes that are not the file", describe(x, p), e.Path, e.Size)
 			}
 		}
 	}

@@ -17,7 +17,7 @@ const recovery = 30 * time.Second
 func checkFinishes(x *history.Index, v *Verdict) {
 	for _, life := range x.Lives {
 		if life.Ending == history.Exited {
-			v.require(false, "the daemon of %s exited by itself at %.1f s", life.Node, life.End.Seconds())
+			v.require(false, "the daemon of %s exited by itself at %.1f s", life.Node, x.Clock(life.End))
 		}
 	}
 	for i := range x.Pulls {
@@ -26,9 +26,9 @@ func checkFinishes(x *history.Index, v *Verdict) {
 		case p.Expect == history.Failure: // waiting is as right as failing
 		case !p.Complete() && !x.Healthy(p) && !recovered(x, p):
 		case p.Ending == history.Outlived:
-			v.require(false, "%s was still running after %.0f s%s", describe(p), p.Wait().Seconds(), lastWords(p))
+			v.require(false, "%s was still running after %.0f s%s", describe(x, p), p.Wait().Seconds(), lastWords(p))
 		default:
-			v.require(p.Complete() || p.Expect == history.Either, "%s failed with code %d%s", describe(p), p.Exit, lastWords(p))
+			v.require(p.Complete() || p.Expect == history.Either, "%s failed with code %d%s", describe(x, p), p.Exit, lastWords(p))
 		}
 	}
 }

@@ -59,7 +59,7 @@ func checkHeldExists(x *history.Index, v *Verdict) {
 			if ok && progress.Held > most && !caught[s.Node] {
 				caught[s.Node] = true
 				v.require(false, "%s reported %d bytes of %s as held at %.1f s, when at most %d can have reached it",
-					s.Node, progress.Held, f.Name, s.At.Seconds(), most)
+					s.Node, progress.Held, f.Name, x.Clock(s.At), most)
 			}
 		}
 	}
@@ -125,7 +125,7 @@ func (r *restart) checkFiles(v *Verdict) {
 		}
 		fetched := max(r.received[sum], r.fromOrigin(f))
 		v.require(fetched <= f.Size-held, "%s held %s of %s, yet after its restart at %.1f s it fetched %s, %d bytes more than it lacked",
-			r.node.Name, size(held), f.Name, r.life.Start.Seconds(), size(fetched), fetched-(f.Size-held))
+			r.node.Name, size(held), f.Name, r.x.Clock(r.life.Start), size(fetched), fetched-(f.Size-held))
 	}
 }
 
@@ -178,7 +178,7 @@ func (r *restart) checkPulls(v *Verdict, before history.Life, flips flips) {
 		}
 		if held > 0 {
 			v.require(fetched <= p.Wanted[0].Size()-held, "%s reported %s as held, yet after the restart at %.1f s the node fetched %s of its %s",
-				describe(p), size(held), r.life.Start.Seconds(), size(fetched), size(p.Wanted[0].Size()))
+				describe(r.x, p), size(held), r.x.Clock(r.life.Start), size(fetched), size(p.Wanted[0].Size()))
 		}
 	}
 }
@@ -204,5 +204,5 @@ func (r *restart) checkLink(v *Verdict) {
 	const idle = 4 << 20
 	overhead := lacked/4 + r.chatter/10 + idle
 	v.require(r.life.LinkIn <= lacked+overhead+held/2, "%s held %s and lacked %s, yet %s entered its link after its restart at %.1f s",
-		r.node.Name, size(held), size(lacked), size(r.life.LinkIn), r.life.Start.Seconds())
+		r.node.Name, size(held), size(lacked), size(r.life.LinkIn), r.x.Clock(r.life.Start))
 }

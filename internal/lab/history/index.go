@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -11,6 +12,9 @@ import (
 // Index answers the questions that readers of a history share.
 type Index struct {
 	*History
+	// First is when the first pull started, and Last when the last one ended.
+	First, Last time.Duration
+
 	nodes   map[string]Node
 	files   map[string]File
 	keys    map[source.Key]File
@@ -29,6 +33,12 @@ func NewIndex(h *History) *Index {
 		lives:   map[string][]Life{},
 		samples: map[string][]Sample{},
 		faults:  map[string][]Fault{},
+	}
+	for i, p := range h.Pulls {
+		if i == 0 || p.Start < x.First {
+			x.First = p.Start
+		}
+		x.Last = max(x.Last, p.End)
 	}
 	for _, n := range h.Nodes {
 		x.nodes[n.Name] = n
@@ -52,6 +62,9 @@ func NewIndex(h *History) *Index {
 	}
 	return x
 }
+
+// Clock returns a time as people are told it: in seconds since the first pull.
+func (x *Index) Clock(at time.Duration) float64 { return (at - x.First).Seconds() }
 
 // Node returns the node with the given name.
 func (x *Index) Node(name string) Node { return x.nodes[name] }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -167,5 +168,19 @@ func TestInjectRefusesWhatCannotHappen(t *testing.T) {
 		if _, err := h.Inject(f); err == nil {
 			t.Errorf("%+v was accepted", f)
 		}
+	}
+}
+
+func TestAdmin(t *testing.T) {
+	h := start(t, testConfig())
+	admin := httptest.NewServer(h.Admin())
+	defer admin.Close()
+	call(t, http.MethodPost, admin.URL+"/faults?kind=429&for=soon", "").want(t, 400)
+	call(t, http.MethodPost, admin.URL+"/faults?kind=429&site=a&for=1h", "").want(t, 204)
+	get(t, h.BareURL("a", "strong")).want(t, 429, "Retry-After", "3600")
+	call(t, http.MethodDelete, admin.URL+"/faults", "").want(t, 204)
+	get(t, h.BareURL("a", "strong")).want(t, 200)
+	if got := get(t, admin.URL+"/counters").want(t, 200).body; !bytes.Contains(got, []byte(`"a":{"bytes":5000,`)) {
+		t.Errorf("the counters are %s", got)
 	}
 }

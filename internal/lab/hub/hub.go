@@ -33,11 +33,12 @@ type Hub struct {
 // A site is the hub's state for the callers of one pair of addresses.
 type site struct {
 	Site
-	url, cdnURL string
-	link        link
-	faults      faults
-	quotas      quotas
-	signer      signer
+	url    string
+	cdn    net.Addr
+	link   link
+	faults faults
+	quotas quotas
+	signer signer
 }
 
 // Start hashes the content and then serves it until [Hub.Close].
@@ -80,7 +81,7 @@ func (h *Hub) open(cfg Site) error {
 	if err != nil {
 		return errors.Join(err, front.Close())
 	}
-	s := &site{Site: cfg, url: "http://" + front.Addr().String(), cdnURL: "http://" + cdn.Addr().String()}
+	s := &site{Site: cfg, url: "http://" + front.Addr().String(), cdn: cdn.Addr()}
 	s.signer.rotate()
 	h.sites[s.Name] = s
 	h.serve(front, s, (*exchange).route)

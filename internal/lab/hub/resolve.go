@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -48,7 +49,16 @@ func (x *exchange) signedLink(e entry) string {
 	// The query is not in canonical form, so a client that encodes it anew breaks it.
 	link := fmt.Sprintf("/xet-bridge/%s/%s?response-content-disposition=inline%%3b%%20filename&%s",
 		e.blob.sha256, escapePath(e.Path), query.Encode())
-	return x.site.cdnURL + link + signatureField + x.site.signer.sign(link)
+	return "http://" + x.cdnHost() + link + signatureField + x.site.signer.sign(link)
+}
+
+// cdnHost returns the CDN's address. One that listens on every IP goes by the
+// name under which the caller reached the hub.
+func (x *exchange) cdnHost() string {
+	if cdn, ok := x.site.cdn.(*net.TCPAddr); ok && cdn.IP.IsUnspecified() {
+		return net.JoinHostPort((&url.URL{Host: x.r.Host}).Hostname(), strconv.Itoa(cdn.Port))
+	}
+	return x.site.cdn.String()
 }
 
 const signatureField = "&Signature="

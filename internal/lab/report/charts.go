@@ -25,11 +25,11 @@ func (r *Report) siteClass(name string) string {
 
 // timePlot returns an empty chart over the time of the pulls, with the faults marked.
 func (r *Report) timePlot(height float64, y axis) *plot {
-	end := r.clock(r.to) * 1.02
+	end := r.x.Clock(r.x.Last) * 1.02
 	p := newPlot(fullWidth, height, newAxis(0, end, " s").upTo(end), y)
 	for i, f := range r.x.Faults {
-		at := p.X.position(r.clock(f.At))
-		p.Marks = append(p.Marks, mark{i + 1, describeFault(f), at, max(0, p.X.position(r.clock(f.Until))-at)})
+		at := p.X.position(r.x.Clock(f.At))
+		p.Marks = append(p.Marks, mark{i + 1, describeFault(f), at, max(0, p.X.position(r.x.Clock(f.Until))-at)})
 	}
 	return p
 }
@@ -61,7 +61,7 @@ func (r *Report) progressChart() *plot {
 		worst := healthy[len(healthy)-1]
 		for _, floor := range []time.Duration{worst.Floor, worst.PooledFloor} {
 			if floor > 0 {
-				start := r.clock(worst.Start - worst.Earlier)
+				start := r.x.Clock(worst.Start - worst.Earlier)
 				end := start + floor.Seconds()
 				visible := min(end, chart.X.Max)
 				chart.add("limit", "floor of "+worst.Node, point{start, 0}, point{visible, 100 * (visible - start) / (end - start)})
@@ -79,13 +79,13 @@ func (r *Report) progress(p *history.Pull) []point {
 	}
 	var points []point
 	if p.Earlier == 0 {
-		points = append(points, point{r.clock(p.Start), 0})
+		points = append(points, point{r.x.Clock(p.Start), 0})
 	}
 	for _, h := range thin(held, maxPoints) {
-		points = append(points, point{r.clock(h.At), 100 * divide(float64(h.Bytes), float64(release.Size()))})
+		points = append(points, point{r.x.Clock(h.At), 100 * divide(float64(h.Bytes), float64(release.Size()))})
 	}
 	if p.Complete() {
-		points = append(points, point{r.clock(p.End), 100})
+		points = append(points, point{r.x.Clock(p.End), 100})
 	}
 	return points
 }
@@ -112,8 +112,8 @@ func (r *Report) heldBySamples(p *history.Pull, release history.Release) (held [
 // linkChart draws the rate of each site's origin link, under its cap.
 func (r *Report) linkChart() *plot {
 	const mebibyte = 1 << 20
-	first := int(max(r.from, 0) / history.LinkStep)
-	steps := int(r.to/history.LinkStep) + 1 - first
+	first := int(max(r.x.First, 0) / history.LinkStep)
+	steps := int(r.x.Last/history.LinkStep) + 1 - first
 	stride := max(2, (steps+maxPoints-1)/maxPoints)
 	width := (time.Duration(stride) * history.LinkStep).Seconds()
 
@@ -123,7 +123,7 @@ func (r *Report) linkChart() *plot {
 		sent := make([]int64, steps)
 		log := r.x.Hub.Links[s.Name]
 		copy(sent, log[min(first, len(log)):])
-		at := r.clock(time.Duration(first) * history.LinkStep)
+		at := r.x.Clock(time.Duration(first) * history.LinkStep)
 		for bucket := range slices.Chunk(sent, stride) {
 			var sum int64
 			for _, n := range bucket {

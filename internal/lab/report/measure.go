@@ -4,7 +4,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/lab/history"
 	"github.com/kettle-swarm/kettle/internal/status"
@@ -106,9 +105,8 @@ func measureTraffic(x *history.Index, sites ...history.Site) Traffic {
 	for _, size := range wanted {
 		t.Wanted += size
 	}
-	start, _ := span(x.History)
 	for _, r := range x.Hub.Responses {
-		if within(r.Site) && r.End >= start { // what came earlier only set the scene
+		if within(r.Site) && r.End >= x.First { // what came earlier only set the scene
 			t.Origin += r.Sent
 			t.Requests[r.Class]++
 			if r.Status == http.StatusTooManyRequests {
@@ -141,15 +139,4 @@ func lastStatus(x *history.Index, life history.Life) status.Node {
 		return status.Node{}
 	}
 	return samples[len(samples)-1].Status
-}
-
-// span returns when the first pull started and the last ended.
-func span(h *history.History) (from, to time.Duration) {
-	for i, p := range h.Pulls {
-		if i == 0 || p.Start < from {
-			from = p.Start
-		}
-		to = max(to, p.End)
-	}
-	return from, to
 }

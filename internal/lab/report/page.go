@@ -36,7 +36,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		"ratio":     formatRatio,
 		"seconds":   formatSeconds,
 		"fault":     describeFault,
-		"clock":     r.clock,
+		"clock":     r.x.Clock,
 		"siteClass": r.siteClass,
 	}).Parse(pageTemplate)
 	if err != nil {

@@ -41,8 +41,6 @@ type Report struct {
 	Checks checker.Result `json:"checks"`
 
 	x *history.Index
-	// from and to are when the first pull started and the last ended.
-	from, to time.Duration
 }
 
 // Site is one site's part of a report.
@@ -91,7 +89,6 @@ func New(h *history.History) *Report {
 		Checks:  checker.Check(h),
 		x:       x,
 	}
-	r.from, r.to = span(h)
 	r.OK = r.Checks.OK()
 	for _, s := range h.Sites {
 		site := Site{Name: s.Name, OriginRate: s.OriginRate, Traffic: measureTraffic(x, s)}
@@ -121,9 +118,6 @@ func (r *Report) Headline() Waits {
 
 // headlines reports whether a pull is among those of [Report.Headline].
 func (r *Report) headlines(p *history.Pull) bool { return r.Healthy.Pulls == 0 || r.x.Healthy(p) }
-
-// clock returns a time of the history in seconds since the first pull.
-func (r *Report) clock(at time.Duration) float64 { return (at - r.from).Seconds() }
 
 // WriteJSON writes the report for programs to read.
 func (r *Report) WriteJSON(w io.Writer) error {

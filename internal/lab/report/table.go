@@ -52,7 +52,7 @@ func (r *Report) WriteTable(w io.Writer) error {
 			fmt.Fprintf(&text, "and %s more\n", plural(len(r.x.Faults)-i, "fault"))
 			break
 		}
-		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.clock(f.At), describeFault(f))
+		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.x.Clock(f.At), describeFault(f))
 	}
 	for _, t := range []table{r.waitTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles), r.costTable()} {
 		if len(t.Rows) > 0 {
