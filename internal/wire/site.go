@@ -187,3 +187,10 @@ type Account struct {
 	// Spent is the slack used up, in bytes.
 	Spent int64 `cbor:"3,keyasint,omitzero"`
 }
+
+// InFlight is what socket buffers are taken to hold of an abandoned response.
+const InFlight = 4 << 20
+
+// MaxImport bounds the pieces of a lease from another site, which are all
+// requested at once.
+const MaxImport = 64

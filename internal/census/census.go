@@ -1,0 +1,204 @@
+// Package census is the coordinator's knowledge of who holds and wants what. It
+// is built from reports alone, so a successor can build it again.
+package census
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// maxHoldings bounds what one member can make the coordinator remember.
+const maxHoldings = 1 << 18
+
+// Census covers every member that is not dead.
+type Census struct {
+	members map[wire.Addr]*Member
+	files   map[source.Key]*File
+	wanted  []*File
+	changed map[source.Key]struct{}
+}
+
+// Member is a node of the site.
+type Member struct {
+	Addr wire.Addr
+	Rack string
+	// Neighbours is how many peers the member trades with.
+	Neighbours int
+
+	present  bool
+	shunned  bool
+	holdings map[source.Key]*Holding
+}
+
+// Usable reports whether the member can be counted on to supply or fetch.
+func (m *Member) Usable() bool { return m.present && !m.shunned }
+
+// Holding returns what the member has of a file, or nil.
+func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
+
+// Holding is one member's part in one file.
+type Holding struct {
+	Member *Member
+	State  wire.State
+	Want   wire.Want
+	ID     manifest.Hash
+
+	file *File
+	held *bitset.BitSet // in state Partial
+}
+
+// Wants reports whether the member is waiting for the file.
+func (h *Holding) Wants() bool { return h.Want.Any() && h.State != wire.Sealed }
+
+// Held returns the member's verified pieces. The caller must not change them.
+func (h *Holding) Held() *bitset.BitSet {
+	switch h.State {
+	case wire.Partial:
+		return h.held
+	case wire.Doubted, wire.Sealed:
+		return h.file.All()
+	default:
+		return new(bitset.BitSet)
+	}
+}
+
+// New returns an empty census.
+func New() *Census {
+	return &Census{
+		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
+	}
+}
+
+// Member returns a member, adding it as silent if it is new.
+func (c *Census) Member(addr wire.Addr) *Member {
+	m := c.members[addr]
+	if m == nil {
+		m = &Member{Addr: addr, holdings: map[source.Key]*Holding{}}
+		c.members[addr] = m
+	}
+	return m
+}
+
+// File returns a file that someone holds or wants, or nil.
+func (c *Census) File(key source.Key) *File { return c.files[key] }
+
+// Keys returns the keys of all such files, in order.
+func (c *Census) Keys() []source.Key { return slices.SortedFunc(maps.Keys(c.files), source.Key.Compare) }
+
+// Wanted returns the files that someone waits for, oldest wish first.
+func (c *Census) Wanted() []*File {
+	c.wanted = slices.DeleteFunc(c.wanted, func(f *File) bool {
+		f.listed = f.wanters > 0
+		return !f.listed
+	})
+	return c.wanted
+}
+
+// Changed returns the keys of the files whose holdings changed since the last call.
+func (c *Census) Changed() []source.Key {
+	keys := slices.SortedFunc(maps.Keys(c.changed), source.Key.Compare)
+	clear(c.changed)
+	return keys
+}
+
+// SetPresent records whether a member can be reached.
+func (c *Census) SetPresent(m *Member, present bool) {
+	m.present = present
+	c.touchAll(m)
+}
+
+// SetShunned records whether peers have caught a member sending wrong pieces.
+// What such a member claims to hold counts for nothing.
+func (c *Census) SetShunned(addr wire.Addr, shunned bool) {
+	if m := c.members[addr]; m != nil && m.shunned != shunned {
+		m.shunned = shunned
+		c.touchAll(m)
+	}
+}
+
+// Clear forgets all that a member holds.
+func (c *Census) Clear(m *Member) {
+	for _, h := range m.holdings {
+		c.remove(h)
+	}
+}
+
+// Bury forgets a member.
+func (c *Census) Bury(m *Member) {
+	c.Clear(m)
+	m.present = false
+	delete(c.members, m.Addr)
+}
+
+// Update records one holding from a report. It returns the file, or nil if the
+// member has no more part in it.
+func (c *Census) Update(m *Member, report wire.Holding) *File {
+	h := m.holdings[report.Key]
+	switch {
+	case report.State == wire.Gone && h != nil:
+		c.remove(h)
+		return nil
+	case report.State == wire.Gone, h == nil && len(m.holdings) == maxHoldings:
+		return nil
+	case h == nil:
+		h = c.add(m, report.Key)
+	}
+	f := h.file
+	f.wanters -= count(h.Wants())
+	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
+	if h.State == wire.Partial {
+		h.held = report.Held.Unpack(f.Layout.Pieces())
+	}
+	f.wanters += count(h.Wants())
+	if f.wanters > 0 && !f.listed {
+		f.listed, c.wanted = true, append(c.wanted, f)
+	}
+	c.touch(f)
+	return f
+}
+
+func (c *Census) add(m *Member, key source.Key) *Holding {
+	f := c.files[key]
+	if f == nil {
+		f = &File{Key: key, Layout: key.Layout()}
+		c.files[key] = f
+	}
+	h := &Holding{Member: m, file: f}
+	m.holdings[key], f.Holdings = h, append(f.Holdings, h)
+	return h
+}
+
+func (c *Census) remove(h *Holding) {
+	f := h.file
+	f.wanters -= count(h.Wants())
+	f.Holdings = slices.DeleteFunc(f.Holdings, func(other *Holding) bool { return other == h })
+	delete(h.Member.holdings, f.Key)
+	if len(f.Holdings) == 0 {
+		delete(c.files, f.Key)
+	}
+	c.touch(f)
+}
+
+func (c *Census) touch(f *File) {
+	f.tally = nil
+	c.changed[f.Key] = struct{}{}
+}
+
+func (c *Census) touchAll(m *Member) {
+	for _, h := range m.holdings {
+		c.touch(h.file)
+	}
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,122 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/site"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// standbys is how many successors keep a copy of the accounts.
+	standbys = 3
+	// copyLife is how long a successor may take to gather its site before its
+	// copy is too old to say what absent members hold.
+	copyLife = 10 * time.Second
+	// maxAccounts bounds what a coordinator can make a successor remember.
+	maxAccounts = 1 << 18
+)
+
+// Copy is a successor's copy of the coordinator's accounts. The zero value is no copy.
+type Copy struct {
+	whole    bool
+	accounts map[source.Key]wire.Account
+}
+
+// Update applies the coordinator's latest changes.
+func (c *Copy) Update(m *wire.Standby) {
+	if m.Reset || c.accounts == nil {
+		c.accounts = map[source.Key]wire.Account{}
+	}
+	c.whole = m.Whole
+	for _, a := range m.Accounts {
+		if a.Paid == nil && a.Spent == 0 {
+			delete(c.accounts, a.Key)
+		} else if len(c.accounts) < maxAccounts {
+			c.accounts[a.Key] = a
+		}
+	}
+}
+
+// lacks reports whether an account differs from the copy's.
+func (c *Copy) lacks(a wire.Account) bool {
+	have := c.accounts[a.Key]
+	return have.Spent != a.Spent || !slices.Equal(have.Paid, a.Paid)
+}
+
+func (c *Copy) list() []wire.Account {
+	return slices.SortedFunc(maps.Values(c.accounts), func(a, b wire.Account) int { return a.Key.Compare(b.Key) })
+}
+
+// standby is the coordinator's side of both copies: the one it inherited, and
+// the one it keeps its successors up to date with.
+type standby struct {
+	began time.Time
+	// informed is set if the inherited copy covers the members yet to report.
+	informed bool
+	gathered bool
+	complete bool // no member is yet to report
+
+	sent  Copy
+	links []wire.Link // that have been sent all of it
+}
+
+func newStandby(now time.Time, inherited Copy) standby {
+	return standby{began: now, informed: inherited.whole}
+}
+
+func (s *standby) overdue(now time.Time) bool { return now.Sub(s.began) > 3*time.Second }
+
+// blind reports whether a member may be running that holds who knows what.
+func (c *Coordinator) blind(blocked bool) bool {
+	s := &c.standby
+	if s.complete {
+		return false
+	}
+	if s.gathered = s.gathered || !blocked; !s.gathered && c.now.Sub(s.began) > copyLife {
+		s.informed = false
+	}
+	all, running := c.roster.Awaited()
+	if all == 0 && s.gathered {
+		s.complete = true
+		c.table.Disinherit()
+	}
+	return running > 0 && !s.informed
+}
+
+func (c *Coordinator) successors() []*site.Member {
+	members := slices.DeleteFunc(c.roster.Present(standbys+1), func(m *site.Member) bool { return m.Addr == c.cfg.Self })
+	return members[:min(len(members), standbys)]
+}
+
+// copyTo sends the accounts in the same breath as the leases that changed them.
+func (c *Coordinator) copyTo(successors []*site.Member, whole bool) {
+	s := &c.standby
+	update := &wire.Standby{Whole: whole}
+	for _, a := range c.table.Changed() {
+		if s.sent.lacks(a) {
+			update.Accounts = append(update.Accounts, a)
+		}
+	}
+	news := len(update.Accounts) > 0 || whole != s.sent.whole
+	s.sent.Update(update)
+
+	var links []wire.Link
+	for _, m := range successors {
+		links = append(links, m.Link)
+		if !slices.Contains(s.links, m.Link) {
+			m.Link.Send(&wire.Standby{Reset: true, Whole: whole, Accounts: s.sent.list()})
+		} else if news {
+			m.Link.Send(update)
+		}
+	}
+	for _, link := range s.links {
+		if !slices.Contains(links, link) {
+			link.Send(&wire.Standby{Reset: true})
+		}
+	}
+	s.links = links
+}

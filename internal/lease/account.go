@@ -1,0 +1,108 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// slack is the most that a file may be charged. It stops short of the promised
+// 0.3, because the origin also counts bytes that nobody sees arrive.
+func slack(size int64) int64 { return size / 4 }
+
+// account is what the table knows of a file beyond who holds it.
+type account struct {
+	spent int64
+	// inherited are the pieces that the last coordinator counted as paid.
+	inherited *bitset.BitSet
+	lone      []loneRun
+
+	strandedSince time.Time
+	audit         audit
+	notice        notice
+}
+
+// loneRun is a fetched run that may have no second copy yet.
+type loneRun struct {
+	first, count int
+	by           *census.Member
+	since        time.Time
+}
+
+func (t *Table) account(key source.Key) *account {
+	if t.accounts[key] == nil {
+		t.accounts[key] = &account{}
+	}
+	return t.accounts[key]
+}
+
+// Inherit takes over the last coordinator's accounts.
+func (t *Table) Inherit(accounts []wire.Account) {
+	for _, inherited := range accounts {
+		a := t.account(inherited.Key)
+		a.spent, a.inherited = inherited.Spent, inherited.Paid.Unpack(inherited.Key.Layout().Pieces())
+		t.touched = append(t.touched, inherited.Key)
+	}
+}
+
+// Disinherit says that every member has reported or died, so the census alone
+// now says what is paid.
+func (t *Table) Disinherit() {
+	for key, a := range t.accounts {
+		if a.inherited != nil {
+			a.inherited = nil
+			t.touched = append(t.touched, key)
+		}
+	}
+}
+
+// Changed returns the accounts that may have changed since the last call.
+func (t *Table) Changed() []wire.Account {
+	keys := append(t.Census.Changed(), t.touched...)
+	t.touched = nil
+	slices.SortFunc(keys, source.Key.Compare)
+	var accounts []wire.Account
+	for _, key := range slices.Compact(keys) {
+		f, a := t.Census.File(key), t.accounts[key]
+		switch {
+		case f != nil:
+			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(t.paid(f)), Spent: t.account(key).spent})
+		case a != nil && a.inherited != nil:
+			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent})
+		default: // The site has no trace of the file, so its next fetch starts afresh.
+			delete(t.accounts, key)
+			accounts = append(accounts, wire.Account{Key: key})
+		}
+	}
+	return accounts
+}
+
+// paid returns the pieces that a member who is not dead may hold.
+func (t *Table) paid(f *census.File) *bitset.BitSet {
+	paid := t.leased(f, fromOrigin)
+	paid.InPlaceUnion(f.Tally().Paid)
+	if inherited := t.account(f.Key).inherited; inherited != nil {
+		paid.InPlaceUnion(inherited)
+	}
+	return paid
+}
+
+// leased returns the pieces under the file's leases that match.
+func (t *Table) leased(f *census.File, match func(*lease) bool) *bitset.BitSet {
+	pieces := f.None()
+	for _, l := range t.leases {
+		if l.Key == f.Key && match(l) {
+			pieces.InPlaceUnion(run(f, l.First, l.Count))
+		}
+	}
+	return pieces
+}
+
+func run(f *census.File, first, count int) *bitset.BitSet {
+	return f.None().FlipRange(uint(first), uint(first+count))
+}

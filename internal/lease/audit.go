@@ -1,0 +1,75 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// auditWait is how long a wrong digest waits for some other node, here or in
+// another site, to seal the file. Its hashes would find the bad piece for free.
+const auditWait = 2 * time.Second
+
+// audit is the search for the wrong claim in a doubted file. One member does it
+// for the site: once it has sealed, the others compare their hashes with its own.
+type audit struct {
+	since   time.Time // zero while nobody doubts the file
+	retryAt time.Time
+	asked   []string // the other sites that could not help
+}
+
+func (p *plan) audit(n *need) {
+	a := &n.account.audit
+	if len(n.tally.Doubted) == 0 || len(n.tally.Sealed) > 0 || n.tally.SilentSealed {
+		*a = audit{}
+		return
+	}
+	if a.since.IsZero() {
+		a.since = p.now
+	}
+	running := p.count(func(l *lease) bool { return l.Audit && l.Key == n.Key })
+	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
+		return
+	}
+	w := wire.Lease{Key: n.Key, Count: n.Layout.Pieces(), Audit: true}
+	w.From, w.Site = p.sealedAbroad(n)
+	hope := len(p.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
+	if w.Site == "" && hope && p.now.Sub(a.since) < auditWait {
+		return
+	}
+	to := p.choose(n.tally.Doubted, func(h *census.Holding) bool { return h.Wants() && (h.Want.Origin || w.Site != "") })
+	if to != nil {
+		p.grant(n, w, to)
+	}
+}
+
+func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
+	for _, site := range p.Sites {
+		stock := site.Stock(n.Key)
+		if stock == nil || slices.Contains(n.account.audit.asked, site.Name) {
+			continue
+		}
+		for _, supplier := range stock.Suppliers {
+			if supplier.Sealed {
+				return supplier.Addr, site.Name
+			}
+		}
+	}
+	return wire.Addr{}, ""
+}
+
+func (t *Table) audited(now time.Time, l *lease, why *problem.Error) {
+	a := &t.account(l.Key).audit
+	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
+	switch {
+	case l.Site != "":
+		a.asked = append(a.asked, l.Site)
+	case why != nil && !why.Passing():
+		t.fail(l.Key, why)
+	case why != nil:
+		a.retryAt = a.retryAt.Add(why.RetryAfter)
+	}
+}

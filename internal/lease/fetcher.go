@@ -1,0 +1,110 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	benchTime     = 15 * time.Second
+	initialSpread = 500 * time.Millisecond
+)
+
+// fetcher is a member's record with leases.
+type fetcher struct {
+	// benched is until when others are preferred: it failed, was slow, or sat on pieces.
+	benched time.Time
+	denials int
+}
+
+func (t *Table) fetcher(m *census.Member) *fetcher {
+	if t.fetchers[m] == nil {
+		t.fetchers[m] = &fetcher{}
+	}
+	return t.fetchers[m]
+}
+
+func (f *fetcher) bench(now time.Time) { f.benched = now.Add(benchTime) }
+
+// denied ends a member's pull once the origin has refused its token repeatedly.
+// Others may have better tokens.
+func (t *Table) denied(m *census.Member, key source.Key, why *problem.Error) {
+	f := t.fetcher(m)
+	if f.denials++; f.denials%failingAfter == 0 {
+		t.Send(m.Addr, &wire.Notice{Key: key, Problem: why})
+	}
+}
+
+// choose returns the best of the eligible members to take a lease, or nil. Leases
+// spread over as many members as there are slots, and then stay with them, since
+// each new fetcher costs the hub a request.
+func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holding) bool) *census.Member {
+	load := map[*census.Member]int{}
+	for _, l := range p.leases {
+		load[l.to]++
+	}
+	var best *census.Member
+	var bestCost []int
+	for _, h := range candidates {
+		if !eligible(h) {
+			continue
+		}
+		m, record := h.Member, p.fetchers[h.Member]
+		cost := [...]int{
+			flag(p.benched(m)),
+			load[m],
+			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
+			flag(record == nil),
+		}
+		if best == nil || slices.Compare(cost[:], bestCost) < 0 {
+			best, bestCost = m, append(bestCost[:0], cost[:]...)
+		}
+	}
+	return best
+}
+
+func (p *plan) benched(m *census.Member) bool {
+	record := p.fetchers[m]
+	return record != nil && p.now.Before(record.benched)
+}
+
+// hoarded follows a file's fetched runs until they have a second copy. It
+// benches the fetchers that are slow to pass theirs on, and returns those pieces.
+func (p *plan) hoarded(f *census.File, a *account) *bitset.BitSet {
+	hoarded, tally := f.None(), f.Tally()
+	patience := max(time.Second, 4*p.spread)
+	a.lone = slices.DeleteFunc(a.lone, func(r loneRun) bool {
+		holding := r.by.Holding(f.Key)
+		if holding == nil || !slices.ContainsFunc(tally.Wanters, func(h *census.Holding) bool { return h != holding }) {
+			return true
+		}
+		lone := run(f, r.first, r.count)
+		lone.InPlaceIntersection(holding.Held())
+		lone.InPlaceDifference(tally.Twice)
+		age := p.now.Sub(r.since)
+		if lone.None() {
+			p.spread += (min(age, patience) - p.spread) / 16
+			return true
+		}
+		if age > patience && r.by.Usable() {
+			p.fetcher(r.by).bench(p.now)
+			hoarded.InPlaceUnion(lone)
+		}
+		return false
+	})
+	return hoarded
+}
+
+func flag(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,164 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// unrangedWait is how long an origin that has begun to ignore Range may take to
+// recover, when starting the file again would overrun the slack.
+const unrangedWait = 30 * time.Second
+
+// offer is the lease that one file would like next.
+type offer struct {
+	*need
+	lease wire.Lease
+	// urgency is lowest for pieces that only this site's origin link will bring.
+	urgency int
+}
+
+// The urgencies of origin work.
+const (
+	ownShare     = iota
+	othersShare  // pooled, and no site has started on it
+	heldAbroad   // it would come from another site, given time
+	comingAbroad // another site is fetching it
+	secondCopy   // the site has it, on one slow member
+)
+
+// grantOrigin fills the origin link's free slots.
+func (p *plan) grantOrigin() {
+	running := p.count(fromOrigin)
+	if len(p.needs) == 0 {
+		p.origin.idle()
+	}
+	needs := slices.Clone(p.needs)
+	for running < p.origin.slots {
+		o := p.bestOffer(needs)
+		if o == nil {
+			p.origin.newEpoch()
+			return
+		}
+		to := p.choose(o.tally.Wanters, func(h *census.Holding) bool {
+			return h.Want.Origin && h.State == wire.Partial && (o.urgency != secondCopy || !p.benched(h.Member))
+		})
+		if to == nil {
+			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
+			continue
+		}
+		p.grant(o.need, o.lease, to)
+		running++
+	}
+}
+
+// bestOffer shares the link equally between releases. Within a release the
+// nearest file to done goes first, but no file has more on its way than its
+// slack could replace, unless the link would otherwise idle.
+func (p *plan) bestOffer(needs []*need) *offer {
+	var best *offer
+	var bestCost []int64
+	for _, n := range needs {
+		if n.origin == nil || n.proving() || (n.lacking.None() && n.hoarded.None()) {
+			continue
+		}
+		running := p.count(func(l *lease) bool { return fromOrigin(l) && l.release == n.release })
+		if !n.origin.allows(p.now, running) {
+			continue
+		}
+		o := p.offer(n)
+		if o == nil {
+			continue
+		}
+		exposed := n.Bytes(p.leased(n.File, fromOrigin))
+		cost := []int64{
+			int64(flag(o.urgency >= heldAbroad) * o.urgency),
+			int64(running),
+			int64(o.urgency),
+			int64(flag(exposed > 0 && !n.affordsLuxury(exposed+n.Layout.PieceLength))),
+			n.Bytes(n.lacking),
+		}
+		if best == nil || slices.Compare(cost, bestCost) < 0 {
+			best, bestCost = o, cost
+		}
+	}
+	return best
+}
+
+func (p *plan) offer(n *need) *offer {
+	if p.wholeOnly(n) {
+		return &offer{need: n, lease: wire.Lease{Key: n.Key, Count: n.Layout.Pieces()}}
+	}
+	if n.unranged {
+		return nil
+	}
+	limit := p.runLength(p.origin, n)
+	if n.origin.failing() {
+		limit = 1
+	}
+	pieces, urgency := p.wanting(n), ownShare
+	from := uint(0)
+	if n.pool != nil && pieces.Any() {
+		pieces, urgency = n.pool.narrow(pieces)
+		if urgency != ownShare { // Other sites are after the same pieces.
+			from = p.Rand.UintN(pieces.Len())
+		}
+	}
+	if pieces.None() {
+		pieces, urgency = n.hoarded, secondCopy
+	}
+	if pieces.None() {
+		return nil
+	}
+	o := &offer{need: n, lease: n.firstRun(pieces, from, limit), urgency: urgency}
+	affords := n.affords
+	if urgency == secondCopy {
+		affords = n.affordsLuxury
+	}
+	for ; o.lease.Count > 0; o.lease.Count-- {
+		cost := n.Bytes(run(n.File, o.lease.First, o.lease.Count).Intersection(n.paid))
+		if cost == 0 || affords(cost) {
+			return o
+		}
+	}
+	return nil
+}
+
+// wanting returns the lacking pieces that the origin may be asked for now.
+func (p *plan) wanting(n *need) *bitset.BitSet {
+	fresh := n.lacking.Difference(n.paid)
+	if n.affords(n.Layout.PieceLength) && (fresh.None() || p.now.Sub(n.strandedSince) > strandedWait) {
+		return n.lacking
+	}
+	return fresh
+}
+
+// wholeOnly reports whether the file has to come in one response, from its start.
+func (p *plan) wholeOnly(n *need) bool {
+	ignored := n.origin.failing() && n.origin.problem.Kind == problem.Unranged
+	if (!n.unranged && !ignored) || n.lacking.None() || p.leased(n.File, live).Any() {
+		return false
+	}
+	if n.paid.None() || n.affords(n.Bytes(n.paid)) {
+		return true
+	}
+	// No member, alive or silent, has the rest: it is this or nothing.
+	unheld := n.lacking.DifferenceCardinality(n.paid) > 0
+	return unheld && (n.unranged || p.now.Sub(n.origin.since) > unrangedWait)
+}
+
+// Fetching returns the pieces of a file that are on their way from the origin,
+// and whether the site is able to take a share of the rest.
+func (t *Table) Fetching(now time.Time, f *census.File) (pieces *bitset.BitSet, pooling bool) {
+	pieces = t.leased(f, func(l *lease) bool { return live(l) && fromOrigin(l) })
+	pooling = t.WANRate > 0 && slices.ContainsFunc(f.Tally().Wanters, func(h *census.Holding) bool {
+		health := t.releases[h.Want.Release]
+		return h.Want.Origin && (health == nil || !health.down(now))
+	})
+	return pieces, pooling
+}

@@ -1,0 +1,190 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// strandedWait is how long stranded pieces yield to fresh ones, in case their
+// holder comes back. Longer would leave a hole that stalls the whole-file hash.
+const strandedWait = 2 * time.Second
+
+// Situation is what the coordinator knows that the table does not.
+type Situation struct {
+	// Blocked, if not empty, is why nothing may be leased.
+	Blocked string
+	// Blind is set while a member may be running whose holdings nobody knows.
+	Blind bool
+	// Officers are the coordinator and its successor.
+	Officers []wire.Addr
+}
+
+// plan is one round of decisions.
+type plan struct {
+	*Table
+	Situation
+	now   time.Time
+	needs []*need
+}
+
+// need is a wanted file as this round sees it.
+type need struct {
+	*census.File
+	*account
+	tally   *census.Tally
+	release uint64
+	// origin is nil if nobody who wants the file knows where the origin keeps it.
+	origin   *health
+	unranged bool
+
+	// lacking are the pieces that no usable member holds and no lease covers.
+	lacking *bitset.BitSet
+	// paid are the pieces that would cost slack.
+	paid *bitset.BitSet
+	// hoarded are the pieces that sit with a fetcher who is not passing them on.
+	hoarded *bitset.BitSet
+	pool    *pool
+}
+
+// Plan grants and revokes leases. It returns the files to ask other sites about.
+func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
+	p := &plan{Table: t, Situation: s, now: now}
+	for _, f := range t.Census.Wanted() {
+		if len(f.Tally().Wanters) > 0 {
+			p.needs = append(p.needs, p.assess(f))
+		}
+	}
+	p.review()
+	if s.Blocked == "" {
+		p.grantImports()
+		p.grantOrigin()
+	}
+	for _, n := range p.needs {
+		p.audit(n)
+		p.explain(n)
+		if len(n.tally.Doubted) > 0 || (p.mayImport(n) && !n.tally.Once.All()) {
+			abroad = append(abroad, n.Key)
+		}
+	}
+	maps.DeleteFunc(t.releases, func(release uint64, _ *health) bool {
+		return !slices.ContainsFunc(p.needs, func(n *need) bool { return n.release == release })
+	})
+	return abroad
+}
+
+func (p *plan) assess(f *census.File) *need {
+	n := &need{File: f, account: p.account(f.Key), tally: f.Tally(), paid: p.paid(f)}
+	for _, h := range n.tally.Wanters {
+		if n.release = h.Want.Release; h.Want.Origin {
+			n.origin, n.unranged = p.health(n.release), h.Want.Unranged
+			break
+		}
+	}
+	if p.Blind {
+		n.paid = f.All()
+	}
+	// While the origin is down, the one lease that tests it holds nothing back.
+	down := n.origin != nil && n.origin.down(p.now)
+	leased := p.leased(f, func(l *lease) bool { return live(l) && (!down || l.Site != "") })
+	n.lacking = f.All().Difference(n.tally.Once)
+	n.lacking.InPlaceDifference(leased)
+	n.hoarded = p.hoarded(f, n.account)
+	n.hoarded.InPlaceDifference(leased)
+	if n.lacking.IntersectionCardinality(n.paid) == 0 {
+		n.strandedSince = p.now
+	}
+	if p.WANRate > 0 && n.lacking.Any() {
+		n.pool = p.divide(n)
+	}
+	return n
+}
+
+// proving reports whether a member's disk may yet turn up what is lacking.
+func (n *need) proving() bool { return len(n.tally.Unproven) > 0 && len(n.tally.Sealed) == 0 }
+
+// affords reports whether the slack covers so many more bytes.
+func (n *need) affords(bytes int64) bool { return n.spent+bytes <= slack(n.Key.Size) }
+
+// affordsLuxury is for spending that only saves time. It leaves half the slack
+// for pieces that cannot be had in any other way.
+func (n *need) affordsLuxury(bytes int64) bool { return n.spent+bytes <= slack(n.Key.Size)/2 }
+
+// review takes back the leases that others would finish sooner.
+func (p *plan) review() {
+	for _, n := range p.needs {
+		risked := int64(0)
+		for _, l := range p.leases {
+			if l.Key != n.Key || l.revoked || l.Audit {
+				continue
+			}
+			overdue := p.route(l.Site).overdue(p.now, l)
+			if l.Site != "" && (overdue || !p.reachable(l.Site)) {
+				p.revoke(l)
+			}
+			if l.Site != "" || !overdue || l.Count == n.Layout.Pieces() || len(n.tally.Wanters) < 2 {
+				continue
+			}
+			if risked += abandonCost(l); n.affordsLuxury(risked) {
+				p.revoke(l)
+				p.fetcher(l.to).bench(p.now)
+			}
+		}
+	}
+}
+
+// abandonCost bounds the bytes lost by breaking off a lease: a piece, and what
+// is on its way.
+func abandonCost(l *lease) int64 {
+	return min(l.Bytes(), l.Key.Layout().PieceLength+wire.InFlight)
+}
+
+// runLength returns how many pieces a route's next lease should have. Runs
+// shrink towards the end of the work, so that the last leases end together.
+func (p *plan) runLength(r *route, n *need) int {
+	var left int64
+	for _, other := range p.needs {
+		left += other.Bytes(other.lacking)
+	}
+	bytes := int64(r.rate * runTime.Seconds())
+	if r.rate == 0 {
+		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
+	}
+	bytes = min(bytes, left/int64(2*r.slots), slack(n.Key.Size)/4)
+	return max(1, int(bytes/n.Layout.PieceLength))
+}
+
+// firstRun returns a lease on up to limit consecutive pieces of a set.
+func (n *need) firstRun(pieces *bitset.BitSet, from uint, limit int) wire.Lease {
+	first, ok := pieces.NextSet(from)
+	if !ok {
+		first, _ = pieces.NextSet(0)
+	}
+	count := 1
+	for count < limit && pieces.Test(first+uint(count)) {
+		count++
+	}
+	return wire.Lease{Key: n.Key, First: int(first), Count: count}
+}
+
+// grant sends a lease, and charges the slack for what the origin has sent before.
+func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
+	w.ID = wire.LeaseID(p.Rand.Uint64())
+	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w.Site).epoch}
+	pieces := run(n.File, w.First, w.Count)
+	n.lacking.InPlaceDifference(pieces)
+	n.hoarded.InPlaceDifference(pieces)
+	if fromOrigin(l) {
+		l.charged = n.Bytes(pieces.Intersection(n.paid))
+		n.spent += l.charged
+	}
+	p.fetcher(to)
+	p.add(l)
+	p.Send(to.Addr, &w)
+}

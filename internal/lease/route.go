@@ -1,0 +1,167 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// minSlots fills a 2 Gbit/s link from a hub that gives 40 MB/s a connection,
+	// with enough over to hide each request's round trip.
+	minSlots = 8
+	maxSlots = 128
+	// runTime is how long a lease should take: long enough to dwarf a request's
+	// latency, short enough that losing one costs little.
+	runTime = time.Second
+	// trialRest is the pause after more slots failed to help.
+	trialRest = 20 * time.Second
+)
+
+// route is one way into the site: the origin link, or the link from another site.
+type route struct {
+	slots int     // how many leases may run at once
+	rate  float64 // bytes a second that one lease gets; zero until known
+
+	// An epoch is the leases granted at one number of slots. After each, the route
+	// tries half as many again, and keeps them if they raised the total.
+	epoch    int
+	bytes    int64
+	elapsed  time.Duration
+	returned int
+	before   struct {
+		slots int
+		total float64
+	}
+	restUntil time.Time
+
+	health health // of an import route; the origin's is kept per release
+
+	// tokens is what the rate between the sites still allows, in bytes.
+	tokens   float64
+	refilled time.Time
+}
+
+func newRoute() *route { return &route{slots: minSlots} }
+
+// observe learns from a lease that went well, and reports whether it was much
+// slower than the route's others.
+func (r *route) observe(now time.Time, l *lease, ret wire.Return) (slow bool) {
+	if ret.Bytes < l.Key.Layout().PieceLength && !l.revoked {
+		return false // A scrap measures latency, not rate.
+	}
+	rate := float64(ret.Bytes) / max(ret.Elapsed, time.Millisecond).Seconds()
+	slow = rate < r.rate/4 && ret.Elapsed > runTime
+	if r.rate == 0 {
+		r.rate = rate
+	}
+	// The last leases of a download have the link to themselves. Letting them
+	// count in full would make the next download's leases look overdue.
+	r.rate += (min(rate, 2*r.rate) - r.rate) / 4
+	if l.epoch == r.epoch {
+		r.bytes, r.elapsed, r.returned = r.bytes+ret.Bytes, r.elapsed+ret.Elapsed, r.returned+1
+		if r.returned >= 2*r.slots {
+			r.endEpoch(now)
+		}
+	}
+	return slow
+}
+
+func (r *route) endEpoch(now time.Time) {
+	total := float64(r.slots) * float64(r.bytes) / max(r.elapsed, time.Millisecond).Seconds()
+	switch {
+	case r.before.slots != 0 && total < 1.15*r.before.total:
+		r.resize(r.before.slots)
+		r.before.slots, r.restUntil = 0, now.Add(trialRest)
+	case now.After(r.restUntil) && r.slots < maxSlots:
+		r.before.slots, r.before.total = r.slots, total
+		r.resize(min(r.slots*3/2, maxSlots))
+	default:
+		r.before.slots = 0
+	}
+	r.newEpoch()
+}
+
+func (r *route) resize(slots int) {
+	r.rate *= min(1, float64(r.slots)/float64(slots))
+	r.slots = slots
+}
+
+// newEpoch also discards an epoch in which there was too little work to fill the
+// slots, since that says nothing about the link.
+func (r *route) newEpoch() { r.epoch, r.bytes, r.elapsed, r.returned = r.epoch+1, 0, 0, 0 }
+
+// idle forgets what the route learnt from work that has ended.
+func (r *route) idle() {
+	r.slots, r.before.slots, r.restUntil = minSlots, 0, time.Time{}
+}
+
+// overdue reports whether a lease has taken far longer than the route's usual.
+func (r *route) overdue(now time.Time, l *lease) bool {
+	return r.rate > 0 && now.Sub(l.granted).Seconds() > 1+3*float64(l.Bytes())/r.rate
+}
+
+// burst is how far an import route may run ahead of its rate.
+const burst = 200 * time.Millisecond
+
+func (r *route) refill(now time.Time, rate int64) {
+	earned := float64(rate) * min(now.Sub(r.refilled), burst).Seconds()
+	r.tokens, r.refilled = min(r.tokens+earned, float64(rate)*burst.Seconds()), now
+}
+
+const (
+	// failingAfter failures in a row leave a source one lease at a time.
+	failingAfter = 3
+	// downAfter is how long it may fail before other sites are asked instead.
+	downAfter  = 2 * time.Second
+	maxBackoff = 2 * time.Second
+)
+
+// health is how a source has behaved lately.
+type health struct {
+	failures int // in a row
+	since    time.Time
+	pause    time.Duration
+	until    time.Time
+	problem  *problem.Error
+}
+
+func (t *Table) health(release uint64) *health {
+	if t.releases[release] == nil {
+		t.releases[release] = &health{}
+	}
+	return t.releases[release]
+}
+
+func (h *health) record(now time.Time, l *lease, ret wire.Return) {
+	if ret.Problem == nil {
+		if ret.Bytes > 0 {
+			*h = health{until: h.until} // A pause that the origin asked for stands.
+		}
+		return
+	}
+	if h.failures == 0 {
+		h.since = l.granted
+	}
+	h.failures, h.problem = h.failures+1, ret.Problem
+	wait := ret.Problem.RetryAfter
+	if h.failing() && !now.Before(h.until) {
+		h.pause = min(max(2*h.pause, 100*time.Millisecond), maxBackoff)
+		wait = max(wait, h.pause)
+	}
+	if until := now.Add(wait); until.After(h.until) {
+		h.until = until
+	}
+}
+
+func (h *health) failing() bool { return h.failures >= failingAfter }
+
+func (h *health) down(now time.Time) bool {
+	return h.until.Sub(now) > 5*downAfter || (h.failing() && now.Sub(h.since) > downAfter)
+}
+
+// allows reports whether the source may have another lease beside those running.
+func (h *health) allows(now time.Time, running int) bool {
+	return !now.Before(h.until) && (!h.failing() || running == 0)
+}

@@ -1,0 +1,155 @@
+package site
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	maxVisits = 16
+	// maxBuried is how many of the dead are still visited. Any one of them is
+	// enough to join two sides that have given each other up.
+	maxBuried    = 16
+	visitPause   = 2 * retryPause
+	visitTimeout = time.Second
+)
+
+// scout is the coordinator's search for those who are not with it: to learn that
+// they have exited, to call them in, or to find that they follow a rival.
+type scout struct {
+	dialer wire.Dialer
+	visits []visit
+	tried  map[wire.Addr]time.Time
+	buried []wire.Addr
+
+	// rival is a coordinator that others say they follow, and have said so since.
+	rival      wire.Addr
+	rivalSince time.Time
+	rivalHeard time.Time
+}
+
+type visit struct {
+	link  wire.Link
+	began time.Time
+}
+
+// explore visits the absent that have waited longest for a visit.
+func (r *Roster) explore(now time.Time) {
+	s := &r.scout
+	s.visits = slices.DeleteFunc(s.visits, func(v visit) bool {
+		over := now.Sub(v.began) > visitTimeout
+		if over {
+			v.link.Close()
+		}
+		return over
+	})
+	if len(s.visits) == maxVisits {
+		return
+	}
+	absent := slices.Concat([]wire.Addr{r.predecessor, s.rival}, r.cfg.Seeds, s.buried)
+	// A successor's members are on their way, and need no calling.
+	if r.present < len(r.members) && (r.settled || now.Sub(r.began) > retryPause) {
+		for _, entry := range r.line.order {
+			absent = append(absent, entry.addr)
+		}
+	}
+	absent = slices.DeleteFunc(absent, func(addr wire.Addr) bool {
+		m := r.members[addr]
+		return !addr.IsValid() || addr == r.cfg.Self || (m != nil && m.presence == Present)
+	})
+	slices.SortStableFunc(absent, func(a, b wire.Addr) int { return s.tried[a].Compare(s.tried[b]) })
+	for _, addr := range absent {
+		if len(s.visits) < maxVisits {
+			r.visit(now, addr)
+		}
+	}
+}
+
+func (r *Roster) visit(now time.Time, addr wire.Addr) {
+	s := &r.scout
+	under := slices.ContainsFunc(s.visits, func(v visit) bool { return v.link.Peer() == addr })
+	pause := visitPause * time.Duration(1+(len(r.members)-r.present)/(4*maxVisits))
+	if under || now.Sub(s.tried[addr]) < pause {
+		return
+	}
+	link := s.dialer.Dial(addr, r.cfg.Name, wire.ForSite)
+	ask := r.standing()
+	ask.Ask = true
+	link.Send(ask)
+	s.visits, s.tried[addr] = append(s.visits, visit{link, now}), now
+}
+
+// outranked takes another node's standing, and reports whether this coordinator
+// should yield to the one it names.
+func (r *Roster) outranked(now time.Time, link wire.Link, theirs *wire.Standing) bool {
+	s := &r.scout
+	if s.finish(link) {
+		link.Close()
+	}
+	if m := r.members[link.Peer()]; m != nil {
+		m.exited = time.Time{}
+	}
+	if !theirs.Coordinator.IsValid() || theirs.Coordinator == r.cfg.Self {
+		return false
+	}
+	limit := silence(interval(theirs.Members)) + patience(theirs.Members)
+	if s.rival != theirs.Coordinator || now.Sub(s.rivalHeard) > 2*limit {
+		s.rival, s.rivalSince = theirs.Coordinator, now
+	}
+	s.rivalHeard = now
+	// A follower may be speaking of a coordinator that it has yet to miss.
+	if theirs.Coordinator != link.Peer() && now.Sub(s.rivalSince) < limit {
+		r.visit(now, theirs.Coordinator)
+		return false
+	}
+	ours := r.standing()
+	return cmp.Or(
+		cmp.Compare(theirs.Members, ours.Members),
+		compareBools(ours.Gathering, theirs.Gathering),
+		cmp.Compare(Rank(ours.Coordinator), Rank(theirs.Coordinator)),
+	) > 0
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// finish ends the visit on a link, and reports whether there was one.
+func (s *scout) finish(link wire.Link) bool {
+	n := len(s.visits)
+	s.visits = slices.DeleteFunc(s.visits, func(v visit) bool { return v.link == link })
+	return len(s.visits) < n
+}
+
+func (s *scout) remember(addr wire.Addr) {
+	if slices.Contains(s.buried, addr) {
+		return
+	}
+	if len(s.buried) == maxBuried {
+		delete(s.tried, s.buried[0])
+		s.buried = s.buried[1:]
+	}
+	s.buried = append(s.buried, addr)
+}
+
+func (s *scout) stalled(d time.Duration) {
+	for i := range s.visits {
+		s.visits[i].began = s.visits[i].began.Add(d)
+	}
+}
+
+func (s *scout) end() {
+	for _, v := range s.visits {
+		v.link.Close()
+	}
+}

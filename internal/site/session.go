@@ -1,0 +1,112 @@
+package site
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// enrol starts a member's session, ending any earlier one.
+func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
+	if r.sessions[link] != nil || len(r.members)+len(enrol.Roster) > maxMembers ||
+		enrol.Member.IsValid() != r.cfg.Self.IsValid() {
+		link.Close()
+		r.closed(now, link, wire.Garbled)
+		return
+	}
+	cursor := -1
+	if enrol.Digest == r.line.digest {
+		cursor = r.logStart + len(r.log)
+	}
+	// A coordinator with an old or empty disk learns the site's true size here.
+	// Later, a member with an old disk would only bring back the dead.
+	if !r.settled {
+		for _, addr := range enrol.Roster {
+			r.admit(now, addr)
+		}
+	}
+	m := r.admit(now, enrol.Member)
+	r.hangUp(m)
+	m.Link, m.Rack, m.cursor = link, enrol.Rack, cursor
+	m.heard, m.exited, m.beaten, m.reported = now, time.Time{}, time.Time{}, false
+	r.sessions[link] = m
+}
+
+// Sender returns the member whose session the link is, or nil.
+func (r *Roster) Sender(link wire.Link) *Member { return r.sessions[link] }
+
+// Reported records a member's sign of life, and answers it. It returns whether
+// the report is the session's first, which replaces all that is known.
+func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
+	first = !m.reported
+	m.heard, m.exited, m.reported, m.enrolled = now, time.Time{}, true, true
+	r.set(m, Present)
+	if first {
+		r.settle(now)
+	}
+	if now.Sub(m.beaten) >= interval(r.present)/2 {
+		m.beaten = now
+		r.sendBeat(m)
+	}
+	return first
+}
+
+// Left records that a member said goodbye.
+func (r *Roster) Left(now time.Time, m *Member) { r.bury(now, m.Addr) }
+
+func (r *Roster) sendBeat(m *Member) {
+	beat := &wire.Beat{Members: r.present, Interval: interval(r.present), Warnings: r.Warnings}
+	switch {
+	case !r.cfg.Self.IsValid():
+	case m.cursor < r.logStart:
+		beat.Reset, beat.Joined = true, r.line.addrs()
+	default:
+		for _, addr := range r.log[m.cursor-r.logStart:] {
+			if r.members[addr] != nil {
+				beat.Joined = append(beat.Joined, addr)
+			} else {
+				beat.Gone = append(beat.Gone, addr)
+			}
+		}
+	}
+	m.cursor = r.logStart + len(r.log)
+	m.Link.Send(beat)
+}
+
+func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
+	if m := r.sessions[link]; m != nil {
+		r.hangUp(m)
+		return
+	}
+	if !r.scout.finish(link) {
+		return
+	}
+	if cause == wire.Refused {
+		r.forgetSeed(link.Peer())
+		if m := r.members[link.Peer()]; m != nil && m.Link == nil && m.exited.IsZero() {
+			m.exited = now
+		}
+		r.settle(now)
+	}
+	r.explore(now)
+}
+
+func (r *Roster) hangUp(m *Member) {
+	if m.Link != nil {
+		m.Link.Close()
+		delete(r.sessions, m.Link)
+		m.Link = nil
+	}
+	r.set(m, Silent)
+}
+
+// dissolve sends every member looking for another coordinator.
+func (r *Roster) dissolve() {
+	for _, entry := range r.line.order {
+		if m := r.members[entry.addr]; m.Link != nil {
+			r.sendBeat(m)
+			m.Link.Close()
+		}
+	}
+	r.scout.end()
+}
