@@ -102,6 +102,15 @@ func (r *routed) Limit(h Host, send, receive int64) error {
 	return errors.Join(node.limit(send), router.limit(receive))
 }
 
+func (r *routed) Received(h Host) (bytes int64) {
+	node, _ := r.ends(h)
+	_ = node.with(func(link netlink.Link) error { // a link that is gone has no count
+		bytes = int64(link.Attrs().Statistics.RxBytes)
+		return nil
+	})
+	return bytes
+}
+
 // Drop gives the routers a table in which the destinations lead nowhere, and
 // sends the sources' packets through it. Dropping in the router, not the node,
 // means that the sender gets no error.

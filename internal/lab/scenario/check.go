@@ -68,6 +68,8 @@ func (s *Scenario) checkRepo(i int, repo Repo) error {
 		return errors.New("a repository needs a size or files")
 	case repo.Skew < 0 || repo.Skew >= 1 || repo.Shards < 0 || repo.Popularity < 0:
 		return errors.New("skew must be from 0 to below 1, and shards and popularity cannot be negative")
+	case !slices.Contains([]string{"", "weak", "none"}, repo.ETag):
+		return errors.New(`etag must be "weak" or "none", or be left out`)
 	case repo.Bare && repo.shards()+len(repo.Files) != 1:
 		return errors.New("a bare repository has exactly one file")
 	}

@@ -59,10 +59,10 @@ type Action string
 
 // Actions on a node's processes.
 const (
-	Kill    Action = "kill"    // the daemon dies; its pulls live on if it is to come back
-	Restart Action = "restart" // the daemon dies and is started again
-	Reboot  Action = "reboot"  // the daemon and its pulls die and are started again
-	Stop    Action = "stop"    // like kill, by SIGTERM
+	Kill    Action = "kill"    // the daemon and its pulls die; after For, if set, they start again
+	Restart Action = "restart" // the daemon dies and starts again, while its pulls live on
+	Reboot  Action = "reboot"  // like kill, but they always start again
+	Stop    Action = "stop"    // like kill, but the daemon gets SIGTERM
 	Pause   Action = "pause"   // every process freezes
 	Cancel  Action = "cancel"  // the user interrupts the node's pulls
 )
@@ -100,6 +100,7 @@ const (
 	HubErrorPage   Action = "hub-error-page"
 	HubExpireLinks Action = "hub-expire-links"
 	HubFlipBit     Action = "hub-flip-bit"
+	HubRemoveFile  Action = "hub-remove-file"
 	HubOutage      Action = "hub-outage"
 	HubSlow        Action = "hub-slow"   // the origin link slows to Rate
 	HubChange      Action = "hub-change" // the branch or bare URL moves to new content
@@ -111,7 +112,7 @@ var (
 	diskActions    = []Action{Wipe, OldDisk, Rot, DamageRecords, FillDisk, Edit}
 	hubActions     = []Action{
 		HubThrottle, HubError, HubStall, HubCutBody, HubIgnoreRange, HubErrorPage,
-		HubExpireLinks, HubFlipBit, HubOutage, HubSlow, HubChange,
+		HubExpireLinks, HubFlipBit, HubRemoveFile, HubOutage, HubSlow, HubChange,
 	}
 
 	// Actions lists every action.

@@ -22,6 +22,8 @@ type Scenario struct {
 	Remote bool `toml:"remote"`
 	// WANRate is the daemons' --wan-rate. It implies Remote.
 	WANRate Bytes `toml:"wan_rate"`
+	// DeadAfter is the daemons' --dead-after, which the checker must know too.
+	DeadAfter time.Duration `toml:"dead_after"`
 	// ServeFlags are added to every `kettle serve`.
 	ServeFlags []string `toml:"serve_flags"`
 
@@ -93,6 +95,8 @@ type Repo struct {
 	Files map[string]Bytes `toml:"files"`
 	// Bare makes nodes ask for the repository's one file by a plain URL.
 	Bare bool `toml:"bare"`
+	// ETag is a bare file's validator: strong by default, or "weak" or "none".
+	ETag string `toml:"etag"`
 	// Release is added to the time of every ask for the repository.
 	Release time.Duration `toml:"release"`
 	// Popularity weighs the repository when an ask names none. The default is 1.
