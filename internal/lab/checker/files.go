@@ -50,7 +50,7 @@ func checkNeverPartial(x *history.Index, v *Verdict) {
 		p := &x.Pulls[i]
 		for _, s := range p.Sightings {
 			if !damaged(x, p.Node, p.Start, s.At, history.Tamper) {
-				v.require(truth.admits(p, s.Entry), "during %s, %s was seen with %d bytes that are not the file", describe(x, p), s.Path, s.Size)
+				v.require(truth.admits(p, s.Entry) || reported(p, s.Entry), "during %s, %s was seen with %d bytes that are not the file", describe(x, p), s.Path, s.Size)
 			}
 		}
 		if p.Complete() {
@@ -66,6 +66,14 @@ func checkNeverPartial(x *history.Index, v *Verdict) {
 			}
 		}
 	}
+}
+
+// reported reports whether a pull went on to call a file complete. If that file
+// is wrong, it is promise 1 that is broken.
+func reported(p *history.Pull, seen history.Entry) bool {
+	return p.Complete() && slices.ContainsFunc(p.Delivered, func(e history.Entry) bool {
+		return e.Path == seen.Path && e.SHA256 == seen.SHA256
+	})
 }
 
 // damagedAfter reports whether the lab itself may have spoiled a pull's files

@@ -13,7 +13,7 @@ type Fault struct {
 	Victims []string `json:"victims,omitempty"`
 	// Site is set for a fault that hits a site as a whole.
 	Site string `json:"site,omitempty"`
-	// Bytes is the length of the one run of data that a Rot damaged, if known.
+	// Bytes is the length of the one run of data that a Rot damaged in each file, if known.
 	Bytes int64 `json:"bytes,omitempty"`
 	// Detail is for people to read, such as "coordinator at 50%".
 	Detail string `json:"detail,omitempty"`

@@ -168,6 +168,9 @@ func (b *blow) open(kind history.FaultKind) {
 		detail += fmt.Sprintf(" at %.0f%%", 100*b.Fault.Progress)
 	}
 	b.record = &history.Fault{Kind: kind, At: b.Now(), Until: forever, Detail: detail}
+	if b.Do == scenario.Rot {
+		b.record.Bytes = 1
+	}
 	if b.Do.OnSites() {
 		b.record.Site = b.Site
 	}
