@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/lab/history"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
 const (
@@ -76,7 +77,7 @@ func budgets(x *history.Index) []Budget {
 		b := Budget{Site: cell.Site, File: cell.File, Name: f.Name, Size: f.Size, Sent: sent.between(-forever, forever)}
 		site := newHolders(x, cell, sent)
 		b.Excuses = slices.DeleteFunc([]Excuse{
-			{"responses that the hub spoiled", sent.spoiled()},
+			{"responses that the hub spoiled", sent.spoiled(f)},
 			{"repairing flipped bits", flips.repairs(cell) * f.Size},
 			{"pieces that no live node held", site.lost()},
 			{"a side of the site that was cut off for long", site.cutOff()},
@@ -112,15 +113,27 @@ func (rs responses) between(from, to time.Duration) (sent int64) {
 	return sent
 }
 
-// spoiled returns the bytes of responses that the hub broke. A flipped bit is
-// not counted here: its excuse is the repair.
-func (rs responses) spoiled() (sent int64) {
+// spoiled returns the bytes that were wasted because the hub broke a response.
+//
+// What a body sent before it was cut or stalled is good, all but the pieces then
+// on their way, unless the download cannot be resumed. An ignored range may be
+// read to its end once. A flipped bit is excused by its repair, and not here.
+func (rs responses) spoiled(f history.File) (wasted int64) {
+	inFlight := 2 * manifest.LayoutOf(f.Size).PieceLength
+	var unasked int64
 	for _, r := range rs {
-		if r.Spoiled != "" && !r.Flipped {
-			sent += r.Sent
+		switch {
+		case r.Spoiled == "" || r.Flipped:
+		case f.Unranged:
+			wasted += r.Sent
+		case r.Spoiled == history.IgnoredRange:
+			wasted += min(r.Sent, inFlight)
+			unasked += max(0, r.Sent-inFlight)
+		default:
+			wasted += min(r.Sent, inFlight)
 		}
 	}
-	return sent
+	return wasted + min(unasked, f.Size)
 }
 
 // flips counts the wrong bits that can have reached each site's copy of a file.

@@ -141,7 +141,11 @@ func TestOriginBound(t *testing.T) {
 		"a short split":                  func(r run) { r.fault(history.Split, 2*s, 50*s, "a0").refetch(30*s, size) },
 		"a flip excuses one repair":      func(r run) { r.refetch(20*s, size+bound+1); r.Hub.Responses[0].Flipped = true },
 		"a flip in another site":         func(r run) { r.refetch(20*s, size); r.Hub.Responses[1].Flipped = true },
-		"a cut excuses its own bytes":    func(r run) { r.refetch(3*s, bound+1); r.refetch(s, size/2).Spoiled = "cut-body" },
+		"a cut wastes little":            func(r run) { r.refetch(3*s, size/2); r.Hub.Responses[0].Spoiled = "cut-body" },
+		"ignored ranges excuse one copy": func(r run) {
+			r.refetch(s, size).Spoiled = history.IgnoredRange
+			r.refetch(s, size).Spoiled = history.IgnoredRange
+		},
 		"a crash, with only the pulls' word for what was held": func(r run) {
 			r.end(history.Killed, 7*s, siteA...).restart(8*s, siteA...).refetch(9*s, size/2)
 			r.Samples, r.Pulls[0].Held = nil, []history.Held{{At: 7 * s, Bytes: size * 6 / 10}}
@@ -157,14 +161,16 @@ func TestOriginBound(t *testing.T) {
 		},
 	}, checker.OriginBound)
 	expect(t, map[string]func(run){
-		"exactly the bound":      func(r run) { r.refetch(5*s, bound) },
-		"every holder is dead":   func(r run) { r.end(history.Killed, 20*s, siteA...).refetch(30*s, size) },
-		"every holder has left":  func(r run) { r.end(history.Stopped, 20*s, siteA...).refetch(20*s, size) },
-		"every holder is silent": func(r run) { r.fault(history.Pause, 20*s, 200*s, siteA...).refetch(80*s, size) },
-		"every disk is wiped":    func(r run) { r.fault(history.Wipe, 20*s, 20*s, siteA...).refetch(21*s, size) },
-		"a long split":           func(r run) { r.fault(history.Split, 2*s, 500*s, "a0").refetch(400*s, size) },
-		"a repair":               func(r run) { r.refetch(20*s, size); r.Hub.Responses[0].Flipped = true },
-		"an ignored range":       func(r run) { r.refetch(s, size).Spoiled = "ignore-range" },
+		"exactly the bound":            func(r run) { r.refetch(5*s, bound) },
+		"every holder is dead":         func(r run) { r.end(history.Killed, 20*s, siteA...).refetch(30*s, size) },
+		"every holder has left":        func(r run) { r.end(history.Stopped, 20*s, siteA...).refetch(20*s, size) },
+		"every holder is silent":       func(r run) { r.fault(history.Pause, 20*s, 200*s, siteA...).refetch(80*s, size) },
+		"every disk is wiped":          func(r run) { r.fault(history.Wipe, 20*s, 20*s, siteA...).refetch(21*s, size) },
+		"a long split":                 func(r run) { r.fault(history.Split, 2*s, 500*s, "a0").refetch(400*s, size) },
+		"a repair":                     func(r run) { r.refetch(20*s, size); r.Hub.Responses[0].Flipped = true },
+		"an ignored range":             func(r run) { r.refetch(s, size).Spoiled = history.IgnoredRange },
+		"a cut piece":                  func(r run) { r.refetch(3*s, bound+256<<10); r.Hub.Responses[0].Spoiled = "cut-body" },
+		"a cut that cannot be resumed": func(r run) { r.refetch(s, size/2).Spoiled = "cut-body"; r.Files[0].Unranged = true },
 		"a late pull with no validator": func(r run) {
 			r.refetch(20*s, size)
 			r.Files[0].Unvalidated, r.Pulls[0].Start, r.Pulls[0].End = true, 20*s, 30*s
@@ -179,7 +185,7 @@ func TestResumes(t *testing.T) {
 	}
 	expect(t, map[string]func(run){
 		"by its own account":   func(r run) { crash(r).report("a0", 11*s, size, size/2+1) },
-		"by the hub's account": func(r run) { crash(r).refetch(7*s, size/2+1).Client = "10.0.0.0"; r.Hub.Responses[0].Spoiled = "stall" },
+		"by the hub's account": func(r run) { crash(r).refetch(7*s, size/2+1).Client = "10.0.0.0"; r.Hub.Responses[0].Sent = size / 2 },
 		"by the link's count":  func(r run) { crash(r).report("a0", 11*s, size, size/2).Lives[6].LinkIn = size },
 		"against the pull's word": func(r run) {
 			crash(r).report("a0", 11*s, size, size/2).Pulls[0].Held = []history.Held{{At: 5 * s, Bytes: size * 6 / 10}}

@@ -36,6 +36,9 @@ type Response struct {
 	Flipped bool `json:"flipped,omitempty"`
 }
 
+// IgnoredRange is the [Response.Spoiled] of a whole file sent in place of a range.
+const IgnoredRange = "ignore-range"
+
 // Class is the part of the hub that a request went to.
 type Class string
 

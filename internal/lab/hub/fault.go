@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/lab/history"
 )
 
 // Fault is a way for the hub to misbehave. With neither For nor Count it lasts
@@ -35,16 +37,16 @@ type FaultKind string
 
 // Faults that last for a time or a count.
 const (
-	Throttle    FaultKind = "429"          // requests are refused, with a time to retry
-	ServerError FaultKind = "5xx"          // requests get 500, 502, 503 or 504
-	Outage      FaultKind = "outage"       // connections are dropped, those in mid-body too
-	Stall       FaultKind = "stall"        // bodies stop, and their connections stay open
-	CutBody     FaultKind = "cut-body"     // bodies are cut half way, or after a mebibyte
-	IgnoreRange FaultKind = "ignore-range" // a range gets 200 and the whole file
-	ErrorPage   FaultKind = "error-page"   // content is replaced by a page of HTML, with 200
-	FlipBit     FaultKind = "flip-bit"     // one bit of a body is wrong
-	RemoveFile  FaultKind = "remove-file"  // a file is still listed, but gets 404
-	ChangeRate  FaultKind = "rate"         // the origin link has another rate
+	Throttle    FaultKind = "429"                // requests are refused, with a time to retry
+	ServerError FaultKind = "5xx"                // requests get 500, 502, 503 or 504
+	Outage      FaultKind = "outage"             // connections are dropped, those in mid-body too
+	Stall       FaultKind = "stall"              // bodies stop, and their connections stay open
+	CutBody     FaultKind = "cut-body"           // bodies are cut half way, or after a mebibyte
+	IgnoreRange FaultKind = history.IgnoredRange // a range gets 200 and the whole file
+	ErrorPage   FaultKind = "error-page"         // content is replaced by a page of HTML, with 200
+	FlipBit     FaultKind = "flip-bit"           // one bit of a body is wrong
+	RemoveFile  FaultKind = "remove-file"        // a file is still listed, but gets 404
+	ChangeRate  FaultKind = "rate"               // the origin link has another rate
 )
 
 // Faults that happen once and for all. The last two are seen by every site.

@@ -29,7 +29,7 @@ func (r *Report) timePlot(height float64, y axis) *plot {
 	p := newPlot(fullWidth, height, newAxis(0, end, " s").upTo(end), y)
 	for i, f := range r.x.Faults {
 		at := p.X.position(r.x.Clock(f.At))
-		p.Marks = append(p.Marks, mark{i + 1, describeFault(f), at, max(0, p.X.position(r.x.Clock(f.Until))-at)})
+		p.Marks = append(p.Marks, mark{i + 1, r.describeFault(f), at, max(0, p.X.position(r.x.Clock(f.Until))-at)})
 	}
 	return p
 }

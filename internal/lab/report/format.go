@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -47,22 +48,22 @@ func plural(n int, noun string) string {
 }
 
 // describeFault says what a fault did, and to whom.
-func describeFault(f history.Fault) string {
+func (r *Report) describeFault(f history.Fault) string {
 	const few = 4
-	text := string(f.Kind)
+	text := cmp.Or(f.Detail, string(f.Kind))
 	switch {
 	case len(f.Victims) > few:
-		text += " " + plural(len(f.Victims), "node")
+		text += " (" + plural(len(f.Victims), "node") + ")"
 	case len(f.Victims) > 0:
-		text += " " + strings.Join(f.Victims, ", ")
+		text += " (" + strings.Join(f.Victims, ", ") + ")"
 	case f.Site != "":
 		text += " in " + f.Site
 	}
-	if f.Until > f.At {
-		text += fmt.Sprintf(" for %.1f s", (f.Until - f.At).Seconds())
-	}
-	if f.Detail != "" {
-		text += " (" + f.Detail + ")"
+	switch lasted := f.Until - f.At; {
+	case f.Until >= r.x.Last && lasted > 0:
+		text += " to the end"
+	case lasted >= history.LinkStep:
+		text += fmt.Sprintf(" for %.1f s", lasted.Seconds())
 	}
 	return text
 }

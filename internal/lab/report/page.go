@@ -23,8 +23,9 @@ type page struct {
 	Summary string
 	Faults  []history.Fault
 
-	Progress, Links, Ranks             *plot
-	Waits, BySite, Traffic, Files, Use table
+	Progress, Links, Ranks        *plot
+	Waits, BySite, Traffic, Files table
+	Use                           []table
 }
 
 // WriteHTML writes the report as one page, which loads nothing and runs no script.
@@ -35,7 +36,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		"count":     formatCount,
 		"ratio":     formatRatio,
 		"seconds":   formatSeconds,
-		"fault":     describeFault,
+		"fault":     r.describeFault,
 		"clock":     r.x.Clock,
 		"siteClass": r.siteClass,
 	}).Parse(pageTemplate)
@@ -54,6 +55,6 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		BySite:   r.siteTable(),
 		Traffic:  r.trafficTable(),
 		Files:    r.fileTable(files),
-		Use:      r.costTable(),
+		Use:      r.costTables(),
 	})
 }

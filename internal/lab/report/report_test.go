@@ -91,7 +91,7 @@ func render(t *testing.T, write func(io.Writer) error, wants ...string) string {
 
 func TestOutputs(t *testing.T) {
 	r := report.New(troubled())
-	render(t, r.WriteTable, "healthy nodes", "2.000×", "pooled floor", "pause a0 for 20.0 s", "promise 3", "result: worst/floor=2.000 origin/size=1.100 cpu/GiB=5.12")
+	render(t, r.WriteTable, "healthy nodes", "2.000×", "pooled floor", "pause (a0) for 20.0 s", "promise 3", "result: worst/floor=2.000 origin/size=1.100 cpu/GiB=5.12")
 	render(t, r.WriteHTML, "&lt;troubled&gt;", "<polyline", `class="mark"`, "2.000×", "No promise broken")
 	var decoded report.Report
 	if err := json.Unmarshal([]byte(render(t, r.WriteJSON)), &decoded); err != nil || decoded.All != r.All {

@@ -52,12 +52,16 @@ func (r *Report) WriteTable(w io.Writer) error {
 			fmt.Fprintf(&text, "and %s more\n", plural(len(r.x.Faults)-i, "fault"))
 			break
 		}
-		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.x.Clock(f.At), describeFault(f))
+		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.x.Clock(f.At), r.describeFault(f))
 	}
-	for _, t := range []table{r.waitTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles), r.costTable()} {
+	for _, t := range []table{r.waitTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles)} {
 		if len(t.Rows) > 0 {
 			fmt.Fprintf(&text, "\n%s", t)
 		}
+	}
+	text.WriteByte('\n')
+	for _, t := range r.costTables() {
+		text.WriteString(t.inline())
 	}
 	if _, err := fmt.Fprintln(w, text.String()); err != nil {
 		return err
@@ -96,7 +100,7 @@ func (r *Report) waitTable() table {
 }
 
 func (r *Report) siteTable() table {
-	t := table{Head: []string{"Site", "nodes", "origin link", "worst wait", "floor", "pooled floor", "wait/floor", "origin/size"}}
+	t := table{Head: []string{"Site", "nodes", "origin link", "worst pull", "floor", "pooled floor", "wait/floor", "origin/size"}}
 	for _, s := range r.Sites {
 		worst := s.Waits.Worst
 		t.add(s.Name, formatCount(s.Nodes), formatRate(s.OriginRate), formatSeconds(worst.Seconds), formatSeconds(worst.Floor),
@@ -143,13 +147,25 @@ func (r *Report) fileTable(limit int) table {
 	return t
 }
 
-func (r *Report) costTable() table {
+func (r *Report) costTables() []table {
 	c := r.Costs
-	t := table{Head: []string{"Costs", "", "", ""}}
-	t.add("CPU per GiB delivered", formatSeconds(c.CPUPerGiB), "memory, idle daemon", formatBytes(c.Idle))
-	t.add("CPU, median daemon", formatSeconds(c.MedianCPU), "peak, daemon", formatBytes(c.PeakDaemon))
-	t.add("CPU, coordinator", formatSeconds(c.CoordinatorCPU), "peak, pull", formatBytes(c.PeakPull))
-	t.add("control traffic", formatPercent(c.ControlShare), "peak, together", formatBytes(c.PeakTogether))
-	t.add("sockets, coordinator", formatCount(c.CoordinatorSockets), "sockets, other nodes", formatCount(c.Sockets))
-	return t
+	return []table{{
+		Head: []string{"CPU", "per GiB delivered", "median daemon", "coordinator"},
+		Rows: [][]string{{"", formatSeconds(c.CPUPerGiB), formatSeconds(c.MedianCPU), formatSeconds(c.CoordinatorCPU)}},
+	}, {
+		Head: []string{"Memory", "idle daemon", "peak daemon", "peak pull", "together"},
+		Rows: [][]string{{"", formatBytes(c.Idle), formatBytes(c.PeakDaemon), formatBytes(c.PeakPull), formatBytes(c.PeakTogether)}},
+	}, {
+		Head: []string{"Network", "control traffic", "most sockets", "at a coordinator"},
+		Rows: [][]string{{"", formatPercent(c.ControlShare), formatCount(c.Sockets), formatCount(c.CoordinatorSockets)}},
+	}}
+}
+
+// inline writes a table of one row on one line.
+func (t table) inline() string {
+	var parts []string
+	for i := 1; i < len(t.Head); i++ {
+		parts = append(parts, t.Head[i]+" "+t.Rows[0][i])
+	}
+	return fmt.Sprintf("%-9s  %s\n", t.Head[0], strings.Join(parts, ", "))
 }
