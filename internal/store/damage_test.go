@@ -155,6 +155,29 @@ func TestADeliveredFileChangedByItsUser(t *testing.T) {
 	}
 }
 
+func TestAWriteToAPartFromOutsideIsNeverSealed(t *testing.T) {
+	for _, later := range [][]int{nil, {1}} {
+		fake := disktest.New()
+		store := openStore(t, fake, dataDir)
+		f := openFile(t, store, small.key)
+		if small.write(t, f, 0); later == nil {
+			small.write(t, f, 1)
+		}
+		intruder, err := fake.Open(store.path(small.key, partSuffix), disk.Update)
+		check(t, err)
+		_, err = intruder.WriteAt([]byte("garbage"), 0)
+		check(t, err)
+		small.write(t, f, later...)
+		_, err = f.Seal(t.Context())
+		wantError(t, err, ErrChanged)
+		if ok, err := f.Verify(t.Context()); ok || err != nil || f.Changed() {
+			t.Fatalf("good is %v (%v)", ok, err)
+		}
+		small.expect(t, f, 1)
+		small.finish(t, f)
+	}
+}
+
 func TestRemovedDataIsNotSealedUntilRescued(t *testing.T) {
 	store := openStore(t, disk.OS{}, t.TempDir())
 	f := openFile(t, store, small.key)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -42,10 +43,14 @@ type File struct {
 	named bool // the file's names are durable
 	data  disk.File
 
+	// Guarded by writing.
+	written time.Time // the data's modification time after our own last write
+	meddled bool      // that time has since moved by itself
+
 	// Guarded by changing.
 	frozen bool      // data has the sealed name, and must not be written
 	stamp  disk.Info // data, as it was before it was last proven
-	spoilt bool      // hashing showed that frozen data has changed
+	spoilt bool      // the data is in doubt until it is hashed again
 
 	table   *table
 	owners  map[int]*Writer // of pieces that are being written; never of a held piece
@@ -159,9 +164,8 @@ func (f *File) holds(from, to int64) bool {
 	return from >= 0
 }
 
-// Changed reports whether someone else has removed, replaced or resized the
-// data, or written to it since it was sealed. It costs one stat. Verify puts a
-// changed file right.
+// Changed reports whether someone else has removed, replaced or written to the
+// data. It costs a stat or two. Verify puts a changed file right.
 func (f *File) Changed() bool {
 	if !f.changing.TryLock() {
 		return false // our own renames would show; Seal looks for itself
@@ -176,11 +180,15 @@ func (f *File) changed() bool {
 }
 
 // look reports whether the data's name still leads to our inode, at its size.
-// The caller holds changing.
+// It sets spoilt if others have written to a part. The caller holds changing.
 func (f *File) look() (info disk.Info, same bool) {
-	suffix := partSuffix
-	if f.frozen {
-		suffix = sealedSuffix
+	suffix := sealedSuffix
+	if !f.frozen {
+		suffix = partSuffix
+		f.writing.Lock()
+		f.watch()
+		f.spoilt, f.meddled = f.spoilt || f.meddled, false
+		f.writing.Unlock()
 	}
 	info, err := f.store.fs.Stat(f.store.path(f.key, suffix))
 	return info, err == nil && info.Inode == f.stamp.Inode && info.Size == f.layout.Size

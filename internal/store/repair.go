@@ -43,6 +43,7 @@ func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 			return nil
 		}
 		_, err = f.repair(bad, f.frozen || !same)
+		f.spoilt = err != nil
 		return err
 	})
 	return ok, err

@@ -60,7 +60,7 @@ func (f *File) confirm(ctx context.Context) error {
 	if !same {
 		return ErrChanged
 	}
-	if !f.frozen || info == f.stamp {
+	if !f.spoilt && (!f.frozen || info == f.stamp) {
 		return nil
 	}
 	bad, err := f.findBad(ctx)

@@ -54,11 +54,26 @@ func (w *Writer) put(chunk []byte) error {
 	f := w.file
 	f.writing.Lock()
 	defer f.writing.Unlock()
+	f.watch()
 	if err := w.own(); err != nil {
 		return err
 	}
 	_, err := f.data.WriteAt(chunk, f.layout.Offset(w.piece)+w.written)
+	if info, err := f.data.Stat(); err == nil {
+		f.written = info.Modified
+	}
 	return disk.Problem(err)
+}
+
+// watch notices a write to the data since our own last one. Chunks are hashed on
+// their way in and not read back, so nothing else would. The caller holds writing.
+func (f *File) watch() {
+	if info, err := f.data.Stat(); err != nil || !info.Modified.Equal(f.written) {
+		f.written, f.meddled = info.Modified, true
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		clear(f.owners) // their chunks may have been hit
+	}
 }
 
 // own takes the piece over on the first call, and later checks that w still has

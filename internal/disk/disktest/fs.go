@@ -26,7 +26,7 @@ type Op struct {
 	Name string // the path; for an open file, the one that it was opened by
 }
 
-// ErrSkip, returned by a Hook, makes a change report success without happening.
+// ErrSkip makes a change report success without happening, if a Hook returns it.
 var ErrSkip = errors.New("skip the operation")
 
 // Hook sees every change, open and read before it happens, and fails it by
