@@ -9,7 +9,6 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
-	"golang.org/x/sys/unix"
 )
 
 // A namespace is a network namespace without a name. It lives only as long as
@@ -45,7 +44,7 @@ func newNamespace() (*namespace, error) {
 
 // do calls f on a thread that is inside the namespace.
 func (ns *namespace) do(f func() error) error {
-	return visit(func() error { return netns.Setns(ns.fd, unix.CLONE_NEWNET) }, f)
+	return visit(func() error { return netns.Set(ns.fd) }, f)
 }
 
 // visit calls f on a thread that enter has moved, and then moves it back. The
@@ -63,7 +62,7 @@ func visit(enter, f func() error) error {
 		return err
 	}
 	defer func() {
-		if err := netns.Setns(home, unix.CLONE_NEWNET); err != nil {
+		if err := netns.Set(home); err != nil {
 			panic(fmt.Errorf("a thread is stranded in a lab namespace: %w", err))
 		}
 	}()
