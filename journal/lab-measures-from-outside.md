@@ -33,5 +33,7 @@ number is for comparing versions.
 and 4.09 times the floor; a thousand gave 1000.000 times the bytes. libtorrent with one webseed
 finished the cold 60-node run at 1.08 times the floor on 15.7 CPU seconds per GiB, and moved 4 GiB
 from one node to another in 3.9 s on 7.7 (one run each, on a machine in other use). My first driver
-gave libtorrent the hub's `resolve` URL. It made one request, got the redirect and never fetched a
-byte, so the driver now follows the redirect for it.
+gave libtorrent the hub's `resolve` URL. It made one request and never fetched a byte. I blamed the
+redirect and followed it in the driver, which worked for 512 MiB and hung for 6 MiB: the size has to
+be whole pieces, or libtorrent wants the URL of a folder. Given the `resolve` folder it hung at both
+sizes I tried. It now gets the files from the hub's plain HTTP server, over the same capped link.

@@ -14,6 +14,9 @@ import (
 
 // Client is a way to get files onto many machines.
 type Client interface {
+	// FollowsLinks reports whether the client copes with the hub's signed links. If
+	// not, it gets every file as from a plain HTTP server, over the same origin link.
+	FollowsLinks() bool
 	// Prepare is called once, before anything is timed. The client may keep files in dir.
 	Prepare(ctx context.Context, dir string, files []File) error
 	// Serve returns the command line of a node's daemon, or nil if it needs none.

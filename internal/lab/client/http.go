@@ -18,6 +18,9 @@ func (HTTP) Prepare(context.Context, string, []File) error {
 	return nil
 }
 
+// FollowsLinks implements [Client].
+func (HTTP) FollowsLinks() bool { return true }
+
 // Serve implements [Client].
 func (HTTP) Serve(Node) []string { return nil }
 

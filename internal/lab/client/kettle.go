@@ -59,6 +59,9 @@ func (k *Kettle) Prepare(ctx context.Context, dir string, _ []File) (err error) 
 	return os.WriteFile(k.keyFile, key, 0o600)
 }
 
+// FollowsLinks implements [Client].
+func (*Kettle) FollowsLinks() bool { return true }
+
 // Serve implements [Client].
 func (k *Kettle) Serve(n Node) []string {
 	args := []string{

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 )
 
@@ -53,6 +54,9 @@ func (l *Libtorrent) makeTorrent(ctx context.Context, f File) error {
 
 func (l *Libtorrent) torrent(f File) string { return filepath.Join(l.torrents, f.SHA256+".torrent") }
 
+// FollowsLinks implements [Client].
+func (*Libtorrent) FollowsLinks() bool { return false }
+
 // Serve implements [Client].
 func (l *Libtorrent) Serve(n Node) []string {
 	return append([]string{python, l.driver, "serve", n.Data, n.Listen.String()}, n.Peers...)
@@ -73,7 +77,9 @@ func (l *Libtorrent) Pull(n Node, r Request) []string {
 	for _, f := range r.Files {
 		w := want{Torrent: l.torrent(f), Folder: filepath.Dir(filepath.Join(r.To, f.Path))}
 		if r.First {
-			w.Webseed = f.URL
+			// The folder, not the file: libtorrent pads a file to whole pieces, and
+			// then appends its name as for a torrent of several files.
+			w.Webseed, _ = path.Split(f.URL)
 		}
 		wants = append(wants, w)
 	}

@@ -47,18 +47,6 @@ def open_session(listen):
     })
 
 
-def signed_link(url):
-    """Follows the hub's redirect, which libtorrent does not get past."""
-    import urllib.request
-
-    class Unfollowed(urllib.request.HTTPErrorProcessor):
-        def http_response(self, request, response):
-            return response
-
-    with urllib.request.build_opener(Unfollowed).open(urllib.request.Request(url, method="HEAD")) as response:
-        return urllib.parse.urljoin(url, response.headers.get("Location", url))
-
-
 def complete(session, wants, peers):
     import time
 
@@ -69,7 +57,7 @@ def complete(session, wants, peers):
         params = lt.add_torrent_params()
         params.ti = lt.torrent_info(want["torrent"])
         params.save_path = want["folder"]
-        params.url_seeds = [signed_link(want["webseed"])] if want["webseed"] else []
+        params.url_seeds = [want["webseed"]] if want["webseed"] else []
         params.flags &= ~(lt.torrent_flags.auto_managed | lt.torrent_flags.paused)
         pending.append(session.add_torrent(params))
     dialled = 0

@@ -35,10 +35,13 @@ func (r *run) openHub(context.Context) (err error) {
 		})
 	}
 	for i, repo := range r.plan.Repos {
-		if repo.Bare {
-			cfg.Bare = append(cfg.Bare, hub.BareFile{Path: r.barePath(i), Size: r.plan.Files[i][0].Size, ETag: hub.ETag(repo.ETag)})
-		} else {
+		if !repo.Bare {
 			cfg.Repos = append(cfg.Repos, r.hubRepo(i))
+		}
+		if repo.Bare || !r.Client.FollowsLinks() {
+			for _, f := range r.plan.Files[i] {
+				cfg.Bare = append(cfg.Bare, hub.BareFile{Path: path.Join(repo.Name, f.Path), Size: f.Size, ETag: hub.ETag(repo.ETag)})
+			}
 		}
 	}
 	r.hub, err = hub.Start(cfg)
@@ -82,11 +85,11 @@ func (r *run) request(pull scenario.Pull) client.Request {
 		request.Target = r.hub.BareURL(m.Node.Site, r.barePath(pull.Repo))
 	}
 	for _, e := range r.versions(pull.Repo, pull.Files)[0].Files {
-		f := client.File{Path: e.Path, SHA256: e.SHA256, URL: request.Target, Content: r.hub.Open(e.SHA256)}
-		if !repo.Bare {
-			f.URL = m.Node.Hub + "/" + path.Join(repo.Name, "resolve", hub.DefaultBranch, e.Path)
+		url := r.hub.BareURL(m.Node.Site, path.Join(repo.Name, e.Path))
+		if !repo.Bare && r.Client.FollowsLinks() {
+			url = m.Node.Hub + "/" + path.Join(repo.Name, "resolve", hub.DefaultBranch, e.Path)
 		}
-		request.Files = append(request.Files, f)
+		request.Files = append(request.Files, client.File{Path: e.Path, SHA256: e.SHA256, URL: url, Content: r.hub.Open(e.SHA256)})
 	}
 	return request
 }
