@@ -188,9 +188,6 @@ func (c *Coordinator) Stalled(d time.Duration) {
 	c.table.Stalled(d)
 }
 
-// Busy reports whether anyone is waiting for this coordinator.
-func (c *Coordinator) Busy() bool { return len(c.census.Wanted()) > 0 || c.desk.Busy() }
-
 // Flush acts on the inputs since the last call.
 func (c *Coordinator) Flush(now time.Time) {
 	c.now = now

@@ -143,11 +143,6 @@ func (in *inquiry) dismiss(addr wire.Addr) {
 	}
 }
 
-// Busy reports whether anyone is waiting for an answer.
-func (d *Desk) Busy() bool {
-	return len(d.recalls) > 0 || slices.ContainsFunc(d.inquiries, func(in *inquiry) bool { return len(in.waiting) > 0 })
-}
-
 // Tick lets time pass.
 func (d *Desk) Tick(now time.Time) {
 	d.tickRecalls(now)

@@ -44,10 +44,14 @@ func (e *Election) Session() wire.Link { return e.session }
 // Roster returns the site's roster while this node coordinates, and else nil.
 func (e *Election) Roster() *Roster { return e.roster }
 
-// Known returns the members to remember across a restart, and their digest.
-func (e *Election) Known() (addrs func() []wire.Addr, digest uint64) {
-	return e.known.addrs, e.known.digest
-}
+// Known returns the members to remember across a restart.
+func (e *Election) Known() []wire.Addr { return e.known.addrs() }
+
+// Digest changes when Known does.
+func (e *Election) Digest() uint64 { return e.known.digest }
+
+// Seeking reports whether the node has no coordinator that it trusts.
+func (e *Election) Seeking() bool { return e.search != nil }
 
 // Interval returns how often to report.
 func (e *Election) Interval() time.Duration { return max(e.beat.Interval, interval(0)) }

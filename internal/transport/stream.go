@@ -10,7 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// bufferLength holds a data frame, a few messages, and TLS's overhead on both.
+// bufferLength holds a data frame and the few messages that go with it.
 const bufferLength = wire.MaxData + 8<<10
 
 // Buffers are borrowed only while a piece moves, so idle links cost none.
@@ -19,19 +19,15 @@ var buffers = sync.Pool{New: func() any { return new([bufferLength]byte) }}
 // stream is a connection that frames can be read from and written to.
 type stream struct {
 	io.ReadWriter // plaintext
-	socket        *socket
+	socket        net.Conn
 	header        [wire.HeaderLength]byte
 }
 
-func plain(conn net.Conn) *stream {
-	s := &socket{Conn: conn}
-	return &stream{ReadWriter: s, socket: s}
-}
+func plain(conn net.Conn) *stream { return &stream{ReadWriter: conn, socket: conn} }
 
 func secure(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) *stream {
 	limitUnsent(conn)
-	s := &socket{Conn: conn}
-	return &stream{ReadWriter: side(s, cfg), socket: s}
+	return &stream{ReadWriter: side(conn, cfg), socket: conn}
 }
 
 // close skips TLS's goodbye, which can block; frames delimit themselves.
@@ -52,11 +48,9 @@ func (s *stream) readMessage(frame byte, length int) (wire.Message, error) {
 	return wire.Decode(frame, body)
 }
 
-// readData fills p in few system calls. It counts bytes as they come, so that a
-// slow link is not taken for a stalled one.
+// readData fills p. It counts bytes as they come, so that a slow link is not
+// taken for a stalled one.
 func (s *stream) readData(p []byte, progress *atomic.Int64) error {
-	s.socket.bulk = true
-	defer func() { s.socket.bulk = false }()
 	for len(p) > 0 {
 		n, err := s.Read(p)
 		progress.Add(int64(n))
@@ -65,78 +59,4 @@ func (s *stream) readData(p []byte, progress *atomic.Int64) error {
 		}
 	}
 	return nil
-}
-
-// writeAll sends the parts in one system call.
-func (s *stream) writeAll(parts ...[]byte) error {
-	s.socket.cork()
-	for _, part := range parts {
-		if _, err := s.Write(part); err != nil {
-			return err
-		}
-	}
-	return s.socket.uncork()
-}
-
-// socket buffers beneath TLS, which would otherwise make a system call for
-// every 16 KiB record.
-type socket struct {
-	net.Conn
-
-	// These belong to the reading goroutine.
-	bulk   bool
-	in     *[bufferLength]byte
-	unread []byte
-
-	// TLS may also write from the reading goroutine, to send an alert.
-	writing sync.Mutex
-	out     *[bufferLength]byte
-	unsent  []byte
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	if s.in == nil {
-		if !s.bulk {
-			return s.Conn.Read(p)
-		}
-		in := buffers.Get().(*[bufferLength]byte)
-		n, err := s.Conn.Read(in[:])
-		if n == 0 {
-			buffers.Put(in)
-			return 0, err
-		}
-		s.in, s.unread = in, in[:n]
-	}
-	n := copy(p, s.unread)
-	if s.unread = s.unread[n:]; len(s.unread) == 0 {
-		buffers.Put(s.in)
-		s.in, s.unread = nil, nil
-	}
-	return n, nil
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if s.out == nil {
-		return s.Conn.Write(p)
-	}
-	s.unsent = append(s.unsent, p...)
-	return len(p), nil
-}
-
-func (s *socket) cork() {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	s.out = buffers.Get().(*[bufferLength]byte)
-	s.unsent = s.out[:0]
-}
-
-func (s *socket) uncork() error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	_, err := s.Conn.Write(s.unsent)
-	buffers.Put(s.out)
-	s.out, s.unsent = nil, nil
-	return err
 }

@@ -90,45 +90,44 @@ func (l *link) take() (messages []wire.Message, c chunk, ok bool) {
 }
 
 func (l *link) write(s *stream) {
-	var head bytes.Buffer
 	for {
 		messages, c, ok := l.take()
 		if !ok {
 			return
 		}
-		head.Reset()
-		if err := l.writeFrames(s, &head, messages, c); err != nil {
+		if err := l.writeFrames(s, messages, c); err != nil {
 			l.cancel()
 			return
 		}
 	}
 }
 
-func (l *link) writeFrames(s *stream, head *bytes.Buffer, messages []wire.Message, c chunk) error {
-	var data []byte
+// writeFrames sends the messages and then the chunk, if there is one, in one write.
+func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
+	out := new(bytes.Buffer)
 	if c.upload != nil {
 		buffer := buffers.Get().(*[bufferLength]byte)
 		defer buffers.Put(buffer)
-		data = buffer[:c.length]
-		if n, _ := c.data.ReadAt(data, c.offset); n < len(data) {
-			data, messages = nil, append(messages, l.abandon(c.upload))
-		}
+		out = bytes.NewBuffer(buffer[:0])
 	}
 	for _, m := range messages {
-		if err := wire.Encode(head, m); err != nil {
+		if err := wire.Encode(out, m); err != nil {
 			return err
 		}
 	}
-	l.transport.sentControl.Add(int64(head.Len()))
-	if data == nil {
-		_, err := s.Write(head.Bytes())
-		return err
+	l.transport.sentControl.Add(int64(out.Len()))
+	frames := out.Bytes()
+	if c.upload != nil {
+		start, length := len(frames), int(c.length)
+		frames = slices.Grow(frames, wire.HeaderLength+length)[:start+wire.HeaderLength+length]
+		wire.PutHeader(frames[start:], wire.DataFrame, length)
+		if n, _ := c.data.ReadAt(frames[start+wire.HeaderLength:], c.offset); n < length {
+			return l.writeFrames(s, append(messages, l.abandon(c.upload)), chunk{})
+		}
+		l.transport.sentData.Add(c.length)
 	}
-	var header [wire.HeaderLength]byte
-	wire.PutHeader(header[:], wire.DataFrame, len(data))
-	head.Write(header[:])
-	l.transport.sentData.Add(c.length)
-	return s.writeAll(head.Bytes(), data)
+	_, err := s.Write(frames)
+	return err
 }
 
 // abandon gives up an upload that cannot be read.

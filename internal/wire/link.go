@@ -26,8 +26,8 @@ const (
 
 // Link is an ordered, reliable conversation with one peer. No method blocks,
 // so decision code can hold links without doing I/O. What is sent after a
-// failure is dropped; the owner hears of the failure exactly once, unless it
-// closed the link itself.
+// failure is dropped; the owner hears of a link's end exactly once, whoever ended
+// it, and may get messages that were already on their way until then.
 type Link interface {
 	Peer() Addr
 	// Site names the peer's site.

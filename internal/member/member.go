@@ -1,0 +1,264 @@
+// Package member is all of one node's decisions in one state machine: its place
+// in the site, its reports and leases, its swarm, and the coordinator's office
+// when that falls to it. A daemon and a simulation drive it in the same way:
+//
+//	m.Wake(now)   // then any number of inputs
+//	next := m.Flush()
+//
+// The package does no I/O and reads no clock.
+package member
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/coordinator"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/site"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/swarm"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Host does a member's I/O. No method blocks or calls back: results come later,
+// as inputs. Disk operations on one file take effect in order.
+type Host interface {
+	swarm.Host
+
+	// Open opens a file, creating it only if create is set. Loaded follows.
+	Open(key source.Key, create bool)
+	// Seal proves a file whose pieces are all held. Loaded follows.
+	Seal(key source.Key)
+	// Close closes a file.
+	Close(key source.Key)
+
+	// Fetch works a lease from the origin. Fetched follows for each piece, then Returned.
+	Fetch(lease wire.Lease)
+	// Abort breaks a fetch off. Returned still follows.
+	Abort(id wire.LeaseID)
+
+	// Lookup puts a question to the origin. Relay follows, with the Answer.
+	Lookup(m *wire.Lookup)
+	// Recall searches the remembered listings. Relay follows, with the Memory.
+	Recall(q wire.Question)
+
+	// Answered passes on the site's reply to Ask.
+	Answered(answer *wire.Answer)
+	// Failed says that a wanted file cannot be had.
+	Failed(key source.Key, why *problem.Error)
+	// Remember saves the roster for the next start.
+	Remember(roster []wire.Addr)
+}
+
+// Config is a member's settings, and what it finds on its disk.
+type Config struct {
+	Site    site.Config
+	Remotes map[string][]wire.Addr
+	WANRate int64
+	Rand    *rand.Rand
+	// Roster is what Host.Remember last saved.
+	Roster []wire.Addr
+}
+
+const (
+	busyTick = 100 * time.Millisecond
+	// stallSlack is how late a wake-up may be before the node counts as having stalled.
+	stallSlack = 100 * time.Millisecond
+	// rememberPause spaces the writes of a roster that keeps changing.
+	rememberPause = time.Second
+)
+
+// Member is one node. It must be used by one goroutine.
+type Member struct {
+	cfg  Config
+	host Host
+
+	now, nextTick time.Time
+
+	election *site.Election
+	office   *coordinator.Coordinator // nil unless this node coordinates
+	standby  coordinator.Copy
+	swarm    *swarm.Swarm
+
+	holdings  map[source.Key]*holding
+	open      []*holding
+	leases    []*lease
+	questions []wire.Question
+	reporter  reporter
+
+	remembered   uint64 // the digest of the saved roster
+	rememberedAt time.Time
+}
+
+// New returns a member that has begun to look for its site. Tell it what is on
+// disk, with Stored, before the first Flush.
+func New(now time.Time, cfg Config, host Host) *Member {
+	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
+	m.swarm = swarm.New(swarm.Config{Site: cfg.Site.Name, Host: host, Rand: cfg.Rand, Summon: m.summon, Returned: m.Returned})
+	m.swarm.Wake(now, 0)
+	m.election = site.NewElection(now, cfg.Site, host, cfg.Roster)
+	m.remembered = m.election.Digest()
+	m.reconcile()
+	return m
+}
+
+// Wake sets the time for the inputs that follow.
+func (m *Member) Wake(now time.Time) {
+	var stalled time.Duration
+	if late := now.Sub(m.nextTick); late > stallSlack {
+		stalled, m.nextTick = late, now
+		m.election.Stalled(now, stalled)
+		if m.office != nil {
+			m.office.Stalled(stalled)
+		}
+	}
+	m.now = now
+	m.swarm.Wake(now, stalled)
+}
+
+// Flush acts on the inputs since Wake, and returns when to wake again at the latest.
+func (m *Member) Flush() time.Time {
+	if !m.now.Before(m.nextTick) {
+		m.tick()
+	}
+	m.swarm.Flush()
+	m.report()
+	if m.office != nil {
+		m.office.Flush(m.now)
+	}
+	if soon := m.now.Add(busyTick); m.nextTick.After(soon) && m.busy() {
+		m.nextTick = soon
+	}
+	return m.nextTick
+}
+
+func (m *Member) tick() {
+	m.nextTick = m.now.Add(m.election.Interval())
+	m.election.Tick(m.now)
+	m.reconcile()
+	if m.office != nil {
+		m.office.Tick(m.now)
+	}
+	m.swarm.Tick()
+	m.closeIdle()
+	if digest := m.election.Digest(); digest != m.remembered && m.now.Sub(m.rememberedAt) >= rememberPause {
+		m.remembered, m.rememberedAt = digest, m.now
+		m.host.Remember(m.election.Known())
+	}
+}
+
+func (m *Member) busy() bool {
+	return m.office != nil || m.election.Seeking() || m.swarm.Busy()
+}
+
+// Receive takes a message from any link.
+func (m *Member) Receive(link wire.Link, msg wire.Message) {
+	switch purpose := link.Purpose(); {
+	case purpose == wire.ForPieces:
+		m.swarm.Receive(link, msg)
+	case purpose == wire.ForRemote && m.office != nil:
+		m.office.ReceiveRemote(m.now, link, msg)
+	case purpose == wire.ForRemote:
+		link.Send(m.election.Standing())
+		link.Close()
+	case purpose != wire.ForSite || link.Site() != m.cfg.Site.Name:
+		link.Close()
+	case m.election.Receive(m.now, link, msg):
+		m.reconcile()
+	case link == m.reporter.session:
+		m.obey(msg)
+	case m.office != nil:
+		m.office.Receive(m.now, link, msg)
+	}
+}
+
+// Closed takes the end of any link.
+func (m *Member) Closed(link wire.Link, cause wire.Cause) {
+	switch link.Purpose() {
+	case wire.ForPieces:
+		m.swarm.Closed(link, cause)
+	case wire.ForRemote:
+		if m.office != nil {
+			m.office.ClosedRemote(link, cause)
+		}
+	case wire.ForSite:
+		m.election.Closed(m.now, link, cause)
+		m.reconcile()
+	}
+}
+
+// reconcile follows up whatever the election has just decided.
+func (m *Member) reconcile() {
+	roster := m.election.Roster()
+	if m.office != nil && m.office.Roster() != roster {
+		m.office.Resign()
+		m.office = nil
+	}
+	if m.office == nil && roster != nil {
+		m.office = coordinator.New(m.now, coordinator.Config{
+			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
+			Dialer: m.host, Rand: m.cfg.Rand,
+		}, roster, m.standby)
+	}
+	if session := m.election.Session(); session != m.reporter.session {
+		m.reporter = reporter{session: session, first: true}
+		if session != nil {
+			m.standby = coordinator.Copy{}
+		}
+	}
+}
+
+// obey takes a message from the coordinator.
+func (m *Member) obey(msg wire.Message) {
+	switch msg := msg.(type) {
+	case *wire.Lease:
+		m.accept(*msg)
+	case *wire.Revoke:
+		m.revoke(msg.ID)
+	case *wire.Introduce:
+		m.swarm.Meet(msg)
+	case *wire.Prove:
+		m.summon(msg.Key)
+	case *wire.Notice:
+		m.notice(msg)
+	case *wire.Standby:
+		m.standby.Update(msg)
+	case *wire.Lookup:
+		m.host.Lookup(msg)
+	case *wire.Recall:
+		m.host.Recall(msg.Question)
+	case *wire.Answer:
+		m.answered(msg)
+	}
+}
+
+// Leave hands back the node's leases and its place in the site. It is the last input.
+func (m *Member) Leave() { m.election.Leave(m.now) }
+
+// View is a member's view of itself.
+type View struct {
+	Coordinator, Successor      wire.Addr
+	Members, Leases, Neighbours int
+	Warnings                    []string
+}
+
+// View describes the member.
+func (m *Member) View() View {
+	standing := m.election.Standing()
+	view := View{
+		Coordinator: standing.Coordinator, Successor: m.election.Successor(), Members: max(standing.Members, 1),
+		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
+	}
+	for _, addr := range m.swarm.Shunned() {
+		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data; check its memory and disk")
+	}
+	return view
+}
+
+// Adrift says why the node has no coordinator, or nothing if it has one.
+func (m *Member) Adrift() string {
+	if m.election.Seeking() {
+		return m.election.Warnings()[0]
+	}
+	return ""
+}

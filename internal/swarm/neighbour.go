@@ -1,0 +1,243 @@
+package swarm
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// A node looks for more neighbours while it has dialled fewer than minDialled
+	// for a file and has fewer than enough in all.
+	minDialled = 4
+	enough     = 8
+	// maxNeighbours is a hard bound, far above what introductions lead to.
+	maxNeighbours = 128
+
+	// linger keeps an unused link for the next file of a release.
+	linger = 3 * time.Second
+	// stuckAfter is how long a link may owe pieces and send nothing before others
+	// are asked; after dropAfter it is closed.
+	stuckAfter = time.Second
+	dropAfter  = 10 * time.Second
+)
+
+// neighbour is one link, and the peer at its other end.
+type neighbour struct {
+	link     wire.Link
+	outbound bool
+	foreign  bool // in another site
+	opened   time.Time
+	heard    bool
+	used     time.Time // when it last had a view
+
+	views []*view
+	turn  int // the view to ask from next
+
+	requests []*request // unanswered, oldest first
+	// pace is how long the link takes over a piece once it starts, in seconds a byte.
+	pace     float64
+	started  time.Time // when it could start on its oldest request
+	progress int64     // link.Progress, as of moved
+	moved    time.Time
+	// benched is until when it is asked only for what nobody else has.
+	benched time.Time
+}
+
+// sound reports whether the neighbour can be expected to deliver promptly.
+func (s *Swarm) sound(n *neighbour) bool {
+	return !n.foreign && !s.now.Before(n.benched) && !s.stuck(n)
+}
+
+func (s *Swarm) stuck(n *neighbour) bool {
+	if !n.heard {
+		return s.now.Sub(n.opened) > 2*stuckAfter
+	}
+	return len(n.requests) > 0 && s.now.Sub(n.moved) > stuckAfter
+}
+
+func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
+	for _, n := range s.neighbours {
+		if n.link == link {
+			return n
+		}
+	}
+	return nil
+}
+
+func (s *Swarm) neighbourAt(addr wire.Addr, site string) *neighbour {
+	for _, n := range s.neighbours {
+		if n.link.Peer() == addr && n.link.Site() == site && (n.outbound || !n.foreign) {
+			return n
+		}
+	}
+	return nil
+}
+
+// link takes a link on, and offers on it every file that the node wants. It
+// returns nil if the peer is not welcome.
+func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
+	if len(s.neighbours) == maxNeighbours || s.shuns(link.Peer()) {
+		link.Close()
+		return nil
+	}
+	n := &neighbour{link: link, outbound: outbound, foreign: link.Site() != s.Site, opened: s.now, used: s.now}
+	s.neighbours = append(s.neighbours, n)
+	for _, f := range s.order {
+		if f.wants() && !n.foreign {
+			s.offer(s.addView(n, f), true)
+		}
+	}
+	return n
+}
+
+func (s *Swarm) dial(addr wire.Addr, site string) *neighbour {
+	if s.shuns(addr) {
+		return nil
+	}
+	return s.link(s.Host.Dial(addr, site, wire.ForPieces), true)
+}
+
+// Meet takes an introduction.
+func (s *Swarm) Meet(m *wire.Introduce) {
+	f := s.files[m.Key]
+	if f == nil || !f.wants() {
+		return
+	}
+	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
+		n := s.neighbourAt(addr, s.Site)
+		switch {
+		case n == nil && (m.Rescue || s.lonely(f, true)):
+			s.dial(addr, s.Site)
+		case n != nil && n.view(f.key) == nil:
+			s.offer(s.addView(n, f), true)
+		case n != nil && m.Rescue:
+			s.offer(n.view(f.key), true)
+		}
+	}
+}
+
+// Needs says what a file needs from the coordinator.
+func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
+	f := s.files[key]
+	if f == nil || !f.wants() || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
+		return false, false
+	}
+	starved = f.held != nil && !slices.ContainsFunc(f.views, func(v *view) bool {
+		if v.has == nil || v.neighbour.foreign || s.stuck(v.neighbour) {
+			return false
+		}
+		return v.sealed || (!f.repair.guided && v.has.DifferenceCardinality(f.held) > 0)
+	})
+	return s.lonely(f, false), starved
+}
+
+// lonely reports whether a file has too few neighbours. The hopeful count takes
+// in the links that are still being dialled.
+func (s *Swarm) lonely(f *file, hopeful bool) bool {
+	var dialled, all []wire.Addr
+	for _, v := range f.views {
+		n := v.neighbour
+		counts := v.has != nil || (hopeful && !n.heard)
+		if !counts || n.foreign || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
+			continue
+		}
+		if all = append(all, n.link.Peer()); n.outbound {
+			dialled = append(dialled, n.link.Peer())
+		}
+	}
+	return len(dialled) < minDialled && len(all) < enough
+}
+
+// widen opens another link to a neighbour that has much to give, while there are
+// few others. A link is served by one core at each end.
+func (s *Swarm) widen(v *view) {
+	const worthwhile = 16 // pieces
+	f := v.file
+	if len(s.neighbours) < minDialled && !v.neighbour.foreign && f.wants() && f.held != nil &&
+		v.has.DifferenceCardinality(f.held) >= worthwhile {
+		s.dial(v.neighbour.link.Peer(), s.Site)
+	}
+}
+
+// Receive takes a message from a ForPieces link.
+func (s *Swarm) Receive(link wire.Link, m wire.Message) {
+	n := s.neighbourOn(link)
+	if _, opens := m.(*wire.Offer); n == nil && opens {
+		n = s.link(link, false)
+	}
+	if n == nil {
+		link.Close()
+		return
+	}
+	n.heard = true
+	switch m := m.(type) {
+	case *wire.Offer:
+		s.hearOffer(n, m)
+	case *wire.Decline:
+		if v := n.view(m.Key); v != nil {
+			s.dropView(v)
+		}
+	case *wire.Have:
+		s.hearHave(n, m)
+	case *wire.Request:
+		s.serve(n, m)
+	case *wire.Cancel:
+		s.Host.CancelUpload(link, m.ID)
+	case *wire.Refuse:
+		s.refused(n, m.ID)
+	case *wire.Complaint:
+		if f := s.files[m.Key]; f != nil && f.held != nil {
+			s.Host.Recheck(m.Key, m.Index)
+		}
+	case *wire.Layer:
+		s.hearLayer(n, m)
+	}
+}
+
+// Closed takes the end of a ForPieces link.
+func (s *Swarm) Closed(link wire.Link, cause wire.Cause) {
+	if cause == wire.Garbled {
+		s.shun(link.Peer())
+	}
+	if n := s.neighbourOn(link); n != nil {
+		s.drop(n)
+	}
+}
+
+func (s *Swarm) drop(n *neighbour) {
+	n.link.Close()
+	for len(n.requests) > 0 {
+		s.finish(n, n.requests[0], false)
+	}
+	for len(n.views) > 0 {
+		s.dropView(n.views[0])
+	}
+	s.neighbours = slices.DeleteFunc(s.neighbours, func(other *neighbour) bool { return other == n })
+}
+
+// watch holds a neighbour to its deadlines.
+func (s *Swarm) watch(n *neighbour) {
+	if progress := n.link.Progress(); progress != n.progress || len(n.requests) == 0 {
+		n.progress, n.moved = progress, s.now
+	}
+	unused := len(n.views) == 0 && len(n.requests) == 0 && s.now.Sub(n.used) > linger
+	if unused || s.now.Sub(n.moved) > dropAfter || (!n.heard && s.now.Sub(n.opened) > dropAfter) {
+		s.drop(n)
+		return
+	}
+	if !n.benched.IsZero() && !s.now.Before(n.benched) {
+		n.benched = time.Time{}
+		n.moisten()
+	}
+	s.hedge(n)
+}
+
+// moisten has every view that depends on how sound the neighbour is looked at again.
+func (n *neighbour) moisten() {
+	for _, v := range n.views {
+		v.file.moisten()
+	}
+}

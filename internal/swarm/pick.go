@@ -1,0 +1,87 @@
+package swarm
+
+import (
+	"math/bits"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// rarities is how many degrees of rarity are told apart. A piece that more
+// neighbours than this hold is in no danger.
+const rarities = 4
+
+// pick chooses the piece to ask a neighbour for, and says whether no other sound
+// neighbour has it. The choice depends on:
+//
+//   - what the neighbour has, less what is held or asked for already;
+//   - how many other sound neighbours have each piece: the rarest wins, and chance
+//     breaks ties, so that neighbours end up with different pieces to trade;
+//   - whether the neighbour is sound: if not, it is asked only for what nobody else has;
+//   - whether the file is under repair: then only sealed neighbours will do, since
+//     the others may hold the same wrong piece.
+func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
+	f, n := v.file, v.neighbour
+	if f.held == nil || v.has == nil || !v.wanted() || f.state != wire.Partial {
+		return 0, false, false
+	}
+	if (f.repair.guided && !v.sealed) || (n.foreign && !f.repair.guided) {
+		return 0, false, false
+	}
+	var buffer [2 * enough][]uint64
+	others := buffer[:0]
+	for _, o := range f.views {
+		if o.has != nil && o.neighbour.link.Peer() != n.link.Peer() && s.sound(o.neighbour) && !f.repair.guided {
+			others = append(others, o.has.Words())
+		}
+	}
+
+	best, ties := rarities-1, 0
+	if !s.sound(n) {
+		best = 0
+	}
+	has, held, asked := v.has.Words(), f.held.Words(), f.asked.Words()
+	for i := range has {
+		open := has[i] &^ held[i] &^ asked[i]
+		if open == 0 {
+			continue
+		}
+		rarity, rarest := rarestIn(open, others, i)
+		if rarity > best {
+			continue
+		}
+		if rarity < best {
+			best, ties = rarity, 0
+		}
+		count := bits.OnesCount64(rarest)
+		ties += count
+		if draw := s.Rand.IntN(ties); draw < count {
+			piece = i*64 + nthBit(rarest, draw)
+		}
+	}
+	return piece, best == 0 && !f.repair.guided, ties > 0
+}
+
+// rarestIn counts copies for 64 pieces at once. It returns the fewest copies that
+// any of the open pieces in word i has among the others, and those pieces.
+func rarestIn(open uint64, others [][]uint64, i int) (copies int, pieces uint64) {
+	var more [rarities - 1]uint64 // more[k] are the pieces with more than k copies
+	for _, words := range others {
+		for k := len(more) - 1; k > 0; k-- {
+			more[k] |= more[k-1] & words[i]
+		}
+		more[0] |= words[i]
+	}
+	for k, common := range more {
+		if rare := open &^ common; rare != 0 {
+			return k, rare
+		}
+	}
+	return len(more), open
+}
+
+func nthBit(word uint64, n int) int {
+	for range n {
+		word &= word - 1
+	}
+	return bits.TrailingZeros64(word)
+}

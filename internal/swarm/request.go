@@ -1,0 +1,218 @@
+package swarm
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// horizon is how much work is queued on a link beyond the piece under way:
+	// enough to cover a round trip, too little to sit on pieces that others could send.
+	horizon   = 20 * time.Millisecond
+	maxWindow = 16
+
+	// A request is overdue after lateFactor times the usual wait, and minOverdue at least.
+	lateFactor = 4
+	minOverdue = 300 * time.Millisecond
+	benchTime  = 3 * time.Second
+)
+
+// request is a piece asked of a neighbour.
+type request struct {
+	id        uint32
+	file      *file
+	piece     int
+	sent      time.Time
+	overdue   bool // the piece may be asked of another
+	cancelled bool
+	job       *importJob
+}
+
+// Outcome is what became of a piece that arrived.
+type Outcome uint8
+
+// The outcomes of a piece.
+const (
+	// Stored means that it matched its claim, and is now held.
+	Stored Outcome = iota
+	// Unused means that it was not needed, or could not be written.
+	Unused
+	// Wrong means that it did not match its claim.
+	Wrong
+)
+
+// askOne sends a neighbour one more request, and reports whether it did.
+func (s *Swarm) askOne(n *neighbour) bool {
+	if len(n.requests) >= maxWindow || slices.ContainsFunc(n.requests, func(r *request) bool { return r.overdue }) {
+		return false
+	}
+	var owed int64
+	for _, r := range n.requests {
+		owed += r.file.layout.Length(r.piece)
+	}
+	if owed > 0 && (n.pace == 0 || float64(owed)*n.pace > horizon.Seconds()) {
+		return false
+	}
+	for range n.views {
+		n.turn++
+		v := n.views[n.turn%len(n.views)]
+		if v.dry {
+			continue
+		}
+		piece, sole, ok := s.pick(v)
+		if !ok {
+			v.dry = true
+			continue
+		}
+		v.tell()
+		s.ask(n, &request{file: v.file, piece: piece}, sole)
+		return true
+	}
+	return false
+}
+
+func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
+	if len(n.requests) == 0 {
+		n.started, n.moved, n.progress = s.now, s.now, n.link.Progress()
+	}
+	s.requests++
+	r.id, r.sent = s.requests, s.now
+	n.requests = append(n.requests, r)
+	r.file.asked.Set(uint(r.piece))
+	n.link.Send(&wire.Request{ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny})
+}
+
+// serve answers a request. Where it may, it sends a piece that is nowhere else
+// rather than repeat one, so a lone holder's link is never spent twice over.
+func (s *Swarm) serve(n *neighbour, m *wire.Request) {
+	f, piece := s.files[m.Key], uint(m.Index)
+	if f == nil || f.held == nil || !f.held.Test(piece) {
+		n.link.Send(&wire.Refuse{ID: m.ID})
+		return
+	}
+	if m.OrAny && !f.unsent.Test(piece) && f.unsent.Any() {
+		for _, v := range f.views {
+			if v.has != nil && !v.neighbour.foreign {
+				f.unsent.InPlaceDifference(v.has)
+			}
+		}
+		if other, ok := f.unsent.NextSet(0); ok {
+			piece = other
+		}
+	}
+	if !n.foreign {
+		f.unsent.Clear(piece)
+	}
+	s.Host.Upload(n.link, m.ID, m.Key, int(piece))
+}
+
+func (n *neighbour) request(id uint32) *request {
+	for _, r := range n.requests {
+		if r.id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// Arrived takes the end of a piece's data.
+func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
+	f, n := s.files[piece.Key], s.neighbourOn(link)
+	var r *request
+	if n != nil {
+		r = n.request(piece.ID)
+	}
+	if r != nil {
+		length := float64(piece.Key.Layout().Length(piece.Index))
+		// A short piece measures the round trip, not the link.
+		if length >= wire.MaxData {
+			n.pace = smooth(n.pace, s.now.Sub(n.started).Seconds()/length, 4)
+			if !n.foreign && !r.cancelled {
+				s.pace = smooth(s.pace, s.now.Sub(r.sent).Seconds()/length, 16)
+			}
+		}
+		s.finish(n, r, outcome != Wrong)
+	}
+	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) && link.Site() != s.Site {
+		f.unsent.Set(uint(piece.Index))
+	}
+	if n == nil || (r != nil && outcome != Wrong) {
+		return
+	}
+	if v := n.view(piece.Key); outcome == Wrong && v != nil && v.has != nil {
+		v.has.Clear(uint(piece.Index))
+		link.Send(&wire.Complaint{Key: piece.Key, Index: piece.Index})
+	}
+	s.bench(n)
+	s.strike(link.Peer())
+}
+
+func smooth(mean, sample, span float64) float64 {
+	const fastest = 1e-12 // keeps a known pace from reading as unknown
+	if mean == 0 {
+		return max(sample, fastest)
+	}
+	return max(mean+(sample-mean)/span, fastest)
+}
+
+func (s *Swarm) refused(n *neighbour, id uint32) {
+	r := n.request(id)
+	if r == nil {
+		return
+	}
+	if v := n.view(r.file.key); v != nil && v.has != nil && !r.cancelled {
+		v.has.Clear(uint(r.piece))
+		v.sealed = false
+	}
+	s.finish(n, r, false)
+}
+
+// finish closes a request, which frees its piece to be asked for again.
+func (s *Swarm) finish(n *neighbour, r *request, delivered bool) {
+	n.requests = slices.DeleteFunc(n.requests, func(other *request) bool { return other == r })
+	n.started, n.moved, n.used = s.now, s.now, s.now
+	if !r.overdue {
+		r.file.asked.Clear(uint(r.piece))
+	}
+	r.file.moisten()
+	if r.job != nil {
+		r.job.answered(r, delivered)
+	}
+}
+
+// hedge lets others be asked for the pieces that a neighbour is late with.
+func (s *Swarm) hedge(n *neighbour) {
+	for _, r := range n.requests {
+		usual := time.Duration(s.pace * float64(r.file.layout.PieceLength) * float64(time.Second))
+		late := s.pace > 0 && s.now.Sub(r.sent) > max(minOverdue, lateFactor*usual)
+		if !r.overdue && (s.stuck(n) || (late && !n.foreign)) {
+			r.overdue = true
+			r.file.asked.Clear(uint(r.piece))
+			s.bench(n)
+		}
+	}
+}
+
+func (s *Swarm) bench(n *neighbour) {
+	n.benched = s.now.Add(benchTime)
+	n.moisten()
+}
+
+// cancel withdraws the requests that match. Each still ends with an answer.
+func (s *Swarm) cancel(match func(*request) bool) {
+	for _, n := range s.neighbours {
+		for _, r := range n.requests {
+			if !r.cancelled && match(r) {
+				r.cancelled = true
+				n.link.Send(&wire.Cancel{ID: r.id})
+			}
+		}
+	}
+}
+
+// abandon stops asking for a file.
+func (s *Swarm) abandon(f *file) {
+	s.cancel(func(r *request) bool { return r.file == f })
+}

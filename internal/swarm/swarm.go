@@ -1,0 +1,199 @@
+// Package swarm trades pieces with a few neighbours: it decides whom to link to,
+// what to tell them, and which piece to ask of whom.
+//
+// The package does no I/O and reads no clock.
+package swarm
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Host does a swarm's I/O. No method blocks or calls back.
+type Host interface {
+	wire.Dialer
+	// Upload answers a request with a piece, or refuses it.
+	Upload(to wire.Link, request uint32, key source.Key, piece int)
+	// CancelUpload refuses a request, unless its piece has gone out.
+	CancelUpload(to wire.Link, request uint32)
+	// SendLayer sends a sealed file's piece hashes.
+	SendLayer(to wire.Link, key source.Key)
+	// Adopt drops the pieces that differ from a layer. A Load follows.
+	Adopt(key source.Key, layer []manifest.Hash)
+	// Recheck hashes a piece again. A Load follows if anything was dropped.
+	Recheck(key source.Key, piece int)
+}
+
+// Config is what a swarm needs from its node.
+type Config struct {
+	Site string
+	Host Host
+	Rand *rand.Rand
+	// Summon is told of a file that a peer asks for and the swarm lacks. It adds
+	// the file, if the node has it.
+	Summon func(source.Key)
+	// Returned is told how a lease from another site ended.
+	Returned func(wire.Return)
+}
+
+// Swarm is one node's part in the swarms of all its files. Links belong to
+// neighbours, and carry every file that both ends have a part in.
+type Swarm struct {
+	Config
+	now time.Time
+
+	files      map[source.Key]*file
+	order      []*file
+	neighbours []*neighbour
+	imports    []*importJob
+	offenders  map[wire.Addr]*offender
+
+	requests uint32 // the last request ID
+	// pace is how long requests usually take from asking to having, in seconds a byte.
+	pace float64
+}
+
+// file is a file that the node has open, or is opening.
+type file struct {
+	key    source.Key
+	layout manifest.Layout
+	state  wire.State
+	wanted bool
+
+	held *bitset.BitSet // nil until loaded
+	// asked are the pieces with a request that is not overdue.
+	asked *bitset.BitSet
+	// unsent are the pieces that no neighbour gave us, and that we have given to none.
+	unsent *bitset.BitSet
+	views  []*view
+	repair repair
+}
+
+// wants reports whether the node is waiting for the file.
+func (f *file) wants() bool { return f.wanted && f.state != wire.Sealed }
+
+// New returns a swarm with no files.
+func New(cfg Config) *Swarm {
+	return &Swarm{Config: cfg, files: map[source.Key]*file{}, offenders: map[wire.Addr]*offender{}}
+}
+
+// Wake sets the time for the inputs that follow. Stalled is how much of the time
+// since the last call the node itself did not run.
+func (s *Swarm) Wake(now time.Time, stalled time.Duration) {
+	s.now = now
+	if stalled == 0 {
+		return
+	}
+	for _, n := range s.neighbours {
+		n.moved = n.moved.Add(stalled)
+		for _, r := range n.requests {
+			r.sent = r.sent.Add(stalled)
+		}
+	}
+}
+
+// Add makes a file known. Nothing is traded until it is loaded.
+func (s *Swarm) Add(key source.Key) {
+	if s.files[key] == nil {
+		f := &file{key: key, layout: key.Layout()}
+		s.files[key], s.order = f, append(s.order, f)
+	}
+}
+
+// Remove takes a file out of the swarm.
+func (s *Swarm) Remove(key source.Key) {
+	f := s.files[key]
+	if f == nil {
+		return
+	}
+	s.abandon(f)
+	for _, v := range slices.Clone(f.views) {
+		v.neighbour.link.Send(&wire.Decline{Key: key})
+		s.dropView(v)
+	}
+	delete(s.files, key)
+	s.order = slices.DeleteFunc(s.order, func(other *file) bool { return other == f })
+}
+
+// Load replaces what the swarm believes an added file's disk to hold.
+func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
+	f := s.files[key]
+	if f.held == nil {
+		f.asked, f.unsent = bitset.New(held.Len()), held.Clone()
+	}
+	f.state, f.held = state, held
+	f.unsent.InPlaceIntersection(held)
+	s.reviewRepair(f)
+	s.announce(f)
+}
+
+// Want says whether the node is waiting for an added file.
+func (s *Swarm) Want(key source.Key, wanted bool) {
+	f := s.files[key]
+	before := f.wants()
+	if f.wanted = wanted; f.wants() != before {
+		s.announce(f)
+	}
+}
+
+// Fetched adds a piece that came from the origin.
+func (s *Swarm) Fetched(key source.Key, piece int) {
+	if f := s.files[key]; f != nil && f.held != nil && s.gain(f, piece) {
+		f.unsent.Set(uint(piece))
+	}
+}
+
+// Held returns a file's pieces, or nil if it is not loaded. The caller must not
+// change or keep them.
+func (s *Swarm) Held(key source.Key) *bitset.BitSet {
+	if f := s.files[key]; f != nil {
+		return f.held
+	}
+	return nil
+}
+
+// Shared reports whether any neighbour is trading in a file.
+func (s *Swarm) Shared(key source.Key) bool { return s.files[key] != nil && len(s.files[key].views) > 0 }
+
+// Neighbours returns how many links the swarm has.
+func (s *Swarm) Neighbours() int { return len(s.neighbours) }
+
+// Busy reports whether the swarm has deadlines to watch.
+func (s *Swarm) Busy() bool { return slices.ContainsFunc(s.order, (*file).wants) }
+
+// Tick acts on whatever has taken too long.
+func (s *Swarm) Tick() {
+	for _, n := range slices.Clone(s.neighbours) {
+		s.watch(n)
+	}
+	for _, f := range s.order {
+		s.pursueRepair(f)
+	}
+	s.forgive()
+}
+
+// Flush sends what the inputs since the last call have made worth sending.
+func (s *Swarm) Flush() {
+	s.pursueImports()
+	for asked := len(s.neighbours) > 0; asked; {
+		asked = false
+		start := s.Rand.IntN(len(s.neighbours))
+		for i := range s.neighbours {
+			asked = s.askOne(s.neighbours[(start+i)%len(s.neighbours)]) || asked
+		}
+	}
+	for _, n := range s.neighbours {
+		for _, v := range n.views {
+			if v.news {
+				v.tell()
+			}
+		}
+	}
+}

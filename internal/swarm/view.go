@@ -1,0 +1,159 @@
+package swarm
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// view is one file as it stands between this node and one neighbour. It lasts
+// while either of them wants the file.
+type view struct {
+	file      *file
+	neighbour *neighbour
+
+	has           *bitset.BitSet // nil until the neighbour's offer arrives
+	sealed, wants bool
+
+	// untold are the pieces gained since the neighbour was last told. They are
+	// news only if it needs one of them; else they wait for the next request.
+	untold []int
+	news   bool
+	// dry is set when there was nothing to ask for, until that may have changed.
+	dry bool
+}
+
+func (n *neighbour) view(key source.Key) *view {
+	for _, v := range n.views {
+		if v.file.key == key {
+			return v
+		}
+	}
+	return nil
+}
+
+func (s *Swarm) addView(n *neighbour, f *file) *view {
+	v := &view{file: f, neighbour: n}
+	n.views, f.views = append(n.views, v), append(f.views, v)
+	return v
+}
+
+func (s *Swarm) dropView(v *view) {
+	this := func(other *view) bool { return other == v }
+	v.neighbour.views = slices.DeleteFunc(v.neighbour.views, this)
+	v.neighbour.used = s.now
+	v.file.views = slices.DeleteFunc(v.file.views, this)
+	v.file.moisten()
+}
+
+// moisten has every view of the file looked at again.
+func (f *file) moisten() {
+	for _, v := range f.views {
+		v.dry = false
+	}
+}
+
+// wanted reports whether this node wants the file from this neighbour. Another
+// site's nodes are asked for pieces only on links that a lease opened.
+func (v *view) wanted() bool {
+	return v.file.wants() && (!v.neighbour.foreign || v.neighbour.outbound)
+}
+
+// offer tells the neighbour all that this node has, once that is known.
+func (s *Swarm) offer(v *view, ask bool) {
+	f := v.file
+	if f.held == nil {
+		return
+	}
+	v.untold, v.news, v.dry = nil, false, false
+	v.neighbour.link.Send(&wire.Offer{
+		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
+	})
+	if !v.wanted() && !v.wants {
+		s.dropView(v)
+	}
+}
+
+// announce tells every neighbour concerned of a change other than a gained piece.
+func (s *Swarm) announce(f *file) {
+	if f.wants() {
+		for _, n := range s.neighbours {
+			if !n.foreign && n.view(f.key) == nil {
+				s.addView(n, f)
+			}
+		}
+	} else {
+		s.abandon(f)
+	}
+	for _, v := range slices.Clone(f.views) {
+		s.offer(v, v.has == nil)
+	}
+}
+
+func (s *Swarm) hearOffer(n *neighbour, m *wire.Offer) {
+	if s.files[m.Key] == nil && m.Wants && m.Key.Valid() {
+		s.Summon(m.Key)
+	}
+	f := s.files[m.Key]
+	if f == nil {
+		if m.Wants {
+			n.link.Send(&wire.Decline{Key: m.Key})
+		}
+		return
+	}
+	v := n.view(m.Key)
+	fresh := v == nil
+	if fresh {
+		v = s.addView(n, f)
+	}
+	v.has, v.sealed, v.wants = m.Held.Unpack(f.layout.Pieces()), m.Sealed, m.Wants
+	f.moisten()
+	switch {
+	case !v.wanted() && !v.wants:
+		s.dropView(v)
+		return
+	case fresh || m.Ask:
+		s.offer(v, false)
+	}
+	s.widen(v)
+	s.pursueRepair(f)
+}
+
+func (s *Swarm) hearHave(n *neighbour, m *wire.Have) {
+	v := n.view(m.Key)
+	if v == nil || v.has == nil {
+		return
+	}
+	for _, piece := range m.Pieces {
+		v.has.Set(uint(piece))
+		if held := v.file.held; held == nil || !held.Test(uint(piece)) {
+			v.dry = false
+		}
+	}
+}
+
+// gain records a verified piece, and reports whether it is new.
+func (s *Swarm) gain(f *file, piece int) bool {
+	if f.held.Test(uint(piece)) {
+		return false
+	}
+	f.held.Set(uint(piece))
+	for _, v := range f.views {
+		if !v.neighbour.foreign {
+			v.untold = append(v.untold, piece)
+			v.news = v.news || v.has == nil || (v.wants && !v.has.Test(uint(piece)))
+		}
+	}
+	s.cancel(func(r *request) bool { return r.file == f && r.piece == piece && r.job == nil })
+	return true
+}
+
+func (v *view) tell() {
+	if len(v.untold) > 0 {
+		v.neighbour.link.Send(&wire.Have{Key: v.file.key, Pieces: v.untold})
+	}
+	v.untold, v.news = nil, false
+}
