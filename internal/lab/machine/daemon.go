@@ -88,6 +88,7 @@ func (m *Machine) KillDaemon() { m.endDaemon(history.Killed) }
 func (m *Machine) PowerOff(ending history.Ending) {
 	m.mu.Lock()
 	m.setUsable(false)
+	pulls := m.pulls
 	m.mu.Unlock()
 	if ending == history.Outlived {
 		m.endPulls(history.Outlived, syscall.SIGKILL)
@@ -95,6 +96,9 @@ func (m *Machine) PowerOff(ending history.Ending) {
 		m.endPulls(history.Killed, syscall.SIGKILL)
 	}
 	m.endDaemon(ending)
+	for _, p := range pulls {
+		<-p.recorded
+	}
 }
 
 // Shutdown ends everything for good, at the end of a run.

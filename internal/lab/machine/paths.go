@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/lab/client"
@@ -110,11 +111,13 @@ func (m *Machine) sight(p *pull, name string) {
 
 // Inspect hashes what ended pulls have left. It must come before anything that
 // may change those files, and before [Machine.Record].
-func (m *Machine) Inspect() {
+func (m *Machine) Inspect() { m.inspectUnder(string(m.Disk)) }
+
+func (m *Machine) inspectUnder(dir string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, p := range m.pulls {
-		if p.paths.due {
+		if p.paths.due && strings.HasPrefix(p.paths.dir, dir) {
 			p.paths.due = false
 			p.inspect()
 		}

@@ -36,6 +36,8 @@ type pull struct {
 	output   output
 	paths    finalPaths
 	progress Progress
+	// recorded is closed once the pull has ended and its record says how.
+	recorded chan struct{}
 }
 
 // Ask runs a pull, and runs it again whenever the machine comes back from a
@@ -44,7 +46,7 @@ func (m *Machine) Ask(ctx context.Context, ask Ask) (bool, error) {
 	var first *pull
 	for m.awaitUsable(ctx) {
 		// An earlier pull's files must be judged before this one can touch them.
-		m.Inspect()
+		m.inspectUnder(ask.To)
 		p, err := m.launch(ask, first)
 		if err != nil {
 			return false, err
@@ -75,8 +77,9 @@ func (m *Machine) awaitUsable(ctx context.Context) bool {
 // launch starts a pull, unless a fault has just made the machine unusable.
 func (m *Machine) launch(ask Ask, first *pull) (_ *pull, err error) {
 	p := &pull{
-		Pull:  history.Pull{Node: m.Name, Target: ask.Target, Expect: ask.Expect},
-		paths: watchPaths(ask.To, ask.Files),
+		Pull:     history.Pull{Node: m.Name, Target: ask.Target, Expect: ask.Expect},
+		paths:    watchPaths(ask.To, ask.Files),
+		recorded: make(chan struct{}),
 	}
 	p.output.heard = func(e event) { m.hear(p, e) }
 	cmd := m.command(m.lab.Client.Pull(m.Node, ask.Request))
@@ -104,6 +107,7 @@ func (m *Machine) launch(ask Ask, first *pull) (_ *pull, err error) {
 
 // finish waits for a pull to end, and records how it did.
 func (m *Machine) finish(p *pull, ask Ask) history.Pull {
+	defer close(p.recorded)
 	hung := false
 	select {
 	case <-p.process.Done():
