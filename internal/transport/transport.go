@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -138,9 +137,12 @@ func (t *Transport) accept() {
 	}
 }
 
+// Source fills chunk from an offset in a file, and reports whether it could.
+type Source func(chunk []byte, offset int64) bool
+
 // Upload queues a piece on one of this transport's links. If data cannot be
 // read, the request is refused.
-func Upload(to wire.Link, piece *wire.Piece, data io.ReaderAt) {
+func Upload(to wire.Link, piece *wire.Piece, data Source) {
 	if l, ok := to.(*link); ok {
 		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, &upload{piece: piece, data: data}) })
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"io"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -26,7 +25,7 @@ type queue struct {
 
 type upload struct {
 	piece *wire.Piece
-	data  io.ReaderAt
+	data  Source
 	sent  int64
 }
 
@@ -121,7 +120,7 @@ func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 		start, length := len(frames), int(c.length)
 		frames = slices.Grow(frames, wire.HeaderLength+length)[:start+wire.HeaderLength+length]
 		wire.PutHeader(frames[start:], wire.DataFrame, length)
-		if n, _ := c.data.ReadAt(frames[start+wire.HeaderLength:], c.offset); n < length {
+		if !c.data(frames[start+wire.HeaderLength:], c.offset) {
 			return l.writeFrames(s, append(messages, l.abandon(c.upload)), chunk{})
 		}
 		l.transport.sentData.Add(c.length)

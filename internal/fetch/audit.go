@@ -1,0 +1,116 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// maxPasses ends an audit of an origin that is wrong in a new place each time.
+	maxPasses = 3
+	// An audit compares up to maxBatch pieces at once, and at most one in
+	// batchShare, since it learns only after each batch that it could have stopped.
+	maxBatch   = 8
+	batchShare = 32
+	retryPause = time.Second
+)
+
+// audit compares the file with the origin piece by piece, replaces the pieces
+// that differ, and stops as soon as the file seals.
+func (f *Fetcher) audit(ctx context.Context, job Job) error {
+	pieces := job.Key.Layout().Pieces()
+	batch := min(max(pieces/batchShare, 1), maxBatch)
+	for range maxPasses {
+		differed := false
+		for first := 0; first < pieces; first += batch {
+			replaced, err := f.auditBatch(ctx, job, first, min(batch, pieces-first))
+			if err != nil {
+				return err
+			}
+			if !replaced {
+				continue
+			}
+			differed = true
+			if _, err := job.File.Seal(ctx); !errors.Is(err, store.ErrDigest) {
+				return err
+			}
+		}
+		if !differed {
+			break
+		}
+	}
+	return problem.New(problem.Corrupt,
+		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+
+			"tell whoever runs it, or the proxy in front of it", job.Location.Path)
+}
+
+func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (replaced bool, err error) {
+	hashes := make([]manifest.Hash, count)
+	group, groupCtx := errgroup.WithContext(ctx)
+	for i := range hashes {
+		group.Go(func() error {
+			return persist(groupCtx, func() (err error) {
+				hashes[i], err = f.hashPiece(groupCtx, job, first+i)
+				return err
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	for i, hash := range hashes {
+		if claim, held := job.File.Claim(first + i); held && claim.Hash == hash {
+			continue
+		}
+		// Either reading may be the wrong one. A third takes their place.
+		if err := job.File.Drop(first + i); err != nil {
+			return false, err
+		}
+		one := job
+		one.First, one.Count, one.Fetched = first+i, 1, func(int) {}
+		if err := persist(ctx, func() error { return f.copyRun(ctx, one, new(wire.Return)) }); err != nil {
+			return false, err
+		}
+		replaced = true
+	}
+	return replaced, nil
+}
+
+func (f *Fetcher) hashPiece(ctx context.Context, job Job, piece int) (manifest.Hash, error) {
+	layout := job.Key.Layout()
+	body := f.open(ctx, job, layout.Offset(piece), layout.Length(piece))
+	defer body.close()
+	hasher := manifest.NewPieceHasher(layout)
+	err := readChunks(body, layout.Length(piece), func(chunk []byte) { _, _ = hasher.Write(chunk) })
+	return hasher.Sum(), err
+}
+
+// persist waits out the origin's passing failures: to give the lease back would
+// be to start the comparison again.
+func persist(ctx context.Context, try func() error) error {
+	for {
+		why := problem.From(try())
+		switch {
+		case why == nil:
+			return nil
+		case why.Kind == problem.Unranged:
+			return problem.New(problem.Corrupt, "the file does not match its digest, and the origin ignores Range, "+
+				"so the wrong piece cannot be found; remove the file with `kettle rm` and pull it again")
+		case !why.Passing():
+			return why
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(max(why.RetryAfter, retryPause)):
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	minPatience = 1500 * time.Millisecond
+	maxPatience = time.Minute
+	// maxFruitless is how often in a row a run that has begun is resumed in vain.
+	maxFruitless = 2
+	resumePause  = 50 * time.Millisecond
+)
+
+// patience is how long the origin may send nothing. It doubles with each stall,
+// and settles at a few times the longest silence of responses that did finish.
+type patience struct{ nanos atomic.Int64 }
+
+func (p *patience) get() time.Duration { return max(time.Duration(p.nanos.Load()), minPatience) }
+
+func (p *patience) set(d time.Duration) { p.nanos.Store(int64(min(d, maxPatience))) }
+
+// body reads a range of a file. It resumes a broken response from the very next
+// byte, so that a cut costs the origin nothing.
+type body struct {
+	fetcher *Fetcher
+	job     Job
+	ctx     context.Context //nolint:containedctx // io.Reader has no room for it.
+
+	offset, left int64
+	received     int64
+	abandoned    int64 // what the origin may have sent of responses that were broken off
+	fruitless    int
+
+	response *response // nil between responses
+}
+
+// response is one request, cancelled if it is silent for longer than limit.
+type response struct {
+	io.ReadCloser
+	cancel   context.CancelFunc
+	watchdog *time.Timer
+	limit    time.Duration
+	longest  time.Duration
+}
+
+func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
+	return &body{fetcher: f, job: job, ctx: ctx, offset: offset, left: length}
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	for {
+		n, err := b.readOnce(p[:min(int64(len(p)), b.left)])
+		if n > 0 {
+			b.offset, b.left, b.received, b.fruitless = b.offset+int64(n), b.left-int64(n), b.received+int64(n), 0
+			return n, nil
+		}
+		why := problem.From(err)
+		if b.fruitless++; b.ctx.Err() != nil || b.received == 0 || why.Kind != problem.Unavailable || b.fruitless > maxFruitless {
+			return 0, err
+		}
+		time.Sleep(resumePause * time.Duration(b.fruitless-1))
+	}
+}
+
+// readOnce returns bytes or an error. After an error there is no response.
+func (b *body) readOnce(p []byte) (n int, err error) {
+	if b.left == 0 {
+		return 0, io.EOF
+	}
+	began := time.Now()
+	if b.response == nil {
+		ctx, cancel := context.WithCancel(b.ctx)
+		r := &response{cancel: cancel, limit: b.fetcher.patience.get()}
+		r.watchdog, b.response = time.AfterFunc(r.limit, cancel), r
+		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+		if problem.Is(err, problem.Unranged) {
+			b.abandoned += min(b.job.Key.Size, wire.MaxData)
+		}
+	}
+	r := b.response
+	if err == nil {
+		r.watchdog.Reset(r.limit)
+		n, err = io.ReadAtLeast(r, p, 1)
+	}
+	stalled := !r.watchdog.Stop()
+	r.longest = max(r.longest, time.Since(began))
+	if err == nil {
+		return n, nil
+	}
+	b.hangUp()
+	if stalled {
+		b.fetcher.patience.set(2 * r.limit)
+		return 0, problem.New(problem.Unavailable, "the origin sent nothing for %s", r.limit.Round(100*time.Millisecond))
+	}
+	return 0, err
+}
+
+func (b *body) hangUp() {
+	r := b.response
+	if r.ReadCloser != nil {
+		if b.ctx.Err() != nil {
+			b.abandoned += min(b.left, wire.InFlight)
+		}
+		_ = r.Close()
+	}
+	r.cancel()
+	b.response = nil
+}
+
+// close returns how many bytes the origin may have sent that were never read.
+func (b *body) close() int64 {
+	if r := b.response; r != nil {
+		if b.left == 0 {
+			b.fetcher.patience.set(4 * r.longest)
+		}
+		b.hangUp()
+	}
+	return b.abandoned
+}

@@ -1,0 +1,120 @@
+// Package fetch works leases: it copies runs of pieces from the origin into the
+// store, and audits a file whose pieces do not add up to its digest.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Origin reads ranges of files.
+type Origin interface {
+	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
+}
+
+// Job is a lease with all that it takes to work it.
+type Job struct {
+	wire.Lease
+	Location source.Location
+	Token    string
+	File     *store.File
+	// Fetched is called for each piece that the job adds to the file.
+	Fetched func(piece int)
+}
+
+// Fetcher works a node's leases. It is safe for concurrent use.
+type Fetcher struct {
+	origin   Origin
+	patience patience
+}
+
+// New returns a fetcher.
+func New(origin Origin) *Fetcher { return &Fetcher{origin: origin} }
+
+var chunks = sync.Pool{New: func() any { return new([wire.MaxData]byte) }}
+
+// Run works a job until it is done, it fails or ctx ends.
+func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
+	began := time.Now()
+	ret := wire.Return{ID: job.ID}
+	var err error
+	if job.Audit {
+		err = f.audit(ctx, job)
+	} else {
+		err = f.copyRun(ctx, job, &ret)
+	}
+	if ret.Elapsed = time.Since(began); ctx.Err() == nil {
+		ret.Problem = problem.From(err)
+	}
+	return ret
+}
+
+func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
+	layout := job.Key.Layout()
+	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
+	var kept int64
+	defer func() {
+		ret.Bytes, ret.Wasted = body.received, body.received-kept+body.close()
+	}()
+	for piece := job.First; piece < job.First+job.Count; piece++ {
+		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece))
+		if err != nil {
+			return err
+		}
+		if stored {
+			kept += layout.Length(piece)
+			job.Fetched(piece)
+		}
+	}
+	return nil
+}
+
+// copyPiece reads one piece, and reports whether it was still needed.
+func copyPiece(w *store.Writer, body io.Reader, length int64) (stored bool, err error) {
+	defer w.Abort()
+	var refused error
+	err = readChunks(body, length, func(chunk []byte) {
+		if refused == nil {
+			_, refused = w.Write(chunk)
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	if refused == nil {
+		_, refused = w.Commit()
+	}
+	switch {
+	case refused == nil:
+		return true, nil
+	case errors.Is(refused, store.ErrHeld), errors.Is(refused, store.ErrSuperseded):
+		return false, nil
+	case problem.Is(refused, problem.NoSpace):
+		return false, refused
+	default:
+		return false, problem.New(problem.Disk, "%v", refused)
+	}
+}
+
+// readChunks passes on whole chunks, which hash twice as fast as scraps.
+func readChunks(body io.Reader, length int64, use func([]byte)) error {
+	buffer := chunks.Get().(*[wire.MaxData]byte)
+	defer chunks.Put(buffer)
+	for length > 0 {
+		chunk := buffer[:min(length, wire.MaxData)]
+		if _, err := io.ReadFull(body, chunk); err != nil {
+			return err
+		}
+		use(chunk)
+		length -= int64(len(chunk))
+	}
+	return nil
+}

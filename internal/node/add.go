@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Addition is a file that came by other means.
+type Addition struct {
+	// Path is the file's place in its release.
+	Path string
+	File *os.File
+	// URL, if set, is the bare server that the file came from.
+	URL string
+}
+
+// Add offers a file, or the files of a folder, to the swarm, and returns the identifier.
+func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manifest.Hash, err error) {
+	listing := source.Listing{Taken: time.Now()}
+	ids := map[string]manifest.Hash{}
+	for _, f := range files {
+		record, err := n.addFile(ctx, f)
+		if err != nil {
+			return id, fmt.Errorf("%s: %w", f.Path, err)
+		}
+		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
+		id, ids[f.Path] = record.ID, record.ID
+	}
+	if folder {
+		if id, err = releaseID(listing.Files); err != nil {
+			return id, problem.New(problem.Invalid, "%v", err)
+		}
+	}
+	var saved <-chan struct{}
+	if err := n.loop.call(func() { saved = n.librarian.save(wire.Question{}, listing, ids) }); err != nil {
+		return id, err
+	}
+	<-saved
+	return id, nil
+}
+
+func (n *Node) addFile(ctx context.Context, f Addition) (store.Record, error) {
+	var keys []source.Key
+	if f.URL != "" {
+		target, err := source.ParseTarget(f.URL)
+		if err != nil || target.URL == "" {
+			return store.Record{}, problem.New(problem.Invalid, "%q is not an HTTP or HTTPS URL", f.URL)
+		}
+		listing, err := n.librarian.origin.Lookup(ctx, target, "", nil)
+		if err != nil {
+			return store.Record{}, err
+		}
+		keys = append(keys, listing.Files[0].Key)
+	}
+	records, err := n.shelf.store.ImportFile(ctx, f.File, keys...)
+	if err != nil {
+		return store.Record{}, err
+	}
+	return records[0], n.loop.call(func() { n.shelf.imported(records) })
+}

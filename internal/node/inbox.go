@@ -1,0 +1,85 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/swarm"
+	"github.com/kettle-swarm/kettle/internal/transport"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// inbox is the transport's handler. It runs on the links' goroutines, so piece
+// bytes go to the store without passing through the loop.
+type inbox struct {
+	loop  *loop
+	shelf *shelf
+	site  string
+}
+
+func (in *inbox) Received(link wire.Link, m wire.Message) {
+	in.loop.post(func() { in.loop.member.Receive(link, m) })
+}
+
+func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
+	in.loop.post(func() { in.loop.member.Closed(link, cause) })
+}
+
+func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
+	s := &sink{inbox: in, link: link, piece: piece, err: store.ErrClosed}
+	if s.slot = in.shelf.writable(piece.Key); s.slot != nil {
+		s.writer, s.err = s.slot.file.Write(piece.Index, &store.Claim{Hash: piece.Hash, Start: piece.Start}), nil
+	}
+	return s
+}
+
+// sink is one piece on its way from a peer to the store.
+type sink struct {
+	*inbox
+	link   wire.Link
+	piece  *wire.Piece
+	slot   *slot
+	writer *store.Writer
+	err    error
+}
+
+func (s *sink) Write(chunk []byte) {
+	if s.err == nil {
+		_, s.err = s.writer.Write(chunk)
+	}
+}
+
+func (s *sink) Abort() {
+	if s.writer != nil {
+		s.writer.Abort()
+	}
+}
+
+func (s *sink) Commit() {
+	if s.err == nil {
+		_, s.err = s.writer.Commit()
+	}
+	s.loop.post(func() { s.loop.member.Arrived(s.link, s.piece, s.outcome()) })
+}
+
+// outcome runs on the loop.
+func (s *sink) outcome() swarm.Outcome {
+	length := s.piece.Key.Layout().Length(s.piece.Index)
+	switch {
+	case s.err == nil && s.link.Site() == s.site:
+		s.slot.received.Site += length
+		s.shelf.received.Site += length
+		return swarm.Stored
+	case s.err == nil:
+		s.slot.received.Remote += length
+		s.shelf.received.Remote += length
+		return swarm.Stored
+	case errors.Is(s.err, store.ErrClaim):
+		return swarm.Wrong
+	case errors.Is(s.err, store.ErrHeld), errors.Is(s.err, store.ErrSuperseded), errors.Is(s.err, store.ErrClosed):
+		return swarm.Unused
+	default:
+		s.shelf.broke(s.slot, s.err)
+		return swarm.Unused
+	}
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/kettle-swarm/kettle/internal/fetch"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// leases runs the fetches from the origin.
+type leases struct {
+	loop    *loop
+	fetcher *fetch.Fetcher
+	shelf   *shelf
+	wishes  *wishes
+	log     *slog.Logger
+	running map[wire.LeaseID]context.CancelFunc
+}
+
+func newLeases(l *loop, f *fetch.Fetcher, s *shelf, w *wishes, log *slog.Logger) *leases {
+	return &leases{loop: l, fetcher: f, shelf: s, wishes: w, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
+}
+
+// Fetch implements member.Host.
+func (l *leases) Fetch(lease wire.Lease) {
+	sl, x := l.shelf.slots[lease.Key], l.wishes.best(lease.Key)
+	ctx, cancel := context.WithCancel(sl.ctx)
+	l.running[lease.ID] = cancel
+	l.loop.work(func() {
+		ret := wire.Return{ID: lease.ID}
+		if x != nil && x.location.HasOrigin() {
+			ret = l.fetcher.Run(ctx, fetch.Job{
+				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
+				Fetched: func(piece int) { l.shelf.conclude(sl, func() { l.fetched(sl, piece) }) },
+			})
+		}
+		cancel()
+		l.loop.post(func() { l.end(sl, lease, ret) })
+	})
+}
+
+func (l *leases) fetched(sl *slot, piece int) {
+	length := sl.key.Layout().Length(piece)
+	sl.received.Origin += length
+	l.shelf.received.Origin += length
+	l.loop.member.Fetched(sl.key, piece)
+}
+
+func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
+	delete(l.running, lease.ID)
+	if why := ret.Problem; why != nil {
+		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
+		if why.Kind == problem.Disk || why.Kind == problem.NoSpace {
+			l.shelf.broke(sl, why)
+		}
+	}
+	if lease.Audit && l.shelf.slots[sl.key] == sl {
+		l.shelf.Seal(sl.key)
+	}
+	l.loop.member.Returned(ret)
+}
+
+// Abort implements member.Host.
+func (l *leases) Abort(id wire.LeaseID) {
+	if cancel := l.running[id]; cancel != nil {
+		cancel()
+	}
+}

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/catalog"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// downloadPatience is how long an unversioned download may stall. It cannot be resumed.
+const downloadPatience = 30 * time.Second
+
+// librarian deals in listings: it asks for them, looks them up for the site, and
+// remembers them.
+type librarian struct {
+	loop    *loop
+	origin  *origin.Client
+	catalog *catalog.Catalog
+	shelf   *shelf
+	log     *slog.Logger
+
+	questions map[wire.Question]*question
+	// turns makes a recall see every listing saved before it.
+	turns turns
+}
+
+// question is the local callers who wait for one answer.
+type question struct {
+	token  string
+	askers []*asker
+	ctx    context.Context //nolint:containedctx // It ends this node's lookups with its last asker.
+	cancel context.CancelFunc
+}
+
+type asker struct {
+	answer  chan *wire.Answer // has room for the final one
+	waiting string
+}
+
+func newLibrarian(l *loop, o *origin.Client, c *catalog.Catalog, s *shelf, log *slog.Logger) *librarian {
+	return &librarian{loop: l, origin: o, catalog: c, shelf: s, log: log, questions: map[wire.Question]*question{}}
+}
+
+func (l *librarian) ask(q wire.Question, token string, a *asker) {
+	if l.questions[q] == nil {
+		ctx, cancel := context.WithCancel(l.loop.ctx)
+		l.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
+	}
+	l.questions[q].askers = append(l.questions[q].askers, a)
+	l.loop.member.Ask(q)
+}
+
+func (l *librarian) withdraw(q wire.Question, a *asker) {
+	open := l.questions[q]
+	if open == nil {
+		return
+	}
+	if open.askers = slices.DeleteFunc(open.askers, func(other *asker) bool { return other == a }); len(open.askers) == 0 {
+		open.cancel()
+		delete(l.questions, q)
+		l.loop.member.Withdraw(q)
+	}
+}
+
+// Answered implements member.Host.
+func (l *librarian) Answered(answer *wire.Answer) {
+	open := l.questions[answer.Question]
+	if open == nil {
+		return
+	}
+	if answer.Problem != nil && answer.Problem.Passing() {
+		for _, a := range open.askers {
+			a.waiting = answer.Problem.Message
+		}
+		return
+	}
+	for _, a := range open.askers {
+		a.answer <- answer
+	}
+	open.cancel()
+	delete(l.questions, answer.Question)
+}
+
+// Lookup implements member.Host. A node looks up only what its own callers ask.
+func (l *librarian) Lookup(m *wire.Lookup) {
+	open := l.questions[m.Question]
+	if open == nil {
+		return
+	}
+	l.loop.work(func() {
+		var downloaded []store.Record
+		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
+		if errors.Is(err, origin.ErrUnversioned) {
+			var record store.Record
+			if record, err = l.download(open.ctx, listing.URL); err == nil {
+				listing.Files[0].Key, downloaded = record.Key, []store.Record{record}
+			}
+		}
+		answer := &wire.Answer{Question: m.Question, Problem: problem.From(err)}
+		if err == nil {
+			answer.Listing = &listing
+		}
+		l.loop.post(func() {
+			for _, record := range downloaded {
+				l.shelf.received.Origin += record.Key.Size
+			}
+			if l.shelf.imported(downloaded); open.ctx.Err() == nil {
+				l.loop.member.Relay(answer)
+			}
+		})
+	})
+}
+
+// download takes a file that has no name until it has been read.
+func (l *librarian) download(ctx context.Context, url string) (store.Record, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(downloadPatience, cancel)
+	defer watchdog.Stop()
+	body, err := l.origin.Download(ctx, url)
+	if err != nil {
+		return store.Record{}, err
+	}
+	defer func() { _ = body.Close() }()
+	return l.shelf.store.ImportStream(ctx, watched{body, watchdog})
+}
+
+type watched struct {
+	io.Reader
+	watchdog *time.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.watchdog.Reset(downloadPatience)
+	return w.Reader.Read(p)
+}
+
+// Recall implements member.Host.
+func (l *librarian) Recall(q wire.Question) {
+	l.turns.take(l.loop, func() {
+		memory := &wire.Memory{Question: q}
+		if listing, ok := l.catalog.Recall(q.Target, q.Credential); ok {
+			memory.Listing = &listing
+		}
+		l.loop.post(func() { l.loop.member.Relay(memory) })
+	})
+}
+
+// save remembers a listing, and closes done when it has.
+func (l *librarian) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
+	l.turns.take(l.loop, func() {
+		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
+			l.log.Warn("cannot remember a listing; pulling it will need the origin", "target", q.Target, "error", err)
+		}
+	})
+	return l.turns.last
+}

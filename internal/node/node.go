@@ -1,0 +1,144 @@
+// Package node is the daemon: the shell that gives a member its sockets, its disk
+// and its clock.
+//
+// One goroutine, the loop, owns the member and everything here that is not marked
+// otherwise. Slow work runs on other goroutines and posts its result to the loop.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/catalog"
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/fetch"
+	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/member"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/site"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/transport"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Config is a node's settings.
+type Config struct {
+	Data, Site, Rack string
+	// Listen is unset for an embedded node, which opens no port.
+	Listen  wire.Addr
+	Join    []wire.Addr
+	Key     fleet.Key
+	OldKeys []fleet.Key
+	Hub     string
+	Remotes map[string][]wire.Addr
+	WANRate int64
+	// These define dead; see site.Config. Zero means the default.
+	DeadAfter, SplitWait, RestartGrace time.Duration
+	Log                                *slog.Logger
+}
+
+// leaveTime is how long goodbyes get to leave the machine.
+const leaveTime = 50 * time.Millisecond
+
+// Node is a running Kettle node. Its exported methods are safe for concurrent use.
+type Node struct {
+	cfg       Config
+	loop      *loop
+	member    *member.Member
+	transport *transport.Transport
+
+	shelf     *shelf
+	wishes    *wishes
+	librarian *librarian
+}
+
+// host is the member's view of the node.
+type host struct {
+	wire.Dialer
+	*shelf
+	*wishes
+	*leases
+	*librarian
+	*rosterFile
+}
+
+// Open takes the data folder and binds the node's address. Run must follow.
+func Open(cfg Config) (_ *Node, err error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr()})
+	if err != nil {
+		return nil, err
+	}
+	var credentials *tls.Config
+	if cfg.Listen.IsValid() {
+		if credentials, err = fleet.TLS(cfg.Key, cfg.OldKeys...); err != nil {
+			return nil, err
+		}
+	}
+	files, err := store.Open(disk.OS{}, filepath.Join(cfg.Data, "store"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, files.Close())
+		}
+	}()
+	listings, err := catalog.Open(filepath.Join(cfg.Data, "catalog"))
+	if err != nil {
+		return nil, err
+	}
+
+	n := &Node{cfg: cfg, loop: newLoop()}
+	n.wishes = newWishes(n.loop)
+	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
+	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, cfg.Log)
+	n.transport, err = transport.Listen(transport.Config{
+		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, site: cfg.Site},
+	})
+	if err != nil {
+		return nil, problem.New(problem.Invalid, "%v", err)
+	}
+	roster := newRosterFile(n.loop, cfg)
+	n.member = member.New(time.Now(), memberConfig(cfg, roster.read()), host{
+		n.transport, n.shelf, n.wishes, newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, cfg.Log), n.librarian, roster,
+	})
+	n.loop.member = n.member
+	n.shelf.takeStock()
+	return n, nil
+}
+
+func memberConfig(cfg Config, roster []wire.Addr) member.Config {
+	return member.Config{
+		Site: site.Config{
+			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join,
+			DeadAfter:    cmp.Or(cfg.DeadAfter, site.DefaultDeadAfter),
+			SplitWait:    cmp.Or(cfg.SplitWait, site.DefaultSplitWait),
+			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
+		},
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, Roster: roster,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
+	}
+}
+
+// Run runs the node until ctx ends, then leaves the site and closes everything.
+func (n *Node) Run(ctx context.Context) error {
+	watcher := watcher{log: n.cfg.Log, quiet: !n.cfg.Listen.IsValid()}
+	n.loop.run(ctx, func(now time.Time) { watcher.observe(now, n.member) })
+	n.member.Leave()
+	if n.cfg.Listen.IsValid() {
+		time.Sleep(leaveTime)
+	}
+	n.loop.stop()
+	n.transport.Close()
+	n.loop.wait()
+	n.librarian.origin.Close()
+	return n.shelf.store.Close()
+}

@@ -1,0 +1,233 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	progressPause = 500 * time.Millisecond
+	// maxWishes is how many of a pull's files are under way at once. Every node
+	// takes them in the same order, so they still meet in the same swarms.
+	maxWishes = 128
+)
+
+func (n *Node) question(target source.Target, token string) wire.Question {
+	if target.URL != "" {
+		token = "" // It is never sent to a bare server.
+	}
+	return wire.Question{Target: target, Credential: n.cfg.Key.Fingerprint(token)}
+}
+
+// Resolve pins a target to a listing that the token may see. Remembered is set if
+// the origin could not say and an earlier listing stands in. It waits out passing
+// failures, and tells waiting what they are.
+func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	q, a := n.question(target, token), &asker{answer: make(chan *wire.Answer, 1)}
+	n.loop.post(func() { n.librarian.ask(q, token, a) })
+	defer n.loop.post(func() { n.librarian.withdraw(q, a) })
+	ticker := time.NewTicker(progressPause)
+	defer ticker.Stop()
+	for said := ""; ; {
+		select {
+		case <-ctx.Done():
+			return listing, false, ctx.Err()
+		case answer := <-a.answer:
+			if answer.Problem != nil {
+				return listing, false, answer.Problem
+			}
+			return *answer.Listing, answer.Remembered, checkListing(*answer.Listing)
+		case <-ticker.C:
+			var reason string
+			err := n.loop.call(func() {
+				if reason = n.member.Adrift(); reason == "" {
+					reason = a.waiting
+				}
+			})
+			if err != nil {
+				return listing, false, err
+			}
+			if reason != said {
+				said = reason
+				waiting(reason)
+			}
+		}
+	}
+}
+
+// checkListing repeats the origin client's check, since another node made it.
+func checkListing(l source.Listing) error {
+	paths := make([]string, len(l.Files))
+	for i, e := range l.Files {
+		paths[i] = e.Path
+	}
+	if err := manifest.CheckPaths(paths); err != nil && len(paths) > 0 {
+		return problem.New(problem.Invalid, "the listing is unsafe: %v", err)
+	}
+	return nil
+}
+
+// Fetch gets the wanted files of a listing. It calls update as they progress, and
+// sealed for each as soon as it is proven, with a path that is valid during the call.
+func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
+	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
+) error {
+	p := &pull{
+		node: n, question: n.question(target, token), token: token, listing: listing, update: update,
+		queue:   slices.SortedStableFunc(slices.Values(want), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
+		granted: make(chan grant, maxWishes), shown: map[*wish]status.File{}, ids: map[string]manifest.Hash{},
+	}
+	p.listing.Files = slices.Clone(listing.Files)
+	defer func() { p.drop(p.wishes) }()
+	p.wish()
+	n.loop.post(func() { n.librarian.save(p.question, listing, nil) })
+	ticker := time.NewTicker(progressPause)
+	defer ticker.Stop()
+	for len(p.wishes) > 0 {
+		var err error
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-ticker.C:
+			err = p.show()
+		case g := <-p.granted:
+			err = p.deliver(g, sealed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sizeClass puts first the files that have too few pieces to have any slack.
+func sizeClass(e source.Entry) int { return min(e.Key.Layout().Pieces()/8, 1) }
+
+// pull is one call of Fetch. It belongs to the caller's goroutine.
+type pull struct {
+	node     *Node
+	question wire.Question
+	token    string
+	listing  source.Listing
+	update   func(status.File)
+
+	queue   []source.Entry
+	wishes  []*wish
+	granted chan grant
+	shown   map[*wish]status.File
+	ids     map[string]manifest.Hash
+}
+
+// wish starts as many queued files as there is room for.
+func (p *pull) wish() {
+	release := fnv.New64a()
+	_, _ = fmt.Fprintln(release, p.listing.Repo, p.listing.Commit, p.listing.URL)
+	var added []*wish
+	for ; len(p.queue) > 0 && len(p.wishes) < maxWishes; p.queue = p.queue[1:] {
+		x := &wish{
+			location: p.listing.Locate(p.queue[0]), token: p.token, release: release.Sum64() | 1,
+			private: p.listing.Private, granted: p.granted,
+		}
+		added, p.wishes = append(added, x), append(p.wishes, x)
+	}
+	if len(added) > 0 {
+		p.node.loop.post(func() {
+			for _, x := range added {
+				p.node.wishes.add(x)
+			}
+		})
+	}
+}
+
+func (p *pull) drop(wishes []*wish) {
+	p.node.loop.post(func() {
+		for _, x := range wishes {
+			p.node.wishes.drop(x)
+		}
+	})
+}
+
+func (p *pull) show() error {
+	files := make([]status.File, len(p.wishes))
+	err := p.node.loop.call(func() {
+		for i, x := range p.wishes {
+			files[i] = p.node.shelf.progress(x.location.Key)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for i, x := range p.wishes {
+		// Only a grant says that the file is proven for this pull.
+		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
+			p.shown[x] = files[i]
+			p.update(files[i])
+		}
+	}
+	return nil
+}
+
+func (p *pull) deliver(g grant, sealed func(source.Entry, store.Record, string) error) error {
+	entry := g.wish.location.Entry
+	if g.problem != nil {
+		return fmt.Errorf("%s: %w", entry.Path, g.problem)
+	}
+	if err := p.checkIdentifier(entry, g.record); err != nil {
+		return err
+	}
+	p.ids[entry.Path] = g.record.ID
+	if i := slices.IndexFunc(p.listing.Files, func(e source.Entry) bool { return e.Path == entry.Path }); i >= 0 {
+		p.listing.Files[i].Root = g.record.Root
+	}
+	if len(p.wishes)+len(p.queue) == 1 {
+		p.node.loop.post(func() { p.node.librarian.save(p.question, p.listing, p.ids) })
+	}
+	g.progress.Path = entry.Path
+	p.update(g.progress)
+	if err := sealed(entry, g.record, g.path); err != nil {
+		return err
+	}
+	p.drop([]*wish{g.wish})
+	delete(p.shown, g.wish)
+	p.wishes = slices.DeleteFunc(p.wishes, func(x *wish) bool { return x == g.wish })
+	p.wish()
+	return nil
+}
+
+// checkIdentifier holds a pull by identifier to it: the listing came from a peer.
+func (p *pull) checkIdentifier(entry source.Entry, record store.Record) error {
+	id := p.question.Target.ID
+	if id.IsZero() || (record.ID == id && len(p.listing.Files) == 1) {
+		return nil
+	}
+	// Roots that add up to the identifier once go on doing so, as each is confirmed.
+	confirmed := len(p.ids) > 0
+	if !confirmed {
+		listed, err := releaseID(p.listing.Files)
+		confirmed = err == nil && listed == id
+	}
+	if !confirmed || (record.Root != entry.Root && entry.Key.Size > 0) {
+		return problem.New(problem.Corrupt, "%s: a peer listed it under %s, which it is no part of; "+
+			"pull by name instead, and look for a faulty node", entry.Path, id)
+	}
+	return nil
+}
+
+func releaseID(files []source.Entry) (manifest.Hash, error) {
+	entries := make([]manifest.ReleaseEntry, len(files))
+	for i, e := range files {
+		entries[i] = manifest.ReleaseEntry{Path: e.Path, Size: e.Key.Size, Root: e.Root}
+	}
+	return manifest.ReleaseID(entries)
+}

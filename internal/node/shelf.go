@@ -1,0 +1,309 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/transport"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// shelf is the node's open files. It does the member's disk operations.
+type shelf struct {
+	loop   *loop
+	store  *store.Store
+	wishes *wishes
+	log    *slog.Logger
+
+	slots map[source.Key]*slot
+	// turns orders the operations on each key, across a close and the next open.
+	turns    map[source.Key]*turns
+	loaded   sync.Map // source.Key to *slot, for the links' goroutines
+	received status.Bytes
+}
+
+// slot is one opening of a file.
+type slot struct {
+	key    source.Key
+	ctx    context.Context //nolint:containedctx // It ends the slot's operations when it closes.
+	cancel context.CancelFunc
+	// file is set by the first operation. Others may use it once that is over.
+	file *store.File
+
+	loaded     bool
+	doubted    bool
+	rechecking bool
+	received   status.Bytes
+}
+
+func newShelf(l *loop, s *store.Store, w *wishes, log *slog.Logger) *shelf {
+	return &shelf{loop: l, store: s, wishes: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*turns{}}
+}
+
+// takeStock tells the member what is on disk.
+func (s *shelf) takeStock() {
+	for _, r := range s.store.Inventory() {
+		state := wire.Unproven
+		if r.Sealed && r.Proven {
+			state = wire.Sealed
+		}
+		s.loop.member.Stored(r.Key, state, r.ID)
+	}
+}
+
+// imported tells the member of files that the store has sealed by itself.
+func (s *shelf) imported(records []store.Record) {
+	for _, r := range records {
+		if s.slots[r.Key] != nil {
+			s.Seal(r.Key)
+		}
+		s.loop.member.Stored(r.Key, wire.Sealed, r.ID)
+	}
+}
+
+// writable returns a loaded file, or nil. Any goroutine may call it.
+func (s *shelf) writable(key source.Key) *slot {
+	loaded, _ := s.loaded.Load(key)
+	sl, _ := loaded.(*slot)
+	return sl
+}
+
+// operate runs an operation on an open file, and then its result on the loop,
+// unless the file has been closed meanwhile.
+func (s *shelf) operate(key source.Key, op func(sl *slot) (result func())) {
+	sl := s.slots[key]
+	s.turns[key].take(s.loop, func() {
+		if sl.file != nil && sl.ctx.Err() == nil {
+			s.conclude(sl, op(sl))
+		}
+	})
+}
+
+func (s *shelf) conclude(sl *slot, result func()) {
+	s.loop.post(func() {
+		if s.slots[sl.key] == sl {
+			result()
+		}
+	})
+}
+
+// Open implements member.Host.
+func (s *shelf) Open(key source.Key, create bool) {
+	sl := &slot{key: key}
+	sl.ctx, sl.cancel = context.WithCancel(s.loop.ctx)
+	s.slots[key] = sl
+	if s.turns[key] == nil {
+		s.turns[key] = &turns{}
+	}
+	open := s.store.Reopen
+	if create {
+		open = s.store.Open
+	}
+	s.turns[key].take(s.loop, func() {
+		var err error
+		sl.file, err = open(sl.ctx, key)
+		s.conclude(sl, func() {
+			if err == nil {
+				sl.loaded = true
+				s.loaded.Store(key, sl)
+				s.load(sl, false)
+				return
+			}
+			if create {
+				s.wishes.abandon(key, problem.From(err))
+			}
+			s.loop.member.Loaded(key, wire.Gone, nil, manifest.Hash{}, false)
+		})
+	})
+}
+
+// Close implements member.Host.
+func (s *shelf) Close(key source.Key) {
+	sl := s.slots[key]
+	sl.cancel()
+	delete(s.slots, key)
+	s.loaded.Delete(key)
+	s.inTurn(key, func() {
+		if sl.file == nil {
+			return
+		}
+		if err := sl.file.Close(); err != nil {
+			s.log.Warn("cannot close a file cleanly; it will be hashed again", "key", key, "error", err)
+		}
+	})
+}
+
+// inTurn runs a job on a closed file, before any later opening.
+func (s *shelf) inTurn(key source.Key, job func()) {
+	t := s.turns[key]
+	if t == nil {
+		t = &turns{}
+		s.turns[key] = t
+	}
+	t.take(s.loop, job)
+	last := t.last
+	s.loop.work(func() {
+		<-last
+		s.loop.post(func() {
+			if t.last == last {
+				delete(s.turns, key)
+			}
+		})
+	})
+}
+
+// load tells the member what a file holds now.
+func (s *shelf) load(sl *slot, proven bool) {
+	held := sl.file.Held()
+	record, sealed := sl.file.Record()
+	state := wire.Partial
+	if sl.doubted = sl.doubted && held.All() && !sealed; sl.doubted {
+		state = wire.Doubted
+	} else if sealed {
+		state = wire.Sealed
+	}
+	s.loop.member.Loaded(sl.key, state, held, record.ID, proven)
+}
+
+// Seal implements member.Host.
+func (s *shelf) Seal(key source.Key) { s.operate(key, s.seal) }
+
+func (s *shelf) seal(sl *slot) (result func()) {
+	record, err := sl.file.Seal(sl.ctx)
+	doubted := errors.Is(err, store.ErrDigest)
+	sealed := err == nil
+	switch {
+	case doubted || errors.Is(err, store.ErrChanged):
+		// Before any claim is doubted, this machine's own disk is.
+		var sound bool
+		sound, err = sl.file.Verify(sl.ctx)
+		doubted = doubted && sound
+		s.log.Warn("a file does not match its digest", "key", sl.key, "disk_at_fault", !sound)
+	case errors.Is(err, store.ErrIncomplete):
+		err = nil
+	}
+	return func() {
+		if err != nil {
+			s.wishes.abandon(sl.key, diskProblem(err))
+			s.discard(sl)
+			return
+		}
+		sl.doubted = doubted
+		s.load(sl, true)
+		if sealed {
+			s.wishes.sealed(record, sl.file.Path(), s.progress(sl.key))
+		}
+	}
+}
+
+// Adopt implements swarm.Host.
+func (s *shelf) Adopt(key source.Key, layer []manifest.Hash) {
+	s.operate(key, func(sl *slot) func() {
+		dropped, err := sl.file.Adopt(layer)
+		if len(dropped) > 0 {
+			s.log.Warn("dropping pieces that differ from a sealed peer's", "key", key, "pieces", len(dropped))
+		}
+		return s.reload(sl, err)
+	})
+}
+
+// Recheck implements swarm.Host. One bad piece puts the whole file under suspicion.
+func (s *shelf) Recheck(key source.Key, piece int) {
+	if s.slots[key].rechecking {
+		return
+	}
+	s.slots[key].rechecking = true
+	s.operate(key, func(sl *slot) func() {
+		ok, err := sl.file.Recheck(piece)
+		if !ok {
+			s.log.Warn("a stored piece has gone bad; checking the whole file", "key", key, "piece", piece)
+			_, err = sl.file.Verify(sl.ctx)
+		}
+		return func() {
+			if sl.rechecking = false; !ok {
+				s.reload(sl, err)()
+			}
+		}
+	})
+}
+
+func (s *shelf) reload(sl *slot, err error) (result func()) {
+	return func() {
+		if err != nil {
+			s.wishes.abandon(sl.key, diskProblem(err))
+			s.discard(sl)
+			return
+		}
+		s.load(sl, false)
+	}
+}
+
+// broke ends the pulls of a file that cannot be written. What it holds is still
+// served, if that can be trusted.
+func (s *shelf) broke(sl *slot, err error) {
+	if s.slots[sl.key] != sl {
+		return
+	}
+	s.wishes.abandon(sl.key, diskProblem(err))
+	if sl.file.Err() != nil {
+		s.discard(sl)
+	}
+}
+
+// discard closes a file whose state is no longer known.
+func (s *shelf) discard(sl *slot) {
+	s.loop.member.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
+}
+
+func diskProblem(err error) *problem.Error {
+	why := problem.From(err)
+	if why.Passing() {
+		why.Kind = problem.Disk
+	}
+	return why
+}
+
+// Upload implements swarm.Host.
+func (s *shelf) Upload(to wire.Link, request uint32, key source.Key, piece int) {
+	sl := s.slots[key]
+	claim, held := sl.file.Claim(piece)
+	if !held {
+		to.Send(&wire.Refuse{ID: request})
+		return
+	}
+	header := &wire.Piece{ID: request, Key: key, Index: piece, Hash: claim.Hash, Start: claim.Start}
+	transport.Upload(to, header, func(chunk []byte, offset int64) bool {
+		if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
+			return true
+		}
+		s.conclude(sl, func() { s.Recheck(key, piece) })
+		return false
+	})
+}
+
+// CancelUpload implements swarm.Host.
+func (s *shelf) CancelUpload(to wire.Link, request uint32) { transport.Cancel(to, request) }
+
+// SendLayer implements swarm.Host.
+func (s *shelf) SendLayer(to wire.Link, key source.Key) {
+	to.Send(&wire.Layer{Key: key, Hashes: s.slots[key].file.Layer()})
+}
+
+// progress describes a file.
+func (s *shelf) progress(key source.Key) status.File {
+	f := status.File{Key: key, Waiting: s.loop.member.Waiting(key)}
+	if sl := s.slots[key]; sl != nil && sl.loaded {
+		f.Held, f.Received = sl.file.Durable(), sl.received
+		if record, sealed := sl.file.Record(); sealed {
+			f.ID = record.ID
+		}
+	}
+	return f
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/member"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Status describes the node and the files that it is pulling. Any local user may
+// read it, so a private file shows only its size.
+func (n *Node) Status(context.Context) (status.Node, error) {
+	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Files: []status.File{}}
+	s.Sent, s.Control = n.transport.Sent()
+	err := n.loop.call(func() {
+		view := n.member.View()
+		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
+		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.shelf.received
+		for _, key := range slices.SortedFunc(maps.Keys(n.wishes.byKey), source.Key.Compare) {
+			f, x := n.shelf.progress(key), n.wishes.best(key)
+			if f.Path = x.location.Path; x.private {
+				f = status.File{Key: source.Key{Kind: source.SHA256, Size: key.Size}, Path: "(private)", Held: f.Held, Received: f.Received}
+			}
+			s.Files = append(s.Files, f)
+		}
+	})
+	if err != nil {
+		return status.Node{}, err
+	}
+	return *s, nil
+}
+
+func text(addr wire.Addr) string {
+	if !addr.IsValid() {
+		return ""
+	}
+	return addr.String()
+}
+
+// warnAfter keeps the warnings of a start or a failover out of the log.
+const warnAfter = 2 * time.Second
+
+// watcher logs the changes in a member's view of its site.
+type watcher struct {
+	log         *slog.Logger
+	quiet       bool
+	coordinator wire.Addr
+	looked      time.Time
+	seen, said  []string
+}
+
+func (w *watcher) observe(now time.Time, m *member.Member) {
+	if w.quiet {
+		return
+	}
+	view := m.View()
+	if view.Coordinator != w.coordinator {
+		w.coordinator = view.Coordinator
+		w.log.Info("the coordinator changed", "coordinator", text(view.Coordinator), "members", view.Members)
+	}
+	if now.Sub(w.looked) < warnAfter {
+		return
+	}
+	w.said = slices.DeleteFunc(w.said, func(warning string) bool { return !slices.Contains(view.Warnings, warning) })
+	for _, warning := range view.Warnings {
+		if slices.Contains(w.seen, warning) && !slices.Contains(w.said, warning) {
+			w.said = append(w.said, warning)
+			w.log.Warn(warning)
+		}
+	}
+	w.looked, w.seen = now, view.Warnings
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// wishes are the files that local callers are waiting for.
+type wishes struct {
+	loop  *loop
+	byKey map[source.Key][]*wish
+}
+
+// wish is one caller's claim on one file. The file stays open until it is dropped.
+type wish struct {
+	location source.Location
+	token    string
+	release  uint64
+	private  bool
+	// granted gets exactly one grant, and has room for it.
+	granted chan<- grant
+	done    bool
+}
+
+// grant is how a wish ended: with a sealed file, or with a problem.
+type grant struct {
+	wish     *wish
+	record   store.Record
+	path     string
+	progress status.File
+	problem  *problem.Error
+}
+
+func newWishes(l *loop) *wishes { return &wishes{loop: l, byKey: map[source.Key][]*wish{}} }
+
+func (w *wishes) add(x *wish) {
+	key := x.location.Key
+	w.byKey[key] = append(w.byKey[key], x)
+	w.loop.member.Want(key, w.best(key).want())
+}
+
+func (w *wishes) drop(x *wish) {
+	key := x.location.Key
+	if !slices.Contains(w.byKey[key], x) {
+		return
+	}
+	w.byKey[key] = slices.DeleteFunc(w.byKey[key], func(other *wish) bool { return other == x })
+	switch {
+	case len(w.byKey[key]) == 0:
+		delete(w.byKey, key)
+		w.loop.member.Want(key, wire.Want{})
+	case !x.done:
+		w.loop.member.Want(key, w.best(key).want())
+	}
+}
+
+// best returns the wish on whose behalf a file is fetched, or nil: the latest
+// with an origin, whose token and link are the least likely to have lapsed.
+func (w *wishes) best(key source.Key) *wish {
+	var best *wish
+	for _, x := range w.byKey[key] {
+		if best == nil || x.location.HasOrigin() {
+			best = x
+		}
+	}
+	return best
+}
+
+func (x *wish) want() wire.Want {
+	return wire.Want{Release: x.release, Origin: x.location.HasOrigin(), Unranged: x.location.Unranged}
+}
+
+func (w *wishes) grant(key source.Key, g grant) {
+	for _, x := range w.byKey[key] {
+		if !x.done {
+			x.done, g.wish = true, x
+			x.granted <- g
+		}
+	}
+}
+
+func (w *wishes) sealed(record store.Record, path string, progress status.File) {
+	w.grant(record.Key, grant{record: record, path: path, progress: progress})
+}
+
+// Failed implements member.Host. The member hears that the file is no longer
+// wanted when the callers drop their wishes.
+func (w *wishes) Failed(key source.Key, why *problem.Error) { w.grant(key, grant{problem: why}) }
+
+// abandon fails a file's wishes and tells the member at once, so that it does
+// not try the same disk again.
+func (w *wishes) abandon(key source.Key, why *problem.Error) {
+	w.Failed(key, why)
+	delete(w.byKey, key)
+	w.loop.member.Want(key, wire.Want{})
+}
