@@ -8,34 +8,70 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/progress"
 )
 
 // Main runs the command line args and returns the process's exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	// The first signal asks a command to finish. A second one ends the process.
+	defer context.AfterFunc(ctx, stop)()
 
 	root := newRootCommand()
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintf(stderr, "kettle: %v\n", err)
-		return 1
+	// Whatever fails before this hook is a mistake in the command line.
+	parsed := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := cmd.ValidateRequiredFlags()
+		parsed = err == nil
+		return err
 	}
-	return 0
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitOK
+	}
+	fmt.Fprintf(stderr, "kettle: %s\n", progress.Printable(err.Error()))
+	if !parsed {
+		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
+		return exitInvalid
+	}
+	return exitCode(err)
 }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "kettle",
-		Short:         "A peer-to-peer network for model weights",
+		Use:   "kettle",
+		Short: "A peer-to-peer network for model weights",
+		Long: `Kettle gets model weights from a hub onto every machine that wants them, and
+crosses each site's link to the hub about once.`,
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newHashCommand(), newTorrentCommand())
+	root.AddCommand(
+		newPullCommand(),
+		newAddCommand(),
+		newServeCommand(),
+		newStatusCommand(),
+		newKeygenCommand(),
+		newHashCommand(),
+		newTorrentCommand(),
+	)
 	return root
+}
+
+// version is the tag or commit that the Go toolchain stamped on the binary.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
 }

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/progress"
+	"github.com/kettle-swarm/kettle/internal/scan"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+type addOptions struct {
+	url     string
+	timeout time.Duration
+}
+
+func newAddCommand() *cobra.Command {
+	var opts addOptions
+	cmd := &cobra.Command{
+		Use:   "add PATH",
+		Short: "Offer a file or folder that you already have to the swarm",
+		Long: `Hash a file or folder that was got some other way, offer it to the swarm, and
+print its identifier.
+
+Any member of the fleet can then pull it by that identifier. Large files from
+the hub are recognised by their content, and spare the site their download.
+` + exitHelp,
+		Example: `  kettle add ./my-model
+  kettle add weights.gguf --url https://example.com/weights.gguf`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return runAdd(cmd, opts, args[0]) },
+	}
+	cmd.Flags().StringVar(&opts.url, "url", "", "the `URL` that the file came from, so that it serves pulls of that URL")
+	cmd.Flags().DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
+	config.AddClientFlags(cmd.Flags())
+	return cmd
+}
+
+func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
+	settings, err := config.Load(cmd.Flags())
+	if err != nil {
+		return err
+	}
+	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	files, folder, err := openAdditions(ctx, path, opts.url)
+	defer func() {
+		for _, f := range files {
+			_ = f.File.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+
+	display := progress.ForPeople(cmd.ErrOrStderr())
+	var id manifest.Hash
+	err = withNode(ctx, settings, display.Waiting, func(node control.Client) (err error) {
+		display.Waiting("the node is hashing " + path)
+		id, err = node.Add(ctx, files, folder)
+		return err
+	})
+	if lacking := display.Close(); err != nil {
+		return explainEnd(ctx, err, opts.timeout, lacking)
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), id)
+	return err
+}
+
+// openAdditions opens a file, or a folder's files, with the user's permissions.
+// The caller closes the files that it returns, even with an error.
+func openAdditions(ctx context.Context, path, url string) (files []control.Addition, folder bool, err error) {
+	entries, folder, err := listAdditions(ctx, path)
+	if err != nil {
+		return nil, false, err
+	}
+	if url != "" {
+		if folder {
+			return nil, false, problem.New(problem.Invalid, "--url names one file, but %s is a folder", path)
+		}
+		if url, err = source.NormalizeURL(url); err != nil {
+			return nil, false, err
+		}
+	}
+	for _, e := range entries {
+		file, err := os.Open(e.Location)
+		if err != nil {
+			return files, folder, problem.New(problem.Disk, "%v", err)
+		}
+		files = append(files, control.Addition{Path: e.Path, URL: url, File: file})
+	}
+	return files, folder, nil
+}
+
+func listAdditions(ctx context.Context, path string) (entries []scan.Entry, folder bool, _ error) {
+	info, err := os.Stat(path)
+	switch {
+	case os.IsNotExist(err):
+		return nil, false, problem.New(problem.FileNotFound, "%s does not exist", path)
+	case err != nil:
+		return nil, false, problem.New(problem.Disk, "%v", err)
+	case info.Mode().IsRegular():
+		name := filepath.Base(path)
+		if manifest.CheckPath(name) != nil { // a file's name is no part of its identifier
+			name = "file"
+		}
+		return []scan.Entry{{Location: path, Path: name}}, false, nil
+	case !info.IsDir():
+		return nil, false, problem.New(problem.Invalid, "%s is neither a regular file nor a folder", path)
+	}
+	if entries, err = scan.Walk(ctx, path); err != nil {
+		return nil, true, problem.New(problem.Invalid, "%v", err)
+	}
+	if len(entries) == 0 {
+		return nil, true, problem.New(problem.Invalid, "%s holds no files", path)
+	}
+	return entries, true, nil
+}

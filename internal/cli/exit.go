@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+// Exit codes. Scripts rely on them: add, but never renumber.
+const (
+	exitOK          = 0
+	exitFailed      = 1
+	exitInvalid     = 2
+	exitNotFound    = 3
+	exitDenied      = 4
+	exitUnavailable = 5
+	exitNoSpace     = 6
+	exitDisk        = 7
+	exitCorrupt     = 8
+	exitInterrupted = 130
+)
+
+const exitHelp = `
+Exit codes:
+    0  success
+    1  any failure not listed here
+    2  bad arguments or settings, or an unsafe listing
+    3  no such repository, revision or file
+    4  no access: the token is missing or not good enough
+    5  timed out, or no daemon answers; trying again may help
+    6  not enough disk space
+    7  a file or folder cannot be read or written
+    8  the content keeps changing, or does not match its digest
+  130  interrupted`
+
+var errInterrupted = errors.New("interrupted")
+
+// kindOf returns the kind of a problem, and nothing for any other error.
+func kindOf(err error) problem.Kind {
+	if p, ok := errors.AsType[*problem.Error](err); ok {
+		return p.Kind
+	}
+	return ""
+}
+
+func exitCode(err error) int {
+	switch {
+	case err == nil:
+		return exitOK
+	case errors.Is(err, errInterrupted):
+		return exitInterrupted
+	}
+	switch kindOf(err) {
+	case problem.Invalid:
+		return exitInvalid
+	case problem.RepoNotFound, problem.RevisionNotFound, problem.FileNotFound:
+		return exitNotFound
+	case problem.Denied:
+		return exitDenied
+	case problem.Throttled, problem.Unavailable, problem.Unranged:
+		return exitUnavailable
+	case problem.NoSpace:
+		return exitNoSpace
+	case problem.Disk:
+		return exitDisk
+	case problem.Changed, problem.Corrupt:
+		return exitCorrupt
+	}
+	return exitFailed
+}

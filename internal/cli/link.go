@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/node"
+)
+
+// redial is the pause between attempts to reach a node that is not there. It is
+// short because it adds to the wait of every pull across a restart.
+const redial = 50 * time.Millisecond
+
+// withNode calls use with this machine's node, and again whenever that node
+// goes away. It waits for the daemon on a machine that belongs to a site, and
+// elsewhere runs an embedded node if there is no other.
+func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(control.Client) error) error {
+	attempt := func() error { return use(control.Client{Data: settings.Data}) }
+	for {
+		err := attempt()
+		if !errors.Is(err, control.ErrUnreachable) {
+			return err
+		}
+		if evidence, ok := settings.InSite(); ok {
+			waiting(fmt.Sprintf("no daemon answers in %s; this machine belongs to a site (%s), so `kettle serve` must run", settings.Data, evidence))
+		} else if err = embed(ctx, settings, attempt); errors.Is(err, control.ErrBusy) {
+			waiting("another kettle process is using " + settings.Data)
+		} else if !errors.Is(err, control.ErrUnreachable) {
+			return err
+		}
+		if err := sleep(ctx, redial); err != nil {
+			return err
+		}
+	}
+}
+
+// embed runs a node without peers for as long as use takes. Other commands may
+// call it meanwhile; when it stops, one of them takes its place.
+func embed(ctx context.Context, settings config.Settings, use func() error) error {
+	if err := settings.CheckHub(); err != nil {
+		return err
+	}
+	socket, err := control.ListenEmbedded(settings.Data)
+	if errors.Is(err, control.ErrBusy) {
+		return err
+	} else if err != nil {
+		return dataFolderProblem(err)
+	}
+	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
+	n, err := node.Open(node.Config{Data: settings.Data, Hub: settings.Hub, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	stopped := make(chan error)
+	go func() { stopped <- runNode(ctx, n, socket) }()
+	err = use()
+	stop()
+	if nodeErr := <-stopped; err != nil && nodeErr != nil && !errors.Is(nodeErr, control.ErrYielded) {
+		return nodeErr
+	}
+	return err
+}
+
+func dataFolderProblem(err error) error {
+	return fmt.Errorf("cannot use the data folder (--data): %w", disk.Problem(err))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
+)
+
+// daemonConfig checks the settings and turns them into a node's configuration.
+func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (node.Config, error) {
+	addresses, err := s.Daemon(ctx, net.DefaultResolver)
+	if err != nil {
+		return node.Config{}, err
+	}
+	key, oldKeys, err := s.Keys()
+	if err != nil {
+		return node.Config{}, err
+	}
+	for _, err := range addresses.Unresolved {
+		log.Warn("leaving out a seed", "error", err)
+	}
+	return node.Config{
+		Data: s.Data, Site: s.Site, Rack: s.Rack, Hub: s.Hub,
+		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
+		Key: key, OldKeys: oldKeys,
+		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
+		Log: log,
+	}, nil
+}
+
+// runNode runs a node and its socket until ctx ends or either fails.
+func runNode(ctx context.Context, n *node.Node, socket *control.Socket) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// The callers go first. They then see a node that went away, and come back,
+	// instead of the errors of one that is stopping.
+	nodeCtx, stopNode := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return n.Run(nodeCtx) })
+	group.Go(func() error {
+		defer stopNode()
+		return socket.Serve(ctx, controlled{n})
+	})
+	return group.Wait()
+}
+
+// controlled is a node as the control socket sees it.
+type controlled struct{ *node.Node }
+
+func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
+	update func(status.File), sealed func(control.Sealed, string) error,
+) error {
+	return n.Node.Fetch(ctx, target, l, want, token, update, func(e source.Entry, r store.Record, path string) error {
+		return sealed(control.Sealed{Entry: e, ID: r.ID, Root: r.Root, Modified: r.Modified}, path)
+	})
+}
+
+func (n controlled) Add(ctx context.Context, files []control.Addition, folder bool) (manifest.Hash, error) {
+	additions := make([]node.Addition, len(files))
+	for i, f := range files {
+		additions[i] = node.Addition{Path: f.Path, File: f.File, URL: f.URL}
+	}
+	return n.Node.Add(ctx, additions, folder)
+}

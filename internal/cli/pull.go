@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/progress"
+	"github.com/kettle-swarm/kettle/internal/pull"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+type pullOptions struct {
+	filter  pull.Filter
+	to      string
+	timeout time.Duration
+	json    bool
+}
+
+func newPullCommand() *cobra.Command {
+	var opts pullOptions
+	cmd := &cobra.Command{
+		Use:   "pull ORG/NAME[@REV] | URL | ID",
+		Short: "Get a verified copy of a repository or a file",
+		Long: `Get a repository from the hub, a file from any HTTP server, or a file or release
+from peers by its identifier. Print the resulting path.
+
+Without --to, a repository goes into the Hugging Face cache, where
+from_pretrained finds it, and anything else into the current folder.
+
+Exit 0 means complete, verified and durable. Each file appears whole or not at
+all, and an interrupted pull resumes where it stopped. The hub's token comes
+from HF_TOKEN or from "hf auth login".
+` + exitHelp,
+		Example: `  kettle pull openai-community/gpt2
+  kettle pull org/model@v2 --include '*.safetensors' --include '*.json' --to model
+  kettle pull https://example.com/weights.gguf --timeout 10m`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := runPull(cmd, opts, args[0])
+			if err != nil && opts.json {
+				progress.WriteError(cmd.OutOrStdout(), kindOf(err), err.Error(), exitCode(err))
+			}
+			return err
+		},
+	}
+	f := cmd.Flags()
+	f.StringArrayVar(&opts.filter.Include, "include", nil, "pull only paths that match `GLOB`, in which * also matches /; repeatable")
+	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
+	f.StringVar(&opts.to, "to", "", "put the files directly under `DIR`")
+	f.DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
+	f.BoolVar(&opts.json, "json", false, "print one JSON event a line instead of progress and the path")
+	config.AddClientFlags(f)
+	return cmd
+}
+
+func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
+	target, err := source.ParseTarget(argument)
+	if err != nil {
+		return err
+	}
+	settings, err := config.Load(cmd.Flags())
+	if err != nil {
+		return err
+	}
+	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	request := pull.Request{Target: target, Filter: opts.filter, To: opts.to}
+	if target.URL == "" { // the hub's token is not for other servers
+		request.Token = origin.Token()
+	}
+
+	var display *progress.Display
+	if opts.json {
+		display = progress.ForPrograms(cmd.OutOrStdout())
+	} else {
+		display = progress.ForPeople(cmd.ErrOrStderr())
+	}
+	p := pull.New(request, display)
+	var result pull.Result
+	err = withNode(ctx, settings, display.Waiting, func(node control.Client) (err error) {
+		result, err = p.Run(ctx, node)
+		return err
+	})
+	if err != nil {
+		return explainEnd(ctx, err, opts.timeout, display.Close())
+	}
+	display.Succeed(result)
+	if !opts.json {
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), result.Path)
+	}
+	return err
+}
+
+// limit applies --timeout, where zero means none.
+func limit(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc, error) {
+	switch {
+	case timeout < 0:
+		return nil, nil, problem.New(problem.Invalid, "--timeout cannot be negative")
+	case timeout == 0:
+		return ctx, func() {}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	return ctx, cancel, nil
+}
+
+// explainEnd replaces the errors that follow from a timeout or a signal.
+func explainEnd(ctx context.Context, err error, timeout time.Duration, lacking string) error {
+	switch {
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return problem.New(problem.Unavailable, "timed out after %s: %s", timeout, lacking)
+	case ctx.Err() != nil:
+		return fmt.Errorf("%w; run the same command to resume", errInterrupted)
+	}
+	return err
+}

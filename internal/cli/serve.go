@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+const (
+	// gcPercent trades a little CPU for a smaller heap. Most of the heap is
+	// pooled buffers without pointers, which cost a collection next to nothing.
+	gcPercent = 50
+	// claimPatience is how long a daemon waits for the last user of its data
+	// folder to finish stopping.
+	claimPatience = 15 * time.Second
+)
+
+func newServeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run this machine's node",
+		Long: `Run this machine's node until SIGTERM or Ctrl-C, on which it hands back its
+leases and leaves the site.
+
+Every flag can also come from a variable (--key-file is KETTLE_KEY_FILE) or from
+the TOML file (key-file = "..."). Flags beat variables, which beat the file.`,
+		Example: `  kettle serve --data /var/lib/kettle --site paris --listen 10.0.0.5:7400 \
+      --join 10.0.0.1:7400,10.0.0.2:7400 --key-file /etc/kettle/fleet.key`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			settings, err := config.Load(cmd.Flags())
+			if err != nil {
+				return err
+			}
+			return runServe(cmd.Context(), settings, cmd.ErrOrStderr())
+		},
+	}
+	config.AddDaemonFlags(cmd.Flags())
+	return cmd
+}
+
+func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) error {
+	log, err := newLogger(settings, stderr)
+	if err != nil {
+		return err
+	}
+	cfg, err := daemonConfig(ctx, settings, log)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	stopProfiler, err := startProfiler(settings.Pprof)
+	if err != nil {
+		return err
+	}
+	defer stopProfiler()
+	socket, err := claim(ctx, settings)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
+	n, err := node.Open(cfg)
+	if err != nil {
+		return err
+	}
+
+	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
+	notifySystemd("READY=1")
+	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
+	if err := runNode(ctx, n, socket); err != nil {
+		return err
+	}
+	log.Info("stopped")
+	return nil
+}
+
+// claim takes the data folder, from an embedded node if need be.
+func claim(ctx context.Context, settings config.Settings) (*control.Socket, error) {
+	// The mark comes first, so that a command that yields does not embed again.
+	if err := settings.MarkSite(); err != nil {
+		return nil, dataFolderProblem(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	for {
+		socket, err := control.Listen(settings.Data)
+		if err == nil {
+			return socket, nil
+		} else if !errors.Is(err, control.ErrBusy) {
+			return nil, dataFolderProblem(err)
+		}
+		refused := problem.Is(control.Client{Data: settings.Data}.Yield(ctx), problem.Invalid)
+		if refused || sleep(ctx, redial) != nil {
+			return nil, problem.New(problem.Invalid, "another daemon is using %s; stop it, or give this one its own --data", settings.Data)
+		}
+	}
+}
+
+func newLogger(settings config.Settings, w io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
+		return nil, problem.New(problem.Invalid, "--log-level is debug, info, warn or error, not %q", settings.LogLevel)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch settings.LogFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, problem.New(problem.Invalid, "--log-format is text or json, not %q", settings.LogFormat)
+}
+
+// notifySystemd sends one sd_notify message, if a service manager listens. A
+// manager that misses it says so itself.
+func notifySystemd(state string) {
+	socket := os.Getenv("NOTIFY_SOCKET")
+	if socket == "" {
+		return
+	}
+	if c, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Net: "unixgram", Name: socket}); err == nil {
+		_, _ = io.WriteString(c, state)
+		_ = c.Close()
+	}
+}

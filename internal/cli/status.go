@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/progress"
+	"github.com/kettle-swarm/kettle/internal/status"
+)
+
+type statusOptions struct {
+	json    bool
+	timeout time.Duration
+}
+
+func newStatusCommand() *cobra.Command {
+	var opts statusOptions
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show what the daemon is doing",
+		Long:  "Show the daemon's view of its site and its files.\n\nExit 0 exactly when a daemon answers, and 5 when none does.",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return runStatus(cmd, opts) },
+	}
+	cmd.Flags().BoolVar(&opts.json, "json", false, "print JSON")
+	cmd.Flags().DurationVar(&opts.timeout, "timeout", 3*time.Second, "how long to wait for the answer")
+	config.AddClientFlags(cmd.Flags())
+	return cmd
+}
+
+func runStatus(cmd *cobra.Command, opts statusOptions) error {
+	settings, err := config.Load(cmd.Flags())
+	if err != nil {
+		return err
+	}
+	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	s, err := control.Client{Data: settings.Data}.Status(ctx)
+	switch {
+	case errors.Is(err, control.ErrUnreachable):
+		return problem.New(problem.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return problem.New(problem.Unavailable, "the daemon in %s did not answer within %s; it is starting, frozen or overloaded", settings.Data, opts.timeout)
+	case err != nil:
+		return err
+	}
+	if opts.json {
+		s.Files = append([]status.File{}, s.Files...) // a list, never null
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
+	}
+	_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeNode(s)))
+	return err
+}
+
+func describeNode(s status.Node) string {
+	var b strings.Builder
+	row := func(name, format string, args ...any) {
+		fmt.Fprintf(&b, "%-12s %s\n", name, fmt.Sprintf(format, args...))
+	}
+	count := func(n int, noun string) string { return english.Plural(n, noun, "") }
+	role := func(address string) string {
+		if address != "" && address == s.Listen {
+			return address + " (this node)"
+		}
+		return cmp.Or(address, "none")
+	}
+	row("Node", "%s, with %s and %s", s.Listen, count(s.Neighbours, "neighbour"), count(s.Leases, "lease"))
+	row("Site", "%s, %s", s.Site, count(s.Members, "live node"))
+	row("Coordinator", "%s", role(s.Coordinator))
+	row("Successor", "%s", role(s.Successor))
+	received := progress.Size(s.Received.Origin + s.Received.Site + s.Received.Remote)
+	if sources := progress.Sources(s.Received); sources != "" {
+		received += " (" + sources + ")"
+	}
+	row("Received", "%s", received)
+	row("Sent", "%s of pieces, %s of control", progress.Size(s.Sent), progress.Size(s.Control))
+	underWay := slices.DeleteFunc(slices.Clone(s.Files), func(f status.File) bool { return !f.ID.IsZero() })
+	row("Files", "%d sealed, %d under way", len(s.Files)-len(underWay), len(underWay))
+	describeFiles(&b, underWay)
+	for _, warning := range s.Warnings {
+		row("Warning", "%s", warning)
+	}
+	return b.String()
+}
+
+// describeFiles lists the first few files, starting with those that wait.
+func describeFiles(b *strings.Builder, files []status.File) {
+	const shown = 12
+	slices.SortStableFunc(files, func(x, y status.File) int {
+		return cmp.Or(cmp.Compare(min(len(y.Waiting), 1), min(len(x.Waiting), 1)), cmp.Compare(x.Path, y.Path))
+	})
+	for _, f := range files[:min(shown, len(files))] {
+		fmt.Fprintf(b, "  %3d%% of %-8s %s\n", 100*f.Held/max(f.Key.Size, 1), progress.Size(f.Key.Size), cmp.Or(f.Path, f.Key.String()))
+		if f.Waiting != "" {
+			fmt.Fprintf(b, "       waiting: %s\n", f.Waiting)
+		}
+	}
+	if len(files) > shown {
+		fmt.Fprintf(b, "  and %d more; --json lists them all\n", len(files)-shown)
+	}
+}
