@@ -76,6 +76,7 @@ type impostor struct{ flaw string }
 func (impostor) Prepare(context.Context, string, []client.File) error { return nil }
 func (impostor) Add(client.Node, client.Request) []string             { return nil }
 func (impostor) Serve(client.Node) []string                           { return []string{"sleep", "600"} }
+func (impostor) FollowsLinks() bool                                   { return true }
 
 func (impostor) Status(n client.Node) []string {
 	return []string{"sh", "-c", `cat "$0/status" 2>/dev/null || echo '{"members": 1}'`, n.Data}
