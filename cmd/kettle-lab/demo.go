@@ -58,13 +58,12 @@ func runDemo(ctx context.Context, kettle string, overrides []string, stdout io.W
 		_ = r.WriteTable(stdout) // the verdict below matters more than a failure to print
 		return errBroken
 	}
-	worst := r.Healthy.Worst
 	_, err = fmt.Fprintf(stdout, `
 %d nodes have the release, and the lab's own hashes match the hub's.
-Worst wait    %.1f s, which is %.2f times the least that the links allow.
+Waits         %.1f s at most, and none over %.2f times the least its link allows.
 Origin bytes  %.2f copies in the costliest site; without Kettle, one for each node.
 
 Next: go run ./cmd/kettle-lab run scenarios/faults/kill-coordinator.toml
-`, r.All.Pulls-r.All.Unfinished, worst.Seconds, worst.Seconds/worst.Floor, r.WorstOrigin)
+`, r.All.Pulls-r.All.Unfinished, r.All.Seconds.Worst, r.All.OverFloor.Worst, r.WorstOrigin)
 	return err
 }
