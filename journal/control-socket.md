@@ -19,8 +19,9 @@ Three things were not obvious at first.
   without the right to read it, and the daemon could then link it with its own.
   The server accepts only regular files that are open for reading.
 - An open file can be linked only while it still has a name. The server therefore
-  keeps the fetch, and with it the node's hold on the files, until the caller hangs
-  up. The caller needs no further round trip to finish.
+  keeps the fetch, and with it the node's hold on the last file, until the caller
+  hangs up. An earlier file that is removed in the moment before its link is copied
+  from the descriptor instead. The caller needs no further round trip to finish.
 - A pull must keep its commit across a restart of the daemon, but a listing sent
   back by the caller would let anyone ask for private content by digest. The pull
   resolves the pinned commit again, and chooses files by index in the answer.
@@ -33,5 +34,6 @@ sees what it would see at any restart, and carries on through the daemon.
 Cost, as the median of 60 runs with `GOMAXPROCS=2` on a busy machine, against a
 throwaway node without peers: `keygen`, which is little more than process start,
 took 5.7 ms of CPU, and `status` 6.5 ms. A pull from a listing of 300 files took
-8.9 ms for one file and 13 ms for eight. Nothing polls between the last seal and
+8.9 ms for one file and 13 ms for eight. Against the real node, a pull of
+eight files that it held took 7.1 ms, when `keygen` took 4.0. Nothing polls between the last seal and
 the exit.

@@ -91,7 +91,7 @@ func describeNode(s status.Node) string {
 	row("Received", "%s", received)
 	row("Sent", "%s of pieces, %s of control", progress.Size(s.Sent), progress.Size(s.Control))
 	underWay := slices.DeleteFunc(slices.Clone(s.Files), func(f status.File) bool { return !f.ID.IsZero() })
-	row("Files", "%d sealed, %d under way", len(s.Files)-len(underWay), len(underWay))
+	row("Files", "%d under way", len(underWay))
 	describeFiles(&b, underWay)
 	for _, warning := range s.Warnings {
 		row("Warning", "%s", warning)

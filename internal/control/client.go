@@ -91,7 +91,6 @@ func (c Client) Resolve(ctx context.Context, target source.Target, token string,
 
 // Fetch gets the files at the given indexes of the listing, which must ascend.
 // It calls sealed once for each, with a read-only file that sealed must close.
-// The node keeps those files linkable until the Pull is closed.
 func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
 	p.call.tell(request{Want: want}, nil)
 	for left := len(want); left > 0; {

@@ -20,7 +20,7 @@ type Node interface {
 	// Resolve pins a target to a listing that the token may see.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
 	// Fetch gets the wanted files of a listing. It calls sealed once for each,
-	// with a path that stays valid until Fetch returns.
+	// with a path that is valid during that call.
 	Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(s Sealed, path string) error) error
 	// Add offers a file, or a folder's files, to the swarm, and returns the identifier.

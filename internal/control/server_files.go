@@ -41,8 +41,8 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 		if err := x.sendSealed(s, path); err != nil {
 			return err
 		}
-		// The node keeps the files until Fetch returns, and a file that has lost
-		// its last name cannot be linked. So Fetch lasts until the caller leaves.
+		// A file that has lost its last name can be copied but not linked, so the
+		// node's hold on the last file lasts until the caller leaves.
 		if sent.Add(1) == int64(len(want)) {
 			<-ctx.Done()
 		}

@@ -144,6 +144,7 @@ func (p *pull) wish() {
 	if len(added) > 0 {
 		p.node.loop.post(func() {
 			for _, x := range added {
+				x.before = p.node.shelf.progress(x.location.Key).Received
 				p.node.wishes.add(x)
 			}
 		})
@@ -163,6 +164,7 @@ func (p *pull) show() error {
 	err := p.node.loop.call(func() {
 		for i, x := range p.wishes {
 			files[i] = p.node.shelf.progress(x.location.Key)
+			files[i].Received = files[i].Received.Since(x.before)
 		}
 	})
 	if err != nil {
@@ -193,7 +195,7 @@ func (p *pull) deliver(g grant, sealed func(source.Entry, store.Record, string) 
 	if len(p.wishes)+len(p.queue) == 1 {
 		p.node.loop.post(func() { p.node.librarian.save(p.question, p.listing, p.ids) })
 	}
-	g.progress.Path = entry.Path
+	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.wish.before)
 	p.update(g.progress)
 	if err := sealed(entry, g.record, g.path); err != nil {
 		return err

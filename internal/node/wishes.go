@@ -22,6 +22,8 @@ type wish struct {
 	token    string
 	release  uint64
 	private  bool
+	// before is what had been received of the file when the wish was made.
+	before status.Bytes
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool

@@ -3,7 +3,10 @@ package progress
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/kettle-swarm/kettle/internal/pull"
 )
@@ -16,10 +19,16 @@ type lines struct {
 	quiet int
 	// said is the reason in the last such line, if it had one.
 	said string
+	// known holds the gist of every reason said so far.
+	known []string
 }
 
-// drawsPerLine is the least distance between two lines of one kind.
-const drawsPerLine = 20
+const (
+	// drawsPerLine is the least distance between two lines, except for news.
+	drawsPerLine = 20
+	// maxNews bounds the reasons that are said at once.
+	maxNews = 16
+)
 
 func (*lines) period() time.Duration { return 500 * time.Millisecond }
 
@@ -27,7 +36,7 @@ func (l *lines) draw(f frame) {
 	l.quiet++
 	due := l.quiet >= drawsPerLine
 	switch {
-	case f.Waiting != "" && f.Waiting != l.said && (due || l.said == ""):
+	case f.Waiting != "" && f.Waiting != l.said && (l.learn(f.Waiting) || due):
 		l.note("Waiting: " + f.Waiting)
 	case f.Waiting == "" && len(f.Pending) > 0 && due:
 		l.note(fmt.Sprintf("%3d%%  %s", percent(f.Held, f.Size), list(f.amount(), f.speed(), f.eta(), Sources(f.Received))))
@@ -35,6 +44,16 @@ func (l *lines) draw(f frame) {
 		return
 	}
 	l.quiet, l.said = 0, f.Waiting
+}
+
+// learn reports whether a reason is news: new in more than its numbers.
+func (l *lines) learn(reason string) bool {
+	gist := strings.Join(strings.FieldsFunc(reason, unicode.IsDigit), "")
+	if len(l.known) == maxNews || slices.Contains(l.known, gist) {
+		return false
+	}
+	l.known = append(l.known, gist)
+	return true
 }
 
 func (l *lines) note(text string) { fmt.Fprintln(l.w, Printable(text)) }

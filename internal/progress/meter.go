@@ -21,14 +21,12 @@ type meter struct {
 	placed  map[string]bool
 	// received survives restarts of the daemon, whose counters start over.
 	received status.Bytes
-	// moved is the part of received that arrived while the meter watched.
-	moved   int64
-	samples []sample
+	samples  []sample
 }
 
 type sample struct {
-	at    time.Time
-	moved int64
+	at       time.Time
+	received int64
 }
 
 // frame is the state of a pull at one moment.
@@ -56,18 +54,15 @@ func (m *meter) start(plan pull.Plan) {
 }
 
 func (m *meter) update(f status.File) {
-	old, seen := m.content[f.Key]
+	old := m.content[f.Key]
 	m.content[f.Key] = f
 	if total(f.Received) < total(old.Received) {
 		old.Received = status.Bytes{}
 	}
-	before := total(m.received)
-	m.received.Origin += max(0, f.Received.Origin-old.Received.Origin)
-	m.received.Site += max(0, f.Received.Site-old.Received.Site)
-	m.received.Remote += max(0, f.Received.Remote-old.Received.Remote)
-	if seen {
-		m.moved += total(m.received) - before
-	}
+	added := f.Received.Since(old.Received)
+	m.received.Origin += added.Origin
+	m.received.Site += added.Site
+	m.received.Remote += added.Remote
 }
 
 func total(b status.Bytes) int64 { return b.Origin + b.Site + b.Remote }
@@ -92,7 +87,7 @@ func (m *meter) frame(now time.Time) frame {
 }
 
 func (m *meter) rate(now time.Time) int64 {
-	m.samples = append(m.samples, sample{now, m.moved})
+	m.samples = append(m.samples, sample{now, total(m.received)})
 	for len(m.samples) > 2 && now.Sub(m.samples[1].at) >= rateWindow {
 		m.samples = m.samples[1:]
 	}
@@ -100,5 +95,5 @@ func (m *meter) rate(now time.Time) int64 {
 	if !now.After(oldest.at) {
 		return 0
 	}
-	return int64(float64(m.moved-oldest.moved) / now.Sub(oldest.at).Seconds())
+	return int64(float64(total(m.received)-oldest.received) / now.Sub(oldest.at).Seconds())
 }

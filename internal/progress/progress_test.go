@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -21,16 +22,16 @@ func TestRateAndSharesSurviveARestart(t *testing.T) {
 	m.start(plan)
 	now := time.Unix(0, 0)
 	m.frame(now)
-	// The first 50 MiB came before this pull, and say nothing about its rate.
-	m.update(status.File{Key: big, Held: 50 << 20, Received: status.Bytes{Site: 50 << 20}})
-	m.update(status.File{Key: big, Held: 60 << 20, Received: status.Bytes{Site: 60 << 20}})
-	m.update(status.File{Key: big, Held: 80 << 20, Received: status.Bytes{Origin: 20 << 20}})
-	f := m.frame(now.Add(3 * time.Second))
+	// The first 40 MiB were held before this pull, and say nothing about its rate.
+	m.update(status.File{Key: big, Held: 50 << 20, Received: status.Bytes{Site: 10 << 20}})
+	m.update(status.File{Key: big, Held: 70 << 20, Received: status.Bytes{Site: 30 << 20}})
+	m.update(status.File{Key: big, Held: 80 << 20, Received: status.Bytes{Origin: 10 << 20}})
+	f := m.frame(now.Add(4 * time.Second))
 	if got, want := list(f.amount(), f.speed(), f.eta(), Sources(f.Received)),
 		"80 MiB of 100 MiB, 10 MiB/s, ETA 3s, 75% from peers, 25% from the origin"; got != want {
 		t.Errorf("got %s\nwant %s", got, want)
 	}
-	m.frame(now.Add(4 * time.Second))
+	m.frame(now.Add(5 * time.Second))
 	if f := m.frame(now.Add(10 * time.Second)); f.Rate != 0 {
 		t.Errorf("a stalled pull has the rate %d", f.Rate)
 	}
@@ -52,13 +53,14 @@ func TestCloseSaysWhatIsLacking(t *testing.T) {
 func TestLinesAreSparseAndHarmless(t *testing.T) {
 	var out strings.Builder
 	l := lines{w: &out}
-	for range 10 * drawsPerLine {
-		l.draw(frame{Waiting: "\x1b[2Jthe hub"})
+	l.draw(frame{Waiting: "the node"})
+	for i := range drawsPerLine {
+		l.draw(frame{Waiting: fmt.Sprintf("\x1b[2Jthe hub, try %d", i)})
 	}
-	for range 2 * drawsPerLine {
+	for range drawsPerLine + 1 {
 		l.draw(frame{Held: 1, Size: 2, Pending: make([]pending, 1)})
 	}
-	if want := "Waiting:  [2Jthe hub\n 50%  1 B of 2 B\n 50%  1 B of 2 B\n"; out.String() != want {
+	if want := "Waiting: the node\nWaiting:  [2Jthe hub, try 0\n 50%  1 B of 2 B\n 50%  1 B of 2 B\n"; out.String() != want {
 		t.Errorf("got %q", out.String())
 	}
 }

@@ -37,13 +37,20 @@ type Bytes struct {
 	Remote int64 `json:"remote"`
 }
 
+// Since returns what has been added to an earlier count. A counter that has
+// started over adds nothing.
+func (b Bytes) Since(earlier Bytes) Bytes {
+	return Bytes{max(0, b.Origin-earlier.Origin), max(0, b.Site-earlier.Site), max(0, b.Remote-earlier.Remote)}
+}
+
 // File is a node's progress on one file.
 type File struct {
 	Key  source.Key `json:"key"`
 	Path string     `json:"path,omitempty"`
 	// Held counts the bytes that are both verified and durable.
 	Held int64 `json:"held"`
-	// Received counts verified bytes, durable or not yet, since the file was opened.
+	// Received counts verified bytes, durable or not yet, since the file was opened;
+	// in a pull's progress, since that pull asked for it.
 	Received Bytes `json:"received"`
 	// ID is set once the file is sealed.
 	ID manifest.Hash `json:"id,omitzero"`
