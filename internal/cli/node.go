@@ -39,8 +39,11 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 	}, nil
 }
 
-// runNode runs a node and its socket until ctx ends or either fails.
-func runNode(ctx context.Context, n *node.Node, socket *control.Socket) error {
+// service is something that calls a node until ctx ends.
+type service func(ctx context.Context) error
+
+// runNode runs a node, its socket and other services until ctx ends or one fails.
+func runNode(ctx context.Context, n *node.Node, socket *control.Socket, services ...service) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// The callers go first. They then see a node that went away, and come back,
 	// instead of the errors of one that is stopping.
@@ -48,7 +51,12 @@ func runNode(ctx context.Context, n *node.Node, socket *control.Socket) error {
 	group.Go(func() error { return n.Run(nodeCtx) })
 	group.Go(func() error {
 		defer stopNode()
-		return socket.Serve(ctx, controlled{n})
+		callers, ctx := errgroup.WithContext(ctx)
+		for _, serve := range services {
+			callers.Go(func() error { return serve(ctx) })
+		}
+		callers.Go(func() error { return socket.Serve(ctx, controlled{n}) })
+		return callers.Wait()
 	})
 	return group.Wait()
 }

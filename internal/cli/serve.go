@@ -73,6 +73,10 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 		return err
 	}
 	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
+	listener, err := listenEndpoint(settings)
+	if err != nil {
+		return err
+	}
 	n, err := node.Open(cfg)
 	if err != nil {
 		return err
@@ -81,7 +85,7 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
 	notifySystemd("READY=1")
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
-	if err := runNode(ctx, n, socket); err != nil {
+	if err := runNode(ctx, n, socket, endpointService(listener, settings, n, cfg)); err != nil {
 		return err
 	}
 	log.Info("stopped")

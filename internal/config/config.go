@@ -35,7 +35,9 @@ type Settings struct {
 	Hub              string
 	// Endpoint is empty unless someone chose one.
 	Endpoint string
-	WANRate  Rate
+	// EndpointNames are host names by which callers may address the endpoint.
+	EndpointNames []string
+	WANRate       Rate
 	// Zero durations stand for the node's defaults.
 	DeadAfter, RestartGrace time.Duration
 	SplitWait               Patience
@@ -59,6 +61,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+", if free)")
+	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB; pools the origin links")
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/endpoint"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+// listenEndpoint binds --endpoint. The listener is nil if nobody chose an address
+// and the default is taken, as it is when several nodes share a machine.
+func listenEndpoint(settings config.Settings) (net.Listener, error) {
+	if settings.Endpoint == "" {
+		listener, _ := net.Listen("tcp", config.DefaultEndpoint)
+		return listener, nil
+	}
+	listener, err := net.Listen("tcp", settings.Endpoint)
+	if err != nil {
+		return nil, problem.New(problem.Invalid, "cannot serve --endpoint: %v; choose another address", err)
+	}
+	return listener, nil
+}
+
+// endpointService returns the service that answers on the listener.
+func endpointService(listener net.Listener, settings config.Settings, n *node.Node, cfg node.Config) service {
+	return func(ctx context.Context) error {
+		if listener == nil {
+			cfg.Log.Warn("the default endpoint is taken, so hub clients cannot use this node; choose one with --endpoint",
+				"endpoint", config.DefaultEndpoint)
+			return nil
+		}
+		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", "http://"+listener.Addr().String())
+		server := endpoint.New(listener, settings.EndpointNames...)
+		server.Handle("/", http.NotFoundHandler())
+		return server.Serve(ctx)
+	}
+}
