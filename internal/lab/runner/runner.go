@@ -123,19 +123,23 @@ func (r *run) play(ctx context.Context) error {
 // ask starts every pull at its time. The function that it returns waits until
 // each has ended, or its machine has been given up.
 func (r *run) ask(ctx context.Context, work *errgroup.Group) (wait func()) {
+	// The first pull's floors depend on what every site will want.
+	asks := make([]machine.Ask, len(r.plan.Pulls))
+	for i := range asks {
+		asks[i] = r.askFor(i)
+	}
 	start, answers := time.Now(), make([]chan struct{}, len(r.plan.Pulls))
 	r.stock.startClock()
 	for i, pull := range r.plan.Pulls {
 		answers[i] = make(chan struct{})
-		ask := r.askFor(i)
 		work.Go(func() error {
 			defer close(answers[i])
 			if !sleep(ctx, time.Until(start.Add(pull.At))) {
 				return nil
 			}
-			complete, err := r.machines[pull.Node].Ask(ctx, ask)
+			complete, err := r.machines[pull.Node].Ask(ctx, asks[i])
 			if complete {
-				r.stock.add(pull.Node, ask.Files)
+				r.stock.add(pull.Node, asks[i].Files)
 			}
 			return err
 		})
