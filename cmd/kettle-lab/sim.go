@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/lab/sim"
+)
+
+func newSimCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sim",
+		Short: "Run the nodes' real decisions on a simulated clock, network and disk",
+		// Runs make much garbage and keep little.
+		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(400) },
+	}
+	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand())
+	return cmd
+}
+
+func newSimSearchCommand() *cobra.Command {
+	var first uint64
+	var count int
+	cmd := &cobra.Command{
+		Use:   "search",
+		Short: "Run random fault schedules, and list the seeds that fail",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			failed := 0
+			for i, result := range sim.RunAll(count, func(i int) sim.Scenario { return sim.Draw(first + uint64(i)) }) {
+				if result.Err != nil {
+					failed++
+					summary, _, _ := strings.Cut(result.Err.Error(), "\n")
+					fmt.Fprintf(cmd.OutOrStdout(), "seed %d %s\n", first+uint64(i), summary)
+				}
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d schedules failed\n", failed, count)
+			if failed > 0 {
+				return errBroken
+			}
+			return nil
+		},
+	}
+	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
+	cmd.Flags().IntVar(&count, "count", 10_000, "how many seeds to try")
+	return cmd
+}
+
+func newSimReplayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "replay SEED",
+		Short: "Run one fault schedule, and print what happens",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			seed, err := strconv.ParseUint(args[0], 10, 64)
+			if err != nil {
+				return fmt.Errorf("%q is not a seed; give the number that a failure printed", args[0])
+			}
+			scenario := sim.Draw(seed)
+			fmt.Fprintln(cmd.OutOrStdout(), scenario)
+			if sim.Run(scenario, cmd.OutOrStdout()).Err != nil {
+				return errBroken
+			}
+			return nil
+		},
+	}
+}
+
+func newSimScaleCommand() *cobra.Command {
+	var sizes []int
+	cmd := &cobra.Command{
+		Use:   "scale",
+		Short: "Simulate one cold release in ever larger sites",
+		Long: `Scale has every node of a site pull 48 MiB over an origin link of 1.5 MiB/s: once in
+health, and once losing the coordinator and a fetcher half way. Processors are
+not simulated, so it shows the cost of the protocol alone. 10,000 nodes take some
+minutes and about 20 GB.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return simulateScale(cmd.OutOrStdout(), sizes) },
+	}
+	cmd.Flags().IntSliceVar(&sizes, "nodes", []int{10, 30, 100, 300, 1000, 3000, 10_000}, "the sizes of site")
+	return cmd
+}
+
+func simulateScale(out io.Writer, sizes []int) error {
+	const size, rate = 48 * sim.MiB, 3 * sim.MiB / 2
+	const floor = size / rate * time.Second
+	if slices.Min(sizes) < 3 {
+		return fmt.Errorf("a site of %d cannot lose two nodes; give --nodes 3 or more", slices.Min(sizes))
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintf(out, "SIMULATED, not measured on real processes. The floor is %s.\n", floor)
+	fmt.Fprintln(table, "nodes\tfaults\tworst wait / floor\torigin / size\tcoordinator messages / s\t")
+	for _, nodes := range sizes {
+		for _, faults := range [][]sim.Fault{nil, {
+			{Kind: sim.Kill, Aim: sim.Coordinator, Count: 1, Progress: 0.5, For: sim.Forever},
+			{Kind: sim.Kill, Aim: sim.Fetcher, Count: 1, Progress: 0.5, For: sim.Forever},
+		}} {
+			r := sim.Run(sim.Cold(1, nodes, size, rate, faults...), nil)
+			if r.Err != nil {
+				return fmt.Errorf("%d nodes: %w", nodes, r.Err)
+			}
+			fmt.Fprintf(table, "%d\t%d\t%.3f\t%.3f\t%.0f\t\n", nodes, len(faults),
+				slices.Max(r.Waits).Seconds()/floor.Seconds(), r.WorstRatio, float64(r.CoordinatorMessages)/r.Busy.Seconds())
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,236 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	diskDelay = time.Millisecond
+	hashRate  = 1 << 30
+	// syncDelay is how long a piece takes to become durable.
+	syncDelay = time.Second
+)
+
+// disk is a machine's data folder.
+type disk struct {
+	files    []*file
+	roster   []wire.Addr
+	listings map[wire.Question]*source.Listing
+}
+
+func newDisk() disk { return disk{listings: map[wire.Question]*source.Listing{}} }
+
+// file is a file on a disk.
+type file struct {
+	key      source.Key
+	held     *bitset.BitSet
+	contents []content // of the held pieces
+	sealed   bool
+	trusted  bool // no unclean stop has come since it was last hashed
+}
+
+// content stands for a piece's bytes and the claim that goes with them.
+type content struct {
+	// flaw is zero for the origin's true bytes. Others match their claim, and spoil the digest.
+	flaw uint8
+	// rotten bytes no longer match their claim.
+	rotten  bool
+	written time.Duration
+}
+
+func (c content) hash() manifest.Hash { return manifest.Hash{c.flaw} }
+
+func (d *disk) file(key source.Key) *file {
+	for _, f := range d.files {
+		if f.key == key {
+			return f
+		}
+	}
+	return nil
+}
+
+func (d *disk) distrust() {
+	for _, f := range d.files {
+		f.trusted = false
+	}
+}
+
+// drop removes the held pieces that match, and returns them.
+func (f *file) drop(match func(piece int, c content) bool) *bitset.BitSet {
+	dropped := bitset.New(f.held.Len())
+	for piece := range f.held.EachSet() {
+		dropped.SetTo(piece, match(int(piece), f.contents[piece]))
+	}
+	f.held.InPlaceDifference(dropped)
+	f.sealed = f.sealed && dropped.None()
+	return dropped
+}
+
+// verify hashes the file again, and reports whether it was sound.
+func (f *file) verify() bool {
+	f.trusted = true
+	return f.drop(func(_ int, c content) bool { return c.rotten }).None()
+}
+
+// right reports whether the file has the origin's digest.
+func (f *file) right() bool {
+	return f.held.All() && !slices.ContainsFunc(f.contents, func(c content) bool { return c.flaw != 0 || c.rotten })
+}
+
+func (m *machine) store(f *file, piece int, c content) {
+	c.written = m.world.now
+	f.held.Set(uint(piece))
+	f.contents[piece] = c
+	m.world.enter(m.site, f.key, piece)
+}
+
+func (m *machine) loseLastWrites() {
+	for _, f := range m.disk.files {
+		if !f.sealed {
+			m.site.lose(f.key, f.drop(func(_ int, c content) bool { return m.world.now-c.written < syncDelay }))
+		}
+	}
+}
+
+func (m *machine) wipe() {
+	files := m.disk.files
+	m.disk = newDisk()
+	for _, f := range files {
+		m.site.lose(f.key, f.held)
+	}
+}
+
+// rot spoils one piece of each file.
+func (m *machine) rot() {
+	for _, f := range m.disk.files {
+		if piece, ok := f.held.NextSet(m.world.rand.UintN(f.held.Len())); ok {
+			f.contents[piece].rotten = true
+			m.site.lose(f.key, bitset.New(f.held.Len()).Set(piece))
+		}
+	}
+}
+
+// slot is one opening of a file.
+type slot struct {
+	key     source.Key
+	file    *file
+	loaded  bool
+	doubted bool
+	// busyUntil orders the operations on the file.
+	busyUntil time.Duration
+}
+
+func (p *process) takeStock() {
+	for _, f := range p.disk.files {
+		state := wire.Unproven
+		if f.sealed && f.trusted {
+			state = wire.Sealed
+		}
+		p.member.Stored(f.key, state, manifest.Hash{})
+	}
+}
+
+// operate runs an operation on an open file, unless it is closed first.
+func (p *process) operate(key source.Key, takes time.Duration, op func(*slot)) {
+	sl, now := p.slots[key], p.world.now
+	sl.busyUntil = max(sl.busyUntil, now) + takes
+	p.later(sl.busyUntil-now, func() {
+		if p.slots[key] == sl {
+			op(sl)
+		}
+	})
+}
+
+func (p *process) load(sl *slot, proven bool) {
+	state := wire.Partial
+	if sl.doubted = sl.doubted && sl.file.held.All() && !sl.file.sealed; sl.doubted {
+		state = wire.Doubted
+	} else if sl.file.sealed {
+		state = wire.Sealed
+	}
+	p.member.Loaded(sl.key, state, sl.file.held.Clone(), manifest.Hash{}, proven)
+}
+
+// Open implements member.Host.
+func (p *process) Open(key source.Key, create bool) {
+	p.slots[key] = &slot{key: key}
+	takes := diskDelay
+	if f := p.disk.file(key); f != nil && !f.trusted {
+		takes += time.Duration(float64(key.Size) / hashRate * float64(time.Second))
+	}
+	p.operate(key, takes, func(sl *slot) {
+		switch sl.file = p.disk.file(key); {
+		case sl.file == nil && !create:
+			p.member.Loaded(key, wire.Gone, nil, manifest.Hash{}, false)
+			return
+		case sl.file == nil:
+			pieces := key.Layout().Pieces()
+			sl.file = &file{key: key, held: bitset.New(uint(pieces)), contents: make([]content, pieces), trusted: true}
+			p.disk.files = append(p.disk.files, sl.file)
+		case !sl.file.trusted:
+			sl.file.verify()
+		}
+		sl.loaded = true
+		p.load(sl, false)
+	})
+}
+
+// Close implements member.Host.
+func (p *process) Close(key source.Key) {
+	for _, f := range slices.Clone(p.fetches) {
+		if f.Key == key {
+			p.Abort(f.ID)
+		}
+	}
+	delete(p.slots, key)
+}
+
+// Seal implements member.Host.
+func (p *process) Seal(key source.Key) {
+	p.operate(key, diskDelay, func(sl *slot) {
+		f := sl.file
+		f.verify()
+		f.sealed = f.right()
+		sl.doubted = !f.sealed
+		p.load(sl, true)
+		if sl.doubted {
+			p.world.say(p.name, "doubts %s", fileName(key))
+		}
+		if f.sealed {
+			p.deliver(key)
+		}
+	})
+}
+
+// SendLayer implements swarm.Host.
+func (p *process) SendLayer(to wire.Link, key source.Key) {
+	layer := &wire.Layer{Key: key}
+	for _, c := range p.slots[key].file.contents {
+		layer.Hashes = append(layer.Hashes, c.hash())
+	}
+	to.Send(layer)
+}
+
+// Adopt implements swarm.Host.
+func (p *process) Adopt(key source.Key, layer []manifest.Hash) {
+	p.operate(key, diskDelay, func(sl *slot) {
+		sl.file.drop(func(piece int, c content) bool { return c.hash() != layer[piece] })
+		p.load(sl, false)
+	})
+}
+
+// Recheck implements swarm.Host.
+func (p *process) Recheck(key source.Key, piece int) {
+	p.operate(key, diskDelay, func(sl *slot) {
+		if sl.file.contents[piece].rotten && !sl.file.verify() {
+			p.load(sl, false)
+		}
+	})
+}

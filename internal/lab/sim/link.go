@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The timing of TCP, and of the transport above it.
+const (
+	handshakeTrips   = 3
+	handshakeTimeout = 10 * time.Second
+	firstSynRetry    = time.Second
+	firstRetransmit  = 200 * time.Millisecond
+	maxRetransmit    = 2 * time.Minute
+)
+
+// link is one end of a connection.
+type link struct {
+	owner   *process
+	peer    *machine
+	purpose wire.Purpose
+	other   *link // nil until the handshake is done
+	closed  bool
+
+	outbox  []segment
+	pumping bool
+	backoff time.Duration
+
+	uploads   []*upload
+	uploading bool
+	progress  int64
+}
+
+// segment is something on its way to the other end: a message, a piece or the end.
+type segment struct {
+	due     time.Duration
+	message wire.Message
+	piece   *upload
+}
+
+func (l *link) Peer() wire.Addr       { return l.peer.addr }
+func (l *link) Site() string          { return l.peer.site.name }
+func (l *link) Purpose() wire.Purpose { return l.purpose }
+func (l *link) Progress() int64       { return l.progress }
+
+func (p *process) newLink(peer *machine, purpose wire.Purpose) *link {
+	l := &link{owner: p, peer: peer, purpose: purpose}
+	p.links = append(p.links, l)
+	return l
+}
+
+// Dial implements wire.Dialer.
+func (p *process) Dial(addr wire.Addr, site string, purpose wire.Purpose) wire.Link {
+	w := p.world
+	peer := w.network.machines[addr]
+	if peer == nil || peer.site.name != site {
+		panic(p.name + " dials " + addr.String() + " in site " + site + ", where there is no such machine")
+	}
+	l := p.newLink(peer, purpose)
+	deadline := w.now + handshakeTimeout
+	w.after(2*w.latency(p.machine, peer), func() { l.connect(deadline, firstSynRetry) })
+	return l
+}
+
+func (l *link) connect(deadline, retry time.Duration) {
+	w, host := l.owner.world, l.peer.process
+	again := func(d, next time.Duration) { w.at(min(w.now+d, deadline), func() { l.connect(deadline, next) }) }
+	switch {
+	case l.closed:
+	case w.now >= deadline:
+		l.end(wire.Broken)
+	case !w.network.joins(l.owner.machine, l.peer):
+		again(retry, 2*retry)
+	case host == nil:
+		l.end(wire.Refused)
+	case !host.running() || !l.owner.running():
+		again(pollPause, retry)
+	default:
+		w.after((2*handshakeTrips-2)*w.latency(l.owner.machine, l.peer), func() { l.establish(host) })
+	}
+}
+
+func (l *link) establish(host *process) {
+	switch {
+	case l.closed:
+	case host.ended:
+		l.end(wire.Broken)
+	default:
+		l.other = host.newLink(l.owner.machine, l.purpose)
+		l.other.other = l
+		l.pump()
+	}
+}
+
+// Send implements wire.Link.
+func (l *link) Send(m wire.Message) {
+	if l.closed {
+		return
+	}
+	w := l.owner.world
+	w.observe(l, m)
+	if w.Encode {
+		m = recode(m)
+	}
+	l.transmit(segment{message: m})
+}
+
+// recode returns a message as its receiver would decode it.
+func recode(m wire.Message) wire.Message {
+	var frame bytes.Buffer
+	err := wire.Encode(&frame, m)
+	if err == nil {
+		m, err = wire.Decode(frame.Bytes()[0], frame.Bytes()[wire.HeaderLength:])
+	}
+	if err != nil {
+		panic(err)
+	}
+	return m
+}
+
+// Close implements wire.Link.
+func (l *link) Close() {
+	if !l.closed && l.other != nil {
+		l.transmit(segment{})
+	}
+	l.end(wire.Broken)
+}
+
+func (l *link) end(cause wire.Cause) {
+	if l.closed {
+		return
+	}
+	p := l.owner
+	l.closed, l.uploads = true, nil
+	p.links = slices.DeleteFunc(p.links, func(other *link) bool { return other == l })
+	p.later(0, func() { p.member.Closed(l, cause) })
+}
+
+func (l *link) transmit(s segment) {
+	w := l.owner.world
+	s.due = w.now + w.latency(l.owner.machine, l.peer)
+	l.outbox = append(l.outbox, s)
+	if l.other != nil && !l.pumping {
+		l.pumping = true
+		w.at(s.due, l.pump)
+	}
+}
+
+// pump delivers the segments that are due, in order. Over a cut it backs off as
+// TCP does, so that a link may stay silent long after the cut has healed.
+func (l *link) pump() {
+	w := l.owner.world
+	l.pumping = true
+	for len(l.outbox) > 0 && !l.owner.unplugged {
+		s := l.outbox[0]
+		switch {
+		case s.due > w.now:
+			w.at(s.due, l.pump)
+			return
+		case !w.network.passes(l.owner.machine, l.peer), l.other.closed && !w.network.passes(l.peer, l.owner.machine):
+			l.backoff = min(max(2*l.backoff, firstRetransmit), maxRetransmit)
+			w.after(l.backoff, l.pump)
+			return
+		case l.other.closed && (len(l.other.outbox) == 0 || l.other.owner.unplugged):
+			l.end(wire.Broken) // The peer's kernel resets the connection.
+		}
+		l.outbox, l.backoff = l.outbox[1:], 0
+		l.other.receive(s)
+	}
+	l.pumping = false
+}
+
+func (l *link) receive(s segment) {
+	switch p := l.owner; {
+	case l.closed:
+	case s.message != nil:
+		p.post(func() { p.member.Receive(l, s.message) })
+	case s.piece != nil:
+		p.post(func() { p.arrive(l, s.piece) })
+	default:
+		l.end(wire.Broken)
+	}
+}

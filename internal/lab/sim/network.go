@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	wanLatency = 40 * time.Millisecond
+	// burstTime is how long one sender keeps a pipe before the next has its turn.
+	burstTime = 40 * time.Millisecond
+	// pollPause is how often a transfer that is held up looks again.
+	pollPause = 100 * time.Millisecond
+)
+
+// network is the routes between machines.
+type network struct {
+	machines map[wire.Addr]*machine
+	cuts     []*cut
+}
+
+func newNetwork() network { return network{machines: map[wire.Addr]*machine{}} }
+
+// cut loses some packets.
+type cut struct {
+	loses func(from, to *machine) bool
+}
+
+// passes reports whether a packet would arrive.
+func (n *network) passes(from, to *machine) bool {
+	return from == to || (!to.off && !slices.ContainsFunc(n.cuts, func(c *cut) bool { return c.loses(from, to) }))
+}
+
+// joins reports whether packets pass both ways, as a handshake or bulk data needs.
+func (n *network) joins(a, b *machine) bool { return n.passes(a, b) && n.passes(b, a) }
+
+func (w *world) latency(from, to *machine) time.Duration {
+	base := from.site.Latency
+	switch {
+	case from == to:
+		base = 10 * time.Microsecond
+	case from.site != to.site:
+		base = wanLatency
+	}
+	return base + w.upTo(base/2)
+}
+
+// pipe is a bottleneck. Every transfer has one burst in it at a time, so those
+// that share it take turns, and one that is held up elsewhere leaves its share.
+type pipe struct {
+	rate      int64
+	throttles int
+	busyUntil time.Duration
+}
+
+// crawl is the rate of a throttled pipe.
+const crawl = 64 << 10
+
+func (p *pipe) speed() int64 {
+	if p.throttles > 0 {
+		return crawl
+	}
+	return p.rate
+}
+
+// burst sends up to limit bytes through some pipes. It returns how many it sent,
+// and when the last of them is through.
+func (w *world) burst(limit int64, pipes ...*pipe) (sent int64, through time.Duration) {
+	sent = limit
+	for _, p := range pipes {
+		sent = min(sent, p.speed()*int64(burstTime)/int64(time.Second))
+	}
+	for _, p := range pipes {
+		p.busyUntil = max(p.busyUntil, w.now) + time.Duration(sent*int64(time.Second)/p.speed())
+		through = max(through, p.busyUntil)
+	}
+	return sent, through
+}

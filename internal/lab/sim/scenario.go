@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// MiB is the unit of most sizes and rates.
+const MiB = 1 << 20
+
+// Scenario is everything that decides a run. Rates are in bytes a second.
+type Scenario struct {
+	// Seed decides jitter, the victims among equals, and the members' own draws.
+	Seed  uint64
+	Sites []Site
+	// Releases are the sizes of each release's files.
+	Releases [][]int64
+	Pulls    []Pull
+	Faults   []Fault
+
+	// BootSpread is the time within which the machines start.
+	BootSpread time.Duration
+	// WANRate, if set, has the sites pool their origin links.
+	WANRate int64
+	// These define dead; see site.Config.
+	DeadAfter, SplitWait, RestartGrace time.Duration
+	// Encode sends every message through the wire's codec, which is slow.
+	Encode bool
+}
+
+// Site is a site's machines and links. The first Seeds machines are its seeds.
+type Site struct {
+	Nodes, Seeds int
+	// Link is each machine's rate, each way. Origin is the site's rate from the
+	// hub, and Connection what one response gets at most.
+	Link, Origin, Connection int64
+	// Latency is one way between two machines; HubDelay is a request's round trip.
+	Latency, HubDelay time.Duration
+}
+
+// Pull is one machine's request for a release. It outlives restarts of its node.
+type Pull struct {
+	Site, Node, Release int
+	At                  time.Duration
+	// Cancel, if set, is how long the caller waits before giving up.
+	Cancel time.Duration
+}
+
+// Fault is one thing that goes wrong in a site.
+type Fault struct {
+	Kind Kind
+	Site int
+	// Aim and Count choose the victims, at the moment when the fault begins.
+	Aim   Role
+	Count int
+	// The fault begins Delay after the site has taken in this share of all releases.
+	Progress float64
+	Delay    time.Duration
+	// For is how long it lasts, or Forever.
+	For time.Duration
+}
+
+// Forever is the length of a fault that is never mended. A site's first seed does
+// come back, since a node with an empty disk has no other way in.
+const Forever = time.Duration(1 << 62)
+
+// Kind is a kind of fault.
+type Kind string
+
+// The faults of machines.
+const (
+	Kill     Kind = "kill"      // the process dies; its machine refuses connections
+	Wipe     Kind = "wipe"      // the same, and it comes back with an empty disk
+	PowerOff Kind = "power-off" // the machine falls silent, and loses its last writes
+	Leave    Kind = "leave"     // the process says goodbye and stops
+	Pause    Kind = "pause"     // the process freezes; its kernel goes on
+	Throttle Kind = "throttle"  // its link slows to a crawl, both ways
+	Hoard    Kind = "hoard"     // it receives at full speed and sends at a crawl
+	Rot      Kind = "rot"       // one piece on its disk goes bad
+)
+
+// The faults of the network. None of them keeps a machine from the hub.
+const (
+	Split   Kind = "split"   // the victims reach only each other
+	Mute    Kind = "mute"    // what the victims send to others is lost
+	Deafen  Kind = "deafen"  // what others send to the victims is lost
+	Sever   Kind = "sever"   // the victims and the coordinator cannot reach each other
+	Isolate Kind = "isolate" // the site loses the other sites
+)
+
+// The faults of the hub, as one site sees it.
+const (
+	HubErrors    Kind = "hub-errors"    // half of all requests fail
+	HubThrottles Kind = "hub-throttles" // every request is told to retry later
+	HubStalls    Kind = "hub-stalls"    // nothing arrives: a dead origin link
+	HubDown      Kind = "hub-down"      // responses break and requests are refused
+	IgnoreRange  Kind = "ignore-range"  // a range is answered with the whole file
+	FlipBit      Kind = "flip-bit"      // the next piece is wrong
+)
+
+// Role says whom a fault is aimed at.
+type Role string
+
+// The roles. Each is a preference: if too few machines fill it, others are drawn.
+const (
+	Anyone      Role = "anyone"
+	Coordinator Role = "coordinator" // and then its successors
+	Successor   Role = "successor"
+	Seed        Role = "seed"
+	Fetcher     Role = "fetcher"
+)
+
+// String describes the scenario in a few lines.
+func (s Scenario) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "seed %d: dead after %s, split wait %s, restart grace %s, WAN rate %d\n",
+		s.Seed, s.DeadAfter, s.SplitWait, s.RestartGrace, s.WANRate)
+	for i, site := range s.Sites {
+		fmt.Fprintf(&b, "site %s: %+v\n", siteName(i), site)
+	}
+	fmt.Fprintf(&b, "releases: %v, %d pulls\n", s.Releases, len(s.Pulls))
+	for _, f := range s.Faults {
+		fmt.Fprintf(&b, "fault: %s\n", f)
+	}
+	return b.String()
+}
+
+// String describes the fault.
+func (f Fault) String() string {
+	length := f.For.String()
+	if f.For == Forever {
+		length = "ever"
+	}
+	return fmt.Sprintf("%s, site %s, %d × %s, at %.0f%% + %s, for %s",
+		f.Kind, siteName(f.Site), f.Count, f.Aim, 100*f.Progress, f.Delay, length)
+}
+
+func siteName(i int) string { return string(rune('a' + i)) }

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// say adds a line to the trace.
+func (w *world) say(who, format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%8.3f %-5s %s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) nameOf(addr wire.Addr) string {
+	if m := w.network.machines[addr]; m != nil {
+		return m.name
+	}
+	return "nobody"
+}
+
+func (p *process) traceCoordinator() {
+	if now := p.member.View().Coordinator; now != p.follows {
+		p.follows = now
+		p.world.say(p.name, "follows %s", p.world.nameOf(now))
+	}
+}
+
+// observe counts a message, and traces those that decide something.
+func (w *world) observe(l *link, m wire.Message) {
+	if l.purpose == wire.ForPieces {
+		return
+	}
+	if w.waiting > 0 {
+		w.result.CoordinatorMessages++
+	}
+	if w.trace == nil {
+		return
+	}
+	from, to := l.owner.name, l.peer.name
+	switch m := m.(type) {
+	case *wire.Lease:
+		w.say(from, "leases %s: %s", to, w.describe(m))
+	case *wire.Revoke:
+		w.say(from, "revokes #%04x from %s", uint16(m.ID), to)
+	case *wire.Notice:
+		w.say(from, "tells %s of %s: %q", to, fileName(m.Key), m.Waiting)
+	case *wire.Beat:
+		for _, addr := range m.Gone {
+			if from == to {
+				w.say(from, "gives up %s", w.nameOf(addr))
+			}
+		}
+	case *wire.Report:
+		for _, ret := range m.Returns {
+			w.say(from, "returns #%04x to %s: %d bytes, %d wasted, problem: %v", uint16(ret.ID), to, ret.Bytes, ret.Wasted, ret.Problem)
+		}
+	}
+}
+
+func (w *world) describe(l *wire.Lease) string {
+	text := fmt.Sprintf("#%04x %s pieces %d-%d", uint16(l.ID), fileName(l.Key), l.First, l.First+l.Count-1)
+	if l.Site != "" {
+		text += " from " + w.nameOf(l.From)
+	}
+	if l.Audit {
+		text += ", to audit"
+	}
+	return text
+}

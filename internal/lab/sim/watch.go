@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// watchPause is how often the run looks at itself.
+const watchPause = 100 * time.Millisecond
+
+// watch ends the run once all is well, and fails it if that takes too long after
+// the last fault.
+func (w *world) watch() {
+	for _, s := range w.sites {
+		w.reviewLives(s)
+	}
+	if w.waiting > 0 {
+		w.result.Busy += watchPause
+	}
+	late := w.now-w.faults.last > w.patience()
+	if w.faults.awaited == 0 && (w.waiting == 0 || late) {
+		switch trouble := w.trouble(); {
+		case trouble == "":
+			w.stop()
+			return
+		case late:
+			w.fail("%s, %s after the last fault", trouble, w.patience())
+		}
+	}
+	w.after(watchPause, w.watch)
+}
+
+// patience is how long a healthy fleet may take: the longest silence, time to
+// give up the dead, and three copies by the slowest way in.
+func (w *world) patience() time.Duration {
+	slowest := w.Sites[0].Origin
+	for _, s := range w.Sites {
+		slowest = min(slowest, s.Origin, s.Connection)
+	}
+	if w.WANRate > 0 {
+		slowest = min(slowest, w.WANRate)
+	}
+	return w.SplitWait + w.DeadAfter + time.Duration(3*w.size()/slowest)*time.Second
+}
+
+// trouble says what is still wrong, or nothing.
+func (w *world) trouble() string {
+	for _, s := range w.sites {
+		running := 0
+		for _, m := range s.machines {
+			if m.process == nil {
+				continue
+			}
+			if running++; len(m.pulls) > 0 {
+				return m.pulls[0].trouble()
+			}
+		}
+		leader := s.coordinator()
+		for _, m := range s.machines {
+			if m.process == nil {
+				continue
+			}
+			if view := m.process.member.View(); leader == nil || view.Coordinator != leader.addr || view.Members != running {
+				return fmt.Sprintf("no agreement: %s follows %s with %d members, of %d running",
+					m.name, w.nameOf(view.Coordinator), view.Members, running)
+			}
+		}
+	}
+	return ""
+}
+
+func (p *pull) trouble() string {
+	m := p.machine
+	if p.asking {
+		return fmt.Sprintf("no listing: %s still asks for %s (%q)", m.name, p.listing.Repo, m.process.member.Adrift())
+	}
+	key, held := p.lacks[0], uint(0)
+	if f := m.disk.file(key); f != nil {
+		held = f.held.Count()
+	}
+	return fmt.Sprintf("unfinished: %s has %d of %d pieces of %s (%q)",
+		m.name, held, key.Layout().Pieces(), fileName(key), m.process.member.Waiting(key))
+}
