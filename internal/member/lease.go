@@ -6,9 +6,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// maxLeases is far more than a coordinator grants.
-const maxLeases = 1 << 12
-
 // lease is a lease that the node has accepted.
 type lease struct {
 	wire.Lease
@@ -17,7 +14,7 @@ type lease struct {
 
 func (m *Member) accept(granted wire.Lease) {
 	h := m.holdings[granted.Key]
-	if h == nil || !h.want.Any() || (granted.Site == "" && !h.want.Origin) || len(m.leases) == maxLeases {
+	if h == nil || !h.want.Any() || (granted.Site == "" && !h.want.Origin) || len(m.leases) == wire.MaxLeases {
 		m.Returned(wire.Return{ID: granted.ID})
 		return
 	}

@@ -21,6 +21,8 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 	in.loop.post(func() { in.loop.member.Receive(link, m) })
 }
 
+func (in *inbox) Drain() { _ = in.loop.call(func() {}) }
+
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	in.loop.post(func() { in.loop.member.Closed(link, cause) })
 }

@@ -35,6 +35,9 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	q, a := n.question(target, token), &asker{answer: make(chan *wire.Answer, 1)}
+	if !q.Valid() {
+		return listing, false, problem.New(problem.Invalid, "the target is too long to be a real URL or revision; check it")
+	}
 	n.loop.post(func() { n.librarian.ask(q, token, a) })
 	defer n.loop.post(func() { n.librarian.withdraw(q, a) })
 	ticker := time.NewTicker(progressPause)

@@ -63,6 +63,9 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 	if err != nil {
 		return hello, err
 	}
+	if length > wire.SmallMessage {
+		return hello, errVersion
+	}
 	m, err := s.readMessage(frame, length)
 	if err != nil {
 		return hello, err

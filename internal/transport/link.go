@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,12 +21,14 @@ type link struct {
 	cancel    context.CancelFunc
 	progress  atomic.Int64
 
-	mu    sync.Mutex // guards queue
+	mu    sync.Mutex // guards what follows
 	queue queue
+	// asked are the requests that the peer has yet to answer.
+	asked map[uint32]*wire.Request
 }
 
 func (t *Transport) newLink(peer wire.Hello) *link {
-	l := &link{transport: t, peer: peer}
+	l := &link{transport: t, peer: peer, asked: map[uint32]*wire.Request{}}
 	l.ctx, l.cancel = context.WithCancel(t.ctx)
 	return l
 }
@@ -38,7 +39,21 @@ func (l *link) Purpose() wire.Purpose { return l.peer.Purpose }
 func (l *link) Progress() int64       { return l.progress.Load() }
 
 func (l *link) Send(m wire.Message) {
-	l.enqueue(func(q *queue) { q.messages = append(q.messages, m) })
+	l.enqueue(func(q *queue) {
+		q.add(m)
+		if request, ok := m.(*wire.Request); ok {
+			l.asked[request.ID] = request
+		}
+	})
+}
+
+// answered returns the open request with an ID, if there is one, and closes it.
+func (l *link) answered(id uint32) *wire.Request {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	request := l.asked[id]
+	delete(l.asked, id)
+	return request
 }
 
 func (l *link) Close() {
@@ -64,68 +79,4 @@ func (l *link) run(s *stream) {
 	r.abort()
 	l.cancel()
 	l.transport.cfg.Handler.Closed(l, causeOf(err))
-}
-
-// reader follows a link's frames. Messages may come between the data frames of
-// a piece, but pieces do not interleave.
-type reader struct {
-	link   *link
-	stream *stream
-
-	piece *wire.Piece // the piece under way, if any
-	sink  Sink
-	left  int64
-}
-
-func (r *reader) readFrame() error {
-	frame, length, err := r.stream.readHeader()
-	if err != nil {
-		return err
-	}
-	if frame == wire.DataFrame {
-		return r.readData(length)
-	}
-	m, err := r.stream.readMessage(frame, length)
-	if m == nil {
-		return err
-	}
-	handler := r.link.transport.cfg.Handler
-	switch m := m.(type) {
-	case *wire.Piece:
-		if r.piece != nil || r.link.Purpose() != wire.ForPieces {
-			return fmt.Errorf("%w: piece out of turn", wire.ErrGarbled)
-		}
-		r.piece, r.sink, r.left = m, handler.Sink(r.link, m), m.Key.Layout().Length(m.Index)
-		return nil
-	case *wire.Refuse:
-		if r.piece != nil && r.piece.ID == m.ID {
-			r.abort()
-		}
-	}
-	handler.Received(r.link, m)
-	return nil
-}
-
-func (r *reader) readData(length int) error {
-	if r.piece == nil || int64(length) != min(r.left, wire.MaxData) {
-		return fmt.Errorf("%w: data that no piece announced", wire.ErrGarbled)
-	}
-	buffer := buffers.Get().(*[bufferLength]byte)
-	defer buffers.Put(buffer)
-	if err := r.stream.readData(buffer[:length], &r.link.progress); err != nil {
-		return err
-	}
-	r.sink.Write(buffer[:length])
-	if r.left -= int64(length); r.left == 0 {
-		r.sink.Commit()
-		r.piece, r.sink = nil, nil
-	}
-	return nil
-}
-
-func (r *reader) abort() {
-	if r.piece != nil {
-		r.sink.Abort()
-		r.piece, r.sink = nil, nil
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -21,6 +22,7 @@ type stream struct {
 	io.ReadWriter // plaintext
 	socket        net.Conn
 	header        [wire.HeaderLength]byte
+	heard         atomic.Int64 // when the last frame began, in Unix nanoseconds
 }
 
 func plain(conn net.Conn) *stream { return &stream{ReadWriter: conn, socket: conn} }
@@ -37,10 +39,16 @@ func (s *stream) readHeader() (frame byte, length int, err error) {
 	if _, err := io.ReadFull(s, s.header[:]); err != nil {
 		return 0, 0, err
 	}
+	s.heard.Store(time.Now().UnixNano())
 	return wire.ParseHeader(s.header[:])
 }
 
+// readMessage returns a nil message for a frame type of a later release.
 func (s *stream) readMessage(frame byte, length int) (wire.Message, error) {
+	if !wire.Known(frame) {
+		_, err := io.CopyN(io.Discard, s, int64(length))
+		return nil, err
+	}
 	body, err := wire.ReadBody(s, length)
 	if err != nil {
 		return nil, err

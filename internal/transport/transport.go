@@ -12,20 +12,26 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxHandshakes bounds what strangers can make a node hold.
+	// maxHandshakes bounds what strangers can make a node hold, and maxAccepted
+	// what members can.
 	maxHandshakes = 2048
+	maxAccepted   = 8192
 )
 
 // Handler hears what links receive. Each link calls it from a goroutine of its
 // own, in order, and reads no further while a call blocks.
 type Handler interface {
 	Received(link wire.Link, m wire.Message)
+	// Drain returns once the messages received so far have been acted on.
+	Drain()
 	// Sink returns where the bytes of an announced piece go.
 	Sink(link wire.Link, piece *wire.Piece) Sink
 	// Closed is a link's last call. It may also come for links that the handler
@@ -58,12 +64,18 @@ type Transport struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
+	handshakes, accepted *crowd
+	bulk                 *semaphore.Weighted // see bulkBudget
+
 	sentData, sentControl atomic.Int64
 }
 
 // Listen binds the node's address.
 func Listen(cfg Config) (*Transport, error) {
-	t := &Transport{cfg: cfg}
+	t := &Transport{
+		cfg: cfg, handshakes: newCrowd(maxHandshakes), accepted: newCrowd(maxAccepted),
+		bulk: semaphore.NewWeighted(bulkBudget),
+	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	if !cfg.Self.IsValid() {
 		return t, nil
@@ -115,7 +127,6 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 }
 
 func (t *Transport) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
 	for {
 		conn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -125,16 +136,21 @@ func (t *Transport) accept() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		handshakes <- struct{}{}
-		t.running.Go(func() {
-			stream := secure(conn, tls.Server, t.cfg.TLS)
-			hello, err := t.greet(t.ctx, stream, 0)
-			<-handshakes
-			if err == nil {
-				t.newLink(hello).run(stream)
-			}
-		})
+		s := secure(conn, tls.Server, t.cfg.TLS)
+		t.handshakes.enter(s)
+		t.running.Go(func() { t.serve(s) })
 	}
+}
+
+func (t *Transport) serve(s *stream) {
+	hello, err := t.greet(t.ctx, s, 0)
+	t.handshakes.leave(s)
+	if err != nil {
+		return
+	}
+	t.accepted.enter(s)
+	defer t.accepted.leave(s)
+	t.newLink(hello).run(s)
 }
 
 // Source fills chunk from an offset in a file, and reports whether it could.

@@ -12,7 +12,12 @@ import (
 const (
 	maxQueuedMessages = 1 << 15
 	maxQueuedUploads  = 1 << 10
+	// The heaviest message is not counted, so that any one can always be sent.
+	maxQueuedWeight = 16 << 20
 )
+
+// maxBatch is about how much of its queue a link encodes at once.
+const maxBatch = wire.MaxData
 
 // queue is what a link has yet to send.
 type queue struct {
@@ -21,6 +26,22 @@ type queue struct {
 	uploads  []*upload
 	writing  bool // a writer goroutine is running
 	closed   bool
+
+	weight, heaviest int // of messages
+}
+
+func (q *queue) add(m wire.Message) {
+	q.messages = append(q.messages, m)
+	// A listing is one copy for all who ask, so a backlog of them costs nothing more.
+	if _, shared := m.(*wire.Answer); !shared {
+		weight := wire.Weight(m)
+		q.weight, q.heaviest = q.weight+weight, max(q.heaviest, weight)
+	}
+}
+
+func (q *queue) overfull() bool {
+	return len(q.messages) > maxQueuedMessages || len(q.uploads) > maxQueuedUploads ||
+		q.weight-q.heaviest > maxQueuedWeight
 }
 
 type upload struct {
@@ -45,7 +66,8 @@ func (l *link) enqueue(change func(*queue)) {
 	}
 	change(q)
 	switch {
-	case len(q.messages) > maxQueuedMessages || len(q.uploads) > maxQueuedUploads:
+	case q.overfull():
+		q.messages, q.uploads = nil, nil
 		l.cancel()
 	case q.stream != nil && !q.writing && len(q.messages)+len(q.uploads) > 0:
 		q.writing = true
@@ -58,7 +80,7 @@ func (q *queue) refuse(request uint32) {
 	i := slices.IndexFunc(q.uploads, func(u *upload) bool { return u.piece.ID == request })
 	if i >= 0 {
 		q.uploads = slices.Delete(q.uploads, i, i+1)
-		q.messages = append(q.messages, &wire.Refuse{ID: request})
+		q.add(&wire.Refuse{ID: request})
 	}
 }
 
@@ -68,7 +90,7 @@ func (l *link) take() (messages []wire.Message, c chunk, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q := &l.queue
-	messages, q.messages = q.messages, nil
+	messages, q.messages, q.weight, q.heaviest = q.messages, nil, 0, 0
 	if len(q.uploads) > 0 {
 		u := q.uploads[0]
 		if u.sent == 0 {
@@ -101,7 +123,8 @@ func (l *link) write(s *stream) {
 	}
 }
 
-// writeFrames sends the messages and then the chunk, if there is one, in one write.
+// writeFrames sends the messages and then the chunk, if there is one: in one
+// write, unless the messages are large.
 func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 	out := new(bytes.Buffer)
 	if c.upload != nil {
@@ -109,24 +132,42 @@ func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 		defer buffers.Put(buffer)
 		out = bytes.NewBuffer(buffer[:0])
 	}
-	for _, m := range messages {
-		if err := wire.Encode(out, m); err != nil {
-			return err
-		}
+	if err := l.encode(s, out, messages...); err != nil {
+		return err
 	}
-	l.transport.sentControl.Add(int64(out.Len()))
 	frames := out.Bytes()
 	if c.upload != nil {
 		start, length := len(frames), int(c.length)
 		frames = slices.Grow(frames, wire.HeaderLength+length)[:start+wire.HeaderLength+length]
 		wire.PutHeader(frames[start:], wire.DataFrame, length)
-		if !c.data(frames[start+wire.HeaderLength:], c.offset) {
-			return l.writeFrames(s, append(messages, l.abandon(c.upload)), chunk{})
+		if c.data(frames[start+wire.HeaderLength:], c.offset) {
+			l.transport.sentData.Add(c.length)
+		} else {
+			if err := l.encode(s, out, l.abandon(c.upload)); err != nil {
+				return err
+			}
+			frames = out.Bytes()
 		}
-		l.transport.sentData.Add(c.length)
 	}
 	_, err := s.Write(frames)
 	return err
+}
+
+// encode appends messages to out, which it empties into s whenever it is large.
+func (l *link) encode(s *stream, out *bytes.Buffer, messages ...wire.Message) error {
+	for _, m := range messages {
+		if out.Len() > maxBatch {
+			if _, err := out.WriteTo(s); err != nil {
+				return err
+			}
+		}
+		before := out.Len()
+		if err := wire.Encode(out, m); err != nil {
+			return err
+		}
+		l.transport.sentControl.Add(int64(out.Len() - before))
+	}
+	return nil
 }
 
 // abandon gives up an upload that cannot be read.

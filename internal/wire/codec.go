@@ -22,8 +22,6 @@ const (
 	DataFrame = 0
 	// MaxData bounds a data frame, and so how long a message waits behind one.
 	MaxData = 256 << 10
-	// MaxMessage bounds any other frame. It holds a listing of 100,000 files.
-	MaxMessage = 32 << 20
 )
 
 // ErrGarbled marks input that no correct peer sends.
@@ -48,12 +46,26 @@ var frames = [...]Message{
 var (
 	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.UserBufferEncMode()
 	decoding, _ = cbor.DecOptions{
-		MaxNestedLevels:  8,
-		MaxArrayElements: 1 << 18, // the pieces of the largest file
-		MaxMapPairs:      32,
-		IndefLength:      cbor.IndefLengthForbidden,
+		MaxNestedLevels:   8,
+		MaxArrayElements:  maxPieces,
+		MaxMapPairs:       32,
+		IndefLength:       cbor.IndefLengthForbidden,
+		TagsMd:            cbor.TagsForbidden,
+		UTF8:              cbor.UTF8DecodeInvalid, // An ETag, or an origin's error, may hold any bytes.
+		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
 	}.DecMode()
 )
+
+// prototype returns the zero message of a frame type, or nil.
+func prototype(frame byte) Message {
+	if int(frame) >= len(frames) {
+		return nil
+	}
+	return frames[frame]
+}
+
+// Known reports whether this release has a message of the given frame type.
+func Known(frame byte) bool { return prototype(frame) != nil }
 
 // PutHeader writes a frame header into b.
 func PutHeader(b []byte, frame byte, length int) {
@@ -64,7 +76,7 @@ func PutHeader(b []byte, frame byte, length int) {
 // ParseHeader reads a frame header, and refuses an oversized frame.
 func ParseHeader(b []byte) (frame byte, length int, err error) {
 	frame, n := b[0], binary.BigEndian.Uint32(b[1:])
-	if n > MaxMessage || (frame == DataFrame && n > MaxData) {
+	if int64(n) > int64(limit(frame)) {
 		return 0, 0, fmt.Errorf("%w: frame of %d bytes", ErrGarbled, n)
 	}
 	return frame, int(n), nil
@@ -82,17 +94,28 @@ func Encode(buf *bytes.Buffer, m Message) error {
 	if err := encoding.MarshalToBuffer(m, buf); err != nil {
 		return fmt.Errorf("encode %T: %w", m, err)
 	}
-	PutHeader(buf.Bytes()[start:], byte(frame), buf.Len()-start-HeaderLength)
+	length := buf.Len() - start - HeaderLength
+	if length > limit(byte(frame)) {
+		return fmt.Errorf("a %T of %d bytes is more than a peer accepts", m, length)
+	}
+	PutHeader(buf.Bytes()[start:], byte(frame), length)
 	return nil
 }
 
 // Decode parses and validates a frame's body. A frame type from a later release
 // gives a nil message and no error.
 func Decode(frame byte, body []byte) (Message, error) {
-	if int(frame) >= len(frames) || frames[frame] == nil {
+	if !Known(frame) {
 		return nil, nil
 	}
-	m := reflect.New(reflect.TypeOf(frames[frame])).Interface()
+	kind := reflect.TypeOf(frames[frame])
+	if err := decoding.Wellformed(body); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrGarbled, err)
+	}
+	if footprint(body, kind) > MaxFootprint(len(body)) {
+		return nil, fmt.Errorf("%w: %s of empty items", ErrGarbled, kind)
+	}
+	m := reflect.New(kind).Interface()
 	if err := decoding.Unmarshal(body, m); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrGarbled, err)
 	}

@@ -4,36 +4,48 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// maxInterval bounds the reporting interval that a coordinator can impose.
-const maxInterval = time.Minute
+const (
+	// maxInterval bounds the reporting interval that a coordinator can impose.
+	maxInterval = time.Minute
+	// MaxLeases is far more leases than a coordinator grants to one member.
+	MaxLeases = 1 << 12
+)
 
 // valid checks every key, index and address, so that code behind the decoder
 // can index with them.
 func valid(m Message) bool {
 	switch m := m.(type) {
+	case *Hello:
+		return m.From == Addr{} || validAddr(m.From)
+	case *Standing:
+		return m.Coordinator == Addr{} || validAddr(m.Coordinator)
 	case *Enrol:
-		return all(m.Roster, Addr.IsValid)
+		return len(m.Rack) <= maxText && all(m.Roster, validAddr) && (m.Member == Addr{} || validAddr(m.Member))
 	case *Beat:
-		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, Addr.IsValid)
+		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr)
 	case *Report:
-		return all(m.Holdings, Holding.valid) && all(m.Leases, Lease.valid) && all(m.Returns, Return.valid)
+		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
+			all(m.Returns, Return.valid) && all(m.Shunned, validAddr)
 	case *Lease:
 		return m.valid()
 	case *Introduce:
-		return all(m.Peers, Addr.IsValid)
+		return all(m.Peers, validAddr)
 	case *Standby:
 		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 })
 	case *Lookup:
-		return validListing(m.Known)
+		return m.Question.Valid() && validListing(m.Known)
+	case *Recall:
+		return m.Question.Valid()
 	case *Answer:
-		return validListing(m.Listing) && (m.Listing == nil) != (m.Problem == nil)
+		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil)
 	case *Memory:
 		return validListing(m.Listing)
 	case *Bulletin:
-		return m.Rate >= 0 && all(m.Successors, Addr.IsValid) && all(m.Files, Stock.valid)
+		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Stock.valid)
 	case *Have:
 		return all(m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
 	case *Request:
@@ -56,13 +68,26 @@ func (l Lease) valid() bool {
 }
 
 func (r Return) valid() bool {
-	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize
+	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize && validProblem(r.Problem)
 }
 
 func (s Stock) valid() bool {
 	const maxSuppliers = 32
 	return s.Key.Valid() && len(s.Suppliers) <= maxSuppliers &&
-		all(s.Suppliers, func(s Supplier) bool { return s.Addr.IsValid() })
+		all(s.Suppliers, func(s Supplier) bool { return validAddr(s.Addr) })
+}
+
+// Valid reports whether the question is short enough to be asked.
+func (q Question) Valid() bool {
+	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxText
+}
+
+func validProblem(p *problem.Error) bool { return p == nil || len(p.Kind)+len(p.Message) <= 2*maxText }
+
+// validAddr also bounds the zone, which is otherwise any string.
+func validAddr(a Addr) bool {
+	const maxZone = 32
+	return a.IsValid() && len(a.Addr().Zone()) <= maxZone
 }
 
 func validListing(l *source.Listing) bool {

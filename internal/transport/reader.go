@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// bulkBudget is the memory that all links together may spend on large messages,
+	// from their headers until they have been acted on. Small ones never wait for it.
+	bulkBudget = 8 * wire.MaxMessage
+	// A large message has bulkGrace to arrive, and a second more for each bulkRate bytes.
+	bulkGrace = 10 * time.Second
+	bulkRate  = 1 << 20
+)
+
+// reader follows a link's frames. Messages may come between the data frames of
+// a piece, but pieces do not interleave.
+type reader struct {
+	link   *link
+	stream *stream
+
+	piece *wire.Piece // the piece under way, if any
+	sink  Sink
+	left  int64
+}
+
+func (r *reader) readFrame() error {
+	frame, length, err := r.stream.readHeader()
+	if err != nil {
+		return err
+	}
+	switch {
+	case frame == wire.DataFrame:
+		return r.readData(length)
+	case length > wire.SmallMessage && wire.Known(frame):
+		return r.readBulk(frame, length)
+	default:
+		return r.readMessage(frame, length)
+	}
+}
+
+func (r *reader) readBulk(frame byte, length int) error {
+	t, cost := r.link.transport, int64(length+wire.MaxFootprint(length))
+	if err := t.bulk.Acquire(r.link.ctx, cost); err != nil {
+		return err
+	}
+	defer t.bulk.Release(cost)
+	_ = r.stream.socket.SetReadDeadline(time.Now().Add(bulkGrace + time.Duration(length/bulkRate)*time.Second))
+	if err := r.readMessage(frame, length); err != nil {
+		return err
+	}
+	t.cfg.Handler.Drain()
+	return r.stream.socket.SetReadDeadline(time.Time{})
+}
+
+func (r *reader) readMessage(frame byte, length int) error {
+	m, err := r.stream.readMessage(frame, length)
+	if m == nil {
+		return err
+	}
+	handler := r.link.transport.cfg.Handler
+	switch m := m.(type) {
+	case *wire.Piece:
+		// Where the origin gives no digest, a piece pushed by anyone would be believed.
+		if r.piece != nil || !answers(m, r.link.answered(m.ID)) {
+			return fmt.Errorf("%w: piece out of turn", wire.ErrGarbled)
+		}
+		r.piece, r.sink, r.left = m, handler.Sink(r.link, m), m.Key.Layout().Length(m.Index)
+		return nil
+	case *wire.Refuse:
+		r.link.answered(m.ID)
+		if r.piece != nil && r.piece.ID == m.ID {
+			r.abort()
+		}
+	}
+	handler.Received(r.link, m)
+	return nil
+}
+
+func answers(piece *wire.Piece, request *wire.Request) bool {
+	return request != nil && piece.Key == request.Key && (piece.Index == request.Index || request.OrAny)
+}
+
+func (r *reader) readData(length int) error {
+	if r.piece == nil || int64(length) != min(r.left, wire.MaxData) {
+		return fmt.Errorf("%w: data that no piece announced", wire.ErrGarbled)
+	}
+	buffer := buffers.Get().(*[bufferLength]byte)
+	defer buffers.Put(buffer)
+	if err := r.stream.readData(buffer[:length], &r.link.progress); err != nil {
+		return err
+	}
+	r.sink.Write(buffer[:length])
+	if r.left -= int64(length); r.left == 0 {
+		r.sink.Commit()
+		r.piece, r.sink = nil, nil
+	}
+	return nil
+}
+
+func (r *reader) abort() {
+	if r.piece != nil {
+		r.sink.Abort()
+		r.piece, r.sink = nil, nil
+	}
+}

@@ -1,0 +1,32 @@
+package wire
+
+// Bounds on what a peer can make a node hold.
+const (
+	// SmallMessage bounds the messages that hold at most one file's bits, or a text.
+	SmallMessage = 64 << 10
+	// MaxMessage bounds every frame. It holds a listing of 100,000 files.
+	MaxMessage = 32 << 20
+
+	// maxPieces is the number of pieces in the largest file.
+	maxPieces = 1 << 18
+	// maxText bounds a string that is kept, or passed on in a small message.
+	maxText = 16 << 10
+)
+
+// limit returns the longest body that a frame of a type may have.
+func limit(frame byte) int {
+	if frame == DataFrame {
+		return MaxData
+	}
+	switch prototype(frame).(type) {
+	case Hello, Standing, Relay, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Withdraw, Recall,
+		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint:
+		return SmallMessage
+	case Enrol, Beat, Have:
+		return 2 << 20
+	case Layer:
+		return SmallMessage + maxPieces*34
+	default:
+		return MaxMessage
+	}
+}
