@@ -121,7 +121,7 @@ func (m *Member) Flush() time.Time {
 	if !m.now.Before(m.nextTick) {
 		m.tick()
 	}
-	m.swarm.Flush()
+	due := m.swarm.Flush()
 	m.report()
 	if m.office != nil {
 		m.office.Flush(m.now)
@@ -129,7 +129,10 @@ func (m *Member) Flush() time.Time {
 	if soon := m.now.Add(busyTick); m.nextTick.After(soon) && m.busy() {
 		m.nextTick = soon
 	}
-	return m.nextTick
+	if due.IsZero() || due.After(m.nextTick) {
+		return m.nextTick
+	}
+	return due
 }
 
 func (m *Member) tick() {

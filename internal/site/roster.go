@@ -62,6 +62,7 @@ type Roster struct {
 	began, holdUntil time.Time
 	outnumbered      time.Time // when it last lacked a majority
 	predecessor      wire.Addr
+	founding         bool // it follows no predecessor
 	settled          bool // it has gathered its site once
 	scout            scout
 
@@ -71,7 +72,7 @@ type Roster struct {
 
 const (
 	// foundingWait lets a running site find a node that booted believing itself first.
-	foundingWait = time.Second
+	foundingWait = 600 * time.Millisecond
 	maxLog       = 4096
 	maxMembers   = 1 << 16
 )
@@ -85,7 +86,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr,
 		r.admit(now, addr)
 	}
 	if !predecessor.IsValid() && cfg.Self.IsValid() {
-		r.holdUntil = now.Add(foundingWait)
+		r.founding = true
 		r.unmet = slices.DeleteFunc(slices.Clone(cfg.Seeds), func(a wire.Addr) bool { return r.members[a] != nil })
 	}
 	r.explore(now)
@@ -260,7 +261,7 @@ func (r *Roster) tick(now time.Time) {
 // settle ends the gathering once everyone who can be expected has reported, or
 // has had time to.
 func (r *Roster) settle(now time.Time) {
-	if r.settled || now.Before(r.holdUntil) || !r.majority() {
+	if r.settled || now.Before(r.holdUntil) || !r.majority() || r.mayBeSought(now) {
 		return
 	}
 	expected := r.electorate()
@@ -268,6 +269,18 @@ func (r *Roster) settle(now time.Time) {
 		expected--
 	}
 	r.settled = r.present >= expected || now.Sub(r.began) > patience(len(r.members))
+}
+
+// mayBeSought reports whether a running site may yet come looking for this
+// founder. None can if it has no seed left to look through but those here.
+func (r *Roster) mayBeSought(now time.Time) bool {
+	if !r.founding || now.Sub(r.began) >= foundingWait {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(r.cfg.Seeds), func(a wire.Addr) bool { return a == r.cfg.Self })
+	return len(others) == 0 || slices.ContainsFunc(others, func(a wire.Addr) bool {
+		return r.members[a] == nil || r.members[a].presence != Present
+	})
 }
 
 func (r *Roster) stalled(now time.Time, d time.Duration) {

@@ -72,6 +72,9 @@ func (r *Roster) visit(now time.Time, addr wire.Addr) {
 	s := &r.scout
 	under := slices.ContainsFunc(s.visits, func(v visit) bool { return v.link.Peer() == addr })
 	pause := visitPause * time.Duration(1+(len(r.members)-r.present)/(4*maxVisits))
+	if slices.Contains(r.cfg.Seeds, addr) {
+		pause = foundingWait / 4
+	}
 	if under || now.Sub(s.tried[addr]) < pause {
 		return
 	}

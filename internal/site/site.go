@@ -75,7 +75,9 @@ type ranked struct {
 	rank uint64
 }
 
-func compareRanks(a, b ranked) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.addr.Compare(b.addr)) }
+func compareRanks(a, b ranked) int {
+	return cmp.Or(cmp.Compare(a.rank, b.rank), a.addr.Compare(b.addr))
+}
 
 // line is a set of addresses in order of succession.
 type line struct {

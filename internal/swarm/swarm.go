@@ -55,7 +55,8 @@ type Swarm struct {
 	imports    []*importJob
 	offenders  map[wire.Addr]*offender
 
-	requests uint32 // the last request ID
+	requests uint32    // the last request ID
+	told     time.Time // when news last went out
 	// pace is how long requests usually take from asking to having, in seconds a byte.
 	pace float64
 }
@@ -66,6 +67,8 @@ type file struct {
 	layout manifest.Layout
 	state  wire.State
 	wanted bool
+	began  time.Time // when it was last wanted anew
+	news   bool      // a piece has been gained since the neighbours were told
 
 	held *bitset.BitSet // nil until loaded
 	// asked are the pieces with a request that is not overdue.
@@ -139,6 +142,7 @@ func (s *Swarm) Want(key source.Key, wanted bool) {
 	f := s.files[key]
 	before := f.wants()
 	if f.wanted = wanted; f.wants() != before {
+		f.began = s.now
 		s.announce(f)
 	}
 }
@@ -160,7 +164,9 @@ func (s *Swarm) Held(key source.Key) *bitset.BitSet {
 }
 
 // Shared reports whether any neighbour is trading in a file.
-func (s *Swarm) Shared(key source.Key) bool { return s.files[key] != nil && len(s.files[key].views) > 0 }
+func (s *Swarm) Shared(key source.Key) bool {
+	return s.files[key] != nil && len(s.files[key].views) > 0
+}
 
 // Neighbours returns how many links the swarm has.
 func (s *Swarm) Neighbours() int { return len(s.neighbours) }
@@ -179,8 +185,9 @@ func (s *Swarm) Tick() {
 	s.forgive()
 }
 
-// Flush sends what the inputs since the last call have made worth sending.
-func (s *Swarm) Flush() {
+// Flush sends what the inputs since the last call have made worth sending. If it
+// holds something back, it returns when to be called again.
+func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
 	for asked := len(s.neighbours) > 0; asked; {
 		asked = false
@@ -189,11 +196,5 @@ func (s *Swarm) Flush() {
 			asked = s.askOne(s.neighbours[(start+i)%len(s.neighbours)]) || asked
 		}
 	}
-	for _, n := range s.neighbours {
-		for _, v := range n.views {
-			if v.news {
-				v.tell()
-			}
-		}
-	}
+	return s.spreadNews()
 }

@@ -18,10 +18,10 @@ type view struct {
 	has           *bitset.BitSet // nil until the neighbour's offer arrives
 	sealed, wants bool
 
-	// untold are the pieces gained since the neighbour was last told. They are
-	// news only if it needs one of them; else they wait for the next request.
-	untold []int
-	news   bool
+	// untold are the pieces gained since the neighbour was last told. The first
+	// weighed of them are known to be of no use to it.
+	untold  []int
+	weighed int
 	// dry is set when there was nothing to ask for, until that may have changed.
 	dry bool
 }
@@ -68,7 +68,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 	if f.held == nil {
 		return
 	}
-	v.untold, v.news, v.dry = nil, false, false
+	v.untold, v.weighed, v.dry = nil, 0, false
 	v.neighbour.link.Send(&wire.Offer{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
 	})
@@ -141,19 +141,12 @@ func (s *Swarm) gain(f *file, piece int) bool {
 		return false
 	}
 	f.held.Set(uint(piece))
+	f.news = true
 	for _, v := range f.views {
 		if !v.neighbour.foreign {
 			v.untold = append(v.untold, piece)
-			v.news = v.news || v.has == nil || (v.wants && !v.has.Test(uint(piece)))
 		}
 	}
 	s.cancel(func(r *request) bool { return r.file == f && r.piece == piece && r.job == nil })
 	return true
-}
-
-func (v *view) tell() {
-	if len(v.untold) > 0 {
-		v.neighbour.link.Send(&wire.Have{Key: v.file.key, Pieces: v.untold})
-	}
-	v.untold, v.news = nil, false
 }

@@ -67,7 +67,10 @@ func (l *link) Close() {
 	}
 }
 
-// run reads from an established stream until the link ends.
+// start reads from an established stream on a new goroutine. The handshake's has
+// a stack several times the size, and a coordinator would keep one per member.
+func (l *link) start(s *stream) { l.transport.running.Go(func() { l.run(s) }) }
+
 func (l *link) run(s *stream) {
 	context.AfterFunc(l.ctx, s.close)
 	l.enqueue(func(q *queue) { q.stream = s })

@@ -110,8 +110,8 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 	if peer == t.cfg.Self {
 		near, far := net.Pipe()
 		other := t.newLink(l.peer)
-		t.running.Go(func() { l.run(plain(near)) })
-		t.running.Go(func() { other.run(plain(far)) })
+		l.start(plain(near))
+		other.start(plain(far))
 		return l
 	}
 	t.running.Go(func() {
@@ -121,7 +121,7 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 			t.cfg.Handler.Closed(l, causeOf(err))
 			return
 		}
-		l.run(stream)
+		l.start(stream)
 	})
 	return l
 }
@@ -149,8 +149,9 @@ func (t *Transport) serve(s *stream) {
 		return
 	}
 	t.accepted.enter(s)
-	defer t.accepted.leave(s)
-	t.newLink(hello).run(s)
+	l := t.newLink(hello)
+	context.AfterFunc(l.ctx, func() { t.accepted.leave(s) })
+	l.start(s)
 }
 
 // Source fills chunk from an offset in a file, and reports whether it could.

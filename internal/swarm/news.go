@@ -1,0 +1,70 @@
+package swarm
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A message costs more CPU in waking its receiver than a small piece costs to
+// hash, so news of pieces goes out in batches. Delay matters only when it is left
+// over at the end: the pause is a small share of the time a download has taken,
+// and none once the file is nearly whole.
+const (
+	newsShare    = 100
+	maxNewsPause = 100 * time.Millisecond
+	nearlyWhole  = 16 // pieces lacking
+)
+
+// spreadNews tells the neighbours of gained pieces if it is time to, and else
+// returns when it will be.
+func (s *Swarm) spreadNews() (due time.Time) {
+	pause, news := maxNewsPause, false
+	for _, f := range s.order {
+		if f.news {
+			pause, news = min(pause, f.newsPause(s.now)), true
+		}
+	}
+	if !news {
+		return time.Time{}
+	}
+	if due = s.told.Add(pause); s.now.Before(due) {
+		return due
+	}
+	s.told = s.now
+	for _, f := range s.order {
+		for _, v := range f.views {
+			if f.news && v.needsNews() {
+				v.tell()
+			}
+		}
+		f.news = false
+	}
+	return time.Time{}
+}
+
+func (f *file) newsPause(now time.Time) time.Duration {
+	if f.held.Len()-f.held.Count() <= nearlyWhole {
+		return 0
+	}
+	return now.Sub(f.began) / newsShare
+}
+
+// needsNews reports whether the neighbour lacks a piece that it has not been told
+// of. Other pieces wait, and go with the next request.
+func (v *view) needsNews() bool {
+	for _, piece := range v.untold[v.weighed:] {
+		if v.has == nil || (v.wants && !v.has.Test(uint(piece))) {
+			return true
+		}
+	}
+	v.weighed = len(v.untold)
+	return false
+}
+
+func (v *view) tell() {
+	if len(v.untold) > 0 {
+		v.neighbour.link.Send(&wire.Have{Key: v.file.key, Pieces: v.untold})
+	}
+	v.untold, v.weighed = nil, 0
+}
