@@ -1,0 +1,86 @@
+// Package evict decides which files leave a disk that is short of room.
+//
+// The least recently used go first, except that each file has one keeper in the
+// site, which gives it up only after everything else. The keeper follows from
+// who holds the file and from nothing else. So a whole site can evict at once,
+// with no locks and no record of promises, and still keep a copy of everything
+// that it has room for.
+//
+// The package does no I/O and reads no clock.
+package evict
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Room is an amount of space, counted in the two ways that it can run out.
+type Room struct {
+	// Quota counts files at their full size.
+	Quota int64
+	// Disk counts only what the filesystem gets back, which is nothing for a file
+	// that shares its blocks with a delivered copy.
+	Disk int64
+}
+
+// Any reports whether either amount is positive.
+func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 }
+
+// File is a stored file.
+type File struct {
+	Key  source.Key
+	Used time.Time
+	// Frees is the disk space that removing the file gives back.
+	Frees int64
+	// Pinned files and files in use are never chosen.
+	Pinned, InUse bool
+	// Kept is set if this node is the file's keeper.
+	Kept bool
+}
+
+// Order returns the files that would help to meet need, the first to go first.
+func Order(files []File, need Room) []File {
+	order := slices.DeleteFunc(slices.Clone(files), func(f File) bool { return f.Pinned || f.InUse || !f.helps(need) })
+	slices.SortFunc(order, func(a, b File) int {
+		switch {
+		case a.Kept == b.Kept:
+			return cmp.Or(a.Used.Compare(b.Used), a.Key.Compare(b.Key))
+		case a.Kept:
+			return 1
+		default:
+			return -1
+		}
+	})
+	return order
+}
+
+// Choose returns the files to remove, and what is still lacking without them.
+func Choose(files []File, need Room) (chosen []File, lacking Room) {
+	for _, f := range Order(files, need) {
+		if f.helps(need) {
+			chosen = append(chosen, f)
+			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees}
+		}
+	}
+	return chosen, need
+}
+
+func (f File) helps(need Room) bool {
+	return (need.Quota > 0 && f.Key.Size > 0) || (need.Disk > 0 && f.Frees > 0)
+}
+
+// Rank orders the holders of a file, each known by a hash of its name. The
+// lowest is the keeper. Every file orders them differently: nodes that pulled
+// the same releases evict the same files, and one keeper of them all would
+// have no room.
+func Rank(holder uint64, key source.Key) uint64 {
+	// This is SplitMix64's finaliser. It is one to one, so holders never tie.
+	x := holder ^ binary.BigEndian.Uint64(key.Digest[:])
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
