@@ -9,6 +9,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -28,6 +29,8 @@ type Census struct {
 type Member struct {
 	Addr wire.Addr
 	Rack string
+	// Rank is site.Rank of the address.
+	Rank uint64
 	// Neighbours is how many peers the member trades with.
 	Neighbours int
 
@@ -79,7 +82,7 @@ func New() *Census {
 func (c *Census) Member(addr wire.Addr) *Member {
 	m := c.members[addr]
 	if m == nil {
-		m = &Member{Addr: addr, holdings: map[source.Key]*Holding{}}
+		m = &Member{Addr: addr, Rank: site.Rank(addr), holdings: map[source.Key]*Holding{}}
 		c.members[addr] = m
 	}
 	return m
@@ -89,7 +92,9 @@ func (c *Census) Member(addr wire.Addr) *Member {
 func (c *Census) File(key source.Key) *File { return c.files[key] }
 
 // Keys returns the keys of all such files, in order.
-func (c *Census) Keys() []source.Key { return slices.SortedFunc(maps.Keys(c.files), source.Key.Compare) }
+func (c *Census) Keys() []source.Key {
+	return slices.SortedFunc(maps.Keys(c.files), source.Key.Compare)
+}
 
 // Wanted returns the files that someone waits for, oldest wish first.
 func (c *Census) Wanted() []*File {

@@ -53,7 +53,10 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 		return dataFolderProblem(err)
 	}
 	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
-	n, err := node.Open(node.Config{Data: settings.Data, Hub: settings.Hub, Log: slog.New(slog.DiscardHandler)})
+	n, err := node.Open(node.Config{
+		Data: settings.Data, Hub: settings.Hub, Log: slog.New(slog.DiscardHandler),
+		Quota: int64(settings.Quota), KeepFree: int64(settings.KeepFree),
+	})
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
+		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree),
 		Log: log,
 	}, nil
 }

@@ -65,6 +65,7 @@ crosses each site's link to the hub about once.`,
 		newHashCommand(),
 		newTorrentCommand(),
 	)
+	root.AddCommand(newManageCommands()...)
 	return root
 }
 

@@ -72,6 +72,9 @@ func setUp(env *testscript.Env) error {
 		Sites: []hub.Site{{Name: site}},
 		Repos: []hub.Repo{
 			{Name: "org/model", Files: files},
+			{Name: "org/one", Files: []hub.File{{Path: "one.bin", Size: 1 << 20}}},
+			{Name: "org/two", Files: []hub.File{{Path: "two.bin", Size: 1 << 20}}},
+			{Name: "org/three", Files: []hub.File{{Path: "three.bin", Size: 1 << 20}}},
 			{Name: "org/private", Files: files, Access: hub.Private, Tokens: []string{"good"}},
 			{Name: "org/gated", Files: files, Access: hub.Gated, Tokens: []string{"good"}},
 		},

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kettle-swarm/kettle/internal/config"
@@ -73,15 +72,14 @@ func describeNode(s status.Node) string {
 	row := func(name, format string, args ...any) {
 		fmt.Fprintf(&b, "%-12s %s\n", name, fmt.Sprintf(format, args...))
 	}
-	count := func(n int, noun string) string { return english.Plural(n, noun, "") }
 	role := func(address string) string {
 		if address != "" && address == s.Listen {
 			return address + " (this node)"
 		}
 		return cmp.Or(address, "none")
 	}
-	row("Node", "%s, with %s and %s", s.Listen, count(s.Neighbours, "neighbour"), count(s.Leases, "lease"))
-	row("Site", "%s, %s", s.Site, count(s.Members, "live node"))
+	row("Node", "%s, with %s and %s", s.Listen, count(s.Neighbours, "neighbour", "neighbours"), count(s.Leases, "lease", "leases"))
+	row("Site", "%s, %s", s.Site, count(s.Members, "live node", "live nodes"))
 	row("Coordinator", "%s", role(s.Coordinator))
 	row("Successor", "%s", role(s.Successor))
 	received := progress.Size(s.Received.Origin + s.Received.Site + s.Received.Remote)

@@ -38,6 +38,8 @@ type Settings struct {
 	// EndpointNames are host names by which callers may address the endpoint.
 	EndpointNames []string
 	WANRate       Rate
+	// Zero limits are none.
+	Quota, KeepFree Size
 	// Zero durations stand for the node's defaults.
 	DeadAfter, RestartGrace time.Duration
 	SplitWait               Patience
@@ -64,6 +66,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB; pools the origin links")
+	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
+	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever" (default 10m)`)

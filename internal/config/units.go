@@ -60,3 +60,50 @@ func (p *Patience) String() string {
 
 // Type implements pflag.Value.
 func (*Patience) Type() string { return "duration" }
+
+// Size is a flag value in bytes, such as 2TB or 500GiB.
+type Size int64
+
+// Set implements pflag.Value.
+func (s *Size) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n > math.MaxInt64 {
+		return errors.New("want a size, such as 500GiB")
+	}
+	*s = Size(n)
+	return nil
+}
+
+func (s *Size) String() string { return strconv.FormatInt(int64(*s), 10) }
+
+// Type implements pflag.Value.
+func (*Size) Type() string { return "SIZE" }
+
+// Age is a flag value that is a duration or a number of days.
+type Age time.Duration
+
+// Set implements pflag.Value.
+func (a *Age) Set(text string) error {
+	const day = 24 * time.Hour
+	d, err := time.ParseDuration(text)
+	if digits, ok := strings.CutSuffix(text, "d"); ok {
+		var days uint64
+		days, err = strconv.ParseUint(digits, 10, 16)
+		d = time.Duration(days) * day
+	}
+	if err != nil || d <= 0 {
+		return errors.New("want a positive duration, such as 36h or 30d")
+	}
+	*a = Age(d)
+	return nil
+}
+
+func (a *Age) String() string {
+	if *a == 0 {
+		return ""
+	}
+	return time.Duration(*a).String()
+}
+
+// Type implements pflag.Value.
+func (*Age) Type() string { return "AGE" }

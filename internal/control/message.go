@@ -10,6 +10,7 @@
 //
 //	status                → status
 //	add, then each file   → id
+//	manage                → report
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
 //	    then want         → progress and sealed, until every file is sealed
@@ -21,6 +22,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/inventory"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -33,13 +35,14 @@ const version = 1
 
 // request is a message from a command. One field besides Version is set.
 type request struct {
-	Version int             `json:"version"`
-	Status  bool            `json:"status,omitempty"`
-	Yield   bool            `json:"yield,omitempty"`
-	Resolve *resolveRequest `json:"resolve,omitempty"`
-	Want    []int           `json:"want,omitempty"` // indexes into the listing
-	Add     *addRequest     `json:"add,omitempty"`
-	File    *Addition       `json:"file,omitempty"` // comes with a descriptor
+	Version int                `json:"version"`
+	Status  bool               `json:"status,omitempty"`
+	Yield   bool               `json:"yield,omitempty"`
+	Resolve *resolveRequest    `json:"resolve,omitempty"`
+	Want    []int              `json:"want,omitempty"` // indexes into the listing
+	Add     *addRequest        `json:"add,omitempty"`
+	Manage  *inventory.Request `json:"manage,omitempty"`
+	File    *Addition          `json:"file,omitempty"` // comes with a descriptor
 }
 
 type resolveRequest struct {
@@ -54,13 +57,14 @@ type addRequest struct {
 
 // reply is a message from the node. One field is set.
 type reply struct {
-	Problem  *problem.Error `json:"problem,omitempty"`
-	Status   *status.Node   `json:"status,omitempty"`
-	Waiting  string         `json:"waiting,omitempty"`
-	Resolved *Resolved      `json:"resolved,omitempty"`
-	Progress *status.File   `json:"progress,omitempty"`
-	Sealed   *Sealed        `json:"sealed,omitempty"` // comes with a descriptor
-	ID       manifest.Hash  `json:"id,omitzero"`
+	Problem  *problem.Error    `json:"problem,omitempty"`
+	Status   *status.Node      `json:"status,omitempty"`
+	Report   *inventory.Report `json:"report,omitempty"`
+	Waiting  string            `json:"waiting,omitempty"`
+	Resolved *Resolved         `json:"resolved,omitempty"`
+	Progress *status.File      `json:"progress,omitempty"`
+	Sealed   *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	ID       manifest.Hash     `json:"id,omitzero"`
 }
 
 // Resolved is what a target turned out to mean.

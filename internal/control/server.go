@@ -139,6 +139,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token)
 	case r.Add != nil:
 		return x.add(ctx, *r.Add)
+	case r.Manage != nil:
+		return x.manage(ctx, *r.Manage)
 	case r.Status:
 		return x.status(ctx)
 	case r.Yield && x.embedded:

@@ -103,6 +103,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.roster.Left(now, from)
 	case *wire.Lookup:
 		c.desk.Ask(now, from.Addr, m.Question)
+	case *wire.Surplus:
+		c.keep(from.Addr, m)
 	case *wire.Withdraw:
 		c.desk.Withdraw(from.Addr, m.Question)
 	case *wire.Answer:

@@ -45,6 +45,8 @@ type FS interface {
 	// Share creates a file with the content of src without copying it, or fails.
 	// The new file may be src's own inode, so it must never be written.
 	Share(src *os.File, to string) error
+	// Cloned reports whether a file shares its blocks with another, by reflink.
+	Cloned(name string) bool
 	// Free returns how many more bytes fit under dir.
 	Free(dir string) (int64, error)
 	// Lock takes an exclusive lock that ends with the process, or fails with

@@ -21,3 +21,6 @@ func (osFile) StartSync() {}
 func (osFile) Evict() {}
 
 func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespec.Unix()) }
+
+// Cloned implements FS. Nothing here makes clones.
+func (OS) Cloned(string) bool { return false }

@@ -58,6 +58,8 @@ type Config struct {
 	Rand    *rand.Rand
 	// Roster is what Host.Remember last saved.
 	Roster []wire.Addr
+	// Kept, if set, is given the answer to each Surplus that was relayed.
+	Kept func(*wire.Keep)
 }
 
 const (
@@ -224,6 +226,10 @@ func (m *Member) obey(msg wire.Message) {
 		m.summon(msg.Key)
 	case *wire.Notice:
 		m.notice(msg)
+	case *wire.Keep:
+		if m.cfg.Kept != nil {
+			m.cfg.Kept(msg)
+		}
 	case *wire.Standby:
 		m.standby.Update(msg)
 	case *wire.Lookup:

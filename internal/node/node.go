@@ -39,6 +39,8 @@ type Config struct {
 	Hub     string
 	Remotes map[string][]wire.Addr
 	WANRate int64
+	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
+	Quota, KeepFree int64
 	// These define dead; see site.Config. Zero means the default.
 	DeadAfter, SplitWait, RestartGrace time.Duration
 	Log                                *slog.Logger
@@ -57,6 +59,7 @@ type Node struct {
 	shelf     *shelf
 	wishes    *wishes
 	librarian *librarian
+	janitor   *janitor
 }
 
 // host is the member's view of the node.
@@ -99,6 +102,8 @@ func Open(cfg Config) (_ *Node, err error) {
 	n := &Node{cfg: cfg, loop: newLoop()}
 	n.wishes = newWishes(n.loop)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
+	n.janitor = newJanitor(n.shelf, cfg)
+	n.shelf.create = n.janitor.open
 	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, cfg.Log)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, site: cfg.Site},
@@ -107,7 +112,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, problem.New(problem.Invalid, "%v", err)
 	}
 	roster := newRosterFile(n.loop, cfg)
-	n.member = member.New(time.Now(), memberConfig(cfg, roster.read()), host{
+	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
 		n.transport, n.shelf, n.wishes, newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, cfg.Log), n.librarian, roster,
 	})
 	n.loop.member = n.member
@@ -115,7 +120,8 @@ func Open(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-func memberConfig(cfg Config, roster []wire.Addr) member.Config {
+func (n *Node) memberConfig(roster []wire.Addr) member.Config {
+	cfg := n.cfg
 	return member.Config{
 		Site: site.Config{
 			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join,
@@ -123,7 +129,7 @@ func memberConfig(cfg Config, roster []wire.Addr) member.Config {
 			SplitWait:    cmp.Or(cfg.SplitWait, site.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, Roster: roster,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, Roster: roster, Kept: n.janitor.kept,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
 	}
 }
@@ -131,6 +137,9 @@ func memberConfig(cfg Config, roster []wire.Addr) member.Config {
 // Run runs the node until ctx ends, then leaves the site and closes everything.
 func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: !n.cfg.Listen.IsValid()}
+	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
+		n.loop.work(func() { n.janitor.patrol(n.loop.ctx) })
+	}
 	n.loop.run(ctx, func(now time.Time) { watcher.observe(now, n.member) })
 	n.member.Leave()
 	if n.cfg.Listen.IsValid() {

@@ -21,6 +21,8 @@ type shelf struct {
 	store  *store.Store
 	wishes *wishes
 	log    *slog.Logger
+	// create is store.Open, with room made first if need be.
+	create func(context.Context, source.Key) (*store.File, error)
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.
@@ -104,7 +106,7 @@ func (s *shelf) Open(key source.Key, create bool) {
 	}
 	open := s.store.Reopen
 	if create {
-		open = s.store.Open
+		open = s.create
 	}
 	s.turns[key].take(s.loop, func() {
 		var err error
@@ -188,6 +190,8 @@ func (s *shelf) seal(sl *slot) (result func()) {
 		s.log.Warn("a file does not match its digest", "key", sl.key, "disk_at_fault", !sound)
 	case errors.Is(err, store.ErrIncomplete):
 		err = nil
+	case sealed:
+		_ = sl.file.Touch() // At worst it is evicted early.
 	}
 	return func() {
 		if err != nil {

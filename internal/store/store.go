@@ -73,6 +73,7 @@ type Store struct {
 
 	mu      sync.Mutex // guards the rest; never held during I/O
 	closed  bool
+	quota   int64
 	records map[source.Key]Record
 	open    map[source.Key]*File
 	// busy has the keys whose files are being opened, closed, imported or
@@ -208,6 +209,9 @@ func (s *Store) admit(key source.Key, need int64) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.checkQuota(key); err != nil {
+		return err
+	}
 	for other, bytes := range s.reserved {
 		if other != key {
 			free -= bytes

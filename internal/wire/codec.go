@@ -40,6 +40,8 @@ var frames = [...]Message{
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},
 
 	50: Poll{}, 51: Bulletin{},
+
+	80: Surplus{}, 81: Keep{},
 }
 
 // The options are constants that the library accepts, so neither call can fail.

@@ -36,6 +36,8 @@ func valid(m Message) bool {
 		return all(m.Peers, validAddr)
 	case *Standby:
 		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 })
+	case *Surplus:
+		return len(m.Keys) <= MaxSurplus
 	case *Lookup:
 		return m.Question.Valid() && validListing(m.Known)
 	case *Recall:

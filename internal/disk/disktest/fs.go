@@ -286,3 +286,6 @@ func (l lock) Close() error {
 	delete(l.fs.locks, l.name)
 	return nil
 }
+
+// Cloned implements disk.FS. Nothing here makes clones.
+func (*FS) Cloned(string) bool { return false }

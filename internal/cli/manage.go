@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/inventory"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/progress"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const nameHelp = `
+
+A NAME is a repository or URL, which means every version of it on this machine;
+ORG/NAME@REV; or the first seven or more digits of a version or an identifier.`
+
+const operatorHelp = "\nOnly root and the daemon's own user may run this."
+
+// manageOptions are the options of the commands that manage stored files.
+type manageOptions struct {
+	request inventory.Request
+	json    bool
+}
+
+func newManageCommands() []*cobra.Command {
+	ls, _ := newManageCommand(inventory.List, "[NAME]...", "List the releases on this machine", `, the most recently used first.
+
+FREES is the disk space that their files would give back. A file that was
+delivered by hard link or reflink frees nothing until that copy is deleted too.
+Only root and the daemon's own user see the names of private releases.`+nameHelp)
+	rm, rmOpts := newManageCommand(inventory.Remove, "NAME...", "Remove releases from this machine's store", `.
+
+Delivered copies stay, and so do files that are in use or part of another
+release. Unlike eviction, this does not spare the site's last copy.`+nameHelp+operatorHelp)
+	pin, _ := newManageCommand(inventory.Pin, "NAME...", "Keep releases from being evicted", `.
+
+A pin holds the commits that NAME means now. It does not follow a branch, and
+it downloads nothing.`+nameHelp+operatorHelp)
+	unpin, _ := newManageCommand(inventory.Unpin, "NAME...", "Let pinned releases be evicted again", "."+nameHelp+operatorHelp)
+	verify, _ := newManageCommand(inventory.Verify, "[NAME]...", "Hash stored files again", `, and drop the pieces that have gone bad.
+
+Exit 8 if any had. The next pull fetches just those pieces.`+nameHelp+operatorHelp)
+	gc, gcOpts := newManageCommand(inventory.Collect, "", "Remove abandoned downloads, and whatever is over the limits", `.
+
+Files that are pinned or in use stay.`+operatorHelp)
+
+	gc.Flags().Var((*config.Age)(&gcOpts.request.UnusedFor), "unused-for", "also remove files not pulled for this long, such as 36h or 30d, last copies included")
+	gc.Flags().BoolVar(&gcOpts.request.DryRun, "dry-run", false, "only say how much would be removed")
+	rm.Flags().BoolVar(&rmOpts.request.DryRun, "dry-run", false, "only say how much would be removed")
+	return []*cobra.Command{ls, rm, pin, unpin, verify, gc}
+}
+
+func newManageCommand(action inventory.Action, arguments, short, more string) (*cobra.Command, *manageOptions) {
+	opts := &manageOptions{request: inventory.Request{Action: action}}
+	cmd := &cobra.Command{
+		Use:               strings.TrimSpace(string(action) + " " + arguments),
+		Short:             short,
+		Long:              short + more,
+		ValidArgsFunction: completeRelease,
+		RunE:              func(cmd *cobra.Command, args []string) error { return runManage(cmd, *opts, args) },
+	}
+	switch arguments {
+	case "":
+		cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
+	case "NAME...":
+		cmd.Args = cobra.MinimumNArgs(1)
+	}
+	cmd.Flags().BoolVar(&opts.json, "json", false, "print JSON")
+	config.AddClientFlags(cmd.Flags())
+	return cmd, opts
+}
+
+func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
+	settings, err := config.Load(cmd.Flags())
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if url, err := source.NormalizeURL(name); err == nil {
+			name = url
+		}
+		opts.request.Names = append(opts.request.Names, name)
+	}
+	report, err := manage(cmd.Context(), settings, opts.request)
+	if err != nil {
+		return explainEnd(cmd.Context(), err, 0, "")
+	}
+	if opts.json {
+		report.Releases = append([]inventory.Summary{}, report.Releases...) // a list, never null
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	} else {
+		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeReport(opts.request, report)))
+	}
+	switch inUse := report.Spared[inventory.InUse]; {
+	case len(report.Damaged) > 0:
+		return problem.New(problem.Corrupt, "%s gone bad; pull again to repair, which also replaces delivered copies", count(len(report.Damaged), "file has", "files have"))
+	case inUse.Files > 0 && opts.request.Action == inventory.Remove:
+		return problem.New(problem.Unavailable, "%s in use by a pull, here or on a neighbour; try again when it ends", count(inUse.Files, "file is", "files are"))
+	}
+	return err
+}
+
+// manage does not wait for a site's daemon as a pull does: nothing is lost by
+// asking again.
+func manage(ctx context.Context, settings config.Settings, request inventory.Request) (report inventory.Report, err error) {
+	ask := func(node control.Client) (err error) {
+		report, err = node.Manage(ctx, request)
+		return err
+	}
+	if _, inSite := settings.InSite(); !inSite {
+		err = withNode(ctx, settings, func(string) {}, ask)
+	} else if err = ask(control.Client{Data: settings.Data}); errors.Is(err, control.ErrUnreachable) {
+		err = problem.New(problem.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+	}
+	return report, err
+}
+
+// completeRelease asks a daemon, and never starts a node.
+func completeRelease(cmd *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	settings, err := config.Load(cmd.Flags())
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	report, _ := control.Client{Data: settings.Data}.Manage(cmd.Context(), inventory.Request{Action: inventory.List})
+	for _, r := range report.Releases {
+		if r.Version != "" {
+			names = append(names, r.Name)
+		}
+		for _, revision := range r.Revisions {
+			names = append(names, fmt.Sprintf("%s@%s", r.Name, revision))
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/evict"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// keep tells a member which of the files that it would evict it is the keeper of.
+func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
+	m, keep := c.census.Member(addr), &wire.Keep{ID: surplus.ID}
+	for _, key := range surplus.Keys {
+		if c.keeps(m, key) {
+			keep.Keys = append(keep.Keys, key)
+		}
+	}
+	c.Send(addr, keep)
+}
+
+// keeps reports whether no usable member has a better claim to keep a file. A
+// census with gaps, such as a successor's, errs towards more keepers.
+func (c *Coordinator) keeps(m *census.Member, key source.Key) bool {
+	own := m.Holding(key)
+	if own == nil {
+		return true
+	}
+	rank := evict.Rank(m.Rank, key)
+	return !slices.ContainsFunc(c.census.File(key).Holdings, func(h *census.Holding) bool {
+		sealed := h.State == wire.Sealed
+		if sealed != (own.State == wire.Sealed) {
+			return sealed && h.Member.Usable()
+		}
+		return h.Member.Usable() && evict.Rank(h.Member.Rank, key) < rank
+	})
+}

@@ -1,0 +1,102 @@
+// Package inventory sees a node's files as people do: as releases with names.
+// It is the vocabulary of kettle ls, rm, pin, unpin, verify and gc.
+//
+// The package does no I/O and reads no clock.
+package inventory
+
+import (
+	"time"
+)
+
+// Action is something to do with a node's files.
+type Action string
+
+// The actions.
+const (
+	List    Action = "ls"
+	Remove  Action = "rm"
+	Pin     Action = "pin"
+	Unpin   Action = "unpin"
+	Verify  Action = "verify"
+	Collect Action = "gc"
+)
+
+// Request asks for an action.
+type Request struct {
+	Action Action `json:"action"`
+	// Names choose releases; see Select. List and Verify take none to mean all.
+	Names []string `json:"names,omitempty"`
+	// UnusedFor, if set, makes Collect take the files that have not been used for so long.
+	UnusedFor time.Duration `json:"unused_for,omitempty"`
+	DryRun    bool          `json:"dry_run,omitempty"`
+}
+
+// Report is the outcome of an action.
+type Report struct {
+	// Releases are those that were chosen, as they were found.
+	Releases []Summary `json:"releases"`
+	// Done counts the files that were removed or verified.
+	Done Count `json:"done,omitzero"`
+	// Freed is the disk space gained, which leaves out what delivered copies hold on to.
+	Freed int64 `json:"freed,omitempty"`
+	// Spared counts, by reason, the files that were not removed.
+	Spared map[Reason]Count `json:"spared,omitempty"`
+	// Damaged names the files that failed verification.
+	Damaged []string `json:"damaged,omitempty"`
+	// Usage describes the whole store afterwards.
+	Usage Usage `json:"usage"`
+}
+
+// Reason is why a file was not removed.
+type Reason string
+
+// The reasons.
+const (
+	InUse  Reason = "in use"
+	Pinned Reason = "pinned"
+	Shared Reason = "part of another release"
+)
+
+// Count is a number of files and their total size.
+type Count struct {
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+}
+
+// Plus returns the count with one more file.
+func (c Count) Plus(size int64) Count { return Count{c.Files + 1, c.Bytes + size} }
+
+// Usage is how full a store is.
+type Usage struct {
+	// Count takes each file at its full size, as the quota does.
+	Count
+	Quota int64 `json:"quota,omitempty"`
+	// Free is the disk's free space, less what downloads have yet to write.
+	Free int64 `json:"free"`
+}
+
+// Summary describes one release on one node.
+type Summary struct {
+	Title
+	// Listed counts the release's files, and Sealed those that are whole here.
+	Listed Count `json:"listed"`
+	Sealed Count `json:"sealed"`
+	// Unfinished counts the files that are here in part.
+	Unfinished int `json:"unfinished,omitempty"`
+	// Frees is the disk space that its files take and no delivered copy shares.
+	Frees  int64     `json:"frees"`
+	Used   time.Time `json:"used,omitzero"`
+	Pinned bool      `json:"pinned,omitempty"`
+	InUse  bool      `json:"in_use,omitempty"`
+}
+
+// Title is what a release is called.
+type Title struct {
+	// Name is the repository or URL, or the first path of what was added by hand.
+	Name string `json:"name"`
+	// Version is the commit, or else a hash that tells the release from its namesakes.
+	Version string `json:"version,omitempty"`
+	// Revisions are the branches and tags that last named the commit.
+	Revisions []string `json:"revisions,omitempty"`
+	Private   bool     `json:"private,omitempty"`
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/evict"
+	"github.com/kettle-swarm/kettle/internal/inventory"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// survey describes every stored file. Traded are those that only the swarm is using.
+func (j *janitor) survey() (files []evict.File, traded map[source.Key]bool, err error) {
+	pins, err := j.pins.read()
+	if err != nil {
+		return nil, nil, err
+	}
+	pinned, frees := inventory.Keys(pins), j.shelf.store.Frees()
+	for _, r := range j.shelf.store.Inventory() {
+		files = append(files, evict.File{Key: r.Key, Used: r.Used, Frees: frees[r.Key], Pinned: pinned[r.Key]})
+	}
+	inUse, bySwarm := make([]bool, len(files)), map[source.Key]bool{}
+	err = j.shelf.loop.call(func() {
+		for i := range files {
+			wanted, traded := j.shelf.loop.member.Use(files[i].Key)
+			inUse[i], bySwarm[files[i].Key] = wanted || traded, !wanted
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for i := range files {
+		files[i].InUse = inUse[i]
+	}
+	return files, bySwarm, nil
+}
+
+var errNoCoordinator = problem.New(problem.Unavailable, "no coordinator says which files are the site's last copies; try again")
+
+// choose is evict.Choose, asking the coordinator about as few files as it can.
+// With errNoCoordinator it still returns a choice, made by age alone.
+func (j *janitor) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
+	order := evict.Order(files, need)
+	for asked := 0; asked < len(order) && err == nil; {
+		batch := order[asked:min(asked+wire.MaxSurplus, len(order))]
+		err = j.markKept(ctx, batch)
+		asked += len(batch)
+		chosen, lacking := evict.Choose(order[:asked], need)
+		if !lacking.Any() && !slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept }) {
+			return chosen, err
+		}
+	}
+	chosen, _ := evict.Choose(order, need)
+	return chosen, err
+}
+
+func (j *janitor) markKept(ctx context.Context, files []evict.File) error {
+	j.asked++
+	surplus, l := &wire.Surplus{ID: j.asked}, j.shelf.loop
+	for _, f := range files {
+		surplus.Keys = append(surplus.Keys, f.Key)
+	}
+	for range keepTries {
+		l.post(func() { l.member.Relay(surplus) })
+		for timeout := time.After(keepPause); timeout != nil; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-timeout:
+				timeout = nil
+			case keep := <-j.keeps:
+				if keep.ID != surplus.ID {
+					continue
+				}
+				for i, f := range files {
+					files[i].Kept = slices.Contains(keep.Keys, f.Key)
+				}
+				return nil
+			}
+		}
+	}
+	return errNoCoordinator
+}
+
+// kept takes the coordinator's answer, on the loop. If there is no room, that is
+// for late answers, which the next question clears away.
+func (j *janitor) kept(keep *wire.Keep) { offer(j.keeps, keep) }
+
+func (j *janitor) evict(ctx context.Context, files []evict.File) error {
+	for _, f := range files {
+		removed, err := j.remove(ctx, f.Key)
+		if err != nil {
+			return err
+		}
+		if removed {
+			j.log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
+			if j.evicted.Add(f.Key.Size); f.Kept {
+				j.evictedKept.Add(f.Key.Size)
+			}
+		}
+	}
+	return nil
+}
+
+// remove deletes a file unless it is in use by now. The site hears first, and a
+// pull that comes a moment later takes its turn after the removal.
+func (j *janitor) remove(ctx context.Context, key source.Key) (removed bool, err error) {
+	s, done := j.shelf, make(chan error, 1)
+	s.loop.post(func() {
+		if wanted, traded := s.loop.member.Use(key); wanted || traded || !s.loop.member.Release(key) {
+			done <- store.ErrOpen
+			return
+		}
+		s.loop.member.Stored(key, wire.Gone, manifest.Hash{})
+		s.inTurn(key, func() {
+			err := s.store.Remove(key)
+			if done <- err; err != nil {
+				s.loop.post(func() { s.loop.member.Stored(key, wire.Unproven, manifest.Hash{}) })
+			}
+		})
+	})
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-s.loop.ctx.Done():
+		err = errStopped
+	}
+	if errors.Is(err, store.ErrOpen) {
+		return false, nil
+	}
+	return err == nil, err
+}

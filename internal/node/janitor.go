@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/evict"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	sweepPause = 30 * time.Second
+	// roomPatience is how long a pull waits for neighbours to finish with the
+	// files that it has to evict.
+	roomPatience = 30 * time.Second
+	roomPause    = 100 * time.Millisecond
+	// A Surplus is sent again after keepPause, keepTries times: enough for a failover.
+	keepPause = 250 * time.Millisecond
+	keepTries = 12
+)
+
+// janitor takes files off the disk. Its methods block, and run off the loop.
+type janitor struct {
+	shelf    *shelf
+	log      *slog.Logger
+	keepFree int64
+
+	// duty is a lock that a context can give up on. It covers choosing files and
+	// removing them, so that two shortages do not count on the same file.
+	duty  chan struct{}
+	pins  pinFile // guarded by duty
+	asked uint64  // guarded by duty; the last Surplus's ID
+
+	keeps                chan *wire.Keep
+	nudge                chan struct{}
+	evicted, evictedKept atomic.Int64 // bytes
+}
+
+func newJanitor(s *shelf, cfg Config) *janitor {
+	s.store.SetQuota(cfg.Quota)
+	return &janitor{
+		shelf: s, log: cfg.Log, keepFree: cfg.KeepFree, pins: newPinFile(cfg.Data),
+		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
+	}
+}
+
+func (j *janitor) onDuty(ctx context.Context, job func() error) error {
+	select {
+	case j.duty <- struct{}{}:
+		defer func() { <-j.duty }()
+		return job()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// patrol keeps the store within its limits until ctx ends.
+func (j *janitor) patrol(ctx context.Context) {
+	for ctx.Err() == nil {
+		pause := sweepPause
+		err := j.onDuty(ctx, func() error { return j.sweep(ctx) })
+		if errors.Is(err, errNoCoordinator) {
+			pause = time.Second
+		} else if err != nil && ctx.Err() == nil {
+			j.log.Warn("cannot keep the store within its limits", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-j.nudge:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// sweep is in no hurry, so it evicts nothing without the coordinator's word.
+func (j *janitor) sweep(ctx context.Context) error {
+	need, err := j.excess()
+	if err != nil || !need.Any() {
+		return err
+	}
+	files, _, err := j.survey()
+	if err != nil {
+		return err
+	}
+	chosen, err := j.choose(ctx, files, need)
+	if err != nil {
+		return err
+	}
+	return j.evict(ctx, chosen)
+}
+
+// excess returns by how much the store is over its limits.
+func (j *janitor) excess() (need evict.Room, err error) {
+	need, err = j.shortage(source.Key{})
+	need.Disk += j.keepFree
+	return need, err
+}
+
+// open is store.Open, evicting what it takes. It evicts nothing in vain.
+func (j *janitor) open(ctx context.Context, key source.Key) (*store.File, error) {
+	defer offer(j.nudge, struct{}{})
+	file, refusal := j.shelf.store.Open(ctx, key)
+	if !problem.Is(refusal, problem.NoSpace) {
+		return file, refusal
+	}
+	for deadline := time.Now().Add(roomPatience); ; time.Sleep(roomPause) {
+		var again bool
+		err := j.onDuty(ctx, func() (err error) {
+			if again, err = j.makeRoom(ctx, key, refusal); err != nil {
+				return err
+			}
+			if file, err = j.shelf.store.Open(ctx, key); problem.Is(err, problem.NoSpace) {
+				need, _ := j.shortage(key) // Another pull may have taken the room.
+				again = need.Any()
+			}
+			return err
+		})
+		if !again || time.Now().After(deadline) {
+			return file, err
+		}
+	}
+}
+
+func (j *janitor) shortage(key source.Key) (need evict.Room, err error) {
+	need.Quota, need.Disk, err = j.shelf.store.Shortage(key)
+	return need, err
+}
+
+// makeRoom evicts enough for key, or returns refusal with the reason why not.
+// Soon is set if there will be room once neighbours have what they came for.
+func (j *janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
+	need, err := j.shortage(key)
+	if err != nil || !need.Any() {
+		return false, err
+	}
+	files, traded, err := j.survey()
+	if err != nil {
+		return false, err
+	}
+	files = slices.DeleteFunc(files, func(f evict.File) bool { return f.Key == key })
+	if _, lacking := evict.Choose(files, need); lacking.Any() {
+		why := noRoom(refusal, files, lacking)
+		for i, f := range files {
+			files[i].InUse = f.InUse && !traded[f.Key]
+		}
+		_, lacking = evict.Choose(files, need)
+		return !lacking.Any(), why
+	}
+	chosen, err := j.choose(ctx, files, need)
+	if err != nil && !errors.Is(err, errNoCoordinator) {
+		return false, err
+	}
+	return false, j.evict(ctx, chosen)
+}
+
+func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
+	var pinned, inUse, shared uint64
+	for _, f := range files {
+		switch size := uint64(f.Key.Size); {
+		case f.Pinned:
+			pinned += size
+		case f.InUse:
+			inUse += size
+		case f.Frees == 0 && lacking.Disk > 0:
+			shared += size
+		}
+	}
+	if pinned+inUse+shared == 0 {
+		return refusal
+	}
+	return problem.New(problem.NoSpace,
+		"%v; eviction cannot make the room, with %s pinned, %s in use and %s shared with delivered copies (see `kettle ls`)",
+		refusal, humanize.IBytes(pinned), humanize.IBytes(inUse), humanize.IBytes(shared))
+}

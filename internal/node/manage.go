@@ -1,0 +1,232 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/evict"
+	"github.com/kettle-swarm/kettle/internal/inventory"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Manage lists, removes, pins or verifies stored files. Only an operator may do
+// more than list them, or see the names of private ones.
+func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error) {
+	if !operator && r.Action != inventory.List {
+		return inventory.Report{}, problem.New(problem.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
+	}
+	c := &chore{Node: n, request: r, counted: map[manifest.Hash]bool{}}
+	c.report.Spared = map[inventory.Reason]inventory.Count{}
+	err := n.janitor.onDuty(ctx, func() error {
+		if err := c.takeStock(operator); err != nil {
+			return err
+		}
+		return c.act(ctx)
+	})
+	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.
+		err = c.verify(ctx)
+	}
+	if err == nil {
+		c.report.Usage, err = n.Usage()
+	}
+	return c.report, err
+}
+
+// Usage says how full the store is.
+func (n *Node) Usage() (u inventory.Usage, err error) {
+	u.Quota = n.cfg.Quota
+	u.Files, u.Bytes = n.shelf.store.Size()
+	u.Free, err = n.shelf.store.Free()
+	return u, err
+}
+
+// chore is one call of Manage. It belongs to the caller's goroutine.
+type chore struct {
+	*Node
+	request inventory.Request
+	report  inventory.Report
+
+	stock   inventory.Stock
+	pins    []inventory.Release
+	chosen  []inventory.Release
+	counted map[manifest.Hash]bool
+}
+
+func (c *chore) takeStock(operator bool) error {
+	// A pull that has just ended may not have saved its listing yet.
+	saved := make(chan struct{})
+	if err := c.loop.call(func() { c.librarian.turns.take(c.loop, func() { close(saved) }) }); err != nil {
+		return err
+	}
+	<-saved
+	files, _, err := c.janitor.survey()
+	if err != nil {
+		return err
+	}
+	c.stock.Files = map[source.Key]inventory.File{}
+	for _, f := range files {
+		c.stock.Files[f.Key] = inventory.File{File: f}
+	}
+	for _, r := range c.shelf.store.Inventory() {
+		if f, ok := c.stock.Files[r.Key]; ok {
+			c.stock.Files[r.Key] = inventory.File{File: f.File, Sealed: r.Sealed, ID: r.ID}
+		}
+	}
+	for item := range c.librarian.catalog.All() {
+		c.stock.Add(inventory.NewRelease(item.Listing, item.Revisions, item.ID))
+	}
+	if c.pins, err = c.janitor.pins.read(); err != nil {
+		return err
+	}
+	for _, pin := range c.pins {
+		c.stock.Add(pin)
+	}
+	c.stock.FindTwins()
+	c.chosen, err = c.stock.Select(c.request.Names, operator)
+	c.report.Releases = c.stock.Summarise(c.chosen)
+	return err
+}
+
+func (c *chore) act(ctx context.Context) error {
+	switch action := c.request.Action; {
+	case action == inventory.List, action == inventory.Verify:
+		return nil
+	case action == inventory.Collect:
+		return c.collect(ctx)
+	case action == inventory.Remove && len(c.request.Names) > 0:
+		return c.removeChosen(ctx)
+	case (action == inventory.Pin || action == inventory.Unpin) && len(c.request.Names) > 0:
+		return c.pin(action == inventory.Pin)
+	default:
+		return problem.New(problem.Invalid, "the daemon does not understand this %q; run the same kettle as the daemon", action)
+	}
+}
+
+func (c *chore) pin(pinned bool) error {
+	for _, r := range c.chosen {
+		c.pins = slices.DeleteFunc(c.pins, r.Same)
+		if r.Pinned, r.Revisions = true, nil; pinned {
+			c.pins = append(c.pins, r)
+		}
+	}
+	for i := range c.report.Releases {
+		c.report.Releases[i].Pinned = pinned
+	}
+	return c.janitor.pins.write(c.pins)
+}
+
+func (c *chore) removeChosen(ctx context.Context) error {
+	for _, r := range c.chosen {
+		if r.Pinned {
+			return problem.New(problem.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)
+		}
+	}
+	shared := c.stock.Others(c.chosen)
+	for _, f := range c.filesOf(c.chosen) {
+		if shared[f.Key] {
+			c.spare(f.File, inventory.Shared)
+		} else if err := c.remove(ctx, f.File); err != nil {
+			return err
+		}
+	}
+	if c.report.Spared[inventory.InUse].Files > 0 { // It keeps its name, for a second try.
+		return nil
+	}
+	return c.forget(func(r inventory.Release) bool { return slices.ContainsFunc(c.chosen, r.Same) })
+}
+
+// collect removes abandoned downloads and old files, then whatever is over the
+// limits, then the listings of which nothing is left.
+func (c *chore) collect(ctx context.Context) error {
+	need, err := c.janitor.excess()
+	if err != nil {
+		return err
+	}
+	var rest []evict.File
+	for _, f := range c.filesOf(c.chosen) {
+		old := c.request.UnusedFor > 0 && time.Since(f.Used) > c.request.UnusedFor
+		if f.Sealed && !old {
+			rest = append(rest, f.File)
+		} else if err := c.remove(ctx, f.File); err != nil {
+			return err
+		}
+	}
+	need = evict.Room{Quota: need.Quota - c.report.Done.Bytes, Disk: need.Disk - c.report.Freed}
+	excess, err := c.janitor.choose(ctx, rest, need)
+	if err != nil {
+		return err
+	}
+	for _, f := range excess {
+		if err := c.remove(ctx, f); err != nil {
+			return err
+		}
+	}
+	c.report.Releases = nil
+	return c.forget(func(r inventory.Release) bool {
+		i := slices.IndexFunc(c.stock.Releases, r.Same) // A listing saved meanwhile is not there.
+		return i >= 0 && !c.stock.Releases[i].Pinned && !c.stock.Has(r)
+	})
+}
+
+// filesOf returns the stored files of some releases, in key order.
+func (c *chore) filesOf(releases []inventory.Release) (files []inventory.File) {
+	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(releases)), source.Key.Compare) {
+		if f, ok := c.stock.Files[key]; ok {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
+	if f.Pinned {
+		c.spare(f, inventory.Pinned)
+		return nil
+	}
+	removed := !f.InUse
+	if !c.request.DryRun {
+		if removed, err = c.janitor.remove(ctx, f.Key); err != nil {
+			return err
+		}
+	}
+	if !removed {
+		c.spare(f, inventory.InUse)
+		return nil
+	}
+	if !c.request.DryRun {
+		c.cfg.Log.Info("removed a file", "key", f.Key, "command", c.request.Action)
+	}
+	c.done(c.stock.Files[f.Key])
+	c.report.Freed += f.Frees
+	delete(c.stock.Files, f.Key)
+	return nil
+}
+
+// done counts a file, unless a twin has been counted.
+func (c *chore) done(f inventory.File) {
+	if f.ID.IsZero() || !c.counted[f.ID] {
+		c.counted[f.ID], c.report.Done = true, c.report.Done.Plus(f.Key.Size)
+	}
+}
+
+func (c *chore) spare(f evict.File, why inventory.Reason) {
+	c.report.Spared[why] = c.report.Spared[why].Plus(f.Key.Size)
+}
+
+func (c *chore) forget(match func(inventory.Release) bool) error {
+	if c.request.DryRun {
+		return nil
+	}
+	for item := range c.librarian.catalog.All() {
+		if match(inventory.NewRelease(item.Listing, item.Revisions, item.ID)) {
+			if err := c.librarian.catalog.Forget(item); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

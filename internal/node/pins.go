@@ -1,0 +1,44 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/inventory"
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+// pinFile is the path of the pinned releases, in JSON. They are the one thing in
+// the data folder that cannot be learnt again, so damage stops all removal.
+type pinFile string
+
+func newPinFile(data string) pinFile { return pinFile(filepath.Join(data, "pins")) }
+
+func (p pinFile) read() (pins []inventory.Release, _ error) {
+	text, err := os.ReadFile(string(p))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &pins)
+	}
+	if err != nil {
+		return nil, problem.New(problem.Disk, "nothing is removed while %s cannot be read: %v; delete it and pin again", p, err)
+	}
+	return pins, nil
+}
+
+func (p pinFile) write(pins []inventory.Release) error {
+	text, err := json.Marshal(pins)
+	if err == nil {
+		err = replace(string(p), text)
+	}
+	if err == nil {
+		err = disk.OS{}.SyncDir(filepath.Dir(string(p)))
+	}
+	return disk.Problem(err)
+}
