@@ -3,10 +3,10 @@ package cli
 import (
 	"context"
 	"net"
-	"net/http"
 
 	"github.com/kettle-swarm/kettle/internal/config"
 	"github.com/kettle-swarm/kettle/internal/endpoint"
+	"github.com/kettle-swarm/kettle/internal/mirror"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
@@ -35,7 +35,9 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 		}
 		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", "http://"+listener.Addr().String())
 		server := endpoint.New(listener, settings.EndpointNames...)
-		server.Handle("/", http.NotFoundHandler())
+		hub := mirror.New(n, cfg.Data, cfg.Hub)
+		defer hub.Close()
+		server.Handle("/", hub)
 		return server.Serve(ctx)
 	}
 }

@@ -83,7 +83,20 @@ func (a *Addresses) bind(s Settings) (err error) {
 	if s.Endpoint != "" && a.Endpoint == a.Listen {
 		return errors.New("--endpoint and --listen need different ports")
 	}
+	if isAt(s.Hub, a.Endpoint) {
+		return fmt.Errorf("the hub %s is this node's own endpoint; HF_ENDPOINT is for its clients, so give the daemon --hub", s.Hub)
+	}
 	return nil
+}
+
+// isAt reports whether a URL plainly names a listener on this machine.
+func isAt(address string, listener netip.AddrPort) bool {
+	u, err := url.Parse(address)
+	if err != nil || u.Port() != strconv.Itoa(int(listener.Port())) {
+		return false
+	}
+	ip, _ := netip.ParseAddr(strings.Replace(u.Hostname(), "localhost", "127.0.0.1", 1))
+	return ip == listener.Addr() || ip.IsLoopback() && listener.Addr().IsUnspecified()
 }
 
 func (a *Addresses) join(ctx context.Context, dns Resolver, seeds []string) (err error) {

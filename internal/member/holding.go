@@ -72,6 +72,9 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 	}
 }
 
+// Hasten says that somebody waits for the first piece of a wanted file.
+func (m *Member) Hasten(key source.Key) { m.swarm.Hasten(key) }
+
 // summon opens a file that the node has, because another node needs it.
 func (m *Member) summon(key source.Key) {
 	if h := m.holdings[key]; h != nil && h.state != wire.Gone {

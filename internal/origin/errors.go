@@ -106,8 +106,10 @@ func (r request) notFound(kind problem.Kind) *problem.Error {
 }
 
 func (r request) gated() *problem.Error {
-	return r.fail(problem.Denied,
+	err := r.fail(problem.Denied,
 		"the repository is gated; accept its terms on the hub, and set HF_TOKEN to that account's token")
+	err.Gated = true
+	return err
 }
 
 func (r request) denied(host string, status int) *problem.Error {

@@ -33,6 +33,8 @@ type Error struct {
 	Message string `json:"message"`
 	// RetryAfter is the pause that the origin asked for, if any.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Gated is set on a denial that accepting the repository's terms would lift.
+	Gated bool `json:"gated,omitempty"`
 }
 
 // New returns a problem with a formatted message.

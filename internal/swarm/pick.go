@@ -16,6 +16,7 @@ const rarities = 4
 //   - what the neighbour has, less what is held or asked for already;
 //   - how many other sound neighbours have each piece: the rarest wins, and chance
 //     breaks ties, so that neighbours end up with different pieces to trade;
+//   - whether somebody waits to read the file's header: then the first piece wins;
 //   - whether the neighbour is sound: if not, it is asked only for what nobody else has;
 //   - whether the file is under repair: then only sealed neighbours will do, since
 //     the others may hold the same wrong piece.
@@ -26,6 +27,9 @@ func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
 	}
 	if (f.repair.guided && !v.sealed) || (n.foreign && !f.repair.guided) {
 		return 0, false, false
+	}
+	if f.hastened && s.sound(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {
+		return 0, false, true
 	}
 	var buffer [2 * enough][]uint64
 	others := buffer[:0]

@@ -69,6 +69,8 @@ type file struct {
 	wanted bool
 	began  time.Time // when it was last wanted anew
 	news   bool      // a piece has been gained since the neighbours were told
+	// hastened is set if somebody waits for the first piece alone.
+	hastened bool
 
 	held *bitset.BitSet // nil until loaded
 	// asked are the pieces with a request that is not overdue.
@@ -144,6 +146,13 @@ func (s *Swarm) Want(key source.Key, wanted bool) {
 	if f.wanted = wanted; f.wants() != before {
 		f.began = s.now
 		s.announce(f)
+	}
+}
+
+// Hasten has a file's first piece asked for before any other.
+func (s *Swarm) Hasten(key source.Key) {
+	if f := s.files[key]; f != nil {
+		f.hastened = true
 	}
 }
 

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"os"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/excerpt"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
+)
+
+// Lend fetches one file of a listing and, once it is sealed, calls use with it.
+// The file stays on the disk until use returns.
+func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string,
+	use func(excerpt.File),
+) error {
+	ignore := func(status.File) {}
+	return n.Fetch(ctx, target, listing, []source.Entry{entry}, token, ignore, func(_ source.Entry, r store.Record, path string) error {
+		file := excerpt.File{Layout: r.Key.Layout()}
+		if sl := n.shelf.writable(r.Key); sl != nil {
+			file.Layer = sl.file.Layer()
+		}
+		// The hashes may have changed since the seal, but its root has not.
+		if len(file.Layer) != file.Layout.Pieces() || manifest.Root(file.Layout, file.Layer) != r.Root {
+			return store.ErrChanged
+		}
+		data, err := os.Open(path)
+		if os.IsNotExist(err) {
+			return store.ErrChanged
+		} else if err != nil {
+			return disk.Problem(err)
+		}
+		defer func() { _ = data.Close() }()
+		file.Data = data
+		use(file)
+		return nil
+	})
+}
+
+// Head returns the first piece of a file that is being fetched, or has it fetched
+// next. The piece matches its claim, but the claim may yet prove wrong.
+func (n *Node) Head(key source.Key) (excerpt.File, bool) {
+	if sl := n.shelf.writable(key); sl != nil {
+		if claim, held := sl.file.Claim(0); held {
+			return excerpt.File{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
+		}
+	}
+	n.loop.post(func() { n.member.Hasten(key) })
+	return excerpt.File{}, false
+}
+
+// Doubt has a piece of an open file hashed again, before any later fetch of it.
+func (n *Node) Doubt(key source.Key, piece int) {
+	n.loop.post(func() {
+		if sl := n.shelf.slots[key]; sl != nil && sl.loaded {
+			n.shelf.Recheck(key, piece)
+		}
+	})
+}
+
+// Public returns the files that an identifier names, if this node remembers them
+// and anyone may see them.
+func (n *Node) Public(id manifest.Hash) (source.Listing, bool) {
+	listing, ok := n.librarian.catalog.Recall(source.Target{ID: id}, n.cfg.Key.Fingerprint(""))
+	return listing, ok && !listing.Private
+}
+
+// Sealed returns the record of a file that is sealed on this node and matches.
+func (n *Node) Sealed(match func(store.Record) bool) (store.Record, bool) {
+	for _, r := range n.shelf.store.Inventory() {
+		if r.Sealed && match(r) {
+			return r, true
+		}
+	}
+	return store.Record{}, false
+}
