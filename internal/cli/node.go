@@ -10,6 +10,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/config"
 	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/cores"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -36,7 +37,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		Key: key, OldKeys: oldKeys,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree),
-		Log: log,
+		Log: log, Pulse: cores.NewGovernor().Adjust,
 	}, nil
 }
 

@@ -40,6 +40,8 @@ type Coordinator struct {
 	standby standby
 	trust   trust
 
+	dispatched uint64 // the last round of leases sent
+
 	now    time.Time // of the input being handled
 	urgent bool      // something has happened that should not wait for a tick
 }
@@ -99,6 +101,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Report:
 		c.report(from, m)
+	case *wire.Copied:
+		c.standby.confirm(link, m.Round)
 	case *wire.Goodbye:
 		c.roster.Left(now, from)
 	case *wire.Lookup:
@@ -194,10 +198,17 @@ func (c *Coordinator) Stalled(d time.Duration) {
 func (c *Coordinator) Flush(now time.Time) {
 	c.now = now
 	c.absorb()
-	if !c.urgent {
-		return
+	if c.urgent {
+		c.urgent = false
+		c.plan(now)
 	}
-	c.urgent = false
+	if round := c.standby.confirmed(); c.table.Drafts() != 0 && round > c.dispatched && c.roster.Blocked(now) == "" {
+		c.dispatched = round
+		c.table.Dispatch(now, round)
+	}
+}
+
+func (c *Coordinator) plan(now time.Time) {
 	successors := c.successors()
 	situation := lease.Situation{Blocked: c.roster.Blocked(now), Officers: []wire.Addr{c.cfg.Self}}
 	if len(successors) > 0 {

@@ -60,8 +60,15 @@ type standby struct {
 	gathered bool
 	complete bool // no member is yet to report
 
-	sent  Copy
-	links []wire.Link // that have been sent all of it
+	sent    Copy
+	asked   uint64 // the last round that successors were asked to confirm
+	keepers []keeper
+}
+
+// keeper is a successor that has been sent all the accounts.
+type keeper struct {
+	link      wire.Link
+	confirmed uint64
 }
 
 func newStandby(now time.Time, inherited Copy) standby {
@@ -92,31 +99,50 @@ func (c *Coordinator) successors() []*site.Member {
 	return members[:min(len(members), standbys)]
 }
 
-// copyTo sends the accounts in the same breath as the leases that changed them.
+// copyTo brings the successors' copies up to date.
 func (c *Coordinator) copyTo(successors []*site.Member, whole bool) {
 	s := &c.standby
-	update := &wire.Standby{Whole: whole}
+	update := &wire.Standby{Whole: whole, Round: c.table.Drafts()}
 	for _, a := range c.table.Changed() {
 		if s.sent.lacks(a) {
 			update.Accounts = append(update.Accounts, a)
 		}
 	}
-	news := len(update.Accounts) > 0 || whole != s.sent.whole
+	news := len(update.Accounts) > 0 || whole != s.sent.whole || update.Round > s.asked
 	s.sent.Update(update)
+	s.asked = max(s.asked, update.Round)
 
-	var links []wire.Link
-	for _, m := range successors {
-		links = append(links, m.Link)
-		if !slices.Contains(s.links, m.Link) {
-			m.Link.Send(&wire.Standby{Reset: true, Whole: whole, Accounts: s.sent.list()})
+	s.keepers = slices.DeleteFunc(s.keepers, func(k keeper) bool {
+		former := !slices.ContainsFunc(successors, func(m *site.Member) bool { return m.Link == k.link })
+		if former {
+			k.link.Send(&wire.Standby{Reset: true})
 		} else if news {
-			m.Link.Send(update)
+			k.link.Send(update)
+		}
+		return former
+	})
+	for _, m := range successors {
+		if !slices.ContainsFunc(s.keepers, func(k keeper) bool { return k.link == m.Link }) {
+			s.keepers = append(s.keepers, keeper{link: m.Link})
+			m.Link.Send(&wire.Standby{Reset: true, Whole: whole, Accounts: s.sent.list(), Round: update.Round})
 		}
 	}
-	for _, link := range s.links {
-		if !slices.Contains(links, link) {
-			link.Send(&wire.Standby{Reset: true})
+}
+
+func (s *standby) confirm(link wire.Link, round uint64) {
+	for i, k := range s.keepers {
+		if k.link == link {
+			s.keepers[i].confirmed = round
 		}
 	}
-	s.links = links
+}
+
+// confirmed returns the last round that every successor has. All are needed: if
+// the site splits, whichever of them is with the majority will lead it.
+func (s *standby) confirmed() uint64 {
+	round := s.asked
+	for _, k := range s.keepers {
+		round = min(round, k.confirmed)
+	}
+	return round
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	minPatience = 1500 * time.Millisecond
-	maxPatience = time.Minute
+	maxPatience = 30 * time.Second
 	// maxFruitless is how often in a row a run that has begun is resumed in vain.
 	maxFruitless = 2
 	resumePause  = 50 * time.Millisecond
@@ -33,10 +33,10 @@ type body struct {
 	job     Job
 	ctx     context.Context //nolint:containedctx // io.Reader has no room for it.
 
-	offset, left int64
-	received     int64
-	abandoned    int64 // what the origin may have sent of responses that were broken off
-	fruitless    int
+	offset, left      int64
+	received          int64
+	abandoned         int64 // what the origin may have sent of responses that were broken off
+	fruitless, stalls int   // since the last byte
 
 	response *response // nil between responses
 }
@@ -58,11 +58,13 @@ func (b *body) Read(p []byte) (int, error) {
 	for {
 		n, err := b.readOnce(p[:min(int64(len(p)), b.left)])
 		if n > 0 {
-			b.offset, b.left, b.received, b.fruitless = b.offset+int64(n), b.left-int64(n), b.received+int64(n), 0
+			b.offset, b.left, b.received = b.offset+int64(n), b.left-int64(n), b.received+int64(n)
+			b.fruitless, b.stalls = 0, 0
 			return n, nil
 		}
 		why := problem.From(err)
-		if b.fruitless++; b.ctx.Err() != nil || b.received == 0 || why.Kind != problem.Unavailable || b.fruitless > maxFruitless {
+		// A second stall goes to the coordinator, which may have other sites to turn to.
+		if b.fruitless++; b.stalls > 1 || b.ctx.Err() != nil || b.received == 0 || why.Kind != problem.Unavailable || b.fruitless > maxFruitless {
 			return 0, err
 		}
 		time.Sleep(resumePause * time.Duration(b.fruitless-1))
@@ -96,8 +98,12 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	}
 	b.hangUp()
 	if stalled {
-		b.fetcher.patience.set(2 * r.limit)
-		return 0, problem.New(problem.Unavailable, "the origin sent nothing for %s", r.limit.Round(100*time.Millisecond))
+		if b.stalls++; b.stalls > 1 || b.received == 0 {
+			b.fetcher.patience.set(2 * r.limit)
+		}
+	}
+	if stalled || (b.ctx.Err() != nil && (b.stalls > 0 || time.Since(began) > minPatience)) {
+		return 0, errSilent
 	}
 	return 0, err
 }

@@ -39,6 +39,10 @@ type Fetcher struct {
 // New returns a fetcher.
 func New(origin Origin) *Fetcher { return &Fetcher{origin: origin} }
 
+// errSilent says that the origin stalled. It is reported even if the lease was
+// revoked first, since that is why the lease was late.
+var errSilent = problem.New(problem.Unavailable, "the origin has stopped sending")
+
 var chunks = sync.Pool{New: func() any { return new([wire.MaxData]byte) }}
 
 // Run works a job until it is done, it fails or ctx ends.
@@ -51,7 +55,8 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	} else {
 		err = f.copyRun(ctx, job, &ret)
 	}
-	if ret.Elapsed = time.Since(began); ctx.Err() == nil {
+	ret.Elapsed = time.Since(began)
+	if ctx.Err() == nil || errors.Is(err, errSilent) {
 		ret.Problem = problem.From(err)
 	}
 	return ret

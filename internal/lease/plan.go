@@ -12,9 +12,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// strandedWait is how long stranded pieces yield to fresh ones, in case their
-// holder comes back. Longer would leave a hole that stalls the whole-file hash.
-const strandedWait = 2 * time.Second
+const (
+	// strandedWait is how long stranded pieces yield to fresh ones, in case their
+	// holder comes back. Longer would leave a hole that stalls the whole-file hash.
+	strandedWait = 2 * time.Second
+	// returnWait is how long a revoked lease has to come back.
+	returnWait = 2 * time.Second
+	// hungAfter is how long a member that reports may sit on a lease, whatever the cost.
+	hungAfter = time.Minute
+)
 
 // Situation is what the coordinator knows that the table does not.
 type Situation struct {
@@ -30,8 +36,9 @@ type Situation struct {
 type plan struct {
 	*Table
 	Situation
-	now   time.Time
-	needs []*need
+	now     time.Time
+	needs   []*need
+	drafted bool
 }
 
 // need is a wanted file as this round sees it.
@@ -53,7 +60,7 @@ type need struct {
 	pool    *pool
 }
 
-// Plan grants and revokes leases. It returns the files to ask other sites about.
+// Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 	p := &plan{Table: t, Situation: s, now: now}
 	for _, f := range t.Census.Wanted() {
@@ -116,27 +123,32 @@ func (n *need) affords(bytes int64) bool { return n.spent+bytes <= slack(n.Key.S
 // for pieces that cannot be had in any other way.
 func (n *need) affordsLuxury(bytes int64) bool { return n.spent+bytes <= slack(n.Key.Size)/2 }
 
-// review takes back the leases that others would finish sooner.
+// review takes back the leases that others would finish sooner, and gives up on
+// those that a member with a hung disk never returns.
 func (p *plan) review() {
 	for _, n := range p.needs {
 		risked := int64(0)
 		for _, l := range p.leases {
-			if l.Key != n.Key || l.revoked || l.Audit {
+			if l.Key != n.Key || l.round != 0 || !l.revoked.IsZero() || l.Audit {
 				continue
 			}
-			overdue := p.route(l.Site).overdue(p.now, l)
-			if l.Site != "" && (overdue || !p.reachable(l.Site)) {
-				p.revoke(l)
+			late := p.route(l.Site).lateness(p.now, l)
+			if l.Site != "" && (late > 0 || !p.reachable(l.Site)) {
+				p.revoke(p.now, l)
 			}
-			if l.Site != "" || !overdue || l.Count == n.Layout.Pieces() || len(n.tally.Wanters) < 2 {
+			if l.Site != "" || late <= 0 || len(n.tally.Wanters) < 2 {
 				continue
 			}
-			if risked += abandonCost(l); n.affordsLuxury(risked) {
-				p.revoke(l)
+			if risked += abandonCost(l); late > hungAfter || (n.affordsLuxury(risked) && l.Count < n.Layout.Pieces()) {
+				p.revoke(p.now, l)
 				p.fetcher(l.to).bench(p.now)
 			}
 		}
 	}
+	for _, l := range p.leases {
+		l.lapsed = l.lapsed || (!l.revoked.IsZero() && p.now.Sub(l.revoked) > returnWait)
+	}
+	p.writeOff(func(l *lease) bool { return l.lapsed && l.to.Usable() && p.now.Sub(l.revoked) > hungAfter })
 }
 
 // abandonCost bounds the bytes lost by breaking off a lease: a piece, and what
@@ -173,10 +185,14 @@ func (n *need) firstRun(pieces *bitset.BitSet, from uint, limit int) wire.Lease 
 	return wire.Lease{Key: n.Key, First: int(first), Count: count}
 }
 
-// grant sends a lease, and charges the slack for what the origin has sent before.
+// grant drafts a lease, and charges the slack for what the origin has sent before.
 func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
 	w.ID = wire.LeaseID(p.Rand.Uint64())
 	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w.Site).epoch}
+	if !p.drafted {
+		p.drafted, p.round = true, p.round+1
+	}
+	l.round = p.round
 	pieces := run(n.File, w.First, w.Count)
 	n.lacking.InPlaceDifference(pieces)
 	n.hoarded.InPlaceDifference(pieces)
@@ -186,5 +202,4 @@ func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
 	}
 	p.fetcher(to)
 	p.add(l)
-	p.Send(to.Addr, &w)
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -48,7 +49,7 @@ func newRoute() *route { return &route{slots: minSlots} }
 // observe learns from a lease that went well, and reports whether it was much
 // slower than the route's others.
 func (r *route) observe(now time.Time, l *lease, ret wire.Return) (slow bool) {
-	if ret.Bytes < l.Key.Layout().PieceLength && !l.revoked {
+	if ret.Bytes < l.Key.Layout().PieceLength && l.revoked.IsZero() {
 		return false // A scrap measures latency, not rate.
 	}
 	rate := float64(ret.Bytes) / max(ret.Elapsed, time.Millisecond).Seconds()
@@ -97,9 +98,11 @@ func (r *route) idle() {
 	r.slots, r.before.slots, r.restUntil = minSlots, 0, time.Time{}
 }
 
-// overdue reports whether a lease has taken far longer than the route's usual.
-func (r *route) overdue(now time.Time, l *lease) bool {
-	return r.rate > 0 && now.Sub(l.granted).Seconds() > 1+3*float64(l.Bytes())/r.rate
+// lateness returns by how much a lease has overrun three times the route's usual.
+func (r *route) lateness(now time.Time, l *lease) time.Duration {
+	const crawl = 64 << 10 // bytes a second, taken until a rate is known
+	usual := float64(l.Bytes()) / cmp.Or(r.rate, crawl)
+	return now.Sub(l.granted) - time.Second - time.Duration(3*usual*float64(time.Second))
 }
 
 // burst is how far an import route may run ahead of its rate.

@@ -48,6 +48,8 @@ type Table struct {
 	spread time.Duration
 	// touched are the keys whose accounts changed other than through the census.
 	touched []source.Key
+	// round numbers the plans that have granted something.
+	round uint64
 }
 
 // lease is a granted lease. Unless it has lapsed, no other covers its pieces.
@@ -58,7 +60,9 @@ type lease struct {
 	granted time.Time
 	epoch   int   // of its route's trial when it was granted
 	charged int64 // slack paid in advance
-	revoked bool
+	// round is set while the lease is a draft, which its holder has not been sent.
+	round   uint64
+	revoked time.Time // zero until it is asked back
 	// lapsed is set once its holder has gone silent, maybe with the pieces.
 	lapsed bool
 }
@@ -82,7 +86,9 @@ func (t *Table) Idle() bool { return t.count(fromOrigin) < t.origin.slots }
 // whose returns are waiting to be read do not look overdue.
 func (t *Table) Stalled(d time.Duration) {
 	for _, l := range t.leases {
-		l.granted = l.granted.Add(d)
+		if l.granted = l.granted.Add(d); !l.revoked.IsZero() {
+			l.revoked = l.revoked.Add(d)
+		}
 	}
 }
 
@@ -114,11 +120,36 @@ func (t *Table) Adopt(now time.Time, m *census.Member, working []wire.Lease) {
 
 // Lapse gives up waiting for a member that has gone silent.
 func (t *Table) Lapse(now time.Time, m *census.Member) {
-	for _, l := range t.leases {
-		if l.to == m && !l.lapsed {
+	for _, l := range slices.Clone(t.leases) {
+		switch {
+		case l.to != m || l.lapsed:
+		case l.round != 0:
+			t.Return(now, m, wire.Return{ID: l.ID})
+		default:
+			t.revoke(now, l)
 			l.lapsed = true
-			t.revoke(l)
 			t.fetcher(m).bench(now)
+		}
+	}
+}
+
+// Drafts returns the latest round that has leases waiting to be sent, or zero.
+func (t *Table) Drafts() uint64 {
+	if slices.ContainsFunc(t.leases, func(l *lease) bool { return l.round != 0 }) {
+		return t.round
+	}
+	return 0
+}
+
+// Dispatch sends the leases drafted up to a round. Call it only once every
+// successor has that round's accounts: then no byte leaves the origin that the
+// next coordinator does not know of, even if this one has been cut off and does
+// not know it yet.
+func (t *Table) Dispatch(now time.Time, round uint64) {
+	for _, l := range t.leases {
+		if l.round != 0 && l.round <= round {
+			l.round, l.granted = 0, now
+			t.Send(l.to.Addr, new(l.Lease))
 		}
 	}
 }
@@ -204,9 +235,9 @@ func (t *Table) find(m *census.Member, id wire.LeaseID) *lease {
 	return nil
 }
 
-func (t *Table) revoke(l *lease) {
-	if !l.revoked {
-		l.revoked = true
+func (t *Table) revoke(now time.Time, l *lease) {
+	if l.revoked.IsZero() {
+		l.revoked = now
 		t.Send(l.to.Addr, &wire.Revoke{ID: l.ID})
 	}
 }

@@ -231,7 +231,9 @@ func (m *Member) obey(msg wire.Message) {
 			m.cfg.Kept(msg)
 		}
 	case *wire.Standby:
-		m.standby.Update(msg)
+		if m.standby.Update(msg); msg.Round != 0 {
+			m.reporter.session.Send(&wire.Copied{Round: msg.Round})
+		}
 	case *wire.Lookup:
 		m.host.Lookup(msg)
 	case *wire.Recall:

@@ -44,6 +44,9 @@ type Config struct {
 	// These define dead; see site.Config. Zero means the default.
 	DeadAfter, SplitWait, RestartGrace time.Duration
 	Log                                *slog.Logger
+	// Pulse, if set, is called whenever the node wakes to look at the time: often
+	// under load, seldom when idle. It must not block.
+	Pulse func(now time.Time)
 }
 
 // leaveTime is how long goodbyes get to leave the machine.
@@ -140,7 +143,12 @@ func (n *Node) Run(ctx context.Context) error {
 	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
 		n.loop.work(func() { n.janitor.patrol(n.loop.ctx) })
 	}
-	n.loop.run(ctx, func(now time.Time) { watcher.observe(now, n.member) })
+	n.loop.run(ctx, func(now time.Time) {
+		watcher.observe(now, n.member)
+		if n.cfg.Pulse != nil {
+			n.cfg.Pulse(now)
+		}
+	})
 	n.member.Leave()
 	if n.cfg.Listen.IsValid() {
 		time.Sleep(leaveTime)

@@ -140,8 +140,8 @@ func (r *Roster) Blocked(now time.Time) string {
 	case !r.majority():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
 			"this side waits for them, or for --split-wait to pass", r.present, r.electorate())
-	case !r.settled || now.Before(r.holdUntil):
-		return "a new coordinator is gathering the site"
+	case !r.settled || now.Before(r.holdUntil) || !r.heardLately(now):
+		return "the coordinator is gathering the site"
 	default:
 		return ""
 	}
@@ -159,12 +159,28 @@ func (r *Roster) electorate() int {
 }
 
 // majority gives a tie to the coordinator that the site had before it split.
-func (r *Roster) majority() bool {
-	if 2*r.present > len(r.members)+len(r.unmet) {
+func (r *Roster) majority() bool { return r.enough(r.present) }
+
+func (r *Roster) enough(count int) bool {
+	if 2*count > len(r.members)+len(r.unmet) {
 		return true
 	}
 	n := r.electorate()
-	return 2*r.present > n || (2*r.present == n && r.settled)
+	return 2*count > n || (2*count == n && r.settled)
+}
+
+// heardLately holds the majority to a shorter silence than its members. Those cut
+// off together fall silent up to an interval apart, and by the time a successor is
+// replaced for its silence, the rest must have stopped counting.
+func (r *Roster) heardLately(now time.Time) bool {
+	every := interval(r.present)
+	since, count := now.Add(every+100*time.Millisecond-silence(every)), 0
+	for _, m := range r.members {
+		if m.presence == Present && m.heard.After(since) {
+			count++
+		}
+	}
+	return r.enough(count)
 }
 
 func (r *Roster) standing() *wire.Standing {

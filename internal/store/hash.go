@@ -103,7 +103,7 @@ func (p *prover) proof(layout manifest.Layout, piece int) proof {
 // eachPiece calls do for every piece, on all cores, until one call fails.
 func eachPiece(ctx context.Context, layout manifest.Layout, do func(piece int) error) error {
 	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(runtime.NumCPU())
 	for piece := 0; piece < layout.Pieces() && running.Err() == nil; piece++ {
 		group.Go(func() error { return do(piece) })
 	}

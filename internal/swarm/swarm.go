@@ -180,8 +180,10 @@ func (s *Swarm) Shared(key source.Key) bool {
 // Neighbours returns how many links the swarm has.
 func (s *Swarm) Neighbours() int { return len(s.neighbours) }
 
-// Busy reports whether the swarm has deadlines to watch.
-func (s *Swarm) Busy() bool { return slices.ContainsFunc(s.order, (*file).wants) }
+// Busy reports whether the swarm is trading, or would like to be.
+func (s *Swarm) Busy() bool {
+	return slices.ContainsFunc(s.order, func(f *file) bool { return f.wants() || len(f.views) > 0 })
+}
 
 // Tick acts on whatever has taken too long.
 func (s *Swarm) Tick() {

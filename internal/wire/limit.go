@@ -19,7 +19,7 @@ func limit(frame byte) int {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
-	case Hello, Standing, Relay, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Withdraw, Recall,
+	case Hello, Standing, Relay, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall,
 		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint:
 		return SmallMessage
 	case Enrol, Beat, Have:

@@ -177,6 +177,13 @@ type Standby struct {
 	// Whole is set if the copy covers every member of the roster.
 	Whole    bool      `cbor:"2,keyasint,omitzero"`
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
+	// Round, if set, asks for a Copied. Leases are waiting for it.
+	Round uint64 `cbor:"4,keyasint,omitzero"`
+}
+
+// Copied confirms a Standby.
+type Copied struct {
+	Round uint64 `cbor:"1,keyasint"`
 }
 
 // Account is what a file has cost the origin. An empty one is closed.

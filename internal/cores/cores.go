@@ -1,0 +1,67 @@
+// Package cores keeps a daemon on as few cores as its work needs.
+//
+// Go wakes a spare thread whenever a goroutine becomes runnable and a core is
+// free. A node at a moderate rate does little between two messages, and on a
+// large machine those wake-ups cost more than its hashing does.
+package cores
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// window is the least time over which use is measured.
+	window = 80 * time.Millisecond
+	// Cores are added when more than busy of them are in use, and halved when less
+	// than slack of them have been for calm.
+	busy  = 0.5
+	slack = 0.15
+	calm  = 2 * time.Second
+)
+
+// Governor sets GOMAXPROCS, up to what it was at the start.
+type Governor struct {
+	most, now int
+	measured  time.Time
+	used      time.Duration
+	needed    time.Time // when the cores were last more than slack
+}
+
+// NewGovernor takes charge of the process's GOMAXPROCS.
+func NewGovernor() *Governor {
+	g := &Governor{most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
+	g.used = used()
+	return g
+}
+
+// Adjust fits the cores to the use since the last call. Call it often under load.
+func (g *Governor) Adjust(now time.Time) {
+	elapsed := now.Sub(g.measured)
+	if elapsed < window || g.most == 1 {
+		return
+	}
+	total := used()
+	share := float64(total-g.used) / float64(elapsed) / float64(g.now)
+	g.measured, g.used = now, total
+	next := g.now
+	switch {
+	case share > busy:
+		next, g.needed = min(4*g.now, g.most), now
+	case share > slack:
+		g.needed = now
+	case now.Sub(g.needed) > calm:
+		next, g.needed = max(g.now/2, 1), now
+	}
+	if next != g.now {
+		g.now = next
+		runtime.GOMAXPROCS(next)
+	}
+}
+
+func used() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
