@@ -13,6 +13,9 @@ const (
 	// for a file and has fewer than enough in all.
 	minDialled = 4
 	enough     = 8
+	// One that has fallen behind by wellAhead pieces looks until it has plenty.
+	plenty    = 16
+	wellAhead = 8
 	// maxNeighbours is a hard bound, far above what introductions lead to.
 	maxNeighbours = 128
 
@@ -148,16 +151,27 @@ func (s *Swarm) lonely(f *file, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	return len(dialled) < minDialled && len(all) < enough
+	return (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && f.behind())
+}
+
+// behind reports whether most neighbours are well ahead. Either this node's link
+// is full, and more neighbours cost little, or theirs are, and more will help.
+func (f *file) behind() bool {
+	ahead := 0
+	for _, v := range f.views {
+		if f.held != nil && v.has != nil && v.has.DifferenceCardinality(f.held) >= wellAhead {
+			ahead++
+		}
+	}
+	return 2*ahead > len(f.views)
 }
 
 // widen opens another link to a neighbour that has much to give, while there are
 // few others. A link is served by one core at each end.
 func (s *Swarm) widen(v *view) {
-	const worthwhile = 16 // pieces
 	f := v.file
 	if len(s.neighbours) < minDialled && !v.neighbour.foreign && f.wants() && f.held != nil &&
-		v.has.DifferenceCardinality(f.held) >= worthwhile {
+		v.has.DifferenceCardinality(f.held) >= 2*wellAhead {
 		s.dial(v.neighbour.link.Peer(), s.Site)
 	}
 }

@@ -31,7 +31,7 @@ func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
 	if f.hastened && s.sound(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {
 		return 0, false, true
 	}
-	var buffer [2 * enough][]uint64
+	var buffer [2 * plenty][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {
 		if o.has != nil && o.neighbour.link.Peer() != n.link.Peer() && s.sound(o.neighbour) && !f.repair.guided {
