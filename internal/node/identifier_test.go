@@ -1,0 +1,89 @@
+package node_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+var bare = hub.BareFile{Path: "w.bin", Size: 2 * mib}
+
+func (s *testSite) bareContent() (url string, data []byte) {
+	sum := s.hub.BareVersions(bare.Path)[0].Files[0].SHA256
+	return s.hub.BareURL(siteName, bare.Path), must(io.ReadAll(s.hub.Open(sum)))
+}
+
+// addModel adds the model's files as a folder, and returns the release's identifier.
+func (n *testNode) addModel(files ...hub.File) manifest.Hash {
+	var additions []node.Addition
+	for _, f := range files {
+		data, _ := n.site.content(f.Path)
+		additions = append(additions, node.Addition{Path: f.Path, File: n.write("added", data)})
+	}
+	return must(n.Add(n.site.t.Context(), additions, true))
+}
+
+func TestAddedFilesServeTheSameSwarm(t *testing.T) {
+	t.Parallel()
+	content := repo(weights, config)
+	content.Bare = []hub.BareFile{bare}
+	s := startSite(t, content, 3)
+	s.nodes[1].addModel(weights, config)
+	url, data := s.bareContent()
+	id := must(s.nodes[1].Add(t.Context(), []node.Addition{{Path: bare.Path, File: s.nodes[1].write("w", data), URL: url}}, false))
+	probed := s.hub.Sent(siteName)
+
+	pullTogether(s.nodes, model, 2)
+	if got := pullTogether(s.nodes, url, 1).ids[bare.Path]; got != id {
+		t.Errorf("added as %s, pulled as %s", id, got)
+	}
+	if sent := s.hub.Sent(siteName) - probed; sent > 16 { // A lookup tries one byte of a range.
+		t.Errorf("the origin sent %d bytes of files that the site had", sent)
+	}
+}
+
+func TestPullByIdentifier(t *testing.T) {
+	t.Parallel()
+	empty := hub.File{Path: "sub/empty", Plain: true}
+	s := startSite(t, repo(weights, config, empty), 4)
+	byName := s.nodes[1].pull(model, 3)
+	// Another machine names the release, so that only the pull is in this site's memory.
+	release := startSite(t, repo(weights, config, empty), 1).nodes[0].addModel(weights, config, empty)
+	must(s.hub.Inject(hub.Fault{Kind: hub.Outage}))
+
+	for path, id := range byName.ids {
+		for _, sum := range s.nodes[2].pull(id.String(), 1).sums {
+			if sum != byName.sums[path] {
+				t.Errorf("the identifier of %s gave another file", path)
+			}
+		}
+	}
+	s.nodes[3].pull(release.String(), 3)
+	if _, err := s.nodes[3].tryPull(t.Context(), manifest.Hash{1}.String(), ""); !problem.Is(err, problem.FileNotFound) {
+		t.Errorf("an unknown identifier gave %v", err)
+	}
+}
+
+// With no digest from the origin, nothing says which of two copies is right, so
+// neither may be reported complete once both are known.
+func TestTwoIdentifiersForOneURLAreALoudError(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, hub.Config{Bare: []hub.BareFile{bare}}, 4)
+	url, data := s.bareContent()
+	s.nodes[1].pull(url, 1)
+	data[mib] ^= 1
+	must(s.nodes[2].Add(t.Context(), []node.Addition{{Path: bare.Path, File: s.nodes[2].write("w", data), URL: url}}, false))
+
+	for _, n := range []*testNode{s.nodes[2], s.nodes[1], s.nodes[3]} {
+		_, err := n.tryPull(t.Context(), url, "")
+		if !problem.Is(err, problem.Corrupt) || !strings.Contains(err.Error(), "two identifiers") {
+			t.Errorf("%s pulled with %v, want an error about two identifiers", n.cfg.Listen, err)
+		}
+	}
+	eventually(t, "an idle node warns of it", func() bool { return s.nodes[0].warns("two identifiers") })
+}
