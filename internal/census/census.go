@@ -14,8 +14,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// maxHoldings bounds what one member can make the coordinator remember.
-const maxHoldings = 1 << 18
+// These bound what one member can make the coordinator remember and plan for. A
+// key of forty bytes can name a file of 262,144 pieces.
+const (
+	maxHoldings = 1 << 18
+	maxPieces   = 1 << 24
+	maxWishes   = 1 << 12
+)
 
 // Census covers every member that is not dead.
 type Census struct {
@@ -35,12 +40,14 @@ type Member struct {
 	Neighbours int
 
 	present  bool
-	shunned  bool
+	accused  []wire.Addr
 	holdings map[source.Key]*Holding
+	// pieces and wishes are sums over holdings.
+	pieces, wishes int
 }
 
-// Usable reports whether the member can be counted on to supply or fetch.
-func (m *Member) Usable() bool { return m.present && !m.shunned }
+// Usable reports whether the member can be reached.
+func (m *Member) Usable() bool { return m.present }
 
 // Holding returns what the member has of a file, or nil.
 func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
@@ -52,8 +59,15 @@ type Holding struct {
 	Want   wire.Want
 	ID     manifest.Hash
 
-	file *File
-	held *bitset.BitSet // in state Partial
+	file       *File
+	held       *bitset.BitSet // in state Partial
+	discounted bool           // as of the file's tally
+}
+
+// Usable reports whether the member can be counted on to supply or fetch the file.
+func (h *Holding) Usable() bool {
+	h.file.Tally()
+	return h.Member.present && !h.discounted
 }
 
 // Wants reports whether the member is waiting for the file.
@@ -118,15 +132,6 @@ func (c *Census) SetPresent(m *Member, present bool) {
 	c.touchAll(m)
 }
 
-// SetShunned records whether peers have caught a member sending wrong pieces.
-// What such a member claims to hold counts for nothing.
-func (c *Census) SetShunned(addr wire.Addr, shunned bool) {
-	if m := c.members[addr]; m != nil && m.shunned != shunned {
-		m.shunned = shunned
-		c.touchAll(m)
-	}
-}
-
 // Clear forgets all that a member holds.
 func (c *Census) Clear(m *Member) {
 	for _, h := range m.holdings {
@@ -149,18 +154,21 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 	case report.State == wire.Gone && h != nil:
 		c.remove(h)
 		return nil
-	case report.State == wire.Gone, h == nil && len(m.holdings) == maxHoldings:
+	case report.State == wire.Gone, h == nil && !m.hasRoom(report.Key):
 		return nil
 	case h == nil:
 		h = c.add(m, report.Key)
 	}
 	f := h.file
-	f.wanters -= count(h.Wants())
+	h.countWish(-1)
 	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
+	if h.Wants() && m.wishes == maxWishes {
+		h.Want = wire.Want{} // It is heard when the member next pleads.
+	}
 	if h.State == wire.Partial {
 		h.held = report.Held.Unpack(f.Layout.Pieces())
 	}
-	f.wanters += count(h.Wants())
+	h.countWish(+1)
 	if f.wanters > 0 && !f.listed {
 		f.listed, c.wanted = true, append(c.wanted, f)
 	}
@@ -175,13 +183,15 @@ func (c *Census) add(m *Member, key source.Key) *Holding {
 		c.files[key] = f
 	}
 	h := &Holding{Member: m, file: f}
+	m.pieces += f.Layout.Pieces()
 	m.holdings[key], f.Holdings = h, append(f.Holdings, h)
 	return h
 }
 
 func (c *Census) remove(h *Holding) {
 	f := h.file
-	f.wanters -= count(h.Wants())
+	h.countWish(-1)
+	h.Member.pieces -= f.Layout.Pieces()
 	f.Holdings = slices.DeleteFunc(f.Holdings, func(other *Holding) bool { return other == h })
 	delete(h.Member.holdings, f.Key)
 	if len(f.Holdings) == 0 {
@@ -201,9 +211,13 @@ func (c *Census) touchAll(m *Member) {
 	}
 }
 
-func count(b bool) int {
-	if b {
-		return 1
+func (m *Member) hasRoom(key source.Key) bool {
+	return len(m.holdings) < maxHoldings && m.pieces+key.Layout().Pieces() <= maxPieces
+}
+
+func (h *Holding) countWish(delta int) {
+	if h.Wants() {
+		h.file.wanters += delta
+		h.Member.wishes += delta
 	}
-	return 0
 }

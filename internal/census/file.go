@@ -57,6 +57,7 @@ func (f *File) Bytes(pieces *bitset.BitSet) int64 {
 func (f *File) Tally() *Tally {
 	if f.tally == nil {
 		f.tally = &Tally{Once: f.None(), Twice: f.None(), Paid: f.None()}
+		f.discount()
 		for _, h := range f.Holdings {
 			f.tally.add(h)
 		}
@@ -65,7 +66,7 @@ func (f *File) Tally() *Tally {
 }
 
 func (t *Tally) add(h *Holding) {
-	if h.Member.shunned {
+	if h.discounted {
 		return
 	}
 	if !h.Member.present {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/census"
 	"github.com/kettle-swarm/kettle/internal/remote"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -17,7 +18,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Recall:
 		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
-		c.desk.Remembered(now, m)
+		c.desk.Remembered(now, link.Peer(), m)
 	case *wire.Standing:
 		if polled != nil {
 			polled.Redirect(now, m)
@@ -44,11 +45,13 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.Bulletin {
 		b.Successors = append(b.Successors, m.Addr)
 	}
 	blocked := c.roster.Blocked(c.now) != ""
+	answered := map[*census.File]bool{}
 	for _, key := range poll.Keys {
 		f := c.census.File(key)
-		if f == nil {
+		if f == nil || answered[f] {
 			continue
 		}
+		answered[f] = true
 		c.prove(f)
 		fetching, pooling := c.table.Fetching(c.now, f)
 		b.Files = append(b.Files, wire.Stock{

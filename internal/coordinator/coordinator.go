@@ -38,7 +38,7 @@ type Coordinator struct {
 	desk    *lookup.Desk
 	mesh    mesh
 	standby standby
-	trust   trust
+	alarms  []string // of source keys with two identifiers
 
 	dispatched uint64 // the last round of leases sent
 
@@ -50,7 +50,7 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *site.Roster, inherited Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, roster: roster, census: census.New(), sites: remote.New(cfg.Dialer, cfg.Remotes),
-		mesh: newMesh(), standby: newStandby(now, inherited), trust: newTrust(), now: now,
+		mesh: newMesh(), standby: newStandby(now, inherited), now: now,
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, WANRate: cfg.WANRate, Rand: cfg.Rand, Send: c.Send,
@@ -102,7 +102,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Report:
 		c.report(from, m)
 	case *wire.Copied:
-		c.standby.confirm(link, m.Round)
+		c.standby.confirm(now, link, m.Round)
 	case *wire.Goodbye:
 		c.roster.Left(now, from)
 	case *wire.Lookup:
@@ -114,7 +114,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Answer:
 		c.desk.Answered(now, from.Addr, m)
 	case *wire.Memory:
-		c.desk.Remembered(now, m)
+		c.desk.Remembered(now, from.Addr, m)
 	}
 }
 
@@ -128,6 +128,7 @@ func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 		c.desk.Forget(m.Addr)
 		c.mesh.forget(m)
 	}
+	c.census.Accuse(m, r.Shunned)
 	var met []*census.Member
 	for _, h := range r.Holdings {
 		old := m.Holding(h.Key)
@@ -142,7 +143,7 @@ func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 				c.Send(m.Addr, &wire.Notice{Key: h.Key, Waiting: waiting})
 			}
 		}
-		c.checkIdentifier(f, h)
+		c.checkIdentifier(m.Addr, f, h)
 		met = c.introduce(m, f, h, met)
 	}
 	if first {
@@ -152,7 +153,6 @@ func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 		c.table.Return(c.now, m, ret)
 		c.urgent = true
 	}
-	c.accuse(m.Addr, r.Shunned)
 }
 
 // absorb carries the roster's changes into everything that depends on them.
@@ -172,7 +172,6 @@ func (c *Coordinator) absorb() {
 			c.census.Bury(m)
 			c.desk.Forget(m.Addr)
 			c.mesh.forget(m)
-			c.accuse(m.Addr, nil)
 		}
 	}
 }
@@ -182,7 +181,8 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.now, c.urgent = now, true
 	c.desk.Tick(now)
 	c.ripen()
-	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.trust.warnings)
+	c.standby.passOverDeaf(now, c.table.Drafts() != 0)
+	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.alarms)
 	if blocked := c.roster.Blocked(now); blocked != "" && c.standby.overdue(now) {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
 	}

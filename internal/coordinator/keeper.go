@@ -31,8 +31,8 @@ func (c *Coordinator) keeps(m *census.Member, key source.Key) bool {
 	return !slices.ContainsFunc(c.census.File(key).Holdings, func(h *census.Holding) bool {
 		sealed := h.State == wire.Sealed
 		if sealed != (own.State == wire.Sealed) {
-			return sealed && h.Member.Usable()
+			return sealed && h.Usable()
 		}
-		return h.Member.Usable() && evict.Rank(h.Member.Rank, key) < rank
+		return h.Usable() && evict.Rank(h.Member.Rank, key) < rank
 	})
 }

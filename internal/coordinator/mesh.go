@@ -93,7 +93,8 @@ func (c *Coordinator) introduce(m *census.Member, f *census.File, h wire.Holding
 	}
 	var peers []wire.Addr
 	suits := func(other *census.Member) bool {
-		return other != m && other.Usable() && other.Holding(f.Key) != nil && !slices.Contains(peers, other.Addr)
+		h := other.Holding(f.Key)
+		return other != m && h != nil && h.Usable() && !slices.Contains(peers, other.Addr)
 	}
 	for _, other := range met {
 		if len(peers) < introductions && suits(other) {
@@ -131,9 +132,9 @@ func (c *Coordinator) rescue(m *census.Member, f *census.File) {
 	}
 	other := c.draw(f, func(h *census.Holding) bool {
 		if own.State == wire.Doubted {
-			return h.Member.Usable() && h.State == wire.Sealed
+			return h.Usable() && h.State == wire.Sealed
 		}
-		return h.Member.Usable() && h.Held().IntersectionCardinality(needed) > 0
+		return h.Usable() && h.Held().IntersectionCardinality(needed) > 0
 	})
 	if other != nil {
 		s.rescues++

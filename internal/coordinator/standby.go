@@ -16,6 +16,9 @@ const (
 	// copyLife is how long a successor may take to gather its site before its
 	// copy is too old to say what absent members hold.
 	copyLife = 10 * time.Second
+	// confirmWait is how long a successor may hold up the site's leases. It is
+	// longer than a cut-off one takes to fall silent.
+	confirmWait = 3 * time.Second
 	// maxAccounts bounds what a coordinator can make a successor remember.
 	maxAccounts = 1 << 18
 )
@@ -63,12 +66,15 @@ type standby struct {
 	sent    Copy
 	asked   uint64 // the last round that successors were asked to confirm
 	keepers []keeper
+	// deaf are the sessions that go on reporting and confirm nothing.
+	deaf []wire.Link
 }
 
 // keeper is a successor that has been sent all the accounts.
 type keeper struct {
 	link      wire.Link
 	confirmed uint64
+	current   time.Time // when it last confirmed a round, or had none to confirm
 }
 
 func newStandby(now time.Time, inherited Copy) standby {
@@ -95,8 +101,24 @@ func (c *Coordinator) blind(blocked bool) bool {
 }
 
 func (c *Coordinator) successors() []*site.Member {
-	members := slices.DeleteFunc(c.roster.Present(standbys+1), func(m *site.Member) bool { return m.Addr == c.cfg.Self })
+	s := &c.standby
+	s.deaf = slices.DeleteFunc(s.deaf, func(link wire.Link) bool { return c.roster.Sender(link) == nil })
+	members := slices.DeleteFunc(c.roster.Present(standbys+1+len(s.deaf)), func(m *site.Member) bool {
+		return m.Addr == c.cfg.Self || slices.Contains(s.deaf, m.Link)
+	})
 	return members[:min(len(members), standbys)]
+}
+
+// passOverDeaf gives up on the successors that hear nothing of what they are sent,
+// while what they send still arrives.
+func (s *standby) passOverDeaf(now time.Time, waiting bool) {
+	for i, k := range s.keepers {
+		if !waiting || k.confirmed >= s.asked {
+			s.keepers[i].current = now
+		} else if now.Sub(k.current) > confirmWait && !slices.Contains(s.deaf, k.link) {
+			s.deaf = append(s.deaf, k.link)
+		}
+	}
 }
 
 // copyTo brings the successors' copies up to date.
@@ -123,16 +145,17 @@ func (c *Coordinator) copyTo(successors []*site.Member, whole bool) {
 	})
 	for _, m := range successors {
 		if !slices.ContainsFunc(s.keepers, func(k keeper) bool { return k.link == m.Link }) {
-			s.keepers = append(s.keepers, keeper{link: m.Link})
+			s.keepers = append(s.keepers, keeper{link: m.Link, current: c.now})
 			m.Link.Send(&wire.Standby{Reset: true, Whole: whole, Accounts: s.sent.list(), Round: update.Round})
 		}
 	}
 }
 
-func (s *standby) confirm(link wire.Link, round uint64) {
+func (s *standby) confirm(now time.Time, link wire.Link, round uint64) {
+	s.deaf = slices.DeleteFunc(s.deaf, func(other wire.Link) bool { return other == link })
 	for i, k := range s.keepers {
-		if k.link == link {
-			s.keepers[i].confirmed = round
+		if k.link == link && round > k.confirmed {
+			s.keepers[i].confirmed, s.keepers[i].current = round, now
 		}
 	}
 }

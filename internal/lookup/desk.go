@@ -28,8 +28,11 @@ const (
 	// recallAfter is how long the origin may fail before memory stands in.
 	recallAfter = 3 * time.Second
 	maxBackoff  = 2 * time.Second
-	// maxQuestions bounds what members can make the coordinator remember.
+	// These bound what members can make the coordinator remember: questions in
+	// all, those that one member waits on, and the memory of the answers kept.
 	maxQuestions = 1 << 12
+	maxEach      = maxQuestions / 8
+	maxKept      = 64 << 20
 )
 
 // Site is how a desk reaches the members and the other sites.
@@ -64,6 +67,7 @@ type inquiry struct {
 	nextRecall time.Time
 
 	answer   *wire.Answer
+	weight   int // of answer
 	answered time.Time
 	fresh    time.Duration
 	told     map[wire.Addr]bool
@@ -85,7 +89,7 @@ func (d *Desk) find(q wire.Question) *inquiry {
 func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
 	in := d.find(q)
 	if in == nil {
-		if len(d.inquiries) == maxQuestions {
+		if !d.makeRoom(from) {
 			d.site.Send(from, &wire.Answer{Question: q, Problem: problem.New(problem.Invalid,
 				"the site has too many different lookups under way; try again in a minute")})
 			return
@@ -109,6 +113,23 @@ func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
 		d.site.Send(from, &wire.Answer{Question: q, Problem: in.problem})
 	}
 	d.pursue(now, in)
+}
+
+// makeRoom reports whether a member may open another question, and if need be
+// forgets one that nobody waits on.
+func (d *Desk) makeRoom(from wire.Addr) bool {
+	own, idle := 0, -1
+	for i, in := range slices.Backward(d.inquiries) {
+		if len(in.waiting) == 0 {
+			idle = i
+		} else if in.waiting[0] == from {
+			own++
+		}
+	}
+	if len(d.inquiries) == maxQuestions && idle >= 0 {
+		d.inquiries = slices.Delete(d.inquiries, idle, idle+1)
+	}
+	return own < maxEach && len(d.inquiries) < maxQuestions
 }
 
 // Withdraw takes a member off one question.
@@ -223,6 +244,9 @@ func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 // target is gone, that is the answer unless a public listing turns up: the hub
 // says the same of a private repository to a token that it has revoked.
 func (d *Desk) recallFor(now time.Time, in *inquiry, gone *problem.Error) {
+	if len(d.recalls) >= 2*maxQuestions {
+		return
+	}
 	in.recalling = true
 	d.recall(now, in.Question, true, func(now time.Time, l *source.Listing, everyone bool) {
 		in.recalling, in.nextRecall = false, now.Add(recallTimeout)
@@ -260,6 +284,21 @@ func (d *Desk) conclude(now time.Time, in *inquiry, answer *wire.Answer) {
 	in.waiting, in.agents, in.nextRecall = nil, nil, time.Time{}
 	if in.problem == nil {
 		in.nextTry = time.Time{}
+	}
+	d.keep(in)
+}
+
+// keep makes room for a question's answer by forgetting older ones.
+func (d *Desk) keep(latest *inquiry) {
+	latest.weight = wire.Weight(latest.answer)
+	kept := latest.weight
+	for _, in := range slices.Backward(d.inquiries) {
+		if in == latest {
+			continue
+		}
+		if kept += in.weight; kept > maxKept {
+			in.answer, in.weight = nil, 0
+		}
 	}
 }
 

@@ -16,9 +16,11 @@ const recallTimeout = time.Second
 type recall struct {
 	question wire.Question
 	pending  int
+	replied  map[wire.Addr]bool
 	everyone bool
 	deadline time.Time
 	newest   *source.Listing
+	match    source.Match // of newest, if the question is an identifier
 	done     func(now time.Time, l *source.Listing, everyone bool)
 }
 
@@ -32,7 +34,7 @@ func (d *Desk) Recall(now time.Time, q wire.Question, reply func(*wire.Memory)) 
 }
 
 func (d *Desk) recall(now time.Time, q wire.Question, abroad bool, done func(time.Time, *source.Listing, bool)) {
-	r := &recall{question: q, deadline: now.Add(recallTimeout), done: done}
+	r := &recall{question: q, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
 	if abroad {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
@@ -41,28 +43,37 @@ func (d *Desk) recall(now time.Time, q wire.Question, abroad bool, done func(tim
 }
 
 // Remembered takes one reply to a recall.
-func (d *Desk) Remembered(now time.Time, m *wire.Memory) {
+func (d *Desk) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
 	counted := false
 	for _, r := range d.recalls {
-		if r.question != m.Question {
+		if r.question != m.Question || r.replied[from] {
 			continue
 		}
-		if m.Listing != nil && (r.newest == nil || m.Listing.Taken.After(r.newest.Taken)) {
-			r.newest = m.Listing
+		if m.Listing != nil {
+			r.consider(m.Listing)
 		}
 		if !counted && r.pending > 0 {
-			r.pending, counted = r.pending-1, true
+			r.pending, r.replied[from], counted = r.pending-1, true, true
 		}
 	}
 	d.tickRecalls(now)
 }
 
+func (r *recall) consider(l *source.Listing) {
+	if id := r.question.Target.ID; !id.IsZero() {
+		if match := l.Match(id); match > r.match {
+			r.newest, r.match = l, match
+		}
+	} else if r.newest == nil || l.Taken.After(r.newest.Taken) {
+		r.newest = l
+	}
+}
+
 func (d *Desk) tickRecalls(now time.Time) {
 	var over []*recall
 	d.recalls = slices.DeleteFunc(d.recalls, func(r *recall) bool {
-		// An identifier has only one meaning, so the first reply will do.
-		found := r.newest != nil && !r.question.Target.ID.IsZero()
-		if found || r.pending == 0 || now.After(r.deadline) {
+		// An identifier has only one meaning, so the first proof will do.
+		if r.match == source.Proven || r.pending == 0 || now.After(r.deadline) {
 			over = append(over, r)
 			return true
 		}

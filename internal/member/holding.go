@@ -29,6 +29,9 @@ type holding struct {
 	used    time.Time
 	waiting string // the coordinator's last notice
 
+	vouch   func() // see Member.Vouch
+	vouchBy time.Time
+
 	changed bool      // since it was last reported
 	pleaded time.Time // when it was last reported lonely or starved
 }
@@ -59,6 +62,7 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 		h.state = wire.Partial
 	}
 	h.want, h.used = want, m.now
+	h.vouch = nil // A new wish needs a new seal.
 	m.touch(h, h.state != wire.Sealed)
 	if want.Any() {
 		m.openFile(h, true)
@@ -101,6 +105,9 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 	}
 	m.touch(h, state != wire.Sealed || h.state != wire.Partial || key.Kind == source.URL)
 	h.state, h.id, h.bits, h.used = state, id, nil, m.now
+	if state != wire.Sealed {
+		h.vouch = nil
+	}
 	h.sealing = h.sealing && !proven
 	if state == wire.Gone {
 		m.closeFile(h)
@@ -193,7 +200,12 @@ func (m *Member) notice(n *wire.Notice) {
 	switch {
 	case h == nil || !h.want.Any():
 	case n.Problem != nil:
+		h.vouch = nil
 		m.host.Failed(n.Key, n.Problem)
+	case !n.Agreed.IsZero():
+		if n.Agreed == h.id {
+			h.vouched()
+		}
 	default:
 		h.waiting = n.Waiting
 	}

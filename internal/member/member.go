@@ -96,7 +96,9 @@ type Member struct {
 // disk, with Stored, before the first Flush.
 func New(now time.Time, cfg Config, host Host) *Member {
 	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
-	m.swarm = swarm.New(swarm.Config{Site: cfg.Site.Name, Host: host, Rand: cfg.Rand, Summon: m.summon, Returned: m.Returned})
+	m.swarm = swarm.New(swarm.Config{
+		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, Summon: m.summon, Returned: m.Returned,
+	})
 	m.swarm.Wake(now, 0)
 	m.election = site.NewElection(now, cfg.Site, host, cfg.Roster)
 	m.remembered = m.election.Digest()
@@ -145,6 +147,7 @@ func (m *Member) tick() {
 		m.office.Tick(m.now)
 	}
 	m.swarm.Tick()
+	m.vouchForOverdue()
 	m.closeIdle()
 	if digest := m.election.Digest(); digest != m.remembered && m.now.Sub(m.rememberedAt) >= rememberPause {
 		m.remembered, m.rememberedAt = digest, m.now
@@ -179,9 +182,12 @@ func (m *Member) Receive(link wire.Link, msg wire.Message) {
 
 // Closed takes the end of any link.
 func (m *Member) Closed(link wire.Link, cause wire.Cause) {
+	if cause == wire.Garbled && link.Peer() != m.cfg.Site.Self {
+		m.swarm.Shun(link.Peer())
+	}
 	switch link.Purpose() {
 	case wire.ForPieces:
-		m.swarm.Closed(link, cause)
+		m.swarm.Closed(link)
 	case wire.ForRemote:
 		if m.office != nil {
 			m.office.ClosedRemote(link, cause)
@@ -261,7 +267,7 @@ func (m *Member) View() View {
 		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
 	}
 	for _, addr := range m.swarm.Shunned() {
-		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data; check its memory and disk")
+		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
 	}
 	return view
 }

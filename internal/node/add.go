@@ -35,7 +35,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		id, ids[f.Path] = record.ID, record.ID
 	}
 	if folder {
-		if id, err = releaseID(listing.Files); err != nil {
+		if id, err = listing.ReleaseID(); err != nil {
 			return id, problem.New(problem.Invalid, "%v", err)
 		}
 	}

@@ -216,3 +216,13 @@ func TestAFalseAccusationDoesNotStopAPull(t *testing.T) {
 	s.nodes[2].pull(model, 1)
 	s.wantOriginBytes(weights.Size)
 }
+
+func TestASuccessorThatConfirmsNothingIsPassedOver(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	successor := s.rogue()
+	successor.deaf = true
+	successor.enrol(&wire.Report{}, ignore)
+	pullTogether(s.nodes, model, 1)
+	s.wantOriginBytes(weights.Size)
+}

@@ -20,6 +20,9 @@ import (
 // downloadPatience is how long an unversioned download may stall. It cannot be resumed.
 const downloadPatience = 30 * time.Second
 
+// maxRecalls bounds the searches that others can queue on this node.
+const maxRecalls = 1 << 10
+
 // librarian deals in listings: it asks for them, looks them up for the site, and
 // remembers them.
 type librarian struct {
@@ -31,13 +34,15 @@ type librarian struct {
 
 	questions map[wire.Question]*question
 	// turns makes a recall see every listing saved before it.
-	turns turns
+	turns   turns
+	recalls int // waiting their turn
 }
 
 // question is the local callers who wait for one answer.
 type question struct {
 	token  string
 	askers []*asker
+	busy   bool            // this node is asking the origin
 	ctx    context.Context //nolint:containedctx // It ends this node's lookups with its last asker.
 	cancel context.CancelFunc
 }
@@ -94,9 +99,10 @@ func (l *librarian) Answered(answer *wire.Answer) {
 // Lookup implements member.Host. A node looks up only what its own callers ask.
 func (l *librarian) Lookup(m *wire.Lookup) {
 	open := l.questions[m.Question]
-	if open == nil {
+	if open == nil || open.busy {
 		return
 	}
+	open.busy = true
 	l.loop.work(func() {
 		var downloaded []store.Record
 		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
@@ -111,6 +117,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 			answer.Listing = &listing
 		}
 		l.loop.post(func() {
+			open.busy = false
 			for _, record := range downloaded {
 				l.shelf.received.Origin += record.Key.Size
 			}
@@ -147,12 +154,19 @@ func (w watched) Read(p []byte) (int, error) {
 
 // Recall implements member.Host.
 func (l *librarian) Recall(q wire.Question) {
+	if l.recalls == maxRecalls {
+		return // The coordinator does not wait long for a reply.
+	}
+	l.recalls++
 	l.turns.take(l.loop, func() {
 		memory := &wire.Memory{Question: q}
 		if listing, ok := l.catalog.Recall(q.Target, q.Credential); ok {
 			memory.Listing = &listing
 		}
-		l.loop.post(func() { l.loop.member.Relay(memory) })
+		l.loop.post(func() {
+			l.recalls--
+			l.loop.member.Relay(memory)
+		})
 	})
 }
 

@@ -50,7 +50,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 			if answer.Problem != nil {
 				return listing, false, answer.Problem
 			}
-			return *answer.Listing, answer.Remembered, checkListing(*answer.Listing)
+			return *answer.Listing, answer.Remembered, checkListing(target, *answer.Listing)
 		case <-ticker.C:
 			var reason string
 			err := n.loop.call(func() {
@@ -70,7 +70,10 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 }
 
 // checkListing repeats the origin client's check, since another node made it.
-func checkListing(l source.Listing) error {
+func checkListing(target source.Target, l source.Listing) error {
+	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
+		return problem.New(problem.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
+	}
 	paths := make([]string, len(l.Files))
 	for i, e := range l.Files {
 		paths[i] = e.Path
@@ -219,7 +222,7 @@ func (p *pull) checkIdentifier(entry source.Entry, record store.Record) error {
 	// Roots that add up to the identifier once go on doing so, as each is confirmed.
 	confirmed := len(p.ids) > 0
 	if !confirmed {
-		listed, err := releaseID(p.listing.Files)
+		listed, err := p.listing.ReleaseID()
 		confirmed = err == nil && listed == id
 	}
 	if !confirmed || (record.Root != entry.Root && entry.Key.Size > 0) {
@@ -227,12 +230,4 @@ func (p *pull) checkIdentifier(entry source.Entry, record store.Record) error {
 			"pull by name instead, and look for a faulty node", entry.Path, id)
 	}
 	return nil
-}
-
-func releaseID(files []source.Entry) (manifest.Hash, error) {
-	entries := make([]manifest.ReleaseEntry, len(files))
-	for i, e := range files {
-		entries[i] = manifest.ReleaseEntry{Path: e.Path, Size: e.Key.Size, Root: e.Root}
-	}
-	return manifest.ReleaseID(entries)
 }

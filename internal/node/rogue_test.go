@@ -19,6 +19,7 @@ type rogue struct {
 	site    *testSite
 	addr    wire.Addr
 	tls     *tls.Config
+	deaf    bool // as a successor, it confirms nothing
 	running sync.WaitGroup
 }
 
@@ -71,7 +72,14 @@ func (r *rogue) listen(react func(conn, wire.Message)) {
 func (r *rogue) enrol(first *wire.Report, react func(conn, wire.Message)) conn {
 	c := r.dial(r.site.nodes[0], wire.ForSite)
 	c.send(&wire.Enrol{Member: r.addr}, first)
-	r.running.Go(func() { c.hear(react) })
+	r.running.Go(func() {
+		c.hear(func(c conn, m wire.Message) {
+			if standby, ok := m.(*wire.Standby); ok && !r.deaf {
+				c.send(&wire.Copied{Round: standby.Round})
+			}
+			react(c, m)
+		})
+	})
 	r.running.Go(func() {
 		for c.send(&wire.Report{Shunned: first.Shunned}) {
 			time.Sleep(100 * time.Millisecond)

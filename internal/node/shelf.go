@@ -202,7 +202,7 @@ func (s *shelf) seal(sl *slot) (result func()) {
 		sl.doubted = doubted
 		s.load(sl, true)
 		if sealed {
-			s.wishes.sealed(record, sl.file.Path(), s.progress(sl.key))
+			s.loop.member.Vouch(sl.key, func() { s.wishes.sealed(record, sl.file.Path(), s.progress(sl.key)) })
 		}
 	}
 }

@@ -31,7 +31,7 @@ func Suppliers(f *census.File) []wire.Supplier {
 		consider(h)
 	}
 	for _, h := range f.Holdings {
-		if h.Member.Usable() && h.State == wire.Partial {
+		if h.Usable() && h.State == wire.Partial {
 			consider(h)
 		}
 	}

@@ -95,7 +95,9 @@ func (e *Election) eligible() bool {
 // was the election's alone; the rest are for the member or the coordinator.
 func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	if other, ok := e.relays[link]; ok {
-		other.Send(m)
+		if _, again := m.(*wire.Relay); !again { // One hop, or one link could become many.
+			other.Send(m)
+		}
 		return true
 	}
 	if link == e.session {
@@ -126,7 +128,7 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		if m.Reset {
 			e.known = line{}
 		}
-		e.known.add(m.Joined...)
+		e.known.add(m.Joined[:min(len(m.Joined), max(0, maxMembers-len(e.known.order)))]...)
 		e.known.remove(m.Gone...)
 		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings}
 		e.heard = now
@@ -163,7 +165,7 @@ func (e *Election) hearStanding(now time.Time, link wire.Link, m *wire.Standing)
 // relay serves a member that can reach this node but not the coordinator.
 func (e *Election) relay(link wire.Link) {
 	e.forgetAsker(link)
-	if e.search != nil || e.coordinator == link.Peer() {
+	if e.search != nil || e.roster != nil || e.coordinator == link.Peer() {
 		link.Close()
 		return
 	}

@@ -35,6 +35,7 @@ type neighbour struct {
 	opened   time.Time
 	heard    bool
 	used     time.Time // when it last had a view
+	traded   time.Time // when a piece was last asked of it or granted to it
 
 	views []*view
 	turn  int // the view to ask from next
@@ -82,11 +83,11 @@ func (s *Swarm) neighbourAt(addr wire.Addr, site string) *neighbour {
 // link takes a link on, and offers on it every file that the node wants. It
 // returns nil if the peer is not welcome.
 func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
-	if len(s.neighbours) == maxNeighbours || s.shuns(link.Peer()) {
+	if s.shuns(link.Peer()) || !s.makeRoom() {
 		link.Close()
 		return nil
 	}
-	n := &neighbour{link: link, outbound: outbound, foreign: link.Site() != s.Site, opened: s.now, used: s.now}
+	n := &neighbour{link: link, outbound: outbound, foreign: link.Site() != s.Site, opened: s.now, used: s.now, traded: s.now}
 	s.neighbours = append(s.neighbours, n)
 	for _, f := range s.order {
 		if f.wants() && !n.foreign {
@@ -94,6 +95,20 @@ func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
 		}
 	}
 	return n
+}
+
+// makeRoom reports whether there is room for another neighbour. If need be it drops
+// the one that has been idle for longest, so that squatters cannot lock others out.
+func (s *Swarm) makeRoom() bool {
+	if len(s.neighbours) < maxNeighbours {
+		return true
+	}
+	idlest := slices.MinFunc(s.neighbours, func(a, b *neighbour) int { return a.traded.Compare(b.traded) })
+	if s.now.Sub(idlest.traded) < linger {
+		return false
+	}
+	s.drop(idlest)
+	return true
 }
 
 func (s *Swarm) dial(addr wire.Addr, site string) *neighbour {
@@ -110,6 +125,9 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 		return
 	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
+		if m.Rescue {
+			s.await(f, addr)
+		}
 		n := s.neighbourAt(addr, s.Site)
 		switch {
 		case n == nil && (m.Rescue || s.lonely(f, true)):
@@ -203,7 +221,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Refuse:
 		s.refused(n, m.ID)
 	case *wire.Complaint:
-		if f := s.files[m.Key]; f != nil && f.held != nil {
+		if f := s.files[m.Key]; f != nil && f.held != nil && f.held.Test(uint(m.Index)) {
 			s.Host.Recheck(m.Key, m.Index)
 		}
 	case *wire.Layer:
@@ -212,10 +230,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 }
 
 // Closed takes the end of a ForPieces link.
-func (s *Swarm) Closed(link wire.Link, cause wire.Cause) {
-	if cause == wire.Garbled {
-		s.shun(link.Peer())
-	}
+func (s *Swarm) Closed(link wire.Link) {
 	if n := s.neighbourOn(link); n != nil {
 		s.drop(n)
 	}

@@ -1,23 +1,14 @@
 package swarm
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	// layerPause spaces the requests for a layer.
-	layerPause = time.Second
-
-	// A peer is shunned at its third strike. Strikes are spaced, so that an honest
-	// node with a rotten disk has time to find that out.
-	maxStrikes  = 3
-	strikePause = 2 * time.Second
-	shunTime    = 5 * time.Minute
-)
+// layerPause spaces the requests for a layer.
+const layerPause = time.Second
 
 // repair is the way back from a wrong digest: take a sealed neighbour's piece
 // hashes, drop the pieces that differ, and get those from sealed neighbours. The
@@ -41,6 +32,7 @@ func (s *Swarm) pursueRepair(f *file) {
 	case len(guides) > 0 && !r.guided && s.now.Sub(r.asked) > layerPause:
 		r.guide, r.asked = guides[s.Rand.IntN(len(guides))].neighbour.link, s.now
 		r.guide.Send(&wire.Layer{Key: f.key})
+		s.await(f, r.guide.Peer())
 	}
 }
 
@@ -66,51 +58,4 @@ func (s *Swarm) reviewRepair(f *file) {
 	}
 	f.repair.guided = false
 	s.pursueRepair(f)
-}
-
-// offender is a peer that has sent something wrong.
-type offender struct {
-	strikes int
-	last    time.Time
-}
-
-func (s *Swarm) strike(addr wire.Addr) {
-	o := s.offenders[addr]
-	switch {
-	case o == nil && len(s.offenders) < maxNeighbours:
-		s.offenders[addr] = &offender{strikes: 1, last: s.now}
-	case o == nil || s.now.Sub(o.last) < strikePause:
-	case o.strikes+1 < maxStrikes:
-		o.strikes, o.last = o.strikes+1, s.now
-	default:
-		s.shun(addr)
-	}
-}
-
-func (s *Swarm) shun(addr wire.Addr) {
-	if s.offenders[addr] != nil || len(s.offenders) < maxNeighbours {
-		s.offenders[addr] = &offender{strikes: maxStrikes, last: s.now}
-	}
-	for _, n := range slices.Clone(s.neighbours) {
-		if n.link.Peer() == addr {
-			s.drop(n)
-		}
-	}
-}
-
-func (s *Swarm) shuns(addr wire.Addr) bool {
-	return s.offenders[addr] != nil && s.offenders[addr].strikes == maxStrikes
-}
-
-// Shunned returns the peers that this node will have nothing to do with.
-func (s *Swarm) Shunned() []wire.Addr {
-	if len(s.offenders) == 0 {
-		return nil
-	}
-	addrs := slices.SortedFunc(maps.Keys(s.offenders), wire.Addr.Compare)
-	return slices.DeleteFunc(addrs, func(addr wire.Addr) bool { return !s.shuns(addr) })
-}
-
-func (s *Swarm) forgive() {
-	maps.DeleteFunc(s.offenders, func(_ wire.Addr, o *offender) bool { return s.now.Sub(o.last) > shunTime })
 }

@@ -17,6 +17,9 @@ const (
 	lateFactor = 4
 	minOverdue = 300 * time.Millisecond
 	benchTime  = 3 * time.Second
+
+	// maxUseless is how many useless substitutes cost a neighbour its choice of piece.
+	maxUseless = 8
 )
 
 // request is a piece asked of a neighbour.
@@ -67,7 +70,7 @@ func (s *Swarm) askOne(n *neighbour) bool {
 			continue
 		}
 		v.tell()
-		s.ask(n, &request{file: v.file, piece: piece}, sole)
+		s.ask(n, &request{file: v.file, piece: piece}, sole && v.useless < maxUseless)
 		return true
 	}
 	return false
@@ -78,7 +81,7 @@ func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 		n.started, n.moved, n.progress = s.now, s.now, n.link.Progress()
 	}
 	s.requests++
-	r.id, r.sent = s.requests, s.now
+	r.id, r.sent, n.traded = s.requests, s.now, s.now
 	n.requests = append(n.requests, r)
 	r.file.asked.Set(uint(r.piece))
 	n.link.Send(&wire.Request{ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny})
@@ -105,6 +108,7 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 	if !n.foreign {
 		f.unsent.Clear(piece)
 	}
+	n.traded = s.now
 	s.Host.Upload(n.link, m.ID, m.Key, int(piece))
 }
 
@@ -133,6 +137,9 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 				s.pace = smooth(s.pace, s.now.Sub(r.sent).Seconds()/length, 16)
 			}
 		}
+		if v := n.view(piece.Key); v != nil && outcome == Unused && piece.Index != r.piece {
+			v.useless++
+		}
 		s.finish(n, r, outcome != Wrong)
 	}
 	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) && link.Site() != s.Site {
@@ -143,6 +150,7 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 	}
 	if v := n.view(piece.Key); outcome == Wrong && v != nil && v.has != nil {
 		v.has.Clear(uint(piece.Index))
+		v.sealed = false
 		link.Send(&wire.Complaint{Key: piece.Key, Index: piece.Index})
 	}
 	s.bench(n)

@@ -34,8 +34,10 @@ type Host interface {
 // Config is what a swarm needs from its node.
 type Config struct {
 	Site string
-	Host Host
-	Rand *rand.Rand
+	// DeadAfter is how long a holder may give nothing to a file that waits on it.
+	DeadAfter time.Duration
+	Host      Host
+	Rand      *rand.Rand
 	// Summon is told of a file that a peer asks for and the swarm lacks. It adds
 	// the file, if the node has it.
 	Summon func(source.Key)
@@ -79,6 +81,7 @@ type file struct {
 	unsent *bitset.BitSet
 	views  []*view
 	repair repair
+	vigils map[wire.Addr]vigil
 }
 
 // wants reports whether the node is waiting for the file.
@@ -107,7 +110,7 @@ func (s *Swarm) Wake(now time.Time, stalled time.Duration) {
 // Add makes a file known. Nothing is traded until it is loaded.
 func (s *Swarm) Add(key source.Key) {
 	if s.files[key] == nil {
-		f := &file{key: key, layout: key.Layout()}
+		f := &file{key: key, layout: key.Layout(), vigils: map[wire.Addr]vigil{}}
 		s.files[key], s.order = f, append(s.order, f)
 	}
 }
@@ -144,6 +147,7 @@ func (s *Swarm) Want(key source.Key, wanted bool) {
 	f := s.files[key]
 	before := f.wants()
 	if f.wanted = wanted; f.wants() != before {
+		clear(f.vigils)
 		f.began = s.now
 		s.announce(f)
 	}

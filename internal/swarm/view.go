@@ -22,6 +22,8 @@ type view struct {
 	// weighed of them are known to be of no use to it.
 	untold  []int
 	weighed int
+	// useless counts the pieces that it sent in place of those asked for, to no use.
+	useless int
 	// dry is set when there was nothing to ask for, until that may have changed.
 	dry bool
 }
@@ -141,6 +143,7 @@ func (s *Swarm) gain(f *file, piece int) bool {
 		return false
 	}
 	f.held.Set(uint(piece))
+	clear(f.vigils)
 	f.news = true
 	for _, v := range f.views {
 		if !v.neighbour.foreign {

@@ -168,6 +168,8 @@ type Notice struct {
 	Waiting string     `cbor:"2,keyasint,omitzero"`
 	// Problem is set if waiting cannot help.
 	Problem *problem.Error `cbor:"3,keyasint,omitzero"`
+	// Agreed answers the report of a sealed URL key: no member has another identifier.
+	Agreed manifest.Hash `cbor:"4,keyasint,omitzero"`
 }
 
 // Standby updates a successor's copy of what no member can report.
