@@ -27,6 +27,9 @@ func (i Item) Allows(credential Credential) bool {
 	return !i.Private || slices.Contains(i.credentials, credential)
 }
 
+// Credentials returns who may see the item, if it is private.
+func (i Item) Credentials() []Credential { return i.credentials }
+
 // All yields every listing, private ones included, newest first. It reads them
 // one at a time, and the loop may call the catalog's other methods.
 func (c *Catalog) All() iter.Seq[Item] {

@@ -20,6 +20,7 @@ import (
 
 type addOptions struct {
 	url     string
+	private bool
 	timeout time.Duration
 }
 
@@ -31,7 +32,8 @@ func newAddCommand() *cobra.Command {
 		Long: `Hash a file or folder that was got some other way, offer it to the swarm, and
 print its identifier.
 
-Any member of the fleet can then pull it by that identifier. Large files from
+Any user in the fleet can then pull it by that identifier, unless you give
+--private or the node knows one of the files from a private repository. Files from
 the hub are recognised by their content, and spare the site their download.
 ` + exitHelp,
 		Example: `  kettle add ./my-model
@@ -40,6 +42,7 @@ the hub are recognised by their content, and spare the site their download.
 		RunE: func(cmd *cobra.Command, args []string) error { return runAdd(cmd, opts, args[0]) },
 	}
 	cmd.Flags().StringVar(&opts.url, "url", "", "the `URL` that the file came from, so that it serves pulls of that URL")
+	cmd.Flags().BoolVar(&opts.private, "private", false, "serve only pulls that the origin allows, and none by identifier")
 	cmd.Flags().DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
 	config.AddClientFlags(cmd.Flags())
 	return cmd
@@ -63,6 +66,9 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	}()
 	if err != nil {
 		return err
+	}
+	for i := range files {
+		files[i].Private = opts.private
 	}
 
 	display := progress.ForPeople(cmd.ErrOrStderr())

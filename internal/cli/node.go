@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -28,11 +29,15 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 	if err != nil {
 		return node.Config{}, err
 	}
+	origins, err := source.ParseOrigins(s.Origins)
+	if err != nil {
+		return node.Config{}, fmt.Errorf("--allow-origin: %w", err)
+	}
 	for _, err := range addresses.Unresolved {
 		log.Warn("leaving out a seed", "error", err)
 	}
 	return node.Config{
-		Data: s.Data, Site: s.Site, Rack: s.Rack, Hub: s.Hub,
+		Data: s.Data, Site: s.Site, Rack: s.Rack, Hub: s.Hub, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
@@ -77,7 +82,7 @@ func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Li
 func (n controlled) Add(ctx context.Context, files []control.Addition, folder bool) (manifest.Hash, error) {
 	additions := make([]node.Addition, len(files))
 	for i, f := range files {
-		additions[i] = node.Addition{Path: f.Path, File: f.File, URL: f.URL}
+		additions[i] = node.Addition{Path: f.Path, File: f.File, URL: f.URL, Private: f.Private}
 	}
 	return n.Node.Add(ctx, additions, folder)
 }

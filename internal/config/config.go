@@ -37,7 +37,9 @@ type Settings struct {
 	Endpoint string
 	// EndpointNames are host names by which callers may address the endpoint.
 	EndpointNames []string
-	WANRate       Rate
+	// Origins are the servers whose URLs any user may pull.
+	Origins []string
+	WANRate Rate
 	// Zero limits are none.
 	Quota, KeepFree Size
 	// Zero durations stand for the node's defaults.
@@ -64,6 +66,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+", if free)")
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
+	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB; pools the origin links")
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")

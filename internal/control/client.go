@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -70,6 +71,7 @@ func (c Client) Yield(ctx context.Context) error {
 type Pull struct {
 	Resolved
 	call *call
+	data string
 }
 
 // Resolve pins a target to a listing. The Pull lasts until ctx ends or it is closed.
@@ -78,7 +80,7 @@ func (c Client) Resolve(ctx context.Context, target source.Target, token string,
 	for err == nil {
 		var r reply
 		if r, _, err = call.next(); r.Resolved != nil {
-			return &Pull{*r.Resolved, call}, nil
+			return &Pull{*r.Resolved, call, c.Data}, nil
 		} else if r.Waiting != "" {
 			waiting(r.Waiting)
 		}
@@ -101,6 +103,9 @@ func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *
 		case r.Progress != nil:
 			update(*r.Progress)
 		case r.Sealed != nil:
+			if r.Sealed.Handoff != "" {
+				r.Sealed.Handoff = filepath.Join(p.data, r.Sealed.Handoff)
+			}
 			sealed(*r.Sealed, file)
 			left--
 		}

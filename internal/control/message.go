@@ -82,6 +82,9 @@ type Sealed struct {
 	// Modified is the file's modification time when it was verified. A file with
 	// any other has been written to since.
 	Modified time.Time `json:"modified"`
+	// Handoff, if set, is a hard link to the file that the caller may rename into
+	// place until it hangs up. The node sends it relative to the data folder.
+	Handoff string `json:"handoff,omitempty"`
 }
 
 // Addition is one file that a user offers to the swarm.
@@ -89,6 +92,8 @@ type Addition struct {
 	// Path is relative, as in the release.
 	Path string `json:"path"`
 	// URL, if set, is where a bare HTTP origin has the same file.
-	URL  string   `json:"url,omitempty"`
-	File *os.File `json:"-"`
+	URL string `json:"url,omitempty"`
+	// Private keeps the addition from being pulled by its identifier.
+	Private bool     `json:"private,omitempty"`
+	File    *os.File `json:"-"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -47,7 +48,7 @@ func (s *Socket) Serve(ctx context.Context, node Node) error {
 		c, err := s.listener.AcceptUnix()
 		switch {
 		case err == nil:
-			x := exchange{conn: &conn{UnixConn: c, limit: maxRequest}, node: node, embedded: s.embedded, stopServer: stop}
+			x := exchange{conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded, stopServer: stop}
 			callers.Go(func() { x.run(ctx) })
 		case errors.Is(context.Cause(ctx), ErrYielded):
 			return ErrYielded
@@ -63,6 +64,7 @@ func (s *Socket) Serve(ctx context.Context, node Node) error {
 type exchange struct {
 	*conn
 	node       Node
+	data       string
 	embedded   bool
 	stopServer context.CancelCauseFunc
 	requests   chan received

@@ -22,6 +22,11 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	if err != nil {
 		return err
 	}
+	var links *handoff
+	if !x.fromOperator() {
+		links, target.Confined = &handoff{data: x.data}, target.Repo == ""
+		defer links.close()
+	}
 	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {
 		if reason != "" {
 			x.tell(reply{Waiting: reason})
@@ -38,7 +43,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	var sent atomic.Int64
 	update := func(f status.File) { x.tell(reply{Progress: &f}) }
 	return x.node.Fetch(ctx, target, listing, want, token, update, func(s Sealed, path string) error {
-		if err := x.sendSealed(s, path); err != nil {
+		if err := x.sendSealed(s, path, links); err != nil {
 			return err
 		}
 		// A file that has lost its last name can be copied but not linked, so the
@@ -70,12 +75,15 @@ func (x *exchange) wanted(ctx context.Context, listing source.Listing) ([]source
 	return want, nil
 }
 
-func (x *exchange) sendSealed(s Sealed, path string) error {
+func (x *exchange) sendSealed(s Sealed, path string, links *handoff) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return problem.New(problem.Disk, "the node cannot open its copy of %s: %v", s.Entry.Path, err)
 	}
 	defer closeIfAny(file)
+	if links != nil {
+		s.Handoff = links.link(file)
+	}
 	return x.send(reply{Sealed: &s}, file)
 }
 
@@ -100,6 +108,10 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 		}
 		next.File.File = next.file
 		files, paths = append(files, *next.File), append(paths, next.File.Path)
+		if next.File.URL != "" && !x.fromOperator() {
+			// A URL has no digest, so the whole fleet would take this caller's word.
+			return problem.New(problem.Denied, "only root and the daemon's own user may say what a URL holds; leave out --url")
+		}
 		if !readable(next.file) {
 			return problem.New(problem.Invalid, "%q is not a regular file that is open for reading", next.File.Path)
 		}

@@ -58,6 +58,7 @@ func listen(data string, embedded bool) (*Socket, error) {
 	} else if !locked {
 		return nil, ErrBusy
 	}
+	sweepHandoffs(data)
 	if err := s.bind(socketMode); err != nil {
 		return nil, errors.Join(fmt.Errorf("create %s: %w", s.path, err), s.Close())
 	}

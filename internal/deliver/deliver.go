@@ -15,6 +15,8 @@ import (
 	"path"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
@@ -39,6 +41,8 @@ type Source struct {
 	File     *os.File
 	Size     int64
 	Modified time.Time
+	// Handoff, if set, is a hard link to the file that Place may use up.
+	Handoff string
 }
 
 // check fails unless the file still fits its description.
@@ -87,7 +91,7 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	if existing != nil && existing.IsDir() {
 		return "", problem.New(problem.Disk, "a folder is in the way; move it, or choose another target")
 	} else if existing == nil || !os.SameFile(existing, info) {
-		if method, err = parent.put(ctx, src, name, info.Mode()&0o222 == 0); err != nil {
+		if method, err = parent.put(ctx, src, name, info); err != nil {
 			return "", err
 		}
 	}
@@ -96,7 +100,7 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 
 // put gives src's content a name. Only a read-only inode is shared, so that an
 // ordinary edit cannot reach the store and everyone else's copies.
-func (f folder) put(ctx context.Context, src Source, name string, readOnly bool) (Method, error) {
+func (f folder) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
 	draft, draftName, err := f.draft()
 	if err != nil {
 		return "", err
@@ -105,7 +109,7 @@ func (f folder) put(ctx context.Context, src Source, name string, readOnly bool)
 
 	method := Reflink
 	if disk.Reflink(draft, src.File) != nil {
-		if readOnly && f.link(src.File, name) == nil {
+		if info.Mode()&0o222 == 0 && (f.link(src.File, name) == nil || f.take(src.Handoff, info, name)) {
 			return HardLink, src.File.Sync() // for its link count
 		}
 		method = Copy
@@ -158,6 +162,21 @@ func (f folder) link(file *os.File, name string) error {
 	}
 	defer func() { _ = f.root.Remove(temp) }()
 	return f.root.Rename(temp, name)
+}
+
+// take moves a link that the file's owner made for us, and reports whether it did.
+// It declines one that we could not read, or could never remove from a folder
+// such as /tmp.
+func (f folder) take(link string, file fs.FileInfo, name string) bool {
+	linked, err := os.Lstat(link)
+	if err != nil || !os.SameFile(linked, file) || unix.Access(link, unix.R_OK) != nil {
+		return false
+	}
+	var dir unix.Stat_t
+	if unix.Fstat(int(f.file.Fd()), &dir) != nil || dir.Mode&unix.S_ISVTX != 0 && int(dir.Uid) != os.Geteuid() {
+		return false
+	}
+	return unix.Renameat(unix.AT_FDCWD, link, int(f.file.Fd()), name) == nil
 }
 
 func tempName() string { return ".kettle-" + rand.Text() }

@@ -31,7 +31,7 @@ func newSource(t *testing.T, text string, mode fs.FileMode) Source {
 	t.Cleanup(func() { _ = file.Close() })
 	info, err := file.Stat()
 	check(t, err)
-	return Source{file, info.Size(), info.ModTime()}
+	return Source{File: file, Size: info.Size(), Modified: info.ModTime()}
 }
 
 func wantFiles(t *testing.T, dir string, want ...string) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/catalog"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -20,6 +22,8 @@ type Addition struct {
 	File *os.File
 	// URL, if set, is the bare server that the file came from.
 	URL string
+	// Private keeps the addition from being pulled by its identifier.
+	Private bool
 }
 
 // Add offers a file, or the files of a folder, to the swarm, and returns the identifier.
@@ -39,12 +43,27 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 			return id, problem.New(problem.Invalid, "%v", err)
 		}
 	}
-	var saved <-chan struct{}
-	if err := n.loop.call(func() { saved = n.librarian.save(wire.Question{}, listing, ids) }); err != nil {
-		return id, err
+	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
+		return id, nil
 	}
-	<-saved
-	return id, nil
+	return id, n.publish(listing, ids)
+}
+
+// publish lets added files be pulled by identifier: by anyone, unless that would
+// open up a private repository.
+func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) error {
+	var credentials []catalog.Credential
+	if credentials, listing.Private = readers(n.librarian.catalog, listing.Files); !listing.Private {
+		credentials = []catalog.Credential{{}}
+	}
+	for _, credential := range credentials {
+		var saved <-chan struct{}
+		if err := n.loop.call(func() { saved = n.librarian.save(wire.Question{Credential: credential}, listing, ids) }); err != nil {
+			return err
+		}
+		<-saved
+	}
+	return nil
 }
 
 func (n *Node) addFile(ctx context.Context, f Addition) (store.Record, error) {

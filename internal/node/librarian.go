@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/catalog"
@@ -108,7 +109,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
 		if errors.Is(err, origin.ErrUnversioned) {
 			var record store.Record
-			if record, err = l.download(open.ctx, listing.URL); err == nil {
+			if record, err = l.download(open.ctx, m.Question.Target); err == nil {
 				listing.Files[0].Key, downloaded = record.Key, []store.Record{record}
 			}
 		}
@@ -129,12 +130,12 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 }
 
 // download takes a file that has no name until it has been read.
-func (l *librarian) download(ctx context.Context, url string) (store.Record, error) {
+func (l *librarian) download(ctx context.Context, target source.Target) (store.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
 	defer watchdog.Stop()
-	body, err := l.origin.Download(ctx, url)
+	body, err := l.origin.Download(ctx, target)
 	if err != nil {
 		return store.Record{}, err
 	}
@@ -174,7 +175,8 @@ func (l *librarian) Recall(q wire.Question) {
 func (l *librarian) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
 	l.turns.take(l.loop, func() {
 		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
-			l.log.Warn("cannot remember a listing; pulling it will need the origin", "target", q.Target, "error", err)
+			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
+			l.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
 		}
 	})
 	return l.turns.last

@@ -23,6 +23,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/site"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/store"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -37,6 +38,8 @@ type Config struct {
 	Key     fleet.Key
 	OldKeys []fleet.Key
 	Hub     string
+	// Origins are the servers whose URLs any user may pull.
+	Origins source.Origins
 	Remotes map[string][]wire.Addr
 	WANRate int64
 	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
@@ -78,7 +81,7 @@ type host struct {
 // Open takes the data folder and binds the node's address. Run must follow.
 func Open(cfg Config) (_ *Node, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr()})
+	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/status"
@@ -35,6 +36,10 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	q, a := n.question(target, token), &asker{answer: make(chan *wire.Answer, 1)}
+	if target.Confined && target.URL != "" && !n.cfg.Origins.Allows(target.URL) {
+		// Asking the site could find an answer that another node's rules let through.
+		return listing, false, origin.Forbidden(target.URL)
+	}
 	if !q.Valid() {
 		return listing, false, problem.New(problem.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
@@ -50,7 +55,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 			if answer.Problem != nil {
 				return listing, false, answer.Problem
 			}
-			return *answer.Listing, answer.Remembered, checkListing(target, *answer.Listing)
+			return n.confine(target, *answer.Listing), answer.Remembered, checkListing(target, *answer.Listing)
 		case <-ticker.C:
 			var reason string
 			err := n.loop.call(func() {
@@ -143,8 +148,9 @@ func (p *pull) wish() {
 	for ; len(p.queue) > 0 && len(p.wishes) < maxWishes; p.queue = p.queue[1:] {
 		x := &wish{
 			location: p.listing.Locate(p.queue[0]), token: p.token, release: release.Sum64() | 1,
-			private: p.listing.Private, granted: p.granted,
+			private: p.listing.Private || p.listing.Signed(), granted: p.granted,
 		}
+		x.location.Confined = p.question.Target.Confined
 		added, p.wishes = append(added, x), append(p.wishes, x)
 	}
 	if len(added) > 0 {

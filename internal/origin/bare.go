@@ -16,18 +16,19 @@ var ErrUnversioned error = problem.New(problem.Invalid,
 	"the server gives no size or no strong ETag, so the file can only be downloaded whole")
 
 // bareRequest returns a GET of a URL that the user gave.
-func bareRequest(address, token string) (request, error) {
+func bareRequest(address, token string, confined bool) (request, error) {
 	u, err := parseURL(address)
 	if err != nil {
 		return request{}, err
 	}
-	return request{url: u, token: token, subject: redact(u), bare: true, missing: problem.FileNotFound}, nil
+	return request{url: u, token: token, subject: redact(u), bare: true, confined: confined, missing: problem.FileNotFound}, nil
 }
 
 // lookupURL probes without the token first: a URL on the hub is private exactly
 // if that fails.
-func (c *Client) lookupURL(ctx context.Context, address, token string) (source.Listing, error) {
-	r, err := bareRequest(address, "")
+func (c *Client) lookupURL(ctx context.Context, target source.Target, token string) (source.Listing, error) {
+	address := target.URL
+	r, err := bareRequest(address, "", target.Confined)
 	if err != nil {
 		return source.Listing{}, err
 	}
@@ -99,8 +100,8 @@ func probedSize(r request, resp *http.Response) (int64, error) {
 
 // Download reads a whole file with one unranged GET. A cut body is an error,
 // unless the server marks the end only by closing the connection.
-func (c *Client) Download(ctx context.Context, url string) (io.ReadCloser, error) {
-	r, err := bareRequest(url, "")
+func (c *Client) Download(ctx context.Context, target source.Target) (io.ReadCloser, error) {
+	r, err := bareRequest(target.URL, "", target.Confined)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // DefaultHub is the hub of a client that is configured with none.
@@ -37,6 +38,8 @@ type Config struct {
 	// LocalIP, if set, is the source address of connections that it can carry:
 	// a loopback address for loopback destinations, any other for the rest.
 	LocalIP netip.Addr
+	// Origins are the servers that confined targets and locations may lead to.
+	Origins source.Origins
 }
 
 // Client looks up and reads files at their origin. It is safe for concurrent use.
@@ -44,6 +47,7 @@ type Client struct {
 	hub       *url.URL
 	transport *http.Transport
 	links     *linkCache
+	origins   source.Origins
 }
 
 // New returns a client. It honours HTTPS_PROXY, HTTP_PROXY, NO_PROXY,
@@ -61,8 +65,9 @@ func New(config Config) (*Client, error) {
 	protocols.SetHTTP1(true)
 
 	return &Client{
-		hub:   hub,
-		links: newLinkCache(),
+		hub:     hub,
+		links:   newLinkCache(),
+		origins: config.Origins,
 		transport: &http.Transport{
 			Protocols:              &protocols,
 			Proxy:                  http.ProxyFromEnvironment,

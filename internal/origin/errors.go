@@ -126,3 +126,12 @@ func withheld(err error) bool {
 	return problem.Is(err, problem.Denied) || problem.Is(err, problem.RepoNotFound) ||
 		problem.Is(err, problem.FileNotFound)
 }
+
+// Forbidden explains that a confined target may not lead to a URL's server.
+func Forbidden(address string) *problem.Error {
+	if u, err := url.Parse(address); err == nil {
+		address = u.Scheme + "://" + u.Host
+	}
+	return problem.New(problem.Denied, "only root and the daemon's own user may have it fetch from %s; "+
+		"an operator can let everyone with `kettle serve --allow-origin %[1]s`", address)
+}

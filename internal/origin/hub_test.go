@@ -266,7 +266,7 @@ func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
 			t.Fatalf("got %+v, %v", l, err)
 		}
 		download := func() (int64, error) {
-			body, err := c.Download(t.Context(), url)
+			body, err := c.Download(t.Context(), source.Target{URL: url})
 			if err != nil {
 				return 0, err
 			}

@@ -34,7 +34,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	case target.Repo != "":
 		return c.lookupRepo(ctx, target.Repo, cmp.Or(target.Revision, "main"), token, known)
 	case target.URL != "":
-		return c.lookupURL(ctx, target.URL, token)
+		return c.lookupURL(ctx, target, token)
 	}
 	return source.Listing{}, problem.New(problem.Invalid,
 		"only peers can look up an identifier; name a repository or a URL to use the origin")

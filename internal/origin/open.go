@@ -53,7 +53,7 @@ func (c *Client) fileRequest(loc source.Location, token string) (request, error)
 			"%q has no known origin; start a node that holds it, or pull it by repository or URL", loc.Path)
 	}
 	if loc.Repo == "" {
-		return bareRequest(loc.URL, token)
+		return bareRequest(loc.URL, token, loc.Confined)
 	}
 	u, err := c.resolveURL(loc.Repo, loc.Commit, loc.Path)
 	return request{url: u, token: token, subject: loc.Repo + "/" + loc.Path, missing: problem.FileNotFound}, err

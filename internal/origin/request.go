@@ -31,6 +31,8 @@ type request struct {
 	subject string
 	// bare is set when the origin is not the hub.
 	bare bool
+	// confined is set when every hop must be to an allowed origin.
+	confined bool
 	// missing is what a 404 means when the server does not say.
 	missing problem.Kind
 	// stopAt, if set, picks a redirect to return instead of following it.
@@ -46,6 +48,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	}
 	at, token := r.url, r.token
 	for range maxRedirects {
+		if server := at.Scheme + "://" + at.Host; r.confined && !c.origins.Allows(server) {
+			return nil, r.fail(problem.Denied, "%v", Forbidden(server))
+		}
 		if !c.onHub(at) {
 			token = ""
 		}

@@ -81,7 +81,7 @@ func (c cache) finish() error { return c.snapshot.WriteRef(c.revision) }
 
 // deliverTo places a file that the node has sealed.
 func deliverTo(ctx context.Context, d destination, s control.Sealed, file *os.File) (File, error) {
-	method, err := d.place(ctx, s.Entry, deliver.Source{File: file, Size: s.Entry.Key.Size, Modified: s.Modified})
+	method, err := d.place(ctx, s.Entry, deliver.Source{File: file, Size: s.Entry.Key.Size, Modified: s.Modified, Handoff: s.Handoff})
 	if errors.Is(err, deliver.ErrChanged) {
 		err = problem.New(problem.Changed, "the node's copy of %s was changed from outside", s.Entry.Path)
 	}

@@ -192,7 +192,7 @@ func (p *Pull) place(ctx context.Context, s control.Sealed, file *os.File) error
 	if placed.Method == deliver.Copy && placed.Size >= noticeableCopy {
 		p.copyNote.Do(func() {
 			p.observer.Note("Copying the files, which takes their space twice: this folder cannot share them with the node's. " +
-				"Sharing needs one filesystem for both, and reflinks or the same user.")
+				"Sharing needs both on one filesystem, under one mount.")
 		})
 	}
 	p.observer.Placed(placed)

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -39,7 +40,12 @@ type Entry struct {
 type Location struct {
 	Repo, Commit, URL string
 	Entry
+	// Confined is as in Target.
+	Confined bool
 }
+
+// Signed reports whether the listing's URL has a query, which may be a secret.
+func (l Listing) Signed() bool { return strings.Contains(l.URL, "?") }
 
 // Locate returns where the origin keeps one of the listing's files.
 func (l Listing) Locate(e Entry) Location {

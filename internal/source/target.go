@@ -21,6 +21,9 @@ type Target struct {
 	Revision string        `json:"revision,omitempty"` // set with Repo
 	URL      string        `json:"url,omitempty"`
 	ID       manifest.Hash `json:"id,omitzero"`
+	// Confined is set by the node on a URL or an identifier that an ordinary user asks
+	// for. Requests on its behalf go only to the origins that the operator allows.
+	Confined bool `json:"confined,omitempty"`
 }
 
 // ParseTarget reads ORG/NAME[@REV], NAME[@REV], an HTTP or HTTPS URL, or an
