@@ -50,12 +50,12 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *site.Roster, inherited Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, roster: roster, census: census.New(), sites: remote.New(cfg.Dialer, cfg.Remotes),
-		mesh: newMesh(), standby: newStandby(now, inherited), now: now,
+		mesh: newMesh(), standby: standby{began: now}, now: now,
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, WANRate: cfg.WANRate, Rand: cfg.Rand, Send: c.Send,
 	})
-	c.table.Inherit(inherited.list())
+	c.inherit(inherited.Handover())
 	c.desk = lookup.New(c)
 	return c
 }
@@ -101,6 +101,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Report:
 		c.report(from, m)
+	case *wire.Standby:
+		c.inherit(m)
 	case *wire.Copied:
 		c.standby.confirm(now, link, m.Round)
 	case *wire.Goodbye:
@@ -214,10 +216,10 @@ func (c *Coordinator) plan(now time.Time) {
 	if len(successors) > 0 {
 		situation.Officers = append(situation.Officers, successors[0].Addr)
 	}
-	situation.Blind = c.blind(situation.Blocked != "")
+	situation.Blind = situation.Blocked == "" && c.blind()
 	for _, f := range c.census.Wanted() {
 		c.prove(f)
 	}
 	c.sites.Poll(now, c.table.Plan(now, situation))
-	c.copyTo(successors, !situation.Blind)
+	c.copyTo(successors)
 }

@@ -13,9 +13,6 @@ import (
 const (
 	// standbys is how many successors keep a copy of the accounts.
 	standbys = 3
-	// copyLife is how long a successor may take to gather its site before its
-	// copy is too old to say what absent members hold.
-	copyLife = 10 * time.Second
 	// confirmWait is how long a successor may hold up the site's leases. It is
 	// longer than a cut-off one takes to fall silent.
 	confirmWait = 3 * time.Second
@@ -25,7 +22,7 @@ const (
 
 // Copy is a successor's copy of the coordinator's accounts. The zero value is no copy.
 type Copy struct {
-	whole    bool
+	term     uint64
 	accounts map[source.Key]wire.Account
 }
 
@@ -34,7 +31,7 @@ func (c *Copy) Update(m *wire.Standby) {
 	if m.Reset || c.accounts == nil {
 		c.accounts = map[source.Key]wire.Account{}
 	}
-	c.whole = m.Whole
+	c.term = m.Term
 	for _, a := range m.Accounts {
 		if a.Paid == nil && a.Spent == 0 {
 			delete(c.accounts, a.Key)
@@ -42,6 +39,14 @@ func (c *Copy) Update(m *wire.Standby) {
 			c.accounts[a.Key] = a
 		}
 	}
+}
+
+// Handover returns the copy as a message for a new coordinator, or nil if there is none.
+func (c *Copy) Handover() *wire.Standby {
+	if c.term == 0 && len(c.accounts) == 0 {
+		return nil
+	}
+	return &wire.Standby{Term: c.term, Accounts: c.list()}
 }
 
 // lacks reports whether an account differs from the copy's.
@@ -58,10 +63,12 @@ func (c *Copy) list() []wire.Account {
 // the one it keeps its successors up to date with.
 type standby struct {
 	began time.Time
-	// informed is set if the inherited copy covers the members yet to report.
-	informed bool
-	gathered bool
-	complete bool // no member is yet to report
+	// knows is the last term of which the accounts cover every member.
+	knows uint64
+	// complete is set while no member is yet to report, so nothing inherited matters.
+	complete bool
+	// bereft is set from the loss of a keeper until a new term outdates its copy.
+	bereft bool
 
 	sent    Copy
 	asked   uint64 // the last round that successors were asked to confirm
@@ -77,27 +84,39 @@ type keeper struct {
 	current   time.Time // when it last confirmed a round, or had none to confirm
 }
 
-func newStandby(now time.Time, inherited Copy) standby {
-	return standby{began: now, informed: inherited.whole}
-}
-
 func (s *standby) overdue(now time.Time) bool { return now.Sub(s.began) > 3*time.Second }
 
-// blind reports whether a member may be running that holds who knows what.
-func (c *Coordinator) blind(blocked bool) bool {
+// inherit takes in a copy from some earlier coordinator.
+func (c *Coordinator) inherit(m *wire.Standby) {
 	s := &c.standby
-	if s.complete {
-		return false
+	if m == nil || (s.complete && m.Term <= s.knows) {
+		return
 	}
-	if s.gathered = s.gathered || !blocked; !s.gathered && c.now.Sub(s.began) > copyLife {
-		s.informed = false
+	c.roster.HearTerm(m.Term)
+	c.table.Inherit(m.Accounts)
+	s.knows, s.complete = max(s.knows, m.Term), false
+}
+
+// blind reports whether a member may be alive that holds who knows what. Only a
+// coordinator that is not blocked may ask.
+func (c *Coordinator) blind() bool {
+	s := &c.standby
+	if latest, foreign := c.roster.Terms(); latest == foreign || s.bereft {
+		c.roster.OpenTerm()
+		s.bereft = false
 	}
-	all, running := c.roster.Awaited()
-	if all == 0 && s.gathered {
+	latest, foreign := c.roster.Terms()
+	if s.complete = s.complete && s.knows > foreign; !s.complete && c.roster.Awaited() == 0 {
 		s.complete = true
 		c.table.Disinherit()
 	}
-	return running > 0 && !s.informed
+	// A majority of the few who have not exited may have missed a term altogether.
+	present, all := c.roster.Size()
+	inherited := s.knows != 0 && s.knows == foreign && 2*present >= all
+	if s.complete || inherited || s.knows > foreign {
+		s.knows = latest
+	}
+	return s.knows != latest
 }
 
 func (c *Coordinator) successors() []*site.Member {
@@ -122,15 +141,15 @@ func (s *standby) passOverDeaf(now time.Time, waiting bool) {
 }
 
 // copyTo brings the successors' copies up to date.
-func (c *Coordinator) copyTo(successors []*site.Member, whole bool) {
+func (c *Coordinator) copyTo(successors []*site.Member) {
 	s := &c.standby
-	update := &wire.Standby{Whole: whole, Round: c.table.Drafts()}
+	update := &wire.Standby{Term: s.knows, Round: c.table.Drafts()}
 	for _, a := range c.table.Changed() {
 		if s.sent.lacks(a) {
 			update.Accounts = append(update.Accounts, a)
 		}
 	}
-	news := len(update.Accounts) > 0 || whole != s.sent.whole || update.Round > s.asked
+	news := len(update.Accounts) > 0 || s.knows != s.sent.term || update.Round > s.asked
 	s.sent.Update(update)
 	s.asked = max(s.asked, update.Round)
 
@@ -138,6 +157,7 @@ func (c *Coordinator) copyTo(successors []*site.Member, whole bool) {
 		former := !slices.ContainsFunc(successors, func(m *site.Member) bool { return m.Link == k.link })
 		if former {
 			k.link.Send(&wire.Standby{Reset: true})
+			s.bereft = true
 		} else if news {
 			k.link.Send(update)
 		}
@@ -146,7 +166,7 @@ func (c *Coordinator) copyTo(successors []*site.Member, whole bool) {
 	for _, m := range successors {
 		if !slices.ContainsFunc(s.keepers, func(k keeper) bool { return k.link == m.Link }) {
 			s.keepers = append(s.keepers, keeper{link: m.Link, current: c.now})
-			m.Link.Send(&wire.Standby{Reset: true, Whole: whole, Accounts: s.sent.list(), Round: update.Round})
+			m.Link.Send(&wire.Standby{Reset: true, Term: s.knows, Accounts: s.sent.list(), Round: update.Round})
 		}
 	}
 }

@@ -41,11 +41,15 @@ func (t *Table) account(key source.Key) *account {
 	return t.accounts[key]
 }
 
-// Inherit takes over the last coordinator's accounts.
+// Inherit adds an earlier coordinator's accounts to what the table knows.
 func (t *Table) Inherit(accounts []wire.Account) {
 	for _, inherited := range accounts {
 		a := t.account(inherited.Key)
-		a.spent, a.inherited = inherited.Spent, inherited.Paid.Unpack(inherited.Key.Layout().Pieces())
+		paid := inherited.Paid.Unpack(inherited.Key.Layout().Pieces())
+		if a.inherited != nil {
+			paid.InPlaceUnion(a.inherited)
+		}
+		a.spent, a.inherited = max(a.spent, inherited.Spent), paid
 		t.touched = append(t.touched, inherited.Key)
 	}
 }

@@ -23,6 +23,14 @@ type audit struct {
 
 func (p *plan) audit(n *need) {
 	a := &n.account.audit
+	// A sealed copy finds the wrong piece for nothing, and needs no origin.
+	if _, site := p.sealedAbroad(n); site != "" || len(n.tally.Sealed) > 0 {
+		for _, l := range p.leases {
+			if l.Audit && l.Key == n.Key && l.Site == "" && l.round == 0 {
+				p.revoke(p.now, l)
+			}
+		}
+	}
 	if len(n.tally.Doubted) == 0 || len(n.tally.Sealed) > 0 || n.tally.SilentSealed {
 		*a = audit{}
 		return

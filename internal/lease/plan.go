@@ -139,7 +139,9 @@ func (p *plan) review() {
 			if l.Site != "" || late <= 0 || len(n.tally.Wanters) < 2 {
 				continue
 			}
-			if risked += abandonCost(l); late > hungAfter || (n.affordsLuxury(risked) && l.Count < n.Layout.Pieces()) {
+			// Nobody does better with a failing origin, and a slow answer must get its chance.
+			helps := l.Count < n.Layout.Pieces() && (n.origin == nil || !n.origin.failing())
+			if risked += abandonCost(l); late > hungAfter || (helps && n.affordsLuxury(risked)) {
 				p.revoke(p.now, l)
 				p.fetcher(l.to).bench(p.now)
 			}

@@ -194,6 +194,11 @@ func (t *Table) Return(now time.Time, m *census.Member, ret wire.Return) {
 		t.audited(now, l, ret.Problem)
 		return
 	}
+	// A lease may be taken back before its holder has run out of patience. If that
+	// hid the silence, a dead link would never count as down.
+	if ret.Bytes == 0 && ret.Problem == nil && !l.revoked.IsZero() && !l.lapsed {
+		ret.Problem = problem.New(problem.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
+	}
 	r := t.route(l.Site)
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		if r.observe(now, l, ret) {

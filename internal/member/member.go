@@ -214,6 +214,9 @@ func (m *Member) reconcile() {
 	if session := m.election.Session(); session != m.reporter.session {
 		m.reporter = reporter{session: session, first: true}
 		if session != nil {
+			if handover := m.standby.Handover(); handover != nil && m.office == nil {
+				session.Send(handover)
+			}
 			m.standby = coordinator.Copy{}
 		}
 	}

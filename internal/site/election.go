@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 type Election struct {
 	cfg    Config
 	dialer wire.Dialer
-	known  line // the roster, as last heard
+	known  line   // the roster, as last heard
+	term   uint64 // the latest heard of
 
 	// session is the link to the coordinator. It stays open during a search, so
 	// that a coordinator that was merely slow loses nobody.
@@ -20,6 +22,7 @@ type Election struct {
 	coordinator wire.Addr
 	beat        wire.Beat // the last one
 	heard       time.Time
+	referral    wire.Addr // whom the coordinator last named, itself or a rival that it yields to
 
 	search *search // non-nil while the node has no coordinator that it trusts
 	roster *Roster // non-nil while the node coordinates
@@ -131,12 +134,13 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.known.add(m.Joined[:min(len(m.Joined), max(0, maxMembers-len(e.known.order)))]...)
 		e.known.remove(m.Gone...)
 		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings}
-		e.heard = now
+		e.heard, e.term, e.coordinator = now, max(e.term, m.Term), cmp.Or(m.From, e.coordinator)
 		e.endSearch()
 	case *wire.Goodbye:
 		e.session.Close()
 		e.Closed(now, e.session, wire.Broken)
-	case *wire.Standing: // a late answer from before the link became a session
+	case *wire.Standing:
+		e.referral = m.Coordinator
 	default:
 		return false
 	}
@@ -153,6 +157,7 @@ func (e *Election) hearStanding(now time.Time, link wire.Link, m *wire.Standing)
 	switch {
 	case e.roster != nil:
 		if e.roster.outranked(now, link, m) {
+			e.roster.refer(m)
 			e.resign()
 			e.seek(now, link.Peer())
 		}
@@ -185,7 +190,10 @@ func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 	case link == e.session:
 		e.session = nil
 		e.resign()
-		e.seek(now)
+		if e.referral == e.coordinator {
+			e.referral = wire.Addr{}
+		}
+		e.seek(now, e.referral)
 	case e.roster != nil:
 		e.roster.closed(now, link, cause)
 	case e.search != nil:
@@ -257,11 +265,11 @@ func (e *Election) follow(now time.Time, link wire.Link, leader *wire.Standing) 
 	if e.session != nil {
 		e.session.Close()
 	}
-	e.session, e.coordinator = link, leader.Coordinator
+	e.session, e.coordinator, e.referral = link, leader.Coordinator, wire.Addr{}
 	e.beat.Members = leader.Members
 	// A new coordinator has the whole site's first reports to read.
 	e.heard = now.Add(patience(len(e.known.order)))
-	enrol := &wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.known.digest}
+	enrol := &wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.known.digest, Term: e.term}
 	if leader.Gathering && leader.Roster != e.known.digest && e.roster == nil {
 		enrol.Roster = e.known.addrs()
 	}

@@ -32,6 +32,8 @@ type Member struct {
 	// Link is the member's session, or nil.
 	Link wire.Link
 
+	guest    bool
+	presumed bool // it is only a seed's address, where there may never have been a node
 	presence Presence
 	heard    time.Time
 	exited   time.Time // when its machine first refused a connection; zero if it has not
@@ -42,11 +44,15 @@ type Member struct {
 	cursor int // how much of the roster's log it has; negative if it needs all of the roster
 }
 
+// Present reports whether the member can be reached.
+func (m *Member) Present() bool { return m.presence == Present }
+
 // Roster is the coordinator's record of its site.
 type Roster struct {
 	cfg      Config
 	line     line
 	members  map[wire.Addr]*Member
+	guests   []*Member // in members, and not in line
 	sessions map[wire.Link]*Member
 	present  int
 	changes  []Change
@@ -55,14 +61,13 @@ type Roster struct {
 	log      []wire.Addr
 	logStart int
 
-	// unmet are the seeds that a founder has not heard from. They count against
-	// its majority, since the real site may be wherever they are.
-	unmet []wire.Addr
+	term, foreignTerm uint64
 
 	began, holdUntil time.Time
 	outnumbered      time.Time // when it last lacked a majority
 	predecessor      wire.Addr
-	founding         bool // it follows no predecessor
+	founding         bool // it has no running site to take over
+	firstBoot        bool // it has seen no earlier roster
 	settled          bool // it has gathered its site once
 	scout            scout
 
@@ -82,13 +87,20 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr,
 		cfg: cfg, members: map[wire.Addr]*Member{}, sessions: map[wire.Link]*Member{},
 		began: now, predecessor: predecessor, scout: scout{dialer: dialer, tried: map[wire.Addr]time.Time{}},
 	}
-	for _, addr := range append(known, cfg.Self) {
+	for _, addr := range known {
 		r.admit(now, addr)
 	}
-	if !predecessor.IsValid() && cfg.Self.IsValid() {
-		r.founding = true
-		r.unmet = slices.DeleteFunc(slices.Clone(cfg.Seeds), func(a wire.Addr) bool { return r.members[a] != nil })
+	if (!predecessor.IsValid() || len(known) == 0) && cfg.Self.IsValid() {
+		r.founding, r.firstBoot = true, len(known) == 0
+		// The real site may be wherever the other seeds are.
+		for _, addr := range cfg.Seeds {
+			if r.members[addr] == nil {
+				r.admit(now, addr).presumed = addr != cfg.Self
+			}
+		}
 	}
+	r.receive(now, cfg.Self)
+	r.enfranchise()
 	r.explore(now)
 	return r
 }
@@ -99,11 +111,11 @@ func (r *Roster) Member(addr wire.Addr) *Member { return r.members[addr] }
 // Present returns up to limit present members in order of succession.
 func (r *Roster) Present(limit int) []*Member {
 	var found []*Member
-	for _, entry := range r.line.order {
+	for m := range r.all {
 		if len(found) == limit {
 			break
 		}
-		if m := r.members[entry.addr]; m.presence == Present {
+		if m.Present() {
 			found = append(found, m)
 		}
 	}
@@ -121,17 +133,15 @@ func (r *Roster) Changes() []Change {
 }
 
 // Awaited counts the members that have yet to tell this coordinator what they
-// hold, and those among them whose process may be running.
-func (r *Roster) Awaited() (all, running int) {
+// hold. One whose process has exited counts, since it may be restarting.
+func (r *Roster) Awaited() int {
+	n := 0
 	for _, m := range r.members {
-		if !m.enrolled {
-			all++
-			if m.exited.IsZero() {
-				running++
-			}
+		if !m.enrolled && !m.presumed {
+			n++
 		}
 	}
-	return all, running
+	return n
 }
 
 // Blocked says why this coordinator may not use the origin, or nothing if it may.
@@ -139,48 +149,12 @@ func (r *Roster) Blocked(now time.Time) string {
 	switch {
 	case !r.majority():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
-			"this side waits for them, or for --split-wait to pass", r.present, r.electorate())
+			"this side waits for them, or for --split-wait to pass", r.votes(), r.electorate())
 	case !r.settled || now.Before(r.holdUntil) || !r.heardLately(now):
 		return "the coordinator is gathering the site"
 	default:
 		return ""
 	}
-}
-
-// electorate leaves out exited members, which are on no other side of a split.
-func (r *Roster) electorate() int {
-	n := len(r.unmet)
-	for _, m := range r.members {
-		if m.exited.IsZero() {
-			n++
-		}
-	}
-	return n
-}
-
-// majority gives a tie to the coordinator that the site had before it split.
-func (r *Roster) majority() bool { return r.enough(r.present) }
-
-func (r *Roster) enough(count int) bool {
-	if 2*count > len(r.members)+len(r.unmet) {
-		return true
-	}
-	n := r.electorate()
-	return 2*count > n || (2*count == n && r.settled)
-}
-
-// heardLately holds the majority to a shorter silence than its members. Those cut
-// off together fall silent up to an interval apart, and by the time a successor is
-// replaced for its silence, the rest must have stopped counting.
-func (r *Roster) heardLately(now time.Time) bool {
-	every := interval(r.present)
-	since, count := now.Add(every+100*time.Millisecond-silence(every)), 0
-	for _, m := range r.members {
-		if m.presence == Present && m.heard.After(since) {
-			count++
-		}
-	}
-	return r.enough(count)
 }
 
 func (r *Roster) standing() *wire.Standing {
@@ -190,20 +164,23 @@ func (r *Roster) standing() *wire.Standing {
 	}
 }
 
-func (r *Roster) admit(now time.Time, addr wire.Addr) *Member {
+// receive returns a member, or else makes the node a guest.
+func (r *Roster) receive(now time.Time, addr wire.Addr) *Member {
 	m := r.members[addr]
 	if m == nil {
-		m = &Member{Addr: addr, heard: now}
-		r.members[addr] = m
-		r.line.add(addr)
-		r.record(addr)
-		r.forgetSeed(addr)
+		m = &Member{Addr: addr, heard: now, guest: true}
+		r.members[addr], r.guests = m, append(r.guests, m)
 	}
 	return m
 }
 
-func (r *Roster) forgetSeed(addr wire.Addr) {
-	r.unmet = slices.DeleteFunc(r.unmet, func(a wire.Addr) bool { return a == addr })
+// admit takes in a member of some earlier roster.
+func (r *Roster) admit(now time.Time, addr wire.Addr) *Member {
+	m := r.receive(now, addr)
+	if m.presumed = false; m.guest {
+		r.list(m)
+	}
+	return m
 }
 
 func (r *Roster) bury(now time.Time, addr wire.Addr) {
@@ -214,6 +191,7 @@ func (r *Roster) bury(now time.Time, addr wire.Addr) {
 	r.hangUp(m)
 	r.set(m, Dead)
 	delete(r.members, addr)
+	r.dropGuest(m)
 	r.line.remove(addr)
 	r.record(addr)
 	r.scout.remember(addr)
@@ -253,8 +231,7 @@ func (r *Roster) tick(now time.Time) {
 	}
 	limit := silence(interval(r.present))
 	var dead []wire.Addr
-	for _, entry := range r.line.order {
-		m := r.members[entry.addr]
+	for m := range r.all {
 		quiet := now.Sub(m.heard)
 		switch {
 		case quiet <= limit && m.exited.IsZero():
@@ -267,9 +244,6 @@ func (r *Roster) tick(now time.Time) {
 	for _, addr := range dead {
 		r.bury(now, addr)
 	}
-	if now.Sub(r.began) > wait {
-		r.unmet = nil
-	}
 	r.settle(now)
 	r.explore(now)
 }
@@ -277,6 +251,7 @@ func (r *Roster) tick(now time.Time) {
 // settle ends the gathering once everyone who can be expected has reported, or
 // has had time to.
 func (r *Roster) settle(now time.Time) {
+	r.enfranchise()
 	if r.settled || now.Before(r.holdUntil) || !r.majority() || r.mayBeSought(now) {
 		return
 	}
@@ -284,14 +259,20 @@ func (r *Roster) settle(now time.Time) {
 	if m := r.members[r.predecessor]; m != nil && m.presence != Present && m.exited.IsZero() {
 		expected--
 	}
-	r.settled = r.present >= expected || now.Sub(r.began) > patience(len(r.members))
+	// A majority that came late may mean a split that is healing, with a rival behind it.
+	waited := min(now.Sub(r.began), now.Sub(r.outnumbered))
+	r.settled = r.votes() >= expected || waited > patience(len(r.members))
 }
 
 // mayBeSought reports whether a running site may yet come looking for this
-// founder. None can if it has no seed left to look through but those here.
+// founder. It comes soon if all the seeds are here and answer at once, but a founder
+// with no roster cannot rule it out.
 func (r *Roster) mayBeSought(now time.Time) bool {
 	if !r.founding || now.Sub(r.began) >= foundingWait {
 		return false
+	}
+	if r.firstBoot && now.Sub(r.began) < foundingWait/2 {
+		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(r.cfg.Seeds), func(a wire.Addr) bool { return a == r.cfg.Self })
 	return len(others) == 0 || slices.ContainsFunc(others, func(a wire.Addr) bool {

@@ -70,11 +70,12 @@ func (r *Roster) explore(now time.Time) {
 
 func (r *Roster) visit(now time.Time, addr wire.Addr) {
 	s := &r.scout
-	under := slices.ContainsFunc(s.visits, func(v visit) bool { return v.link.Peer() == addr })
-	pause := visitPause * time.Duration(1+(len(r.members)-r.present)/(4*maxVisits))
+	pause, overlap := visitPause*time.Duration(1+(len(r.members)-r.present)/(4*maxVisits)), visitTimeout
+	// A seed must be found before it founds a site, even if it was off a moment ago.
 	if slices.Contains(r.cfg.Seeds, addr) {
-		pause = foundingWait / 4
+		pause, overlap = foundingWait/4, foundingWait/2
 	}
+	under := slices.ContainsFunc(s.visits, func(v visit) bool { return v.link.Peer() == addr && now.Sub(v.began) <= overlap })
 	if under || now.Sub(s.tried[addr]) < pause {
 		return
 	}

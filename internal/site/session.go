@@ -14,6 +14,7 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 		r.closed(now, link, wire.Garbled)
 		return
 	}
+	r.HearTerm(enrol.Term)
 	cursor := -1
 	if enrol.Digest == r.line.digest {
 		cursor = r.logStart + len(r.log)
@@ -24,10 +25,11 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 		for _, addr := range enrol.Roster {
 			r.admit(now, addr)
 		}
+		r.firstBoot = r.firstBoot && len(enrol.Roster) == 0
 	}
-	m := r.admit(now, enrol.Member)
+	m := r.receive(now, enrol.Member)
 	r.hangUp(m)
-	m.Link, m.Rack, m.cursor = link, enrol.Rack, cursor
+	m.Link, m.Rack, m.cursor, m.presumed = link, enrol.Rack, cursor, false
 	m.heard, m.exited, m.beaten, m.reported = now, time.Time{}, time.Time{}, false
 	r.sessions[link] = m
 }
@@ -55,14 +57,14 @@ func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 func (r *Roster) Left(now time.Time, m *Member) { r.bury(now, m.Addr) }
 
 func (r *Roster) sendBeat(m *Member) {
-	beat := &wire.Beat{Members: r.present, Interval: interval(r.present), Warnings: r.Warnings}
+	beat := &wire.Beat{Members: r.present, Interval: interval(r.present), Warnings: r.Warnings, Term: r.term, From: r.cfg.Self}
 	switch {
 	case !r.cfg.Self.IsValid():
 	case m.cursor < r.logStart:
 		beat.Reset, beat.Joined = true, r.line.addrs()
 	default:
 		for _, addr := range r.log[m.cursor-r.logStart:] {
-			if r.members[addr] != nil {
+			if listed := r.members[addr]; listed != nil && !listed.guest {
 				beat.Joined = append(beat.Joined, addr)
 			} else {
 				beat.Gone = append(beat.Gone, addr)
@@ -82,8 +84,9 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		return
 	}
 	if cause == wire.Refused {
-		r.forgetSeed(link.Peer())
-		if m := r.members[link.Peer()]; m != nil && m.Link == nil && m.exited.IsZero() {
+		if m := r.members[link.Peer()]; m != nil && m.presumed {
+			r.bury(now, m.Addr)
+		} else if m != nil && m.Link == nil && m.exited.IsZero() {
 			m.exited = now
 		}
 		r.settle(now)
@@ -100,10 +103,20 @@ func (r *Roster) hangUp(m *Member) {
 	r.set(m, Silent)
 }
 
+// refer tells the members whom their coordinator yields to, lest they found yet
+// another site.
+func (r *Roster) refer(rival *wire.Standing) {
+	for m := range r.all {
+		if m.Link != nil {
+			m.Link.Send(&wire.Standing{Coordinator: rival.Coordinator})
+		}
+	}
+}
+
 // dissolve sends every member looking for another coordinator.
 func (r *Roster) dissolve() {
-	for _, entry := range r.line.order {
-		if m := r.members[entry.addr]; m.Link != nil {
+	for m := range r.all {
+		if m.Link != nil {
 			r.sendBeat(m)
 			m.Link.Close()
 		}

@@ -35,6 +35,8 @@ type Enrol struct {
 	// coordinator whose own differs.
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
 	Roster []Addr `cbor:"4,keyasint,omitempty"`
+	// Term is the latest in any Beat that the member has had.
+	Term uint64 `cbor:"5,keyasint,omitzero"`
 }
 
 // Goodbye says that the member is leaving, so nobody need wait for it.
@@ -50,6 +52,10 @@ type Beat struct {
 	Joined   []Addr   `cbor:"4,keyasint,omitempty"`
 	Gone     []Addr   `cbor:"5,keyasint,omitempty"`
 	Warnings []string `cbor:"6,keyasint,omitempty"`
+	// Term rises when a coordinator starts to lease, and when it loses a successor.
+	Term uint64 `cbor:"7,keyasint,omitzero"`
+	// From is the coordinator, which a relayed session cannot tell otherwise.
+	From Addr `cbor:"8,keyasint,omitzero"`
 }
 
 // Report is a member's sign of life, with what changed since its last one.
@@ -172,12 +178,13 @@ type Notice struct {
 	Agreed manifest.Hash `cbor:"4,keyasint,omitzero"`
 }
 
-// Standby updates a successor's copy of what no member can report.
+// Standby updates a successor's copy of what no member can report. A successor
+// sends its copy back when it starts a session.
 type Standby struct {
 	// Reset discards the copy first.
 	Reset bool `cbor:"1,keyasint,omitzero"`
-	// Whole is set if the copy covers every member of the roster.
-	Whole    bool      `cbor:"2,keyasint,omitzero"`
+	// Term is the last in which the copy covers every member of the roster.
+	Term     uint64    `cbor:"2,keyasint,omitzero"`
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
 	// Round, if set, asks for a Copied. Leases are waiting for it.
 	Round uint64 `cbor:"4,keyasint,omitzero"`

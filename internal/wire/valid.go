@@ -26,7 +26,8 @@ func valid(m Message) bool {
 	case *Enrol:
 		return len(m.Rack) <= maxText && all(m.Roster, validAddr) && (m.Member == Addr{} || validAddr(m.Member))
 	case *Beat:
-		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr)
+		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) &&
+			(m.From == Addr{} || validAddr(m.From))
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
 			all(m.Returns, Return.valid) && all(m.Shunned, validAddr)

@@ -47,7 +47,7 @@ var examples = []Message{
 	&Prove{Key: key},
 	&Introduce{Key: key, Peers: []Addr{addr}},
 	&Notice{Key: key, Problem: trouble},
-	&Standby{Whole: true, Accounts: []Account{{Key: key, Paid: Bits{3}, Spent: 1}}},
+	&Standby{Term: 1, Accounts: []Account{{Key: key, Paid: Bits{3}, Spent: 1}}},
 	&Lookup{Question: asked, Known: listing},
 	&Answer{Question: asked, Listing: listing},
 	&Withdraw{Question: asked},

@@ -58,12 +58,35 @@ func (b *bill) ignoredRange(sent int64) {
 // flippedBit excuses the search for the wrong piece, and its replacement.
 func (b *bill) flippedBit() { b.excused += b.key.Size + b.key.Layout().Length(0) }
 
-// charge bills a site for bytes from the hub.
-func (w *world) charge(s *place, key source.Key, bytes int64) {
+// interruptRepairs excuses a fresh search in each file that has a wrong piece, since
+// the bound does not hold up a repair whose auditor or guide may be lost.
+func (w *world) interruptRepairs() {
+	for _, s := range w.sites {
+		for key, b := range s.bills {
+			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.file(key).flawed() }) {
+				b.flippedBit()
+			}
+		}
+	}
+}
+
+// forgetful reports whether a machine has come back knowing too little of its site
+// to miss it, while part of the site cannot come looking. It cannot tell that from
+// a first boot, so it may found a second site, which takes a copy of its own.
+func (m *machine) forgetful() bool {
+	hidden := len(m.world.network.cuts) > 0 || slices.ContainsFunc(m.site.machines, func(other *machine) bool {
+		return other != m && (other.process == nil || !other.process.running()) && len(other.disk.files) > 0
+	})
+	eligible := len(m.disk.roster) > 0 || slices.Contains(m.site.seeds, m.addr)
+	return hidden && eligible && len(m.disk.roster) < len(m.site.machines)
+}
+
+// charge bills a site for bytes from the hub, under a lease that began at a time.
+func (s *place) charge(key source.Key, bytes int64, began time.Duration) {
 	b := s.bill(key)
 	b.sent += bytes
 	for _, r := range s.rifts {
-		if r.long && (r.healed == 0 || w.now < r.healed+silenceMargin) && r.excused[key] < key.Size {
+		if r.long && (r.healed == 0 || began < r.healed+silenceMargin) && r.excused[key] < key.Size {
 			r.excused[key] += bytes
 			b.excused += bytes
 			return
@@ -86,7 +109,8 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 }
 
 // rift is a cut within a site. Once it has lasted long enough for one side to
-// give the other up, each side may fetch a copy.
+// give the other up, each side may fetch a copy. So it may if the dead come back
+// meanwhile, since they count towards a majority of the roster that they remember.
 type rift struct {
 	victims []*machine
 	long    bool
@@ -115,6 +139,9 @@ func (w *world) reviewLives(s *place) {
 		if p != nil || m.off {
 			l.ran = w.now
 		}
+		if p != nil && p.running() && l.dead {
+			s.revenant = w.now
+		}
 		if p != nil && p.running() && l.cuts == 0 {
 			l.heard, l.dead = w.now, false
 		}
@@ -125,7 +152,7 @@ func (w *world) reviewLives(s *place) {
 	for _, r := range s.rifts {
 		r.long = r.long || (r.healed == 0 && slices.ContainsFunc(r.victims, func(m *machine) bool {
 			return w.now-m.life.heard > w.DeadAfter-silenceMargin
-		}))
+		})) || (r.healed == 0 && s.revenant > 0 && w.now-s.revenant < silenceMargin)
 	}
 }
 

@@ -79,6 +79,11 @@ func (f *file) verify() bool {
 	return f.drop(func(_ int, c content) bool { return c.rotten }).None()
 }
 
+// flawed reports whether there is such a file, with a wrong claim in it.
+func (f *file) flawed() bool {
+	return f != nil && slices.ContainsFunc(f.contents, func(c content) bool { return c.flaw != 0 })
+}
+
 // right reports whether the file has the origin's digest.
 func (f *file) right() bool {
 	return f.held.All() && !slices.ContainsFunc(f.contents, func(c content) bool { return c.flaw != 0 || c.rotten })

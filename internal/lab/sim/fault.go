@@ -62,11 +62,13 @@ func (w *world) strike(s *place, f Fault) {
 	case FlipBit:
 		s.hub.faults[FlipBit]++
 	case Isolate:
+		w.interruptRepairs()
 		w.say("FAULT", "%s site %s", f.Kind, s.name)
 		w.mend(f, s.name, w.cut(func(from, to *machine) bool { return (from.site == s) != (to.site == s) }))
 	case Split, Mute, Deafen, Sever:
 		w.divide(s, f, w.aim(s, f))
 	default:
+		w.interruptRepairs()
 		for _, m := range w.aim(s, f) {
 			w.harm(m, f)
 		}
@@ -96,8 +98,12 @@ func (w *world) harm(m *machine, f Fault) {
 		}
 		for _, pipe := range pipes {
 			pipe.throttles++
-			w.mend(f, m.name, func() { pipe.throttles-- })
 		}
+		w.mend(f, m.name, func() {
+			for _, pipe := range pipes {
+				pipe.throttles--
+			}
+		})
 	case Pause:
 		if p != nil {
 			p.pauses++
@@ -112,7 +118,9 @@ func (w *world) harm(m *machine, f Fault) {
 		}
 		m.downs++
 		w.mend(f, m.name, func() {
-			m.downs--
+			if m.downs--; m.forgetful() {
+				m.site.openRift(nil).long = true
+			}
 			m.boot()
 		})
 	}
@@ -126,6 +134,7 @@ func (w *world) cut(loses func(from, to *machine) bool) (heal func()) {
 }
 
 func (w *world) divide(s *place, f Fault, victims []*machine) {
+	w.interruptRepairs()
 	var names []string
 	among := map[*machine]bool{}
 	for _, m := range victims {

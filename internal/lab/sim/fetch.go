@@ -97,7 +97,7 @@ func (f *fetch) compare(piece int) {
 }
 
 func (f *fetch) auditOn(piece int) {
-	if f.file.right() {
+	if f.file.verify(); f.file.right() {
 		f.finish(nil)
 	} else {
 		f.compare(piece + 1)

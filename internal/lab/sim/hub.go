@@ -107,7 +107,7 @@ func (r *response) stream() {
 	}
 	sent, through := w.burst(r.left, &h.link, &r.down, &r.connection)
 	r.left, r.sent, r.moved = r.left-sent, r.sent+sent, through
-	w.charge(r.site, r.Key, sent)
+	r.site.charge(r.Key, sent, r.began)
 	w.at(through, r.arrive)
 }
 

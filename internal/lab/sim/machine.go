@@ -26,6 +26,7 @@ type place struct {
 	seeds    []wire.Addr
 	hub      hub
 	bills    map[source.Key]*bill
+	revenant time.Duration // when a machine that counted as dead last ran
 	rifts    []*rift
 	taken    int64 // the bytes of the distinct pieces that have entered the site
 }
