@@ -7,6 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/config"
 	"github.com/kettle-swarm/kettle/internal/endpoint"
 	"github.com/kettle-swarm/kettle/internal/mirror"
+	"github.com/kettle-swarm/kettle/internal/monitor"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
@@ -38,6 +39,7 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 		hub := mirror.New(n, cfg.Data, cfg.Hub)
 		defer hub.Close()
 		server.Handle("/", hub)
+		monitor.Mount(server, n)
 		return server.Serve(ctx)
 	}
 }

@@ -41,8 +41,8 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
-		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree),
-		Log: log, Pulse: cores.NewGovernor().Adjust,
+		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
+		Version: version(), Log: log, Pulse: cores.NewGovernor().Adjust,
 	}, nil
 }
 

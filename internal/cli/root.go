@@ -61,6 +61,7 @@ crosses each site's link to the hub about once.`,
 		newAddCommand(),
 		newServeCommand(),
 		newStatusCommand(),
+		newDoctorCommand(),
 		newKeygenCommand(),
 		newHashCommand(),
 		newTorrentCommand(),
@@ -69,8 +70,15 @@ crosses each site's link to the hub about once.`,
 	return root
 }
 
-// version is the tag or commit that the Go toolchain stamped on the binary.
+// release is set by the linker when packages are built.
+var release string
+
+// version is the release, or else the tag or commit that the Go toolchain stamped
+// on the binary.
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

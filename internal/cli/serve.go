@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/config"
 	"github.com/kettle-swarm/kettle/internal/control"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/priority"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
@@ -63,6 +64,11 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	if settings.Background {
+		if err := priority.Lower(); err != nil {
+			log.Warn("cannot lower the daemon's priority", "error", err)
+		}
+	}
 	stopProfiler, err := startProfiler(settings.Pprof)
 	if err != nil {
 		return err
@@ -77,6 +83,11 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 	if err != nil {
 		return err
 	}
+	metrics, err := listenMetrics(settings.Metrics)
+	if err != nil {
+		return err
+	}
+	_ = settings.Record() // A full disk must not keep a daemon from starting.
 	n, err := node.Open(cfg)
 	if err != nil {
 		return err
@@ -85,7 +96,7 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
 	notifySystemd("READY=1")
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
-	if err := runNode(ctx, n, socket, endpointService(listener, settings, n, cfg)); err != nil {
+	if err := runNode(ctx, n, socket, endpointService(listener, settings, n, cfg), metricsService(metrics, n)); err != nil {
 		return err
 	}
 	log.Info("stopped")

@@ -79,18 +79,19 @@ func describeNode(s status.Node) string {
 		return cmp.Or(address, "none")
 	}
 	row("Node", "%s, with %s and %s", s.Listen, count(s.Neighbours, "neighbour", "neighbours"), count(s.Leases, "lease", "leases"))
+	row("Version", "%s", s.Version)
 	row("Site", "%s, %s", s.Site, count(s.Members, "live node", "live nodes"))
 	row("Coordinator", "%s", role(s.Coordinator))
 	row("Successor", "%s", role(s.Successor))
-	received := progress.Size(s.Received.Origin + s.Received.Site + s.Received.Remote)
-	if sources := progress.Sources(s.Received); sources != "" {
-		received += " (" + sources + ")"
-	}
-	row("Received", "%s", received)
+	row("Received", "%s from the origin, %s from this site, %s from other sites",
+		progress.Size(s.Received.Origin), progress.Size(s.Received.Site), progress.Size(s.Received.Remote))
 	row("Sent", "%s of pieces, %s of control", progress.Size(s.Sent), progress.Size(s.Control))
 	underWay := slices.DeleteFunc(slices.Clone(s.Files), func(f status.File) bool { return !f.ID.IsZero() })
 	row("Files", "%d under way", len(underWay))
 	describeFiles(&b, underWay)
+	if s.Diagnosis != "" {
+		row("Pace", "%s", s.Diagnosis)
+	}
 	for _, warning := range s.Warnings {
 		row("Warning", "%s", warning)
 	}

@@ -41,7 +41,11 @@ type Settings struct {
 	Origins []string
 	WANRate Rate
 	// Zero limits are none.
-	Quota, KeepFree Size
+	Quota, KeepFree        Size
+	UploadRate, OriginRate Rate
+	Background             bool
+	// Metrics is empty unless someone chose an address.
+	Metrics string
 	// Zero durations stand for the node's defaults.
 	DeadAfter, RestartGrace time.Duration
 	SplitWait               Patience
@@ -71,6 +75,10 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB; pools the origin links")
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
 	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
+	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")
+	f.Var(&s.OriginRate, "origin-rate", "most bytes a second that the whole site takes from the origin; give every node the same")
+	f.BoolVar(&s.Background, "background", false, "run at a low CPU and disk priority")
+	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever" (default 10m)`)

@@ -16,6 +16,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
+// minUploadRate catches a forgotten unit.
+const minUploadRate = 256 << 10
+
 // Addresses are the daemon's addresses, checked and resolved.
 type Addresses struct {
 	Listen, Endpoint netip.AddrPort
@@ -57,6 +60,9 @@ func (s Settings) checkPlain() error {
 	errs := []error{checkSite("--site", s.Site)}
 	if s.KeyFile == "" {
 		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
+	}
+	if s.UploadRate > 0 && s.UploadRate < minUploadRate {
+		errs = append(errs, errors.New("--upload-rate is in bytes a second, and must be 256KiB or more"))
 	}
 	if s.DeadAfter < 0 || s.RestartGrace < 0 {
 		errs = append(errs, errors.New("--dead-after and --restart-grace cannot be negative"))

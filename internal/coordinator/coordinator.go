@@ -24,8 +24,10 @@ type Config struct {
 	Site    string
 	Remotes map[string][]wire.Addr
 	WANRate int64
-	Dialer  wire.Dialer
-	Rand    *rand.Rand
+	// OriginLimit is in bytes a second; see lease.Config.
+	OriginLimit int64
+	Dialer      wire.Dialer
+	Rand        *rand.Rand
 }
 
 // Coordinator lives for as long as its node leads one roster.
@@ -54,6 +56,7 @@ func New(now time.Time, cfg Config, roster *site.Roster, inherited Copy) *Coordi
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, WANRate: cfg.WANRate, Rand: cfg.Rand, Send: c.Send,
+		OriginLimit: cfg.OriginLimit,
 	})
 	c.inherit(inherited.Handover())
 	c.desk = lookup.New(c)
@@ -221,5 +224,6 @@ func (c *Coordinator) plan(now time.Time) {
 		c.prove(f)
 	}
 	c.sites.Poll(now, c.table.Plan(now, situation))
+	c.roster.Intake = c.table.Intake(now)
 	c.copyTo(successors)
 }

@@ -35,13 +35,14 @@ const (
 // grantOrigin fills the origin link's free slots.
 func (p *plan) grantOrigin() {
 	running := p.count(fromOrigin)
+	p.origin.refill(p.now, p.OriginLimit)
 	if len(p.needs) == 0 {
 		p.origin.idle()
 	}
 	needs := slices.Clone(p.needs)
 	for running < p.origin.slots {
 		o := p.bestOffer(needs)
-		if o == nil {
+		if o == nil || !p.allowOrigin(o) {
 			p.origin.newEpoch()
 			return
 		}
@@ -52,6 +53,7 @@ func (p *plan) grantOrigin() {
 			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
 			continue
 		}
+		p.spendOrigin(o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 		running++
 	}

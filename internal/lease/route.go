@@ -39,7 +39,7 @@ type route struct {
 
 	health health // of an import route; the origin's is kept per release
 
-	// tokens is what the rate between the sites still allows, in bytes.
+	// tokens is what the route's rate limit still allows, in bytes.
 	tokens   float64
 	refilled time.Time
 }
@@ -105,7 +105,7 @@ func (r *route) lateness(now time.Time, l *lease) time.Duration {
 	return now.Sub(l.granted) - time.Second - time.Duration(3*usual*float64(time.Second))
 }
 
-// burst is how far an import route may run ahead of its rate.
+// burst is how far a route may run ahead of its rate.
 const burst = 200 * time.Millisecond
 
 func (r *route) refill(now time.Time, rate int64) {

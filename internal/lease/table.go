@@ -30,8 +30,10 @@ type Config struct {
 	// WANRate caps what is taken from each other site, in bytes a second. If it
 	// is set, the sites pool their origin links.
 	WANRate int64
-	Rand    *rand.Rand
-	Send    func(wire.Addr, wire.Message)
+	// OriginLimit, if set, caps what the site takes from the origin, in bytes a second.
+	OriginLimit int64
+	Rand        *rand.Rand
+	Send        func(wire.Addr, wire.Message)
 }
 
 // Table is a site's leases.
@@ -46,6 +48,8 @@ type Table struct {
 	imports  map[string]*route
 	// spread is how long a fetched run usually takes to gain a second copy.
 	spread time.Duration
+	// held is when OriginLimit last held a grant back.
+	held time.Time
 	// touched are the keys whose accounts changed other than through the census.
 	touched []source.Key
 	// round numbers the plans that have granted something.
@@ -209,6 +213,7 @@ func (t *Table) Return(now time.Time, m *census.Member, ret wire.Return) {
 		r.health.record(now, l, ret)
 		return
 	}
+	t.spendOrigin(ret.Bytes - l.Bytes())
 	a.spent += ret.Wasted - max(0, l.charged-ret.Bytes)
 	if ret.Bytes > 0 && l.charged == 0 {
 		a.lone = append(a.lone, loneRun{first: l.First, count: l.Count, by: m, since: now})

@@ -55,7 +55,9 @@ type Config struct {
 	Site    site.Config
 	Remotes map[string][]wire.Addr
 	WANRate int64
-	Rand    *rand.Rand
+	// OriginLimit applies to the whole site while this node coordinates.
+	OriginLimit int64
+	Rand        *rand.Rand
 	// Roster is what Host.Remember last saved.
 	Roster []wire.Addr
 	// Kept, if set, is given the answer to each Surplus that was relayed.
@@ -208,7 +210,7 @@ func (m *Member) reconcile() {
 	if m.office == nil && roster != nil {
 		m.office = coordinator.New(m.now, coordinator.Config{
 			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
-			Dialer: m.host, Rand: m.cfg.Rand,
+			Dialer: m.host, Rand: m.cfg.Rand, OriginLimit: m.cfg.OriginLimit,
 		}, roster, m.standby)
 	}
 	if session := m.election.Session(); session != m.reporter.session {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/store"
 	"github.com/kettle-swarm/kettle/internal/swarm"
@@ -28,7 +29,7 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 }
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
-	s := &sink{inbox: in, link: link, piece: piece, err: store.ErrClosed}
+	s := &sink{inbox: in, link: link, piece: piece, err: store.ErrClosed, began: time.Now()}
 	if s.slot = in.shelf.writable(piece.Key); s.slot != nil {
 		s.writer, s.err = s.slot.file.Write(piece.Index, &store.Claim{Hash: piece.Hash, Start: piece.Start}), nil
 	}
@@ -43,11 +44,16 @@ type sink struct {
 	slot   *slot
 	writer *store.Writer
 	err    error
+
+	began   time.Time
+	storing time.Duration
 }
 
 func (s *sink) Write(chunk []byte) {
 	if s.err == nil {
+		began := time.Now()
 		_, s.err = s.writer.Write(chunk)
+		s.storing += time.Since(began)
 	}
 }
 
@@ -58,10 +64,15 @@ func (s *sink) Abort() {
 }
 
 func (s *sink) Commit() {
+	arriving := time.Since(s.began)
 	if s.err == nil {
 		_, s.err = s.writer.Commit()
 	}
-	s.loop.post(func() { s.loop.member.Arrived(s.link, s.piece, s.outcome()) })
+	s.loop.post(func() {
+		s.shelf.gauge.arriving += arriving
+		s.shelf.gauge.storing += s.storing
+		s.loop.member.Arrived(s.link, s.piece, s.outcome())
+	})
 }
 
 // outcome runs on the loop.
@@ -77,6 +88,7 @@ func (s *sink) outcome() swarm.Outcome {
 		s.shelf.received.Remote += length
 		return swarm.Stored
 	case errors.Is(s.err, store.ErrClaim):
+		s.shelf.counts.WrongPieces++
 		return swarm.Wrong
 	case errors.Is(s.err, store.ErrHeld), errors.Is(s.err, store.ErrSuperseded), errors.Is(s.err, store.ErrClosed):
 		return swarm.Unused

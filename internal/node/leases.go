@@ -50,7 +50,9 @@ func (l *leases) fetched(sl *slot, piece int) {
 
 func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	delete(l.running, lease.ID)
+	l.shelf.counts.Wasted += ret.Wasted
 	if why := ret.Problem; why != nil {
+		l.shelf.counts.FailedLeases++
 		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
 		if why.Kind == problem.Disk || why.Kind == problem.NoSpace {
 			l.shelf.broke(sl, why)

@@ -67,17 +67,26 @@ func (l *loop) post(event func()) {
 }
 
 // call is post, and waits until the event has run.
-func (l *loop) call(event func()) error {
-	done := make(chan struct{})
-	l.post(func() {
+func (l *loop) call(event func()) error { return l.callWithin(context.Background(), event) }
+
+// callWithin is call, but stops waiting when ctx ends. The event may still run.
+func (l *loop) callWithin(ctx context.Context, event func()) error {
+	done, events := make(chan struct{}), l.events
+	run := func() {
 		event()
 		close(done)
-	})
-	select {
-	case <-done:
-		return nil
-	case <-l.ctx.Done():
-		return errStopped
+	}
+	for {
+		select {
+		case events <- run:
+			events = nil
+		case <-done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.ctx.Done():
+			return errStopped
+		}
 	}
 }
 

@@ -44,6 +44,10 @@ type Config struct {
 	WANRate int64
 	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
 	Quota, KeepFree int64
+	// UploadRate limits this node, and OriginRate its site, in bytes a second. Zero means none.
+	UploadRate, OriginRate int64
+	// Version is the release of Kettle.
+	Version string
 	// These define dead; see site.Config. Zero means the default.
 	DeadAfter, SplitWait, RestartGrace time.Duration
 	Log                                *slog.Logger
@@ -113,6 +117,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, cfg.Log)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, site: cfg.Site},
+		Version: cfg.Version, UploadRate: cfg.UploadRate,
 	})
 	if err != nil {
 		return nil, problem.New(problem.Invalid, "%v", err)
@@ -135,7 +140,7 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 			SplitWait:    cmp.Or(cfg.SplitWait, site.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, Roster: roster, Kept: n.janitor.kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.kept,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
 	}
 }
@@ -148,6 +153,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loop.run(ctx, func(now time.Time) {
 		watcher.observe(now, n.member)
+		n.shelf.gauge.observe(now, n.shelf.received.Total(), len(n.wishes.byKey) == 0)
 		if n.cfg.Pulse != nil {
 			n.cfg.Pulse(now)
 		}

@@ -12,6 +12,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
+const rosterName = "roster"
+
 // rosterFile keeps the site's members across a restart, so that a node neither
 // depends on its seeds nor mistakes a few survivors for the whole site.
 //
@@ -28,9 +30,16 @@ type rosterFile struct {
 func newRosterFile(l *loop, cfg Config) *rosterFile {
 	r := &rosterFile{loop: l, heading: fmt.Sprintf("kettle roster 1 %q", cfg.Site), log: cfg.Log}
 	if cfg.Listen.IsValid() {
-		r.path = filepath.Join(cfg.Data, "roster")
+		r.path = filepath.Join(cfg.Data, rosterName)
 	}
 	return r
+}
+
+// Roster returns the members that the node in a data folder last knew its site to have.
+func Roster(data, site string) []wire.Addr {
+	r := newRosterFile(nil, Config{Site: site})
+	r.path = filepath.Join(data, rosterName)
+	return r.read()
 }
 
 func (r *rosterFile) read() []wire.Addr {

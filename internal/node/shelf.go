@@ -29,6 +29,8 @@ type shelf struct {
 	turns    map[source.Key]*turns
 	loaded   sync.Map // source.Key to *slot, for the links' goroutines
 	received status.Bytes
+	counts   status.Counts
+	gauge    gauge
 }
 
 // slot is one opening of a file.

@@ -15,10 +15,10 @@ import (
 
 // Status describes the node and the files that it is pulling. Any local user may
 // read it, so a private file shows only its size.
-func (n *Node) Status(context.Context) (status.Node, error) {
-	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Files: []status.File{}}
+func (n *Node) Status(ctx context.Context) (status.Node, error) {
+	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
 	s.Sent, s.Control = n.transport.Sent()
-	err := n.loop.call(func() {
+	err := n.loop.callWithin(ctx, func() {
 		view := n.member.View()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.shelf.received
@@ -29,11 +29,41 @@ func (n *Node) Status(context.Context) (status.Node, error) {
 			}
 			s.Files = append(s.Files, f)
 		}
+		pace := n.shelf.gauge.pace()
+		s.Rate, s.Diagnosis, s.Counts = pace.Rate, n.diagnose(s.Files, pace), n.counts()
 	})
 	if err != nil {
 		return status.Node{}, err
 	}
 	return *s, nil
+}
+
+// diagnose puts a reason to wait before any bound on speed.
+func (n *Node) diagnose(files []status.File, pace member.Pace) string {
+	if adrift := n.member.Adrift(); adrift != "" && len(files)+len(n.librarian.questions) > 0 {
+		return "waiting: " + adrift
+	}
+	for _, f := range files {
+		if f.Waiting != "" {
+			return "waiting for " + f.Path + ": " + f.Waiting
+		}
+	}
+	for key := range n.wishes.byKey {
+		if n.member.Waiting(key) != "" {
+			return "waiting for a private file; the pull itself says why"
+		}
+	}
+	if len(files) == 0 && len(n.librarian.questions) > 0 {
+		return "waiting for a listing from the origin or from peers; the pull itself says why"
+	}
+	return n.member.Diagnose(pace)
+}
+
+func (n *Node) counts() status.Counts {
+	c := n.shelf.counts
+	c.FailedFiles, c.Throttled = n.wishes.failed, n.transport.Throttled().Seconds()
+	c.Evicted, c.EvictedKept = n.janitor.evicted.Load(), n.janitor.evictedKept.Load()
+	return c
 }
 
 func text(addr wire.Addr) string {

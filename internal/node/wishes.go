@@ -12,8 +12,9 @@ import (
 
 // wishes are the files that local callers are waiting for.
 type wishes struct {
-	loop  *loop
-	byKey map[source.Key][]*wish
+	loop   *loop
+	byKey  map[source.Key][]*wish
+	failed int64 // counts the calls of Failed
 }
 
 // wish is one caller's claim on one file. The file stays open until it is dropped.
@@ -92,7 +93,10 @@ func (w *wishes) sealed(record store.Record, path string, progress status.File) 
 
 // Failed implements member.Host. The member hears that the file is no longer
 // wanted when the callers drop their wishes.
-func (w *wishes) Failed(key source.Key, why *problem.Error) { w.grant(key, grant{problem: why}) }
+func (w *wishes) Failed(key source.Key, why *problem.Error) {
+	w.failed++
+	w.grant(key, grant{problem: why})
+}
 
 // abandon fails a file's wishes and tells the member at once, so that it does
 // not try the same disk again.

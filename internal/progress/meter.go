@@ -56,7 +56,7 @@ func (m *meter) start(plan pull.Plan) {
 func (m *meter) update(f status.File) {
 	old := m.content[f.Key]
 	m.content[f.Key] = f
-	if total(f.Received) < total(old.Received) {
+	if f.Received.Total() < old.Received.Total() {
 		old.Received = status.Bytes{}
 	}
 	added := f.Received.Since(old.Received)
@@ -64,8 +64,6 @@ func (m *meter) update(f status.File) {
 	m.received.Site += added.Site
 	m.received.Remote += added.Remote
 }
-
-func total(b status.Bytes) int64 { return b.Origin + b.Site + b.Remote }
 
 func (m *meter) frame(now time.Time) frame {
 	f := frame{Received: m.received, Rate: m.rate(now), Waiting: m.waiting, Placed: len(m.placed), Pending: []pending{}}
@@ -87,7 +85,7 @@ func (m *meter) frame(now time.Time) frame {
 }
 
 func (m *meter) rate(now time.Time) int64 {
-	m.samples = append(m.samples, sample{now, total(m.received)})
+	m.samples = append(m.samples, sample{now, m.received.Total()})
 	for len(m.samples) > 2 && now.Sub(m.samples[1].at) >= rateWindow {
 		m.samples = m.samples[1:]
 	}
@@ -95,5 +93,5 @@ func (m *meter) rate(now time.Time) int64 {
 	if !now.After(oldest.at) {
 		return 0
 	}
-	return int64(float64(total(m.received)-oldest.received) / now.Sub(oldest.at).Seconds())
+	return int64(float64(m.received.Total()-oldest.received) / now.Sub(oldest.at).Seconds())
 }

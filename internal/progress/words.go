@@ -30,7 +30,7 @@ func Printable(text string) string {
 
 // Sources says what share of some bytes came from where, or nothing of none.
 func Sources(b status.Bytes) string {
-	all := total(b)
+	all := b.Total()
 	if all == 0 {
 		return ""
 	}

@@ -89,6 +89,9 @@ func (e *Election) Warnings() []string {
 	return e.beat.Warnings
 }
 
+// Intake says how pieces are entering the site, as last heard.
+func (e *Election) Intake() wire.Intake { return e.beat.Intake }
+
 // eligible keeps a node that has never reached its site from founding another.
 func (e *Election) eligible() bool {
 	return len(e.known.order) > 0 || len(e.cfg.Seeds) == 0 || slices.Contains(e.cfg.Seeds, e.cfg.Self)
@@ -133,7 +136,7 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		}
 		e.known.add(m.Joined[:min(len(m.Joined), max(0, maxMembers-len(e.known.order)))]...)
 		e.known.remove(m.Gone...)
-		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings}
+		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings, Intake: m.Intake}
 		e.heard, e.term, e.coordinator = now, max(e.term, m.Term), cmp.Or(m.From, e.coordinator)
 		e.endSearch()
 	case *wire.Goodbye:

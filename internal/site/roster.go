@@ -71,8 +71,9 @@ type Roster struct {
 	settled          bool // it has gathered its site once
 	scout            scout
 
-	// Warnings are passed on to every member.
+	// Warnings and Intake are passed on to every member.
 	Warnings []string
+	Intake   wire.Intake
 }
 
 const (

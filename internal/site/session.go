@@ -58,6 +58,7 @@ func (r *Roster) Left(now time.Time, m *Member) { r.bury(now, m.Addr) }
 
 func (r *Roster) sendBeat(m *Member) {
 	beat := &wire.Beat{Members: r.present, Interval: interval(r.present), Warnings: r.Warnings, Term: r.term, From: r.cfg.Self}
+	beat.Intake = r.Intake
 	switch {
 	case !r.cfg.Self.IsValid():
 	case m.cursor < r.logStart:

@@ -11,6 +11,8 @@ import (
 type Node struct {
 	Site   string `json:"site"`
 	Listen string `json:"listen"`
+	// Version is the daemon's release of Kettle.
+	Version string `json:"version"`
 	// Members counts the live nodes of the site, this one included.
 	Members int `json:"members"`
 	// Coordinator is the coordinator's listen address, or empty while there is none.
@@ -28,6 +30,25 @@ type Node struct {
 	Control  int64    `json:"control"`
 	Files    []File   `json:"files"`
 	Warnings []string `json:"warnings,omitempty"`
+	// Rate is how fast pieces have arrived in the last few seconds, in bytes a second.
+	Rate int64 `json:"rate"`
+	// Diagnosis says, in a sentence, why pulls are no faster than they are.
+	Diagnosis string `json:"diagnosis,omitempty"`
+	Counts    Counts `json:"counts"`
+}
+
+// Counts are a daemon's mishaps and housekeeping since it started.
+type Counts struct {
+	// Wasted bounds the bytes that the origin sent and that became no piece.
+	Wasted       int64 `json:"wasted"`
+	FailedLeases int64 `json:"failed_leases"`
+	WrongPieces  int64 `json:"wrong_pieces"`
+	FailedFiles  int64 `json:"failed_files"`
+	// Evicted counts bytes, and EvictedKept those that the node was the site's keeper of.
+	Evicted     int64 `json:"evicted"`
+	EvictedKept int64 `json:"evicted_kept"`
+	// Throttled is the seconds that uploads waited for the upload rate, summed over links.
+	Throttled float64 `json:"throttled"`
 }
 
 // Bytes divides piece bytes by where they came from.
@@ -42,6 +63,9 @@ type Bytes struct {
 func (b Bytes) Since(earlier Bytes) Bytes {
 	return Bytes{max(0, b.Origin-earlier.Origin), max(0, b.Site-earlier.Site), max(0, b.Remote-earlier.Remote)}
 }
+
+// Total is the sum of all sources.
+func (b Bytes) Total() int64 { return b.Origin + b.Site + b.Remote }
 
 // File is a node's progress on one file.
 type File struct {

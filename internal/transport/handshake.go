@@ -20,7 +20,7 @@ var (
 
 // connect dials a link's peer from the node's own address, so that firewalls
 // and shapers see one address per node.
-func (t *Transport) connect(l *link) (*stream, error) {
+func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
 	dialer := net.Dialer{Control: deferPortChoice}
@@ -29,7 +29,7 @@ func (t *Transport) connect(l *link) (*stream, error) {
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", l.Peer().String())
 	if err != nil {
-		return nil, err
+		return nil, wire.Hello{}, err
 	}
 	s := secure(conn, tls.Client, t.cfg.TLS)
 	hello, err := t.greet(ctx, s, l.Purpose())
@@ -37,7 +37,7 @@ func (t *Transport) connect(l *link) (*stream, error) {
 		s.close()
 		err = errOtherSite
 	}
-	return s, err
+	return s, hello, err
 }
 
 // greet runs TLS and trades hellos. It closes the stream if either fails.
@@ -52,7 +52,7 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 	}()
 
 	var buf bytes.Buffer
-	ours := &wire.Hello{Version: wire.Version, From: t.cfg.Self, Site: t.cfg.Site, Purpose: purpose}
+	ours := &wire.Hello{Version: wire.Version, From: t.cfg.Self, Site: t.cfg.Site, Purpose: purpose, Release: t.cfg.Version}
 	if err := wire.Encode(&buf, ours); err != nil {
 		return hello, err
 	}

@@ -54,6 +54,10 @@ type Config struct {
 	Site    string
 	TLS     *tls.Config
 	Handler Handler
+	// Version is the release of Kettle, which peers are told.
+	Version string
+	// UploadRate limits the pieces sent on all links together, in bytes a second.
+	UploadRate int64
 }
 
 // Transport owns a node's sockets.
@@ -66,6 +70,7 @@ type Transport struct {
 
 	handshakes, accepted *crowd
 	bulk                 *semaphore.Weighted // see bulkBudget
+	throttle             *throttle
 
 	sentData, sentControl atomic.Int64
 }
@@ -74,7 +79,7 @@ type Transport struct {
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg: cfg, handshakes: newCrowd(maxHandshakes), accepted: newCrowd(maxAccepted),
-		bulk: semaphore.NewWeighted(bulkBudget),
+		bulk: semaphore.NewWeighted(bulkBudget), throttle: newThrottle(cfg.UploadRate),
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	if !cfg.Self.IsValid() {
@@ -115,7 +120,7 @@ func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire
 		return l
 	}
 	t.running.Go(func() {
-		stream, err := t.connect(l)
+		stream, _, err := t.connect(l)
 		if err != nil {
 			l.cancel()
 			t.cfg.Handler.Closed(l, causeOf(err))

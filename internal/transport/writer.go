@@ -149,6 +149,9 @@ func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 			frames = out.Bytes()
 		}
 	}
+	if throttle := l.transport.throttle; throttle != nil && c.upload != nil {
+		return throttle.write(l.ctx, s, frames)
+	}
 	_, err := s.Write(frames)
 	return err
 }

@@ -55,7 +55,16 @@ type Beat struct {
 	// Term rises when a coordinator starts to lease, and when it loses a successor.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// From is the coordinator, which a relayed session cannot tell otherwise.
-	From Addr `cbor:"8,keyasint,omitzero"`
+	From   Addr   `cbor:"8,keyasint,omitzero"`
+	Intake Intake `cbor:"10,keyasint,omitzero"`
+}
+
+// Intake says how pieces are entering the site, so that a member can explain its pace.
+type Intake struct {
+	Origin bool `cbor:"1,keyasint,omitzero"`
+	Remote bool `cbor:"2,keyasint,omitzero"`
+	// Limit is the site's origin rate, while that is what holds leases back.
+	Limit int64 `cbor:"3,keyasint,omitzero"`
 }
 
 // Report is a member's sign of life, with what changed since its last one.

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/monitor"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/problem"
+)
+
+// listenMetrics binds --metrics. The listener is nil if that is not set.
+func listenMetrics(address string) (listener net.Listener, err error) {
+	if address == "" {
+		return nil, nil
+	}
+	if listener, err = net.Listen("tcp", address); err != nil {
+		return nil, problem.New(problem.Invalid, "cannot serve --metrics: %v; choose another address", err)
+	}
+	return listener, nil
+}
+
+// metricsService lets other machines monitor the node without opening the
+// endpoint to them.
+func metricsService(listener net.Listener, n *node.Node) service {
+	return func(ctx context.Context) error {
+		if listener == nil {
+			return nil
+		}
+		const patience = 10 * time.Second
+		mux := http.NewServeMux()
+		monitor.Mount(mux, n)
+		server := &http.Server{Handler: mux, ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10}
+		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+		if err := server.Serve(listener); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/member"
+)
+
+// gaugeSpan is how far back a gauge looks: between once and twice this.
+const gaugeSpan = 2 * time.Second
+
+// gauge measures how pieces have been arriving lately.
+type gauge struct {
+	reading
+	older, newer reading
+}
+
+// reading is the running totals at one moment.
+type reading struct {
+	at    time.Time
+	bytes int64
+	// Of the time that pieces from peers took to arrive, storing went on the store.
+	arriving, storing time.Duration
+}
+
+// observe is given the bytes received so far. While nothing is wanted, the past
+// is dropped, so that a pull that has just begun is not averaged with idleness.
+func (g *gauge) observe(now time.Time, bytes int64, idle bool) {
+	g.at, g.bytes = now, bytes
+	if idle {
+		g.older, g.newer = g.reading, g.reading
+	} else if now.Sub(g.newer.at) >= gaugeSpan {
+		g.older, g.newer = g.newer, g.reading
+	}
+}
+
+func (g *gauge) pace() member.Pace {
+	return member.Pace{
+		Rate:    int64(float64(g.bytes-g.older.bytes) / max(g.at.Sub(g.older.at), time.Millisecond).Seconds()),
+		Storing: float64(g.storing-g.older.storing) / float64(max(g.arriving-g.older.arriving, 1)),
+	}
+}

@@ -1,0 +1,35 @@
+package swarm
+
+// Backlog is how far a node is behind its neighbours, in the files that it wants.
+type Backlog struct {
+	// Lacking counts the bytes that the node lacks, and Offered those of them that
+	// a neighbour has. Both round up to whole pieces.
+	Lacking, Offered int64
+	// Asked counts the offered bytes that are on their way.
+	Asked int64
+	// Suppliers counts the neighbours that have any of them.
+	Suppliers int
+}
+
+// Backlog sums up what the node lacks.
+func (s *Swarm) Backlog() Backlog {
+	var b Backlog
+	suppliers := map[string]bool{}
+	for _, f := range s.order {
+		if !f.wants() || f.held == nil {
+			continue
+		}
+		obtainable := f.held.Clone()
+		for _, v := range f.views {
+			if v.has != nil && !v.neighbour.foreign && v.has.DifferenceCardinality(f.held) > 0 {
+				obtainable.InPlaceUnion(v.has)
+				suppliers[v.neighbour.link.Peer().String()] = true
+			}
+		}
+		b.Lacking += int64(f.held.Len()-f.held.Count()) * f.layout.PieceLength
+		b.Offered += int64(obtainable.Count()-f.held.Count()) * f.layout.PieceLength
+		b.Asked += int64(f.asked.IntersectionCardinality(obtainable)) * f.layout.PieceLength
+	}
+	b.Suppliers = len(suppliers)
+	return b
+}

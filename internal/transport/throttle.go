@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// slicesPerSecond is how finely the rate is dealt out. Links take slices in
+	// turn, so each of even 128 neighbours hears something twice a second and none
+	// takes the node for stalled, as it would while waiting for whole frames.
+	slicesPerSecond = 256
+	// burstSlices lets a late timer be made up for.
+	burstSlices = 8
+)
+
+// throttle shares an upload rate between links. A nil throttle sets no limit.
+type throttle struct {
+	limiter *rate.Limiter
+	slice   int
+	waited  atomic.Int64 // nanoseconds, summed over links
+}
+
+func newThrottle(bytesPerSecond int64) *throttle {
+	if bytesPerSecond <= 0 {
+		return nil
+	}
+	slice := int(min(max(bytesPerSecond/slicesPerSecond, 1), 1<<30/burstSlices))
+	return &throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSlices*slice), slice: slice}
+}
+
+func (t *throttle) write(ctx context.Context, w io.Writer, p []byte) error {
+	for len(p) > 0 {
+		n, began := min(len(p), t.slice), time.Now()
+		if err := t.limiter.WaitN(ctx, n); err != nil {
+			return err
+		}
+		t.waited.Add(int64(time.Since(began)))
+		if _, err := w.Write(p[:n]); err != nil {
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
+}
+
+// Throttled returns how long uploads have waited for Config.UploadRate, summed over links.
+func (t *Transport) Throttled() time.Duration {
+	if t.throttle == nil {
+		return 0
+	}
+	return time.Duration(t.throttle.waited.Load())
+}
