@@ -1,0 +1,137 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+)
+
+func TestOriginRateHoldsForTheWholeSite(t *testing.T) {
+	const size, limit = 12 << 20, 4 << 20
+	s := newSite(t, 3, []string{"--origin-rate", strconv.Itoa(limit)}, repo("org/model", 1, size))
+	began, finish := time.Now(), s.pullAll("org/model")
+	s.await("the origin has sent the file", func() bool {
+		// The allowance is a fifth of a second, and one piece on credit.
+		sent := s.originBytes()
+		if allowed := limit*(time.Since(began).Seconds()+0.2) + 256<<10; float64(sent) > allowed {
+			t.Fatalf("the origin has sent %d bytes, and the limit allows %.0f", sent, allowed)
+		}
+		return sent >= size
+	})
+	finish()
+	if sent := s.originBytes(); sent != size {
+		t.Errorf("the origin sent %d bytes, want %d: the limit was taken for a stall", sent, size)
+	}
+}
+
+func TestUploadRateSlowsAHolderWithoutLosingIt(t *testing.T) {
+	const size, limit = 2 << 20, 1 << 20
+	s := newSite(t, 4, []string{"--upload-rate", strconv.Itoa(limit)}, repo("org/model", 1, size))
+	s.nodes[0].pull("org/model")()
+	began := time.Now()
+	s.pullAll("org/model")()
+	holder := s.nodes[0].status()
+	if allowed := limit*(time.Since(began).Seconds()+0.1) + 4*256<<10; holder.Sent < size || float64(holder.Sent) > allowed || holder.Counts.Throttled == 0 {
+		t.Errorf("the holder sent %d bytes and waited %.1f s; the limit allows %.0f", holder.Sent, holder.Counts.Throttled, allowed)
+	}
+	if sent := s.originBytes(); sent != size {
+		t.Errorf("the origin sent %d bytes, want %d", sent, size)
+	}
+}
+
+func TestStatusNamesWhatBoundsAPull(t *testing.T) {
+	for want, flags := range map[string][]string{"link to the origin": nil, "--origin-rate of 512 KiB/s": {"--origin-rate", "512KiB"}} {
+		t.Run(want, func(t *testing.T) {
+			s := newSite(t, 2, flags, repo("org/model", 1, 128<<20))
+			if flags == nil {
+				s.link.SetLimit(rate.Limit(1 << 20))
+			}
+			s.pullAll("org/model")
+			for _, n := range s.nodes {
+				s.await("status explains the pull", func() bool { return strings.Contains(n.run(0, "status"), want) })
+			}
+		})
+	}
+}
+
+// By age alone, every node would evict the same release.
+func TestASiteThatEvictsAtOnceKeepsALastCopy(t *testing.T) {
+	const size = 64 << 10
+	s := newSite(t, 4, []string{"--quota", strconv.Itoa(16 * size)},
+		repo("org/old", 2, size), repo("org/recent", 14, size), repo("org/new", 2, size))
+	for _, name := range []string{"org/old", "org/recent", "org/new"} {
+		s.pullAll(name)()
+	}
+	for _, n := range s.nodes {
+		s.contains(n.run(0, "ls"), "16 files")
+	}
+	before, late := s.originBytes(), s.addNode()
+	late.start()
+	late.pull("org/old")()
+	late.pull("org/recent")()
+	if again := s.originBytes() - before; again != 0 {
+		t.Errorf("the origin had to send %d bytes again", again)
+	}
+}
+
+func TestAFileInUseIsNeverRemoved(t *testing.T) {
+	s := newSite(t, 1, []string{"--quota", "8MiB"}, repo("org/slow", 1, 8<<20), repo("org/other", 1, 1<<20))
+	n := s.nodes[0]
+	s.link.SetLimit(128 << 10)
+	finish := n.pull("org/slow")
+	s.await("the pull is under way", func() bool { return n.status().Leases > 0 && strings.Contains(n.run(0, "ls"), "org/slow") })
+	s.contains(n.run(6, "pull", "org/other", "--to", "other"), "8.0 MiB in use")
+	s.contains(n.run(5, "rm", "org/slow"), "in use")
+	s.contains(n.run(0, "gc"), "Removed 0 files")
+	s.link.SetLimit(rate.Inf)
+	finish()
+}
+
+func TestOtherUsersMayOnlyListWhatIsPublic(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can run a command as another user")
+	}
+	s := newSite(t, 1, nil, repo("org/open", 1, 100), private(repo("org/secret", 1, 200)))
+	n := s.nodes[0]
+	n.pull("org/open")()
+	n.pull("org/secret")()
+	s.contains(n.run(0, "ls"), "org/secret@main")
+	n.run(0, "pin", "org/secret")
+	asNobody := func(code int, args ...string) string {
+		cmd := n.command(args...)
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+		return s.launch(cmd).expect(code)
+	}
+	listed := asNobody(0, "ls", "--json")
+	if s.contains(listed, "org/open", "(private)"); strings.Contains(listed, "secret") {
+		t.Errorf("another user sees a private name: %s", listed)
+	}
+	asNobody(3, "ls", "org/secret")
+	for _, args := range [][]string{{"rm", "org/open"}, {"pin", "org/open"}, {"unpin", "org/secret"}, {"verify"}, {"gc"}} {
+		asNobody(4, args...)
+	}
+}
+
+func TestBackgroundLowersEveryThread(t *testing.T) {
+	s := newSite(t, 1, []string{"--background"}, repo("org/model", 4, 1<<20))
+	s.pullAll("org/model")()
+	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", s.nodes[0].daemon.cmd.Process.Pid))
+	if err != nil || len(threads) < 2 {
+		t.Fatal(threads, err)
+	}
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(filepath.Base(thread))
+		// The system call gives 20 less the niceness.
+		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority < 10 {
+			t.Errorf("thread %d has niceness %d", id, 20-priority)
+		}
+	}
+}

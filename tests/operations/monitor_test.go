@@ -1,0 +1,67 @@
+package operations
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func (s *site) get(address, path string, code int) string {
+	s.Helper()
+	response, err := http.Get("http://" + address + path)
+	s.check(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if s.check(err); response.StatusCode != code {
+		s.Fatalf("%s: %s, want %d: %s", path, response.Status, code, body)
+	}
+	return string(body)
+}
+
+func TestMetricsAndHealth(t *testing.T) {
+	s := newSite(t, 2, nil, private(repo("org/secret", 1, 1000)))
+	s.nodes[0].pull("org/secret")()
+	s.nodes[1].pull("org/secret")()
+	s.get(s.nodes[1].http, "/readyz", http.StatusOK)
+	metrics := s.get(s.nodes[1].http, "/metrics", http.StatusOK)
+	s.contains(metrics, "kettle_members 2\n", `kettle_received_bytes_total{source="site"} 1000`+"\n", "kettle_store_bytes 1000\n")
+	if strings.Contains(metrics, "secret") {
+		t.Error("the metrics name a release")
+	}
+	alerts, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	s.check(err)
+	for _, name := range regexp.MustCompile(`kettle_\w+`).FindAllString(string(alerts), -1) {
+		s.contains(metrics, "# TYPE "+name+" ")
+	}
+
+	// A node that cannot find its site is alive, and not ready.
+	for _, n := range s.nodes {
+		n.stop()
+	}
+	lost, spare := s.addNode(), s.addNode().http
+	lost.start("--metrics", spare)
+	s.get(spare, "/healthz", http.StatusOK)
+	s.get(spare, "/readyz", http.StatusServiceUnavailable)
+	s.contains(s.get(spare, "/metrics", http.StatusOK), "kettle_has_coordinator 0\n")
+	s.get(spare, "/api/models/org/secret", http.StatusNotFound)
+}
+
+func TestDoctor(t *testing.T) {
+	s := newSite(t, 2, []string{"--quota", "1MiB"})
+	n := s.nodes[1]
+	report := n.run(0, "doctor")
+	if s.contains(report, "ok    key", "ok    ports", "ok    seeds", "ok    version", "ok    hub", "ok    disk"); strings.Contains(report, "warn") {
+		t.Errorf("a healthy node has warnings:\n%s", report)
+	}
+	s.contains(n.run(1, "doctor", "--listen", n.listen, "--site", "oslo", "--key-file", "key", "--hub", "http://127.0.0.1:1"),
+		"belongs to another site", "fail  hub")
+
+	n.stop()
+	s.check(os.Chmod(n.dir+"/key", 0o644))
+	s.contains(n.run(1, "doctor"), "fail  daemon", "warn  key", "can be bound", "ok    seeds")
+	s.contains(n.run(1, "doctor", "--listen", s.nodes[0].listen, "--site", siteName, "--key-file", "none", "--hub", s.hub.URL(siteName)),
+		"fail  key", "fail  ports")
+}
