@@ -111,8 +111,9 @@ func (c *Coordinator) blind() bool {
 		c.table.Disinherit()
 	}
 	// A majority of the few who have not exited may have missed a term altogether.
+	// Half will do if there has been no time for one.
 	present, all := c.roster.Size()
-	inherited := s.knows != 0 && s.knows == foreign && 2*present >= all
+	inherited := s.knows != 0 && s.knows == foreign && (2*present > all || (2*present == all && !s.overdue(c.now)))
 	if s.complete || inherited || s.knows > foreign {
 		s.knows = latest
 	}

@@ -63,6 +63,7 @@ type need struct {
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 	p := &plan{Table: t, Situation: s, now: now}
+	t.revive(now)
 	for _, f := range t.Census.Wanted() {
 		if len(f.Tally().Wanters) > 0 {
 			p.needs = append(p.needs, p.assess(f))
@@ -129,7 +130,7 @@ func (p *plan) review() {
 	for _, n := range p.needs {
 		risked := int64(0)
 		for _, l := range p.leases {
-			if l.Key != n.Key || l.round != 0 || !l.revoked.IsZero() || l.Audit {
+			if l.Key != n.Key || l.round != 0 || l.lapsed || !l.revoked.IsZero() || l.Audit {
 				continue
 			}
 			late := p.route(l.Site).lateness(p.now, l)
@@ -203,5 +204,6 @@ func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
 		n.spent += l.charged
 	}
 	p.fetcher(to)
+	p.supersede(p.now, w)
 	p.add(l)
 }

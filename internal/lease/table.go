@@ -113,7 +113,9 @@ func (t *Table) Adopt(now time.Time, m *census.Member, working []wire.Lease) {
 	})
 	for _, w := range working {
 		if l := t.find(m, w.ID); l != nil {
-			t.Send(m.Addr, &wire.Revoke{ID: l.ID}) // It lapsed with the last session.
+			if !l.revoked.IsZero() { // That may have been lost with the last session.
+				t.Send(m.Addr, &wire.Revoke{ID: l.ID})
+			}
 			continue
 		}
 		if h := m.Holding(w.Key); h != nil {
@@ -122,7 +124,9 @@ func (t *Table) Adopt(now time.Time, m *census.Member, working []wire.Lease) {
 	}
 }
 
-// Lapse gives up waiting for a member that has gone silent.
+// Lapse gives up waiting for a member that has gone silent. Its leases are revoked
+// only as their pieces are leased again: breaking one off costs bytes, which a small
+// file cannot afford.
 func (t *Table) Lapse(now time.Time, m *census.Member) {
 	for _, l := range slices.Clone(t.leases) {
 		switch {
@@ -130,9 +134,26 @@ func (t *Table) Lapse(now time.Time, m *census.Member) {
 		case l.round != 0:
 			t.Return(now, m, wire.Return{ID: l.ID})
 		default:
-			t.revoke(now, l)
 			l.lapsed = true
 			t.fetcher(m).bench(now)
+		}
+	}
+}
+
+// revive restores the lapsed leases of members who are back, where nobody has taken over.
+func (t *Table) revive(now time.Time) {
+	for _, l := range t.leases {
+		if l.lapsed && l.revoked.IsZero() && l.to.Usable() {
+			l.lapsed, l.granted, l.epoch = false, now, -1
+		}
+	}
+}
+
+// supersede revokes the lapsed leases that a new one overlaps.
+func (t *Table) supersede(now time.Time, w wire.Lease) {
+	for _, l := range t.leases {
+		if l.lapsed && l.Key == w.Key && l.First < w.First+w.Count && w.First < l.First+l.Count {
+			t.revoke(now, l)
 		}
 	}
 }

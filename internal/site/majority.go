@@ -44,11 +44,14 @@ func (r *Roster) enough(votes int) bool {
 	return n == 0 || 2*votes > n || (2*votes == n && r.winsTies())
 }
 
-// winsTies is true of the coordinator that the site had before it split. At a
+// winsTies is true of the coordinator of the latest term. At a
 // first boot there was none, and the first seed in line stands in; but not alone,
 // as it would be if it had only lost its disk.
 func (r *Roster) winsTies() bool {
-	return r.settled || (r.firstBoot && len(r.guests) > 0 && r.members[r.line.order[0].addr].Present())
+	if r.settled {
+		return r.term > r.foreignTerm
+	}
+	return r.firstBoot && len(r.guests) > 0 && r.members[r.line.order[0].addr].Present()
 }
 
 // heardLately holds the majority to a shorter silence than its members. Those cut

@@ -37,6 +37,9 @@ type neighbour struct {
 	used     time.Time // when it last had a view
 	traded   time.Time // when a piece was last asked of it or granted to it
 
+	// prodded is when it was first asked to rescue this node, if it has said nothing since.
+	prodded time.Time
+
 	views []*view
 	turn  int // the view to ask from next
 
@@ -129,6 +132,9 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 			s.await(f, addr)
 		}
 		n := s.neighbourAt(addr, s.Site)
+		if n != nil && m.Rescue && !s.prod(n) {
+			n = nil
+		}
 		switch {
 		case n == nil && (m.Rescue || s.lonely(f, true)):
 			s.dial(addr, s.Site)
@@ -138,6 +144,19 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 			s.offer(n.view(f.key), true)
 		}
 	}
+}
+
+// prod reports whether a link is still worth asking on, and drops it if not. After
+// a cut has healed, TCP leaves an old link silent for as long again.
+func (s *Swarm) prod(n *neighbour) bool {
+	if n.prodded.IsZero() {
+		n.prodded = s.now
+	}
+	if n.heard && s.now.Sub(n.prodded) > stuckAfter && (len(n.requests) == 0 || s.stuck(n)) {
+		s.drop(n)
+		return false
+	}
+	return true
 }
 
 // Needs says what a file needs from the coordinator.
@@ -204,7 +223,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		link.Close()
 		return
 	}
-	n.heard = true
+	n.heard, n.prodded = true, time.Time{}
 	switch m := m.(type) {
 	case *wire.Offer:
 		s.hearOffer(n, m)

@@ -118,9 +118,7 @@ func (w *world) harm(m *machine, f Fault) {
 		}
 		m.downs++
 		w.mend(f, m.name, func() {
-			if m.downs--; m.forgetful() {
-				m.site.openRift(nil).long = true
-			}
+			m.downs--
 			m.boot()
 		})
 	}

@@ -62,6 +62,8 @@ type machine struct {
 	process *process // nil while none runs
 	off     bool     // it has no power
 	downs   int      // the faults that keep its process from starting
+	refused bool // it has refused a connection, so some may have given it up
+	booted bool
 	struck  bool     // a fault has been aimed at it
 	life    life
 }
@@ -94,8 +96,11 @@ func (m *machine) boot() {
 	}
 	w := m.world
 	w.say(m.name, "boots")
+	if (m.refused || m.booted) && m.forgetful() {
+		m.site.openRift(nil).long = true
+	}
 	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
-	m.process, m.off = p, false
+	m.process, m.off, m.booted = p, false, true
 	cfg := member.Config{
 		Site: site.Config{
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
