@@ -7,6 +7,7 @@ package cores
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 )
@@ -19,6 +20,9 @@ const (
 	busy  = 0.5
 	slack = 0.15
 	calm  = 2 * time.Second
+	// On an overloaded machine use stays low however much work waits. There, more
+	// than crowd runnable goroutines a core says the same.
+	crowd = 32
 )
 
 // Governor sets GOMAXPROCS, up to what it was at the start.
@@ -47,7 +51,7 @@ func (g *Governor) Adjust(now time.Time) {
 	g.measured, g.used = now, total
 	next := g.now
 	switch {
-	case share > busy:
+	case share > busy || queued() > crowd*g.now:
 		next, g.needed = min(4*g.now, g.most), now
 	case share > slack:
 		g.needed = now
@@ -58,6 +62,12 @@ func (g *Governor) Adjust(now time.Time) {
 		g.now = next
 		runtime.GOMAXPROCS(next)
 	}
+}
+
+func queued() int {
+	sample := [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample[:])
+	return int(sample[0].Value.Uint64())
 }
 
 func used() time.Duration {

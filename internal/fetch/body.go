@@ -33,6 +33,8 @@ type body struct {
 	job     Job
 	ctx     context.Context //nolint:containedctx // io.Reader has no room for it.
 
+	opened            time.Time
+	latency           time.Duration // until the first byte
 	offset, left      int64
 	received          int64
 	abandoned         int64 // what the origin may have sent of responses that were broken off
@@ -51,13 +53,16 @@ type response struct {
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
-	return &body{fetcher: f, job: job, ctx: ctx, offset: offset, left: length}
+	return &body{fetcher: f, job: job, ctx: ctx, opened: time.Now(), offset: offset, left: length}
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	for {
 		n, err := b.readOnce(p[:min(int64(len(p)), b.left)])
 		if n > 0 {
+			if b.received == 0 {
+				b.latency = time.Since(b.opened)
+			}
 			b.offset, b.left, b.received = b.offset+int64(n), b.left-int64(n), b.received+int64(n)
 			b.fruitless, b.stalls = 0, 0
 			return n, nil

@@ -67,7 +67,7 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
 	var kept int64
 	defer func() {
-		ret.Bytes, ret.Wasted = body.received, body.received-kept+body.close()
+		ret.Bytes, ret.Latency, ret.Wasted = body.received, body.latency, body.received-kept+body.close()
 	}()
 	for piece := job.First; piece < job.First+job.Count; piece++ {
 		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece))

@@ -59,6 +59,7 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 		m, record := h.Member, p.fetchers[h.Member]
 		cost := [...]int{
 			flag(p.benched(m)),
+			flag(record == nil && len(load) >= p.origin.slots),
 			load[m],
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(record == nil),

@@ -34,16 +34,21 @@ const (
 
 // grantOrigin fills the origin link's free slots.
 func (p *plan) grantOrigin() {
-	running := p.count(fromOrigin)
 	p.origin.refill(p.now, p.OriginLimit)
 	if len(p.needs) == 0 {
 		p.origin.idle()
 	}
 	needs := slices.Clone(p.needs)
-	for running < p.origin.slots {
-		o := p.bestOffer(needs)
-		if o == nil || !p.allowOrigin(o) {
-			p.origin.newEpoch()
+	for {
+		// A release that has nothing running does not wait for a slot, which on a
+		// slow link can take minutes to come free.
+		load := p.load(p.origin, fromOrigin)
+		full := load >= float64(p.origin.slots)
+		o := p.bestOffer(needs, full)
+		if o == nil || load >= float64(2*p.origin.slots) || !p.allowOrigin(o) {
+			if !full {
+				p.origin.newEpoch()
+			}
 			return
 		}
 		to := p.choose(o.tally.Wanters, func(h *census.Holding) bool {
@@ -55,14 +60,13 @@ func (p *plan) grantOrigin() {
 		}
 		p.spendOrigin(o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
-		running++
 	}
 }
 
-// bestOffer shares the link equally between releases. Within a release the
+// bestOffer shares the link between releases. Within a release the
 // nearest file to done goes first, but no file has more on its way than its
 // slack could replace, unless the link would otherwise idle.
-func (p *plan) bestOffer(needs []*need) *offer {
+func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost []int64
 	for _, n := range needs {
@@ -70,7 +74,7 @@ func (p *plan) bestOffer(needs []*need) *offer {
 			continue
 		}
 		running := p.count(func(l *lease) bool { return fromOrigin(l) && l.release == n.release })
-		if !n.origin.allows(p.now, running) {
+		if (full && running > 0) || !n.origin.allows(p.now, running) {
 			continue
 		}
 		o := p.offer(n)
@@ -80,7 +84,7 @@ func (p *plan) bestOffer(needs []*need) *offer {
 		exposed := n.Bytes(p.leased(n.File, fromOrigin))
 		cost := []int64{
 			int64(flag(o.urgency >= heldAbroad) * o.urgency),
-			int64(running),
+			p.backlog.rank(n.release, running),
 			int64(o.urgency),
 			int64(flag(exposed > 0 && !n.affordsLuxury(exposed+n.Layout.PieceLength))),
 			n.Bytes(n.lacking),

@@ -38,6 +38,7 @@ type plan struct {
 	Situation
 	now     time.Time
 	needs   []*need
+	backlog backlog
 	drafted bool
 }
 
@@ -62,7 +63,7 @@ type need struct {
 
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
-	p := &plan{Table: t, Situation: s, now: now}
+	p := &plan{Table: t, Situation: s, now: now, backlog: backlogOf(t.Census.Wanted())}
 	t.revive(now)
 	for _, f := range t.Census.Wanted() {
 		if len(f.Tally().Wanters) > 0 {
@@ -89,11 +90,9 @@ func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 
 func (p *plan) assess(f *census.File) *need {
 	n := &need{File: f, account: p.account(f.Key), tally: f.Tally(), paid: p.paid(f)}
-	for _, h := range n.tally.Wanters {
-		if n.release = h.Want.Release; h.Want.Origin {
-			n.origin, n.unranged = p.health(n.release), h.Want.Unranged
-			break
-		}
+	want := p.backlog.sponsor(n.tally.Wanters).Want
+	if n.release = want.Release; want.Origin {
+		n.origin, n.unranged = p.health(n.release), want.Unranged
 	}
 	if p.Blind {
 		n.paid = f.All()
@@ -161,7 +160,8 @@ func abandonCost(l *lease) int64 {
 }
 
 // runLength returns how many pieces a route's next lease should have. Runs
-// shrink towards the end of the work, so that the last leases end together.
+// shrink towards the end of the work, so that the last leases end together, and
+// vary by chance, so that the others do not: the link would idle for a round trip.
 func (p *plan) runLength(r *route, n *need) int {
 	var left int64
 	for _, other := range p.needs {
@@ -172,7 +172,7 @@ func (p *plan) runLength(r *route, n *need) int {
 		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
 	}
 	bytes = min(bytes, left/int64(2*r.slots), slack(n.Key.Size)/4)
-	return max(1, int(bytes/n.Layout.PieceLength))
+	return max(1, int(float64(bytes)/float64(n.Layout.PieceLength)*(0.5+p.Rand.Float64())))
 }
 
 // firstRun returns a lease on up to limit consecutive pieces of a set.

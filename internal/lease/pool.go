@@ -144,7 +144,7 @@ func (p *plan) nextImport(site *remote.Site) *need {
 			continue
 		}
 		running := p.count(func(l *lease) bool { return l.Site == site.Name && l.release == n.release })
-		if cost := []int64{int64(running), n.Bytes(n.lacking)}; best == nil || slices.Compare(cost, bestCost) < 0 {
+		if cost := []int64{p.backlog.rank(n.release, running), n.Bytes(n.lacking)}; best == nil || slices.Compare(cost, bestCost) < 0 {
 			best, bestCost = n, cost
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	// with enough over to hide each request's round trip.
 	minSlots = 8
 	maxSlots = 128
+	// maxOverlap is how many leases may share a slot while they wait for a first byte.
+	maxOverlap = 4
 	// runTime is how long a lease should take: long enough to dwarf a request's
 	// latency, short enough that losing one costs little.
 	runTime = time.Second
@@ -22,8 +24,9 @@ const (
 
 // route is one way into the site: the origin link, or the link from another site.
 type route struct {
-	slots int     // how many leases may run at once
-	rate  float64 // bytes a second that one lease gets; zero until known
+	slots   int           // how many leases may run at once
+	rate    float64       // bytes a second that one lease gets once it flows; zero until known
+	latency time.Duration // until a lease's first byte
 
 	// An epoch is the leases granted at one number of slots. After each, the route
 	// tries half as many again, and keeps them if they raised the total.
@@ -49,10 +52,14 @@ func newRoute() *route { return &route{slots: minSlots} }
 // observe learns from a lease that went well, and reports whether it was much
 // slower than the route's others.
 func (r *route) observe(now time.Time, l *lease, ret wire.Return) (slow bool) {
+	ret.Latency = min(ret.Latency, ret.Elapsed)
+	r.latency += (ret.Latency - r.latency) / time.Duration(1+3*flag(r.latency > 0))
 	if ret.Bytes < l.Key.Layout().PieceLength && l.revoked.IsZero() {
 		return false // A scrap measures latency, not rate.
 	}
-	rate := float64(ret.Bytes) / max(ret.Elapsed, time.Millisecond).Seconds()
+	// Bytes that were waiting in a buffer arrive in no time, hence the floor.
+	flowed := max(ret.Elapsed-ret.Latency, ret.Elapsed/maxOverlap, time.Millisecond)
+	rate := float64(ret.Bytes) / flowed.Seconds()
 	slow = rate < r.rate/4 && ret.Elapsed > runTime
 	if r.rate == 0 {
 		r.rate = rate
@@ -61,12 +68,30 @@ func (r *route) observe(now time.Time, l *lease, ret wire.Return) (slow bool) {
 	// count in full would make the next download's leases look overdue.
 	r.rate += (min(rate, 2*r.rate) - r.rate) / 4
 	if l.epoch == r.epoch {
-		r.bytes, r.elapsed, r.returned = r.bytes+ret.Bytes, r.elapsed+ret.Elapsed, r.returned+1
+		r.bytes, r.elapsed, r.returned = r.bytes+ret.Bytes, r.elapsed+flowed, r.returned+1
 		if r.returned >= 2*r.slots {
 			r.endEpoch(now)
 		}
 	}
 	return slow
+}
+
+// load returns how many of a route's slots the matching leases fill. A lease fills
+// its slot only while bytes flow, so short runs from a distant origin overlap.
+func (t *Table) load(r *route, match func(*lease) bool) float64 {
+	var load float64
+	for _, l := range t.leases {
+		if l.lapsed || !match(l) {
+			continue
+		}
+		share := min(1, float64(l.Bytes())/wire.MaxData)
+		if r.rate > 0 {
+			flowing := float64(l.Bytes()) / r.rate
+			share = flowing / (flowing + r.latency.Seconds())
+		}
+		load += max(share, 1.0/maxOverlap)
+	}
+	return load + 0.25 // so that a few milliseconds of latency do not add a lease
 }
 
 func (r *route) endEpoch(now time.Time) {
@@ -101,7 +126,7 @@ func (r *route) idle() {
 // lateness returns by how much a lease has overrun three times the route's usual.
 func (r *route) lateness(now time.Time, l *lease) time.Duration {
 	const crawl = 64 << 10 // bytes a second, taken until a rate is known
-	usual := float64(l.Bytes()) / cmp.Or(r.rate, crawl)
+	usual := float64(l.Bytes())/cmp.Or(r.rate, crawl) + r.latency.Seconds()
 	return now.Sub(l.granted) - time.Second - time.Duration(3*usual*float64(time.Second))
 }
 

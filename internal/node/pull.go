@@ -95,7 +95,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
 ) error {
 	p := &pull{
-		node: n, question: n.question(target, token), token: token, listing: listing, update: update,
+		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
 		queue:   slices.SortedStableFunc(slices.Values(want), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
 		granted: make(chan grant, maxWishes), shown: map[*wish]status.File{}, ids: map[string]manifest.Hash{},
 	}
@@ -122,6 +122,16 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	return nil
 }
 
+// releaseOf is the same nonzero number on every node that wants the same files. A
+// pull of a few shards is a release of its own, and is not kept waiting by the rest.
+func releaseOf(want []source.Entry) uint64 {
+	sum := fnv.New64a()
+	for _, e := range want {
+		_, _ = sum.Write(e.Key.Digest[:])
+	}
+	return sum.Sum64() | 1
+}
+
 // sizeClass puts first the files that have too few pieces to have any slack.
 func sizeClass(e source.Entry) int { return min(e.Key.Layout().Pieces()/8, 1) }
 
@@ -131,6 +141,7 @@ type pull struct {
 	question wire.Question
 	token    string
 	listing  source.Listing
+	release  uint64
 	update   func(status.File)
 
 	queue   []source.Entry
@@ -142,12 +153,10 @@ type pull struct {
 
 // wish starts as many queued files as there is room for.
 func (p *pull) wish() {
-	release := fnv.New64a()
-	_, _ = fmt.Fprintln(release, p.listing.Repo, p.listing.Commit, p.listing.URL)
 	var added []*wish
 	for ; len(p.queue) > 0 && len(p.wishes) < maxWishes; p.queue = p.queue[1:] {
 		x := &wish{
-			location: p.listing.Locate(p.queue[0]), token: p.token, release: release.Sum64() | 1,
+			location: p.listing.Locate(p.queue[0]), token: p.token, release: p.release,
 			private: p.listing.Private || p.listing.Signed(), granted: p.granted,
 		}
 		x.location.Confined = p.question.Target.Confined

@@ -22,7 +22,8 @@ type Election struct {
 	coordinator wire.Addr
 	beat        wire.Beat // the last one
 	heard       time.Time
-	referral    wire.Addr // whom the coordinator last named, itself or a rival that it yields to
+	jitter      time.Duration // the worst that a beat has lately been late by
+	referral    wire.Addr     // whom the coordinator last named, itself or a rival that it yields to
 
 	search *search // non-nil while the node has no coordinator that it trusts
 	roster *Roster // non-nil while the node coordinates
@@ -137,6 +138,9 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.known.add(m.Joined[:min(len(m.Joined), max(0, maxMembers-len(e.known.order)))]...)
 		e.known.remove(m.Gone...)
 		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings, Intake: m.Intake}
+		if late := now.Sub(e.heard) - e.Interval(); e.search == nil || late < 2*silence(e.Interval()) {
+			e.jitter = max(late, e.jitter-e.jitter/16)
+		}
 		e.heard, e.term, e.coordinator = now, max(e.term, m.Term), cmp.Or(m.From, e.coordinator)
 		e.endSearch()
 	case *wire.Goodbye:
@@ -212,7 +216,9 @@ func (e *Election) Tick(now time.Time) {
 		e.roster.tick(now)
 	case e.search != nil:
 		e.advance(now)
-	case now.Sub(e.heard) > silence(e.Interval()):
+	case now.Sub(e.heard) > silence(e.Interval())+2*e.jitter:
+		// A coordinator that is short of CPU is better kept: replacing it costs
+		// every member a handshake, and the successor would be as short.
 		e.seek(now)
 	}
 }
@@ -269,7 +275,7 @@ func (e *Election) follow(now time.Time, link wire.Link, leader *wire.Standing) 
 		e.session.Close()
 	}
 	e.session, e.coordinator, e.referral = link, leader.Coordinator, wire.Addr{}
-	e.beat.Members = leader.Members
+	e.beat.Members, e.jitter = leader.Members, e.jitter/2
 	// A new coordinator has the whole site's first reports to read.
 	e.heard = now.Add(patience(len(e.known.order)))
 	enrol := &wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.known.digest, Term: e.term}

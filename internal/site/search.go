@@ -18,8 +18,13 @@ type search struct {
 	began    time.Time
 	patience time.Duration
 
-	ahead  []wire.Addr // those who would coordinate before this node
-	hints  []wire.Addr // those who may know of a coordinator
+	ahead []wire.Addr // those who would coordinate before this node
+	hints []wire.Addr // those who may know of a coordinator
+	// The last coordinator is asked too, in case only the link broke. Nobody waits
+	// for its answer: it has had its time.
+	last    wire.Addr
+	lastDue time.Time
+
 	probes []*probe
 	byAddr map[wire.Addr]*probe
 }
@@ -51,10 +56,11 @@ func newSearch(now time.Time, e *Election, hints []wire.Addr) *search {
 	for _, addr := range hints {
 		s.hint(addr)
 	}
-	// The last coordinator is asked too, in case only the link broke. Nobody
-	// waits for its answer: it has had its time.
-	if e.coordinator.IsValid() && e.coordinator != e.cfg.Self {
-		s.probe(now, e.coordinator)
+	if e.coordinator != e.cfg.Self {
+		s.last, s.lastDue = e.coordinator, now
+	}
+	if e.session != nil { // If it is merely overloaded, a thousand handshakes will not help.
+		s.lastDue = now.Add(s.patience)
 	}
 	return s
 }
@@ -69,6 +75,9 @@ func (s *search) hint(addr wire.Addr) {
 func (s *search) step(now time.Time) (found *probe, lead bool) {
 	for _, p := range s.probes {
 		s.maintain(now, p)
+	}
+	if s.last.IsValid() && !now.Before(s.lastDue) {
+		s.probe(now, s.last)
 	}
 	lead = true
 	for _, addr := range s.hints {

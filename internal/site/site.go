@@ -49,7 +49,7 @@ const retryPause = 250 * time.Millisecond
 // interval is how often each member reports. It grows with the site, so that
 // the coordinator hears a bounded number of reports a second.
 func interval(members int) time.Duration {
-	return min(max(250*time.Millisecond, time.Duration(members)*600*time.Microsecond), 10*time.Second)
+	return min(max(250*time.Millisecond, time.Duration(members)*time.Millisecond), 10*time.Second)
 }
 
 // silence is how long either end of a session waits before it works around the

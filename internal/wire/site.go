@@ -112,7 +112,7 @@ type Holding struct {
 
 // Want describes a member's wish for a file. The zero value is no wish.
 type Want struct {
-	// Release is the same nonzero number for all files of one listing. The
+	// Release is the same nonzero number for all files of one pull. The
 	// origin link is shared out between releases.
 	Release uint64 `cbor:"1,keyasint,omitzero"`
 	// Origin is set if the member knows where the origin keeps the file.
@@ -156,6 +156,8 @@ type Return struct {
 	Wasted int64 `cbor:"4,keyasint,omitzero"`
 	// Problem is set if the source failed.
 	Problem *problem.Error `cbor:"5,keyasint,omitzero"`
+	// Latency is the part of Elapsed before the first byte.
+	Latency time.Duration `cbor:"6,keyasint,omitzero"`
 }
 
 // Revoke asks for a lease back.

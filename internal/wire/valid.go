@@ -71,7 +71,7 @@ func (l Lease) valid() bool {
 }
 
 func (r Return) valid() bool {
-	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize && validProblem(r.Problem)
+	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Latency >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize && validProblem(r.Problem)
 }
 
 func (s Stock) valid() bool {

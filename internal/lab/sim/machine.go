@@ -62,9 +62,9 @@ type machine struct {
 	process *process // nil while none runs
 	off     bool     // it has no power
 	downs   int      // the faults that keep its process from starting
-	refused bool // it has refused a connection, so some may have given it up
-	booted bool
-	struck  bool     // a fault has been aimed at it
+	refused bool     // it has refused a connection, so some may have given it up
+	booted  bool
+	struck  bool // a fault has been aimed at it
 	life    life
 }
 
