@@ -18,7 +18,7 @@ import (
 )
 
 type pullOptions struct {
-	filter  pull.Filter
+	filter  source.Filter
 	to      string
 	timeout time.Duration
 	json    bool

@@ -34,7 +34,7 @@ const (
 type Request struct {
 	Target source.Target
 	Token  string
-	Filter Filter
+	Filter source.Filter
 	// To is the folder for the files. If it is empty, a repository goes to the
 	// Hugging Face cache, and anything else to the current folder.
 	To string

@@ -90,7 +90,7 @@ func wantFiles(t *testing.T, dir string, want map[string]string) {
 
 func TestIdentifierIsThatOfWhatWasPulled(t *testing.T) {
 	to := t.TempDir()
-	p := pull.New(pull.Request{Target: repo, To: to, Filter: pull.Filter{Exclude: []string{"a"}}}, new(notes))
+	p := pull.New(pull.Request{Target: repo, To: to, Filter: source.Filter{Exclude: []string{"a"}}}, new(notes))
 	r, err := run(t, p, &controltest.Node{Commit: commit, Files: files})
 	if err != nil {
 		t.Fatal(err)
@@ -197,7 +197,7 @@ func TestRefusalsLeaveNothing(t *testing.T) {
 		problem.Changed:      {Files: map[string]string{"a.bin": "sealed"}, OnSealed: tamper},
 	} {
 		parent := t.TempDir()
-		request := pull.Request{Target: repo, To: filepath.Join(parent, "to"), Filter: pull.Filter{Include: []string{"*.bin"}}}
+		request := pull.Request{Target: repo, To: filepath.Join(parent, "to"), Filter: source.Filter{Include: []string{"*.bin"}}}
 		if _, err := run(t, pull.New(request, new(notes)), n); !problem.Is(err, kind) {
 			t.Errorf("got %v, want %s", err, kind)
 		}

@@ -1,4 +1,4 @@
-package pull
+package source
 
 import (
 	"slices"
