@@ -30,7 +30,7 @@ linters:
       rules:
         decisions:
           files:
-            - "**/internal/{manifest,source,site,lease,lookup,coordinator,swarm,evict,inventory}/*.go"
+            - "**/internal/{manifest,source,site,lease,lookup,coordinator,label,muster,prefetch,swarm,evict,inventory}/*.go"
             - "!$test"
           deny:
             - { pkg: os, desc: decisions do no I/O; pass events in and actions out }
@@ -89,7 +89,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(manifest|source|site|lease|lookup|coordinator|swarm|evict|inventory)/[^/]+$
+        path-except: ^internal/(manifest|source|site|lease|lookup|coordinator|label|muster|prefetch|swarm|evict|inventory)/[^/]+$
       - linters: [forbidigo, errcheck]
         path: _test\.go$
 

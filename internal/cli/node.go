@@ -37,7 +37,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		log.Warn("leaving out a seed", "error", err)
 	}
 	return node.Config{
-		Data: s.Data, Site: s.Site, Rack: s.Rack, Hub: s.Hub, Origins: origins,
+		Data: s.Data, Site: s.Site, Rack: s.Rack, Labels: s.Labels, Hub: s.Hub, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,

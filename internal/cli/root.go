@@ -59,6 +59,7 @@ crosses each site's link to the hub about once.`,
 	root.AddCommand(
 		newPullCommand(),
 		newAddCommand(),
+		newPrefetchCommand(),
 		newServeCommand(),
 		newStatusCommand(),
 		newDoctorCommand(),

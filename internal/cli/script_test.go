@@ -27,7 +27,17 @@ import (
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
 		"kettle": func() { os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr)) },
+		"get":    get,
 	})
+}
+
+// get prints the body of the URL that is its argument.
+func get() {
+	response, err := http.Get(os.Args[1])
+	if err != nil {
+		os.Exit(1)
+	}
+	io.Copy(os.Stdout, response.Body)
 }
 
 // TestScripts runs real kettle processes against a hub of each script's own.
@@ -98,7 +108,7 @@ func setUp(env *testscript.Env) error {
 	env.Setenv("COMMIT", h.Versions("org/model", hub.DefaultBranch)[0].Commit)
 	env.Setenv("BARE", h.BareURL(site, "weights.bin"))
 	env.Setenv("HUGE", huge.URL+"/huge.bin")
-	for _, name := range []string{"A", "B"} {
+	for _, name := range []string{"A", "B", "C", "D"} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
@@ -159,7 +169,7 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 	defer log.Close()
 	cmd := exec.Command(args[1], args[2:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = ts.MkAbs("."), log, log
-	for _, name := range []string{"KETTLE_CONFIG", "KETTLE_DATA", "HF_HOME", "HF_ENDPOINT", "GORACE", "GOCOVERDIR"} {
+	for _, name := range []string{"KETTLE_CONFIG", "KETTLE_DATA", "HF_HOME", "HF_ENDPOINT", "HF_TOKEN", "GORACE", "GOCOVERDIR"} {
 		cmd.Env = append(cmd.Env, name+"="+ts.Getenv(name))
 	}
 	ts.Check(cmd.Start())

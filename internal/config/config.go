@@ -29,6 +29,7 @@ const (
 // always set. Only a daemon needs the rest checked: see Settings.Daemon.
 type Settings struct {
 	Data, Site, Rack string
+	Labels           []string
 	Listen           string
 	Join, Remotes    []string
 	KeyFile          string
@@ -80,6 +81,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.BoolVar(&s.Background, "background", false, "run at a low CPU and disk priority")
 	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
+	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever" (default 10m)`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/label"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
@@ -57,7 +58,7 @@ func (s Settings) CheckHub() error {
 }
 
 func (s Settings) checkPlain() error {
-	errs := []error{checkSite("--site", s.Site)}
+	errs := []error{checkSite("--site", s.Site), label.Set(s.Labels).Check()}
 	if s.KeyFile == "" {
 		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
 	}

@@ -14,6 +14,8 @@
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
 //	    then want         → progress and sealed, until every file is sealed
+//	pin                   → waiting…, listing
+//	order                 → turnout…
 //
 // A problem may take the place of any reply, and ends the exchange.
 package control
@@ -27,6 +29,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // version changes only when old and new would misunderstand each other. Added
@@ -43,6 +46,8 @@ type request struct {
 	Add     *addRequest        `json:"add,omitempty"`
 	Manage  *inventory.Request `json:"manage,omitempty"`
 	File    *Addition          `json:"file,omitempty"` // comes with a descriptor
+	Pin     *resolveRequest    `json:"pin,omitempty"`
+	Order   *wire.Order        `json:"order,omitempty"`
 }
 
 type resolveRequest struct {
@@ -65,6 +70,7 @@ type reply struct {
 	Progress *status.File      `json:"progress,omitempty"`
 	Sealed   *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
 	ID       manifest.Hash     `json:"id,omitzero"`
+	Turnout  *turnout          `json:"turnout,omitempty"`
 }
 
 // Resolved is what a target turned out to mean.

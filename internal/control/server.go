@@ -143,6 +143,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.add(ctx, *r.Add)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)
+	case r.Pin != nil, r.Order != nil:
+		return x.dispatch(ctx, r.request)
 	case r.Status:
 		return x.status(ctx)
 	case r.Yield && x.embedded:

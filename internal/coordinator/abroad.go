@@ -19,6 +19,8 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
 		c.desk.Remembered(now, link.Peer(), m)
+	case *wire.Order, *wire.Turnout, *wire.Survey, *wire.Summary:
+		c.board.Receive(now, link, m)
 	case *wire.Standing:
 		if polled != nil {
 			polled.Redirect(now, m)

@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/census"
 	"github.com/kettle-swarm/kettle/internal/lease"
 	"github.com/kettle-swarm/kettle/internal/lookup"
+	"github.com/kettle-swarm/kettle/internal/muster"
 	"github.com/kettle-swarm/kettle/internal/remote"
 	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -38,6 +39,7 @@ type Coordinator struct {
 	sites   remote.Sites
 	table   *lease.Table
 	desk    *lookup.Desk
+	board   *muster.Board
 	mesh    mesh
 	standby standby
 	alarms  []string // of source keys with two identifiers
@@ -60,6 +62,7 @@ func New(now time.Time, cfg Config, roster *site.Roster, inherited Copy) *Coordi
 	})
 	c.inherit(inherited.Handover())
 	c.desk = lookup.New(c)
+	c.board = newBoard(c)
 	return c
 }
 
@@ -120,6 +123,10 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.desk.Answered(now, from.Addr, m)
 	case *wire.Memory:
 		c.desk.Remembered(now, from.Addr, m)
+	case *wire.Card:
+		c.board.Card(from.Addr, m)
+	case *wire.Order, *wire.Survey:
+		c.board.Receive(now, link, m)
 	}
 }
 
@@ -175,6 +182,7 @@ func (c *Coordinator) absorb() {
 		case site.Dead:
 			c.table.Bury(m)
 			c.census.Bury(m)
+			c.board.Forget(m.Addr)
 			c.desk.Forget(m.Addr)
 			c.mesh.forget(m)
 		}
@@ -185,6 +193,7 @@ func (c *Coordinator) absorb() {
 func (c *Coordinator) Tick(now time.Time) {
 	c.now, c.urgent = now, true
 	c.desk.Tick(now)
+	c.board.Tick(now)
 	c.ripen()
 	c.standby.passOverDeaf(now, c.table.Drafts() != 0)
 	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.alarms)

@@ -62,6 +62,16 @@ type Config struct {
 	Roster []wire.Addr
 	// Kept, if set, is given the answer to each Surplus that was relayed.
 	Kept func(*wire.Keep)
+	// Clerk is nil for a member that takes no part in orders and surveys.
+	Clerk Clerk
+}
+
+// Clerk is the node's end of orders and surveys. Its methods do not call back.
+type Clerk interface {
+	// Card carries out a muster's orders, and describes the node.
+	Card(m *wire.Muster) *wire.Card
+	// Heard passes on a Turnout or a Summary.
+	Heard(m wire.Message)
 }
 
 const (
@@ -251,6 +261,14 @@ func (m *Member) obey(msg wire.Message) {
 		m.host.Recall(msg.Question)
 	case *wire.Answer:
 		m.answered(msg)
+	case *wire.Muster:
+		if m.cfg.Clerk != nil {
+			m.Relay(m.cfg.Clerk.Card(msg))
+		}
+	case *wire.Turnout, *wire.Summary:
+		if m.cfg.Clerk != nil {
+			m.cfg.Clerk.Heard(msg)
+		}
 	}
 }
 

@@ -65,6 +65,9 @@ func (m *Member) report() {
 			r.session.Send(&wire.Lookup{Question: q})
 		}
 	}
+	if r.first && m.cfg.Clerk != nil { // The coordinator needs the labels even if this node falls silent.
+		r.session.Send(m.cfg.Clerk.Card(&wire.Muster{}))
+	}
 	*r = reporter{session: r.session, sent: m.now}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/fetch"
 	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/label"
 	"github.com/kettle-swarm/kettle/internal/member"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -32,6 +33,7 @@ import (
 // Config is a node's settings.
 type Config struct {
 	Data, Site, Rack string
+	Labels           label.Set
 	// Listen is unset for an embedded node, which opens no port.
 	Listen  wire.Addr
 	Join    []wire.Addr
@@ -70,6 +72,8 @@ type Node struct {
 	wishes    *wishes
 	librarian *librarian
 	janitor   *janitor
+	clerk     *clerk
+	console   console
 }
 
 // host is the member's view of the node.
@@ -110,6 +114,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 
 	n := &Node{cfg: cfg, loop: newLoop()}
+	n.clerk, n.console = newClerk(n), newConsole()
 	n.wishes = newWishes(n.loop)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
 	n.janitor = newJanitor(n.shelf, cfg)
@@ -141,7 +146,8 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.kept,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
+		Clerk: n.clerk,
+		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
 	}
 }
 

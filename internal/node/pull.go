@@ -89,9 +89,8 @@ func checkListing(target source.Target, l source.Listing) error {
 	return nil
 }
 
-// Fetch gets the wanted files of a listing. It calls update as they progress, and
-// sealed for each as soon as it is proven, with a path that is valid during the call.
-func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
+// fetch is Fetch without the logbook.
+func (n *Node) fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
 ) error {
 	p := &pull{

@@ -2,6 +2,7 @@ package site
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -121,6 +122,17 @@ func (r *Roster) Present(limit int) []*Member {
 		}
 	}
 	return found
+}
+
+// All yields the members that are not dead, and whether each is present.
+func (r *Roster) All() iter.Seq2[*Member, bool] {
+	return func(yield func(*Member, bool) bool) {
+		for _, entry := range r.line.order {
+			if m := r.members[entry.addr]; !yield(m, m.presence == Present) {
+				return
+			}
+		}
+	}
 }
 
 // Size returns how many members are present, and how many are not dead.

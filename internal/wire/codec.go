@@ -41,6 +41,8 @@ var frames = [...]Message{
 
 	50: Poll{}, 51: Bulletin{},
 
+	70: Order{}, 71: Turnout{}, 72: Muster{}, 73: Card{}, 74: Survey{}, 75: Summary{},
+
 	80: Surplus{}, 81: Keep{},
 }
 

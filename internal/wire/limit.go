@@ -20,9 +20,9 @@ func limit(frame byte) int {
 	}
 	switch prototype(frame).(type) {
 	case Hello, Standing, Relay, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall,
-		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint:
+		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey:
 		return SmallMessage
-	case Enrol, Beat, Have:
+	case Enrol, Beat, Have, Order, Muster, Card:
 		return 2 << 20
 	case Layer:
 		return SmallMessage + maxPieces*34

@@ -59,6 +59,16 @@ func valid(m Message) bool {
 		return inFile(m.Key, m.Index)
 	case *Layer:
 		return m.Key.Valid() && (len(m.Hashes) == 0 || len(m.Hashes) == m.Key.Layout().Pieces())
+	case *Order:
+		return m.Valid()
+	case *Turnout:
+		return m.valid()
+	case *Muster:
+		return m.valid()
+	case *Card:
+		return m.valid()
+	case *Summary:
+		return m.valid()
 	default:
 		return true
 	}

@@ -28,6 +28,8 @@ var (
 	asked   = Question{Target: source.Target{Repo: "org/model", Revision: "main"}, Credential: [16]byte{2}}
 	listing = &source.Listing{Repo: "org/model", Taken: time.Unix(1e9, 5).UTC(), Files: []source.Entry{{Path: "a", Key: key}}}
 	lease   = Lease{ID: 7, Key: key, First: 1, Count: 1, From: addr, Site: "b"}
+	order   = Order{ID: 1, Target: asked.Target, Commit: "c0ffee", Taken: listing.Taken, Selector: []string{"gpu"}}
+	machine = Machine{Addr: addr, Name: "gpu-1", Progress: Progress{Phase: Failed, Held: 1, Size: 2, Why: "no room"}}
 	trouble = problem.New(problem.Throttled, "slow down, \xe9tranger")
 )
 
@@ -64,6 +66,17 @@ var examples = []Message{
 	&Layer{Key: key, Hashes: []manifest.Hash{{1}, {2}}},
 	&Poll{Keys: []source.Key{key}},
 	&Bulletin{Rate: 1, Files: []Stock{{Key: key, Suppliers: []Supplier{{Addr: addr, Held: Bits{3}}}}}},
+	&order,
+	&Turnout{Order: 1, Site: "a", Others: []string{"b"}, Machines: []Machine{machine}},
+	&Muster{Orders: []Order{order}, Survey: true, Outline: []uint64{1}},
+	&Card{
+		Name: "gpu-1", Labels: []string{"gpu=h100"}, Releases: []Job{{ID: 1, Progress: machine.Progress, Received: Sources{Site: 1}}},
+		Outlines: []Outline{{ID: 1, Files: []OutlinedFile{{Path: "a", Key: key}}}},
+	},
+	&Survey{},
+	&Summary{Site: "a", Coordinator: addr, Machines: []string{"gpu-1"}, Silent: []int{0}, Releases: []Release{
+		{ID: 1, Levels: []byte{50}, Stragglers: []Machine{machine}, Files: []FileMap{{Size: 1, Cells: []int{CellFetching}}}},
+	}},
 }
 
 func roundTrip(m Message) (Message, error) {

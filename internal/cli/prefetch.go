@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kettle-swarm/kettle/internal/config"
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/label"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/progress"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+type prefetchOptions struct {
+	sites, selector             []string
+	all, follow, json           bool
+	filter                      source.Filter
+	expect                      int
+	timeout, patience, interval time.Duration
+}
+
+func newPrefetchCommand() *cobra.Command {
+	var opts prefetchOptions
+	cmd := &cobra.Command{
+		Use:   "prefetch ORG/NAME[@REV] | ID",
+		Short: "Get a release onto many machines",
+		Long: `Have the daemons of many machines get one commit of a repository, so that a pull
+there finds it at once. Show their progress, and name those that hold it up.
+
+Exit 0 means that every selected machine has every chosen file, verified and
+durable. Otherwise the machines that do not are listed, and the code is 5 if
+trying again may help, else 1. Interrupting the command stops the machines, and
+running it again resumes them.
+
+Only root and the daemon's user may run it. Your token is not sent to other
+machines: for a private repository, each daemon uses its own.`,
+		Example: `  kettle prefetch org/model --site paris
+  kettle prefetch org/model@v2 --label 'gpu=h100|b200' --exclude 'original/'
+  kettle prefetch org/model@nightly --all --follow`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := runPrefetch(cmd, opts, args[0])
+			if err != nil && opts.json {
+				progress.WriteError(cmd.OutOrStdout(), kindOf(err), err.Error(), exitCode(err))
+			}
+			return err
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringSliceVar(&opts.sites, "site", nil, "only machines of the site `NAME`; repeatable")
+	f.StringSliceVar(&opts.selector, "label", nil, "only machines that meet `TERM`: KEY=VALUE, KEY=A|B, KEY!=VALUE, KEY or !KEY; repeatable")
+	f.BoolVar(&opts.all, "all", false, "every machine of every site")
+	f.StringArrayVar(&opts.filter.Include, "include", nil, "only paths that match `GLOB`, in which * also matches /; repeatable")
+	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
+	f.IntVar(&opts.expect, "expect", 0, "fail unless at least `N` machines are selected")
+	f.DurationVar(&opts.patience, "patience", time.Minute, "how long to wait for a machine or site that does not answer")
+	f.DurationVar(&opts.timeout, "timeout", 0, "give up on a commit after this long (default never)")
+	f.BoolVar(&opts.follow, "follow", false, "keep running, and prefetch each new commit of the branch")
+	f.DurationVar(&opts.interval, "interval", time.Minute, "how often --follow looks at the branch")
+	f.BoolVar(&opts.json, "json", false, "print one JSON event a line")
+	config.AddClientFlags(f)
+	return cmd
+}
+
+func (o prefetchOptions) check(target source.Target) error {
+	var mistake string
+	switch chosen := len(o.sites)+len(o.selector) > 0; {
+	case target.URL != "":
+		mistake = "a URL cannot be pinned to one version; pull it on one machine, and prefetch the identifier that is printed"
+	case chosen == o.all:
+		mistake = "choose the machines with --site and --label, or else with --all"
+	case o.follow && target.Repo == "":
+		mistake = "--follow needs a branch of a repository"
+	case o.interval <= 0 || o.patience < 0 || o.timeout < 0 || o.expect < 0:
+		mistake = "--interval must be positive, and --patience, --timeout and --expect cannot be negative"
+	default:
+		return label.Selector(o.selector).Check()
+	}
+	return problem.New(problem.Invalid, "%s", mistake)
+}
+
+func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) error {
+	target, err := source.ParseTarget(argument)
+	if err != nil {
+		return err
+	}
+	if err := opts.check(target); err != nil {
+		return err
+	}
+	settings, err := config.Load(clientFlags(cmd))
+	if err != nil {
+		return err
+	}
+	p := &prefetcher{prefetchOptions: opts, target: target, settings: settings, view: progress.FleetForPeople(cmd.ErrOrStderr())}
+	if opts.json {
+		p.view = progress.FleetForPrograms(cmd.OutOrStdout())
+	}
+	ctx := cmd.Context()
+	pinning, cancel, _ := limit(ctx, opts.timeout)
+	defer cancel()
+	resolved, err := p.pin(pinning)
+	switch {
+	case err != nil:
+		return explainEnd(pinning, err, opts.timeout, "the daemon had not listed the files yet")
+	case opts.follow:
+		return p.followBranch(ctx, resolved)
+	}
+	return p.deploy(ctx, resolved)
+}
+
+// clientFlags leaves out --site and --label, which here are not the settings of those names.
+func clientFlags(cmd *cobra.Command) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("client", pflag.ContinueOnError)
+	config.AddClientFlags(flags)
+	cmd.Flags().Visit(func(f *pflag.Flag) { _ = flags.Set(f.Name, f.Value.String()) }) // Unknown ones are refused.
+	return flags
+}
+
+// prefetcher is one run of the command.
+type prefetcher struct {
+	prefetchOptions
+	target   source.Target
+	settings config.Settings
+	view     *progress.Fleet
+}
+
+// withDaemon calls use again whenever the daemon has gone away, until ctx ends.
+func (p *prefetcher) withDaemon(ctx context.Context, use func(control.Client) error) error {
+	for {
+		err := use(control.Client{Data: p.settings.Data})
+		if !errors.Is(err, control.ErrUnreachable) {
+			return err
+		}
+		if _, inSite := p.settings.InSite(); !inSite {
+			return problem.New(problem.Unavailable, "%v; run prefetch on a machine of the fleet, or point --data at its daemon's folder", err)
+		}
+		p.view.Waiting("no daemon answers in " + p.settings.Data)
+		if err := sleep(ctx, redial); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *prefetcher) pin(ctx context.Context) (resolved control.Resolved, err error) {
+	err = p.withDaemon(ctx, func(daemon control.Client) error {
+		resolved, err = daemon.Pin(ctx, p.target, origin.Token(), p.view.Waiting)
+		return err
+	})
+	return resolved, err
+}
+
+// followBranch deploys each commit, until the next one lands. What fails is told
+// and does not end it, since the next commit or the next look may do better.
+func (p *prefetcher) followBranch(ctx context.Context, resolved control.Resolved) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for ctx.Err() == nil {
+		current, supersede := context.WithCancel(ctx)
+		next := make(chan control.Resolved, 1)
+		commit := resolved.Listing.Commit
+		watcher.Go(func() {
+			next <- p.awaitCommit(ctx, commit)
+			supersede()
+		})
+		switch err := p.deploy(current, resolved); {
+		case problem.Is(err, problem.Invalid) && ctx.Err() == nil:
+			return err
+		case err != nil && current.Err() == nil:
+			p.view.Failed(err)
+		}
+		if current.Err() == nil {
+			p.view.Note(fmt.Sprintf("Looking at %s every %s.", p.target, p.interval))
+		}
+		resolved = <-next
+	}
+	return errInterrupted
+}
+
+// awaitCommit returns when the branch has moved from a commit, or ctx ends.
+func (p *prefetcher) awaitCommit(ctx context.Context, commit string) control.Resolved {
+	for sleep(ctx, p.interval) == nil {
+		resolved, err := p.pin(ctx)
+		if err != nil && ctx.Err() == nil {
+			p.view.Waiting(err.Error())
+		}
+		// A remembered listing could take the fleet back to an older commit.
+		if err == nil && !resolved.Remembered && resolved.Listing.Commit != commit {
+			return resolved
+		}
+	}
+	return control.Resolved{}
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/prefetch"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	standingPause = 250 * time.Millisecond
+	// withdrawPatience bounds the wait for the daemon on the way out. An order that
+	// cannot be withdrawn lapses.
+	withdrawPatience = time.Second
+)
+
+// deploy gets one listing onto the machines.
+func (p *prefetcher) deploy(ctx context.Context, resolved control.Resolved) error {
+	listing := resolved.Listing
+	order := wire.Order{
+		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
+		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.sites, Selector: p.selector,
+	}
+	if p.target.Repo != "" {
+		order.Commit = listing.Commit
+	}
+	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, 0
+	for _, e := range listing.Files {
+		if p.filter.Match(e.Path) {
+			terms.Size, files = terms.Size+e.Key.Size, files+1
+		}
+	}
+	if files == 0 {
+		return problem.New(problem.FileNotFound, "no file of %s matches --include and --exclude; patterns match whole paths", p.target)
+	}
+	if resolved.Remembered {
+		p.view.Note("The hub is not answering. Using commit " + listing.Commit + " from an earlier listing; there may be a newer one.")
+	}
+	p.view.Planned(order, files, terms.Size)
+	limited, cancel, _ := limit(ctx, p.timeout)
+	defer cancel()
+	standing, err := p.campaign(limited, order, terms)
+	p.view.Ended(standing)
+	return p.verdict(limited, standing, err)
+}
+
+// campaign keeps an order standing until it is over or ctx ends, then withdraws it.
+func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefetch.Terms) (prefetch.Standing, error) {
+	type news struct {
+		home    string
+		turnout wire.Turnout
+	}
+	heard, failed := make(chan news), make(chan error, 1)
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer close(failed)
+		failed <- p.withDaemon(ctx, func(daemon control.Client) error {
+			return daemon.Order(ctx, order, func(home string, t wire.Turnout) {
+				select {
+				case heard <- news{home, t}:
+				case <-ctx.Done():
+				}
+			})
+		})
+	}()
+	defer func() {
+		stop()
+		<-failed
+		p.withdraw(ctx, order)
+	}()
+
+	c := prefetch.New(time.Now(), order, terms)
+	ticker := time.NewTicker(standingPause)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case err = <-failed:
+		case n := <-heard:
+			p.view.Waiting("")
+			err = c.Hear(time.Now(), n.home, n.turnout)
+		case <-ticker.C:
+		}
+		standing := c.Standing(time.Now())
+		if err != nil || standing.Over {
+			return standing, err
+		}
+		p.view.Show(standing)
+	}
+}
+
+func (p *prefetcher) withdraw(ctx context.Context, order wire.Order) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawPatience)
+	defer cancel()
+	order.Withdrawn = true
+	_ = control.Client{Data: p.settings.Data}.Order(ctx, order, func(string, wire.Turnout) {})
+}
+
+// verdict is nil exactly if every selected machine is done.
+func (p *prefetcher) verdict(ctx context.Context, st prefetch.Standing, err error) error {
+	summary := fmt.Sprintf("%d of %s finished", st.Done, english.Plural(st.Machines, "machine", ""))
+	if st.Waiting != "" {
+		summary = st.Waiting
+	}
+	for _, site := range st.Sites {
+		if site.Waiting != "" && st.Waiting == "" {
+			summary += ", and site " + site.Name + " was not counted"
+		}
+	}
+	switch {
+	case st.Complete():
+		return nil
+	case err != nil:
+		return explainEnd(ctx, err, p.timeout, summary)
+	case st.Failed > 0:
+		return errors.New(summary)
+	case st.Machines == 0 && st.Counted():
+		return errors.New("no machine is selected; machines get their labels from `kettle serve --label`")
+	case st.Machines < st.Expect && st.Counted():
+		summary += fmt.Sprintf(", but %d were expected", st.Expect)
+	}
+	return problem.New(problem.Unavailable, "%s", summary)
+}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/muster"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// mustered is the coordinator as its board sees it.
+type mustered struct{ *Coordinator }
+
+func newBoard(c *Coordinator) *muster.Board {
+	cfg := muster.Config{Self: c.cfg.Self, Name: c.cfg.Site, Census: c.census, Site: mustered{c}}
+	for _, s := range c.sites {
+		cfg.Others = append(cfg.Others, s.Name)
+	}
+	return muster.NewBoard(cfg)
+}
+
+func (c mustered) Roll() (roll []muster.Member) {
+	for m, present := range c.roster.All() {
+		entry := muster.Member{Addr: m.Addr}
+		if present {
+			entry.Link = m.Link
+		}
+		roll = append(roll, entry)
+	}
+	return roll
+}
+
+func (c mustered) Unsure() string { return c.roster.Blocked(c.now) }
+
+func (c mustered) Warnings() []string { return c.roster.Warnings }
+
+func (c mustered) Fetching(f *census.File) *bitset.BitSet {
+	pieces, _ := c.table.Fetching(c.now, f)
+	return pieces
+}
+
+func (c mustered) Forward(site string, m wire.Message) {
+	for _, s := range c.sites {
+		if s.Name == site {
+			s.Send(m)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/muster"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// errandLapse is how long an errand goes on without word of its order. It outlasts
+// a failover, and stops the fleet soon after a command that was killed.
+const errandLapse = time.Minute
+
+// maxErrands allows for those that are lapsing beside those that are ordered.
+const maxErrands = 4 * wire.MaxOrders
+
+// errand is the node's work on one order. The loop owns it, except that the
+// clerk's mutex guards the job.
+type errand struct {
+	job      *muster.Job
+	watchdog *time.Timer
+	cancel   context.CancelFunc
+}
+
+// obey starts, renews or stops the errand for an order. It returns the errand's
+// job, or nil if it has none.
+func (c *clerk) obey(order wire.Order) *muster.Job {
+	e := c.errands[order.ID]
+	if order.Withdrawn {
+		if e != nil {
+			e.cancel()
+		}
+		return nil
+	}
+	if e != nil {
+		e.watchdog.Reset(errandLapse)
+		return e.job
+	}
+	if len(c.errands) == maxErrands {
+		return nil
+	}
+	loop := c.node.loop
+	ctx, cancel := context.WithCancel(loop.ctx)
+	e = &errand{job: muster.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(errandLapse, cancel), cancel: cancel}
+	c.errands[order.ID] = e
+	loop.work(func() {
+		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
+			c.node.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
+			c.locked(func(now time.Time) { e.job.Fail(now, err.Error()) })
+		}
+		<-ctx.Done() // The outcome is reported for as long as the order stands.
+		e.watchdog.Stop()
+		loop.post(func() { delete(c.errands, order.ID) })
+	})
+	return e.job
+}
+
+func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) error {
+	// Without need, tokens stay out of it: the hub is asked once for each that differs.
+	var token string
+	if order.Private {
+		if token = origin.Token(); token == "" {
+			return problem.New(problem.Denied, "the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
+		}
+	}
+	listing, _, err := c.node.Resolve(ctx, order.Pinned(), token, func(reason string) {
+		c.locked(func(time.Time) { job.Wait(reason) })
+	})
+	if err != nil {
+		return err
+	}
+	var want []source.Entry
+	filter := source.Filter{Include: order.Include, Exclude: order.Exclude}
+	for _, e := range listing.Files {
+		if filter.Match(e.Path) {
+			want = append(want, e)
+		}
+	}
+	if len(want) == 0 {
+		return problem.New(problem.FileNotFound, "no file matches; check that this node's --hub has the same repository")
+	}
+	c.locked(func(now time.Time) { job.Want(now, want) })
+	// The listing is remembered under the branch, so that it can be pulled while the hub is down.
+	if !order.Taken.IsZero() {
+		listing.Taken = order.Taken
+	}
+	return c.node.Fetch(ctx, order.Target, listing, want, token,
+		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
+		func(e source.Entry, _ store.Record, _ string) error {
+			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
+			return nil
+		})
+}

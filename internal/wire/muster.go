@@ -1,0 +1,204 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/label"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Bounds on the messages about orders and surveys.
+const (
+	// MaxOrders is how many orders a site takes at once.
+	MaxOrders = 16
+	// MaxReleases is how many releases a card or a summary describes.
+	MaxReleases = 12
+	// MaxOutlined is how many files of a release are outlined: the largest.
+	MaxOutlined = 256
+	// MaxText bounds a name, a pattern or a sentence, in bytes.
+	MaxText = 400
+
+	maxPatterns = 64
+	maxSites    = 256
+	maxMachines = 1 << 16
+)
+
+// Order asks the machines that it selects to get a release. It goes from a member
+// to its coordinator, and on to the other sites that it names. Coordinators forget
+// it within seconds, so its issuer keeps sending it, and gets Turnouts meanwhile.
+type Order struct {
+	// ID is random, so it outlives any coordinator.
+	ID uint64 `cbor:"1,keyasint" json:"id"`
+	// Target is a repository or an identifier. Commit is what the repository's
+	// revision meant at the time Taken, and is what every machine gets.
+	Target source.Target `cbor:"2,keyasint" json:"target"`
+	Commit string        `cbor:"3,keyasint,omitzero" json:"commit,omitempty"`
+	Taken  time.Time     `cbor:"4,keyasint,omitzero" json:"taken,omitzero"`
+	// Private has each machine use its own daemon's token.
+	Private bool     `cbor:"5,keyasint,omitzero" json:"private,omitempty"`
+	Include []string `cbor:"6,keyasint,omitempty" json:"include,omitempty"`
+	Exclude []string `cbor:"7,keyasint,omitempty" json:"exclude,omitempty"`
+	// Sites is empty for all sites.
+	Sites    []string       `cbor:"8,keyasint,omitempty" json:"sites,omitempty"`
+	Selector label.Selector `cbor:"9,keyasint,omitempty" json:"selector,omitempty"`
+	// Withdrawn stops the machines, for good.
+	Withdrawn bool `cbor:"10,keyasint,omitzero" json:"withdrawn,omitempty"`
+}
+
+// Turnout is how far one site's machines have come with an order.
+type Turnout struct {
+	Order uint64 `cbor:"1,keyasint" json:"order"`
+	Site  string `cbor:"2,keyasint" json:"site"`
+	// Others are the sites that this one's coordinator can pass orders to.
+	Others []string `cbor:"3,keyasint,omitempty" json:"others,omitempty"`
+	// Unsure says why the site may have machines that are not listed.
+	Unsure   string    `cbor:"4,keyasint,omitzero" json:"unsure,omitempty"`
+	Machines []Machine `cbor:"5,keyasint,omitempty" json:"machines,omitempty"`
+}
+
+// Machine is one member's progress with an order or a release.
+type Machine struct {
+	Addr     Addr   `cbor:"1,keyasint" json:"addr"`
+	Name     string `cbor:"2,keyasint,omitzero" json:"name,omitempty"`
+	Progress `cbor:"3,keyasint" json:"progress"`
+}
+
+// Phase is where a machine stands with a job.
+type Phase uint8
+
+// The phases of a job. A member reports the first three; only others can say the rest.
+const (
+	Working Phase = iota
+	// Done means that every file is sealed.
+	Done
+	Failed
+	// Silent machines were working when they were last heard.
+	Silent
+	// Unknown machines have not said whether an order selects them.
+	Unknown
+)
+
+// Progress is how far a machine has come with a job: an order, or its own pulls of a release.
+type Progress struct {
+	Phase Phase `cbor:"1,keyasint,omitzero" json:"phase"`
+	// Held counts the verified, durable bytes. Size is zero until the files are known.
+	Held int64 `cbor:"2,keyasint,omitzero" json:"held"`
+	Size int64 `cbor:"3,keyasint,omitzero" json:"size"`
+	// Rate is recent, in bytes a second.
+	Rate    int64         `cbor:"4,keyasint,omitzero" json:"rate"`
+	Elapsed time.Duration `cbor:"5,keyasint,omitzero" json:"elapsed"`
+	// Why says what the job waits for, or failed of.
+	Why string `cbor:"6,keyasint,omitzero" json:"why,omitempty"`
+}
+
+// Muster asks a member for its Card. It is sent only while an order stands or
+// someone is looking.
+type Muster struct {
+	// Orders are those that select the member.
+	Orders []Order `cbor:"1,keyasint,omitempty"`
+	// Survey asks for the member's releases too, and Outline for the files of some.
+	Survey  bool     `cbor:"2,keyasint,omitzero"`
+	Outline []uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Card is what a member says about itself: as a session starts, and to each Muster.
+type Card struct {
+	Name   string    `cbor:"1,keyasint,omitzero"`
+	Labels label.Set `cbor:"2,keyasint,omitempty"`
+	// Received counts since the daemon started. Rates are recent, in bytes a second.
+	Received Sources   `cbor:"3,keyasint,omitzero"`
+	Rates    Sources   `cbor:"4,keyasint,omitzero"`
+	Errands  []Job     `cbor:"5,keyasint,omitempty"`
+	Releases []Job     `cbor:"6,keyasint,omitempty"`
+	Outlines []Outline `cbor:"7,keyasint,omitempty"`
+}
+
+// Sources divides piece bytes by where they came from.
+type Sources struct {
+	Origin int64 `cbor:"1,keyasint,omitzero" json:"origin"`
+	Site   int64 `cbor:"2,keyasint,omitzero" json:"site"`
+	Remote int64 `cbor:"3,keyasint,omitzero" json:"remote"`
+}
+
+// Plus returns the sum.
+func (s Sources) Plus(t Sources) Sources {
+	return Sources{s.Origin + t.Origin, s.Site + t.Site, s.Remote + t.Remote}
+}
+
+// Job is a member's progress with the order, or the release, of that ID.
+type Job struct {
+	ID       uint64 `cbor:"1,keyasint"`
+	Progress `cbor:"2,keyasint"`
+	Received Sources `cbor:"3,keyasint,omitzero"`
+	// Rest is how long ago the job ended.
+	Rest time.Duration `cbor:"4,keyasint,omitzero"`
+}
+
+// Outline says what a release is made of. A private one has no name, commit or paths.
+type Outline struct {
+	// ID is keyed with the fleet key, so it does not confirm a guess at the name.
+	ID     uint64         `cbor:"1,keyasint"`
+	Name   string         `cbor:"2,keyasint,omitzero"`
+	Commit string         `cbor:"3,keyasint,omitzero"`
+	Files  []OutlinedFile `cbor:"4,keyasint,omitempty"`
+}
+
+// OutlinedFile is one file of an Outline.
+type OutlinedFile struct {
+	Path string     `cbor:"1,keyasint,omitzero"`
+	Key  source.Key `cbor:"2,keyasint"`
+}
+
+// Valid reports whether peers will accept the order.
+func (o Order) Valid() bool {
+	target, err := source.ParseTarget(o.Target.String())
+	pinned, _ := source.ParseTarget(o.Pinned().String())
+	return o.ID != 0 && err == nil && target == o.Target && target.URL == "" && short(target.String()) &&
+		pinned == o.Pinned() && short(o.Commit) && (target.Repo == "") == (o.Commit == "") &&
+		upTo(maxPatterns, o.Include, short) && upTo(maxPatterns, o.Exclude, short) &&
+		upTo(maxSites, o.Sites, short) && o.Selector.Check() == nil
+}
+
+// Pinned returns the target with the commit for its revision.
+func (o Order) Pinned() source.Target {
+	return source.Target{Repo: o.Target.Repo, Revision: o.Commit, ID: o.Target.ID}
+}
+
+func (t *Turnout) valid() bool {
+	return short(t.Site) && short(t.Unsure) && upTo(maxSites, t.Others, short) && upTo(maxMachines, t.Machines, Machine.valid)
+}
+
+func (m Machine) valid() bool { return m.Addr.IsValid() && short(m.Name) && m.Progress.valid() }
+
+func (p Progress) valid() bool {
+	const maxBytes = 1 << 46 // keeps the sum over a site from overflowing
+	return p.Phase <= Unknown && p.Held >= 0 && p.Held <= p.Size && p.Size <= maxBytes &&
+		p.Rate >= 0 && p.Rate <= maxBytes && p.Elapsed >= 0 && short(p.Why)
+}
+
+func (m *Muster) valid() bool {
+	return upTo(MaxOrders, m.Orders, Order.Valid) && len(m.Outline) <= MaxReleases
+}
+
+func (c *Card) valid() bool {
+	return short(c.Name) && c.Labels.Check() == nil && c.Received.valid() && c.Rates.valid() &&
+		upTo(MaxOrders, c.Errands, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
+		upTo(MaxReleases, c.Outlines, Outline.valid)
+}
+
+func (s Sources) valid() bool { return s.Origin >= 0 && s.Site >= 0 && s.Remote >= 0 }
+
+func (j Job) valid() bool {
+	return j.Phase <= Failed && j.Progress.valid() && j.Received.valid() && j.Rest >= 0
+}
+
+func (o Outline) valid() bool {
+	return short(o.Name) && short(o.Commit) &&
+		upTo(MaxOutlined, o.Files, func(f OutlinedFile) bool { return short(f.Path) && f.Key.Valid() })
+}
+
+func short(text string) bool { return len(text) <= MaxText }
+
+func upTo[T any](limit int, items []T, ok func(T) bool) bool {
+	return len(items) <= limit && all(items, ok)
+}

@@ -1,0 +1,44 @@
+package wire
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+func TestOrdersAndSummariesAreChecked(t *testing.T) {
+	changed := func(change func(*Order)) *Order {
+		o := order
+		change(&o)
+		return &o
+	}
+	for name, m := range map[string]Message{
+		"an order for a URL":       changed(func(o *Order) { o.Target, o.Commit = source.Target{URL: "http://10.0.0.1/a"}, "" }),
+		"an order for two targets": changed(func(o *Order) { o.Target.URL = "http://10.0.0.1/a" }),
+		"an unpinned order":        changed(func(o *Order) { o.Commit = "" }),
+		"a commit that escapes":    changed(func(o *Order) { o.Commit = "../../x" }),
+		"a repository that does":   changed(func(o *Order) { o.Target.Repo = "../x" }),
+		"a misspelt selector":      changed(func(o *Order) { o.Selector = []string{"a=="} }),
+		"a muster of a bad order":  &Muster{Orders: []Order{*changed(func(o *Order) { o.ID = 0 })}},
+		"too many orders":          &Muster{Orders: slices.Repeat([]Order{order}, MaxOrders+1)},
+		"more held than wanted":    &Card{Errands: []Job{{Progress: Progress{Held: 1}}}},
+		"a card that is silent":    &Card{Errands: []Job{{Progress: Progress{Phase: Silent}}}},
+		"a long name":              &Card{Name: strings.Repeat("n", MaxText+1)},
+		"a machine without a name": &Turnout{Machines: []Machine{{}}},
+		"levels of nobody":         &Summary{Releases: []Release{{Levels: []byte{1}}}},
+		"nobody silent":            &Summary{Machines: []string{"a"}, Silent: []int{1}},
+	} {
+		if _, err := roundTrip(m); !errors.Is(err, ErrGarbled) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestTheSparsestTurnoutFits(t *testing.T) {
+	if _, err := roundTrip(&Turnout{Machines: slices.Repeat([]Machine{{Addr: addr}}, maxMachines)}); err != nil {
+		t.Error(err)
+	}
+}
