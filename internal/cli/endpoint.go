@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/mirror"
 	"github.com/kettle-swarm/kettle/internal/monitor"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/page"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
@@ -40,6 +41,9 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 		defer hub.Close()
 		server.Handle("/", hub)
 		monitor.Mount(server, n)
+		live := page.Handler(n)
+		server.Handle("GET /{$}", live)
+		server.Handle("GET "+page.Prefix, live)
 		return server.Serve(ctx)
 	}
 }
