@@ -49,7 +49,7 @@ linters:
             - "!**/tests/**"
             - "!**/experiments/**"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/lab, desc: the kettle binary contains nothing of the lab }
+            - { pkg: github.com/kettle-swarm/kettle/internal/lab/, desc: the kettle binary contains nothing of the lab }
 
     # These apply only to decision packages; see the exclusions.
     forbidigo:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -60,8 +61,8 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 	}
 	heard, failed := make(chan news), make(chan error, 1)
 	ctx, stop := context.WithCancel(ctx)
-	go func() {
-		defer close(failed)
+	var issuer sync.WaitGroup
+	issuer.Go(func() {
 		failed <- p.withDaemon(ctx, func(daemon control.Client) error {
 			return daemon.Order(ctx, order, func(home string, t wire.Turnout) {
 				select {
@@ -70,10 +71,10 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 				}
 			})
 		})
-	}()
+	})
 	defer func() {
 		stop()
-		<-failed
+		issuer.Wait()
 		p.withdraw(ctx, order)
 	}()
 

@@ -240,8 +240,8 @@ func TestPullsOfOneReleaseAddUp(t *testing.T) {
 }
 
 func TestStragglers(t *testing.T) {
-	at := func(phase wire.Phase, elapsed time.Duration, held, rate int64, why string) wire.Machine {
-		return wire.Machine{Progress: wire.Progress{Phase: phase, Elapsed: elapsed * time.Second, Held: held, Size: 1000, Rate: rate, Why: why}}
+	at := func(phase wire.Phase, seconds, held, rate int64, why string) wire.Machine {
+		return wire.Machine{Progress: wire.Progress{Phase: phase, Elapsed: time.Duration(seconds) * time.Second, Held: held, Size: 1000, Rate: rate, Why: why}}
 	}
 	usual := at(wire.Working, 50, 500, 10, "")
 	machines := append([]wire.Machine{
