@@ -36,6 +36,9 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 			return nil
 		}
 		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", "http://"+listener.Addr().String())
+		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
+			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
+		}
 		server := endpoint.New(listener, settings.EndpointNames...)
 		hub := mirror.New(n, cfg.Data, cfg.Hub)
 		defer hub.Close()

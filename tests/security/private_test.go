@@ -119,6 +119,10 @@ func TestAPrivateAdditionServesOnlyThoseWithAccess(t *testing.T) {
 	if status, _ := get(c, n.URL+"/webseed/"+digestOf(c, gated)); status != 404 {
 		t.Errorf("the webseed answered %d", status)
 	}
+	if listed := c.User(aliceUID).Run(0, "kettle", "ls", "--json", "--data", n.Data).Stdout; strings.Contains(listed, id) ||
+		strings.Contains(listed, digestOf(c, gated)) {
+		t.Error("anyone can read", listed)
+	}
 	me.With("HF_TOKEN="+token).Run(0, "kettle", "pull", "--data", n.Data, gated.Name, "--to", "got", "--include", shard)
 	if sent := c.Hub.Sent(cluster.Site); sent > 0 {
 		t.Errorf("the hub sent %d bytes of a file that was added", sent)
@@ -128,13 +132,17 @@ func TestAPrivateAdditionServesOnlyThoseWithAccess(t *testing.T) {
 func TestAPrivatePullShowsNothingOfItself(t *testing.T) {
 	c := cluster.New(t, 0, private)
 	nodes, owner := c.Serve(2), c.Me().With("HF_TOKEN="+token)
-	lift := c.Inject(hub.Fault{Kind: hub.Stall})
+	other := c.User(aliceUID)
+	lift := c.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
 	wait := owner.Start("kettle", "pull", "--data", nodes[0].Data, private.Name, "--to", "got")
-	c.Await("the pull shows", func() bool { return strings.Contains(nodes[0].Status(), "(private)") })
+	c.Await("the pull is half done", func() bool {
+		_, err := os.Stat(filepath.Join(owner.Home, "got", "config.json"))
+		return err == nil && strings.Contains(nodes[0].Status(), "(private)")
+	})
 	for _, n := range nodes {
 		_, page := get(c, n.URL+"/")
 		_, metrics := get(c, n.URL+"/metrics")
-		shown := n.Status() + n.Run(0, "kettle", "status", "--data", n.Data).Stdout + page + metrics
+		shown := other.Run(0, "kettle", "ls", "--json", "--data", n.Data).Stdout + n.Status() + n.Run(0, "kettle", "status", "--data", n.Data).Stdout + page + metrics
 		for _, secret := range []string{private.Name, shard, digestOf(c, private), token} {
 			if strings.Contains(shown, secret) {
 				t.Errorf("anyone can read %s in %s", secret, shown)

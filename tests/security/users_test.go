@@ -85,6 +85,9 @@ func TestAnIdentifierIsNoWayRoundTheAllowedOrigins(t *testing.T) {
 	n, alice := c.User(daemonUID).Serve(), c.User(aliceUID)
 	me.Run(0, "kettle", "pull", "--data", n.Data, origin.URL+"/file?signature=secret")
 	id := me.Run(0, "kettle", "hash", "file").Stdout
+	if listed := alice.Run(0, "kettle", "ls", "--json", "--data", n.Data).Stdout; strings.Contains(listed, "secret") || strings.Contains(listed, id) {
+		t.Error("anyone can read", listed)
+	}
 	alice.Run(0, "kettle", "pull", "--data", n.Data, id)
 
 	n.Kill()
