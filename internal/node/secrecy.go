@@ -20,8 +20,8 @@ func (n *Node) confine(target source.Target, l source.Listing) source.Listing {
 // private repositories. If so, it returns who has been shown to have access to all
 // such files.
 //
-// Small files that the hub keeps in git do not count. Unrelated repositories share
-// those by chance, as they do a licence.
+// Additions have SHA256 keys, so the small files that the hub keeps in git do not
+// count. Unrelated repositories share those by chance, as they do a licence.
 func readers(c *catalog.Catalog, files []source.Entry) (credentials []catalog.Credential, restricted bool) {
 	secret, public := map[source.Key][]catalog.Credential{}, map[source.Key]bool{}
 	for _, e := range files {
