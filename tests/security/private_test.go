@@ -140,7 +140,11 @@ func TestAPrivatePullShowsNothingOfItself(t *testing.T) {
 		return err == nil && strings.Contains(nodes[0].Status(), "(private)")
 	})
 	for _, n := range nodes {
-		_, page := get(c, n.URL+"/")
+		var page string
+		c.Await("the page has the pull", func() bool {
+			_, page = get(c, n.URL+"/-/page/fleet.json")
+			return strings.Contains(page, "private")
+		})
 		_, metrics := get(c, n.URL+"/metrics")
 		shown := other.Run(0, "kettle", "ls", "--json", "--data", n.Data).Stdout + n.Status() + n.Run(0, "kettle", "status", "--data", n.Data).Stdout + page + metrics
 		for _, secret := range []string{private.Name, shard, digestOf(c, private), token} {

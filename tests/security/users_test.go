@@ -201,3 +201,14 @@ func TestAHandoffIsNoWayToDeleteFiles(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A prefetch runs on other machines, with their daemons' tokens.
+func TestOtherUsersCannotPrefetch(t *testing.T) {
+	c := cluster.New(t, 0, private)
+	n, alice := c.User(daemonUID).With("HF_TOKEN="+token).Serve(), c.User(aliceUID)
+	alice.Run(denied, "kettle", "prefetch", "--data", n.Data, "--all", private.Name)
+	alice.Run(notFound, "kettle", "pull", "--data", n.Data, private.Name)
+	if status, _ := get(c, n.URL+"/api/models/"+private.Name); status != http.StatusUnauthorized {
+		t.Error("the endpoint answered", status)
+	}
+}
