@@ -35,6 +35,7 @@ type Governor struct {
 
 // NewGovernor takes charge of the process's GOMAXPROCS.
 func NewGovernor() *Governor {
+	relaxTimers()
 	g := &Governor{most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
 	g.used = used()
 	return g

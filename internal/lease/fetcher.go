@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	benchTime     = 15 * time.Second
+	minBench      = time.Minute
+	maxBench      = time.Hour
 	initialSpread = 500 * time.Millisecond
 )
 
@@ -21,6 +22,7 @@ const (
 type fetcher struct {
 	// benched is until when others are preferred: it failed, was slow, or sat on pieces.
 	benched time.Time
+	spell   time.Duration
 	denials int
 }
 
@@ -31,7 +33,14 @@ func (t *Table) fetcher(m *census.Member) *fetcher {
 	return t.fetchers[m]
 }
 
-func (f *fetcher) bench(now time.Time) { f.benched = now.Add(benchTime) }
+// bench sets a fetcher aside, for longer each time: a slow machine stays slow, and
+// one more try near the end of a download would be everyone's tail.
+func (f *fetcher) bench(now time.Time) {
+	if !now.Before(f.benched) {
+		f.spell = min(max(4*f.spell, minBench), maxBench)
+	}
+	f.benched = now.Add(f.spell)
+}
 
 // denied ends a member's pull once the origin has refused its token repeatedly.
 // Others may have better tokens.
