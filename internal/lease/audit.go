@@ -35,6 +35,11 @@ func (p *plan) audit(n *need) {
 		*a = audit{}
 		return
 	}
+	if n.Layout.Pieces() == 0 {
+		p.fail(n.Key, problem.New(problem.Corrupt, "it is listed as empty, with the digest of something else; "+
+			"tell whoever runs the origin"))
+		return
+	}
 	if a.since.IsZero() {
 		a.since = p.now
 	}

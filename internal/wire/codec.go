@@ -71,6 +71,9 @@ func prototype(frame byte) Message {
 // Known reports whether this release has a message of the given frame type.
 func Known(frame byte) bool { return prototype(frame) != nil }
 
+// New returns an empty message of a known frame type.
+func New(frame byte) Message { return reflect.New(reflect.TypeOf(frames[frame])).Interface() }
+
 // PutHeader writes a frame header into b.
 func PutHeader(b []byte, frame byte, length int) {
 	b[0] = frame
@@ -119,7 +122,7 @@ func Decode(frame byte, body []byte) (Message, error) {
 	if footprint(body, kind) > MaxFootprint(len(body)) {
 		return nil, fmt.Errorf("%w: %s of empty items", ErrGarbled, kind)
 	}
-	m := reflect.New(kind).Interface()
+	m := New(frame)
 	if err := decoding.Unmarshal(body, m); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrGarbled, err)
 	}

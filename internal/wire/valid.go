@@ -77,7 +77,7 @@ func valid(m Message) bool {
 func (h Holding) valid() bool { return h.Key.Valid() && h.State <= Sealed }
 
 func (l Lease) valid() bool {
-	return inFile(l.Key, l.First) && l.Count > 0 && l.Count <= l.Key.Layout().Pieces()-l.First
+	return (l.Site != "") == validAddr(l.From) && inFile(l.Key, l.First) && l.Count > 0 && l.Count <= l.Key.Layout().Pieces()-l.First
 }
 
 func (r Return) valid() bool {

@@ -1,0 +1,139 @@
+package lease_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/lease"
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+const tick = 100 * time.Millisecond
+
+// site is a table with model members. In each tick they finish their leases and
+// share what they hold, unless a test says otherwise.
+type site struct {
+	*lease.Table
+	lease.Situation
+	now     time.Time
+	members []*member
+	// sent is the pieces that the origin has sent, by file; asked counts its requests.
+	sent  map[source.Key]int
+	asked int
+	// failure is how the origin fails, if it does.
+	failure *problem.Error
+}
+
+type member struct {
+	*census.Member
+	held   map[source.Key]*bitset.BitSet
+	wants  map[source.Key]wire.Want
+	leases []*wire.Lease
+	notice wire.Notice
+	// A hung member works no leases, and a cut-off one trades no pieces.
+	hung, cutOff bool
+}
+
+func newSite(members int) *site {
+	s := &site{now: time.Unix(1e9, 0), sent: map[source.Key]int{}}
+	s.Table = lease.New(lease.Config{Site: "a", Census: census.New(), Rand: rand.New(rand.NewPCG(1, 2)), Send: s.deliver})
+	for n := range members {
+		m := &member{Member: s.Census.Member(wiretest.Addr(n)), held: map[source.Key]*bitset.BitSet{}, wants: map[source.Key]wire.Want{}}
+		s.Census.SetPresent(m.Member, true)
+		s.members = append(s.members, m)
+	}
+	return s
+}
+
+func (s *site) deliver(to wire.Addr, msg wire.Message) {
+	m := s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.Addr == to })]
+	switch msg := msg.(type) {
+	case *wire.Lease:
+		m.leases = append(m.leases, msg)
+		s.asked++
+	case *wire.Notice:
+		m.notice = *msg
+	}
+}
+
+// want has members wish for a file, which is a release of its own.
+func (s *site) want(key source.Key, members ...*member) {
+	for _, m := range members {
+		m.wants[key] = wire.Want{Release: uint64(key.Digest[0]), Origin: true}
+		s.hold(m, key, 0, 0)
+	}
+}
+
+func (s *site) hold(m *member, key source.Key, first, end int) {
+	if m.held[key] == nil {
+		m.held[key] = wiretest.Run(key, 0, 0)
+	}
+	m.held[key].InPlaceUnion(wiretest.Run(key, first, end))
+	h := wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(m.held[key]), Want: m.wants[key]}
+	if m.held[key].All() {
+		h.State = wire.Sealed
+	}
+	s.Census.Update(m.Member, h)
+}
+
+func (s *site) silence(m *member) {
+	m.hung, m.cutOff = true, true
+	s.Census.SetPresent(m.Member, false)
+	s.Lapse(s.now, m.Member)
+}
+
+func (s *site) bury(m *member) {
+	s.Bury(m.Member)
+	s.Census.Bury(m.Member)
+}
+
+func (s *site) plan() {
+	s.Plan(s.now, s.Situation)
+	s.Dispatch(s.now, s.Drafts())
+}
+
+func (s *site) pass(d time.Duration) {
+	for range d / tick {
+		s.plan()
+		s.now = s.now.Add(tick)
+		for _, m := range s.members {
+			for ; len(m.leases) > 0 && !m.hung; m.leases = m.leases[1:] {
+				s.work(m, m.leases[0])
+			}
+		}
+		s.trade()
+	}
+}
+
+func (s *site) work(m *member, l *wire.Lease) {
+	ret := wire.Return{ID: l.ID, Elapsed: tick, Problem: s.failure}
+	if s.failure == nil {
+		ret.Bytes = l.Bytes()
+		s.sent[l.Key] += l.Count
+		s.hold(m, l.Key, l.First, l.First+l.Count)
+	}
+	s.Return(s.now, m.Member, ret)
+}
+
+func (s *site) trade() {
+	for _, to := range s.members {
+		for _, key := range s.Census.Keys() {
+			if to.cutOff || !to.wants[key].Any() {
+				continue
+			}
+			for _, from := range s.members {
+				if !from.cutOff && from.held[key] != nil {
+					to.held[key].InPlaceUnion(from.held[key])
+				}
+			}
+			s.hold(to, key, 0, 0)
+		}
+	}
+}

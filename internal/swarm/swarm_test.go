@@ -1,0 +1,160 @@
+package swarm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestEachPieceIsAskedForOnceAndPassedOn(t *testing.T) {
+	r := newRig(40, 5, 1)
+	left, right, empty := r.meet(1, r.run(0, 30)), r.meet(2, r.run(10, 40)), r.meet(3, r.run(0, 0))
+	var got, told []int
+	r.pass(time.Minute, func() { got = slices.Concat(got, r.answer(left, Stored), r.answer(right, Stored)) })
+	for _, have := range wiretest.Take[wire.Have](empty) {
+		told = append(told, have.Pieces...)
+	}
+	slices.Sort(got)
+	slices.Sort(told)
+	if len(got) != 35 || !r.Held(r.key).All() || !slices.Equal(got, told) {
+		t.Errorf("asked for %v, and told the neighbour with nothing of %v", got, told)
+	}
+}
+
+func TestTheLastPieceIsAskedOfAnotherWhenTheFirstStalls(t *testing.T) {
+	r := newRig(4, 3, 1)
+	stalled := r.meet(1, r.run(0, 4))
+	r.Flush()
+	first := wiretest.Take[wire.Request](stalled)
+	other := r.meet(2, r.run(0, 4))
+	r.pass(5*time.Second, func() { r.answer(other, Stored) })
+	cancels := wiretest.Take[wire.Cancel](stalled)
+	if !r.Held(r.key).All() || len(cancels) != 1 || cancels[0].ID != first[0].ID {
+		t.Errorf("holds %v, and cancelled %v of %v", r.Held(r.key), cancels, first)
+	}
+}
+
+func TestASlowNeighbourIsKeptWhileBytesArrive(t *testing.T) {
+	r := newRig(4, 0, 1)
+	slow := r.meet(1, r.run(0, 4))
+	if r.pass(10*deadAfter, func() { slow.Bytes++ }); slow.Closed || r.starved() {
+		t.Error("a neighbour that makes progress was given up")
+	}
+	if r.pass(deadAfter, nil); !slow.Closed || !r.starved() || len(r.Shunned()) > 0 {
+		t.Error("a neighbour that has stopped must be dropped, and not shunned")
+	}
+}
+
+func TestOurOwnPauseIsNotHeldAgainstANeighbour(t *testing.T) {
+	r := newRig(4, 0, 1)
+	link := r.meet(1, r.run(0, 4))
+	r.Flush()
+	r.Wake(r.now.Add(time.Hour), time.Hour)
+	if r.Tick(); link.Closed || r.starved() {
+		t.Error("the neighbour was given up")
+	}
+}
+
+func TestALoneHolderSendsEachPieceBeforeItRepeatsAny(t *testing.T) {
+	const pieces = 8
+	r := newRig(pieces, pieces, 1)
+	for n := range pieces {
+		r.Receive(r.meet(n, r.run(0, 0)), &wire.Request{Key: r.key, Index: 3, OrAny: true})
+	}
+	if slices.Sort(r.uploaded); !slices.Equal(r.uploaded, []int{0, 1, 2, 3, 4, 5, 6, 7}) {
+		t.Errorf("sent %v", r.uploaded)
+	}
+}
+
+func TestOnlyHeldPiecesAreServedOrChecked(t *testing.T) {
+	r := newRig(4, 2, 1)
+	link := r.meet(1, r.run(0, 0))
+	for piece := range 4 {
+		r.Receive(link, &wire.Request{Key: r.key, Index: piece})
+		r.Receive(link, &wire.Complaint{Key: r.key, Index: piece})
+	}
+	held := []int{0, 1}
+	if !slices.Equal(r.uploaded, held) || !slices.Equal(r.rechecks, held) || len(wiretest.Take[wire.Refuse](link)) != 2 {
+		t.Errorf("sent %v, checked %v", r.uploaded, r.rechecks)
+	}
+}
+
+func TestWrongPieces(t *testing.T) {
+	r := newRig(3, 0, 1)
+	link := r.meet(1, r.run(0, 3))
+	spoil := func() { r.answer(link, Wrong) }
+	r.pass(time.Second, spoil)
+	if len(wiretest.Take[wire.Complaint](link)) != 3 || link.Closed {
+		t.Error("a sender must be told of each wrong piece, and have time to check its disk")
+	}
+	if !r.starved() {
+		t.Error("with nothing left to ask for, the node does not call for help")
+	}
+	r.pass(time.Minute, func() { r.offerOn(link, r.run(0, 3)); spoil() })
+	if !link.Closed || !r.meet(1, r.run(0, 3)).Closed || !slices.Contains(r.Shunned(), link.Peer()) {
+		t.Error("a sender that goes on is not shunned")
+	}
+	if r.pass(time.Hour, nil); r.meet(1, r.run(0, 3)).Closed {
+		t.Error("it is never forgiven")
+	}
+}
+
+func TestAHolderThatGivesNothingIsAliveUntilDeadAfter(t *testing.T) {
+	r, holder := newRig(4, 0, 1), wiretest.Addr(1)
+	rescue := func() { r.Meet(&wire.Introduce{Key: r.key, Peers: []wire.Addr{holder}, Rescue: true}) }
+	r.pass(deadAfter*3/4, rescue)
+	r.Fetched(r.key, 0) // The file moves, so the count starts again.
+	r.pass(deadAfter*3/4, rescue)
+	r.pass(10*deadAfter, nil) // Nobody says that it is there.
+	if rescue(); len(r.Shunned()) > 0 {
+		t.Fatal("shunned too soon")
+	}
+	if r.pass(deadAfter/2, rescue); len(r.Shunned()) != 1 {
+		t.Error("never shunned")
+	}
+}
+
+func TestRepairTakesPiecesOnlyFromSealedNeighbours(t *testing.T) {
+	r := newRig(4, 4, 1)
+	r.Load(r.key, wire.Doubted, r.run(0, 4))
+	unsealed, sealed := r.meet(1, r.run(0, 3)), r.meet(2, r.run(0, 4))
+	layer := &wire.Layer{Key: r.key, Hashes: make([]manifest.Hash, 4)}
+	if r.Receive(unsealed, layer); r.adopted != 0 || len(wiretest.Take[wire.Layer](sealed)) != 1 {
+		t.Fatal("the layer must be asked of the sealed neighbour, and taken from no other")
+	}
+	r.Receive(sealed, layer)
+	r.Load(r.key, wire.Partial, r.run(2, 4))
+	var got []int
+	r.pass(5*time.Second, func() { got = append(got, r.answer(sealed, Stored)...) })
+	if r.adopted != 1 || len(got) != 2 || len(wiretest.Take[wire.Request](unsealed)) > 0 {
+		t.Errorf("adopted %d layers, and got %v from the guide", r.adopted, got)
+	}
+}
+
+func TestSquattersCannotLockANeighbourOut(t *testing.T) {
+	r := newRig(4, 4, 1)
+	for n := range 1000 {
+		r.meet(n, r.run(0, 0))
+	}
+	if r.pass(time.Minute, nil); r.Neighbours() > maxNeighbours || r.meet(1000, r.run(0, 0)).Closed {
+		t.Errorf("with %d neighbours that ask for nothing, a new one is turned away", r.Neighbours())
+	}
+}
+
+func TestAnotherSiteIsNotAskedWithoutALease(t *testing.T) {
+	r := newRig(8, 0, 1)
+	visitor := wiretest.NewLink(wiretest.Addr(1), "b", wire.ForPieces)
+	r.Receive(visitor, &wire.Offer{Key: r.key, Held: wire.Pack(r.run(0, 7)), Wants: true})
+	r.Import(wire.Lease{ID: 1, Key: r.key, First: 2, Count: 3, From: wiretest.Addr(2), Site: "b"})
+	supplier := r.To(wiretest.Addr(2))
+	r.offerOn(supplier, r.run(0, 8))
+	var got []int
+	r.pass(5*time.Second, func() { got = slices.Concat(got, r.answer(supplier, Stored), r.answer(visitor, Stored)) })
+	if !slices.Equal(got, []int{2, 3, 4}) {
+		t.Errorf("took pieces %v from the other site, under a lease on 2 to 4", got)
+	}
+}

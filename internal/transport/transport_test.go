@@ -1,0 +1,280 @@
+package transport
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// key names a file of 1 MiB pieces, so that each takes four frames. The last is short.
+var key = source.Key{Kind: source.SHA256, Size: 1<<30 - 1<<20 + 100}
+
+const lastPiece = 1023
+
+// event is one call of a handler or a sink: a message, a cause, or a piece's fate.
+type event struct {
+	link wire.Link
+	what any
+}
+
+type (
+	committed []byte
+	aborted   struct{}
+)
+
+type recorder func(event)
+
+func (r recorder) Received(link wire.Link, m wire.Message) { r(event{link, m}) }
+func (r recorder) Closed(link wire.Link, cause wire.Cause) { r(event{link, cause}) }
+func (r recorder) Drain()                                  {}
+func (r recorder) Sink(link wire.Link, _ *wire.Piece) Sink { return &recordingSink{r, link, nil} }
+
+type recordingSink struct {
+	record recorder
+	link   wire.Link
+	data   committed
+}
+
+func (s *recordingSink) Write(chunk []byte) { s.data = append(s.data, chunk...) }
+func (s *recordingSink) Commit()            { s.record(event{s.link, s.data}) }
+func (s *recordingSink) Abort()             { s.record(event{s.link, aborted{}}) }
+
+// end is a listening transport and what it hears.
+type end struct {
+	*Transport
+	t      *testing.T
+	events chan event
+}
+
+func listen(t *testing.T, site string, k fleet.Key) *end {
+	t.Helper()
+	e := &end{t: t, events: make(chan event)}
+	handler := recorder(func(ev event) {
+		select {
+		case e.events <- ev:
+		case <-t.Context().Done():
+		}
+	})
+	credentials, _ := fleet.TLS(k)
+	var err error
+	if e.Transport, err = Listen(Config{Self: freeAddr(t), Site: site, TLS: credentials, Handler: handler}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(e.Close)
+	return e
+}
+
+func freeAddr(t *testing.T) wire.Addr {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.199.%d.%d:0", rand.N(250), 2+rand.N(250)))
+	if err != nil { // Loopback has one address here.
+		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	defer listener.Close()
+	return netip.MustParseAddrPort(listener.Addr().String())
+}
+
+// expect returns the next event, which must be of type T.
+func expect[T any](e *end) (T, wire.Link) {
+	e.t.Helper()
+	select {
+	case ev := <-e.events:
+		what, ok := ev.what.(T)
+		if !ok {
+			e.t.Fatalf("got a %T, want a %T", ev.what, what)
+		}
+		return what, ev.link
+	case <-time.After(time.Minute):
+		e.t.Fatalf("no %T came", *new(T))
+		panic("unreachable")
+	}
+}
+
+func (e *end) expectCause(want wire.Cause) {
+	e.t.Helper()
+	if got, _ := expect[wire.Cause](e); got != want {
+		e.t.Errorf("the link ended because %s; want %s", got, want)
+	}
+}
+
+// request has one transport ask another for a piece, and returns both ends of the link.
+func request(t *testing.T, piece int) (asker, holder *end, near, far wire.Link) {
+	asker, holder = listen(t, "a", fleet.Key{}), listen(t, "a", fleet.Key{})
+	near = asker.Dial(holder.cfg.Self, "a", wire.ForPieces)
+	near.Send(&wire.Request{ID: 1, Key: key, Index: piece})
+	_, far = expect[*wire.Request](holder)
+	return asker, holder, near, far
+}
+
+// counting is a file in which each byte tells where it is.
+func counting(chunk []byte, offset int64) bool {
+	for i := range chunk {
+		chunk[i] = byte((offset + int64(i)) % 251)
+	}
+	return true
+}
+
+func TestAPieceCrossesALink(t *testing.T) {
+	for _, piece := range []int{3, lastPiece} {
+		asker, _, near, far := request(t, piece)
+		if far.Peer() != asker.cfg.Self || far.Site() != "a" || far.Purpose() != wire.ForPieces {
+			t.Errorf("the holder sees %s of %q, for purpose %d", far.Peer(), far.Site(), far.Purpose())
+		}
+		Upload(far, &wire.Piece{ID: 1, Key: key, Index: piece}, counting)
+		want := make([]byte, key.Layout().Length(piece))
+		counting(want, key.Layout().Offset(piece))
+		if got, _ := expect[committed](asker); !bytes.Equal(got, want) || near.Progress() != int64(len(want)) {
+			t.Errorf("piece %d: got %d bytes and a progress of %d, or wrong bytes", piece, len(got), near.Progress())
+		}
+	}
+}
+
+func TestAPieceCanEndPartOfTheWayThrough(t *testing.T) {
+	for name, interrupt := range map[string]func(far wire.Link) (readable bool){
+		"cancelled":  func(far wire.Link) bool { Cancel(far, 1); return true },
+		"unreadable": func(wire.Link) bool { return false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			asker, _, _, far := request(t, 0)
+			Upload(far, &wire.Piece{ID: 1, Key: key}, func(_ []byte, offset int64) bool {
+				if offset == 0 {
+					far.Send(&wire.Have{Key: key}) // It need not wait for the piece.
+					return true
+				}
+				return interrupt(far)
+			})
+			expect[*wire.Have](asker)
+			expect[aborted](asker)
+			expect[*wire.Refuse](asker)
+		})
+	}
+}
+
+func TestOnlyWhatWasAskedForIsTaken(t *testing.T) {
+	for name, piece := range map[string]*wire.Piece{
+		"another request": {ID: 2, Key: key},
+		"another piece":   {ID: 1, Key: key, Index: 1},
+		"another file":    {ID: 1, Key: source.Key{Kind: source.URL, Size: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			asker, _, _, far := request(t, 0)
+			Upload(far, piece, counting)
+			asker.expectCause(wire.Garbled)
+		})
+	}
+}
+
+func TestCloseSendsWhatIsQueued(t *testing.T) {
+	asker, holder, near, _ := request(t, 0)
+	near.Send(&wire.Goodbye{})
+	near.Close()
+	near.Send(&wire.Relay{})
+	expect[*wire.Goodbye](holder)
+	holder.expectCause(wire.Broken)
+	asker.expectCause(wire.Broken)
+}
+
+func TestAFailedDialSaysWhy(t *testing.T) {
+	dialler := listen(t, "a", fleet.Key{})
+	for want, peer := range map[wire.Cause]wire.Addr{
+		wire.Refused:   freeAddr(t),
+		wire.Stranger:  listen(t, "a", fleet.Key{1}).cfg.Self,
+		wire.OtherSite: listen(t, "b", fleet.Key{}).cfg.Self,
+	} {
+		dialler.Dial(peer, "a", wire.ForSite)
+		dialler.expectCause(want)
+	}
+}
+
+func TestAPeerThatStopsReadingLosesTheLink(t *testing.T) {
+	asker, _, near, _ := request(t, 0)
+	layer := &wire.Layer{Key: key, Hashes: make([]manifest.Hash, lastPiece+1)}
+	for range 10_000 { // 320 MiB, in far fewer messages than their limit
+		near.Send(layer)
+	}
+	asker.expectCause(wire.Broken)
+}
+
+func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
+	const room = 4
+	caller, callee := listen(t, "a", fleet.Key{}), listen(t, "a", fleet.Key{})
+	callee.handshakes.mu.Lock()
+	callee.handshakes.limit = room
+	callee.handshakes.mu.Unlock()
+	var strangers []net.Conn
+	for range 3 * room {
+		conn, err := net.Dial("tcp", callee.cfg.Self.String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		strangers = append(strangers, conn)
+	}
+	caller.Dial(callee.cfg.Self, "a", wire.ForSite).Send(&wire.Relay{})
+	expect[*wire.Relay](callee)
+	for _, conn := range strangers[:2*room] {
+		conn.SetReadDeadline(time.Now().Add(handshakeTimeout / 2))
+		if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+			t.Errorf("an old handshake was kept: %v", err)
+		}
+	}
+}
+
+// FuzzReader feeds a link any bytes. Only the requested pieces may reach a sink,
+// each once and whole, and the link must end once and leave nothing reserved.
+func FuzzReader(f *testing.F) {
+	small := source.Key{Kind: source.SHA256, Size: 3}
+	frames := func(messages ...wire.Message) []byte {
+		var buf bytes.Buffer
+		for _, m := range messages {
+			wire.Encode(&buf, m)
+		}
+		return buf.Bytes()
+	}
+	piece, data := frames(&wire.Piece{ID: 1, Key: small}), []byte("\x00\x00\x00\x00\x03abc")
+	f.Add(slices.Concat(piece, frames(&wire.Have{Key: small}), data, piece, data))
+	f.Add(slices.Concat(piece, frames(&wire.Refuse{ID: 1}), data))
+	f.Add(slices.Concat(frames(&wire.Piece{ID: 2, Key: small}), []byte("\xc8\x00\x00\x00\x01x"), data[:6]))
+	f.Add([]byte("\x0f\x00\x10\x00\x00\xa0"))
+
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var events []any
+		transport, _ := Listen(Config{Handler: recorder(func(ev event) { events = append(events, ev.what) })})
+		defer transport.Close()
+		l := transport.newLink(wire.Hello{Purpose: wire.ForPieces})
+		l.asked[1], l.asked[2] = &wire.Request{Key: small}, &wire.Request{Key: small, OrAny: true}
+		socket, _ := net.Pipe()
+		l.run(&stream{ReadWriter: bytes.NewBuffer(input), socket: socket})
+
+		pieces := 0
+		for i, what := range events {
+			if _, closed := what.(wire.Cause); closed != (i == len(events)-1) {
+				t.Fatalf("event %d of %d is a %T", i, len(events), what)
+			}
+			if data, ok := what.(committed); ok {
+				if pieces++; pieces > 2 || len(data) != int(small.Size) {
+					t.Fatalf("piece number %d has %d bytes", pieces, len(data))
+				}
+			}
+		}
+		if !transport.bulk.TryAcquire(bulkBudget) {
+			t.Fatal("the link kept some of the budget for large messages")
+		}
+	})
+}
