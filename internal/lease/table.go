@@ -235,7 +235,8 @@ func (t *Table) Return(now time.Time, m *census.Member, ret wire.Return) {
 		return
 	}
 	t.spendOrigin(ret.Bytes - l.Bytes())
-	a.spent += ret.Wasted - max(0, l.charged-ret.Bytes)
+	// The account may have been closed and opened again since the lease was charged.
+	a.spent = max(0, a.spent+ret.Wasted-max(0, l.charged-ret.Bytes))
 	if ret.Bytes > 0 && l.charged == 0 {
 		a.lone = append(a.lone, loneRun{first: l.First, count: l.Count, by: m, since: now})
 	}

@@ -24,7 +24,7 @@ import (
 //
 // The script steers each choice, and the seed takes over when the script runs out.
 func FuzzReceive(f *testing.F) {
-	for seed := range uint64(40) {
+	for seed := range uint64(100) {
 		f.Add(seed, []byte(nil))
 	}
 	f.Fuzz(func(_ *testing.T, seed uint64, script []byte) {
@@ -42,7 +42,7 @@ var (
 	addrs = []wire.Addr{self, wiretest.Addr(2), wiretest.Addr(3), wiretest.Addr(4), {}}
 	keys  = []source.Key{
 		wiretest.Key(1, 3), wiretest.Key(1, 3), wiretest.Key(2, 70), wiretest.Key(3, 0), {Kind: source.URL, Size: 1},
-		{Kind: source.GitBlob, Size: source.MaxSize}, {},
+		{Kind: source.GitBlob, Size: 20 << 30}, {},
 	}
 	questions = []wire.Question{
 		{}, {Target: source.Target{Repo: "a/b"}}, {Target: source.Target{URL: "u"}}, {Target: source.Target{ID: manifest.Hash{1}}},

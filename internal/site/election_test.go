@@ -20,7 +20,7 @@ const (
 )
 
 // network joins elections by links that deliver in the next tick. It stands in for
-// the member only so far as to send and acknowledge reports.
+// the member only so far as to send and acknowledge reports, and to open terms.
 type network struct {
 	now   time.Time
 	nodes []*node // in order of succession
@@ -79,6 +79,11 @@ func (net *network) pass(d time.Duration) {
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
 				n.Session().Send(&wire.Report{})
+			}
+			if r := n.Roster(); r != nil && r.Blocked(net.now) == "" {
+				if latest, foreign := r.Terms(); latest == foreign {
+					r.OpenTerm()
+				}
 			}
 		}
 	}

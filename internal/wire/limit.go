@@ -20,7 +20,7 @@ func limit(frame byte) int {
 	}
 	switch prototype(frame).(type) {
 	case Hello, Standing, Relay, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall,
-		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey:
+		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
 		return SmallMessage
 	case Enrol, Beat, Have, Order, Muster, Card:
 		return 2 << 20
