@@ -16,27 +16,29 @@ const (
 	// confirmWait is how long a successor may hold up the site's leases. It is
 	// longer than a cut-off one takes to fall silent.
 	confirmWait = 3 * time.Second
-	// maxAccounts bounds what a coordinator can make a successor remember.
-	maxAccounts = 1 << 18
+	// These bound what a coordinator can make a successor remember.
+	maxAccounts  = 1 << 18
+	maxPaidWords = 1 << 21
 )
 
 // Copy is a successor's copy of the coordinator's accounts. The zero value is no copy.
 type Copy struct {
 	term     uint64
 	accounts map[source.Key]wire.Account
+	words    int // in the accounts' Paid
 }
 
 // Update applies the coordinator's latest changes.
 func (c *Copy) Update(m *wire.Standby) {
 	if m.Reset || c.accounts == nil {
-		c.accounts = map[source.Key]wire.Account{}
+		c.accounts, c.words = map[source.Key]wire.Account{}, 0
 	}
 	c.term = m.Term
 	for _, a := range m.Accounts {
-		if a.Paid == nil && a.Spent == 0 {
-			delete(c.accounts, a.Key)
-		} else if len(c.accounts) < maxAccounts {
-			c.accounts[a.Key] = a
+		c.words -= len(c.accounts[a.Key].Paid)
+		delete(c.accounts, a.Key)
+		if open := a.Paid != nil || a.Spent != 0; open && len(c.accounts) < maxAccounts && c.words+len(a.Paid) <= maxPaidWords {
+			c.accounts[a.Key], c.words = a, c.words+len(a.Paid)
 		}
 	}
 }

@@ -15,6 +15,12 @@ import (
 // 0.3, because the origin also counts bytes that nobody sees arrive.
 func slack(size int64) int64 { return size / 4 }
 
+// Any member may hand accounts over, so what they can cost is bounded, in pieces.
+const (
+	maxInheritance = 1 << 27
+	minAccountCost = 1 << 9
+)
+
 // account is what the table knows of a file beyond who holds it.
 type account struct {
 	spent int64
@@ -44,12 +50,19 @@ func (t *Table) account(key source.Key) *account {
 // Inherit adds an earlier coordinator's accounts to what the table knows.
 func (t *Table) Inherit(accounts []wire.Account) {
 	for _, inherited := range accounts {
+		if known := t.accounts[inherited.Key]; known == nil || known.inherited == nil {
+			cost := max(inherited.Key.Layout().Pieces(), minAccountCost)
+			if t.inheritance+cost > maxInheritance {
+				continue
+			}
+			t.inheritance += cost
+		}
 		a := t.account(inherited.Key)
 		paid := inherited.Paid.Unpack(inherited.Key.Layout().Pieces())
 		if a.inherited != nil {
 			paid.InPlaceUnion(a.inherited)
 		}
-		a.spent, a.inherited = max(a.spent, inherited.Spent), paid
+		a.spent, a.inherited = max(a.spent, min(inherited.Spent, source.MaxSize)), paid
 		t.touched = append(t.touched, inherited.Key)
 	}
 }
@@ -57,6 +70,7 @@ func (t *Table) Inherit(accounts []wire.Account) {
 // Disinherit says that every member has reported or died, so the census alone
 // now says what is paid.
 func (t *Table) Disinherit() {
+	t.inheritance = 0
 	for key, a := range t.accounts {
 		if a.inherited != nil {
 			a.inherited = nil

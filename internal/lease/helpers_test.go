@@ -27,6 +27,8 @@ type site struct {
 	// sent is the pieces that the origin has sent, by file; asked counts its requests.
 	sent  map[source.Key]int
 	asked int
+	// imported is the pieces that other sites have sent.
+	imported int
 	// failure is how the origin fails, if it does.
 	failure *problem.Error
 }
@@ -113,10 +115,17 @@ func (s *site) pass(d time.Duration) {
 }
 
 func (s *site) work(m *member, l *wire.Lease) {
-	ret := wire.Return{ID: l.ID, Elapsed: tick, Problem: s.failure}
-	if s.failure == nil {
-		ret.Bytes = l.Bytes()
+	ret := wire.Return{ID: l.ID, Elapsed: tick}
+	switch {
+	case l.Site != "":
+		s.imported += l.Count
+	case s.failure != nil:
+		ret.Problem = s.failure
+	default:
 		s.sent[l.Key] += l.Count
+	}
+	if ret.Problem == nil {
+		ret.Bytes = l.Bytes()
 		s.hold(m, l.Key, l.First, l.First+l.Count)
 	}
 	s.Return(s.now, m.Member, ret)

@@ -50,6 +50,8 @@ type Table struct {
 	spread time.Duration
 	// held is when OriginLimit last held a grant back.
 	held time.Time
+	// inheritance is the cost of the inherited accounts; see maxInheritance.
+	inheritance int
 	// touched are the keys whose accounts changed other than through the census.
 	touched []source.Key
 	// round numbers the plans that have granted something.
@@ -224,6 +226,7 @@ func (t *Table) Return(now time.Time, m *census.Member, ret wire.Return) {
 	if ret.Bytes == 0 && ret.Problem == nil && !l.revoked.IsZero() && !l.lapsed {
 		ret.Problem = problem.New(problem.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
 	}
+	ret.Bytes, ret.Wasted = min(ret.Bytes, l.Bytes()), min(ret.Wasted, l.Bytes()+wire.InFlight)
 	r := t.route(l.Site)
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		if r.observe(now, l, ret) {

@@ -168,7 +168,10 @@ func chatter(i int, held source.Key, from wire.Addr) []wire.Message {
 			Returns:  []wire.Return{{ID: wire.LeaseID(i)}},
 		},
 		&wire.Lookup{Question: q}, &wire.Answer{Question: q, Listing: listing}, &wire.Recall{Question: q},
-		&wire.Memory{Question: q, Listing: listing}, &wire.Withdraw{},
+		&wire.Memory{Question: q, Listing: listing}, &wire.Withdraw{}, &wire.Copied{Round: uint64(i)},
+		&wire.Surplus{Keys: []source.Key{held}}, &wire.Keep{}, &wire.Survey{}, &wire.Summary{Site: fmt.Sprint(i)},
+		&wire.Order{ID: uint64(i + 1), Target: q.Target, Withdrawn: true}, &wire.Turnout{Order: uint64(i), Site: fmt.Sprint(i)},
+		&wire.Muster{Survey: true}, &wire.Card{Outlines: []wire.Outline{{ID: uint64(i)}}},
 	)
 }
 
@@ -211,6 +214,15 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 			}
 			c := r.dial(victim, wire.ForSite)
 			c.send(&wire.Enrol{Member: r.addr}, report, &wire.Goodbye{})
+			settle(c)
+		},
+		"accounts of huge files": func(r *rogue) {
+			handover := &wire.Standby{Term: 100}
+			for i := range 30_000 {
+				handover.Accounts = append(handover.Accounts, wire.Account{Key: hugeKey(i), Paid: wire.Bits{1}})
+			}
+			c := r.dial(victim, wire.ForSite)
+			c.send(&wire.Enrol{Member: r.addr}, handover, &wire.Report{}, &wire.Goodbye{})
 			settle(c)
 		},
 		"one huge file polled over and over": func(r *rogue) {

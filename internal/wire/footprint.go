@@ -95,7 +95,7 @@ var fields = sync.OnceValue(func() map[reflect.Type][]field {
 		if t.Kind() != reflect.Struct || all[t] != nil {
 			return
 		}
-		for _, f := range reflect.VisibleFields(t) {
+		for f := range t.Fields() {
 			if f.IsExported() {
 				name, _, _ := strings.Cut(cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")), ",")
 				all[t] = append(all[t], field{cmp.Or(name, f.Name), f.Type})

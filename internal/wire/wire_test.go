@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"reflect"
 	"runtime"
 	"slices"
@@ -98,6 +100,21 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 	for _, m := range examples {
 		if got, err := roundTrip(m); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("sent %+v\n got %+v, %v", m, got, err)
+		}
+	}
+}
+
+func TestEveryMessageIsDocumented(t *testing.T) {
+	doc, err := os.ReadFile("../../docs/protocol.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for frame, m := range frames {
+		if m == nil {
+			continue
+		}
+		if row := fmt.Sprintf("| %d | `%s` |", frame, reflect.TypeOf(m).Name()); !bytes.Contains(doc, []byte(row)) {
+			t.Errorf("docs/protocol.md has no row that starts %s", row)
 		}
 	}
 }

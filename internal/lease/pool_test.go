@@ -1,0 +1,79 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/remote"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// pair is two sites that poll each other in every tick.
+type pair [2]*site
+
+func newPair(wanRate int64) (p pair) {
+	names := [2]string{"a", "b"}
+	for i := range p {
+		p[i] = newSite(4)
+		p[i].Site, p[i].WANRate = names[i], wanRate
+		p[i].Sites = remote.New(new(wiretest.Dialer), map[string][]wire.Addr{names[1-i]: {wiretest.Addr(0)}})
+	}
+	return p
+}
+
+func (p pair) pass(d time.Duration) {
+	for range d / tick {
+		for i, s := range p {
+			other := p[1-i]
+			s.Sites.Poll(s.now, s.Census.Keys())
+			bulletin := &wire.Bulletin{Rate: other.OriginRate()}
+			if f := other.Census.File(key); f != nil {
+				fetching, pooling := other.Fetching(other.now, f)
+				bulletin.Files = []wire.Stock{{Key: key, Suppliers: remote.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling}}
+			}
+			s.Sites[0].Read(bulletin)
+			s.pass(tick)
+		}
+	}
+}
+
+func TestEachSiteFetchesForItselfWhileItsOriginWorks(t *testing.T) {
+	for _, failure := range []*problem.Error{nil, problem.New(problem.Unavailable, "down")} {
+		p := newPair(0)
+		p[1].hold(p[1].members[0], key, 0, pieces)
+		p[0].failure = failure
+		p[0].want(key, p[0].members...)
+		p.pass(time.Minute)
+		p[0].wantDone(t, p[0].members[0], pieces)
+		if p[0].sent[key]+p[0].imported != pieces || (p[0].imported > 0) != (failure != nil) {
+			t.Errorf("with the origin's failure %v, %d pieces came from it and %d from the other site", failure, p[0].sent[key], p[0].imported)
+		}
+	}
+}
+
+func TestPooledSitesShareTheOriginsWork(t *testing.T) {
+	p := newPair(1 << 40)
+	for _, s := range p {
+		s.want(key, s.members...)
+	}
+	p.pass(time.Minute)
+	for _, s := range p {
+		s.wantDone(t, s.members[0], pieces*3/4)
+		if s.sent[key]+s.imported != pieces {
+			t.Errorf("%d pieces entered site %s from the origin, and %d from the other site", s.sent[key], s.Site, s.imported)
+		}
+	}
+}
+
+func TestTheRateBetweenSitesIsKept(t *testing.T) {
+	const perSecond = 10 // pieces
+	p := newPair(perSecond * key.Layout().PieceLength)
+	p[1].hold(p[1].members[0], key, 0, pieces)
+	p[0].failure = problem.New(problem.Unavailable, "down")
+	p[0].want(key, p[0].members...)
+	if p.pass(20 * time.Second); p[0].imported < 15*perSecond || p[0].imported > 21*perSecond {
+		t.Errorf("%d pieces crossed in 20 s, at %d a second", p[0].imported, perSecond)
+	}
+}
