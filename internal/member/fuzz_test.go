@@ -41,8 +41,10 @@ var (
 	self  = wiretest.Addr(1)
 	addrs = []wire.Addr{self, wiretest.Addr(2), wiretest.Addr(3), wiretest.Addr(4), {}}
 	keys  = []source.Key{
-		wiretest.Key(1, 3), wiretest.Key(1, 3), wiretest.Key(2, 70), wiretest.Key(3, 0), {Kind: source.URL, Size: 1},
-		{Kind: source.GitBlob, Size: 20 << 30}, {},
+		wiretest.Key(1, 3), wiretest.Key(1, 3), wiretest.Key(2, 70), wiretest.Key(3, 0),
+		{Kind: source.URL, Size: 1},
+		{Kind: source.GitBlob, Size: 20 << 30},
+		{},
 	}
 	questions = []wire.Question{
 		{}, {Target: source.Target{Repo: "a/b"}}, {Target: source.Target{URL: "u"}}, {Target: source.Target{ID: manifest.Hash{1}}},

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -230,7 +231,7 @@ func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
 	expect[*wire.Relay](callee)
 	for _, conn := range strangers[:2*room] {
 		conn.SetReadDeadline(time.Now().Add(handshakeTimeout / 2))
-		if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Errorf("an old handshake was kept: %v", err)
 		}
 	}
