@@ -94,7 +94,7 @@ func (c *Coordinator) inherit(m *wire.Standby) {
 	if m == nil || (s.complete && m.Term <= s.knows) {
 		return
 	}
-	c.roster.HearTerm(m.Term)
+	c.roster.HearTerm(c.now, m.Term)
 	c.table.Inherit(m.Accounts)
 	s.knows, s.complete = max(s.knows, m.Term), false
 }
@@ -159,7 +159,10 @@ func (c *Coordinator) copyTo(successors []*site.Member) {
 	s.keepers = slices.DeleteFunc(s.keepers, func(k keeper) bool {
 		former := !slices.ContainsFunc(successors, func(m *site.Member) bool { return m.Link == k.link })
 		if former {
-			k.link.Send(&wire.Standby{Reset: true})
+			// One that has fallen silent keeps its copy, and may be about to lead by it.
+			if m := c.roster.Sender(k.link); m != nil && m.Present() {
+				k.link.Send(&wire.Standby{Reset: true})
+			}
 			s.bereft = true
 		} else if news {
 			k.link.Send(update)

@@ -15,6 +15,10 @@ import (
 // 0.3, because the origin also counts bytes that nobody sees arrive.
 func slack(size int64) int64 { return size / 4 }
 
+// blindSlack is what a blind coordinator may add to the charges that it knows of.
+// Its predecessor may have spent all of the slack, so this has to fit on top.
+func blindSlack(size int64) int64 { return size / 25 }
+
 // Any member may hand accounts over, so what they can cost is bounded, in pieces.
 const (
 	maxInheritance = 1 << 27
@@ -24,9 +28,14 @@ const (
 // account is what the table knows of a file beyond who holds it.
 type account struct {
 	spent int64
+	// certain is what was spent when the coordinator last knew of all spending.
+	certain int64
 	// inherited are the pieces that the last coordinator counted as paid.
 	inherited *bitset.BitSet
 	lone      []loneRun
+	// lingering are the pieces that only benched members have held since a time.
+	lingering      *bitset.BitSet
+	lingeringSince time.Time
 
 	strandedSince time.Time
 	audit         audit
@@ -63,6 +72,7 @@ func (t *Table) Inherit(accounts []wire.Account) {
 			paid.InPlaceUnion(a.inherited)
 		}
 		a.spent, a.inherited = max(a.spent, min(inherited.Spent, source.MaxSize)), paid
+		a.certain = max(a.certain, min(inherited.Spent, a.spent))
 		t.touched = append(t.touched, inherited.Key)
 	}
 }

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/census"
@@ -13,25 +12,25 @@ import (
 // another site, to seal the file. Its hashes would find the bad piece for free.
 const auditWait = 2 * time.Second
 
+// askAgain spaces the audits against one other site.
+const askAgain = 30 * time.Second
+
 // audit is the search for the wrong claim in a doubted file. One member does it
 // for the site: once it has sealed, the others compare their hashes with its own.
 type audit struct {
 	since   time.Time // zero while nobody doubts the file
 	retryAt time.Time
-	asked   []string // the other sites that could not help
+	asked   map[string]time.Time // when each other site last failed to help
 }
 
 func (p *plan) audit(n *need) {
 	a := &n.account.audit
-	// A sealed copy finds the wrong piece for nothing, and needs no origin.
-	if _, site := p.sealedAbroad(n); site != "" || len(n.tally.Sealed) > 0 {
+	if len(n.tally.Doubted) == 0 || len(n.tally.Sealed) > 0 || n.tally.SilentSealed {
 		for _, l := range p.leases {
-			if l.Audit && l.Key == n.Key && l.Site == "" && l.round == 0 {
+			if l.Audit && l.Key == n.Key && l.Site == "" && l.round == 0 && len(n.tally.Sealed) > 0 {
 				p.revoke(p.now, l)
 			}
 		}
-	}
-	if len(n.tally.Doubted) == 0 || len(n.tally.Sealed) > 0 || n.tally.SilentSealed {
 		*a = audit{}
 		return
 	}
@@ -41,14 +40,15 @@ func (p *plan) audit(n *need) {
 		return
 	}
 	if a.since.IsZero() {
-		a.since = p.now
-	}
-	running := p.count(func(l *lease) bool { return l.Audit && l.Key == n.Key })
-	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
-		return
+		a.since, a.asked = p.now, map[string]time.Time{}
 	}
 	w := wire.Lease{Key: n.Key, Count: n.Layout.Pieces(), Audit: true}
 	w.From, w.Site = p.sealedAbroad(n)
+	// Another site is asked even while the origin is, which may never answer.
+	running := p.count(func(l *lease) bool { return l.Audit && l.Key == n.Key && (w.Site == "" || l.Site != "") })
+	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
+		return
+	}
 	hope := len(p.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
 	if w.Site == "" && hope && p.now.Sub(a.since) < auditWait {
 		return
@@ -62,7 +62,7 @@ func (p *plan) audit(n *need) {
 func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
 	for _, site := range p.Sites {
 		stock := site.Stock(n.Key)
-		if stock == nil || slices.Contains(n.account.audit.asked, site.Name) {
+		if stock == nil || p.now.Sub(n.account.audit.asked[site.Name]) < askAgain {
 			continue
 		}
 		for _, supplier := range stock.Suppliers {
@@ -79,7 +79,9 @@ func (t *Table) audited(now time.Time, l *lease, why *problem.Error) {
 	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
 	switch {
 	case l.Site != "":
-		a.asked = append(a.asked, l.Site)
+		if a.asked != nil {
+			a.asked[l.Site] = now
+		}
 	case why != nil && !why.Passing():
 		t.fail(l.Key, why)
 	case why != nil:

@@ -109,7 +109,37 @@ func (p *plan) hoarded(f *census.File, a *account) *bitset.BitSet {
 		}
 		return false
 	})
+	hoarded.InPlaceUnion(p.lingering(f, a, patience))
 	return hoarded
+}
+
+// lingering returns the pieces that have long been with benched members only. A
+// second copy is no help if it is on a member as slow as the first.
+func (p *plan) lingering(f *census.File, a *account, patience time.Duration) *bitset.BitSet {
+	pieces := f.None()
+	for m := range p.fetchers {
+		if h := m.Holding(f.Key); h != nil && p.benched(m) && h.Usable() {
+			pieces.InPlaceUnion(h.Held())
+		}
+	}
+	for _, h := range f.Holdings {
+		if pieces.None() {
+			break
+		}
+		if h.Usable() && !p.benched(h.Member) {
+			pieces.InPlaceDifference(h.Held())
+		}
+	}
+	if a.lingering != nil {
+		a.lingering.InPlaceIntersection(pieces)
+	}
+	if a.lingering == nil || a.lingering.None() {
+		a.lingering, a.lingeringSince = pieces, p.now
+	}
+	if p.now.Sub(a.lingeringSince) <= patience {
+		return f.None()
+	}
+	return a.lingering
 }
 
 func flag(b bool) int {

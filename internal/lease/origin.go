@@ -42,7 +42,8 @@ func (p *plan) grantOrigin() {
 	for {
 		// A release that has nothing running does not wait for a slot, which on a
 		// slow link can take minutes to come free.
-		load := p.load(p.origin, fromOrigin)
+		laggards := p.laggards()
+		load := p.load(p.origin, func(l *lease) bool { return fromOrigin(l) && !p.drags(l) }) + float64(len(laggards))
 		full := load >= float64(p.origin.slots)
 		o := p.bestOffer(needs, full)
 		if o == nil || load >= float64(2*p.origin.slots) || !p.allowOrigin(o) {
@@ -51,8 +52,10 @@ func (p *plan) grantOrigin() {
 			}
 			return
 		}
+		room := p.count(fromOrigin) < p.origin.slots
 		to := p.choose(o.tally.Wanters, func(h *census.Holding) bool {
-			return h.Want.Origin && h.State == wire.Partial && (o.urgency != secondCopy || !p.benched(h.Member))
+			return h.Want.Origin && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+				(o.urgency != secondCopy || !p.benched(h.Member))
 		})
 		if to == nil {
 			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
@@ -61,6 +64,23 @@ func (p *plan) grantOrigin() {
 		p.spendOrigin(o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 	}
+}
+
+// laggards returns the members whose leases drag on. Each fills one slot, however
+// many leases it holds: the first to ask for a file gets them all, and only a lease
+// to somebody else can tell its slowness from the origin's.
+func (p *plan) laggards() map[*census.Member]bool {
+	laggards := map[*census.Member]bool{}
+	for _, l := range p.leases {
+		if !l.lapsed && fromOrigin(l) && p.drags(l) {
+			laggards[l.to] = true
+		}
+	}
+	return laggards
+}
+
+func (p *plan) drags(l *lease) bool {
+	return p.origin.lateness(p.now, l) > 0 || (p.origin.rate == 0 && p.now.Sub(l.granted) > runTime)
 }
 
 // bestOffer shares the link between releases. Within a release the
@@ -124,7 +144,7 @@ func (p *plan) offer(n *need) *offer {
 	o := &offer{need: n, lease: n.firstRun(pieces, from, limit), urgency: urgency}
 	affords := n.affords
 	if urgency == secondCopy {
-		affords = n.affordsLuxury
+		affords = func(bytes int64) bool { return n.affordsAfter(p.now.Sub(n.lingeringSince), bytes) }
 	}
 	for ; o.lease.Count > 0; o.lease.Count-- {
 		cost := n.Bytes(run(n.File, o.lease.First, o.lease.Count).Intersection(n.paid))

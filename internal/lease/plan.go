@@ -18,6 +18,8 @@ const (
 	strandedWait = 2 * time.Second
 	// returnWait is how long a revoked lease has to come back.
 	returnWait = 2 * time.Second
+	// crawlWait is how long pieces may crawl before all of the slack is spent on them.
+	crawlWait = 5 * time.Second
 	// hungAfter is how long a member that reports may sit on a lease, whatever the cost.
 	hungAfter = time.Minute
 )
@@ -56,6 +58,8 @@ type need struct {
 	lacking *bitset.BitSet
 	// paid are the pieces that would cost slack.
 	paid *bitset.BitSet
+	// limit is the most that may have been spent.
+	limit int64
 	// hoarded are the pieces that sit with a fetcher who is not passing them on.
 	hoarded *bitset.BitSet
 	pool    *pool
@@ -65,6 +69,7 @@ type need struct {
 func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 	p := &plan{Table: t, Situation: s, now: now, backlog: backlogOf(t.Census.Wanted())}
 	t.revive(now)
+	t.noteSilence(now)
 	for _, f := range t.Census.Wanted() {
 		if len(f.Tally().Wanters) > 0 {
 			p.needs = append(p.needs, p.assess(f))
@@ -89,13 +94,15 @@ func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 }
 
 func (p *plan) assess(f *census.File) *need {
-	n := &need{File: f, account: p.account(f.Key), tally: f.Tally(), paid: p.paid(f)}
+	n := &need{File: f, account: p.account(f.Key), tally: f.Tally(), paid: p.paid(f), limit: slack(f.Key.Size)}
 	want := p.backlog.sponsor(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {
 		n.origin, n.unranged = p.health(n.release), want.Unranged
 	}
 	if p.Blind {
-		n.paid = f.All()
+		n.paid, n.limit = f.All(), min(n.limit, n.certain+blindSlack(f.Key.Size))
+	} else if p.Blocked == "" {
+		n.certain = n.spent
 	}
 	// While the origin is down, the one lease that tests it holds nothing back.
 	down := n.origin != nil && n.origin.down(p.now)
@@ -117,17 +124,30 @@ func (p *plan) assess(f *census.File) *need {
 func (n *need) proving() bool { return len(n.tally.Unproven) > 0 && len(n.tally.Sealed) == 0 }
 
 // affords reports whether the slack covers so many more bytes.
-func (n *need) affords(bytes int64) bool { return n.spent+bytes <= slack(n.Key.Size) }
+func (n *need) affords(bytes int64) bool { return n.spent+bytes <= n.limit }
 
 // affordsLuxury is for spending that only saves time. It leaves half the slack
 // for pieces that cannot be had in any other way.
-func (n *need) affordsLuxury(bytes int64) bool { return n.spent+bytes <= slack(n.Key.Size)/2 }
+func (n *need) affordsLuxury(bytes int64) bool {
+	return n.spent+bytes <= min(n.limit, slack(n.Key.Size)/2)
+}
+
+// affordsAfter is affordsLuxury, until a wait has gone on so long that the pieces
+// might as well be out of reach.
+func (n *need) affordsAfter(waited time.Duration, bytes int64) bool {
+	return n.affordsLuxury(bytes) || (waited > crawlWait && n.affords(bytes))
+}
 
 // review takes back the leases that others would finish sooner, and gives up on
 // those that a member with a hung disk never returns.
 func (p *plan) review() {
 	for _, n := range p.needs {
 		risked := int64(0)
+		for _, l := range p.leases {
+			if l.Key == n.Key && fromOrigin(l) && !l.revoked.IsZero() && !l.lapsed {
+				risked += abandonCost(l)
+			}
+		}
 		for _, l := range p.leases {
 			if l.Key != n.Key || l.round != 0 || l.lapsed || !l.revoked.IsZero() || l.Audit {
 				continue
@@ -141,7 +161,7 @@ func (p *plan) review() {
 			}
 			// Nobody does better with a failing origin, and a slow answer must get its chance.
 			helps := l.Count < n.Layout.Pieces() && (n.origin == nil || !n.origin.failing())
-			if risked += abandonCost(l); late > hungAfter || (helps && n.affordsLuxury(risked)) {
+			if risked += abandonCost(l); late > hungAfter || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
 				p.fetcher(l.to).bench(p.now)
 			}
@@ -162,6 +182,7 @@ func abandonCost(l *lease) int64 {
 // runLength returns how many pieces a route's next lease should have. Runs
 // shrink towards the end of the work, so that the last leases end together, and
 // vary by chance, so that the others do not: the link would idle for a round trip.
+// The slack can replace one run for each slot.
 func (p *plan) runLength(r *route, n *need) int {
 	var left int64
 	for _, other := range p.needs {
@@ -171,7 +192,7 @@ func (p *plan) runLength(r *route, n *need) int {
 	if r.rate == 0 {
 		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
 	}
-	bytes = min(bytes, left/int64(2*r.slots), slack(n.Key.Size)/4)
+	bytes = min(bytes, left/int64(2*r.slots), slack(n.Key.Size)/minSlots)
 	return max(1, int(float64(bytes)/float64(n.Layout.PieceLength)*(0.5+p.Rand.Float64())))
 }
 

@@ -153,6 +153,8 @@ type health struct {
 	pause    time.Duration
 	until    time.Time
 	problem  *problem.Error
+	// silent is set once all its leases were long overdue, which may be well before any fails.
+	silent bool
 }
 
 func (t *Table) health(release uint64) *health {
@@ -160,6 +162,19 @@ func (t *Table) health(release uint64) *health {
 		t.releases[release] = &health{}
 	}
 	return t.releases[release]
+}
+
+// noteSilence finds the releases for which the origin has stopped delivering.
+func (t *Table) noteSilence(now time.Time) {
+	silent := map[uint64]bool{}
+	for _, l := range t.leases {
+		if so, seen := silent[l.release]; live(l) && fromOrigin(l) && l.round == 0 {
+			silent[l.release] = (so || !seen) && t.origin.lateness(now, l) > downAfter
+		}
+	}
+	for release, h := range t.releases {
+		h.silent = h.silent || silent[release]
+	}
 }
 
 func (h *health) record(now time.Time, l *lease, ret wire.Return) {
@@ -186,7 +201,7 @@ func (h *health) record(now time.Time, l *lease, ret wire.Return) {
 func (h *health) failing() bool { return h.failures >= failingAfter }
 
 func (h *health) down(now time.Time) bool {
-	return h.until.Sub(now) > 5*downAfter || (h.failing() && now.Sub(h.since) > downAfter)
+	return h.silent || h.until.Sub(now) > 5*downAfter || (h.failing() && now.Sub(h.since) > downAfter)
 }
 
 // allows reports whether the source may have another lease beside those running.

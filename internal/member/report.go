@@ -36,6 +36,11 @@ func (m *Member) report() {
 	if r.session == nil || (!r.first && !r.urgent && m.now.Sub(r.sent) < m.election.Interval()-busyTick/2) {
 		return
 	}
+	// A node that cannot hear its coordinator must not look well to it. One that
+	// is merely slow has reports enough to answer.
+	if m.election.Seeking() {
+		return
+	}
 	report := &wire.Report{Returns: r.returns, Neighbours: m.swarm.Neighbours(), Shunned: m.swarm.Shunned()}
 	if r.first {
 		r.changed = nil

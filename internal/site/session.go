@@ -14,7 +14,10 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 		r.closed(now, link, wire.Garbled)
 		return
 	}
-	r.HearTerm(enrol.Term)
+	r.HearTerm(now, enrol.Term)
+	if enrol.Term == 0 && r.settled && !r.majority() {
+		r.HearTerm(now, r.term+1) // It has restarted, and forgotten whom it followed meanwhile.
+	}
 	cursor := -1
 	if enrol.Digest == r.line.digest {
 		cursor = r.logStart + len(r.log)

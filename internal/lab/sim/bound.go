@@ -59,13 +59,15 @@ func (b *bill) ignoredRange(sent int64) {
 func (b *bill) flippedBit() { b.excused += b.key.Size + b.key.Layout().Length(0) }
 
 // interruptRepairs excuses a fresh search in each file that has a wrong piece, since
-// the bound does not hold up a repair whose auditor or guide may be lost.
+// the bound does not hold up a repair whose auditor or guide may be lost. A download
+// without ranges may have to start again, too.
 func (w *world) interruptRepairs() {
 	for _, s := range w.sites {
 		for key, b := range s.bills {
 			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.file(key).flawed() }) {
 				b.flippedBit()
 			}
+			b.unranged = false
 		}
 	}
 }
@@ -110,7 +112,8 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 
 // rift is a cut within a site. Once it has lasted long enough for one side to
 // give the other up, each side may fetch a copy. So it may if the dead come back
-// meanwhile, since they count towards a majority of the roster that they remember.
+// meanwhile, or a node restarts: one side has counted them out, and the other
+// may count them in.
 type rift struct {
 	victims []*machine
 	long    bool
@@ -129,6 +132,7 @@ type life struct {
 	cuts int // that it is on the far side of
 	// heard is when it last ran, unpaused and with no cut; ran is when it last had a process.
 	heard, ran time.Duration
+	exited     bool // its last process ended on a running machine
 	dead       bool
 }
 
@@ -136,7 +140,7 @@ type life struct {
 func (w *world) reviewLives(s *place) {
 	for _, m := range s.machines {
 		l, p := &m.life, m.process
-		if p != nil || m.off {
+		if p != nil || (m.off && !l.exited) {
 			l.ran = w.now
 		}
 		if p != nil && p.running() && l.dead {

@@ -137,6 +137,12 @@ func (w *world) divide(s *place, f Fault, victims []*machine) {
 	among := map[*machine]bool{}
 	for _, m := range victims {
 		names, among[m] = append(names, m.name), true
+	}
+	running := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.process == nil })
+	if 2*len(victims) >= len(running) { // It may be the rest who are given up.
+		victims = s.machines
+	}
+	for _, m := range victims {
 		m.life.cuts++
 	}
 	whom, leader := strings.Join(names, ","), s.coordinator()

@@ -15,8 +15,9 @@ const auditPause = time.Second
 type fetch struct {
 	*process
 	wire.Lease
-	file  *file
-	began time.Duration
+	file    *file
+	began   time.Duration
+	latency time.Duration // until its first byte
 
 	// The hub has sent so much, of which the process has read the whole pieces
 	// in received, of which it needed kept.
@@ -65,7 +66,7 @@ func (f *fetch) keep(piece int, c content) {
 func (f *fetch) finish(why *problem.Error) {
 	f.returned = true
 	f.fetches = slices.DeleteFunc(f.fetches, func(other *fetch) bool { return other == f })
-	ret := wire.Return{ID: f.ID, Elapsed: f.world.now - f.began, Problem: why}
+	ret := wire.Return{ID: f.ID, Elapsed: f.world.now - f.began, Latency: f.latency, Problem: why}
 	if !f.Audit {
 		ret.Bytes, ret.Wasted = f.sent, f.sent-f.kept+f.abandoned
 	}

@@ -68,7 +68,7 @@ func (r *response) begin() {
 		r.site.bill(r.Key).ignoredRange(min(r.Key.Size, wire.MaxData))
 		r.finish(problem.New(problem.Unranged, "the hub ignores Range"))
 	default:
-		r.streaming = true
+		r.streaming, r.latency = true, w.now-r.began
 		r.stream()
 	}
 }

@@ -99,6 +99,9 @@ func (m *machine) boot() {
 	if (m.refused || m.booted) && m.forgetful() {
 		m.site.openRift(nil).long = true
 	}
+	if m.booted && m.refused {
+		m.site.revenant = w.now
+	}
 	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
 	m.process, m.off, m.booted = p, false, true
 	cfg := member.Config{
@@ -138,6 +141,7 @@ func (m *machine) stop(how Kind) {
 	} else {
 		m.disk.distrust()
 	}
+	m.life.exited = how != PowerOff
 	m.process, p.ended, p.unplugged = nil, true, how == PowerOff
 	for _, f := range p.fetches {
 		f.excuseUnstored()

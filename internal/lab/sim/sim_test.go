@@ -1,15 +1,58 @@
 package sim_test
 
 import (
+	"os"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/lab/sim"
 )
 
+func check(t *testing.T, seed uint64, r sim.Result) {
+	t.Helper()
+	if r.Err != nil {
+		t.Errorf("seed %d: %v\nsee it happen: go run ./cmd/kettle-lab sim replay %d", seed, r.Err, seed)
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	runs := 100 * runtime.GOMAXPROCS(0)
+	if os.Getenv("CI") == "true" {
+		runs = max(runs, 2000)
+	}
+	for i, r := range sim.RunAll(scaled(runs), func(i int) sim.Scenario { return sim.Draw(uint64(i)) }) {
+		check(t, uint64(i), r)
+	}
+}
+
+// Each of these schedules once broke the core. They mean the same only while Draw does.
+func TestSchedulesThatOnceFailed(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"revoked leases hid a dead origin link":              {63, 918, 4397},
+		"a cut-off coordinator went on leasing":              {527, 567, 889},
+		"both sides of a first boot had a majority":          {461, 747, 6845, 8329},
+		"exited members were not awaited":                    {2093, 2127, 3436},
+		"a seed with no roster founded a second site":        {751, 2882, 3840, 9774},
+		"a stale copy of the accounts was believed":          {263, 9915, 11758, 16203},
+		"two coordinators both won a tie":                    {11256, 15319},
+		"a link stayed silent after its cut had healed":      {357, 1250, 11583, 16156},
+		"revoking a lapsed lease overdrew a small file":      {17269},
+		"an audit clung to a dead origin link":               {926},
+		"a relayed member misnamed its coordinator for ever": {1712},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range seeds {
+				check(t, seed, sim.Run(sim.Draw(seed), nil))
+			}
+		})
+	}
+}
+
 // Map order differs from run to run, so any dependence on it shows here.
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(scaled(48)) {
 		var first, second strings.Builder
 		a, b := sim.Run(sim.Draw(seed), &first), sim.Run(sim.Draw(seed), &second)
 		if first.String() != second.String() || a.Events != b.Events {
