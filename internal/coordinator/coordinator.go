@@ -69,8 +69,12 @@ func New(now time.Time, cfg Config, roster *site.Roster, inherited Copy) *Coordi
 // Roster returns the roster that this coordinator leads.
 func (c *Coordinator) Roster() *site.Roster { return c.roster }
 
-// Resign ends the links that only a coordinator has.
-func (c *Coordinator) Resign() { c.sites.Close() }
+// Resign ends the links that only a coordinator has. It returns the accounts, for
+// whoever comes next.
+func (c *Coordinator) Resign() Copy {
+	c.sites.Close()
+	return c.standby.sent
+}
 
 // Send sends a message to a member, if it has a session.
 func (c *Coordinator) Send(to wire.Addr, m wire.Message) {

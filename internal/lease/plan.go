@@ -68,6 +68,9 @@ type need struct {
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 	p := &plan{Table: t, Situation: s, now: now, backlog: backlogOf(t.Census.Wanted())}
+	if s.Blocked != "" {
+		t.retract(now)
+	}
 	t.revive(now)
 	t.noteSilence(now)
 	for _, f := range t.Census.Wanted() {

@@ -168,6 +168,16 @@ func (t *Table) Drafts() uint64 {
 	return 0
 }
 
+// retract undoes the drafts. By the time they could be sent, another coordinator
+// may have leased the same pieces.
+func (t *Table) retract(now time.Time) {
+	for _, l := range slices.Clone(t.leases) {
+		if l.round != 0 {
+			t.Return(now, l.to, wire.Return{ID: l.ID})
+		}
+	}
+}
+
 // Dispatch sends the leases drafted up to a round. Call it only once every
 // successor has that round's accounts: then no byte leaves the origin that the
 // next coordinator does not know of, even if this one has been cut off and does

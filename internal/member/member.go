@@ -214,7 +214,7 @@ func (m *Member) Closed(link wire.Link, cause wire.Cause) {
 func (m *Member) reconcile() {
 	roster := m.election.Roster()
 	if m.office != nil && m.office.Roster() != roster {
-		m.office.Resign()
+		m.standby = m.office.Resign()
 		m.office = nil
 	}
 	if m.office == nil && roster != nil {

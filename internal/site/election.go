@@ -93,9 +93,10 @@ func (e *Election) Warnings() []string {
 // Intake says how pieces are entering the site, as last heard.
 func (e *Election) Intake() wire.Intake { return e.beat.Intake }
 
-// eligible keeps a node that has never reached its site from founding another.
+// eligible keeps a node that no roster has ever listed from founding another.
 func (e *Election) eligible() bool {
-	return len(e.known.order) > 0 || len(e.cfg.Seeds) == 0 || slices.Contains(e.cfg.Seeds, e.cfg.Self)
+	_, _, listed := e.known.find(e.cfg.Self)
+	return listed || len(e.cfg.Seeds) == 0 || slices.Contains(e.cfg.Seeds, e.cfg.Self)
 }
 
 // Receive takes a message from a ForSite link. It reports whether the message

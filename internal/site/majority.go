@@ -44,12 +44,12 @@ func (r *Roster) enough(votes int) bool {
 	return n == 0 || 2*votes > n || (2*votes == n && r.winsTies())
 }
 
-// winsTies is true of the coordinator of the latest term. At a
+// winsTies is true of the coordinator of the latest term, if it has kept its majority throughout. At a
 // first boot there was none, and the first seed in line stands in; but not alone,
 // as it would be if it had only lost its disk.
 func (r *Roster) winsTies() bool {
 	if r.settled {
-		return r.term > r.foreignTerm
+		return r.incumbent && r.term > r.foreignTerm
 	}
 	return r.firstBoot && len(r.guests) > 0 && r.members[r.line.order[0].addr].Present()
 }
@@ -66,6 +66,19 @@ func (r *Roster) heardLately(now time.Time) bool {
 		}
 	}
 	return r.enough(votes)
+}
+
+// review notes the loss and the return of the majority.
+func (r *Roster) review(now time.Time) {
+	majority := r.majority()
+	if !majority {
+		r.outnumbered = now
+	}
+	// If it returns because others have exited, nobody is left to tell of their term.
+	if majority && !r.incumbent && r.settled && 2*r.votes() <= len(r.line.order) {
+		r.HearTerm(now, r.term+1)
+	}
+	r.incumbent = majority
 }
 
 // enfranchise makes members of the guests, if there is a majority to do it.

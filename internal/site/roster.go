@@ -69,6 +69,7 @@ type Roster struct {
 	predecessor      wire.Addr
 	founding         bool // it has no running site to take over
 	firstBoot        bool // it has seen no earlier roster
+	incumbent        bool // it had a majority when it last looked
 	settled          bool // it has gathered its site once
 	scout            scout
 
@@ -233,9 +234,7 @@ func (r *Roster) set(m *Member, presence Presence) {
 }
 
 func (r *Roster) tick(now time.Time) {
-	if !r.majority() {
-		r.outnumbered = now
-	}
+	r.review(now)
 	// When a split heals, the first to return make a majority, and the rest must
 	// not be given up while they are on their way.
 	wait := r.cfg.DeadAfter
@@ -264,6 +263,7 @@ func (r *Roster) tick(now time.Time) {
 // settle ends the gathering once everyone who can be expected has reported, or
 // has had time to.
 func (r *Roster) settle(now time.Time) {
+	r.review(now)
 	r.enfranchise()
 	if r.settled || now.Before(r.holdUntil) || !r.majority() || r.mayBeSought(now) {
 		return

@@ -115,16 +115,24 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 // meanwhile, or a node restarts: one side has counted them out, and the other
 // may count them in.
 type rift struct {
-	victims []*machine
-	long    bool
-	healed  time.Duration
-	excused map[source.Key]int64
+	victims        []*machine
+	long           bool
+	opened, healed time.Duration
+	excused        map[source.Key]int64
 }
 
 func (s *place) openRift(victims []*machine) *rift {
-	r := &rift{victims: victims, excused: map[source.Key]int64{}}
+	r := &rift{victims: victims, opened: s.machines[0].world.now, excused: map[source.Key]int64{}}
 	s.rifts = append(s.rifts, r)
 	return r
+}
+
+// joinRifts notes that a machine starts. If the site was whole once and is cut now,
+// the machine may join a side that the other does not expect it on.
+func (s *place) joinRifts(m *machine) {
+	for _, r := range s.rifts {
+		r.long = r.long || (r.healed == 0 && r.opened > 0 && (m.refused || !m.booted))
+	}
 }
 
 // life is whether a machine is alive in the sense of promise 3.

@@ -99,9 +99,7 @@ func (m *machine) boot() {
 	if (m.refused || m.booted) && m.forgetful() {
 		m.site.openRift(nil).long = true
 	}
-	if m.booted && m.refused {
-		m.site.revenant = w.now
-	}
+	m.site.joinRifts(m)
 	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
 	m.process, m.off, m.booted = p, false, true
 	cfg := member.Config{
