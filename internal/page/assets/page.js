@@ -97,7 +97,7 @@ function renderRelease(card, r) {
     commit: r.commit,
     size: size(r.size),
     pace: list(`${number(r.done)} of ${count(r.machines, "machine")} verified`, r.rate && rate(r.rate),
-      r.left && `about ${duration(r.left)} left`, complete && `longest wait ${duration(seconds(r.longest))}`),
+      timeLeft(r), complete && `longest wait ${duration(seconds(r.longest))}`),
     percent: complete ? "100%" : percent(Math.min(r.held, r.wanted - 1), r.wanted),
   });
   $("progress", card).value = r.wanted ? r.held / r.wanted : 0;
@@ -111,6 +111,11 @@ function renderRelease(card, r) {
     drawPieces($(".pieces", row), part.files ?? [{ path: "Every file", size: part.size, cells: [part.done] }], n);
   });
   renderStragglers(card, r);
+}
+
+function timeLeft(r) {
+  const slowest = Math.max(0, ...r.stragglers.map(({ progress: p }) => (p.rate ? (p.size - p.held) / p.rate : 0)));
+  return r.left && `about ${duration(r.left)} left${slowest > 1.5 * r.left ? `, ${duration(slowest)} for the slowest` : ""}`;
 }
 
 function renderStragglers(card, r) {
