@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/census"
@@ -32,7 +34,14 @@ func (c mustered) Roll() (roll []muster.Member) {
 
 func (c mustered) Unsure() string { return c.roster.Blocked(c.now) }
 
-func (c mustered) Warnings() []string { return c.roster.Warnings }
+// Warnings leaves out the alarms' own words, which have identifiers in them.
+func (c mustered) Warnings() []string {
+	warnings := slices.DeleteFunc(slices.Clone(c.roster.Warnings), func(w string) bool { return slices.Contains(c.alarms, w) })
+	if len(c.alarms) > 0 {
+		warnings = append(warnings, "a URL's file has two identifiers in this site; the daemons' logs say which")
+	}
+	return warnings
+}
 
 func (c mustered) Fetching(f *census.File) *bitset.BitSet {
 	pieces, _ := c.table.Fetching(c.now, f)

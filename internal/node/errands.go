@@ -61,6 +61,9 @@ func (c *clerk) obey(order wire.Order) *muster.Job {
 	return e.job
 }
 
+// run carries an order out. If it succeeds, it lasts until ctx ends: the files stay
+// reserved, or the last of them, or another release, could evict the first while the
+// errand is reported as done.
 func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) error {
 	// Without need, tokens stay out of it: the hub is asked once for each that differs.
 	var token string
@@ -69,13 +72,40 @@ func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) erro
 			return problem.New(problem.Denied, "the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
 		}
 	}
-	listing, _, err := c.node.Resolve(ctx, order.Pinned(), token, func(reason string) {
-		c.locked(func(time.Time) { job.Wait(reason) })
-	})
+	listing, want, err := c.list(ctx, order, token, job)
 	if err != nil {
 		return err
 	}
-	var want []source.Entry
+	n := c.node
+	n.loop.post(func() { n.wishes.reserve(want, 1) })
+	defer n.loop.post(func() { n.wishes.reserve(want, -1) })
+	c.locked(func(now time.Time) { job.Want(now, want) })
+	err = n.Fetch(ctx, order.Target, listing, want, token,
+		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
+		func(e source.Entry, _ store.Record, _ string) error {
+			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
+			return nil
+		})
+	if err == nil {
+		<-ctx.Done()
+	}
+	return err
+}
+
+// list returns an order's listing, and the files that it chooses.
+func (c *clerk) list(ctx context.Context, order wire.Order, token string, job *muster.Job,
+) (listing source.Listing, want []source.Entry, err error) {
+	listing, _, err = c.node.Resolve(ctx, order.Pinned(), token, func(reason string) {
+		c.locked(func(time.Time) { job.Wait(reason) })
+	})
+	if err != nil {
+		return listing, nil, err
+	}
+	// The listing will be remembered under the branch, for when the hub is down, and
+	// must not pass for newer than the look at the branch was.
+	if !order.Taken.IsZero() {
+		listing.Taken = order.Taken
+	}
 	filter := source.Filter{Include: order.Include, Exclude: order.Exclude}
 	for _, e := range listing.Files {
 		if filter.Match(e.Path) {
@@ -83,17 +113,7 @@ func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) erro
 		}
 	}
 	if len(want) == 0 {
-		return problem.New(problem.FileNotFound, "no file matches; check that this node's --hub has the same repository")
+		err = problem.New(problem.FileNotFound, "no file matches; check that this node's --hub has the same repository")
 	}
-	c.locked(func(now time.Time) { job.Want(now, want) })
-	// The listing is remembered under the branch, so that it can be pulled while the hub is down.
-	if !order.Taken.IsZero() {
-		listing.Taken = order.Taken
-	}
-	return c.node.Fetch(ctx, order.Target, listing, want, token,
-		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
-		func(e source.Entry, _ store.Record, _ string) error {
-			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
-			return nil
-		})
+	return listing, want, err
 }

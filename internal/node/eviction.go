@@ -28,7 +28,7 @@ func (j *janitor) survey() (files []evict.File, traded map[source.Key]bool, err 
 	inUse, bySwarm := make([]bool, len(files)), map[source.Key]bool{}
 	err = j.shelf.loop.call(func() {
 		for i := range files {
-			wanted, traded := j.shelf.loop.member.Use(files[i].Key)
+			wanted, traded := j.shelf.wishes.use(files[i].Key)
 			inUse[i], bySwarm[files[i].Key] = wanted || traded, !wanted
 		}
 	})
@@ -113,7 +113,7 @@ func (j *janitor) evict(ctx context.Context, files []evict.File) error {
 func (j *janitor) remove(ctx context.Context, key source.Key) (removed bool, err error) {
 	s, done := j.shelf, make(chan error, 1)
 	s.loop.post(func() {
-		if wanted, traded := s.loop.member.Use(key); wanted || traded || !s.loop.member.Release(key) {
+		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Release(key) {
 			done <- store.ErrOpen
 			return
 		}

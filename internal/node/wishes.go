@@ -12,9 +12,11 @@ import (
 
 // wishes are the files that local callers are waiting for.
 type wishes struct {
-	loop   *loop
-	byKey  map[source.Key][]*wish
-	failed int64 // counts the calls of Failed
+	loop  *loop
+	byKey map[source.Key][]*wish
+	// reserved counts the errands that answer for a file's being on the disk.
+	reserved map[source.Key]int
+	failed   int64 // counts the calls of Failed
 }
 
 // wish is one caller's claim on one file. The file stays open until it is dropped.
@@ -39,7 +41,24 @@ type grant struct {
 	problem  *problem.Error
 }
 
-func newWishes(l *loop) *wishes { return &wishes{loop: l, byKey: map[source.Key][]*wish{}} }
+func newWishes(l *loop) *wishes {
+	return &wishes{loop: l, byKey: map[source.Key][]*wish{}, reserved: map[source.Key]int{}}
+}
+
+// reserve changes the count of each file's reservations.
+func (w *wishes) reserve(files []source.Entry, change int) {
+	for _, e := range files {
+		if w.reserved[e.Key] += change; w.reserved[e.Key] == 0 {
+			delete(w.reserved, e.Key)
+		}
+	}
+}
+
+// use is member.Use, with reserved files counted as wanted.
+func (w *wishes) use(key source.Key) (wanted, traded bool) {
+	wanted, traded = w.loop.member.Use(key)
+	return wanted || w.reserved[key] > 0, traded
+}
 
 func (w *wishes) add(x *wish) {
 	key := x.location.Key

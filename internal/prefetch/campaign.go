@@ -161,6 +161,9 @@ func (s *site) standing(now time.Time, name string, terms Terms) (row Site, over
 		if shown.Phase == wire.Working || (absent && now.Sub(m.heard) <= terms.Patience) {
 			over = false
 		}
+		if shown.Phase == wire.Silent {
+			shown.Why = "silent for " + now.Sub(m.heard).Round(time.Second).String()
+		}
 		row.machines = append(row.machines, shown.Machine)
 	}
 	if !s.counted {

@@ -98,7 +98,7 @@ func straggler(site string, m wire.Machine) Straggler {
 	case wire.Failed:
 		s.State = "failed"
 	case wire.Silent:
-		s.State, s.Why = "silent", "it stopped answering"
+		s.State = "silent"
 	case wire.Unknown:
 		s.State, s.Why = "silent", "it has not answered; it is down, or runs an older kettle"
 	default:

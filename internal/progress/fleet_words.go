@@ -21,7 +21,7 @@ const shownStragglers = 6
 func fleetTable(st prefetch.Standing, width int) (lines []string) {
 	sites := st.Sites
 	if len(sites) > 1 {
-		sites = append(slices.Clone(sites), prefetch.Site{Name: "Total", Count: st.Count})
+		sites = append(slices.Clone(sites), allSites(st))
 	}
 	nameWidth, digits := 0, len(fmt.Sprint(st.Machines))
 	for _, s := range sites {
@@ -33,7 +33,7 @@ func fleetTable(st prefetch.Standing, width int) (lines []string) {
 		if s.Waiting == "" {
 			filled := int(share(s.Count)) * length / 100
 			text = fmt.Sprintf("%s%s %3d%%  %*d of %*d done  %s", strings.Repeat("━", filled), strings.Repeat("·", length-filled),
-				share(s.Count), digits, s.Done, digits, s.Machines, pace(s.Count))
+				share(s.Count), digits, s.Done, digits, s.Machines, pace(s.Count, paceSetter(st, s)))
 		}
 		lines = append(lines, fmt.Sprintf("%-*s  %s", nameWidth, s.Name, text))
 	}
@@ -48,7 +48,7 @@ func fleetTable(st prefetch.Standing, width int) (lines []string) {
 
 func fleetLog(st prefetch.Standing) []string {
 	lines := []string{fmt.Sprintf("%3d%%  %s", share(st.Count),
-		list(fmt.Sprintf("%d of %s done", st.Done, english.Plural(st.Machines, "machine", "")), pace(st.Count), st.Waiting))}
+		list(fmt.Sprintf("%d of %s done", st.Done, english.Plural(st.Machines, "machine", "")), pace(st.Count, paceSetter(st, allSites(st))), st.Waiting))}
 	return slices.Concat(lines, uncounted(st), stragglerLines(st.Stragglers, shownStragglers))
 }
 
@@ -60,9 +60,24 @@ func share(c prefetch.Count) int64 {
 	return min(int64(100*float64(c.Held)/float64(max(c.Size, 1))), 99)
 }
 
-func pace(c prefetch.Count) string {
-	f := frame{Held: c.Held, Size: c.Size, Rate: c.Rate}
-	return list(f.speed(), f.eta())
+const allName = "All sites" // No site's name has a space.
+
+func allSites(st prefetch.Standing) prefetch.Site {
+	return prefetch.Site{Name: allName, Count: st.Count}
+}
+
+// paceSetter returns the site itself or, for all of them, the one that will end last.
+func paceSetter(st prefetch.Standing, s prefetch.Site) prefetch.Count {
+	left := func(s prefetch.Site) int64 { return min(s.Rate, 1) * (s.Size - s.Held) / max(s.Rate, 1) }
+	if s.Name == allName && len(st.Sites) > 0 {
+		s = slices.MaxFunc(st.Sites, func(a, b prefetch.Site) int { return cmp.Compare(left(a), left(b)) })
+	}
+	return s.Count
+}
+
+// pace gives a count's rate, and the time that its pace setter needs.
+func pace(c, setter prefetch.Count) string {
+	return list(frame{Rate: c.Rate}.speed(), frame{Held: setter.Held, Size: setter.Size, Rate: setter.Rate}.eta())
 }
 
 func uncounted(st prefetch.Standing) (lines []string) {
@@ -99,7 +114,8 @@ func trouble(s prefetch.Straggler) string {
 	case s.Why != "":
 		return oneLine(s.Why)
 	}
-	return cmp.Or(pace(prefetch.Count{Held: s.Held, Size: s.Size, Rate: s.Rate}), "receiving nothing")
+	own := prefetch.Count{Held: s.Held, Size: s.Size, Rate: s.Rate}
+	return cmp.Or(pace(own, own), "receiving nothing")
 }
 
 // unfinished names every machine that failed or is silent. Those that were merely
