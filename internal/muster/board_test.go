@@ -254,6 +254,15 @@ func TestStragglers(t *testing.T) {
 	}
 }
 
+func TestAMeterFollowsItsCounter(t *testing.T) {
+	var m muster.Meter
+	for _, r := range []struct{ second, count, want int64 }{{0, 5000, 0}, {1, 5100, 100}, {4, 5400, 100}, {15, 5400, 0}, {500, 9000, 0}} {
+		if got := m.Read(time.Unix(r.second, 0), r.count); got < r.want-1 || got > r.want {
+			t.Errorf("at %d s the rate is %d, want %d", r.second, got, r.want)
+		}
+	}
+}
+
 // busySite is 1,000 machines in the middle of a release of 150 GB.
 func busySite() *site {
 	s, l := newSite(1000), release("org/a", 30, 5e9)

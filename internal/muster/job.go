@@ -102,8 +102,8 @@ func (j *Job) Describe(now time.Time) wire.Job {
 
 // Meter turns readings of a counter, taken at any pace, into a recent rate.
 type Meter struct {
-	read  time.Time
-	count int64
+	read, moved time.Time
+	count       int64
 	// bytes and seconds fade together, so their ratio is right from the second reading on.
 	bytes, seconds float64
 }
@@ -118,7 +118,11 @@ func (m *Meter) Read(now time.Time, count int64) int64 {
 		m.bytes = fade*m.bytes + float64(max(count-m.count, 0))
 		m.seconds = fade*m.seconds + elapsed.Seconds()
 	}
-	if m.read, m.count = now, count; m.seconds < memory.Seconds()/10 {
+	if count != m.count {
+		m.moved = now
+	}
+	// Fading alone would never reach zero.
+	if m.read, m.count = now, count; m.seconds < memory.Seconds()/10 || now.Sub(m.moved) > 5*memory {
 		return 0
 	}
 	return int64(m.bytes / m.seconds)
