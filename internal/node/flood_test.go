@@ -226,15 +226,11 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 			settle(c)
 		},
 		"one huge file polled over and over": func(r *rogue) {
-			member := r.dial(victim, wire.ForSite)
-			holdings := []wire.Holding{{Key: hugeKey(0), State: wire.Sealed}}
-			member.send(&wire.Enrol{Member: r.addr}, &wire.Report{Holdings: holdings})
-			s.awaitMembers(3)
+			member := r.enrol(&wire.Report{Holdings: []wire.Holding{{Key: hugeKey(0), State: wire.Sealed}}}, ignore)
 			c := r.dial(victim, wire.ForRemote)
 			c.send(&wire.Poll{Keys: slices.Repeat([]source.Key{hugeKey(0)}, 30_000)})
 			settle(c)
 			member.send(&wire.Goodbye{})
-			settle(member)
 		},
 		"asks and never reads": func(r *rogue) {
 			c := r.dial(victim, wire.ForPieces)
@@ -270,9 +266,8 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 		},
 	}
 	for name, attack := range attacks {
-		began := time.Now()
 		growth := liveHeapDuring(func() { attack(s.rogue()) })
-		if t.Logf("%s: %d MiB in %s", name, growth/mib, time.Since(began)); growth > allowed {
+		if t.Logf("%s: %d MiB", name, growth/mib); growth > allowed {
 			t.Errorf("%s took too much memory", name)
 		}
 	}

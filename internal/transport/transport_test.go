@@ -237,6 +237,25 @@ func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
 	}
 }
 
+func TestTheQuietestLinkMakesRoom(t *testing.T) {
+	caller, callee := listen(t, "a", fleet.Key{}), listen(t, "a", fleet.Key{})
+	callee.accepted.mu.Lock()
+	callee.accepted.limit = 2
+	callee.accepted.mu.Unlock()
+	speak := func(link wire.Link) wire.Link {
+		link.Send(&wire.Relay{})
+		expect[*wire.Relay](callee)
+		return link
+	}
+	dial := func() wire.Link { return caller.Dial(callee.cfg.Self, "a", wire.ForSite) }
+	oldest, quiet := speak(dial()), speak(dial())
+	speak(oldest)
+	dial()
+	if _, ended := expect[wire.Cause](caller); ended != quiet {
+		t.Error("a link other than the quietest was ended")
+	}
+}
+
 // FuzzReader feeds a link any bytes. Only the requested pieces may reach a sink,
 // each once and whole, and the link must end once and leave nothing reserved.
 func FuzzReader(f *testing.F) {
