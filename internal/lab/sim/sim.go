@@ -20,6 +20,8 @@ type Result struct {
 	Err error
 	// Waits are those of the finished pulls on machines that no fault was aimed at.
 	Waits []time.Duration
+	// Longest is the longest wait of any finished pull.
+	Longest time.Duration
 	// OriginBytes is what the hub sent to all sites.
 	OriginBytes int64
 	// WorstRatio is the most that any site took of any file, over its size.
