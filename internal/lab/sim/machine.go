@@ -58,7 +58,6 @@ type machine struct {
 	up, down pipe
 	disk     disk
 	pulls    []*pull
-	owner    *owner
 
 	process *process // nil while none runs
 	off     bool     // it has no power
@@ -117,9 +116,6 @@ func (m *machine) boot() {
 		}
 	}
 	p.member = member.New(w.date(), cfg, p)
-	if w.OwnerTimeout > 0 {
-		p.own()
-	}
 	p.post(p.takeStock)
 	for _, pull := range m.pulls {
 		pull.resume()

@@ -110,7 +110,7 @@ func (p *process) Answered(answer *wire.Answer) {
 			if pull.asking && pull.question == answer.Question {
 				pull.asking, pull.wishing = false, true
 				for _, key := range pull.lacks {
-					p.member.Want(key, wire.Want{Release: pull.want.Release, Origin: p.world.OwnerTimeout == 0})
+					p.member.Want(key, pull.want)
 				}
 			}
 		}

@@ -25,8 +25,6 @@ type Scenario struct {
 	WANRate int64
 	// These define dead; see site.Config.
 	DeadAfter, SplitWait, RestartGrace time.Duration
-	// OwnerTimeout, if set, replaces leases with hash ownership. A silent node stays in a view for so long.
-	OwnerTimeout time.Duration
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }
