@@ -76,8 +76,6 @@ func newSimReplayCommand() *cobra.Command {
 
 func newSimScaleCommand() *cobra.Command {
 	var sizes []int
-	var chains int
-	var seed uint64
 	cmd := &cobra.Command{
 		Use:   "scale",
 		Short: "Simulate one cold release in ever larger sites",
@@ -86,17 +84,13 @@ health, and once losing the coordinator and a fetcher half way. Processors are
 not simulated, so it shows the cost of the protocol alone. 10,000 nodes take some
 minutes and about 20 GB.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return simulateScale(cmd.OutOrStdout(), sizes, chains, seed)
-		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return simulateScale(cmd.OutOrStdout(), sizes) },
 	}
 	cmd.Flags().IntSliceVar(&sizes, "nodes", []int{10, 30, 100, 300, 1000, 3000, 10_000}, "the sizes of site")
-	cmd.Flags().IntVar(&chains, "chains", 0, "relay along so many chains instead of a mesh")
-	cmd.Flags().Uint64Var(&seed, "seed", 1, "the seed")
 	return cmd
 }
 
-func simulateScale(out io.Writer, sizes []int, chains int, seed uint64) error {
+func simulateScale(out io.Writer, sizes []int) error {
 	const size, rate = 48 * sim.MiB, 3 * sim.MiB / 2
 	const floor = size / rate * time.Second
 	if slices.Min(sizes) < 3 {
@@ -110,9 +104,7 @@ func simulateScale(out io.Writer, sizes []int, chains int, seed uint64) error {
 			{Kind: sim.Kill, Aim: sim.Coordinator, Count: 1, Progress: 0.5, For: sim.Forever},
 			{Kind: sim.Kill, Aim: sim.Fetcher, Count: 1, Progress: 0.5, For: sim.Forever},
 		}} {
-			scenario := sim.Cold(seed, nodes, size, rate, faults...)
-			scenario.Chains = chains
-			r := sim.Run(scenario, nil)
+			r := sim.Run(sim.Cold(1, nodes, size, rate, faults...), nil)
 			if r.Err != nil {
 				return fmt.Errorf("%d nodes: %w", nodes, r.Err)
 			}

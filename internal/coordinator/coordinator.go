@@ -16,7 +16,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/muster"
 	"github.com/kettle-swarm/kettle/internal/remote"
 	"github.com/kettle-swarm/kettle/internal/site"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -30,24 +29,20 @@ type Config struct {
 	OriginLimit int64
 	Dialer      wire.Dialer
 	Rand        *rand.Rand
-	// Chains, if set, has files relayed along so many chains instead of a mesh.
-	Chains int
 }
 
 // Coordinator lives for as long as its node leads one roster.
 type Coordinator struct {
-	cfg       Config
-	roster    *site.Roster
-	census    *census.Census
-	sites     remote.Sites
-	table     *lease.Table
-	desk      *lookup.Desk
-	board     *muster.Board
-	mesh      mesh
-	relays    map[source.Key]*relay
-	unspliced bool // a wanter has come since the last splice
-	standby   standby
-	alarms    []string // of source keys with two identifiers
+	cfg     Config
+	roster  *site.Roster
+	census  *census.Census
+	sites   remote.Sites
+	table   *lease.Table
+	desk    *lookup.Desk
+	board   *muster.Board
+	mesh    mesh
+	standby standby
+	alarms  []string // of source keys with two identifiers
 
 	dispatched uint64 // the last round of leases sent
 
@@ -59,7 +54,7 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *site.Roster, inherited Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, roster: roster, census: census.New(), sites: remote.New(cfg.Dialer, cfg.Remotes),
-		mesh: newMesh(), relays: map[source.Key]*relay{}, standby: standby{began: now}, now: now,
+		mesh: newMesh(), standby: standby{began: now}, now: now,
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, WANRate: cfg.WANRate, Rand: cfg.Rand, Send: c.Send,
@@ -83,10 +78,6 @@ func (c *Coordinator) Resign() Copy {
 
 // Send sends a message to a member, if it has a session.
 func (c *Coordinator) Send(to wire.Addr, m wire.Message) {
-	if l, ok := m.(*wire.Lease); ok && c.cfg.Chains > 0 {
-		c.relayOf(l.Key).enring(c.census.Member(to))
-		c.unspliced = true
-	}
 	if member := c.roster.Member(to); member != nil && member.Link != nil {
 		member.Link.Send(m)
 	}
@@ -163,7 +154,6 @@ func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 			continue
 		}
 		if fresh {
-			c.unspliced = true
 			c.urgent = c.urgent || c.table.Idle()
 			if waiting := c.table.Waiting(h.Key); waiting != "" {
 				c.Send(m.Addr, &wire.Notice{Key: h.Key, Waiting: waiting})
@@ -227,16 +217,12 @@ func (c *Coordinator) Flush(now time.Time) {
 	c.now = now
 	c.absorb()
 	if c.urgent {
-		c.urgent, c.unspliced = false, true
+		c.urgent = false
 		c.plan(now)
 	}
 	if round := c.standby.confirmed(); c.table.Drafts() != 0 && round > c.dispatched && c.roster.Blocked(now) == "" {
 		c.dispatched = round
 		c.table.Dispatch(now, round)
-	}
-	if c.unspliced && c.cfg.Chains > 0 {
-		c.unspliced = false
-		c.splice()
 	}
 }
 

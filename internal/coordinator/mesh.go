@@ -85,12 +85,6 @@ func (c *Coordinator) prove(f *census.File) {
 // were picked for the report's other files, so that one link serves a whole
 // release; it returns met with its own picks added.
 func (c *Coordinator) introduce(m *census.Member, f *census.File, h wire.Holding, met []*census.Member) []*census.Member {
-	if c.cfg.Chains > 0 && h.State != wire.Doubted {
-		if p := c.relayOf(f.Key).places[m]; p != nil && h.Lonely {
-			p.predecessor = nil // It has lost its link, and is told again.
-		}
-		return met
-	}
 	if h.Starved {
 		c.rescue(m, f)
 	}

@@ -58,8 +58,6 @@ type Config struct {
 	// OriginLimit applies to the whole site while this node coordinates.
 	OriginLimit int64
 	Rand        *rand.Rand
-	// Chains applies likewise; see coordinator.Config.
-	Chains int
 	// Roster is what Host.Remember last saved.
 	Roster []wire.Addr
 	// Kept, if set, is given the answer to each Surplus that was relayed.
@@ -222,7 +220,7 @@ func (m *Member) reconcile() {
 	if m.office == nil && roster != nil {
 		m.office = coordinator.New(m.now, coordinator.Config{
 			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
-			Dialer: m.host, Rand: m.cfg.Rand, OriginLimit: m.cfg.OriginLimit, Chains: m.cfg.Chains,
+			Dialer: m.host, Rand: m.cfg.Rand, OriginLimit: m.cfg.OriginLimit,
 		}, roster, m.standby)
 	}
 	if session := m.election.Session(); session != m.reporter.session {

@@ -12,9 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/catalog"
@@ -140,9 +138,7 @@ func Open(cfg Config) (_ *Node, err error) {
 
 func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 	cfg := n.cfg
-	chains, _ := strconv.Atoi(os.Getenv("KETTLE_CHAINS")) // An experiment; unset means a mesh.
 	return member.Config{
-		Chains: chains,
 		Site: site.Config{
 			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join,
 			DeadAfter:    cmp.Or(cfg.DeadAfter, site.DefaultDeadAfter),

@@ -127,10 +127,6 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 	if f == nil || !f.wants() {
 		return
 	}
-	if m.Chain && len(m.Peers) == 1 {
-		s.follow(f, m.Peers[0])
-		return
-	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
 		if m.Rescue {
 			s.await(f, addr)
@@ -166,7 +162,7 @@ func (s *Swarm) prod(n *neighbour) bool {
 // Needs says what a file needs from the coordinator.
 func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
 	f := s.files[key]
-	if f == nil || !f.wants() || f.upstream != nil || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
+	if f == nil || !f.wants() || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
 		return false, false
 	}
 	starved = f.held != nil && !slices.ContainsFunc(f.views, func(v *view) bool {
@@ -219,9 +215,6 @@ func (s *Swarm) widen(v *view) {
 
 // Receive takes a message from a ForPieces link.
 func (s *Swarm) Receive(link wire.Link, m wire.Message) {
-	if s.hearChain(link, m) {
-		return
-	}
 	n := s.neighbourOn(link)
 	if _, opens := m.(*wire.Offer); n == nil && opens {
 		n = s.link(link, false)
@@ -257,7 +250,6 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 
 // Closed takes the end of a ForPieces link.
 func (s *Swarm) Closed(link wire.Link) {
-	s.closedChain(link)
 	if n := s.neighbourOn(link); n != nil {
 		s.drop(n)
 	}

@@ -124,9 +124,6 @@ func (n *neighbour) request(id uint32) *request {
 // Arrived takes the end of a piece's data.
 func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 	f, n := s.files[piece.Key], s.neighbourOn(link)
-	if f != nil && f.upstream != nil && f.upstream.link == link {
-		f.pushed(outcome)
-	}
 	var r *request
 	if n != nil {
 		r = n.request(piece.ID)

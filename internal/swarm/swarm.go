@@ -82,9 +82,6 @@ type file struct {
 	views  []*view
 	repair repair
 	vigils map[wire.Addr]vigil
-
-	upstream    *upstream
-	downstreams []*downstream
 }
 
 // wants reports whether the node is waiting for the file.
@@ -125,10 +122,6 @@ func (s *Swarm) Remove(key source.Key) {
 		return
 	}
 	s.abandon(f)
-	f.unfollow()
-	for _, d := range f.downstreams {
-		d.link.Close()
-	}
 	for _, v := range slices.Clone(f.views) {
 		v.neighbour.link.Send(&wire.Decline{Key: key})
 		s.dropView(v)
@@ -171,9 +164,6 @@ func (s *Swarm) Hasten(key source.Key) {
 func (s *Swarm) Fetched(key source.Key, piece int) {
 	if f := s.files[key]; f != nil && f.held != nil && s.gain(f, piece) {
 		f.unsent.Set(uint(piece))
-		if f.upstream != nil { // The ring ends here for this piece.
-			f.upstream.link.Send(&wire.Have{Key: key, Pieces: []int{piece}})
-		}
 	}
 }
 
@@ -188,7 +178,7 @@ func (s *Swarm) Held(key source.Key) *bitset.BitSet {
 
 // Shared reports whether any neighbour is trading in a file.
 func (s *Swarm) Shared(key source.Key) bool {
-	return s.files[key] != nil && len(s.files[key].views)+len(s.files[key].downstreams) > 0
+	return s.files[key] != nil && len(s.files[key].views) > 0
 }
 
 // Neighbours returns how many links the swarm has.

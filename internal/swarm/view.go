@@ -81,7 +81,6 @@ func (s *Swarm) offer(v *view, ask bool) {
 
 // announce tells every neighbour concerned of a change other than a gained piece.
 func (s *Swarm) announce(f *file) {
-	s.rechain(f)
 	if f.wants() {
 		for _, n := range s.neighbours {
 			if !n.foreign && n.view(f.key) == nil {
@@ -144,7 +143,6 @@ func (s *Swarm) gain(f *file, piece int) bool {
 		return false
 	}
 	f.held.Set(uint(piece))
-	s.forward(f, piece)
 	clear(f.vigils)
 	f.news = true
 	for _, v := range f.views {

@@ -52,9 +52,7 @@ func (l *link) answered(id uint32) *wire.Request {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	request := l.asked[id]
-	if request != nil && request.Credit == 0 {
-		delete(l.asked, id)
-	}
+	delete(l.asked, id)
 	return request
 }
 

@@ -177,8 +177,6 @@ type Introduce struct {
 	// Rescue is set when the peers have what the member is starved of, so that
 	// it dials them however many neighbours it has.
 	Rescue bool `cbor:"3,keyasint,omitzero"`
-	// Chain is set when the one peer is the member's predecessor in a relay chain.
-	Chain bool `cbor:"9,keyasint,omitzero"`
 }
 
 // Notice says why a file is not moving. An empty one withdraws the last.

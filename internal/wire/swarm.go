@@ -34,9 +34,6 @@ type Request struct {
 	Index int        `cbor:"3,keyasint,omitzero"`
 	// OrAny accepts, instead, any piece that the receiver has yet to pass on.
 	OrAny bool `cbor:"4,keyasint,omitzero"`
-	// Credit makes the request a standing one, for so many more pieces not in Held.
-	Credit int  `cbor:"5,keyasint,omitzero"`
-	Held   Bits `cbor:"6,keyasint,omitempty"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.

@@ -107,7 +107,7 @@ func (m *machine) boot() {
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
 			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
 		},
-		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Roster: m.disk.roster, Chains: w.Chains,
+		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Roster: m.disk.roster,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	for _, other := range w.sites {

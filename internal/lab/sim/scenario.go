@@ -25,8 +25,6 @@ type Scenario struct {
 	WANRate int64
 	// These define dead; see site.Config.
 	DeadAfter, SplitWait, RestartGrace time.Duration
-	// Chains, if set, has files relayed along so many chains instead of a mesh.
-	Chains int
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }
