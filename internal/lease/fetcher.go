@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	restTime      = 10 * time.Second
 	minBench      = time.Minute
 	maxBench      = time.Hour
 	initialSpread = 500 * time.Millisecond
@@ -42,6 +43,13 @@ func (f *fetcher) bench(now time.Time) {
 	f.benched = now.Add(f.spell)
 }
 
+// rest gives others a turn after a failure that may be no fault of the fetcher's.
+func (f *fetcher) rest(now time.Time) {
+	if until := now.Add(restTime); until.After(f.benched) {
+		f.benched = until
+	}
+}
+
 // denied ends a member's pull once the origin has refused its token repeatedly.
 // Others may have better tokens.
 func (t *Table) denied(m *census.Member, key source.Key, why *problem.Error) {
@@ -59,6 +67,15 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 	for _, l := range p.leases {
 		load[l.to]++
 	}
+	// If most are benched, the fault is not theirs, and the few left must not get all.
+	benched := 0
+	for _, h := range candidates {
+		benched += flag(p.benched(h.Member))
+	}
+	handicap := maxSlots
+	if len(candidates)-benched < min(benched, minSlots) {
+		handicap = 1
+	}
 	var best *census.Member
 	var bestCost []int
 	for _, h := range candidates {
@@ -67,9 +84,8 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 		}
 		m, record := h.Member, p.fetchers[h.Member]
 		cost := [...]int{
+			handicap*flag(p.benched(m)) + minSlots*flag(record == nil && len(load) >= p.origin.slots) + load[m],
 			flag(p.benched(m)),
-			flag(record == nil && len(load) >= p.origin.slots),
-			load[m],
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(record == nil),
 		}

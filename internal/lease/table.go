@@ -137,7 +137,7 @@ func (t *Table) Lapse(now time.Time, m *census.Member) {
 			t.Return(now, m, wire.Return{ID: l.ID})
 		default:
 			l.lapsed = true
-			t.fetcher(m).bench(now)
+			t.fetcher(m).rest(now)
 		}
 	}
 }
@@ -254,7 +254,7 @@ func (t *Table) Return(now time.Time, m *census.Member, ret wire.Return) {
 		a.lone = append(a.lone, loneRun{first: l.First, count: l.Count, by: m, since: now})
 	}
 	if ret.Problem != nil {
-		t.fetcher(m).bench(now)
+		t.fetcher(m).rest(now)
 	}
 	switch {
 	case ret.Problem != nil && ret.Problem.Kind == problem.Denied:
