@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/census"
@@ -28,8 +29,10 @@ func (c *Coordinator) checkIdentifier(from wire.Addr, f *census.File, sealed wir
 	why := problem.New(problem.Corrupt,
 		"source key %s has two identifiers in this site, %s and %s, and its origin gives no digest to settle it; "+
 			"remove the file with `kettle rm` and pull it again", f.Key, f.Holdings[i].ID, sealed.ID)
-	if len(c.alarms) < maxWarnings && !slices.Contains(c.alarms, why.Message) {
-		c.alarms = append(c.alarms, why.Message)
+	// Every local user can read a warning, and an identifier is enough to pull by.
+	alarm := fmt.Sprintf("a file of %d bytes from a bare URL has two identifiers in this site; pulls of it fail and say which", f.Key.Size)
+	if len(c.alarms) < maxWarnings && !slices.Contains(c.alarms, alarm) {
+		c.alarms = append(c.alarms, alarm)
 	}
 	for _, h := range f.Holdings {
 		if h.Want.Any() {

@@ -68,7 +68,7 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 		m.openFile(h, true)
 	}
 	if h.open {
-		m.swarm.Want(key, want.Any())
+		m.swarm.Want(key, want)
 	}
 	if want.Any() && h.state == wire.Sealed && m.swarm.Held(key) != nil {
 		h.sealing = true

@@ -31,7 +31,7 @@ func newRig(pieces, held int, seed uint64) *rig {
 	})
 	r.Wake(time.Unix(1e9, 0), 0)
 	r.Add(r.key)
-	r.Want(r.key, true)
+	r.Want(r.key, wire.Want{Release: 1})
 	r.Load(r.key, wire.Partial, r.run(0, held))
 	return r
 }

@@ -58,12 +58,7 @@ func (s *Swarm) askOne(n *neighbour) bool {
 	if owed > 0 && (n.pace == 0 || float64(owed)*n.pace > horizon.Seconds()) {
 		return false
 	}
-	for range n.views {
-		n.turn++
-		v := n.views[n.turn%len(n.views)]
-		if v.dry {
-			continue
-		}
+	for v := n.nextView(); v != nil; v = n.nextView() {
 		piece, sole, ok := s.pick(v)
 		if !ok {
 			v.dry = true
@@ -74,6 +69,33 @@ func (s *Swarm) askOne(n *neighbour) bool {
 		return true
 	}
 	return false
+}
+
+// nextView returns the view to ask from next, or nil if all are dry. The release
+// nearest to done goes first, and its files take turns.
+func (n *neighbour) nextView() *view {
+	var best *view
+	start := n.turn + 1
+	for i := range n.views {
+		at := (start + i) % len(n.views)
+		if v := n.views[at]; !v.dry && (best == nil || v.file.backlog < best.file.backlog) {
+			best, n.turn = v, at
+		}
+	}
+	return best
+}
+
+// weighReleases works out how much the node lacks of each file's release.
+func (s *Swarm) weighReleases() {
+	backlog := map[uint64]int64{}
+	for _, f := range s.order {
+		if backlog[f.release] += f.key.Size; f.held != nil {
+			backlog[f.release] -= min(f.key.Size, int64(f.held.Count())*f.layout.PieceLength)
+		}
+	}
+	for _, f := range s.order {
+		f.backlog = backlog[f.release]
+	}
 }
 
 func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {

@@ -65,12 +65,13 @@ type Swarm struct {
 
 // file is a file that the node has open, or is opening.
 type file struct {
-	key    source.Key
-	layout manifest.Layout
-	state  wire.State
-	wanted bool
-	began  time.Time // when it was last wanted anew
-	news   bool      // a piece has been gained since the neighbours were told
+	key     source.Key
+	layout  manifest.Layout
+	state   wire.State
+	release uint64    // that it is wanted for, or zero
+	backlog int64     // the bytes lacking of that release, as of the last tick
+	began   time.Time // when it was last wanted anew
+	news    bool      // a piece has been gained since the neighbours were told
 	// hastened is set if somebody waits for the first piece alone.
 	hastened bool
 
@@ -85,7 +86,7 @@ type file struct {
 }
 
 // wants reports whether the node is waiting for the file.
-func (f *file) wants() bool { return f.wanted && f.state != wire.Sealed }
+func (f *file) wants() bool { return f.release != 0 && f.state != wire.Sealed }
 
 // New returns a swarm with no files.
 func New(cfg Config) *Swarm {
@@ -143,10 +144,10 @@ func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 }
 
 // Want says whether the node is waiting for an added file.
-func (s *Swarm) Want(key source.Key, wanted bool) {
+func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f := s.files[key]
 	before := f.wants()
-	if f.wanted = wanted; f.wants() != before {
+	if f.release = want.Release; f.wants() != before {
 		clear(f.vigils)
 		f.began = s.now
 		s.announce(f)
@@ -197,6 +198,7 @@ func (s *Swarm) Tick() {
 	for _, f := range s.order {
 		s.pursueRepair(f)
 	}
+	s.weighReleases()
 	s.forgive()
 }
 
