@@ -2,12 +2,28 @@
 # unless CI=true.
 
 LINT := go tool -modfile=tools/lint.mod golangci-lint
+NFPM := go tool -modfile=tools/package.mod nfpm
 FUZZTIME ?= 30s
+ARCHES ?= amd64 arm64
+# The last tag and what came since, in a form that sorts as a Debian version.
+VERSION ?= $(or $(shell git describe --tags --match 'v*' 2>/dev/null | sed 's/^v//; s/-/+/g'),0.0.0+$(shell git rev-list --count HEAD).g$(shell git rev-parse --short HEAD))
 
-.PHONY: build test lint format fuzz bench
+.PHONY: build dist deb test lint format fuzz bench
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+dist: ## Build static Linux binaries for ARCHES into dist/
+	set -e; for arch in $(ARCHES); do \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/kettle-linux-$$arch \
+			-ldflags '-s -w -X github.com/kettle-swarm/kettle/internal/cli.release=$(VERSION)' ./cmd/kettle; \
+	done
+
+deb: dist ## Build Debian packages for ARCHES into dist/
+	set -e; for shell in bash zsh fish; do go run ./cmd/kettle completion $$shell >dist/completion.$$shell; done
+	set -e; for arch in $(ARCHES); do \
+		ARCH=$$arch VERSION=$(VERSION) $(NFPM) package --config deploy/deb/nfpm.yaml --packager deb --target dist/; \
+	done
 
 test: ## Run every test; add flags with, say, TESTFLAGS=-race
 	go test $(TESTFLAGS) ./...
