@@ -12,7 +12,7 @@ description: |-
   peer-to-peer network for model weights
   Kettle gets a model checkpoint from a remote hub onto every machine that wants
   it, crossing each site's link to the hub about once.
-depends: [adduser, ca-certificates, init-system-helpers]
+depends: [adduser, ca-certificates, "init-system-helpers (>= 1.52)"]
 umask: 0o022
 contents:
   - { src: "dist/kettle-linux-${ARCH}", dst: /usr/bin/kettle, expand: true }

@@ -44,11 +44,14 @@ func (x *exchange) manage(ctx context.Context, r inventory.Request) error {
 }
 
 // fromOperator reports whether the other end is root or this process's user.
-func (c *conn) fromOperator() (ok bool) {
+func (c *conn) fromOperator() bool { return c.from(0) || c.from(os.Geteuid()) }
+
+// from reports whether the kernel says that the other end is the given user.
+func (c *conn) from(user int) (ok bool) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			uid, err := peerUser(int(fd))
-			ok = err == nil && (uid == 0 || uid == os.Geteuid())
+			ok = err == nil && uid == user
 		})
 	}
 	return ok

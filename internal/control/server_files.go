@@ -23,8 +23,11 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 		return err
 	}
 	var links *handoff
-	if !x.fromOperator() {
-		links, target.Confined = &handoff{data: x.data}, target.Repo == ""
+	target.Confined = target.Repo == "" && !x.fromOperator()
+	// Root needs a handoff too: a descriptor from a sandboxed daemon belongs to
+	// another mount, and Linux links only within one.
+	if !x.from(os.Geteuid()) {
+		links = &handoff{data: x.data}
 		defer links.close()
 	}
 	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {

@@ -180,6 +180,7 @@ func (s *shelf) load(sl *slot, proven bool) {
 func (s *shelf) Seal(key source.Key) { s.operate(key, s.seal) }
 
 func (s *shelf) seal(sl *slot) (result func()) {
+	_, before := sl.file.Record()
 	record, err := sl.file.Seal(sl.ctx)
 	doubted := errors.Is(err, store.ErrDigest)
 	sealed := err == nil
@@ -200,6 +201,9 @@ func (s *shelf) seal(sl *slot) (result func()) {
 			s.wishes.abandon(sl.key, diskProblem(err))
 			s.discard(sl)
 			return
+		}
+		if got := sl.received; sealed && !before && got.Total() > 0 {
+			s.log.Info("sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote)
 		}
 		sl.doubted = doubted
 		s.load(sl, true)
