@@ -193,6 +193,9 @@ func (s *Stock) Summarise(releases []Release) []Summary {
 			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
 			if f, ok := s.Files[key]; ok {
 				summaries[i].add(f)
+				if len(r.Paths) == 1 && r.Version == r.ID.String() && !f.ID.IsZero() {
+					summaries[i].Version = f.ID.String() // as `kettle add` printed it
+				}
 			}
 		}
 		for _, key := range r.Twins {

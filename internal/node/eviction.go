@@ -92,17 +92,67 @@ func (j *janitor) markKept(ctx context.Context, files []evict.File) error {
 // for late answers, which the next question clears away.
 func (j *janitor) kept(keep *wire.Keep) { offer(j.keeps, keep) }
 
-func (j *janitor) evict(ctx context.Context, files []evict.File) error {
+func (j *janitor) evict(ctx context.Context, files []evict.File, need evict.Room) error {
+	before, _ := j.shelf.store.Free()
+	var freed int64
 	for _, f := range files {
 		removed, err := j.remove(ctx, f.Key)
 		if err != nil {
 			return err
 		}
 		if removed {
+			freed += f.Frees
 			j.log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
 			if j.evicted.Add(f.Key.Size); f.Kept {
 				j.evictedKept.Add(f.Key.Size)
 			}
+		}
+	}
+	if need.Disk > 0 {
+		j.awaitFree(ctx, before+min(freed, need.Disk))
+	}
+	return nil
+}
+
+// awaitFree waits a little for the disk to show so much free. XFS frees blocks in
+// the background, and going on at once would find it as short as before.
+func (j *janitor) awaitFree(ctx context.Context, bytes int64) {
+	for deadline := time.Now().Add(freeingTime); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(freeingTime / 200) {
+		if free, err := j.shelf.store.Free(); err != nil || free >= bytes {
+			return
+		}
+	}
+}
+
+// closeAbandoned closes the unfinished files that nobody is using. They keep
+// their pieces, and give back the space that was set aside for the rest.
+func (j *janitor) closeAbandoned(ctx context.Context) error {
+	s := j.shelf
+	var closing []chan struct{}
+	err := s.loop.call(func() {
+		for key, sl := range s.slots {
+			if wanted, traded := s.loop.member.Use(key); wanted || traded || !sl.loaded || sl.file.Held().All() {
+				continue
+			}
+			state := wire.Unproven
+			if sl.file.Held().None() { // Closing deletes it.
+				state = wire.Gone
+			}
+			s.loop.member.Release(key)
+			s.loop.member.Stored(key, state, manifest.Hash{})
+			closed := make(chan struct{})
+			closing = append(closing, closed)
+			s.inTurn(key, func() { close(closed) })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, closed := range closing {
+		select {
+		case <-closed:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil

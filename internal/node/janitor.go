@@ -23,6 +23,9 @@ const (
 	// files that it has to evict.
 	roomPatience = 30 * time.Second
 	roomPause    = 100 * time.Millisecond
+	roomTries    = 10
+	// freeingTime is how long a filesystem gets to count a removed file's blocks as free.
+	freeingTime = 2 * time.Second
 	// A Surplus is sent again after keepPause, keepTries times: enough for a failover.
 	keepPause = 250 * time.Millisecond
 	keepTries = 12
@@ -95,12 +98,12 @@ func (j *janitor) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return j.evict(ctx, chosen)
+	return j.evict(ctx, chosen, need)
 }
 
 // excess returns by how much the store is over its limits.
 func (j *janitor) excess() (need evict.Room, err error) {
-	need, err = j.shortage(source.Key{})
+	need, err = j.shortage()
 	need.Disk += j.keepFree
 	return need, err
 }
@@ -112,15 +115,13 @@ func (j *janitor) open(ctx context.Context, key source.Key) (*store.File, error)
 	if !problem.Is(refusal, problem.NoSpace) {
 		return file, refusal
 	}
-	for deadline := time.Now().Add(roomPatience); ; time.Sleep(roomPause) {
+	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again bool
 		err := j.onDuty(ctx, func() (err error) {
-			if again, err = j.makeRoom(ctx, key, refusal); err != nil {
-				return err
-			}
-			if file, err = j.shelf.store.Open(ctx, key); problem.Is(err, problem.NoSpace) {
-				need, _ := j.shortage(key) // Another pull may have taken the room.
-				again = need.Any()
+			if again, err = j.makeRoom(ctx, key, refusal); err == nil {
+				file, err = j.shelf.store.Open(ctx, key)
+				tries++ // Another pull may have taken the room.
+				again = problem.Is(err, problem.NoSpace) && tries < roomTries
 			}
 			return err
 		})
@@ -130,15 +131,23 @@ func (j *janitor) open(ctx context.Context, key source.Key) (*store.File, error)
 	}
 }
 
-func (j *janitor) shortage(key source.Key) (need evict.Room, err error) {
-	need.Quota, need.Disk, err = j.shelf.store.Shortage(key)
+func (j *janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
+	need.Quota, need.Disk, err = j.shelf.store.Shortage(keys...)
 	return need, err
 }
 
-// makeRoom evicts enough for key, or returns refusal with the reason why not.
-// Soon is set if there will be room once neighbours have what they came for.
+// makeRoom evicts enough for key and the files that are being pulled with it, or
+// evicts nothing and returns refusal with the reason. Soon is set if there will be
+// room once neighbours have what they came for.
 func (j *janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
-	need, err := j.shortage(key)
+	var keys []source.Key
+	if err := j.shelf.loop.call(func() { keys = j.shelf.wishes.companions(key) }); err != nil {
+		return false, err
+	}
+	if err := j.closeAbandoned(ctx); err != nil {
+		return false, err
+	}
+	need, err := j.shortage(keys...)
 	if err != nil || !need.Any() {
 		return false, err
 	}
@@ -159,7 +168,7 @@ func (j *janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 	if err != nil && !errors.Is(err, errNoCoordinator) {
 		return false, err
 	}
-	return false, j.evict(ctx, chosen)
+	return false, j.evict(ctx, chosen, need)
 }
 
 func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
@@ -174,10 +183,7 @@ func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
 			shared += size
 		}
 	}
-	if pinned+inUse+shared == 0 {
-		return refusal
-	}
 	return problem.New(problem.NoSpace,
-		"%v; eviction cannot make the room, with %s pinned, %s in use and %s shared with delivered copies (see `kettle ls`)",
-		refusal, humanize.IBytes(pinned), humanize.IBytes(inUse), humanize.IBytes(shared))
+		"%v; eviction would leave this pull %s short, with %s pinned, %s in use and %s shared with delivered copies (see `kettle ls`)",
+		refusal, humanize.IBytes(uint64(max(lacking.Quota, lacking.Disk))), humanize.IBytes(pinned), humanize.IBytes(inUse), humanize.IBytes(shared))
 }

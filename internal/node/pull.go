@@ -161,6 +161,10 @@ func (p *pull) wish() {
 		x.location.Confined = p.question.Target.Confined
 		added, p.wishes = append(added, x), append(p.wishes, x)
 	}
+	batch := make([]source.Key, len(added))
+	for i, x := range added {
+		batch[i], x.batch = x.location.Key, batch
+	}
 	if len(added) > 0 {
 		p.node.loop.post(func() {
 			for _, x := range added {

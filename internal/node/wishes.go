@@ -27,6 +27,8 @@ type wish struct {
 	private  bool
 	// before is what had been received of the file when the wish was made.
 	before status.Bytes
+	// batch are the keys that were wished for together. It is shared, and never changed.
+	batch []source.Key
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool
@@ -91,6 +93,14 @@ func (w *wishes) best(key source.Key) *wish {
 		}
 	}
 	return best
+}
+
+// companions returns a key, and those that its pull asked for at the same time.
+func (w *wishes) companions(key source.Key) []source.Key {
+	if x := w.best(key); x != nil && len(x.batch) > 0 {
+		return x.batch
+	}
+	return []source.Key{key}
 }
 
 func (x *wish) want() wire.Want {

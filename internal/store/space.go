@@ -1,6 +1,9 @@
 package store
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/disk"
@@ -40,18 +43,24 @@ func (s *Store) size() (files int, bytes int64) {
 	return files, bytes
 }
 
-// overQuota returns by how much a new file would pass the quota. A file that is
-// stored in part may always be finished. The caller holds mu.
-func (s *Store) overQuota(key source.Key) int64 {
-	if _, stored := s.records[key]; stored || s.quota == 0 {
+// overQuota returns by how much new files would pass the quota. The caller holds mu.
+func (s *Store) overQuota(keys ...source.Key) int64 {
+	if s.quota == 0 {
 		return 0
 	}
 	_, bytes := s.size()
-	return bytes + key.Size - s.quota
+	for i, key := range keys {
+		_, stored := s.records[key]
+		if _, open := s.reserved[key]; !stored && !open && !slices.Contains(keys[:i], key) {
+			bytes += key.Size
+		}
+	}
+	return bytes - s.quota
 }
 
+// checkQuota lets a file that is stored in part be finished. The caller holds mu.
 func (s *Store) checkQuota(key source.Key) error {
-	if !key.Valid() || s.overQuota(key) <= 0 {
+	if _, stored := s.records[key]; stored || !key.Valid() || s.overQuota(key) <= 0 {
 		return nil
 	}
 	return problem.New(problem.NoSpace, "%s more would pass the --quota of %s",
@@ -70,16 +79,21 @@ func (s *Store) Free() (int64, error) {
 }
 
 // Shortage returns by how much the quota and the disk are too small to hold the
-// whole of key, which may be zero. Where there is room the number is not positive.
-func (s *Store) Shortage(key source.Key) (quota, space int64, err error) {
-	free, err := s.Free()
-	space = key.Size - free
-	if _, info, ok := s.statData(key); ok {
-		space -= info.Allocated
+// given files whole, beside the rest. Where there is room the number is not positive.
+func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
+	unwritten := map[source.Key]int64{}
+	for _, key := range keys {
+		_, info, _ := s.statData(key)
+		unwritten[key] = max(key.Size-info.Allocated, 0)
 	}
+	free, err := s.fs.Free(s.content)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.overQuota(key), space, err
+	maps.Copy(unwritten, s.reserved)
+	for _, bytes := range unwritten {
+		space += bytes
+	}
+	return s.overQuota(keys...), space - free, disk.Problem(err)
 }
 
 // Frees returns the disk space that removing each stored file would give back.
@@ -103,9 +117,6 @@ func (s *Store) Frees() map[source.Key]int64 {
 }
 
 func (s *Store) statData(key source.Key) (path string, info disk.Info, ok bool) {
-	if !key.Valid() {
-		return "", info, false
-	}
 	for _, suffix := range []string{sealedSuffix, partSuffix} {
 		if info, err := s.fs.Stat(s.path(key, suffix)); err == nil {
 			return s.path(key, suffix), info, true

@@ -1,3 +1,5 @@
+//go:build linux
+
 package operations
 
 import (
@@ -80,6 +82,26 @@ func TestASiteThatEvictsAtOnceKeepsALastCopy(t *testing.T) {
 	if again := s.originBytes() - before; again != 0 {
 		t.Errorf("the origin had to send %d bytes again", again)
 	}
+}
+
+func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
+	const shard = 1 << 20
+	s := newSite(t, 0, nil, repo("org/linked", 2, shard), repo("org/copied", 4, shard), repo("org/new", 4, shard), repo("org/huge", 7, shard))
+	n := s.addNode()
+	s.check(os.Mkdir(n.data(), 0o755))
+	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, fmt.Sprint("mode=755,size=", 8*shard+shard/2)); err != nil {
+		t.Skipf("cannot mount a small disk: %v", err)
+	}
+	t.Cleanup(func() { unix.Unmount(n.data(), unix.MNT_DETACH) })
+	n.start()
+	n.run(0, "pull", "org/linked", "--to", "data/linked")
+	n.pull("org/copied")()
+
+	s.contains(n.run(6, "pull", "org/huge", "--to", "huge"), "shared with delivered copies")
+	s.contains(n.run(0, "ls", "org/copied"), " 4/4 ")
+	n.pull("org/new")()
+	s.contains(n.run(0, "ls", "org/linked"), " 2/2 ")
+	s.contains(n.run(0, "ls", "org/copied"), " 2/4 ")
 }
 
 func TestAFileInUseIsNeverRemoved(t *testing.T) {

@@ -1,3 +1,5 @@
+//go:build linux
+
 package operations
 
 import (
@@ -58,9 +60,6 @@ type node struct {
 
 func newSite(t *testing.T, nodes int, flags []string, repos ...hub.Repo) *site {
 	t.Parallel()
-	if _, err := os.Stat("/proc/self/exe"); err != nil {
-		t.Skip("these tests need Linux")
-	}
 	s := &site{T: t, link: rate.NewLimiter(rate.Inf, slice), key: fleet.NewKey(), flags: flags}
 	var err error
 	s.hub, err = hub.Start(hub.Config{
@@ -78,7 +77,9 @@ func newSite(t *testing.T, nodes int, flags []string, repos ...hub.Repo) *site {
 	for range nodes {
 		s.addNode().start()
 	}
-	s.awaitWhole()
+	if nodes > 0 {
+		s.awaitWhole()
+	}
 	return s
 }
 
