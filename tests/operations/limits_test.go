@@ -97,9 +97,15 @@ func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 	n.run(0, "pull", "org/linked", "--to", "data/linked")
 	n.pull("org/copied")()
 
+	// Two of its shards are given space, which they must give back unwritten.
+	s.link.SetLimit(8 << 10)
 	s.contains(n.run(6, "pull", "org/huge", "--to", "huge"), "shared with delivered copies")
+	s.await("the node has dropped that pull", func() bool { return len(n.status().Files) == 0 })
 	s.contains(n.run(0, "ls", "org/copied"), " 4/4 ")
-	n.pull("org/new")()
+	finish := n.pull("org/new")
+	s.await("room has been made", func() bool { return n.status().Counts.Evicted > 0 })
+	s.link.SetLimit(rate.Inf)
+	finish()
 	s.contains(n.run(0, "ls", "org/linked"), " 2/2 ")
 	s.contains(n.run(0, "ls", "org/copied"), " 2/4 ")
 }

@@ -206,7 +206,8 @@ func (n *node) run(code int, args ...string) string {
 func (n *node) command(args ...string) *exec.Cmd {
 	return &exec.Cmd{
 		Path: "/proc/self/exe", Args: append([]string{"kettle"}, args...), Dir: n.dir,
-		Env: []string{"KETTLE_CONFIG=/dev/null", "KETTLE_DATA=" + n.data(), "HF_TOKEN=" + token, "GORACE=atexit_sleep_ms=0", "GOMAXPROCS=2"},
+		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
+		Env:         []string{"KETTLE_CONFIG=/dev/null", "KETTLE_DATA=" + n.data(), "HF_TOKEN=" + token, "GORACE=atexit_sleep_ms=0", "GOMAXPROCS=2"},
 	}
 }
 
