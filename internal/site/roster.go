@@ -279,12 +279,12 @@ func (r *Roster) settle(now time.Time) {
 
 // mayBeSought reports whether a running site may yet come looking for this
 // founder. It comes soon if all the seeds are here and answer at once, but a founder
-// with no roster cannot rule it out.
+// who remembers nobody else cannot rule it out.
 func (r *Roster) mayBeSought(now time.Time) bool {
 	if !r.founding || now.Sub(r.began) >= foundingWait {
 		return false
 	}
-	if r.firstBoot && now.Sub(r.began) < foundingWait/2 {
+	if (r.firstBoot || len(r.members) <= len(r.cfg.Seeds)) && now.Sub(r.began) < foundingWait/2 {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(r.cfg.Seeds), func(a wire.Addr) bool { return a == r.cfg.Self })

@@ -67,7 +67,9 @@ func (w *world) interruptRepairs() {
 			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.file(key).flawed() }) {
 				b.flippedBit()
 			}
-			b.unranged = false
+			if b.unranged {
+				b.excused += key.Size
+			}
 		}
 	}
 }
