@@ -26,7 +26,7 @@ type Result struct {
 	OriginBytes int64
 	// WorstRatio is the most that any site took of any file, over its size.
 	WorstRatio float64
-	// CoordinatorMessages counts what coordinators sent and received in that role
+	// CoordinatorMessages counts all but the messages between neighbours, sent
 	// while some pull was waiting, which was for Busy in all.
 	CoordinatorMessages int64
 	Busy                time.Duration
