@@ -36,5 +36,9 @@ each shard made room for itself. Counting the shards still wanted was not enough
 either: the first refusal withdrew one, and the rest then fitted. The node now makes
 room for all the files that a pull asked for together, or for none.
 
+A later run, with a neighbour still reading the old release, showed a pull evicting
+its own first shards, which had been delivered and so were no longer in use. Files
+that were asked for together now count as in use while any of them needs room.
+
 Reflinked deliveries have a link count of one and still free nothing, so the store
 asks FIEMAP whether a file's first extent is shared.

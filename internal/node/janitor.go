@@ -155,7 +155,11 @@ func (j *janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 	if err != nil {
 		return false, err
 	}
-	files = slices.DeleteFunc(files, func(f evict.File) bool { return f.Key == key })
+	for i, f := range files {
+		if slices.Contains(keys, f.Key) { // It may have been delivered already.
+			files[i].InUse, traded[f.Key] = true, false
+		}
+	}
 	if _, lacking := evict.Choose(files, need); lacking.Any() {
 		why := noRoom(refusal, files, lacking)
 		for i, f := range files {

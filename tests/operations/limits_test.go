@@ -110,6 +110,21 @@ func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 	s.contains(n.run(0, "ls", "org/copied"), " 2/4 ")
 }
 
+func TestAPullWaitsForNeighboursRatherThanEvictItsOwnFiles(t *testing.T) {
+	const shard = 512 << 10
+	s := newSite(t, 2, []string{"--quota", strconv.Itoa(6 * shard), "--upload-rate", "1MiB"}, repo("org/old", 4, shard), repo("org/new", 4, shard))
+	holder, neighbour := s.nodes[0], s.nodes[1]
+	holder.pull("org/old")()
+	finish := neighbour.pull("org/old")
+	s.await("the neighbour is reading", func() bool { return holder.status().Sent > 0 })
+	holder.pull("org/new")()
+	finish()
+	s.contains(holder.run(0, "ls", "org/new"), " 4/4 ")
+	if again := s.originBytes() - 8*shard; again != 0 {
+		t.Errorf("the origin had to send %d bytes again", again)
+	}
+}
+
 func TestAFileInUseIsNeverRemoved(t *testing.T) {
 	s := newSite(t, 1, []string{"--quota", "8MiB"}, repo("org/slow", 1, 8<<20), repo("org/other", 1, 1<<20))
 	n := s.nodes[0]
