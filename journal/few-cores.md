@@ -1,0 +1,31 @@
+# The daemon runs on as few cores as it needs
+
+2027-01-04
+
+## The problem
+
+The same cold release cost 5.8 CPU seconds a GiB with `GOMAXPROCS=1`, 6.5 with 2, and 8.7 with 32. Machines that hold
+models have many cores, so the worst figure is the one that users would get. Go wakes a spare thread whenever a
+goroutine becomes runnable, and a message passes through three goroutines.
+
+## The options
+
+- **A fixed small number.** One link is served by one core at each end. A single link took 10 s over 4 GiB where four
+  took 3.4 s, so a fast transfer needs the cores.
+- **Handle messages on the reader's goroutine, under a lock.** This saves one of the three wake-ups, and gives up the
+  single owner of the node's state. Not built.
+- **Follow the load.** Start at one core, take four times as many when half are busy, and halve after two calm seconds.
+
+With the third, 32 available cores cost 5.9, and the 4 GiB transfer took 3.6 s against 3.4 to 4.0 before. On an
+overloaded machine use looks low however much work waits, so a long run queue also adds cores.
+
+## The surprise
+
+With that done, a profile of 1,000 nodes had a fifth of all CPU time in `runtime.sysmon`. The runtime's monitor goes to
+sleep when a process is idle, and on waking polls every 20 µs for a while; a node that wakes thirty times a second
+keeps it in that phase. A millisecond of timer slack on the daemon's threads turns those polls into one. The cold
+release went to 4.5 s/GiB. Setting the slack of a thread that already exists needs `CAP_SYS_NICE`, so the daemon does
+it when it can, and the systemd unit does it from outside. Re-executing the daemon to inherit it would work everywhere,
+and was too strange a thing for a daemon to do.
+
+I had expected the cost to be in copies and TLS. They matter on one fast link, and hardly here.

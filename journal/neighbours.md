@@ -1,0 +1,44 @@
+# How many neighbours, and how often to tell them
+
+2027-01-04
+
+All figures are single runs on a shared machine. The same build of warm-200 gave 1.31 and 1.49 at different loads, so
+only large differences count.
+
+## The slowest node had the fewest neighbours
+
+One holder and 199 pullers on equal links: the median finished at 1.16 times the floor and the last at 1.31. Everyone's
+uplink is full in that scenario, so a node gets about the sum of its shares of its neighbours' links. A late arrival
+with four neighbours, each shared ten ways, falls behind for good.
+
+| Design | Worst wait / floor |
+|---|---|
+| Dial 4, content with 8 (`d29f215`) | 1.31, 1.49 |
+| The same, never asking twice | 1.45 |
+| Dial 6, content with 12 | 1.22 |
+| Dial 4; up to 12, 14 or 20 while behind | 1.21, 1.24, 1.20 |
+| Up to 16 while behind, and at most 8 or 4 senders at once when waits are long | 1.46, 1.75 |
+
+I kept "up to 16 while behind". It costs nothing in a cold release, where nobody is behind and each neighbour is one
+more to tell of every piece.
+
+My first guess was waste from asking twice. It was under 1% of the bytes. My second was that fewer, faster transfers
+would move each piece on sooner, and spare slow links their packet loss. That was the worst thing I tried: with few
+senders, two nodes often pick the same one, and links idle. It did not help slow links either (1.15 and 1.18, against
+1.06 to 1.19 without).
+
+What is left over the floor is the depth of the mesh. The holder sends each piece once in about the floor's time, and
+the last pieces then need three or four hops, each shared a dozen ways. That shrinks as a file has more pieces.
+
+## Waking a neighbour costs more than hashing
+
+In a profile of the cold release, waking threads and switching between them came to as much as both hashes' main
+loop. Each piece was announced to each neighbour at once. News now goes out in batches, every hundredth of the time
+that the download has taken and at least ten times a second, and at once for the last 16 pieces, where delay is felt.
+
+| CPU s/GiB, cold, 60 nodes | 1 core each | 2 | 32 |
+|---|---|---|---|
+| At once | 6.5 | 7.3 | 10.9 |
+| In batches | 5.8 | 6.5 | 8.7 |
+
+The columns differ more than the rows, which led to [few cores](few-cores.md).
