@@ -1,0 +1,139 @@
+//go:build audit
+
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// pull is one run of `kettle pull`, and what was seen at its final paths.
+type pull struct {
+	*exec.Cmd
+	dir          string
+	out, said    bytes.Buffer
+	began, ended time.Time
+	done         chan struct{}
+	wrong        []string
+}
+
+// pull starts to pull the repository on each node.
+func (s *site) pull(nodes ...*node) []*pull { return s.pullWith(nodes, repo) }
+
+func (s *site) pullWith(nodes []*node, args ...string) (pulls []*pull) {
+	for _, n := range nodes {
+		dir, err := os.MkdirTemp(s.dir, filepath.Base(n.data)+"-pull")
+		s.must(err)
+		p := &pull{dir: dir, began: time.Now(), done: make(chan struct{})}
+		p.Cmd = s.command(append([]string{"pull", "--data", n.data, "--to", dir, "--json", "--timeout", "90s"}, args...)...)
+		p.Stdout, p.Stderr = &p.out, &p.said
+		s.must(p.Start())
+		s.Cleanup(func() { _ = p.Process.Kill(); <-p.done })
+		go p.watch(s.files)
+		pulls = append(pulls, p)
+	}
+	return pulls
+}
+
+// watch reads each final path as soon as it appears, until the pull has ended.
+func (p *pull) watch(files release) {
+	defer close(p.done)
+	exited, seen := make(chan struct{}), map[string]bool{}
+	go func() { _ = p.Wait(); p.ended = time.Now(); close(exited) }()
+	for running := true; running; {
+		select {
+		case <-exited:
+			running = false
+		case <-time.After(5 * time.Millisecond):
+		}
+		for name, want := range files {
+			if seen[name] {
+				continue
+			}
+			got, err := os.ReadFile(filepath.Join(p.dir, name))
+			if seen[name] = err == nil; seen[name] && !bytes.Equal(got, want) {
+				p.wrong = append(p.wrong, name)
+			}
+		}
+	}
+	_ = os.WriteFile(p.dir+".log", append(p.out.Bytes(), p.said.Bytes()...), 0o600)
+}
+
+// end waits for pulls, and holds them to their exit code and to promise 5.
+func (s *site) end(code int, pulls []*pull) {
+	s.Helper()
+	for _, p := range pulls {
+		<-p.done
+		if len(p.wrong) > 0 {
+			s.Errorf("WRONG OR PARTIAL FILE in %s: %v", p.dir, p.wrong)
+		}
+		if got := p.ProcessState.ExitCode(); got != code || (code > 0 && p.said.Len() == 0) {
+			said := p.said.String()
+			s.Errorf("%s: exit %d, want %d: %s", filepath.Base(p.dir), got, code, said[max(0, len(said)-400):])
+		}
+	}
+}
+
+// succeed holds pulls to promises 1 and 2, and logs the worst wait.
+func (s *site) succeed(pulls []*pull) {
+	s.Helper()
+	s.end(0, pulls)
+	var worst time.Duration
+	for _, p := range pulls {
+		worst = max(worst, p.ended.Sub(p.began))
+		if entries, _ := os.ReadDir(p.dir); p.ProcessState.Success() && len(entries) != len(s.files) {
+			s.Errorf("%s holds %v", p.dir, entries)
+		}
+		for line := range strings.Lines(p.out.String()) {
+			var event struct{ Event, Path, ID string }
+			if json.Unmarshal([]byte(line), &event) == nil && event.Event == "file" {
+				s.identify(event.Path, event.ID, p.dir)
+			}
+		}
+	}
+	size := float64(s.files.size())
+	s.Logf("worst wait %.1f s, origin %.2f times", worst.Seconds(), float64(s.bytes(""))/size)
+}
+
+// identify compares a reported identifier with what `kettle hash` first gave for that path.
+func (s *site) identify(name, id, dir string) {
+	if s.ids[name] == "" {
+		out, _ := s.command("hash", filepath.Join(dir, name)).Output()
+		s.ids[name] = strings.TrimSpace(string(out))
+	}
+	if id != s.ids[name] {
+		s.Errorf("%s has two identifiers: %s and %s", name, id, s.ids[name])
+	}
+}
+
+// bound holds the hub's count of every file to a multiple of its size.
+func (s *site) bound(times float64) {
+	s.Helper()
+	for name, data := range s.files {
+		if ratio := float64(s.bytes(name)) / float64(len(data)); ratio > times {
+			s.Errorf("the origin sent %s %.2f times, over %.2f", name, ratio, times)
+		}
+	}
+}
+
+// finish is succeed and the plain bound of promise 3.
+func (s *site) finish(pulls []*pull) {
+	s.Helper()
+	s.succeed(pulls)
+	s.bound(1.3)
+}
+
+// say checks that every pull, which has ended, told its user something.
+func (s *site) say(pulls []*pull, text string) {
+	s.Helper()
+	for _, p := range pulls {
+		if !strings.Contains(p.said.String()+p.out.String(), text) {
+			s.Errorf("%s never said %q: %s", p.dir, text, &p.said)
+		}
+	}
+}
