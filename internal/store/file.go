@@ -44,7 +44,7 @@ type File struct {
 	data  disk.File
 
 	// Guarded by writing.
-	written time.Time // the data's modification time after our own last write
+	written time.Time // the data's change time after our own last write
 	meddled bool      // that time has since moved by itself
 
 	// Guarded by changing.

@@ -45,7 +45,7 @@ func (f *File) thaw(ctx context.Context) error {
 	if f.stamp, err = fresh.Stat(); err != nil {
 		return err
 	}
-	f.written, f.meddled = f.stamp.Modified, false
+	f.written, f.meddled = f.stamp.Touched, false
 	// The copy is durable before the original goes, and the original is durably
 	// gone before anything new is written, since recovery would prefer it.
 	if err := f.syncAll(); err != nil {

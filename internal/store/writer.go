@@ -60,7 +60,7 @@ func (w *Writer) put(chunk []byte) error {
 	}
 	_, err := f.data.WriteAt(chunk, f.layout.Offset(w.piece)+w.written)
 	if info, err := f.data.Stat(); err == nil {
-		f.written = info.Modified
+		f.written = info.Touched
 	}
 	return disk.Problem(err)
 }
@@ -68,8 +68,8 @@ func (w *Writer) put(chunk []byte) error {
 // watch notices a write to the data since our own last one. Chunks are hashed on
 // their way in and not read back, so nothing else would. The caller holds writing.
 func (f *File) watch() {
-	if info, err := f.data.Stat(); err != nil || !info.Modified.Equal(f.written) {
-		f.written, f.meddled = info.Modified, true
+	if info, err := f.data.Stat(); err != nil || !info.Touched.Equal(f.written) {
+		f.written, f.meddled = info.Touched, true
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		clear(f.owners) // their chunks may have been hit
