@@ -53,6 +53,10 @@ func (f *Fetcher) audit(ctx context.Context, job Job) error {
 }
 
 func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (replaced bool, err error) {
+	if job.Key.Layout().Pieces() < fewPieces {
+		// A third reading would be much of the file, so the second is kept at once.
+		return f.replace(ctx, job, first)
+	}
 	hashes := make([]manifest.Hash, count)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i := range hashes {
@@ -71,17 +75,24 @@ func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (re
 			continue
 		}
 		// Either reading may be the wrong one. A third takes their place.
-		if err := job.File.Drop(first + i); err != nil {
-			return false, err
-		}
-		one := job
-		one.First, one.Count, one.Fetched = first+i, 1, func(int) {}
-		if err := persist(ctx, func() error { return f.copyRun(ctx, one, new(wire.Return)) }); err != nil {
+		if _, err := f.replace(ctx, job, first+i); err != nil {
 			return false, err
 		}
 		replaced = true
 	}
 	return replaced, nil
+}
+
+// replace fetches a piece again, and reports whether it came out differently.
+func (f *Fetcher) replace(ctx context.Context, job Job, piece int) (differs bool, err error) {
+	before, _ := job.File.Claim(piece)
+	if err := job.File.Drop(piece); err != nil {
+		return false, err
+	}
+	job.First, job.Count, job.Fetched = piece, 1, func(int) {}
+	err = persist(ctx, func() error { return f.copyRun(ctx, job, new(wire.Return)) })
+	after, _ := job.File.Claim(piece)
+	return after.Hash != before.Hash, err
 }
 
 func (f *Fetcher) hashPiece(ctx context.Context, job Job, piece int) (manifest.Hash, error) {

@@ -16,6 +16,8 @@ const (
 	// maxFruitless is how often in a row a run that has begun is resumed in vain.
 	maxFruitless = 2
 	resumePause  = 50 * time.Millisecond
+	// A file of under fewPieces has too little slack to fetch one again.
+	fewPieces = 8
 )
 
 // patience is how long the origin may send nothing. It doubles with each stall,
@@ -47,7 +49,7 @@ type body struct {
 type response struct {
 	io.ReadCloser
 	cancel   context.CancelFunc
-	watchdog *time.Timer
+	watchdog watchdog
 	limit    time.Duration
 	longest  time.Duration
 }
@@ -67,13 +69,21 @@ func (b *body) Read(p []byte) (int, error) {
 			b.fruitless, b.stalls = 0, 0
 			return n, nil
 		}
-		why := problem.From(err)
-		// A second stall goes to the coordinator, which may have other sites to turn to.
-		if b.fruitless++; b.stalls > 1 || b.ctx.Err() != nil || b.received == 0 || why.Kind != problem.Unavailable || b.fruitless > maxFruitless {
+		if b.fruitless++; b.ctx.Err() != nil || !problem.Is(problem.From(err), problem.Unavailable) || !b.worthResuming() {
 			return 0, err
 		}
 		time.Sleep(resumePause * time.Duration(b.fruitless-1))
 	}
+}
+
+// worthResuming reports whether to ask again for the rest of a broken response.
+func (b *body) worthResuming() bool {
+	layout := b.job.Key.Layout()
+	if layout.Pieces() < fewPieces && b.offset%layout.PieceLength > 0 {
+		return b.fruitless <= 2*maxFruitless
+	}
+	// A second stall goes to the coordinator, which may have other sites to turn to.
+	return b.received > 0 && b.stalls <= 1 && b.fruitless <= maxFruitless
 }
 
 // readOnce returns bytes or an error. After an error there is no response.
@@ -84,8 +94,9 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	began := time.Now()
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
-		r := &response{cancel: cancel, limit: b.fetcher.patience.get()}
-		r.watchdog, b.response = time.AfterFunc(r.limit, cancel), r
+		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel}, limit: b.fetcher.patience.get()}
+		b.response = r
+		r.watchdog.start(r.limit)
 		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
 		if problem.Is(err, problem.Unranged) {
 			b.abandoned += min(b.job.Key.Size, wire.MaxData)
@@ -93,10 +104,10 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	}
 	r := b.response
 	if err == nil {
-		r.watchdog.Reset(r.limit)
+		r.watchdog.start(r.limit)
 		n, err = io.ReadAtLeast(r, p, 1)
 	}
-	stalled := !r.watchdog.Stop()
+	stalled := r.watchdog.stop()
 	r.longest = max(r.longest, time.Since(began))
 	if err == nil {
 		return n, nil

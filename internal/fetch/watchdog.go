@@ -1,0 +1,60 @@
+package fetch
+
+import (
+	"sync"
+	"time"
+)
+
+// lastChance is the end of a watchdog's limit, which is timed separately.
+const lastChance = 200 * time.Millisecond
+
+// watchdog ends a wait that goes on too long. It expires in two steps, because a
+// process that was frozen wakes to find its timers due and the bytes that it was
+// waiting for in its socket. Hanging up then would make the origin send them twice.
+type watchdog struct {
+	bark func()
+
+	mu             sync.Mutex
+	timer          *time.Timer
+	due            time.Time // zero while nothing is watched
+	warned, barked bool
+}
+
+// start begins a wait, or begins it again.
+func (w *watchdog) start(limit time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.warned = false
+	w.set(limit - lastChance)
+}
+
+// stop ends a wait, and reports whether any has gone on too long.
+func (w *watchdog) stop() (barked bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.due = time.Time{}
+	w.timer.Stop()
+	return w.barked
+}
+
+func (w *watchdog) set(d time.Duration) {
+	if w.due = time.Now().Add(d); w.timer == nil {
+		w.timer = time.AfterFunc(d, w.expire)
+	} else {
+		w.timer.Reset(d)
+	}
+}
+
+func (w *watchdog) expire() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.due.IsZero() || time.Now().Before(w.due): // It was meant for an earlier wait.
+	case !w.warned:
+		w.warned = true
+		w.set(lastChance)
+	default:
+		w.barked = true
+		w.bark()
+	}
+}
