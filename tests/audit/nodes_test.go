@@ -194,3 +194,72 @@ func TestRandomFaults(t *testing.T) {
 	}
 	s.finish(pulls)
 }
+
+func TestTheSilenceAfterWhichAHolderIsDead(t *testing.T) {
+	s := start(t, 4)
+	holder := s.nodes[3]
+	s.finish(s.pull(holder))
+	holder.pause()
+	pulls := s.pull(s.except(holder)...)
+	time.Sleep(55 * time.Second)
+	s.bound(1.3)
+	s.succeed(pulls)
+	s.say(pulls, "--dead-after")
+	s.bound(2.05)
+}
+
+// Whatever the rest of the site forgets, it may not spend the slack twice.
+func TestTheSlackIsSpentOnce(t *testing.T) {
+	t.Parallel()
+	forgettings := map[string]func(s *site, rest []*node){
+		"coordinator": func(s *site, rest []*node) {
+			each(rest, func(n *node) {
+				if n.status().Coordinator == n.listen {
+					outages["restarted"](n)
+				}
+			})
+		},
+		"all-killed":  func(_ *site, rest []*node) { outages["restarted"](rest...) },
+		"all-stopped": func(_ *site, rest []*node) { each(rest, (*node).stop); each(rest, (*node).boot) },
+		"timed-out":   func(*site, []*node) {},
+	}
+	for name, forget := range forgettings {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 6)
+			holder := s.except(s.coordinator())[4]
+			s.finish(s.pull(holder))
+			holder.pause()
+			for range 5 {
+				s.end(5, s.pullWith(s.except(holder), repo, "--timeout", "4s"))
+				forget(s, s.except(holder))
+			}
+			holder.resume()
+			s.finish(s.pull(s.nodes...))
+		})
+	}
+}
+
+func TestAMinorityLeavesTheOriginAlone(t *testing.T) {
+	s := start(t, 5)
+	coordinator := s.coordinator()
+	rest := s.except(coordinator)
+	each(rest[1:], (*node).pause)
+	time.Sleep(2 * time.Second)
+	pulls := s.pullWith([]*node{coordinator, rest[0]}, repo, "--timeout", "8s")
+	s.end(5, pulls)
+	s.say(pulls, "--split-wait")
+	s.bound(0)
+	each(rest[1:], (*node).resume)
+	s.finish(s.pull(s.nodes...))
+}
+
+func TestAnEmbeddedNodeIsKilled(t *testing.T) {
+	t.Parallel()
+	s := plan(t, "none", 1, nil)
+	s.env = []string{"KETTLE_HUB=" + s.URL}
+	pulls := s.pull(s.nodes[0], s.nodes[0])
+	s.reach(0.6)
+	s.must(pulls[0].Process.Kill())
+	s.end(-1, pulls[:1])
+	s.finish(pulls[1:])
+}

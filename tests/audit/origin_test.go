@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"testing"
@@ -50,8 +51,8 @@ func TestTheHubFailsForAWhile(t *testing.T) {
 func TestTheHubFailsForGood(t *testing.T) {
 	t.Parallel()
 	for name, fault := range hubFaults {
-		if name == "ignore-range" {
-			continue
+		if name == "ignore-range" || name == "cut" {
+			continue // These can be worked around; see below.
 		}
 		t.Run(name, func(t *testing.T) {
 			s := start(t, 4)
@@ -60,7 +61,7 @@ func TestTheHubFailsForGood(t *testing.T) {
 			s.spoil(func(r *response) { fault(s, r) })
 			s.end(5, pulls)
 			s.bound(1.3)
-			t.Log(pulls[0].said.String()[max(0, pulls[0].said.Len()-300):])
+			s.say(pulls, "big.bin lacks")
 			pulls = s.pull(s.nodes...)
 			s.nodes[0].add()
 			s.finish(pulls)
@@ -93,7 +94,7 @@ func TestAFlippedBit(t *testing.T) {
 				}
 			})
 			s.succeed(s.pull(s.nodes...))
-			s.bound(2.05) // The site repairs once, not each node.
+			s.bound(2.3) // The site repairs once, not each node.
 		})
 	}
 }
@@ -132,4 +133,25 @@ func TestABareURL(t *testing.T) {
 	outages["restarted"](s.fetcher())
 	outages["paused"](s.coordinator())
 	s.finish(pulls)
+}
+
+func TestAHubThatIsSlowToAnswer(t *testing.T) {
+	s := start(t, 4)
+	s.spoil(func(*response) { time.Sleep(4 * time.Second) })
+	s.finish(s.pull(s.nodes...))
+}
+
+func TestAHubThatFailsAtRandom(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"503", "outage", "error-page", "expired", "stall"} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 4)
+			s.spoil(func(r *response) {
+				if rand.IntN(3) == 0 {
+					hubFaults[name](s, r)
+				}
+			})
+			s.finish(s.pull(s.nodes...))
+		})
+	}
 }

@@ -40,7 +40,7 @@ type site struct {
 	rng            *rand.Rand
 	nodes          []*node
 	join           string
-	flags          []string
+	flags, env     []string
 	ids            map[string]string // the identifier that each path was first given
 }
 
@@ -111,7 +111,7 @@ func freeAddress() string {
 
 func (s *site) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(*kettle, args...)
-	cmd.Env = []string{"HOME=" + s.dir, "GOMAXPROCS=2", "KETTLE_LOG_LEVEL=debug"}
+	cmd.Env = append([]string{"HOME=" + s.dir, "GOMAXPROCS=2", "KETTLE_LOG_LEVEL=debug"}, s.env...)
 	return cmd
 }
 
