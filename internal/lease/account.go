@@ -19,6 +19,15 @@ func slack(size int64) int64 { return size / 4 }
 // Its predecessor may have spent all of the slack, so this has to fit on top.
 func blindSlack(size int64) int64 { return size / 25 }
 
+// blindPieces returns the only pieces that a blind coordinator may lease: the
+// file's last, up to blindSlack. As they are the same for all, any number of
+// coordinators that know nothing of each other spend it once between them.
+func blindPieces(f *census.File) *bitset.BitSet {
+	length := f.Layout.PieceLength
+	first := int((f.Key.Size - blindSlack(f.Key.Size) + length - 1) / length)
+	return run(f, first, f.Layout.Pieces()-first)
+}
+
 // Any member may hand accounts over, so what they can cost is bounded, in pieces.
 const (
 	maxInheritance = 1 << 27

@@ -158,10 +158,14 @@ func (p *plan) offer(n *need) *offer {
 // wanting returns the lacking pieces that the origin may be asked for now.
 func (p *plan) wanting(n *need) *bitset.BitSet {
 	fresh := n.lacking.Difference(n.paid)
-	if n.affords(n.Layout.PieceLength) && (fresh.None() || p.now.Sub(n.strandedSince) > strandedWait) {
+	switch {
+	case !n.affords(n.Layout.PieceLength) || (fresh.Any() && p.now.Sub(n.strandedSince) <= strandedWait):
+		return fresh
+	case p.Blind:
+		return n.lacking.Intersection(blindPieces(n.File))
+	default:
 		return n.lacking
 	}
-	return fresh
 }
 
 // wholeOnly reports whether the file has to come in one response, from its start.

@@ -114,6 +114,9 @@ func (p *plan) assess(f *census.File) *need {
 	n.lacking.InPlaceDifference(leased)
 	n.hoarded = p.hoarded(f, n.account)
 	n.hoarded.InPlaceDifference(leased)
+	if p.Blind {
+		n.hoarded.InPlaceIntersection(blindPieces(f))
+	}
 	if n.lacking.IntersectionCardinality(n.paid) == 0 {
 		n.strandedSince = p.now
 	}
