@@ -49,15 +49,15 @@ func (r release) size() (n int) {
 
 // response is what the hub is about to send. A fault may change it.
 type response struct {
-	file     string // empty for a lookup
-	status   int    // if set, sent in place of the answer
-	page     bool   // a web page is sent as 200
-	from, to int    // the bytes to send
-	whole    bool   // they are sent as 200
-	cutAfter int    // if positive, the body ends after so many bytes
-	stall    bool   // instead of ending there, it hangs
-	flip     int    // if positive, the offset of a byte to spoil
-	drop     bool   // no answer at all
+	file       string // empty for a lookup
+	status     int    // if set, sent in place of the answer
+	page       bool   // a web page is sent as 200
+	from, to   int    // the bytes to send
+	whole      bool   // they are sent as 200
+	cutAfter   int    // if positive, the body ends after so many bytes
+	stall      bool   // instead of ending there, it hangs
+	flip       int    // if positive, the offset of a byte to spoil
+	drop, hang bool   // the connection is closed, or left open, with no answer
 }
 
 // hub is one site's view of the origin. It counts every byte that it writes.
@@ -103,6 +103,8 @@ func (h *hub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	(*h.fault.Load())(&answer)
 	switch {
+	case answer.hang:
+		<-r.Context().Done()
 	case answer.drop:
 		panic(http.ErrAbortHandler)
 	case answer.status != 0:
@@ -147,8 +149,9 @@ func (h *hub) send(w http.ResponseWriter, r *http.Request, a response) {
 		w.WriteHeader(http.StatusPartialContent)
 	}
 	for at := a.from; at < a.to && r.Method == http.MethodGet; at += 16 * kib {
-		if a.cutAfter > 0 && at-a.from >= a.cutAfter {
+		if (a.cutAfter > 0 || a.stall) && at-a.from >= a.cutAfter {
 			if a.stall {
+				w.(http.Flusher).Flush()
 				<-r.Context().Done()
 			}
 			panic(http.ErrAbortHandler)

@@ -206,6 +206,8 @@ func TestTheSilenceAfterWhichAHolderIsDead(t *testing.T) {
 	s.succeed(pulls)
 	s.say(pulls, "--dead-after")
 	s.bound(2.05)
+	holder.resume()
+	s.await("the holder is back", func() bool { return holder.status().Members == len(s.nodes) })
 }
 
 // Whatever the rest of the site forgets, it may not spend the slack twice.

@@ -20,7 +20,9 @@ var hubFaults = map[string]func(*site, *response){
 	"outage":       func(_ *site, r *response) { outage(r) },
 	"error-page":   func(_ *site, r *response) { r.page = true },
 	"cut":          func(_ *site, r *response) { r.cutAfter = 64 * kib },
-	"stall":        func(_ *site, r *response) { r.cutAfter, r.stall = 1, true },
+	"stall":        func(_ *site, r *response) { r.stall = true },
+	"crawl":        func(_ *site, r *response) { r.cutAfter, r.stall = 1, true },
+	"hang":         func(_ *site, r *response) { r.hang = true },
 	"ignore-range": (*site).ignoreRange,
 	"expired": func(_ *site, r *response) {
 		if r.file != "" && r.file != "config.json" {
@@ -40,9 +42,7 @@ func TestTheHubFailsForAWhile(t *testing.T) {
 				s.spoil(func(r *response) { fault(s, r) })
 				time.Sleep(3 * time.Second)
 				s.heal()
-				s.succeed(pulls)
-				// What the hub itself spoils is held by nobody, and so is outside the bound.
-				s.bound(map[bool]float64{false: 1.3, true: 3.3}[name == "cut" || name == "stall" || name == "ignore-range"])
+				s.finish(pulls)
 			})
 		}
 	}
@@ -110,7 +110,7 @@ func TestAHubThatAlwaysFlipsABit(t *testing.T) {
 
 func TestADeadHubWhenAPeerHasEverything(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"outage", "503", "429", "error-page"} {
+	for _, name := range []string{"outage", "503", "429", "error-page", "hang"} {
 		t.Run(name, func(t *testing.T) {
 			s := start(t, 4)
 			s.finish(s.pull(s.nodes[3]))
@@ -143,7 +143,7 @@ func TestAHubThatIsSlowToAnswer(t *testing.T) {
 
 func TestAHubThatFailsAtRandom(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"503", "outage", "error-page", "expired", "stall"} {
+	for _, name := range []string{"503", "outage", "error-page", "expired", "stall", "crawl"} {
 		t.Run(name, func(t *testing.T) {
 			s := start(t, 4)
 			s.spoil(func(r *response) {

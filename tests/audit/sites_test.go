@@ -39,7 +39,7 @@ func TestOnlyAnotherSiteHasIt(t *testing.T) {
 	faults := map[string]func(*response){
 		"outage":    outage,
 		"repo-gone": func(r *response) { r.status = http.StatusNotFound },
-		"stall":     func(r *response) { r.cutAfter, r.stall = 1, true },
+		"stall":     func(r *response) { r.stall = true },
 		"files-gone": func(r *response) {
 			if r.file != "" {
 				r.status = http.StatusNotFound
