@@ -131,6 +131,24 @@ func TestTheOriginBoundHoldsUntilTheHolderIsDead(t *testing.T) {
 	}
 }
 
+func TestBlindCoordinatorsShareOneAllowance(t *testing.T) {
+	sent, held := 0, newSite(2).members[1].held
+	for range 5 {
+		s := newSite(2)
+		s.Blind = true
+		s.want(key, s.members[1])
+		if sent > 0 {
+			s.members[1].held = held
+			s.hold(s.members[1], key, 0, 0)
+		}
+		s.pass(time.Minute)
+		sent, held = sent+s.sent[key], s.members[1].held
+	}
+	if sent == 0 || sent > pieces/20 {
+		t.Errorf("five blind coordinators fetched %d of %d pieces", sent, pieces)
+	}
+}
+
 func TestSpentSlackOutlivesItsCoordinator(t *testing.T) {
 	first := newSite(2)
 	first.hold(first.members[0], key, 0, pieces)
