@@ -19,4 +19,4 @@ Its first runs, one each, on a 32-core machine that was doing other work:
 It is not a straw man: it has the same protocol, store and hashing as what followed, and it already pools sites. It is
 also not safe. All 36 fault scenarios passed the first time they were run, and that was luck: two of them failed on
 later runs ([write-ahead leases](write-ahead-leases.md), and a dead origin link that was never noticed), and the
-simulation and the hostile-peer tests then found a dozen more faults. One green run of a fault scenario says little.
+simulation and the hostile-peer tests then found many more faults. One green run of a fault scenario says little.

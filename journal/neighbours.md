@@ -32,8 +32,8 @@ the last pieces then need three or four hops, each shared a dozen ways. That shr
 
 ## Waking a neighbour costs more than hashing
 
-In a profile of the cold release, waking threads and switching between them came to as much as both hashes' main
-loop. Each piece was announced to each neighbour at once. News now goes out in batches, every hundredth of the time
+In a profile of the cold release, waking threads and switching between them cost more than the whole-file
+hash. Each piece was announced to each neighbour at once. News now goes out in batches, every hundredth of the time
 that the download has taken and at least ten times a second, and at once for the last 16 pieces, where delay is felt.
 
 | CPU s/GiB, cold, 60 nodes | 1 core each | 2 | 32 |

@@ -38,9 +38,9 @@ node cost more there. A member that cannot reach the coordinator needs another t
 
 I assumed that a silent coordinator is a sick one. On an overloaded machine it is only last in the queue. In one
 1,000-node run its followers timed out, each redialled both it and the successor, the 2,000 handshakes starved both,
-and the site changed hands four times in 14 s: 1.5 times the floor. Followers now allow for how late beats have lately
+and the next in line took over needlessly three times in 14 s: 1.5 times the floor. Followers now allow for how late beats have lately
 been, and leave a coordinator with an open session alone for a while. The same scenario then gave 1.06, and 1.28 and
-1.80 when other work took a third or more of the machine. The last of those still changed hands needlessly.
+1.80 when other work loaded the machine heavily. The last of those still changed hands needlessly.
 
 I also gave a founding coordinator a flat second to be found by any running site. That second landed on every
 benchmark that pulls right after boot: 1.034 against 1.007 on a 10 s floor.
