@@ -24,8 +24,11 @@ overloaded machine use looks low however much work waits, so a long run queue al
 With that done, a profile of 1,000 nodes had a fifth of all CPU time in `runtime.sysmon`. The runtime's monitor goes to
 sleep when a process is idle, and on waking polls every 20 µs for a while; a node that wakes thirty times a second
 keeps it in that phase. A millisecond of timer slack on the daemon's threads turns those polls into one. The cold
-release went to 4.5 s/GiB. Setting the slack of a thread that already exists needs `CAP_SYS_NICE`, so the daemon does
-it when it can, and the systemd unit does it from outside. Re-executing the daemon to inherit it would work everywhere,
-and was too strange a thing for a daemon to do.
+release went to 4.5 s/GiB. Setting the slack of a thread that already exists needs `CAP_SYS_NICE`, which the lab's
+nodes have when it runs as root, and the packaged service has not.
+
+I first left the slack on throughout, and did not check what it cost elsewhere. It made the 4 GiB transfer a third
+slower (5.0 and 6.3 s against 3.5 and 4.1), most likely because a thread that steals work first sleeps for 3 µs. The
+slack now applies only while the daemon is on one core. That also ruled out setting it once from the service's unit.
 
 I had expected the cost to be in copies and TLS. They matter on one fast link, and hardly here.

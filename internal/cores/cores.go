@@ -35,7 +35,7 @@ type Governor struct {
 
 // NewGovernor takes charge of the process's GOMAXPROCS.
 func NewGovernor() *Governor {
-	relaxTimers()
+	setTimerSlack(1)
 	g := &Governor{most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
 	g.used = used()
 	return g
@@ -61,6 +61,7 @@ func (g *Governor) Adjust(now time.Time) {
 	}
 	if next != g.now {
 		g.now = next
+		setTimerSlack(next)
 		runtime.GOMAXPROCS(next)
 	}
 }

@@ -5,15 +5,23 @@ import (
 	"path/filepath"
 )
 
-// timerSlack is how late, in nanoseconds, the kernel may end a thread's sleep.
-const timerSlack = "1000000"
+// How late, in nanoseconds, the kernel may end a thread's sleep.
+const (
+	looseSlack = "1000000"
+	usualSlack = "50000"
+)
 
-// relaxTimers slows the runtime's monitor thread, which otherwise polls every 20 µs
-// whenever a node has just woken, at a fifth of the daemon's whole CPU time. Linux
-// allows it only with CAP_SYS_NICE; a service manager can do the same from outside.
-func relaxTimers() {
+// setTimerSlack fits the threads' timers to the number of cores. On one core, loose
+// timers quiet the runtime's monitor, which otherwise polls every 20 µs whenever the
+// node has just woken, at a fifth of its whole CPU time. On several, they would
+// delay one core's taking work from another. Without CAP_SYS_NICE it does nothing.
+func setTimerSlack(cores int) {
+	slack := usualSlack
+	if cores == 1 {
+		slack = looseSlack
+	}
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
-		_ = os.WriteFile(filepath.Join("/proc", thread.Name(), "timerslack_ns"), []byte(timerSlack), 0)
+		_ = os.WriteFile(filepath.Join("/proc", thread.Name(), "timerslack_ns"), []byte(slack), 0)
 	}
 }
