@@ -53,11 +53,14 @@ func (c *Client) lookupURL(ctx context.Context, target source.Target, token stri
 // has only a path.
 func (c *Client) probe(ctx context.Context, r request, address string) (source.Entry, error) {
 	r.bytes = "bytes=0-0"
-	resp, err := c.send(ctx, r)
-	if err != nil {
-		return source.Entry{}, err
+	resp := c.glance(ctx, r)
+	if resp == nil {
+		var err error
+		if resp, err = c.send(ctx, r); err != nil {
+			return source.Entry{}, err
+		}
+		discard(resp)
 	}
-	discard(resp)
 
 	file := source.Entry{Path: fileName(r.url)}
 	size, err := probedSize(r, resp)
@@ -75,6 +78,29 @@ func (c *Client) probe(ctx context.Context, r request, address string) (source.E
 		file.Key, err = source.URLKey(address, etag, size)
 	}
 	return file, err
+}
+
+// glance tries a probe as a HEAD, and returns the response if it will do. A server
+// that ignores Range answers a GET with the whole file, and megabytes of that are
+// on their way before it can be stopped: more than a small file's slack. So a small
+// file is taken to be unranged unless its server says otherwise.
+func (c *Client) glance(ctx context.Context, r request) *http.Response {
+	const small = 64 << 20
+	if !r.bare {
+		return nil
+	}
+	r.method = http.MethodHead
+	resp, err := c.send(ctx, r)
+	if err != nil {
+		return nil
+	}
+	discard(resp)
+	unranged := resp.StatusCode == http.StatusOK && resp.Header.Get("Accept-Ranges") != "bytes" &&
+		resp.ContentLength > 0 && resp.ContentLength <= small
+	if unranged || resp.StatusCode == http.StatusPartialContent || resp.StatusCode == http.StatusTooManyRequests {
+		return resp
+	}
+	return nil
 }
 
 // probedSize returns the size of the file that answered a probe, or unknownLength.

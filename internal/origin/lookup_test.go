@@ -89,7 +89,7 @@ func TestSilentMirrorIsPrivateUnlessItServesAnyone(t *testing.T) {
 func TestProbeOfAnEndlessBodyEnds(t *testing.T) {
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		answer(200, "", "ETag", `"v1"`, "Content-Length", fmt.Sprint(1<<40))(w, r)
-		for chunk := make([]byte, 1<<10); r.Context().Err() == nil; {
+		for chunk := make([]byte, 1<<10); r.Method == http.MethodGet && r.Context().Err() == nil; {
 			_, _ = w.Write(chunk)
 		}
 	})
