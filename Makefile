@@ -8,7 +8,7 @@ ARCHES ?= amd64 arm64
 # The last tag and what came since, in a form that sorts as a Debian version.
 VERSION ?= $(or $(shell git describe --tags --match 'v*' 2>/dev/null | sed 's/^v//; s/-/+/g'),0.0.0+$(shell git rev-list --count HEAD).g$(shell git rev-parse --short HEAD))
 
-.PHONY: build dist deb test lint format fuzz bench
+.PHONY: build dist deb test lint format fuzz bench audit
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -43,3 +43,6 @@ fuzz: ## Run each fuzz target for FUZZTIME
 
 bench: ## Run the benchmarks
 	go test -run '^$$' -bench . ./...
+
+audit: build ## Hold real nodes to docs/promises.md on fresh seeds; needs root, and about 5 minutes
+	go test -tags audit -count 1 -parallel 24 ./tests/audit; outside=$$?; scenarios/audit/run && exit $$outside
