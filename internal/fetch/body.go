@@ -76,6 +76,12 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 }
 
+// worthAwaiting reports whether to keep a silent response open. What the origin
+// has sent into a cut link arrives when it heals, unless we have hung up.
+func (b *body) worthAwaiting() bool {
+	return b.job.Key.Layout().Pieces() < fewPieces && b.fetcher.cutOff.Load()
+}
+
 // worthResuming reports whether to ask again for the rest of a broken response.
 func (b *body) worthResuming() bool {
 	layout := b.job.Key.Layout()
@@ -94,7 +100,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	began := time.Now()
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
-		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel}, limit: b.fetcher.patience.get()}
+		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel, excuse: b.worthAwaiting}, limit: b.fetcher.patience.get()}
 		b.response = r
 		r.watchdog.start(r.limit)
 		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -34,10 +35,15 @@ type Job struct {
 type Fetcher struct {
 	origin   Origin
 	patience patience
+	cutOff   atomic.Bool
 }
 
 // New returns a fetcher.
 func New(origin Origin) *Fetcher { return &Fetcher{origin: origin} }
+
+// SetCutOff says whether the node's peers have fallen silent. If they have, the
+// origin's silence is probably the network's, and its bytes may yet arrive.
+func (f *Fetcher) SetCutOff(cutOff bool) { f.cutOff.Store(cutOff) }
 
 // errSilent says that the origin stalled. It is reported even if the lease was
 // revoked first, since that is why the lease was late.

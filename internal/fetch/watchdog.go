@@ -13,18 +13,20 @@ const lastChance = 200 * time.Millisecond
 // waiting for in its socket. Hanging up then would make the origin send them twice.
 type watchdog struct {
 	bark func()
+	// excuse says whether an expired wait may go on, once, for up to maxPatience.
+	excuse func() bool
 
-	mu             sync.Mutex
-	timer          *time.Timer
-	due            time.Time // zero while nothing is watched
-	warned, barked bool
+	mu                      sync.Mutex
+	timer                   *time.Timer
+	due                     time.Time // zero while nothing is watched
+	warned, excused, barked bool
 }
 
 // start begins a wait, or begins it again.
 func (w *watchdog) start(limit time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.warned = false
+	w.warned, w.excused = false, false
 	w.set(limit - lastChance)
 }
 
@@ -53,6 +55,9 @@ func (w *watchdog) expire() {
 	case !w.warned:
 		w.warned = true
 		w.set(lastChance)
+	case !w.excused && w.excuse():
+		w.excused = true
+		w.set(maxPatience)
 	default:
 		w.barked = true
 		w.bark()

@@ -295,6 +295,9 @@ func (m *Member) View() View {
 	return view
 }
 
+// CutOff reports whether the node seems to have lost its network.
+func (m *Member) CutOff() bool { return m.election.Unanswered(m.now) }
+
 // Adrift says why the node has no coordinator, or nothing if it has one.
 func (m *Member) Adrift() string {
 	if m.election.Seeking() {

@@ -67,6 +67,7 @@ type Node struct {
 	loop      *loop
 	member    *member.Member
 	transport *transport.Transport
+	fetcher   *fetch.Fetcher
 
 	shelf     *shelf
 	wishes    *wishes
@@ -128,8 +129,9 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, problem.New(problem.Invalid, "%v", err)
 	}
 	roster := newRosterFile(n.loop, cfg)
+	n.fetcher = fetch.New(client)
 	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.shelf, n.wishes, newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, cfg.Log), n.librarian, roster,
+		n.transport, n.shelf, n.wishes, newLeases(n.loop, n.fetcher, n.shelf, n.wishes, cfg.Log), n.librarian, roster,
 	})
 	n.loop.member = n.member
 	n.shelf.takeStock()
@@ -159,6 +161,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loop.run(ctx, func(now time.Time) {
 		watcher.observe(now, n.member)
+		n.fetcher.SetCutOff(n.member.CutOff())
 		n.shelf.gauge.observe(now, n.shelf.received.Total(), len(n.wishes.byKey) == 0)
 		if n.cfg.Pulse != nil {
 			n.cfg.Pulse(now)

@@ -57,6 +57,12 @@ func (e *Election) Digest() uint64 { return e.known.digest }
 // Seeking reports whether the node has no coordinator that it trusts.
 func (e *Election) Seeking() bool { return e.search != nil }
 
+// Unanswered reports whether the last few reports have had no reply. It is the
+// earliest sign that the node is cut off.
+func (e *Election) Unanswered(now time.Time) bool {
+	return e.search != nil || now.Sub(e.heard) > 3*e.Interval() || (e.roster != nil && !e.roster.majority())
+}
+
 // Interval returns how often to report.
 func (e *Election) Interval() time.Duration { return max(e.beat.Interval, interval(0)) }
 
