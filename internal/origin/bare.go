@@ -86,9 +86,6 @@ func (c *Client) probe(ctx context.Context, r request, address string) (source.E
 // file is taken to be unranged unless its server says otherwise.
 func (c *Client) glance(ctx context.Context, r request) *http.Response {
 	const small = 64 << 20
-	if !r.bare {
-		return nil
-	}
 	r.method = http.MethodHead
 	resp, err := c.send(ctx, r)
 	if err != nil {
