@@ -204,10 +204,15 @@ func (f *file) behind() bool {
 }
 
 // widen opens another link to a neighbour that has much to give, while there are
-// few others. A link is served by one core at each end.
+// few others. A link is served by one core at each end, so one that runs at
+// anything like a core's speed is worth repeating further.
 func (s *Swarm) widen(v *view) {
-	f := v.file
-	if len(s.neighbours) < minDialled && !v.neighbour.foreign && f.wants() && f.held != nil &&
+	const coreRate = 150e6 // bytes a second
+	f, few := v.file, minDialled
+	if pace := v.neighbour.pace; pace > 0 && pace < 1/coreRate {
+		few = enough
+	}
+	if len(s.neighbours) < few && v.has != nil && !v.neighbour.foreign && f.wants() && f.held != nil &&
 		v.has.DifferenceCardinality(f.held) >= 2*wellAhead {
 		s.dial(v.neighbour.link.Peer(), s.Site)
 	}
@@ -281,6 +286,9 @@ func (s *Swarm) watch(n *neighbour) {
 		n.moisten()
 	}
 	s.hedge(n)
+	if len(n.requests) > 0 && len(n.views) > 0 {
+		s.widen(n.views[n.turn%len(n.views)])
+	}
 }
 
 // moisten has every view that depends on how sound the neighbour is looked at again.
