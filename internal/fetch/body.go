@@ -76,6 +76,12 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 }
 
+// limit returns how long the next response may be silent. A node's first takes two
+// round trips, and the site's lookup has shown how long those are.
+func (b *body) limit() time.Duration {
+	return max(b.fetcher.patience.get(), min(3*b.job.Location.Delay, maxPatience/2))
+}
+
 // worthAwaiting reports whether to keep a silent response open. What the origin
 // has sent into a cut link arrives when it heals, unless we have hung up.
 func (b *body) worthAwaiting() bool {
@@ -100,7 +106,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	began := time.Now()
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
-		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel, excuse: b.worthAwaiting}, limit: b.fetcher.patience.get()}
+		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel, excuse: b.worthAwaiting}, limit: b.limit()}
 		b.response = r
 		r.watchdog.start(r.limit)
 		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)

@@ -194,7 +194,7 @@ func (p *plan) runLength(r *route, n *need) int {
 	for _, other := range p.needs {
 		left += other.Bytes(other.lacking)
 	}
-	bytes := int64(r.rate * runTime.Seconds())
+	bytes := int64(r.rate * max(runTime, maxOverlap*r.latency).Seconds())
 	if r.rate == 0 {
 		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
 	}

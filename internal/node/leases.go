@@ -30,7 +30,10 @@ func (l *leases) Fetch(lease wire.Lease) {
 	l.running[lease.ID] = cancel
 	l.loop.work(func() {
 		ret := wire.Return{ID: lease.ID}
-		if x != nil && x.location.HasOrigin() {
+		// Finding out by writing would cost the origin a piece for every full disk.
+		if err := l.shelf.store.Room(lease.Bytes()); err != nil && !lease.Audit {
+			ret.Problem = problem.From(err)
+		} else if x != nil && x.location.HasOrigin() {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
 				Fetched: func(piece int) { l.shelf.conclude(sl, func() { l.fetched(sl, piece) }) },

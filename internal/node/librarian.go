@@ -106,7 +106,9 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 	open.busy = true
 	l.loop.work(func() {
 		var downloaded []store.Record
+		began := time.Now()
 		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
+		listing.Delay = time.Since(began)
 		if errors.Is(err, origin.ErrUnversioned) {
 			var record store.Record
 			if record, err = l.download(open.ctx, m.Question.Target); err == nil {

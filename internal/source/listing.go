@@ -19,7 +19,10 @@ type Listing struct {
 	// Taken is when the origin gave the listing, by the asking node's clock. It
 	// only ranks remembered listings while the origin is down.
 	Taken time.Time `json:"taken,omitzero"`
-	Files []Entry   `json:"files"`
+	// Delay is how long the origin took over it, which tells every fetcher how
+	// patient to be. It is passed on, but not remembered.
+	Delay time.Duration `cbor:"delay,omitzero" json:"-"`
+	Files []Entry       `json:"files"`
 }
 
 // Entry is one file of a listing.
@@ -42,6 +45,8 @@ type Location struct {
 	Entry
 	// Confined is as in Target.
 	Confined bool
+	// Delay is as in Listing.
+	Delay time.Duration
 }
 
 // Signed reports whether the listing's URL has a query, which may be a secret.
@@ -49,7 +54,7 @@ func (l Listing) Signed() bool { return strings.Contains(l.URL, "?") }
 
 // Locate returns where the origin keeps one of the listing's files.
 func (l Listing) Locate(e Entry) Location {
-	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Entry: e}
+	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Entry: e, Delay: l.Delay}
 }
 
 // HasOrigin reports whether anything but a peer can supply the file.

@@ -67,6 +67,14 @@ func (s *Store) checkQuota(key source.Key) error {
 		humanize.IBytes(uint64(key.Size)), humanize.IBytes(uint64(s.quota)))
 }
 
+// Room fails with NoSpace if the disk could not take so many bytes right now.
+func (s *Store) Room(bytes int64) error {
+	if free, err := s.fs.Free(s.content); err == nil && free < bytes {
+		return problem.New(problem.NoSpace, "the disk that holds %s is full; free some space, or run `kettle gc`", s.content)
+	}
+	return nil
+}
+
 // Free returns the disk's free space, less what open files have yet to write.
 func (s *Store) Free() (int64, error) {
 	free, err := s.fs.Free(s.content)
