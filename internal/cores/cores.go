@@ -7,6 +7,7 @@ package cores
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
 	"time"
@@ -50,20 +51,32 @@ func (g *Governor) Adjust(now time.Time) {
 	total := used()
 	share := float64(total-g.used) / float64(elapsed) / float64(g.now)
 	g.measured, g.used = now, total
-	next := g.now
+	next := g.fit(now, share, queued())
+	if next == g.now {
+		return
+	}
+	g.now = next
+	setTimerSlack(next)
+	runtime.GOMAXPROCS(next)
+	if next == 1 { // The rush is over, and an idle process collects no garbage by itself.
+		debug.FreeOSMemory()
+	}
+}
+
+// fit returns how many cores to use, given the share of the present ones in use
+// and the number of goroutines that wait for one.
+func (g *Governor) fit(now time.Time, share float64, waiting int) int {
 	switch {
-	case share > busy || queued() > crowd*g.now:
-		next, g.needed = min(4*g.now, g.most), now
+	case share > busy || waiting > crowd*g.now:
+		g.needed = now
+		return min(4*g.now, g.most)
 	case share > slack:
 		g.needed = now
 	case now.Sub(g.needed) > calm:
-		next, g.needed = max(g.now/2, 1), now
+		g.needed = now
+		return max(g.now/2, 1)
 	}
-	if next != g.now {
-		g.now = next
-		setTimerSlack(next)
-		runtime.GOMAXPROCS(next)
-	}
+	return g.now
 }
 
 func queued() int {
