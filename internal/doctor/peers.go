@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/roster"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -50,7 +50,7 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		}
 		return probes
 	}
-	seeds, members := start(e.config.Join, e.Site), start(node.Roster(e.Data, e.Site), e.Site)
+	seeds, members := start(e.config.Join, e.Site), start(roster.Read(e.Data, e.Site), e.Site)
 	remotes := map[string][]probe{}
 	for site, addrs := range e.config.Remotes {
 		remotes[site] = start(addrs, site)

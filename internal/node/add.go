@@ -58,7 +58,7 @@ func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) err
 	}
 	for _, credential := range credentials {
 		var saved <-chan struct{}
-		if err := n.loop.call(func() { saved = n.librarian.save(wire.Question{Credential: credential}, listing, ids) }); err != nil {
+		if err := n.loop.Call(func() { saved = n.librarian.save(wire.Question{Credential: credential}, listing, ids) }); err != nil {
 			return err
 		}
 		<-saved
@@ -83,5 +83,5 @@ func (n *Node) addFile(ctx context.Context, f Addition) (store.Record, error) {
 	if err != nil {
 		return store.Record{}, err
 	}
-	return records[0], n.loop.call(func() { n.shelf.imported(records) })
+	return records[0], n.loop.Call(func() { n.shelf.imported(records) })
 }

@@ -42,11 +42,11 @@ func (n *Node) heard(m wire.Message) {
 			return
 		}
 		c.summaries[m.Site] = m
-		n.loop.work(func() {
+		n.loop.Work(func() {
 			select {
 			case <-time.After(summaryLife):
-				n.loop.post(func() { maps.DeleteFunc(c.summaries, func(_ string, s *wire.Summary) bool { return s == m }) })
-			case <-n.loop.ctx.Done():
+				n.loop.Post(func() { maps.DeleteFunc(c.summaries, func(_ string, s *wire.Summary) bool { return s == m }) })
+			case <-n.loop.Context().Done():
 			}
 		})
 	}
@@ -59,7 +59,7 @@ func (n *Node) Survey() (home string, sites map[string]*wire.Summary, err error)
 	for name := range n.cfg.Remotes {
 		found[name] = nil
 	}
-	err = n.loop.call(func() {
+	err = n.loop.Call(func() {
 		if c := &n.console; time.Since(c.surveyed) >= renewPause {
 			c.surveyed = time.Now()
 			n.member.Relay(&wire.Survey{})
@@ -87,14 +87,14 @@ func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home stri
 	}
 	send := func() { n.member.Relay(&order) }
 	if order.Withdrawn {
-		return n.loop.call(send)
+		return n.loop.Call(send)
 	}
 	turnouts := make(chan wire.Turnout, maxTurnouts)
-	n.loop.post(func() {
+	n.loop.Post(func() {
 		n.console.turnouts[order.ID] = turnouts
 		send()
 	})
-	defer n.loop.post(func() {
+	defer n.loop.Post(func() {
 		maps.DeleteFunc(n.console.turnouts, func(_ uint64, c chan wire.Turnout) bool { return c == turnouts })
 	})
 	ticker := time.NewTicker(renewPause)
@@ -104,7 +104,7 @@ func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home stri
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
-			n.loop.post(send)
+			n.loop.Post(send)
 		case t := <-turnouts:
 			heard(n.cfg.Site, t)
 		}

@@ -46,17 +46,17 @@ func (c *clerk) obey(order wire.Order) *muster.Job {
 		return nil
 	}
 	loop := c.node.loop
-	ctx, cancel := context.WithCancel(loop.ctx)
+	ctx, cancel := context.WithCancel(loop.Context())
 	e = &errand{job: muster.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(errandLapse, cancel), cancel: cancel}
 	c.errands[order.ID] = e
-	loop.work(func() {
+	loop.Work(func() {
 		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
 			c.node.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
 			c.locked(func(now time.Time) { e.job.Fail(now, err.Error()) })
 		}
 		<-ctx.Done() // The outcome is reported for as long as the order stands.
 		e.watchdog.Stop()
-		loop.post(func() { delete(c.errands, order.ID) })
+		loop.Post(func() { delete(c.errands, order.ID) })
 	})
 	return e.job
 }
@@ -77,8 +77,8 @@ func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) erro
 		return err
 	}
 	n := c.node
-	n.loop.post(func() { n.wishes.reserve(want, 1) })
-	defer n.loop.post(func() { n.wishes.reserve(want, -1) })
+	n.loop.Post(func() { n.wishes.reserve(want, 1) })
+	defer n.loop.Post(func() { n.wishes.reserve(want, -1) })
 	c.locked(func(now time.Time) { job.Want(now, want) })
 	err = n.Fetch(ctx, order.Target, listing, want, token,
 		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/loop"
+
 	"github.com/kettle-swarm/kettle/internal/evict"
 	"github.com/kettle-swarm/kettle/internal/inventory"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -26,7 +28,7 @@ func (j *janitor) survey() (files []evict.File, traded map[source.Key]bool, err 
 		files = append(files, evict.File{Key: r.Key, Used: r.Used, Frees: frees[r.Key], Pinned: pinned[r.Key]})
 	}
 	inUse, bySwarm := make([]bool, len(files)), map[source.Key]bool{}
-	err = j.shelf.loop.call(func() {
+	err = j.shelf.loop.Call(func() {
 		for i := range files {
 			wanted, traded := j.shelf.wishes.use(files[i].Key)
 			inUse[i], bySwarm[files[i].Key] = wanted || traded, !wanted
@@ -67,7 +69,7 @@ func (j *janitor) markKept(ctx context.Context, files []evict.File) error {
 		surplus.Keys = append(surplus.Keys, f.Key)
 	}
 	for range keepTries {
-		l.post(func() { l.member.Relay(surplus) })
+		l.Post(func() { l.member.Relay(surplus) })
 		for timeout := time.After(keepPause); timeout != nil; {
 			select {
 			case <-ctx.Done():
@@ -129,7 +131,7 @@ func (j *janitor) awaitFree(ctx context.Context, bytes int64) {
 func (j *janitor) closeAbandoned(ctx context.Context) error {
 	s := j.shelf
 	var closing []chan struct{}
-	err := s.loop.call(func() {
+	err := s.loop.Call(func() {
 		for key, sl := range s.slots {
 			if wanted, traded := s.loop.member.Use(key); wanted || traded || !sl.loaded || sl.file.Held().All() {
 				continue
@@ -162,7 +164,7 @@ func (j *janitor) closeAbandoned(ctx context.Context) error {
 // pull that comes a moment later takes its turn after the removal.
 func (j *janitor) remove(ctx context.Context, key source.Key) (removed bool, err error) {
 	s, done := j.shelf, make(chan error, 1)
-	s.loop.post(func() {
+	s.loop.Post(func() {
 		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Release(key) {
 			done <- store.ErrOpen
 			return
@@ -171,7 +173,7 @@ func (j *janitor) remove(ctx context.Context, key source.Key) (removed bool, err
 		s.inTurn(key, func() {
 			err := s.store.Remove(key)
 			if done <- err; err != nil {
-				s.loop.post(func() { s.loop.member.Stored(key, wire.Unproven, manifest.Hash{}) })
+				s.loop.Post(func() { s.loop.member.Stored(key, wire.Unproven, manifest.Hash{}) })
 			}
 		})
 	})
@@ -179,8 +181,8 @@ func (j *janitor) remove(ctx context.Context, key source.Key) (removed bool, err
 	case err = <-done:
 	case <-ctx.Done():
 		err = ctx.Err()
-	case <-s.loop.ctx.Done():
-		err = errStopped
+	case <-s.loop.Context().Done():
+		err = loop.ErrStopped
 	}
 	if errors.Is(err, store.ErrOpen) {
 		return false, nil

@@ -13,19 +13,19 @@ import (
 // inbox is the transport's handler. It runs on the links' goroutines, so piece
 // bytes go to the store without passing through the loop.
 type inbox struct {
-	loop  *loop
+	loop  *memberLoop
 	shelf *shelf
 	site  string
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
-	in.loop.post(func() { in.loop.member.Receive(link, m) })
+	in.loop.Post(func() { in.loop.member.Receive(link, m) })
 }
 
-func (in *inbox) Drain() { _ = in.loop.call(func() {}) }
+func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
-	in.loop.post(func() { in.loop.member.Closed(link, cause) })
+	in.loop.Post(func() { in.loop.member.Closed(link, cause) })
 }
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
@@ -68,7 +68,7 @@ func (s *sink) Commit() {
 	if s.err == nil {
 		_, s.err = s.writer.Commit()
 	}
-	s.loop.post(func() {
+	s.loop.Post(func() {
 		s.shelf.gauge.arriving += arriving
 		s.shelf.gauge.storing += s.storing
 		s.loop.member.Arrived(s.link, s.piece, s.outcome())

@@ -141,7 +141,7 @@ func (j *janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
 // room once neighbours have what they came for.
 func (j *janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
 	var keys []source.Key
-	if err := j.shelf.loop.call(func() { keys = j.shelf.wishes.companions(key) }); err != nil {
+	if err := j.shelf.loop.Call(func() { keys = j.shelf.wishes.companions(key) }); err != nil {
 		return false, err
 	}
 	if err := j.closeAbandoned(ctx); err != nil {

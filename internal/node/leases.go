@@ -11,7 +11,7 @@ import (
 
 // leases runs the fetches from the origin.
 type leases struct {
-	loop    *loop
+	loop    *memberLoop
 	fetcher *fetch.Fetcher
 	shelf   *shelf
 	wishes  *wishes
@@ -19,7 +19,7 @@ type leases struct {
 	running map[wire.LeaseID]context.CancelFunc
 }
 
-func newLeases(l *loop, f *fetch.Fetcher, s *shelf, w *wishes, log *slog.Logger) *leases {
+func newLeases(l *memberLoop, f *fetch.Fetcher, s *shelf, w *wishes, log *slog.Logger) *leases {
 	return &leases{loop: l, fetcher: f, shelf: s, wishes: w, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
 }
 
@@ -28,7 +28,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.shelf.slots[lease.Key], l.wishes.best(lease.Key)
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
-	l.loop.work(func() {
+	l.loop.Work(func() {
 		ret := wire.Return{ID: lease.ID}
 		// Finding out by writing would cost the origin a piece for every full disk.
 		if err := l.shelf.store.Room(lease.Bytes()); err != nil && !lease.Audit {
@@ -40,7 +40,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 			})
 		}
 		cancel()
-		l.loop.post(func() { l.end(sl, lease, ret) })
+		l.loop.Post(func() { l.end(sl, lease, ret) })
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/loop"
+
 	"github.com/kettle-swarm/kettle/internal/catalog"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -27,7 +29,7 @@ const maxRecalls = 1 << 10
 // librarian deals in listings: it asks for them, looks them up for the site, and
 // remembers them.
 type librarian struct {
-	loop    *loop
+	loop    *memberLoop
 	origin  *origin.Client
 	catalog *catalog.Catalog
 	shelf   *shelf
@@ -35,7 +37,7 @@ type librarian struct {
 
 	questions map[wire.Question]*question
 	// turns makes a recall see every listing saved before it.
-	turns   turns
+	turns   loop.Turns
 	recalls int // waiting their turn
 }
 
@@ -53,13 +55,13 @@ type asker struct {
 	waiting string
 }
 
-func newLibrarian(l *loop, o *origin.Client, c *catalog.Catalog, s *shelf, log *slog.Logger) *librarian {
+func newLibrarian(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *shelf, log *slog.Logger) *librarian {
 	return &librarian{loop: l, origin: o, catalog: c, shelf: s, log: log, questions: map[wire.Question]*question{}}
 }
 
 func (l *librarian) ask(q wire.Question, token string, a *asker) {
 	if l.questions[q] == nil {
-		ctx, cancel := context.WithCancel(l.loop.ctx)
+		ctx, cancel := context.WithCancel(l.loop.Context())
 		l.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
 	}
 	l.questions[q].askers = append(l.questions[q].askers, a)
@@ -104,7 +106,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 		return
 	}
 	open.busy = true
-	l.loop.work(func() {
+	l.loop.Work(func() {
 		var downloaded []store.Record
 		began := time.Now()
 		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
@@ -119,7 +121,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 		if err == nil {
 			answer.Listing = &listing
 		}
-		l.loop.post(func() {
+		l.loop.Post(func() {
 			open.busy = false
 			for _, record := range downloaded {
 				l.shelf.received.Origin += record.Key.Size
@@ -161,12 +163,12 @@ func (l *librarian) Recall(q wire.Question) {
 		return // The coordinator does not wait long for a reply.
 	}
 	l.recalls++
-	l.turns.take(l.loop, func() {
+	l.turns.Take(l.loop.Loop, func() {
 		memory := &wire.Memory{Question: q}
 		if listing, ok := l.catalog.Recall(q.Target, q.Credential); ok {
 			memory.Listing = &listing
 		}
-		l.loop.post(func() {
+		l.loop.Post(func() {
 			l.recalls--
 			l.loop.member.Relay(memory)
 		})
@@ -175,11 +177,10 @@ func (l *librarian) Recall(q wire.Question) {
 
 // save remembers a listing, and closes done when it has.
 func (l *librarian) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
-	l.turns.take(l.loop, func() {
+	return l.turns.Take(l.loop.Loop, func() {
 		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
 			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
 			l.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
 		}
 	})
-	return l.turns.last
 }

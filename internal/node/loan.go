@@ -48,13 +48,13 @@ func (n *Node) Head(key source.Key) (excerpt.File, bool) {
 			return excerpt.File{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}
 	}
-	n.loop.post(func() { n.member.Hasten(key) })
+	n.loop.Post(func() { n.member.Hasten(key) })
 	return excerpt.File{}, false
 }
 
 // Doubt has a piece of an open file hashed again, before any later fetch of it.
 func (n *Node) Doubt(key source.Key, piece int) {
-	n.loop.post(func() {
+	n.loop.Post(func() {
 		if sl := n.shelf.slots[key]; sl != nil && sl.loaded {
 			n.shelf.Recheck(key, piece)
 		}

@@ -59,7 +59,7 @@ type chore struct {
 func (c *chore) takeStock(operator bool) error {
 	// A pull that has just ended may not have saved its listing yet.
 	saved := make(chan struct{})
-	if err := c.loop.call(func() { c.librarian.turns.take(c.loop, func() { close(saved) }) }); err != nil {
+	if err := c.loop.Call(func() { c.librarian.turns.Take(c.loop.Loop, func() { close(saved) }) }); err != nil {
 		return err
 	}
 	<-saved

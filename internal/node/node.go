@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/loop"
+
 	"github.com/kettle-swarm/kettle/internal/catalog"
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/fetch"
@@ -58,13 +60,15 @@ type Config struct {
 	Pulse func(now time.Time)
 }
 
+func (c Config) embedded() bool { return !c.Listen.IsValid() }
+
 // leaveTime is how long goodbyes get to leave the machine.
 const leaveTime = 50 * time.Millisecond
 
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
 	cfg       Config
-	loop      *loop
+	loop      *memberLoop
 	member    *member.Member
 	transport *transport.Transport
 	fetcher   *fetch.Fetcher
@@ -75,6 +79,13 @@ type Node struct {
 	janitor   *janitor
 	clerk     *clerk
 	console   console
+}
+
+// memberLoop is the loop with the member that it owns. The member is set last,
+// since it is made from the parts that need it.
+type memberLoop struct {
+	*loop.Loop
+	member *member.Member
 }
 
 // host is the member's view of the node.
@@ -95,7 +106,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	var credentials *tls.Config
-	if cfg.Listen.IsValid() {
+	if !cfg.embedded() {
 		if credentials, err = fleet.TLS(cfg.Key, cfg.OldKeys...); err != nil {
 			return nil, err
 		}
@@ -114,7 +125,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 
-	n := &Node{cfg: cfg, loop: newLoop()}
+	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
 	n.clerk, n.console = newClerk(n), newConsole()
 	n.wishes = newWishes(n.loop)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
@@ -128,7 +139,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, problem.New(problem.Invalid, "%v", err)
 	}
-	roster := newRosterFile(n.loop, cfg)
+	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
 	n.fetcher = fetch.New(client)
 	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
 		n.transport, n.shelf, n.wishes, newLeases(n.loop, n.fetcher, n.shelf, n.wishes, cfg.Log), n.librarian, roster,
@@ -155,11 +166,11 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 
 // Run runs the node until ctx ends, then leaves the site and closes everything.
 func (n *Node) Run(ctx context.Context) error {
-	watcher := watcher{log: n.cfg.Log, quiet: !n.cfg.Listen.IsValid()}
+	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
-		n.loop.work(func() { n.janitor.patrol(n.loop.ctx) })
+		n.loop.Work(func() { n.janitor.patrol(n.loop.Context()) })
 	}
-	n.loop.run(ctx, func(now time.Time) {
+	n.loop.Run(ctx, n.member, func(now time.Time) {
 		watcher.observe(now, n.member)
 		n.fetcher.SetCutOff(n.member.CutOff())
 		n.shelf.gauge.observe(now, n.shelf.received.Total(), len(n.wishes.byKey) == 0)
@@ -168,12 +179,12 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 	})
 	n.member.Leave()
-	if n.cfg.Listen.IsValid() {
+	if !n.cfg.embedded() {
 		time.Sleep(leaveTime)
 	}
-	n.loop.stop()
+	n.loop.Stop()
 	n.transport.Close()
-	n.loop.wait()
+	n.loop.Wait()
 	n.librarian.origin.Close()
 	return n.shelf.store.Close()
 }

@@ -35,7 +35,7 @@ func (p pinFile) read() (pins []inventory.Release, _ error) {
 func (p pinFile) write(pins []inventory.Release) error {
 	text, err := json.Marshal(pins)
 	if err == nil {
-		err = replace(string(p), text)
+		err = disk.Replace(string(p), string(p)+".new", text)
 	}
 	if err == nil {
 		err = disk.OS{}.SyncDir(filepath.Dir(string(p)))

@@ -43,8 +43,8 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 	if !q.Valid() {
 		return listing, false, problem.New(problem.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
-	n.loop.post(func() { n.librarian.ask(q, token, a) })
-	defer n.loop.post(func() { n.librarian.withdraw(q, a) })
+	n.loop.Post(func() { n.librarian.ask(q, token, a) })
+	defer n.loop.Post(func() { n.librarian.withdraw(q, a) })
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for said := ""; ; {
@@ -58,7 +58,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 			return n.confine(target, *answer.Listing), answer.Remembered, checkListing(target, *answer.Listing)
 		case <-ticker.C:
 			var reason string
-			err := n.loop.call(func() {
+			err := n.loop.Call(func() {
 				if reason = n.member.Adrift(); reason == "" {
 					reason = a.waiting
 				}
@@ -101,7 +101,7 @@ func (n *Node) fetch(ctx context.Context, target source.Target, listing source.L
 	p.listing.Files = slices.Clone(listing.Files)
 	defer func() { p.drop(p.wishes) }()
 	p.wish()
-	n.loop.post(func() { n.librarian.save(p.question, listing, nil) })
+	n.loop.Post(func() { n.librarian.save(p.question, listing, nil) })
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for len(p.wishes) > 0 {
@@ -166,7 +166,7 @@ func (p *pull) wish() {
 		batch[i], x.batch = x.location.Key, batch
 	}
 	if len(added) > 0 {
-		p.node.loop.post(func() {
+		p.node.loop.Post(func() {
 			for _, x := range added {
 				x.before = p.node.shelf.progress(x.location.Key).Received
 				p.node.wishes.add(x)
@@ -176,7 +176,7 @@ func (p *pull) wish() {
 }
 
 func (p *pull) drop(wishes []*wish) {
-	p.node.loop.post(func() {
+	p.node.loop.Post(func() {
 		for _, x := range wishes {
 			p.node.wishes.drop(x)
 		}
@@ -185,7 +185,7 @@ func (p *pull) drop(wishes []*wish) {
 
 func (p *pull) show() error {
 	files := make([]status.File, len(p.wishes))
-	err := p.node.loop.call(func() {
+	err := p.node.loop.Call(func() {
 		for i, x := range p.wishes {
 			files[i] = p.node.shelf.progress(x.location.Key)
 			files[i].Received = files[i].Received.Since(x.before)
@@ -217,7 +217,7 @@ func (p *pull) deliver(g grant, sealed func(source.Entry, store.Record, string) 
 		p.listing.Files[i].Root = g.record.Root
 	}
 	if len(p.wishes)+len(p.queue) == 1 {
-		p.node.loop.post(func() { p.node.librarian.save(p.question, p.listing, p.ids) })
+		p.node.loop.Post(func() { p.node.librarian.save(p.question, p.listing, p.ids) })
 	}
 	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.wish.before)
 	p.update(g.progress)

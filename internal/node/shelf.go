@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/kettle-swarm/kettle/internal/loop"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -17,7 +19,7 @@ import (
 
 // shelf is the node's open files. It does the member's disk operations.
 type shelf struct {
-	loop   *loop
+	loop   *memberLoop
 	store  *store.Store
 	wishes *wishes
 	log    *slog.Logger
@@ -26,7 +28,7 @@ type shelf struct {
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.
-	turns    map[source.Key]*turns
+	turns    map[source.Key]*loop.Turns
 	loaded   sync.Map // source.Key to *slot, for the links' goroutines
 	received status.Bytes
 	counts   status.Counts
@@ -47,8 +49,8 @@ type slot struct {
 	received   status.Bytes
 }
 
-func newShelf(l *loop, s *store.Store, w *wishes, log *slog.Logger) *shelf {
-	return &shelf{loop: l, store: s, wishes: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*turns{}}
+func newShelf(l *memberLoop, s *store.Store, w *wishes, log *slog.Logger) *shelf {
+	return &shelf{loop: l, store: s, wishes: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{}}
 }
 
 // takeStock tells the member what is on disk.
@@ -83,7 +85,7 @@ func (s *shelf) writable(key source.Key) *slot {
 // unless the file has been closed meanwhile.
 func (s *shelf) operate(key source.Key, op func(sl *slot) (result func())) {
 	sl := s.slots[key]
-	s.turns[key].take(s.loop, func() {
+	s.turns[key].Take(s.loop.Loop, func() {
 		if sl.file != nil && sl.ctx.Err() == nil {
 			s.conclude(sl, op(sl))
 		}
@@ -91,7 +93,7 @@ func (s *shelf) operate(key source.Key, op func(sl *slot) (result func())) {
 }
 
 func (s *shelf) conclude(sl *slot, result func()) {
-	s.loop.post(func() {
+	s.loop.Post(func() {
 		if s.slots[sl.key] == sl {
 			result()
 		}
@@ -101,16 +103,16 @@ func (s *shelf) conclude(sl *slot, result func()) {
 // Open implements member.Host.
 func (s *shelf) Open(key source.Key, create bool) {
 	sl := &slot{key: key}
-	sl.ctx, sl.cancel = context.WithCancel(s.loop.ctx)
+	sl.ctx, sl.cancel = context.WithCancel(s.loop.Context())
 	s.slots[key] = sl
 	if s.turns[key] == nil {
-		s.turns[key] = &turns{}
+		s.turns[key] = &loop.Turns{}
 	}
 	open := s.store.Reopen
 	if create {
 		open = s.create
 	}
-	s.turns[key].take(s.loop, func() {
+	s.turns[key].Take(s.loop.Loop, func() {
 		var err error
 		sl.file, err = open(sl.ctx, key)
 		s.conclude(sl, func() {
@@ -148,15 +150,14 @@ func (s *shelf) Close(key source.Key) {
 func (s *shelf) inTurn(key source.Key, job func()) {
 	t := s.turns[key]
 	if t == nil {
-		t = &turns{}
+		t = &loop.Turns{}
 		s.turns[key] = t
 	}
-	t.take(s.loop, job)
-	last := t.last
-	s.loop.work(func() {
-		<-last
-		s.loop.post(func() {
-			if t.last == last {
+	done := t.Take(s.loop.Loop, job)
+	s.loop.Work(func() {
+		<-done
+		s.loop.Post(func() {
+			if t.Latest(done) {
 				delete(s.turns, key)
 			}
 		})

@@ -18,7 +18,7 @@ import (
 func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
 	s.Sent, s.Control = n.transport.Sent()
-	err := n.loop.callWithin(ctx, func() {
+	err := n.loop.CallWithin(ctx, func() {
 		view := n.member.View()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.shelf.received

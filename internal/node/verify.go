@@ -59,7 +59,7 @@ func (s *shelf) verify(ctx context.Context, key source.Key) (sound bool, err err
 		}
 	}
 	for {
-		if err := s.loop.call(look); err != nil {
+		if err := s.loop.Call(look); err != nil {
 			return false, err
 		}
 		select {

@@ -12,7 +12,7 @@ import (
 
 // wishes are the files that local callers are waiting for.
 type wishes struct {
-	loop  *loop
+	loop  *memberLoop
 	byKey map[source.Key][]*wish
 	// reserved counts the errands that answer for a file's being on the disk.
 	reserved map[source.Key]int
@@ -43,7 +43,7 @@ type grant struct {
 	problem  *problem.Error
 }
 
-func newWishes(l *loop) *wishes {
+func newWishes(l *memberLoop) *wishes {
 	return &wishes{loop: l, byKey: map[source.Key][]*wish{}, reserved: map[source.Key]int{}}
 }
 

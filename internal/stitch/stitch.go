@@ -127,15 +127,7 @@ func (l *Ledger) write(path string, p page) error {
 	if err := os.Mkdir(l.dir, 0o700); err == nil {
 		_ = disk.OS{}.SyncDir(filepath.Dir(l.dir)) // the sync below meets the same disk
 	}
-	draft, err := os.OpenFile(filepath.Join(l.dir, "draft"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(text)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), path); err != nil {
+	if err := disk.Replace(path, filepath.Join(l.dir, "draft"), text); err != nil {
 		return err
 	}
 	return disk.OS{}.SyncDir(l.dir)
