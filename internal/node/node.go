@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/janitor"
+
 	"github.com/kettle-swarm/kettle/internal/loop"
 
 	"github.com/kettle-swarm/kettle/internal/catalog"
@@ -76,7 +78,7 @@ type Node struct {
 	shelf     *shelf
 	wishes    *wishes
 	librarian *librarian
-	janitor   *janitor
+	janitor   *janitor.Janitor
 	clerk     *clerk
 	console   console
 }
@@ -129,9 +131,11 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.clerk, n.console = newClerk(n), newConsole()
 	n.wishes = newWishes(n.loop)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
-	n.janitor = newJanitor(n.shelf, cfg)
-	n.shelf.create = n.janitor.open
 	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, cfg.Log)
+	n.janitor = janitor.New(janitor.Config{
+		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
+	}, janitorHost{n.shelf, n.librarian})
+	n.shelf.create = n.janitor.Open
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, site: cfg.Site},
 		Version: cfg.Version, UploadRate: cfg.UploadRate,
@@ -158,7 +162,7 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 			SplitWait:    cmp.Or(cfg.SplitWait, site.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
 		Clerk: n.clerk,
 		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
 	}
@@ -168,7 +172,7 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
-		n.loop.Work(func() { n.janitor.patrol(n.loop.Context()) })
+		n.loop.Work(func() { n.janitor.Patrol(n.loop.Context()) })
 	}
 	n.loop.Run(ctx, n.member, func(now time.Time) {
 		watcher.observe(now, n.member)

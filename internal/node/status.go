@@ -62,7 +62,7 @@ func (n *Node) diagnose(files []status.File, pace member.Pace) string {
 func (n *Node) counts() status.Counts {
 	c := n.shelf.counts
 	c.FailedFiles, c.Throttled = n.wishes.failed, n.transport.Throttled().Seconds()
-	c.Evicted, c.EvictedKept = n.janitor.evicted.Load(), n.janitor.evictedKept.Load()
+	c.Evicted, c.EvictedKept = n.janitor.Evicted()
 	return c
 }
 

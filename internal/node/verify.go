@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/inventory"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -13,46 +11,28 @@ import (
 // look also keeps the file from being closed as idle.
 const verifyPoll = 5 * time.Millisecond
 
-// verify hashes the chosen releases' sealed files again, one at a time.
-func (c *chore) verify(ctx context.Context) error {
-	for _, f := range c.filesOf(c.chosen) {
-		if !f.Sealed {
-			continue
-		}
-		sound, err := c.shelf.verify(ctx, f.Key)
-		if err != nil {
-			return err
-		}
-		c.done(f)
-		if !sound {
-			name := f.Key.String()
-			if i := slices.IndexFunc(c.chosen, func(r inventory.Release) bool { return r.Paths[f.Key] != "" }); i >= 0 {
-				name = c.chosen[i].Name + ": " + c.chosen[i].Paths[f.Key]
-			}
-			c.report.Damaged = append(c.report.Damaged, name)
-			c.cfg.Log.Warn("a stored file has gone bad", "key", f.Key)
+// Verify reports whether a file that was sealed is still whole. Bad pieces are
+// dropped, and the site is told. It blocks, so the loop must not call it.
+func (s *shelf) Verify(ctx context.Context, key source.Key) (sound bool, err error) {
+	verdict := make(chan bool, 1)
+	decide := func(sound bool) {
+		if len(verdict) == 0 { // Only the loop sends.
+			verdict <- sound
 		}
 	}
-	return nil
-}
-
-// verify reports whether a file that was sealed is still whole. Bad pieces are
-// dropped, and the site is told. It blocks, so the loop must not call it.
-func (s *shelf) verify(ctx context.Context, key source.Key) (sound bool, err error) {
-	verdict := make(chan bool, 1)
 	var started *slot
 	look := func() {
 		s.loop.member.Summon(key)
 		switch sl := s.slots[key]; {
 		case sl == nil: // It has vanished from the disk.
-			offer(verdict, false)
+			decide(false)
 		case sl.loaded && sl != started:
 			started = sl
 			s.operate(key, func(sl *slot) func() {
 				// Opening may have dropped the bad pieces already.
 				ok, err := sl.file.Verify(sl.ctx)
 				return func() {
-					offer(verdict, ok && err == nil && sl.file.Held().All())
+					decide(ok && err == nil && sl.file.Held().All())
 					s.reload(sl, err)()
 				}
 			})
@@ -69,13 +49,5 @@ func (s *shelf) verify(ctx context.Context, key source.Key) (sound bool, err err
 			return false, ctx.Err()
 		case <-time.After(verifyPoll):
 		}
-	}
-}
-
-// offer sends a value if there is room for it.
-func offer[T any](c chan<- T, value T) {
-	select {
-	case c <- value:
-	default:
 	}
 }

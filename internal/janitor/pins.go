@@ -1,4 +1,4 @@
-package node
+package janitor
 
 import (
 	"encoding/json"

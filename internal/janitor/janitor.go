@@ -1,4 +1,7 @@
-package node
+// Package janitor takes files off a node's disk: to make room for a pull, to stay
+// within the store's limits, and when an operator says so. Package evict chooses
+// the files, and the node says which are in use.
+package janitor
 
 import (
 	"context"
@@ -7,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/catalog"
 
 	"github.com/dustin/go-humanize"
 
@@ -31,11 +36,21 @@ const (
 	keepTries = 12
 )
 
-// janitor takes files off the disk. Its methods block, and run off the loop.
-type janitor struct {
-	shelf    *shelf
-	log      *slog.Logger
-	keepFree int64
+// Config is a janitor's settings.
+type Config struct {
+	// Data is the node's data folder, which holds the pins.
+	Data string
+	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
+	Quota, KeepFree int64
+	Store           *store.Store
+	Catalog         *catalog.Catalog
+	Log             *slog.Logger
+}
+
+// Janitor takes files off the disk. It is safe for concurrent use.
+type Janitor struct {
+	cfg  Config
+	host Host
 
 	// duty is a lock that a context can give up on. It covers choosing files and
 	// removing them, so that two shortages do not count on the same file.
@@ -48,15 +63,19 @@ type janitor struct {
 	evicted, evictedKept atomic.Int64 // bytes
 }
 
-func newJanitor(s *shelf, cfg Config) *janitor {
-	s.store.SetQuota(cfg.Quota)
-	return &janitor{
-		shelf: s, log: cfg.Log, keepFree: cfg.KeepFree, pins: newPinFile(cfg.Data),
+// New returns a janitor, and holds its store to the quota.
+func New(cfg Config, host Host) *Janitor {
+	cfg.Store.SetQuota(cfg.Quota)
+	return &Janitor{
+		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
 		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
 }
 
-func (j *janitor) onDuty(ctx context.Context, job func() error) error {
+// Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
+func (j *Janitor) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedKept.Load() }
+
+func (j *Janitor) onDuty(ctx context.Context, job func() error) error {
 	select {
 	case j.duty <- struct{}{}:
 		defer func() { <-j.duty }()
@@ -66,15 +85,15 @@ func (j *janitor) onDuty(ctx context.Context, job func() error) error {
 	}
 }
 
-// patrol keeps the store within its limits until ctx ends.
-func (j *janitor) patrol(ctx context.Context) {
+// Patrol keeps the store within its limits until ctx ends.
+func (j *Janitor) Patrol(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := sweepPause
 		err := j.onDuty(ctx, func() error { return j.sweep(ctx) })
 		if errors.Is(err, errNoCoordinator) {
 			pause = time.Second
 		} else if err != nil && ctx.Err() == nil {
-			j.log.Warn("cannot keep the store within its limits", "error", err)
+			j.cfg.Log.Warn("cannot keep the store within its limits", "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -85,7 +104,7 @@ func (j *janitor) patrol(ctx context.Context) {
 }
 
 // sweep is in no hurry, so it evicts nothing without the coordinator's word.
-func (j *janitor) sweep(ctx context.Context) error {
+func (j *Janitor) sweep(ctx context.Context) error {
 	need, err := j.excess()
 	if err != nil || !need.Any() {
 		return err
@@ -102,16 +121,16 @@ func (j *janitor) sweep(ctx context.Context) error {
 }
 
 // excess returns by how much the store is over its limits.
-func (j *janitor) excess() (need evict.Room, err error) {
+func (j *Janitor) excess() (need evict.Room, err error) {
 	need, err = j.shortage()
-	need.Disk += j.keepFree
+	need.Disk += j.cfg.KeepFree
 	return need, err
 }
 
-// open is store.Open, evicting what it takes. It evicts nothing in vain.
-func (j *janitor) open(ctx context.Context, key source.Key) (*store.File, error) {
+// Open is store.Open, evicting what it takes. It evicts nothing in vain.
+func (j *Janitor) Open(ctx context.Context, key source.Key) (*store.File, error) {
 	defer offer(j.nudge, struct{}{})
-	file, refusal := j.shelf.store.Open(ctx, key)
+	file, refusal := j.cfg.Store.Open(ctx, key)
 	if !problem.Is(refusal, problem.NoSpace) {
 		return file, refusal
 	}
@@ -119,7 +138,7 @@ func (j *janitor) open(ctx context.Context, key source.Key) (*store.File, error)
 		var again bool
 		err := j.onDuty(ctx, func() (err error) {
 			if again, err = j.makeRoom(ctx, key, refusal); err == nil {
-				file, err = j.shelf.store.Open(ctx, key)
+				file, err = j.cfg.Store.Open(ctx, key)
 				tries++ // Another pull may have taken the room.
 				again = problem.Is(err, problem.NoSpace) && tries < roomTries
 			}
@@ -131,20 +150,20 @@ func (j *janitor) open(ctx context.Context, key source.Key) (*store.File, error)
 	}
 }
 
-func (j *janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
-	need.Quota, need.Disk, err = j.shelf.store.Shortage(keys...)
+func (j *Janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
+	need.Quota, need.Disk, err = j.cfg.Store.Shortage(keys...)
 	return need, err
 }
 
 // makeRoom evicts enough for key and the files that are being pulled with it, or
 // evicts nothing and returns refusal with the reason. Soon is set if there will be
 // room once neighbours have what they came for.
-func (j *janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
-	var keys []source.Key
-	if err := j.shelf.loop.Call(func() { keys = j.shelf.wishes.companions(key) }); err != nil {
+func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
+	keys, err := j.host.Companions(key)
+	if err != nil {
 		return false, err
 	}
-	if err := j.closeAbandoned(ctx); err != nil {
+	if err := j.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}
 	need, err := j.shortage(keys...)
@@ -190,4 +209,12 @@ func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
 	return problem.New(problem.NoSpace,
 		"%v; eviction would leave this pull %s short, with %s pinned, %s in use and %s shared with delivered copies (see `kettle ls`)",
 		refusal, humanize.IBytes(uint64(max(lacking.Quota, lacking.Disk))), humanize.IBytes(pinned), humanize.IBytes(inUse), humanize.IBytes(shared))
+}
+
+// offer sends a value if there is room for it.
+func offer[T any](c chan<- T, value T) {
+	select {
+	case c <- value:
+	default:
+	}
 }

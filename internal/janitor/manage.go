@@ -1,4 +1,4 @@
-package node
+package janitor
 
 import (
 	"context"
@@ -15,13 +15,13 @@ import (
 
 // Manage lists, removes, pins or verifies stored files. Only an operator may do
 // more than list them, or see the names of private ones.
-func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error) {
+func (j *Janitor) Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error) {
 	if !operator && r.Action != inventory.List {
 		return inventory.Report{}, problem.New(problem.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
 	}
-	c := &chore{Node: n, request: r, counted: map[manifest.Hash]bool{}}
+	c := &chore{Janitor: j, request: r, counted: map[manifest.Hash]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
-	err := n.janitor.onDuty(ctx, func() error {
+	err := j.onDuty(ctx, func() error {
 		if err := c.takeStock(operator); err != nil {
 			return err
 		}
@@ -31,39 +31,37 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (
 		err = c.verify(ctx)
 	}
 	if err == nil {
-		c.report.Usage, err = n.Usage()
+		c.report.Usage, err = j.Usage()
 	}
 	return c.report, err
 }
 
 // Usage says how full the store is.
-func (n *Node) Usage() (u inventory.Usage, err error) {
-	u.Quota = n.cfg.Quota
-	u.Files, u.Bytes = n.shelf.store.Size()
-	u.Free, err = n.shelf.store.Free()
+func (j *Janitor) Usage() (u inventory.Usage, err error) {
+	u.Quota = j.cfg.Quota
+	u.Files, u.Bytes = j.cfg.Store.Size()
+	u.Free, err = j.cfg.Store.Free()
 	return u, err
 }
 
 // chore is one call of Manage. It belongs to the caller's goroutine.
 type chore struct {
-	*Node
+	*Janitor
 	request inventory.Request
 	report  inventory.Report
 
 	stock   inventory.Stock
-	pins    []inventory.Release
+	pinned  []inventory.Release
 	chosen  []inventory.Release
 	counted map[manifest.Hash]bool
 }
 
 func (c *chore) takeStock(operator bool) error {
 	// A pull that has just ended may not have saved its listing yet.
-	saved := make(chan struct{})
-	if err := c.loop.Call(func() { c.librarian.turns.Take(c.loop.Loop, func() { close(saved) }) }); err != nil {
+	if err := c.host.AwaitListings(); err != nil {
 		return err
 	}
-	<-saved
-	files, _, err := c.janitor.survey()
+	files, _, err := c.survey()
 	if err != nil {
 		return err
 	}
@@ -71,18 +69,18 @@ func (c *chore) takeStock(operator bool) error {
 	for _, f := range files {
 		c.stock.Files[f.Key] = inventory.File{File: f}
 	}
-	for _, r := range c.shelf.store.Inventory() {
+	for _, r := range c.cfg.Store.Inventory() {
 		if f, ok := c.stock.Files[r.Key]; ok {
 			c.stock.Files[r.Key] = inventory.File{File: f.File, Sealed: r.Sealed, ID: r.ID}
 		}
 	}
-	for item := range c.librarian.catalog.All() {
+	for item := range c.cfg.Catalog.All() {
 		c.stock.Add(inventory.NewRelease(item.Listing, item.Revisions, item.ID))
 	}
-	if c.pins, err = c.janitor.pins.read(); err != nil {
+	if c.pinned, err = c.pins.read(); err != nil {
 		return err
 	}
-	for _, pin := range c.pins {
+	for _, pin := range c.pinned {
 		c.stock.Add(pin)
 	}
 	c.stock.FindTwins()
@@ -108,15 +106,15 @@ func (c *chore) act(ctx context.Context) error {
 
 func (c *chore) pin(pinned bool) error {
 	for _, r := range c.chosen {
-		c.pins = slices.DeleteFunc(c.pins, r.Same)
+		c.pinned = slices.DeleteFunc(c.pinned, r.Same)
 		if r.Pinned, r.Revisions = true, nil; pinned {
-			c.pins = append(c.pins, r)
+			c.pinned = append(c.pinned, r)
 		}
 	}
 	for i := range c.report.Releases {
 		c.report.Releases[i].Pinned = pinned
 	}
-	return c.janitor.pins.write(c.pins)
+	return c.pins.write(c.pinned)
 }
 
 func (c *chore) removeChosen(ctx context.Context) error {
@@ -142,7 +140,7 @@ func (c *chore) removeChosen(ctx context.Context) error {
 // collect removes abandoned downloads and old files, then whatever is over the
 // limits, then the listings of which nothing is left.
 func (c *chore) collect(ctx context.Context) error {
-	need, err := c.janitor.excess()
+	need, err := c.excess()
 	if err != nil {
 		return err
 	}
@@ -156,7 +154,7 @@ func (c *chore) collect(ctx context.Context) error {
 		}
 	}
 	need = evict.Room{Quota: need.Quota - c.report.Done.Bytes, Disk: need.Disk - c.report.Freed}
-	excess, err := c.janitor.choose(ctx, rest, need)
+	excess, err := c.choose(ctx, rest, need)
 	if err != nil {
 		return err
 	}
@@ -170,6 +168,29 @@ func (c *chore) collect(ctx context.Context) error {
 		i := slices.IndexFunc(c.stock.Releases, r.Same) // A listing saved meanwhile is not there.
 		return i >= 0 && !c.stock.Releases[i].Pinned && !c.stock.Has(r)
 	})
+}
+
+// verify hashes the chosen releases' sealed files again, one at a time.
+func (c *chore) verify(ctx context.Context) error {
+	for _, f := range c.filesOf(c.chosen) {
+		if !f.Sealed {
+			continue
+		}
+		sound, err := c.host.Verify(ctx, f.Key)
+		if err != nil {
+			return err
+		}
+		c.done(f)
+		if !sound {
+			name := f.Key.String()
+			if i := slices.IndexFunc(c.chosen, func(r inventory.Release) bool { return r.Paths[f.Key] != "" }); i >= 0 {
+				name = c.chosen[i].Name + ": " + c.chosen[i].Paths[f.Key]
+			}
+			c.report.Damaged = append(c.report.Damaged, name)
+			c.cfg.Log.Warn("a stored file has gone bad", "key", f.Key)
+		}
+	}
+	return nil
 }
 
 // filesOf returns the stored files of some releases, in key order.
@@ -189,7 +210,7 @@ func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
 	}
 	removed := !f.InUse
 	if !c.request.DryRun {
-		if removed, err = c.janitor.remove(ctx, f.Key); err != nil {
+		if removed, err = c.host.Remove(ctx, f.Key); err != nil {
 			return err
 		}
 	}
@@ -221,9 +242,9 @@ func (c *chore) forget(match func(inventory.Release) bool) error {
 	if c.request.DryRun {
 		return nil
 	}
-	for item := range c.librarian.catalog.All() {
+	for item := range c.cfg.Catalog.All() {
 		if match(inventory.NewRelease(item.Listing, item.Revisions, item.ID)) {
-			if err := c.librarian.catalog.Forget(item); err != nil {
+			if err := c.cfg.Catalog.Forget(item); err != nil {
 				return err
 			}
 		}

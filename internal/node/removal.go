@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kettle-swarm/kettle/internal/janitor"
+	"github.com/kettle-swarm/kettle/internal/loop"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// janitorHost is the janitor's view of the node. Its methods block, so the loop
+// must not call them.
+type janitorHost struct {
+	*shelf
+	librarian *librarian
+}
+
+// Uses implements janitor.Host.
+func (h janitorHost) Uses(keys []source.Key) ([]janitor.Use, error) {
+	uses := make([]janitor.Use, len(keys))
+	err := h.loop.Call(func() {
+		for i, key := range keys {
+			uses[i].Wanted, uses[i].Traded = h.wishes.use(key)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return uses, nil
+}
+
+// Companions implements janitor.Host.
+func (h janitorHost) Companions(key source.Key) ([]source.Key, error) {
+	var keys []source.Key
+	if err := h.loop.Call(func() { keys = h.wishes.companions(key) }); err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+// Ask implements janitor.Host.
+func (h janitorHost) Ask(surplus *wire.Surplus) {
+	h.loop.Post(func() { h.loop.member.Relay(surplus) })
+}
+
+// AwaitListings implements janitor.Host.
+func (h janitorHost) AwaitListings() error {
+	var saved <-chan struct{}
+	if err := h.loop.Call(func() { saved = h.librarian.turns.Take(h.loop.Loop, func() {}) }); err != nil {
+		return err
+	}
+	<-saved
+	return nil
+}
+
+// CloseAbandoned closes the unfinished files that nobody is using. They keep
+// their pieces, and give back the space that was set aside for the rest.
+func (s *shelf) CloseAbandoned(ctx context.Context) error {
+	var closing []chan struct{}
+	err := s.loop.Call(func() {
+		for key, sl := range s.slots {
+			if wanted, traded := s.loop.member.Use(key); wanted || traded || !sl.loaded || sl.file.Held().All() {
+				continue
+			}
+			state := wire.Unproven
+			if sl.file.Held().None() { // Closing deletes it.
+				state = wire.Gone
+			}
+			s.loop.member.Release(key)
+			s.loop.member.Stored(key, state, manifest.Hash{})
+			closed := make(chan struct{})
+			closing = append(closing, closed)
+			s.inTurn(key, func() { close(closed) })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, closed := range closing {
+		select {
+		case <-closed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Remove deletes a file unless it is in use by now. The site hears first, and a
+// pull that comes a moment later takes its turn after the removal.
+func (s *shelf) Remove(ctx context.Context, key source.Key) (removed bool, err error) {
+	done := make(chan error, 1)
+	s.loop.Post(func() {
+		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Release(key) {
+			done <- store.ErrOpen
+			return
+		}
+		s.loop.member.Stored(key, wire.Gone, manifest.Hash{})
+		s.inTurn(key, func() {
+			err := s.store.Remove(key)
+			if done <- err; err != nil {
+				s.loop.Post(func() { s.loop.member.Stored(key, wire.Unproven, manifest.Hash{}) })
+			}
+		})
+	})
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-s.loop.Context().Done():
+		err = loop.ErrStopped
+	}
+	if errors.Is(err, store.ErrOpen) {
+		return false, nil
+	}
+	return err == nil, err
+}
