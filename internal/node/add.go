@@ -53,7 +53,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 // open up a private repository.
 func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) error {
 	var credentials []catalog.Credential
-	if credentials, listing.Private = readers(n.librarian.catalog, listing.Files); !listing.Private {
+	if credentials, listing.Private = n.librarian.catalog.Readers(listing.Files); !listing.Private {
 		credentials = []catalog.Credential{{}}
 	}
 	for _, credential := range credentials {

@@ -11,9 +11,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/clerk"
+	"github.com/kettle-swarm/kettle/internal/console"
 
 	"github.com/kettle-swarm/kettle/internal/janitor"
 
@@ -79,8 +84,8 @@ type Node struct {
 	wishes    *wishes
 	librarian *librarian
 	janitor   *janitor.Janitor
-	clerk     *clerk
-	console   console
+	clerk     *clerk.Clerk
+	console   *console.Console
 }
 
 // memberLoop is the loop with the member that it owns. The member is set last,
@@ -98,6 +103,12 @@ type host struct {
 	*leases
 	*librarian
 	*rosterFile
+}
+
+// musterEnds is both ends of orders and surveys, as the member sees them.
+type musterEnds struct {
+	*clerk.Clerk
+	*console.Console
 }
 
 // Open takes the data folder and binds the node's address. Run must follow.
@@ -128,7 +139,8 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
-	n.clerk, n.console = newClerk(n), newConsole()
+	n.clerk = clerk.New(clerk.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
+	n.console = console.New(n.loop.Loop, func(m wire.Message) { n.member.Relay(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wishes = newWishes(n.loop)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
 	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, cfg.Log)
@@ -163,7 +175,7 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
-		Clerk: n.clerk,
+		Clerk: musterEnds{n.clerk, n.console},
 		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
 	}
 }

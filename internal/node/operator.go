@@ -1,7 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
+
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 
 	"github.com/kettle-swarm/kettle/internal/inventory"
 )
@@ -13,3 +18,20 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (
 
 // Usage says how full the store is.
 func (n *Node) Usage() (inventory.Usage, error) { return n.janitor.Usage() }
+
+// Pin is Resolve for an operator: without a token of the caller's, the daemon's own
+// is used, as it will be on the other machines.
+func (n *Node) Pin(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	return n.Resolve(ctx, target, cmp.Or(token, origin.Token()), waiting)
+}
+
+// Order is [console.Console.Order].
+func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.Turnout)) error {
+	return n.console.Order(ctx, order, heard)
+}
+
+// Survey is [console.Console.Survey].
+func (n *Node) Survey() (home string, sites map[string]*wire.Summary, err error) {
+	return n.console.Survey()
+}

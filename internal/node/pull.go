@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/status"
@@ -23,78 +22,32 @@ const (
 	maxWishes = 128
 )
 
-func (n *Node) question(target source.Target, token string) wire.Question {
-	if target.URL != "" {
-		token = "" // It is never sent to a bare server.
-	}
-	return wire.Question{Target: target, Credential: n.cfg.Key.Fingerprint(token)}
+// Fetch gets the wanted files of a listing. It calls update as they progress, and
+// sealed for each as soon as it is proven, with a path that is valid during the call.
+func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
+	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
+) error {
+	return n.clerk.Fetch(ctx, target, listing, want, token, update, sealed)
 }
 
-// Resolve pins a target to a listing that the token may see. Remembered is set if
-// the origin could not say and an earlier listing stands in. It waits out passing
-// failures, and tells waiting what they are.
-func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
-) (listing source.Listing, remembered bool, err error) {
-	q, a := n.question(target, token), &asker{answer: make(chan *wire.Answer, 1)}
-	if target.Confined && target.URL != "" && !n.cfg.Origins.Allows(target.URL) {
-		// Asking the site could find an answer that another node's rules let through.
-		return listing, false, origin.Forbidden(target.URL)
-	}
-	if !q.Valid() {
-		return listing, false, problem.New(problem.Invalid, "the target is too long to be a real URL or revision; check it")
-	}
-	n.loop.Post(func() { n.librarian.ask(q, token, a) })
-	defer n.loop.Post(func() { n.librarian.withdraw(q, a) })
-	ticker := time.NewTicker(progressPause)
-	defer ticker.Stop()
-	for said := ""; ; {
-		select {
-		case <-ctx.Done():
-			return listing, false, ctx.Err()
-		case answer := <-a.answer:
-			if answer.Problem != nil {
-				return listing, false, answer.Problem
-			}
-			return n.confine(target, *answer.Listing), answer.Remembered, checkListing(target, *answer.Listing)
-		case <-ticker.C:
-			var reason string
-			err := n.loop.Call(func() {
-				if reason = n.member.Adrift(); reason == "" {
-					reason = a.waiting
-				}
-			})
-			if err != nil {
-				return listing, false, err
-			}
-			if reason != said {
-				said = reason
-				waiting(reason)
-			}
-		}
-	}
+// clerkHost is the clerk's view of the node.
+type clerkHost struct{ *Node }
+
+// Reserve implements clerk.Host.
+func (n clerkHost) Reserve(files []source.Entry) (release func()) {
+	n.loop.Post(func() { n.wishes.reserve(files, 1) })
+	return func() { n.loop.Post(func() { n.wishes.reserve(files, -1) }) }
 }
 
-// checkListing repeats the origin client's check, since another node made it.
-func checkListing(target source.Target, l source.Listing) error {
-	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
-		return problem.New(problem.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
-	}
-	paths := make([]string, len(l.Files))
-	for i, e := range l.Files {
-		paths[i] = e.Path
-	}
-	if err := manifest.CheckPaths(paths); err != nil && len(paths) > 0 {
-		return problem.New(problem.Invalid, "the listing is unsafe: %v", err)
-	}
-	return nil
-}
+// Received implements clerk.Host.
+func (n clerkHost) Received() status.Bytes { return n.shelf.received }
 
-// fetch is Fetch without the logbook.
-func (n *Node) fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
+// Fetch implements clerk.Host. It is the pull itself.
+func (n clerkHost) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
 ) error {
 	p := &pull{
-		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
+		node: n.Node, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
 		queue:   slices.SortedStableFunc(slices.Values(want), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
 		granted: make(chan grant, maxWishes), shown: map[*wish]status.File{}, ids: map[string]manifest.Hash{},
 	}

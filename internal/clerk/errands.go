@@ -1,4 +1,4 @@
-package node
+package clerk
 
 import (
 	"context"
@@ -30,7 +30,7 @@ type errand struct {
 
 // obey starts, renews or stops the errand for an order. It returns the errand's
 // job, or nil if it has none.
-func (c *clerk) obey(order wire.Order) *muster.Job {
+func (c *Clerk) obey(order wire.Order) *muster.Job {
 	e := c.errands[order.ID]
 	if order.Withdrawn {
 		if e != nil {
@@ -45,18 +45,17 @@ func (c *clerk) obey(order wire.Order) *muster.Job {
 	if len(c.errands) == maxErrands {
 		return nil
 	}
-	loop := c.node.loop
-	ctx, cancel := context.WithCancel(loop.Context())
+	ctx, cancel := context.WithCancel(c.loop.Context())
 	e = &errand{job: muster.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(errandLapse, cancel), cancel: cancel}
 	c.errands[order.ID] = e
-	loop.Work(func() {
+	c.loop.Work(func() {
 		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
-			c.node.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
+			c.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
 			c.locked(func(now time.Time) { e.job.Fail(now, err.Error()) })
 		}
 		<-ctx.Done() // The outcome is reported for as long as the order stands.
 		e.watchdog.Stop()
-		loop.Post(func() { delete(c.errands, order.ID) })
+		c.loop.Post(func() { delete(c.errands, order.ID) })
 	})
 	return e.job
 }
@@ -64,7 +63,7 @@ func (c *clerk) obey(order wire.Order) *muster.Job {
 // run carries an order out. If it succeeds, it lasts until ctx ends: the files stay
 // reserved, or the last of them, or another release, could evict the first while the
 // errand is reported as done.
-func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) error {
+func (c *Clerk) run(ctx context.Context, order wire.Order, job *muster.Job) error {
 	// Without need, tokens stay out of it: the hub is asked once for each that differs.
 	var token string
 	if order.Private {
@@ -76,11 +75,10 @@ func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) erro
 	if err != nil {
 		return err
 	}
-	n := c.node
-	n.loop.Post(func() { n.wishes.reserve(want, 1) })
-	defer n.loop.Post(func() { n.wishes.reserve(want, -1) })
+	release := c.host.Reserve(want)
+	defer release()
 	c.locked(func(now time.Time) { job.Want(now, want) })
-	err = n.Fetch(ctx, order.Target, listing, want, token,
+	err = c.Fetch(ctx, order.Target, listing, want, token,
 		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
 		func(e source.Entry, _ store.Record, _ string) error {
 			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
@@ -93,9 +91,9 @@ func (c *clerk) run(ctx context.Context, order wire.Order, job *muster.Job) erro
 }
 
 // list returns an order's listing, and the files that it chooses.
-func (c *clerk) list(ctx context.Context, order wire.Order, token string, job *muster.Job,
+func (c *Clerk) list(ctx context.Context, order wire.Order, token string, job *muster.Job,
 ) (listing source.Listing, want []source.Entry, err error) {
-	listing, _, err = c.node.Resolve(ctx, order.Pinned(), token, func(reason string) {
+	listing, _, err = c.host.Resolve(ctx, order.Pinned(), token, func(reason string) {
 		c.locked(func(time.Time) { job.Wait(reason) })
 	})
 	if err != nil {
