@@ -273,15 +273,7 @@ func (m *Member) obey(msg wire.Message) {
 }
 
 // Leave hands back the node's leases and its place in the site. It is the last input.
-func (m *Member) Leave() {
-	// The site will lease these pieces again at once.
-	for _, l := range m.leases {
-		if l.started && l.Site == "" {
-			m.host.Abort(l.ID)
-		}
-	}
-	m.election.Leave(m.now)
-}
+func (m *Member) Leave() { m.election.Leave(m.now) }
 
 // View is a member's view of itself.
 type View struct {
