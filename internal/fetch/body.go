@@ -33,7 +33,7 @@ func (p *patience) set(d time.Duration) { p.nanos.Store(int64(min(d, maxPatience
 type body struct {
 	fetcher *Fetcher
 	job     Job
-	ctx     context.Context //nolint:containedctx // io.Reader has no room for it.
+	ctx     context.Context // io.Reader has no room for it.
 
 	opened            time.Time
 	latency           time.Duration // until the first byte

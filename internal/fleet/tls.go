@@ -44,7 +44,7 @@ func TLS(key Key, others ...Key) (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequireAnyClientCert,
-		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection pins the peer's key.
+		InsecureSkipVerify:          true, // VerifyConnection pins the peer's key.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			isPeer := func(k ed25519.PrivateKey) bool {
 				public, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)

@@ -29,7 +29,7 @@ type Machine interface {
 type Loop struct {
 	events chan func()
 
-	ctx     context.Context //nolint:containedctx // It is the workers' lifetime.
+	ctx     context.Context // It is the workers' lifetime.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 }

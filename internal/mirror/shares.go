@@ -9,7 +9,7 @@ import (
 // shares lets requests for one thing share the work of getting it, and keeps that
 // work alive for a while after the last of them, since another usually follows.
 type shares[K comparable, V any] struct {
-	ctx     context.Context //nolint:containedctx // It is the workers' lifetime.
+	ctx     context.Context // It is the workers' lifetime.
 	workers *sync.WaitGroup
 
 	mu   sync.Mutex // guards open, and the last group of each share's fields

@@ -46,7 +46,7 @@ type question struct {
 	token  string
 	askers []*asker
 	busy   bool            // this node is asking the origin
-	ctx    context.Context //nolint:containedctx // It ends this node's lookups with its last asker.
+	ctx    context.Context // It ends this node's lookups with its last asker.
 	cancel context.CancelFunc
 }
 

@@ -176,7 +176,7 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
 		Clerk: musterEnds{n.clerk, n.console},
-		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // It breaks ties.
+		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }
 

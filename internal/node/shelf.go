@@ -38,7 +38,7 @@ type shelf struct {
 // slot is one opening of a file.
 type slot struct {
 	key    source.Key
-	ctx    context.Context //nolint:containedctx // It ends the slot's operations when it closes.
+	ctx    context.Context // It ends the slot's operations when it closes.
 	cancel context.CancelFunc
 	// file is set by the first operation. Others may use it once that is over.
 	file *store.File

@@ -17,7 +17,7 @@ const lingerTimeout = time.Second
 type link struct {
 	transport *Transport
 	peer      wire.Hello
-	ctx       context.Context //nolint:containedctx // It is the link's lifetime.
+	ctx       context.Context // It is the link's lifetime.
 	cancel    context.CancelFunc
 	progress  atomic.Int64
 

@@ -64,7 +64,7 @@ type Config struct {
 type Transport struct {
 	cfg      Config
 	listener net.Listener
-	ctx      context.Context //nolint:containedctx // It spans the links, which have no caller to pass one.
+	ctx      context.Context // It spans the links, which have no caller to pass one.
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
