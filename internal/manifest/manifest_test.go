@@ -96,19 +96,19 @@ func TestPiecesInAnyOrderMatchTheStream(t *testing.T) {
 		for i := range order {
 			order[i] = i
 		}
-		builder, _ := NewBuilder(layout.Size)
+		pieces := make([]Hash, layout.Pieces())
 		h := NewPieceHasher(layout)
 		for _, piece := range rapid.Permutation(order).Draw(t, "order") {
-			if _, err := builder.File(want.SHA256); err == nil {
+			if _, err := NewFile(layout.Size, want.SHA256, pieces); err == nil {
 				t.Fatal("built a manifest while a piece was missing")
 			}
 			h.Reset()
 			for _, part := range drawCuts(t, content[layout.Offset(piece):][:layout.Length(piece)]) {
 				h.Write(part)
 			}
-			same(t, builder.Set(piece, h.Sum()), nil)
+			pieces[piece] = h.Sum()
 		}
-		got, err := builder.File(want.SHA256)
+		got, err := NewFile(layout.Size, want.SHA256, pieces)
 		same(t, err, nil)
 		same(t, got, want)
 	})
@@ -133,15 +133,10 @@ func TestAPieceOfTheWrongLengthHasAnotherHash(t *testing.T) {
 }
 
 func TestInconsistentInputIsRefused(t *testing.T) {
-	builder, _ := NewBuilder(1)
-	same(t, builder.Set(0, Hash{1}), nil)
-	same(t, builder.Set(0, Hash{1}), nil)
 	errorOf := func(_ any, err error) error { return err }
 	for name, err := range map[string]error{
-		"a second hash":    builder.Set(0, Hash{2}),
-		"no such piece":    builder.Set(1, Hash{1}),
-		"negative size":    errorOf(NewBuilder(-1)),
-		"too large":        errorOf(NewBuilder(MaxSize + 1)),
+		"negative size":    errorOf(NewFile(-1, Hash{1}, nil)),
+		"too large":        errorOf(NewFile(MaxSize+1, Hash{1}, nil)),
 		"too many pieces":  errorOf(NewFile(1, Hash{1}, []Hash{{1}, {2}})),
 		"false empty file": errorOf(NewFile(0, Hash{1}, nil)),
 		"unsealed entry":   errorOf(ReleaseID([]ReleaseEntry{{Path: "a", Size: 1}})),

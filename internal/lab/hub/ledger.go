@@ -77,19 +77,6 @@ func (l *ledger) count(r *history.Response, n int64) {
 	a.steps[step] += n
 }
 
-// SetEpoch moves the zero of the log's times. Call it before any file is fetched.
-func (h *Hub) SetEpoch(epoch time.Time) {
-	l := &h.ledger
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	shift := epoch.Sub(l.epoch)
-	for _, r := range l.responses {
-		r.Start -= shift
-		r.End -= shift
-	}
-	l.epoch = epoch
-}
-
 // Log returns every response so far, in the order of their requests.
 func (h *Hub) Log() history.HubLog {
 	l := &h.ledger

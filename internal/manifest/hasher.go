@@ -2,48 +2,13 @@ package manifest
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"hash"
 	"slices"
 )
 
-// Builder makes a file's manifest from piece hashes that arrive in any order.
-type Builder struct {
-	layout Layout
-	pieces []Hash // zero where missing
-}
-
-// NewBuilder returns a builder for a file of the given size.
-func NewBuilder(size int64) (*Builder, error) {
-	if err := checkSize(size); err != nil {
-		return nil, err
-	}
-	layout := LayoutOf(size)
-	return &Builder{layout: layout, pieces: make([]Hash, layout.Pieces())}, nil
-}
-
-// Set records a piece's hash. Repeating one is harmless; contradicting one is
-// an error.
-func (b *Builder) Set(piece int, h Hash) error {
-	if piece < 0 || piece >= len(b.pieces) {
-		return fmt.Errorf("a file of %d bytes has no piece %d", b.layout.Size, piece)
-	}
-	if known := b.pieces[piece]; !known.IsZero() && known != h {
-		return fmt.Errorf("piece %d has two hashes: %s and %s", piece, known, h)
-	}
-	b.pieces[piece] = h
-	return nil
-}
-
-// File returns the manifest of the file whose content has the given SHA-256. It
-// fails while a piece is missing.
-func (b *Builder) File(digest Hash) (File, error) {
-	return NewFile(b.layout.Size, digest, b.pieces)
-}
-
 // Hasher makes a file's manifest from a stream whose length is not known in
 // advance. It starts with the shortest pieces, and joins them as the stream
-// outgrows them.
+// outgrows them. It uses one core, and is the reference for package scan.
 type Hasher struct {
 	// layout is that of the bytes written so far.
 	layout Layout
