@@ -73,3 +73,9 @@ func (l *leases) Abort(id wire.LeaseID) {
 		cancel()
 	}
 }
+
+func (l *leases) abortAll() {
+	for _, cancel := range l.running {
+		cancel()
+	}
+}

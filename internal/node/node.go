@@ -78,7 +78,7 @@ type Node struct {
 	loop      *memberLoop
 	member    *member.Member
 	transport *transport.Transport
-	fetcher   *fetch.Fetcher
+	leases    *leases
 
 	shelf     *shelf
 	wishes    *wishes
@@ -156,9 +156,9 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, problem.New(problem.Invalid, "%v", err)
 	}
 	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
-	n.fetcher = fetch.New(client)
+	n.leases = newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, cfg.Log)
 	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.shelf, n.wishes, newLeases(n.loop, n.fetcher, n.shelf, n.wishes, cfg.Log), n.librarian, roster,
+		n.transport, n.shelf, n.wishes, n.leases, n.librarian, roster,
 	})
 	n.loop.member = n.member
 	n.shelf.takeStock()
@@ -188,12 +188,13 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loop.Run(ctx, n.member, func(now time.Time) {
 		watcher.observe(now, n.member)
-		n.fetcher.SetCutOff(n.member.CutOff())
+		n.leases.fetcher.SetCutOff(n.member.CutOff())
 		n.shelf.gauge.observe(now, n.shelf.received.Total(), len(n.wishes.byKey) == 0)
 		if n.cfg.Pulse != nil {
 			n.cfg.Pulse(now)
 		}
 	})
+	n.leases.abortAll() // The site is about to lease those pieces again.
 	n.member.Leave()
 	if !n.cfg.embedded() {
 		time.Sleep(leaveTime)
