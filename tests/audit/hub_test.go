@@ -71,10 +71,12 @@ type hub struct {
 	rate int
 	next time.Time
 	sent map[string]int
+	// whole counts the responses that held all of a file.
+	whole map[string]int
 }
 
 func newHub(t *testing.T, files release) *hub {
-	h := &hub{files: files, commit: strings.Repeat("c0ffee42", 5), rate: originRate, sent: map[string]int{}}
+	h := &hub{files: files, commit: strings.Repeat("c0ffee42", 5), rate: originRate, sent: map[string]int{}, whole: map[string]int{}}
 	h.Server = httptest.NewServer(h)
 	t.Cleanup(func() { h.CloseClientConnections(); h.Close() })
 	h.heal()
@@ -167,6 +169,9 @@ func (h *hub) send(w http.ResponseWriter, r *http.Request, a response) {
 		h.mu.Lock()
 		h.sent[a.file] += n
 		h.sent[""] += n
+		if a.from == 0 && at+n == len(data) {
+			h.whole[a.file]++
+		}
 		h.mu.Unlock()
 		w.(http.Flusher).Flush()
 	}

@@ -41,6 +41,7 @@ type site struct {
 	nodes          []*node
 	join           string
 	flags, env     []string
+	killed         bool              // some daemon has been killed or stopped
 	ids            map[string]string // the identifier that each path was first given
 }
 
@@ -184,7 +185,7 @@ func (n *node) end(signal syscall.Signal) {
 	if n.process != nil {
 		_ = n.process.Process.Signal(signal)
 		_ = n.process.Wait()
-		n.process = nil
+		n.process, n.site.killed = nil, true
 	}
 }
 
