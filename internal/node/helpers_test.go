@@ -40,7 +40,7 @@ const (
 	model    = "org/model"
 	mib      = 1 << 20
 	// patience only ends a test that hangs. No test measures speed with it.
-	patience = 2 * time.Minute
+	patience = time.Minute
 )
 
 // testSite is a hub, and real nodes on loopback that share it.

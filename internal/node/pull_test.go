@@ -78,7 +78,7 @@ func TestBareOrigins(t *testing.T) {
 			t.Parallel()
 			file.Path = "w.bin"
 			// The latency lets all three ask before the first has its answer.
-			sites := []hub.Site{{Name: siteName, Latency: 300 * time.Millisecond}}
+			sites := []hub.Site{{Name: siteName, Latency: 100 * time.Millisecond}}
 			s := startSite(t, hub.Config{Sites: sites, Bare: []hub.BareFile{file}}, 3)
 			pullTogether(s.nodes, s.hub.BareURL(siteName, file.Path), 1)
 			if sent := s.hub.Sent(siteName); sent > file.Size*13/10 {
