@@ -52,7 +52,7 @@ func (c *Client) lookupURL(ctx context.Context, target source.Target, token stri
 // work and is allowed by links signed for GET. The entry of an unversioned file
 // has only a path.
 func (c *Client) probe(ctx context.Context, r request, address string) (source.Entry, error) {
-	r.bytes = "bytes=0-0"
+	r.bytes = firstByte
 	resp := c.glance(ctx, r)
 	if resp == nil {
 		var err error

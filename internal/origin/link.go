@@ -69,18 +69,23 @@ func isLinkRefused(status int) bool {
 
 // resolve asks the hub where a file is. It sends no Range, which would bind the
 // signature to that range, and uses HEAD, so that a hub that serves the file
-// itself sends no bytes outside a lease.
+// itself sends no bytes outside a lease. A hub without HEAD is asked for one byte.
 func (c *Client) resolve(ctx context.Context, r request, key source.Key) (*link, error) {
 	r.method, r.bytes = http.MethodHead, ""
 	r.stopAt = func(redirect *http.Response, to *url.URL) bool {
 		return !c.onHub(to) || redirect.Header.Get("X-Linked-Etag") != ""
 	}
 	resp, err := c.send(ctx, r)
+	if err == nil && (resp.StatusCode == http.StatusMethodNotAllowed || resp.StatusCode == http.StatusNotImplemented) {
+		discard(resp)
+		r.method, r.bytes = http.MethodGet, firstByte
+		resp, err = c.send(ctx, r)
+	}
 	if err != nil {
 		return nil, err
 	}
 	discard(resp)
-	if resp.StatusCode != http.StatusOK && !isRedirect(resp) {
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent && !isRedirect(resp) {
 		return nil, r.refused(resp)
 	}
 	if !describes(resp.Header, key) {
@@ -89,7 +94,7 @@ func (c *Client) resolve(ctx context.Context, r request, key source.Key) (*link,
 	if to, err := resp.Location(); err == nil && isRedirect(resp) {
 		return &link{url: to, expires: time.Now().Add(linkLife(to, serverTime(resp.Header)))}, nil
 	}
-	if isHTML(resp.Header) && resp.ContentLength != key.Size {
+	if resp.StatusCode == http.StatusOK && isHTML(resp.Header) && resp.ContentLength != key.Size {
 		return nil, r.garbled(errorPage)
 	}
 	return &link{url: r.url, direct: true, expires: time.Now().Add(maxLinkLife)}, nil

@@ -13,6 +13,8 @@ import (
 
 const (
 	maxRedirects = 10
+	// firstByte is the Range that asks about a file at the least cost.
+	firstByte = "bytes=0-0"
 
 	// A body that nobody wants is read to its end only if that is cheaper than
 	// a new connection.

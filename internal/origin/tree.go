@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -31,8 +32,9 @@ type treeEntry struct {
 	Size *int64 `json:"size"`
 	OID  string `json:"oid"`
 	LFS  *struct {
-		OID  string `json:"oid"`
-		Size *int64 `json:"size"`
+		OID    string `json:"oid"`
+		SHA256 string `json:"sha256"`
+		Size   *int64 `json:"size"`
 	} `json:"lfs"`
 }
 
@@ -117,13 +119,17 @@ func (l *fileList) finish(r request) ([]source.Entry, error) {
 func (t treeEntry) entry() (source.Entry, error) {
 	kind, digest, digits, size := source.GitBlob, t.OID, objectNameLength, t.Size
 	if t.LFS != nil {
-		kind, digest, digits, size = source.SHA256, t.LFS.OID, 2*len(manifest.Hash{}), t.LFS.Size
+		// Mirrors also spell the digest as a revision's siblings do, or as a pointer file does.
+		digest = strings.TrimPrefix(cmp.Or(t.LFS.OID, t.LFS.SHA256), "sha256:")
+		kind, digits, size = source.SHA256, 2*len(manifest.Hash{}), cmp.Or(t.LFS.Size, t.Size)
 	}
 	switch {
 	case t.Type != "file":
 		return source.Entry{}, errors.New("it is neither a file nor a folder")
 	case strings.HasPrefix(digest, "*"):
 		return source.Entry{}, errMasked
+	case digest == "":
+		return source.Entry{}, errors.New("it has no digest in oid or lfs.oid")
 	case !isHex(digest, digits):
 		return source.Entry{}, errors.New("its digest is malformed")
 	case size == nil || *size < 0 || *size > source.MaxSize:
