@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net"
 
 	"github.com/kettle-swarm/kettle/internal/config"
@@ -35,7 +36,7 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 				"endpoint", config.DefaultEndpoint)
 			return nil
 		}
-		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", "http://"+listener.Addr().String())
+		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", localURL(listener.Addr()))
 		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
 			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
 		}
@@ -49,4 +50,12 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 		server.Handle("GET "+page.Prefix, live)
 		return server.Serve(ctx)
 	}
+}
+
+// localURL returns how a client on this machine reaches a listener.
+func localURL(listener net.Addr) string {
+	if at, ok := listener.(*net.TCPAddr); ok && at.IP.IsUnspecified() {
+		return fmt.Sprintf("http://localhost:%d", at.Port)
+	}
+	return "http://" + listener.String()
 }

@@ -81,8 +81,12 @@ func checkSite(flag, name string) error {
 func (a *Addresses) bind(s Settings) (err error) {
 	// The listen address is also the node's name among its peers.
 	a.Listen, err = netip.ParseAddrPort(s.Listen)
-	if err != nil || a.Listen.Port() == 0 || a.Listen.Addr().IsUnspecified() {
+	if err != nil || a.Listen.Port() == 0 {
 		return fmt.Errorf("--listen needs the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400, not %q", s.Listen)
+	}
+	if a.Listen.Addr().IsUnspecified() {
+		return fmt.Errorf("--listen needs one of this machine's own addresses in place of %s, since other nodes "+
+			"know this one by it; `hostname -I` lists them", a.Listen.Addr())
 	}
 	if a.Endpoint, err = netip.ParseAddrPort(cmp.Or(s.Endpoint, DefaultEndpoint)); err != nil {
 		return fmt.Errorf("--endpoint needs an IP:PORT, such as %s, not %q", DefaultEndpoint, s.Endpoint)

@@ -92,7 +92,8 @@ type Summary struct {
 
 // Title is what a release is called.
 type Title struct {
-	// Name is the repository or URL, or the first path of what was added by hand.
+	// Name is the repository or URL, or for what was added by hand its first path
+	// and the number of the others.
 	Name string `json:"name"`
 	// Version is the commit, or else a hash that tells the release from its namesakes.
 	Version string `json:"version,omitempty"`

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -42,6 +43,8 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 		r.Name, r.Version, r.Revisions = cmp.Or(l.URL, l.Files[0].Path), id.String(), nil
 		if l.URL != "" {
 			r.Version = l.Files[0].Key.Digest.String()
+		} else if others := len(l.Files) - 1; others > 0 {
+			r.Name += fmt.Sprintf(" and %d more", others)
 		}
 	}
 	return r

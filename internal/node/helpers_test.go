@@ -39,7 +39,8 @@ const (
 	siteName = "a"
 	model    = "org/model"
 	mib      = 1 << 20
-	// patience only ends a test that hangs. No test measures speed with it.
+	// patience only ends a test that hangs. No test measures speed with it. It must
+	// not exceed the default DeadAfter, or a pull could pass by waiting a rogue out.
 	patience = time.Minute
 )
 

@@ -83,7 +83,11 @@ func (p *Pull) attempt(ctx context.Context, node control.Client) error {
 	if p.plan.Commit != "" {
 		target.Revision = p.plan.Commit
 	}
-	p.observer.Waiting("the node has not listed the files yet")
+	reason := "the node has not listed the files yet"
+	if target.URL != "" {
+		reason += "; if the server gives no strong ETag, that takes one node's download of the whole file"
+	}
+	p.observer.Waiting(reason)
 	remote, err := node.Resolve(ctx, target, p.request.Token, p.observer.Waiting)
 	if err != nil {
 		return err
