@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // format is the version of a record's encoding.
@@ -42,7 +43,7 @@ func decode(file []byte) (record, error) {
 // check reports whether a record is one that Recall can safely hand out.
 func (r record) check() error {
 	l := r.Listing
-	if err := manifest.CheckPaths(paths(l.Files)); err != nil {
+	if err := source.CheckPaths(l.Files); err != nil {
 		return err
 	}
 	for _, file := range l.Files {

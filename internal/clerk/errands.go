@@ -104,12 +104,7 @@ func (c *Clerk) list(ctx context.Context, order wire.Order, token string, job *m
 	if !order.Taken.IsZero() {
 		listing.Taken = order.Taken
 	}
-	filter := source.Filter{Include: order.Include, Exclude: order.Exclude}
-	for _, e := range listing.Files {
-		if filter.Match(e.Path) {
-			want = append(want, e)
-		}
-	}
+	want = source.Filter{Include: order.Include, Exclude: order.Exclude}.Choose(listing.Files)
 	if len(want) == 0 {
 		err = problem.New(problem.FileNotFound, "no file matches; check that this node's --hub has the same repository")
 	}

@@ -33,19 +33,17 @@ func (p *prefetcher) deploy(ctx context.Context, resolved control.Resolved) erro
 	if p.target.Repo != "" {
 		order.Commit = listing.Commit
 	}
-	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, 0
-	for _, e := range listing.Files {
-		if p.filter.Match(e.Path) {
-			terms.Size, files = terms.Size+e.Key.Size, files+1
-		}
+	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, p.filter.Choose(listing.Files)
+	for _, e := range files {
+		terms.Size += e.Key.Size
 	}
-	if files == 0 {
+	if len(files) == 0 {
 		return problem.New(problem.FileNotFound, "no file of %s matches --include and --exclude; patterns match whole paths", p.target)
 	}
 	if resolved.Remembered {
 		p.view.Note("The hub is not answering. Using commit " + listing.Commit + " from an earlier listing; there may be a newer one.")
 	}
-	p.view.Planned(order, files, terms.Size)
+	p.view.Planned(order, len(files), terms.Size)
 	limited, cancel, _ := limit(ctx, p.timeout)
 	defer cancel()
 	standing, err := p.campaign(limited, order, terms)

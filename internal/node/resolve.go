@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -67,11 +66,7 @@ func checkListing(target source.Target, l source.Listing) error {
 	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
 		return problem.New(problem.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
 	}
-	paths := make([]string, len(l.Files))
-	for i, e := range l.Files {
-		paths[i] = e.Path
-	}
-	if err := manifest.CheckPaths(paths); err != nil && len(paths) > 0 {
+	if err := source.CheckPaths(l.Files); err != nil && len(l.Files) > 0 {
 		return problem.New(problem.Invalid, "the listing is unsafe: %v", err)
 	}
 	return nil

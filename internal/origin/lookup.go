@@ -32,7 +32,7 @@ const (
 func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error) {
 	switch {
 	case target.Repo != "":
-		return c.lookupRepo(ctx, target.Repo, cmp.Or(target.Revision, "main"), token, known)
+		return c.lookupRepo(ctx, target.Repo, cmp.Or(target.Revision, source.DefaultRevision), token, known)
 	case target.URL != "":
 		return c.lookupURL(ctx, target, token)
 	}

@@ -101,14 +101,10 @@ func (l *fileList) add(page []treeEntry) error {
 // finish checks what can only be checked of the whole list.
 func (l *fileList) finish(r request) ([]source.Entry, error) {
 	slices.SortFunc(l.files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
-	paths := make([]string, len(l.files))
-	for i, file := range l.files {
-		paths[i] = file.Path
-	}
-	if len(paths) == 0 {
+	if len(l.files) == 0 {
 		return nil, r.fail(problem.FileNotFound, "the revision has no files; check that the upload has finished")
 	}
-	if err := manifest.CheckPaths(paths); err != nil {
+	if err := source.CheckPaths(l.files); err != nil {
 		return nil, r.hostile("%v", err)
 	}
 	return l.files, nil

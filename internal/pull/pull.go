@@ -142,13 +142,7 @@ func (p *Pull) adopt(resolved control.Resolved, data string) error {
 
 // choose returns the files that the filter selects.
 func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
-	var chosen []source.Entry
-	var paths []string
-	for _, e := range listing.Files {
-		if p.request.Filter.Match(e.Path) {
-			chosen, paths = append(chosen, e), append(paths, e.Path)
-		}
-	}
+	chosen := p.request.Filter.Choose(listing.Files)
 	if len(listing.Files) == 0 {
 		return nil, problem.New(problem.FileNotFound, "%s has no files", p.request.Target)
 	}
@@ -158,7 +152,7 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 			p.request.Target, listing.Files[len(listing.Files)/2].Path)
 	}
 	// The paths are about to be used with the caller's permissions.
-	if err := manifest.CheckPaths(paths); err != nil {
+	if err := source.CheckPaths(chosen); err != nil {
 		return nil, problem.New(problem.Invalid, "refusing the listing of %s: %v", p.request.Target, err)
 	}
 	return chosen, nil

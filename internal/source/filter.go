@@ -22,6 +22,16 @@ func (f Filter) Match(path string) bool {
 	return (len(f.Include) == 0 || slices.ContainsFunc(f.Include, matches)) && !slices.ContainsFunc(f.Exclude, matches)
 }
 
+// Choose returns the files whose paths match, in their order.
+func (f Filter) Choose(files []Entry) (chosen []Entry) {
+	for _, e := range files {
+		if f.Match(e.Path) {
+			chosen = append(chosen, e)
+		}
+	}
+	return chosen
+}
+
 // fnmatch is Python's fnmatchcase. Unlike in path.Match, wildcards match
 // slashes, a backslash is an ordinary character, and no pattern is malformed.
 func fnmatch(pattern, name []rune) bool {

@@ -61,3 +61,12 @@ func (l Listing) Locate(e Entry) Location {
 func (l Location) HasOrigin() bool {
 	return l.Repo != "" || (l.URL != "" && l.Key.Kind == URL)
 }
+
+// CheckPaths is manifest.CheckPaths for the paths of some files.
+func CheckPaths(files []Entry) error {
+	paths := make([]string, len(files))
+	for i, e := range files {
+		paths[i] = e.Path
+	}
+	return manifest.CheckPaths(paths)
+}
