@@ -71,6 +71,12 @@ func runNode(ctx context.Context, n *node.Node, socket *control.Socket, services
 // controlled is a node as the control socket sees it.
 type controlled struct{ *node.Node }
 
+// The socket finds these by assertion, so nothing else would notice their loss.
+var (
+	_ control.Manager    = controlled{}
+	_ control.Dispatcher = controlled{}
+)
+
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(control.Sealed, string) error,
 ) error {

@@ -152,7 +152,7 @@ func (p *prefetcher) withDaemon(ctx context.Context, use func(control.Client) er
 
 func (p *prefetcher) pin(ctx context.Context) (resolved control.Resolved, err error) {
 	err = p.withDaemon(ctx, func(daemon control.Client) error {
-		resolved, err = daemon.Pin(ctx, p.target, origin.Token(), p.view.Waiting)
+		resolved, err = daemon.ResolveOrder(ctx, p.target, origin.Token(), p.view.Waiting)
 		return err
 	})
 	return resolved, err

@@ -22,12 +22,7 @@ type Client struct {
 
 // Status asks a daemon to describe itself.
 func (c Client) Status(ctx context.Context) (status.Node, error) {
-	call, err := c.start(ctx, request{Status: true})
-	if err != nil {
-		return status.Node{}, err
-	}
-	defer call.hangUp()
-	r, _, err := call.next()
+	r, err := c.ask(ctx, request{Status: true})
 	if err == nil && r.Status == nil {
 		err = errUnexpected
 	}
@@ -131,6 +126,17 @@ func (c Client) start(ctx context.Context, first request) (*call, error) {
 	call := &call{conn, ctx, context.AfterFunc(ctx, func() { _ = conn.Close() })}
 	call.tell(first, nil)
 	return call, nil
+}
+
+// ask makes an exchange of one request and one reply.
+func (c Client) ask(ctx context.Context, question request) (reply, error) {
+	call, err := c.start(ctx, question)
+	if err != nil {
+		return reply{}, err
+	}
+	defer call.hangUp()
+	r, _, err := call.next()
+	return r, err
 }
 
 // tell leaves failures to next, since a node that hangs up usually says why.

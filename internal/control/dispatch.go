@@ -11,8 +11,8 @@ import (
 
 // Dispatcher is a node that can give orders to its fleet.
 type Dispatcher interface {
-	// Pin is Node.Resolve, falling back on the daemon's own token.
-	Pin(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
+	// ResolveOrder is Node.Resolve, falling back on the daemon's own token.
+	ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
 	// Order keeps an order standing until ctx ends, or sends its withdrawal.
 	Order(ctx context.Context, order wire.Order, heard func(home string, t wire.Turnout)) error
 }
@@ -23,9 +23,9 @@ type turnout struct {
 	wire.Turnout
 }
 
-// Pin resolves a target for an order. Only root and the daemon's user may.
-func (c Client) Pin(ctx context.Context, target source.Target, token string, waiting func(reason string)) (Resolved, error) {
-	call, err := c.start(ctx, request{Pin: &resolveRequest{target, token}})
+// ResolveOrder resolves a target for an order. Only root and the daemon's user may.
+func (c Client) ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string)) (Resolved, error) {
+	call, err := c.start(ctx, request{ResolveOrder: &resolveRequest{target, token}})
 	if err != nil {
 		return Resolved{}, err
 	}
@@ -63,7 +63,7 @@ func (c Client) Order(ctx context.Context, order wire.Order, heard func(home str
 	}
 }
 
-// dispatch answers Pin and Order. Both spend the daemon's token, and an order
+// dispatch answers ResolveOrder and Order. Both spend the daemon's token, and an order
 // fills the disks of a whole fleet.
 func (x *exchange) dispatch(ctx context.Context, r request) error {
 	node, ok := x.node.(Dispatcher)
@@ -76,11 +76,11 @@ func (x *exchange) dispatch(ctx context.Context, r request) error {
 	if r.Order != nil {
 		return node.Order(ctx, *r.Order, func(home string, t wire.Turnout) { x.tell(reply{Turnout: &turnout{home, t}}) })
 	}
-	target, err := source.ParseTarget(r.Pin.Target.String())
+	target, err := source.ParseTarget(r.ResolveOrder.Target.String())
 	if err != nil {
 		return err
 	}
-	listing, remembered, err := node.Pin(ctx, target, r.Pin.Token, func(reason string) { x.tell(reply{Waiting: reason}) })
+	listing, remembered, err := node.ResolveOrder(ctx, target, r.ResolveOrder.Token, func(reason string) { x.tell(reply{Waiting: reason}) })
 	if err != nil {
 		return err
 	}

@@ -16,12 +16,7 @@ type Manager interface {
 
 // Manage lists, removes, pins or verifies the node's files.
 func (c Client) Manage(ctx context.Context, r inventory.Request) (inventory.Report, error) {
-	call, err := c.start(ctx, request{Manage: &r})
-	if err != nil {
-		return inventory.Report{}, err
-	}
-	defer call.hangUp()
-	answer, _, err := call.next()
+	answer, err := c.ask(ctx, request{Manage: &r})
 	if err == nil && answer.Report == nil {
 		err = errUnexpected
 	}

@@ -14,7 +14,7 @@
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
 //	    then want         → progress and sealed, until every file is sealed
-//	pin                   → waiting…, listing
+//	resolve order         → waiting…, listing
 //	order                 → turnout…
 //
 // A problem may take the place of any reply, and ends the exchange.
@@ -38,16 +38,16 @@ const version = 1
 
 // request is a message from a command. One field besides Version is set.
 type request struct {
-	Version int                `json:"version"`
-	Status  bool               `json:"status,omitempty"`
-	Yield   bool               `json:"yield,omitempty"`
-	Resolve *resolveRequest    `json:"resolve,omitempty"`
-	Want    []int              `json:"want,omitempty"` // indexes into the listing
-	Add     *addRequest        `json:"add,omitempty"`
-	Manage  *inventory.Request `json:"manage,omitempty"`
-	File    *Addition          `json:"file,omitempty"` // comes with a descriptor
-	Pin     *resolveRequest    `json:"pin,omitempty"`
-	Order   *wire.Order        `json:"order,omitempty"`
+	Version      int                `json:"version"`
+	Status       bool               `json:"status,omitempty"`
+	Yield        bool               `json:"yield,omitempty"`
+	Resolve      *resolveRequest    `json:"resolve,omitempty"`
+	Want         []int              `json:"want,omitempty"` // indexes into the listing
+	Add          *addRequest        `json:"add,omitempty"`
+	Manage       *inventory.Request `json:"manage,omitempty"`
+	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
+	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
+	Order        *wire.Order        `json:"order,omitempty"`
 }
 
 type resolveRequest struct {

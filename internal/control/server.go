@@ -143,7 +143,7 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.add(ctx, *r.Add)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)
-	case r.Pin != nil, r.Order != nil:
+	case r.ResolveOrder != nil, r.Order != nil:
 		return x.dispatch(ctx, r.request)
 	case r.Status:
 		return x.status(ctx)

@@ -19,9 +19,9 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (
 // Usage says how full the store is.
 func (n *Node) Usage() (inventory.Usage, error) { return n.janitor.Usage() }
 
-// Pin is Resolve for an operator: without a token of the caller's, the daemon's own
+// ResolveOrder is Resolve for an operator: without a token of the caller's, the daemon's own
 // is used, as it will be on the other machines.
-func (n *Node) Pin(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (n *Node) ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	return n.Resolve(ctx, target, cmp.Or(token, origin.Token()), waiting)
 }
