@@ -17,9 +17,9 @@ const (
 	// window is the least time over which use is measured.
 	window = 80 * time.Millisecond
 	// Cores are added when more than busy of them are in use, and halved when less
-	// than slack of them have been for calm.
+	// than quiet of them have been for calm.
 	busy  = 0.5
-	slack = 0.15
+	quiet = 0.15
 	calm  = 2 * time.Second
 	// On an overloaded machine use stays low however much work waits. There, more
 	// than crowd runnable goroutines a core says the same.
@@ -31,7 +31,7 @@ type Governor struct {
 	most, now int
 	measured  time.Time
 	used      time.Duration
-	needed    time.Time // when the cores were last more than slack
+	needed    time.Time // when the cores were last more than quiet
 }
 
 // NewGovernor takes charge of the process's GOMAXPROCS.
@@ -70,7 +70,7 @@ func (g *Governor) fit(now time.Time, share float64, waiting int) int {
 	case share > busy || waiting > crowd*g.now:
 		g.needed = now
 		return min(4*g.now, g.most)
-	case share > slack:
+	case share > quiet:
 		g.needed = now
 	case now.Sub(g.needed) > calm:
 		g.needed = now

@@ -79,8 +79,9 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 // Hasten says that somebody waits for the first piece of a wanted file.
 func (m *Member) Hasten(key source.Key) { m.swarm.Hasten(key) }
 
-// summon opens a file that the node has, because another node needs it.
-func (m *Member) summon(key source.Key) {
+// Summon opens a file that the node has, or keeps it open a while longer, for
+// another node or for a verification.
+func (m *Member) Summon(key source.Key) {
 	if h := m.holdings[key]; h != nil && h.state != wire.Gone {
 		m.openFile(h, false)
 	}
@@ -171,6 +172,15 @@ func (m *Member) closeIdle() {
 		}
 		m.closeFile(h)
 	}
+}
+
+// Use says who is using a file: a caller on this machine, or the swarm.
+func (m *Member) Use(key source.Key) (wanted, traded bool) {
+	h := m.holdings[key]
+	if h == nil {
+		return false, false
+	}
+	return h.want.Any(), h.open && (h.sealing || m.swarm.Held(key) == nil || m.swarm.Shared(key))
 }
 
 // Release closes a file now, unless it is wanted, so that it can be removed from

@@ -109,7 +109,7 @@ type Member struct {
 func New(now time.Time, cfg Config, host Host) *Member {
 	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	m.swarm = swarm.New(swarm.Config{
-		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, Summon: m.summon, Returned: m.Returned,
+		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, Summon: m.Summon, Returned: m.Returned,
 	})
 	m.swarm.Wake(now, 0)
 	m.election = site.NewElection(now, cfg.Site, host, cfg.Roster)
@@ -244,7 +244,7 @@ func (m *Member) obey(msg wire.Message) {
 	case *wire.Introduce:
 		m.swarm.Meet(msg)
 	case *wire.Prove:
-		m.summon(msg.Key)
+		m.Summon(msg.Key)
 	case *wire.Notice:
 		m.notice(msg)
 	case *wire.Keep:
