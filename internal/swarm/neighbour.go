@@ -274,6 +274,7 @@ func (s *Swarm) drop(n *neighbour) {
 // watch holds a neighbour to its deadlines.
 func (s *Swarm) watch(n *neighbour) {
 	if progress := n.link.Progress(); progress != n.progress || len(n.requests) == 0 {
+		s.intake.bytes += progress - n.progress
 		n.progress, n.moved = progress, s.now
 	}
 	unused := len(n.views) == 0 && len(n.requests) == 0 && s.now.Sub(n.used) > linger

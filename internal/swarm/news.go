@@ -13,7 +13,6 @@ import (
 const (
 	newsShare    = 100
 	maxNewsPause = 100 * time.Millisecond
-	nearlyWhole  = 16 // pieces lacking
 )
 
 // spreadNews tells the neighbours of gained pieces if it is time to, and else
@@ -43,8 +42,14 @@ func (s *Swarm) spreadNews() (due time.Time) {
 	return time.Time{}
 }
 
+// nearlyWhole reports whether so few pieces are lacking that every delay counts.
+func (f *file) nearlyWhole() bool {
+	const lastPieces = 16
+	return f.held.Len()-f.held.Count() <= lastPieces
+}
+
 func (f *file) newsPause(now time.Time) time.Duration {
-	if f.held.Len()-f.held.Count() <= nearlyWhole {
+	if f.nearlyWhole() {
 		return 0
 	}
 	return now.Sub(f.began) / newsShare

@@ -100,6 +100,7 @@ func (s *Swarm) weighReleases() {
 
 func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 	if len(n.requests) == 0 {
+		s.intake.bytes += n.link.Progress() - n.progress
 		n.started, n.moved, n.progress = s.now, s.now, n.link.Progress()
 	}
 	s.requests++
@@ -216,6 +217,9 @@ func (s *Swarm) finish(n *neighbour, r *request, delivered bool) {
 func (s *Swarm) hedge(n *neighbour) {
 	for _, r := range n.requests {
 		usual := time.Duration(s.pace * float64(r.file.layout.PieceLength) * float64(time.Second))
+		if s.intake.ebbed() && r.file.nearlyWhole() {
+			usual = 0
+		}
 		late := s.pace > 0 && s.now.Sub(r.sent) > max(minOverdue, lateFactor*usual)
 		if !r.overdue && (s.stuck(n) || (late && !n.foreign)) && s.idleHolder(r) {
 			r.overdue = true

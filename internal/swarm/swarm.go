@@ -60,7 +60,8 @@ type Swarm struct {
 	requests uint32    // the last request ID
 	told     time.Time // when news last went out
 	// pace is how long requests usually take from asking to having, in seconds a byte.
-	pace float64
+	pace   float64
+	intake intake
 }
 
 // file is a file that the node has open, or is opening.
@@ -195,6 +196,7 @@ func (s *Swarm) Tick() {
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}
+	s.intake.measure(s.now, slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return len(n.requests) > 0 }))
 	for _, f := range s.order {
 		s.pursueRepair(f)
 	}
