@@ -38,6 +38,8 @@ type Member struct {
 	Rank uint64
 	// Neighbours is how many peers the member trades with.
 	Neighbours int
+	// Behind is set while its link is full with catching up.
+	Behind bool
 
 	present  bool
 	accused  []wire.Addr

@@ -138,7 +138,7 @@ func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 	first := c.roster.Reported(c.now, from)
 	c.absorb()
 	m := c.census.Member(from.Addr)
-	m.Rack, m.Neighbours = from.Rack, r.Neighbours
+	m.Rack, m.Neighbours, m.Behind = from.Rack, r.Neighbours, r.Behind
 	if first {
 		c.census.Clear(m)
 		c.desk.Forget(m.Addr)

@@ -67,10 +67,11 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 	for _, l := range p.leases {
 		load[l.to]++
 	}
-	// If most are benched, the fault is not theirs, and the few left must not get all.
+	unfit := func(m *census.Member) int { return flag(m.Behind || p.benched(m)) }
+	// If most are unfit, the fault is not theirs, and the few left must not get all.
 	benched := 0
 	for _, h := range candidates {
-		benched += flag(p.benched(h.Member))
+		benched += unfit(h.Member)
 	}
 	handicap := maxSlots
 	if len(candidates)-benched < min(benched, minSlots) {
@@ -84,8 +85,8 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 		}
 		m, record := h.Member, p.fetchers[h.Member]
 		cost := [...]int{
-			handicap*flag(p.benched(m)) + minSlots*flag(record == nil && len(load) >= p.origin.slots) + load[m],
-			flag(p.benched(m)),
+			handicap*unfit(m) + minSlots*flag(record == nil && len(load) >= p.origin.slots) + load[m],
+			unfit(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(record == nil),
 		}

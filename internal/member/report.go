@@ -41,7 +41,9 @@ func (m *Member) report() {
 	if m.election.Seeking() {
 		return
 	}
-	report := &wire.Report{Returns: r.returns, Neighbours: m.swarm.Neighbours(), Shunned: m.swarm.Shunned()}
+	report := &wire.Report{
+		Returns: r.returns, Neighbours: m.swarm.Neighbours(), Shunned: m.swarm.Shunned(), Behind: m.swarm.Behind(),
+	}
 	if r.first {
 		r.changed = nil
 		for _, key := range slices.SortedFunc(maps.Keys(m.holdings), source.Key.Compare) {

@@ -33,3 +33,14 @@ func (s *Swarm) Backlog() Backlog {
 	b.Suppliers = len(suppliers)
 	return b
 }
+
+// Behind reports whether the node needs over a second for what it could ask for
+// now. It would be slow to fetch, and slower to pass pieces on.
+func (s *Swarm) Behind() bool {
+	if s.intake.usual == 0 {
+		return false
+	}
+	b := s.Backlog()
+	// With a supplier or two, it is as likely that they are slow.
+	return b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.intake.usual
+}

@@ -76,6 +76,8 @@ type Report struct {
 	Returns    []Return `cbor:"3,keyasint,omitempty"`
 	Neighbours int      `cbor:"4,keyasint,omitzero"`
 	Shunned    []Addr   `cbor:"5,keyasint,omitempty"`
+	// Behind says that the member's link is full with catching up.
+	Behind bool `cbor:"6,keyasint,omitzero"`
 }
 
 // State is how far a member has come with a file.
