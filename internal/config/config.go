@@ -13,13 +13,14 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
 // Defaults that documentation and packaging refer to.
 const (
 	DefaultFile     = "/etc/kettle/kettle.toml"
-	DefaultHub      = "https://huggingface.co"
+	DefaultHub      = origin.DefaultHub
 	DefaultEndpoint = "127.0.0.1:7480"
 	// SystemData is the data folder wherever it exists.
 	SystemData = "/var/lib/kettle"

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
 )
 
 // markerName is the file by which a daemon tells later commands that the data
@@ -24,11 +26,7 @@ func (s Settings) MarkSite() error {
 	if err := os.WriteFile(s.marker(), nil, 0o644); err != nil {
 		return err
 	}
-	dir, err := os.Open(s.Data)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.OS{}.SyncDir(s.Data)
 }
 
 // InSite reports whether this machine belongs to a site, and how that is known.

@@ -36,7 +36,7 @@ func (l *Logbook) Begin(now time.Time, id uint64, listing source.Listing, want [
 		e = l.entries[i]
 		l.entries = slices.Delete(l.entries, i, i+1)
 	} else {
-		e = &Entry{Job: NewJob(now, id), outline: outline(id, listing), private: private(listing)}
+		e = &Entry{Job: NewJob(now, id), outline: outline(id, listing), private: listing.Secret()}
 	}
 	l.entries = slices.Insert(l.entries, 0, e)
 	if e.pulls++; e.pulls == 1 {
@@ -100,20 +100,18 @@ func (l *Logbook) Fill(now time.Time, card *wire.Card, m *wire.Muster) {
 	}
 }
 
-func private(listing source.Listing) bool { return listing.Private || listing.Signed() }
-
 func outline(id uint64, listing source.Listing) wire.Outline {
 	files := slices.SortedStableFunc(slices.Values(listing.Files), func(a, b source.Entry) int { return cmp.Compare(b.Key.Size, a.Key.Size) })
 	files = files[:min(len(files), wire.MaxOutlined)]
 	o := wire.Outline{ID: id}
-	if !private(listing) && len(files) > 0 {
+	if !listing.Secret() && len(files) > 0 {
 		// What has no repository goes by its largest file.
 		o.Name, o.Commit = Clip(cmp.Or(listing.Repo, files[0].Path)), Clip(listing.Commit)
 	}
 	slices.SortFunc(files, func(a, b source.Entry) int { return cmp.Compare(a.Path, b.Path) })
 	for _, e := range files {
 		f := wire.OutlinedFile{Key: e.Key}
-		if !private(listing) {
+		if !listing.Secret() {
 			f.Path = Clip(e.Path)
 		}
 		o.Files = append(o.Files, f)

@@ -109,7 +109,7 @@ func (p *pull) wish() {
 	for ; len(p.queue) > 0 && len(p.wishes) < maxWishes; p.queue = p.queue[1:] {
 		x := &wish{
 			location: p.listing.Locate(p.queue[0]), token: p.token, release: p.release,
-			private: p.listing.Private || p.listing.Signed(), granted: p.granted,
+			private: p.listing.Secret(), granted: p.granted,
 		}
 		x.location.Confined = p.question.Target.Confined
 		added, p.wishes = append(added, x), append(p.wishes, x)

@@ -38,12 +38,20 @@ type Display struct {
 
 // ForPeople returns a display of bars if w is a terminal, and otherwise of lines.
 func ForPeople(w io.Writer) *Display {
-	if f, ok := w.(*os.File); ok && os.Getenv("TERM") != "dumb" {
-		if width, height, err := term.GetSize(int(f.Fd())); err == nil && width > 0 {
-			return start(newBars(f, width, height))
-		}
+	if f, width, height := terminal(w); f != nil {
+		return start(newBars(f, width, height))
 	}
 	return start(&lines{w: w})
+}
+
+// terminal returns w and its size if it can be drawn on, and otherwise nil.
+func terminal(w io.Writer) (_ *os.File, width, height int) {
+	if f, ok := w.(*os.File); ok && os.Getenv("TERM") != "dumb" {
+		if width, height, err := term.GetSize(int(f.Fd())); err == nil && width > 0 {
+			return f, width, height
+		}
+	}
+	return nil, 0, 0
 }
 
 // ForPrograms returns a display that writes one JSON event a line.

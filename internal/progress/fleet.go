@@ -33,13 +33,8 @@ type Fleet struct {
 
 // FleetForPeople returns a view that draws a table if w is a terminal, and otherwise lines.
 func FleetForPeople(w io.Writer) *Fleet {
-	v := &Fleet{w: w}
-	if f, ok := w.(*os.File); ok && os.Getenv("TERM") != "dumb" {
-		if width, _, err := term.GetSize(int(f.Fd())); err == nil && width > 0 {
-			v.terminal = f
-		}
-	}
-	return v
+	f, _, _ := terminal(w)
+	return &Fleet{w: w, terminal: f}
 }
 
 // FleetForPrograms returns a view that writes one JSON event a line.

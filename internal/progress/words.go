@@ -3,6 +3,7 @@ package progress
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -53,14 +54,8 @@ func percent(held, size int64) int64 {
 }
 
 // list joins the parts that are not empty.
-func list(parts ...string) (text string) {
-	for _, part := range parts {
-		if text != "" && part != "" {
-			text += ", "
-		}
-		text += part
-	}
-	return text
+func list(parts ...string) string {
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ", ")
 }
 
 func commit(hash string) string {

@@ -52,6 +52,9 @@ type Location struct {
 // Signed reports whether the listing's URL has a query, which may be a secret.
 func (l Listing) Signed() bool { return strings.Contains(l.URL, "?") }
 
+// Secret reports whether the names in a listing must be kept from other users.
+func (l Listing) Secret() bool { return l.Private || l.Signed() }
+
 // Locate returns where the origin keeps one of the listing's files.
 func (l Listing) Locate(e Entry) Location {
 	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Entry: e, Delay: l.Delay}
