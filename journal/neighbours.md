@@ -42,3 +42,17 @@ that the download has taken and at least ten times a second, and at once for the
 | In batches | 5.8 | 6.5 | 8.7 |
 
 The columns differ more than the rows, which led to [few cores](few-cores.md).
+
+## Slow links
+
+With 8 of 30 nodes on links a third as fast as the origin's, the worst wait ranged from 1.06 to 1.25 times the floor.
+I looked for waste and found little. There were two causes, and both were tails.
+
+A slow node's last megabyte took up to 4.5 s. A request is late after four times the usual wait, and behind a slow link
+the usual wait is seconds. Now the last pieces are asked for again as soon as the node's intake falls to a third of its
+usual. And the fast nodes ended up to 1.4 s after the origin's last byte, because slow nodes stayed fetchers: they fetch
+an eighth of the link as well as anyone, and only pass it on slowly. A node now says when it is behind, and is passed
+over. Four runs then gave 1.06 to 1.08.
+
+My first rule for "behind" also fitted everyone who waited on one slow fetcher, which kept that fetcher in work. The
+simulation's cost test caught it. It now takes three suppliers to be behind.

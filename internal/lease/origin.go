@@ -7,7 +7,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/census"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -120,7 +119,8 @@ func (p *plan) offer(n *need) *offer {
 	if p.wholeOnly(n) {
 		return &offer{need: n, lease: wire.Lease{Key: n.Key, Count: n.Layout.Pieces()}}
 	}
-	if n.unranged {
+	// A file that has been begun tries for ranges again, one at a time.
+	if n.unranged || (n.origin.ignoresRange(p.now) && (n.paid.None() || p.leased(n.File, live).Any())) {
 		return nil
 	}
 	limit := p.runLength(p.origin, n)
@@ -170,8 +170,7 @@ func (p *plan) wanting(n *need) *bitset.BitSet {
 
 // wholeOnly reports whether the file has to come in one response, from its start.
 func (p *plan) wholeOnly(n *need) bool {
-	ignored := n.origin.failing() && n.origin.problem.Kind == problem.Unranged
-	if (!n.unranged && !ignored) || n.lacking.None() || p.leased(n.File, live).Any() {
+	if (!n.unranged && !n.origin.ignoresRange(p.now)) || n.lacking.None() || p.leased(n.File, live).Any() {
 		return false
 	}
 	if n.paid.None() || n.affords(n.Bytes(n.paid)) {
@@ -179,7 +178,7 @@ func (p *plan) wholeOnly(n *need) bool {
 	}
 	// No member, alive or silent, has the rest: it is this or nothing.
 	unheld := n.lacking.DifferenceCardinality(n.paid) > 0
-	return unheld && (n.unranged || p.now.Sub(n.origin.since) > unrangedWait)
+	return unheld && (n.unranged || (n.origin.failing() && p.now.Sub(n.origin.since) > unrangedWait))
 }
 
 // Fetching returns the pieces of a file that are on their way from the origin,

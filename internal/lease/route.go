@@ -155,6 +155,9 @@ type health struct {
 	problem  *problem.Error
 	// silent is set once all its leases were long overdue, which may be well before any fails.
 	silent bool
+	// unranged is when it was last seen to ignore Range persistently. A whole file
+	// that arrives says nothing against that.
+	unranged time.Time
 }
 
 func (t *Table) health(release uint64) *health {
@@ -180,7 +183,10 @@ func (t *Table) noteSilence(now time.Time) {
 func (h *health) record(now time.Time, l *lease, ret wire.Return) {
 	if ret.Problem == nil {
 		if ret.Bytes > 0 {
-			*h = health{until: h.until} // A pause that the origin asked for stands.
+			if l.Count < l.Key.Layout().Pieces() {
+				h.unranged = time.Time{}
+			}
+			*h = health{until: h.until, unranged: h.unranged} // A pause that the origin asked for stands.
 		}
 		return
 	}
@@ -188,6 +194,9 @@ func (h *health) record(now time.Time, l *lease, ret wire.Return) {
 		h.since = l.granted
 	}
 	h.failures, h.problem = h.failures+1, ret.Problem
+	if ret.Problem.Kind == problem.Unranged && h.failing() {
+		h.unranged = now
+	}
 	wait := ret.Problem.RetryAfter
 	if h.failing() && !now.Before(h.until) {
 		h.pause = min(max(2*h.pause, 100*time.Millisecond), maxBackoff)
@@ -199,6 +208,10 @@ func (h *health) record(now time.Time, l *lease, ret wire.Return) {
 }
 
 func (h *health) failing() bool { return h.failures >= failingAfter }
+
+// ignoresRange reports whether to ask for whole files. It lapses, since they are
+// slower and cost more to lose.
+func (h *health) ignoresRange(now time.Time) bool { return now.Sub(h.unranged) < unrangedWait }
 
 func (h *health) down(now time.Time) bool {
 	return h.silent || h.until.Sub(now) > 5*downAfter || (h.failing() && now.Sub(h.since) > downAfter)
