@@ -35,7 +35,7 @@ type Release struct {
 
 // NewRelease names a listing, given its identifier or zero.
 func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release {
-	r := Release{Title: Title{Name: l.Repo, Version: l.Commit, Revisions: revisions, Private: l.Private || l.Signed()}, ID: id, Paths: map[source.Key]string{}}
+	r := Release{Title: Title{Name: l.Repo, Version: l.Commit, Revisions: revisions, Private: l.Secret()}, ID: id, Paths: map[source.Key]string{}}
 	for _, e := range l.Files {
 		r.Paths[e.Key] = e.Path
 	}
