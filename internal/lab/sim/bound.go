@@ -47,55 +47,64 @@ func (b *bill) begin(piece int) {
 	}
 }
 
-// ignoredRange excuses a response that was dropped unread, and one copy for all such.
+// ignoredRange excuses a response that was dropped unread. Nobody can know that the
+// hub will ignore a range without asking for one.
 func (b *bill) ignoredRange(sent int64) {
-	b.sent, b.excused = b.sent+sent, b.excused+sent
-	if !b.unranged {
-		b.unranged, b.excused = true, b.excused+b.key.Size
-	}
+	b.sent, b.excused, b.unranged = b.sent+sent, b.excused+sent, true
 }
 
-// flippedBit excuses the search for the wrong piece, and its replacement.
-func (b *bill) flippedBit() { b.excused += b.key.Size + b.key.Layout().Length(0) }
-
-// interruptRepairs excuses a fresh search in each file that has a wrong piece, since
-// the bound does not hold up a repair whose auditor or guide may be lost. A download
-// without ranges may have to start again, too.
-func (w *world) interruptRepairs() {
-	for _, s := range w.sites {
-		for key, b := range s.bills {
-			if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.file(key).flawed() }) {
-				b.flippedBit()
-			}
-			if b.unranged {
-				b.excused += key.Size
-			}
+// unavoidable reports whether a fetch that is starting has to read pieces that the
+// site holds. An audit must, while no live node has the file right: every claim is
+// in doubt. So must a download without ranges, to reach a piece that no live node
+// has. Neither is excused while a healthy node is doing the same work.
+func (f *fetch) unavoidable() bool {
+	whole := f.Count == f.Key.Layout().Pieces()
+	if !f.Audit && !(whole && f.site.bill(f.Key).unranged) {
+		return false
+	}
+	held := bitset.New(uint(f.Count))
+	for _, m := range f.site.machines {
+		own := m.disk.file(f.Key)
+		if m.life.dead || own == nil {
+			continue
 		}
+		if own.right() || (m.process != nil && !m.struck && slices.ContainsFunc(m.process.fetches, f.repeats)) {
+			return false
+		}
+		held.InPlaceUnion(own.held)
 	}
+	return f.Audit || !held.All()
 }
 
-// forgetful reports whether a machine has come back knowing too little of its site
-// to miss it, while part of the site cannot come looking. It cannot tell that from
-// a first boot, so it may found a second site, which takes a copy of its own.
-func (m *machine) forgetful() bool {
-	hidden := len(m.world.network.cuts) > 0 || slices.ContainsFunc(m.site.machines, func(other *machine) bool {
-		return other != m && (other.process == nil || !other.process.running()) && len(other.disk.files) > 0
-	})
-	eligible := len(m.disk.roster) > 0 || slices.Contains(m.site.seeds, m.addr)
-	return hidden && eligible && len(m.disk.roster) < len(m.site.machines)
-}
+func (f *fetch) repeats(other *fetch) bool { return other != f && other.Key == f.Key && other.excused }
 
-// charge bills a site for bytes from the hub, under a lease that began at a time.
-func (s *place) charge(key source.Key, bytes int64, began time.Duration) {
-	b := s.bill(key)
+// charge bills the site for bytes of a piece that the hub has sent.
+func (f *fetch) charge(piece int, bytes int64) {
+	b := f.site.bill(f.Key)
 	b.sent += bytes
-	for _, r := range s.rifts {
-		if r.long && (r.healed == 0 || began < r.healed+silenceMargin) && r.excused[key] < key.Size {
-			r.excused[key] += bytes
+	if f.excused && b.entered.Test(uint(piece)) {
+		b.excused += bytes
+		return
+	}
+	for _, r := range f.site.rifts {
+		if r.long && (r.healed == 0 || f.began < r.healed+silenceMargin) && r.excused[f.Key] < f.Key.Size {
+			r.excused[f.Key] += bytes
 			b.excused += bytes
 			return
 		}
 	}
+}
+
+// amnesiac reports whether a machine is a seed that starts with nothing on its disk,
+// while no other seed can tell it of the site and some of the site cannot come
+// looking. It sees what it would see at a first boot, where it has to go ahead.
+func (m *machine) amnesiac() bool {
+	if !m.disk.wiped || len(m.disk.roster) > 0 || !slices.Contains(m.site.seeds, m.addr) {
+		return false
+	}
+	return len(m.world.network.cuts) > 0 || slices.ContainsFunc(m.site.machines, func(other *machine) bool {
+		return other != m && (other.process == nil || !other.process.running()) && len(other.disk.files) > 0
+	})
 }
 
 // lose notes that some copies of pieces no longer count.
@@ -112,29 +121,24 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 	}
 }
 
-// rift is a cut within a site. Once it has lasted long enough for one side to
-// give the other up, each side may fetch a copy. So it may if the dead come back
-// meanwhile, or a node restarts: one side has counted them out, and the other
-// may count them in.
+// rift is a cut within a site. Once the site has been divided for longer than the
+// silence, the nodes on one side are dead to the other, which may fetch a copy.
 type rift struct {
-	victims        []*machine
 	long           bool
 	opened, healed time.Duration
 	excused        map[source.Key]int64
 }
 
-func (s *place) openRift(victims []*machine) *rift {
-	r := &rift{victims: victims, opened: s.machines[0].world.now, excused: map[source.Key]int64{}}
+// openRift starts a rift. The silence runs on from any other that is still open.
+func (s *place) openRift(now time.Duration) *rift {
+	r := &rift{opened: now, excused: map[source.Key]int64{}}
+	for _, other := range s.rifts {
+		if other.healed == 0 {
+			r.opened = min(r.opened, other.opened)
+		}
+	}
 	s.rifts = append(s.rifts, r)
 	return r
-}
-
-// joinRifts notes that a machine starts. If the site was whole once and is cut now,
-// the machine may join a side that the other does not expect it on.
-func (s *place) joinRifts(m *machine) {
-	for _, r := range s.rifts {
-		r.long = r.long || (r.healed == 0 && r.opened > 0 && (m.refused || !m.booted))
-	}
 }
 
 // life is whether a machine is alive in the sense of promise 3.
@@ -153,9 +157,6 @@ func (w *world) reviewLives(s *place) {
 		if p != nil || (m.off && !l.exited) {
 			l.ran = w.now
 		}
-		if p != nil && p.running() && l.dead {
-			s.revenant = w.now
-		}
 		if p != nil && p.running() && l.cuts == 0 {
 			l.heard, l.dead = w.now, false
 		}
@@ -164,9 +165,7 @@ func (w *world) reviewLives(s *place) {
 		}
 	}
 	for _, r := range s.rifts {
-		r.long = r.long || (r.healed == 0 && slices.ContainsFunc(r.victims, func(m *machine) bool {
-			return w.now-m.life.heard > w.DeadAfter-silenceMargin
-		})) || (r.healed == 0 && s.revenant > 0 && w.now-s.revenant < silenceMargin)
+		r.long = r.long || (r.healed == 0 && w.now-r.opened > w.DeadAfter-silenceMargin)
 	}
 }
 

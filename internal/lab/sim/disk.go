@@ -22,6 +22,7 @@ const (
 type disk struct {
 	files    []*file
 	roster   []wire.Addr
+	wiped    bool
 	listings map[wire.Question]*source.Listing
 }
 
@@ -79,11 +80,6 @@ func (f *file) verify() bool {
 	return f.drop(func(_ int, c content) bool { return c.rotten }).None()
 }
 
-// flawed reports whether there is such a file, with a wrong claim in it.
-func (f *file) flawed() bool {
-	return f != nil && slices.ContainsFunc(f.contents, func(c content) bool { return c.flaw != 0 })
-}
-
 // right reports whether the file has the origin's digest.
 func (f *file) right() bool {
 	return f.held.All() && !slices.ContainsFunc(f.contents, func(c content) bool { return c.flaw != 0 || c.rotten })
@@ -107,6 +103,7 @@ func (m *machine) loseLastWrites() {
 func (m *machine) wipe() {
 	files := m.disk.files
 	m.disk = newDisk()
+	m.disk.wiped = true
 	for _, f := range files {
 		m.site.lose(f.key, f.held)
 	}

@@ -62,13 +62,11 @@ func (w *world) strike(s *place, f Fault) {
 	case FlipBit:
 		s.hub.faults[FlipBit]++
 	case Isolate:
-		w.interruptRepairs()
 		w.say("FAULT", "%s site %s", f.Kind, s.name)
 		w.mend(f, s.name, w.cut(func(from, to *machine) bool { return (from.site == s) != (to.site == s) }))
 	case Split, Mute, Deafen, Sever:
 		w.divide(s, f, w.aim(s, f))
 	default:
-		w.interruptRepairs()
 		for _, m := range w.aim(s, f) {
 			w.harm(m, f)
 		}
@@ -132,7 +130,6 @@ func (w *world) cut(loses func(from, to *machine) bool) (heal func()) {
 }
 
 func (w *world) divide(s *place, f Fault, victims []*machine) {
-	w.interruptRepairs()
 	var names []string
 	among := map[*machine]bool{}
 	for _, m := range victims {
@@ -159,7 +156,7 @@ func (w *world) divide(s *place, f Fault, victims []*machine) {
 			return among[from] != among[to]
 		}
 	})
-	rift := s.openRift(victims)
+	rift := s.openRift(w.now)
 	w.mend(f, whom, func() {
 		heal()
 		rift.healed = w.now
@@ -215,8 +212,5 @@ func (w *world) flaw(s *place, key source.Key) uint8 {
 	s.hub.faults[FlipBit]--
 	s.hub.flaws++
 	w.say("FAULT", "%s in %s for site %s", FlipBit, fileName(key), s.name)
-	for _, other := range w.sites { // The piece may be imported.
-		other.bill(key).flippedBit()
-	}
 	return s.hub.flaws
 }

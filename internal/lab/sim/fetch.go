@@ -24,12 +24,13 @@ type fetch struct {
 	sent, received, kept int64
 	abandoned            int64
 	streaming, returned  bool
+	excused              bool // it cannot help reading what the site holds
 }
 
 // Fetch implements member.Host.
 func (p *process) Fetch(lease wire.Lease) {
 	f := &fetch{process: p, Lease: lease, file: p.slots[lease.Key].file, began: p.world.now}
-	p.fetches = append(p.fetches, f)
+	p.fetches, f.excused = append(p.fetches, f), f.unavoidable()
 	if lease.Audit {
 		f.compare(0)
 		return

@@ -107,7 +107,7 @@ func (r *response) stream() {
 	}
 	sent, through := w.burst(r.left, &h.link, &r.down, &r.connection)
 	r.left, r.sent, r.moved = r.left-sent, r.sent+sent, through
-	r.site.charge(r.Key, sent, r.began)
+	r.charge(r.piece, sent)
 	w.at(through, r.arrive)
 }
 

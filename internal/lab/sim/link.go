@@ -75,7 +75,6 @@ func (l *link) connect(deadline, retry time.Duration) {
 	case !w.network.joins(l.owner.machine, l.peer):
 		again(retry, 2*retry)
 	case host == nil:
-		l.peer.refused = true
 		l.end(wire.Refused)
 	case !host.running() || !l.owner.running():
 		again(pollPause, retry)

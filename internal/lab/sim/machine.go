@@ -26,7 +26,6 @@ type place struct {
 	seeds    []wire.Addr
 	hub      hub
 	bills    map[source.Key]*bill
-	revenant time.Duration // when a machine that counted as dead last ran
 	rifts    []*rift
 	taken    int64 // the bytes of the distinct pieces that have entered the site
 }
@@ -62,9 +61,7 @@ type machine struct {
 	process *process // nil while none runs
 	off     bool     // it has no power
 	downs   int      // the faults that keep its process from starting
-	refused bool     // it has refused a connection, so some may have given it up
-	booted  bool
-	struck  bool // a fault has been aimed at it
+	struck  bool     // a fault has been aimed at it
 	life    life
 }
 
@@ -96,12 +93,11 @@ func (m *machine) boot() {
 	}
 	w := m.world
 	w.say(m.name, "boots")
-	if (m.refused || m.booted) && m.forgetful() {
-		m.site.openRift(nil).long = true
+	if m.amnesiac() {
+		m.site.rifts = append(m.site.rifts, &rift{long: true, opened: Forever, excused: map[source.Key]int64{}})
 	}
-	m.site.joinRifts(m)
 	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
-	m.process, m.off, m.booted = p, false, true
+	m.process, m.off = p, false
 	cfg := member.Config{
 		Site: site.Config{
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
