@@ -5,6 +5,7 @@ package census
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -40,6 +41,8 @@ type Member struct {
 	Neighbours int
 	// Behind is set while its link is full with catching up.
 	Behind bool
+	// Reported is when its last report came.
+	Reported time.Time
 
 	present  bool
 	accused  []wire.Addr

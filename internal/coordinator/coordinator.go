@@ -139,6 +139,7 @@ func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 	c.absorb()
 	m := c.census.Member(from.Addr)
 	m.Rack, m.Neighbours, m.Behind = from.Rack, r.Neighbours, r.Behind
+	m.Reported = c.now
 	if first {
 		c.census.Clear(m)
 		c.desk.Forget(m.Addr)
@@ -233,6 +234,7 @@ func (c *Coordinator) plan(now time.Time) {
 		situation.Officers = append(situation.Officers, successors[0].Addr)
 	}
 	situation.Blind = situation.Blocked == "" && c.blind()
+	situation.Awaiting = c.roster.Awaited() > 0
 	for _, f := range c.census.Wanted() {
 		c.prove(f)
 	}

@@ -102,6 +102,9 @@ func (c *Coordinator) inherit(m *wire.Standby) {
 // blind reports whether a member may be alive that holds who knows what. Only a
 // coordinator that is not blocked may ask.
 func (c *Coordinator) blind() bool {
+	if !c.roster.Abreast(c.now) {
+		return true
+	}
 	s := &c.standby
 	if latest, foreign := c.roster.Terms(); latest == foreign || s.bereft {
 		c.roster.OpenTerm()
@@ -112,11 +115,7 @@ func (c *Coordinator) blind() bool {
 		s.complete = true
 		c.table.Disinherit()
 	}
-	// A majority of the few who have not exited may have missed a term altogether.
-	// Half will do if there has been no time for one.
-	present, all := c.roster.Size()
-	inherited := s.knows != 0 && s.knows == foreign && (2*present > all || (2*present == all && !s.overdue(c.now)))
-	if s.complete || inherited || s.knows > foreign {
+	if s.complete || (s.knows != 0 && s.knows >= foreign) {
 		s.knows = latest
 	}
 	return s.knows != latest

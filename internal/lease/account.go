@@ -42,6 +42,7 @@ type account struct {
 	// inherited are the pieces that the last coordinator counted as paid.
 	inherited *bitset.BitSet
 	lone      []loneRun
+	trail     trail
 	// lingering are the pieces that only benched members have held since a time.
 	lingering      *bitset.BitSet
 	lingeringSince time.Time
@@ -121,10 +122,12 @@ func (t *Table) Changed() []wire.Account {
 
 // paid returns the pieces that a member who is not dead may hold.
 func (t *Table) paid(f *census.File) *bitset.BitSet {
-	paid := t.leased(f, fromOrigin)
+	a, paid := t.account(f.Key), t.leased(f, fromOrigin)
 	paid.InPlaceUnion(f.Tally().Paid)
-	if inherited := t.account(f.Key).inherited; inherited != nil {
-		paid.InPlaceUnion(inherited)
+	for _, pieces := range []*bitset.BitSet{a.inherited, a.trail.seen} {
+		if pieces != nil {
+			paid.InPlaceUnion(pieces)
+		}
 	}
 	return paid
 }

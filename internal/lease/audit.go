@@ -49,6 +49,11 @@ func (p *plan) audit(n *need) {
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
+	// An auditor that has fallen silent goes on, and may have the file right by now.
+	unheard := p.Awaiting || p.leased(n.File, func(l *lease) bool { return l.Audit && l.Site == "" }).Any()
+	if w.Site == "" && unheard {
+		return
+	}
 	hope := len(p.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
 	if w.Site == "" && hope && p.now.Sub(a.since) < auditWait {
 		return

@@ -30,6 +30,8 @@ type Situation struct {
 	Blocked string
 	// Blind is set while a member may be running whose holdings nobody knows.
 	Blind bool
+	// Awaiting is set while some member has yet to report to this coordinator.
+	Awaiting bool
 	// Officers are the coordinator and its successor.
 	Officers []wire.Addr
 }
@@ -97,6 +99,7 @@ func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 }
 
 func (p *plan) assess(f *census.File) *need {
+	p.trace(f)
 	n := &need{File: f, account: p.account(f.Key), tally: f.Tally(), paid: p.paid(f), limit: slack(f.Key.Size)}
 	want := p.backlog.sponsor(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {

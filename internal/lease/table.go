@@ -214,6 +214,7 @@ func (t *Table) writeOff(gone func(*lease) bool) {
 			lost.InPlaceDifference(f.Tally().Once)
 			lost.InPlaceDifference(t.leased(f, live))
 			t.account(l.Key).spent += f.Bytes(lost)
+			t.account(l.Key).trail.add(lost)
 		}
 	}
 }

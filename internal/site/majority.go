@@ -70,15 +70,10 @@ func (r *Roster) heardLately(now time.Time) bool {
 
 // review notes the loss and the return of the majority.
 func (r *Roster) review(now time.Time) {
-	majority := r.majority()
-	if !majority {
+	if r.incumbent = r.majority(); !r.incumbent {
 		r.outnumbered = now
+		r.lapse(now)
 	}
-	// If it returns because others have exited, nobody is left to tell of their term.
-	if majority && !r.incumbent && r.settled && 2*r.votes() <= len(r.line.order) {
-		r.HearTerm(now, r.term+1)
-	}
-	r.incumbent = majority
 }
 
 // enfranchise makes members of the guests, if there is a majority to do it.

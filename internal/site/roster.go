@@ -38,7 +38,8 @@ type Member struct {
 	presence Presence
 	heard    time.Time
 	exited   time.Time // when its machine first refused a connection; zero if it has not
-	enrolled bool      // it has had a session with this coordinator
+	enrolled bool      // it has reported since anyone else can have coordinated it
+	witness  bool      // it has run throughout the gap, and would know of a term in it
 	reported bool      // its present session has had a report
 
 	beaten time.Time
@@ -63,6 +64,7 @@ type Roster struct {
 	logStart int
 
 	term, foreignTerm uint64
+	gap               *gap // nil while no term can have been missed
 
 	began, holdUntil time.Time
 	outnumbered      time.Time // when it last lacked a majority
@@ -93,6 +95,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr,
 	for _, addr := range known {
 		r.admit(now, addr)
 	}
+	r.lapse(now)
 	if (!predecessor.IsValid() || len(known) == 0) && cfg.Self.IsValid() {
 		r.founding, r.firstBoot = true, len(known) == 0
 		// The real site may be wherever the other seeds are.
@@ -147,11 +150,12 @@ func (r *Roster) Changes() []Change {
 }
 
 // Awaited counts the members that have yet to tell this coordinator what they
-// hold. One whose process has exited counts, since it may be restarting.
+// hold. One whose process has exited counts, since it may be restarting. At a first
+// boot, so does a silent seed: it may have founded the site already.
 func (r *Roster) Awaited() int {
 	n := 0
 	for _, m := range r.members {
-		if !m.enrolled && !m.presumed {
+		if !m.enrolled && (!m.presumed || r.firstBoot) {
 			n++
 		}
 	}
@@ -193,6 +197,9 @@ func (r *Roster) admit(now time.Time, addr wire.Addr) *Member {
 	m := r.receive(now, addr)
 	if m.presumed = false; m.guest {
 		r.list(m)
+	}
+	if r.gap != nil {
+		r.gap.members = max(r.gap.members, len(r.line.order))
 	}
 	return m
 }
@@ -301,5 +308,6 @@ func (r *Roster) stalled(now time.Time, d time.Duration) {
 	// The site may have moved on. If so, its sessions are about to close.
 	if limit := silence(interval(r.present)); d > limit/2 {
 		r.holdUntil = now.Add(retryPause)
+		r.lapse(now)
 	}
 }

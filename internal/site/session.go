@@ -15,9 +15,6 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 		return
 	}
 	r.HearTerm(now, enrol.Term)
-	if enrol.Term == 0 && r.settled && !r.majority() {
-		r.HearTerm(now, r.term+1) // It has restarted, and forgotten whom it followed meanwhile.
-	}
 	cursor := -1
 	if enrol.Digest == r.line.digest {
 		cursor = r.logStart + len(r.log)
@@ -32,6 +29,8 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 	}
 	m := r.receive(now, enrol.Member)
 	r.hangUp(m)
+	r.review(now)
+	m.witness = m.witness && enrol.Term != 0
 	m.Link, m.Rack, m.cursor, m.presumed = link, enrol.Rack, cursor, false
 	m.heard, m.exited, m.beaten, m.reported = now, time.Time{}, time.Time{}, false
 	r.sessions[link] = m
@@ -82,6 +81,7 @@ func (r *Roster) sendBeat(m *Member) {
 func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if m := r.sessions[link]; m != nil {
 		r.hangUp(m)
+		r.review(now)
 		return
 	}
 	if !r.scout.finish(link) {
@@ -91,7 +91,7 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		if m := r.members[link.Peer()]; m != nil && m.presumed {
 			r.bury(now, m.Addr)
 		} else if m != nil && m.Link == nil && m.exited.IsZero() {
-			m.exited = now
+			m.exited, m.witness = now, false
 		}
 		r.settle(now)
 	}

@@ -4,7 +4,7 @@ import "time"
 
 // A term is a stretch of one coordinator's leasing under one set of successors.
 // Members remember the latest that they have heard of. Any two majorities share a
-// member, so a coordinator always learns if the origin was used behind its back.
+// member, so a coordinator learns if the origin was used behind its back; see gap.
 // Terms elect nobody: they only say whose knowledge is out of date.
 
 // Terms returns the latest term, and the latest that another coordinator opened.
@@ -30,4 +30,48 @@ func (r *Roster) HearTerm(now time.Time, term uint64) {
 	for _, m := range r.members {
 		m.enrolled, m.heard = false, now
 	}
+}
+
+// gap is a time in which another coordinator may have used the origin: before this
+// one took office, while it lacked a majority, or while it was frozen.
+//
+// That a majority is present afterwards proves nothing. A node that has restarted
+// has forgotten its term, and the other side may have counted it out; a newcomer
+// never knew one. Only witnesses count, against the roster as it was.
+type gap struct {
+	since   time.Time
+	members int
+}
+
+// briefGap is too short for the other half of a site to use a term and then exit.
+const briefGap = 3 * time.Second
+
+// lapse opens a gap, unless one is open.
+func (r *Roster) lapse(now time.Time) {
+	if r.gap != nil {
+		return
+	}
+	r.gap = &gap{since: now, members: len(r.line.order)}
+	for _, m := range r.members {
+		m.enrolled, m.witness = false, !m.guest && m.exited.IsZero()
+	}
+}
+
+// Abreast reports whether this coordinator can have missed no term, or has heard
+// from everyone who could have fetched in one. Only one that is not blocked may ask.
+func (r *Roster) Abreast(now time.Time) bool {
+	if r.gap == nil {
+		return true
+	}
+	witnesses := 0
+	for _, m := range r.members {
+		if m.witness && m.enrolled && m.Present() {
+			witnesses++
+		}
+	}
+	half := 2*witnesses == r.gap.members && now.Sub(r.gap.since) < briefGap
+	if 2*witnesses > r.gap.members || half || r.Awaited() == 0 {
+		r.gap = nil
+	}
+	return r.gap == nil
 }

@@ -95,15 +95,19 @@ func (f *fetch) charge(piece int, bytes int64) {
 	}
 }
 
-// amnesiac reports whether a machine is a seed that starts with nothing on its disk,
-// while no other seed can tell it of the site and some of the site cannot come
-// looking. It sees what it would see at a first boot, where it has to go ahead.
+// amnesiac reports whether a seed is starting a site that has a past, and cannot
+// know it: its disk is empty, every other seed refuses connections or knows no
+// more, and some holder cannot come looking. That is just what a first boot looks
+// like, so a system that waited here could never start.
 func (m *machine) amnesiac() bool {
-	if !m.disk.wiped || len(m.disk.roster) > 0 || !slices.Contains(m.site.seeds, m.addr) {
+	seeds := m.site.machines[:m.site.Seeds]
+	informed := func(seed *machine) bool { return seed.off || (seed.process != nil && seed.disk.roster != nil) }
+	if !slices.Contains(seeds, m) || m.disk.roster != nil || slices.ContainsFunc(seeds, func(s *machine) bool { return s != m && informed(s) }) {
 		return false
 	}
-	return len(m.world.network.cuts) > 0 || slices.ContainsFunc(m.site.machines, func(other *machine) bool {
-		return other != m && (other.process == nil || !other.process.running()) && len(other.disk.files) > 0
+	cut := slices.ContainsFunc(m.site.rifts, func(r *rift) bool { return r.healed == 0 && r.opened != Forever })
+	return slices.ContainsFunc(m.site.machines, func(other *machine) bool {
+		return other.disk.roster != nil && (cut || other.process == nil || !other.process.running())
 	})
 }
 
@@ -113,7 +117,7 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 	for piece := range pieces.EachSet() {
 		held := slices.ContainsFunc(s.machines, func(m *machine) bool {
 			f := m.disk.file(key)
-			return !m.life.dead && f != nil && f.held.Test(piece) && !f.contents[piece].rotten
+			return !m.life.dead && f != nil && f.held.Test(piece) && f.contents[piece].sound()
 		})
 		if !held {
 			lost.Set(piece)

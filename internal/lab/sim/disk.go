@@ -22,7 +22,6 @@ const (
 type disk struct {
 	files    []*file
 	roster   []wire.Addr
-	wiped    bool
 	listings map[wire.Question]*source.Listing
 }
 
@@ -45,6 +44,8 @@ type content struct {
 	rotten  bool
 	written time.Duration
 }
+
+func (c content) sound() bool { return c.flaw == 0 && !c.rotten }
 
 func (c content) hash() manifest.Hash { return manifest.Hash{c.flaw} }
 
@@ -82,7 +83,7 @@ func (f *file) verify() bool {
 
 // right reports whether the file has the origin's digest.
 func (f *file) right() bool {
-	return f.held.All() && !slices.ContainsFunc(f.contents, func(c content) bool { return c.flaw != 0 || c.rotten })
+	return f.held.All() && !slices.ContainsFunc(f.contents, func(c content) bool { return !c.sound() })
 }
 
 func (m *machine) store(f *file, piece int, c content) {
@@ -103,7 +104,6 @@ func (m *machine) loseLastWrites() {
 func (m *machine) wipe() {
 	files := m.disk.files
 	m.disk = newDisk()
-	m.disk.wiped = true
 	for _, f := range files {
 		m.site.lose(f.key, f.held)
 	}
@@ -223,7 +223,7 @@ func (p *process) SendLayer(to wire.Link, key source.Key) {
 // Adopt implements swarm.Host.
 func (p *process) Adopt(key source.Key, layer []manifest.Hash) {
 	p.operate(key, diskDelay, func(sl *slot) {
-		sl.file.drop(func(piece int, c content) bool { return c.hash() != layer[piece] })
+		p.site.lose(key, sl.file.drop(func(piece int, c content) bool { return c.hash() != layer[piece] }))
 		p.load(sl, false)
 	})
 }
