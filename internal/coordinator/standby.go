@@ -102,20 +102,24 @@ func (c *Coordinator) inherit(m *wire.Standby) {
 // blind reports whether a member may be alive that holds who knows what. Only a
 // coordinator that is not blocked may ask.
 func (c *Coordinator) blind() bool {
-	if !c.roster.Abreast(c.now) {
-		return true
-	}
 	s := &c.standby
 	if latest, foreign := c.roster.Terms(); latest == foreign || s.bereft {
 		c.roster.OpenTerm()
 		s.bereft = false
 	}
+	if !c.roster.Abreast(c.now) {
+		return true
+	}
 	latest, foreign := c.roster.Terms()
+	informed := s.knows != 0 && s.knows >= foreign
 	if s.complete = s.complete && s.knows > foreign; !s.complete && c.roster.Awaited() == 0 {
 		s.complete = true
 		c.table.Disinherit()
+		if !informed {
+			c.table.Forfeit()
+		}
 	}
-	if s.complete || (s.knows != 0 && s.knows >= foreign) {
+	if s.complete || informed {
 		s.knows = latest
 	}
 	return s.knows != latest

@@ -99,6 +99,18 @@ func (t *Table) Disinherit() {
 	}
 }
 
+// Forfeit says that the accounts are lost for good. The census shows what is held,
+// but not what that cost, so a file that is under way keeps only its blind slack.
+func (t *Table) Forfeit() {
+	for _, key := range t.Census.Keys() {
+		if tally := t.Census.File(key).Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
+			a := t.account(key)
+			a.spent = max(a.spent, slack(key.Size)-blindSlack(key.Size))
+			t.touched = append(t.touched, key)
+		}
+	}
+}
+
 // Changed returns the accounts that may have changed since the last call.
 func (t *Table) Changed() []wire.Account {
 	keys := append(t.Census.Changed(), t.touched...)

@@ -49,8 +49,8 @@ func (p *plan) audit(n *need) {
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
-	// An auditor that has fallen silent goes on, and may have the file right by now.
-	unheard := p.Awaiting || p.leased(n.File, func(l *lease) bool { return l.Audit && l.Site == "" }).Any()
+	// A fetcher or an auditor that has fallen silent goes on, and may have the file right by now.
+	unheard := p.Awaiting || p.leased(n.File, func(l *lease) bool { return !l.to.Usable() }).Any()
 	if w.Site == "" && unheard {
 		return
 	}

@@ -78,8 +78,6 @@ const (
 	busyTick = 100 * time.Millisecond
 	// stallSlack is how late a wake-up may be before the node counts as having stalled.
 	stallSlack = 100 * time.Millisecond
-	// rememberPause spaces the writes of a roster that keeps changing.
-	rememberPause = time.Second
 )
 
 // Member is one node. It must be used by one goroutine.
@@ -130,6 +128,9 @@ func (m *Member) Wake(now time.Time) {
 	}
 	m.now = now
 	m.swarm.Wake(now, stalled)
+	if stalled > 0 {
+		m.reconcile()
+	}
 }
 
 // Flush acts on the inputs since Wake, and returns when to wake again at the latest.
@@ -161,7 +162,7 @@ func (m *Member) tick() {
 	m.swarm.Tick()
 	m.vouchForOverdue()
 	m.closeIdle()
-	if digest := m.election.Digest(); digest != m.remembered && m.now.Sub(m.rememberedAt) >= rememberPause {
+	if digest := m.election.Digest(); digest != m.remembered && m.now.Sub(m.rememberedAt) >= m.election.Interval() {
 		m.remembered, m.rememberedAt = digest, m.now
 		m.host.Remember(m.election.Known())
 	}

@@ -22,6 +22,7 @@ type Election struct {
 	coordinator wire.Addr
 	beat        wire.Beat // the last one
 	heard       time.Time
+	beaten      time.Time     // like heard, but with no allowances
 	jitter      time.Duration // the worst that a beat has lately been late by
 	referral    wire.Addr     // whom the coordinator last named, itself or a rival that it yields to
 
@@ -149,6 +150,7 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 			e.jitter = max(late, e.jitter-e.jitter/16)
 		}
 		e.heard, e.term, e.coordinator = now, max(e.term, m.Term), cmp.Or(m.From, e.coordinator)
+		e.beaten = now
 		e.endSearch()
 	case *wire.Goodbye:
 		e.session.Close()
@@ -239,6 +241,10 @@ func (e *Election) Stalled(now time.Time, d time.Duration) {
 	}
 	if e.roster != nil {
 		e.roster.stalled(now, d)
+	} else if e.session != nil && d > e.cfg.DeadAfter/2 {
+		// It may have been given up, and the leases waiting in the session given to others.
+		e.session.Close()
+		e.Closed(now, e.session, wire.Broken)
 	}
 }
 
@@ -272,7 +278,7 @@ func (e *Election) advance(now time.Time) {
 		}
 		e.follow(now, link, found.standing)
 	case lead && e.eligible():
-		e.roster = newRoster(now, e.cfg, e.dialer, e.known.addrs(), e.coordinator)
+		e.roster = newRoster(now, cmp.Or(e.beaten, now), e.cfg, e.dialer, e.known.addrs(), e.coordinator)
 		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.standing())
 	}
 }

@@ -37,6 +37,7 @@ type Member struct {
 	presumed bool // it is only a seed's address, where there may never have been a node
 	presence Presence
 	heard    time.Time
+	listed   time.Time // when it became a novice
 	exited   time.Time // when its machine first refused a connection; zero if it has not
 	enrolled bool      // it has reported since anyone else can have coordinated it
 	witness  bool      // it has run throughout the gap, and would know of a term in it
@@ -55,6 +56,7 @@ type Roster struct {
 	line     line
 	members  map[wire.Addr]*Member
 	guests   []*Member // in members, and not in line
+	novices  []*Member // in line, though perhaps not in everyone's copy; oldest first
 	sessions map[wire.Link]*Member
 	present  int
 	changes  []Change
@@ -87,7 +89,8 @@ const (
 	maxMembers   = 1 << 16
 )
 
-func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr, predecessor wire.Addr) *Roster {
+// newRoster takes an office that has been vacant, for all this node knows, since a time.
+func newRoster(now, vacant time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr, predecessor wire.Addr) *Roster {
 	r := &Roster{
 		cfg: cfg, members: map[wire.Addr]*Member{}, sessions: map[wire.Link]*Member{},
 		began: now, predecessor: predecessor, scout: scout{dialer: dialer, tried: map[wire.Addr]time.Time{}},
@@ -95,7 +98,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr,
 	for _, addr := range known {
 		r.admit(now, addr)
 	}
-	r.lapse(now)
+	r.lapse(vacant)
 	if (!predecessor.IsValid() || len(known) == 0) && cfg.Self.IsValid() {
 		r.founding, r.firstBoot = true, len(known) == 0
 		// The real site may be wherever the other seeds are.
@@ -106,7 +109,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr,
 		}
 	}
 	r.receive(now, cfg.Self)
-	r.enfranchise()
+	r.enfranchise(now)
 	r.explore(now)
 	return r
 }
@@ -213,6 +216,7 @@ func (r *Roster) bury(now time.Time, addr wire.Addr) {
 	r.set(m, Dead)
 	delete(r.members, addr)
 	r.dropGuest(m)
+	r.novices = slices.DeleteFunc(r.novices, func(other *Member) bool { return other == m })
 	r.line.remove(addr)
 	r.record(addr)
 	r.scout.remember(addr)
@@ -271,7 +275,7 @@ func (r *Roster) tick(now time.Time) {
 // has had time to.
 func (r *Roster) settle(now time.Time) {
 	r.review(now)
-	r.enfranchise()
+	r.enfranchise(now)
 	if r.settled || now.Before(r.holdUntil) || !r.majority() || r.mayBeSought(now) {
 		return
 	}
@@ -304,10 +308,13 @@ func (r *Roster) stalled(now time.Time, d time.Duration) {
 	for _, m := range r.members {
 		m.heard = m.heard.Add(d)
 	}
+	for _, m := range r.novices {
+		m.listed = m.listed.Add(d)
+	}
 	r.scout.stalled(d)
 	// The site may have moved on. If so, its sessions are about to close.
 	if limit := silence(interval(r.present)); d > limit/2 {
 		r.holdUntil = now.Add(retryPause)
-		r.lapse(now)
+		r.lapse(now.Add(-d))
 	}
 }

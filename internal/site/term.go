@@ -27,8 +27,11 @@ func (r *Roster) HearTerm(now time.Time, term uint64) {
 		return
 	}
 	r.term, r.foreignTerm = term, term
-	for _, m := range r.members {
+	for m := range r.all {
 		m.enrolled, m.heard = false, now
+		if m.reported && !m.Present() {
+			r.hangUp(m) // A cut may be holding up reports from before the term.
+		}
 	}
 }
 
@@ -43,15 +46,12 @@ type gap struct {
 	members int
 }
 
-// briefGap is too short for the other half of a site to use a term and then exit.
-const briefGap = 3 * time.Second
-
 // lapse opens a gap, unless one is open.
-func (r *Roster) lapse(now time.Time) {
+func (r *Roster) lapse(since time.Time) {
 	if r.gap != nil {
 		return
 	}
-	r.gap = &gap{since: now, members: len(r.line.order)}
+	r.gap = &gap{since: since, members: len(r.line.order)}
 	for _, m := range r.members {
 		m.enrolled, m.witness = false, !m.guest && m.exited.IsZero()
 	}
@@ -69,8 +69,10 @@ func (r *Roster) Abreast(now time.Time) bool {
 			witnesses++
 		}
 	}
-	half := 2*witnesses == r.gap.members && now.Sub(r.gap.since) < briefGap
-	if 2*witnesses > r.gap.members || half || r.Awaited() == 0 {
+	// The other half needs a silence to go on alone, and a minority --split-wait.
+	age := now.Sub(r.gap.since)
+	half := 2*witnesses == r.gap.members && age < silence(interval(r.present))
+	if half || (2*witnesses > r.gap.members && age < r.cfg.SplitWait) || r.Awaited() == 0 {
 		r.gap = nil
 	}
 	return r.gap == nil

@@ -65,7 +65,7 @@ func (f *fetch) unavoidable() bool {
 	held := bitset.New(uint(f.Count))
 	for _, m := range f.site.machines {
 		own := m.disk.file(f.Key)
-		if m.life.dead || own == nil {
+		if own == nil || (m != f.machine && (m.life.dead || f.site.estranged())) {
 			continue
 		}
 		if own.right() || (m.process != nil && !m.struck && slices.ContainsFunc(m.process.fetches, f.repeats)) {
@@ -143,6 +143,11 @@ func (s *place) openRift(now time.Duration) *rift {
 	}
 	s.rifts = append(s.rifts, r)
 	return r
+}
+
+// estranged reports whether the sides of a cut are dead to each other.
+func (s *place) estranged() bool {
+	return slices.ContainsFunc(s.rifts, func(r *rift) bool { return r.long && r.healed == 0 })
 }
 
 // life is whether a machine is alive in the sense of promise 3.

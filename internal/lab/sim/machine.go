@@ -129,9 +129,9 @@ func (m *machine) stop(how Kind) {
 		return
 	}
 	if how == Leave && p.pauses == 0 {
+		m.die() // before it breaks off its fetches
 		p.member.Wake(m.world.date())
 		p.member.Leave()
-		m.die()
 	} else {
 		m.disk.distrust()
 	}
