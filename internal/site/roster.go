@@ -38,7 +38,8 @@ type Member struct {
 	presence Presence
 	heard    time.Time
 	listed   time.Time // when it became a novice
-	exited   time.Time // when its machine first refused a connection; zero if it has not
+	exited   time.Time // since when its machine has refused every connection, or zero
+	refused  time.Time // when it last did
 	enrolled bool      // it has reported since anyone else can have coordinated it
 	witness  bool      // it has run throughout the gap, and would know of a term in it
 	reported bool      // its present session has had a report
@@ -49,6 +50,12 @@ type Member struct {
 
 // Present reports whether the member can be reached.
 func (m *Member) Present() bool { return m.presence == Present }
+
+// stayedDown reports whether the member has been seen not to restart within the grace.
+// It may have come back behind a cut, so an early refusal is not enough.
+func (m *Member) stayedDown(now time.Time, grace time.Duration) bool {
+	return !m.exited.IsZero() && now.Sub(m.exited) > grace && m.refused.Sub(m.exited) >= grace-visitPause
+}
 
 // Roster is the coordinator's record of its site.
 type Roster struct {
@@ -258,7 +265,7 @@ func (r *Roster) tick(now time.Time) {
 		quiet := now.Sub(m.heard)
 		switch {
 		case quiet <= limit && m.exited.IsZero():
-		case m.Addr != r.cfg.Self && (quiet > wait || (!m.exited.IsZero() && now.Sub(m.exited) > r.cfg.RestartGrace)):
+		case m.Addr != r.cfg.Self && (quiet > wait || m.stayedDown(now, r.cfg.RestartGrace)):
 			dead = append(dead, m.Addr)
 		default:
 			r.set(m, Silent)

@@ -41,10 +41,14 @@ func (r *Roster) explore(now time.Time) {
 	s := &r.scout
 	s.visits = slices.DeleteFunc(s.visits, func(v visit) bool {
 		over := now.Sub(v.began) > visitTimeout
-		if over {
-			v.link.Close()
+		if !over {
+			return false
 		}
-		return over
+		v.link.Close()
+		if m := r.members[v.link.Peer()]; m != nil && m.refused.Before(v.began) {
+			m.exited = time.Time{} // Its machine has stopped refusing.
+		}
+		return true
 	})
 	if len(s.visits) == maxVisits {
 		return

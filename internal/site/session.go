@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -43,7 +44,9 @@ func (r *Roster) Sender(link wire.Link) *Member { return r.sessions[link] }
 // the report is the session's first, which replaces all that is known.
 func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 	first = !m.reported
-	m.heard, m.exited, m.reported, m.enrolled = now, time.Time{}, true, true
+	m.heard, m.exited, m.reported = now, time.Time{}, true
+	// What is read just after a freeze may have been sent as it began.
+	m.enrolled = m.enrolled || first || !now.Before(r.holdUntil)
 	r.set(m, Present)
 	if first {
 		r.settle(now)
@@ -90,8 +93,8 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if cause == wire.Refused {
 		if m := r.members[link.Peer()]; m != nil && m.presumed {
 			r.bury(now, m.Addr)
-		} else if m != nil && m.Link == nil && m.exited.IsZero() {
-			m.exited, m.witness = now, false
+		} else if m != nil && m.Link == nil {
+			m.exited, m.refused, m.witness = cmp.Or(m.exited, now), now, false
 		}
 		r.settle(now)
 	}

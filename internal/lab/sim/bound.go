@@ -20,7 +20,8 @@ const (
 )
 
 // bill is what the origin has sent a site of one file, and what promise 3 does
-// not hold against it. The excuses are those of docs/checker.md, but to the piece.
+// not hold against it. Each excuse says why the promise does not apply,
+// or why no system could keep it.
 type bill struct {
 	key           source.Key
 	sent, excused int64
@@ -39,12 +40,23 @@ func (s *place) bill(key source.Key) *bill {
 	return s.bills[key]
 }
 
-// begin notes that the hub is about to send a piece.
-func (b *bill) begin(piece int) {
-	if b.lost.Test(uint(piece)) {
+// beginPiece notes that the hub is about to send a piece. A lost one is excused,
+// unless a holder was back in good time before the lease.
+func (f *fetch) beginPiece(piece int) {
+	b, known := f.site.bill(f.Key), f.began-silenceMargin
+	if b.lost.Test(uint(piece)) && !slices.ContainsFunc(f.site.machines, func(m *machine) bool {
+		own := m.disk.file(f.Key)
+		return m.holds(f.Key, uint(piece)) && max(m.life.revived, own.contents[piece].written) < min(known, m.life.heard-silenceMargin)
+	}) {
 		b.lost.Clear(uint(piece))
-		b.excused += b.key.Layout().Length(piece)
+		b.excused += f.Key.Layout().Length(piece)
 	}
+}
+
+// holds reports whether a machine is alive and has a piece right.
+func (m *machine) holds(key source.Key, piece uint) bool {
+	f := m.disk.file(key)
+	return !m.life.dead && f != nil && f.held.Test(piece) && f.contents[piece].sound()
 }
 
 // ignoredRange excuses a response that was dropped unread. Nobody can know that the
@@ -105,9 +117,14 @@ func (m *machine) amnesiac() bool {
 	if !slices.Contains(seeds, m) || m.disk.roster != nil || slices.ContainsFunc(seeds, func(s *machine) bool { return s != m && informed(s) }) {
 		return false
 	}
-	cut := slices.ContainsFunc(m.site.rifts, func(r *rift) bool { return r.healed == 0 && r.opened != Forever })
-	return slices.ContainsFunc(m.site.machines, func(other *machine) bool {
-		return other.disk.roster != nil && (cut || other.process == nil || !other.process.running())
+	return m.site.hidden()
+}
+
+// hidden reports whether some member of the site may be out of a new node's sight.
+func (s *place) hidden() bool {
+	cut := slices.ContainsFunc(s.rifts, func(r *rift) bool { return r.healed == 0 && !r.amnesia })
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m.disk.roster != nil && (cut || (!m.life.dead && (m.process == nil || !m.process.running())))
 	})
 }
 
@@ -115,11 +132,7 @@ func (m *machine) amnesiac() bool {
 func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 	lost := s.bill(key).lost
 	for piece := range pieces.EachSet() {
-		held := slices.ContainsFunc(s.machines, func(m *machine) bool {
-			f := m.disk.file(key)
-			return !m.life.dead && f != nil && f.held.Test(piece) && f.contents[piece].sound()
-		})
-		if !held {
+		if !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.holds(key, piece) }) {
 			lost.Set(piece)
 		}
 	}
@@ -129,6 +142,7 @@ func (s *place) lose(key source.Key, pieces *bitset.BitSet) {
 // silence, the nodes on one side are dead to the other, which may fetch a copy.
 type rift struct {
 	long           bool
+	amnesia        bool // it is no cut, but a second site founded by an amnesiac seed
 	opened, healed time.Duration
 	excused        map[source.Key]int64
 }
@@ -137,7 +151,7 @@ type rift struct {
 func (s *place) openRift(now time.Duration) *rift {
 	r := &rift{opened: now, excused: map[source.Key]int64{}}
 	for _, other := range s.rifts {
-		if other.healed == 0 {
+		if other.healed == 0 && !other.amnesia {
 			r.opened = min(r.opened, other.opened)
 		}
 	}
@@ -155,7 +169,8 @@ type life struct {
 	cuts int // that it is on the far side of
 	// heard is when it last ran, unpaused and with no cut; ran is when it last had a process.
 	heard, ran time.Duration
-	exited     bool // its last process ended on a running machine
+	revived    time.Duration // when it last came back from the dead
+	exited     bool          // its last process ended on a running machine
 	dead       bool
 }
 
@@ -167,6 +182,9 @@ func (w *world) reviewLives(s *place) {
 			l.ran = w.now
 		}
 		if p != nil && p.running() && l.cuts == 0 {
+			if l.dead {
+				l.revived = w.now
+			}
 			l.heard, l.dead = w.now, false
 		}
 		if !l.dead && (w.now-l.heard > w.DeadAfter-silenceMargin || w.now-l.ran > w.RestartGrace-restartMargin) {
@@ -174,6 +192,9 @@ func (w *world) reviewLives(s *place) {
 		}
 	}
 	for _, r := range s.rifts {
+		if r.amnesia && r.healed == 0 && !s.hidden() {
+			r.healed = w.now
+		}
 		r.long = r.long || (r.healed == 0 && w.now-r.opened > w.DeadAfter-silenceMargin)
 	}
 }

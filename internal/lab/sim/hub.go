@@ -103,7 +103,7 @@ func (r *response) stream() {
 	}
 	if r.left == 0 {
 		r.left = r.Key.Layout().Length(r.piece)
-		r.site.bill(r.Key).begin(r.piece)
+		r.beginPiece(r.piece)
 	}
 	sent, through := w.burst(r.left, &h.link, &r.down, &r.connection)
 	r.left, r.sent, r.moved = r.left-sent, r.sent+sent, through

@@ -94,7 +94,8 @@ func (m *machine) boot() {
 	w := m.world
 	w.say(m.name, "boots")
 	if m.amnesiac() {
-		m.site.rifts = append(m.site.rifts, &rift{long: true, opened: Forever, excused: map[source.Key]int64{}})
+		r := m.site.openRift(w.now)
+		r.long, r.amnesia = true, true
 	}
 	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
 	m.process, m.off = p, false
