@@ -14,6 +14,7 @@ type Election struct {
 	cfg    Config
 	dialer wire.Dialer
 	known  line   // the roster, as last heard
+	buried graves // those lately dropped from it
 	term   uint64 // the latest heard of
 
 	// session is the link to the coordinator. It stays open during a search, so
@@ -145,6 +146,9 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		}
 		e.known.add(m.Joined[:min(len(m.Joined), max(0, maxMembers-len(e.known.order)))]...)
 		e.known.remove(m.Gone...)
+		for _, addr := range m.Gone {
+			e.buried.add(addr)
+		}
 		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings, Intake: m.Intake}
 		if late := now.Sub(e.heard) - e.Interval(); e.search == nil || late < 2*silence(e.Interval()) {
 			e.jitter = max(late, e.jitter-e.jitter/16)
@@ -279,6 +283,7 @@ func (e *Election) advance(now time.Time) {
 		e.follow(now, link, found.standing)
 	case lead && e.eligible():
 		e.roster = newRoster(now, cmp.Or(e.beaten, now), e.cfg, e.dialer, e.known.addrs(), e.coordinator)
+		e.roster.scout.buried = slices.Clone(e.buried)
 		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.standing())
 	}
 }

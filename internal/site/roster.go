@@ -226,7 +226,7 @@ func (r *Roster) bury(now time.Time, addr wire.Addr) {
 	r.novices = slices.DeleteFunc(r.novices, func(other *Member) bool { return other == m })
 	r.line.remove(addr)
 	r.record(addr)
-	r.scout.remember(addr)
+	delete(r.scout.tried, r.scout.buried.add(addr))
 	r.settle(now)
 }
 

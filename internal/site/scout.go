@@ -23,7 +23,7 @@ type scout struct {
 	dialer wire.Dialer
 	visits []visit
 	tried  map[wire.Addr]time.Time
-	buried []wire.Addr
+	buried graves
 
 	// rival is a coordinator that others say they follow, and have said so since.
 	rival      wire.Addr
@@ -139,15 +139,20 @@ func (s *scout) finish(link wire.Link) bool {
 	return len(s.visits) < n
 }
 
-func (s *scout) remember(addr wire.Addr) {
-	if slices.Contains(s.buried, addr) {
-		return
+// graves are the latest of the dead. Every member keeps them, so that a successor
+// goes on visiting: they may come back with a roster that names nobody still alive.
+type graves []wire.Addr
+
+// add returns the address that it displaces, if any.
+func (g *graves) add(addr wire.Addr) (forgotten wire.Addr) {
+	if slices.Contains(*g, addr) {
+		return forgotten
 	}
-	if len(s.buried) == maxBuried {
-		delete(s.tried, s.buried[0])
-		s.buried = s.buried[1:]
+	if len(*g) == maxBuried {
+		forgotten, *g = (*g)[0], (*g)[1:]
 	}
-	s.buried = append(s.buried, addr)
+	*g = append(*g, addr)
+	return forgotten
 }
 
 func (s *scout) stalled(d time.Duration) {

@@ -129,18 +129,18 @@ func (m *machine) stop(how Kind) {
 	if p == nil {
 		return
 	}
+	for _, f := range p.fetches {
+		f.excuseUnstored()
+	}
 	if how == Leave && p.pauses == 0 {
-		m.die() // before it breaks off its fetches
 		p.member.Wake(m.world.date())
 		p.member.Leave()
+		m.die()
 	} else {
 		m.disk.distrust()
 	}
 	m.life.exited = how != PowerOff
 	m.process, p.ended, p.unplugged = nil, true, how == PowerOff
-	for _, f := range p.fetches {
-		f.excuseUnstored()
-	}
 	for _, l := range slices.Clone(p.links) {
 		l.Close()
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/lab/sim"
 )
@@ -43,9 +44,8 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"an audit clung to a dead origin link":                  {926},
 		"a relayed member misnamed its coordinator for ever":    {1712},
 		"a restarted node vouched for stale accounts":           {6142, 19474},
-		"a silent seed was not awaited at a first boot":         {15927, 17524},
+		"a silent seed was not awaited at a first boot":         {15927, 17524, 215680},
 		"a file was audited though a silent node had it right":  {10660, 235587},
-		"a tiny file's holder went just after passing it on":    {215680},
 		"half a site took over after the other half had leased": {215114, 227104},
 		"a frozen coordinator believed what it read on waking":  {204550, 217199, 264170},
 		"reports held up by a cut passed for new ones":          {235742},
@@ -54,6 +54,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a seed restarted before it had saved the roster":       {217769},
 		"a node that restarted behind a cut was given up":       {253664},
 		"slack was spent twice when all the accounts were lost": {217031},
+		"a successor never called on the dead":                  {309073, 339176},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +62,22 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 				check(t, seed, sim.Run(sim.Draw(seed), nil))
 			}
 		})
+	}
+}
+
+// The receivers have not reported its first piece yet, and the file is too small to have slack.
+func TestATinyFileIsNotFetchedAgainWhenItsFirstHolderLeaves(t *testing.T) {
+	scenario := func(i int) sim.Scenario {
+		s := sim.Cold(uint64(i), 3, 3*sim.MiB/8, sim.MiB/4, sim.Fault{
+			Kind: sim.Leave, Aim: sim.Fetcher, Count: 1, Progress: 0.1, Delay: time.Duration(i) * 100 * time.Microsecond, For: sim.Forever,
+		})
+		s.Pulls[2].At -= 100 * time.Millisecond // so that the fetcher is not always the coordinator
+		return s
+	}
+	for i, r := range sim.RunAll(scaled(300), scenario) {
+		if r.Err != nil {
+			t.Errorf("%s%v", scenario(i), r.Err)
+		}
 	}
 }
 
