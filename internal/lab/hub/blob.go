@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha1"
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"math"
 )
 
 // A blob is a file's content: an AES-CTR key stream, which can be entered at
@@ -17,18 +19,19 @@ import (
 type blob struct {
 	block  cipher.Block
 	size   int64
+	period int64 // after which it repeats
 	sha256 string
 	gitOID string // set for plain files only
 }
 
 // newBlob generates a content once, to learn its digests.
-func newBlob(seed uint64, label string, size int64, plain bool) *blob {
+func newBlob(seed uint64, label string, size, period int64, plain bool) *blob {
 	key := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", seed, size, label))
 	block, err := aes.NewCipher(key[:16])
 	if err != nil {
 		panic(err) // the key's length is right
 	}
-	b := &blob{block: block, size: size}
+	b := &blob{block: block, size: size, period: cmp.Or(period, math.MaxInt64)}
 
 	whole, git := sha256.New(), gitHasher(size)
 	buf := make([]byte, min(size, maxChunk))
@@ -49,6 +52,15 @@ func newBlob(seed uint64, label string, size int64, plain bool) *blob {
 
 // fill writes the content at an offset into p.
 func (b *blob) fill(p []byte, offset int64) {
+	for offset %= b.period; len(p) > 0; offset = 0 {
+		n := min(int64(len(p)), b.period-offset)
+		b.generate(p[:n], offset)
+		p = p[n:]
+	}
+}
+
+// generate writes the key stream at an offset into p.
+func (b *blob) generate(p []byte, offset int64) {
 	var counter, skipped [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
 	stream := cipher.NewCTR(b.block, counter[:])

@@ -75,6 +75,8 @@ type File struct {
 	Content string
 	// Plain keeps the file in git itself, as for a config.json, rather than in LFS.
 	Plain bool
+	// Period, if set, makes the content repeat after that many bytes.
+	Period int64
 }
 
 // BareFile is a file on a plain HTTP server, with no listing and no digest.

@@ -123,7 +123,7 @@ func sum(data []byte) string {
 func shard(h *Hub) history.Entry { return h.Versions("acme/model", "")[0].Files[2] }
 
 func TestContentFollowsFromTheSeed(t *testing.T) {
-	a, again, other := newBlob(1, "x", 1000, false), newBlob(1, "x", 1000, false), newBlob(2, "x", 1000, false)
+	a, again, other := newBlob(1, "x", 1000, 0, false), newBlob(1, "x", 1000, 0, false), newBlob(2, "x", 1000, 0, false)
 	if a.sha256 != again.sha256 || a.sha256 == other.sha256 {
 		t.Error("content must depend on the seed, and on nothing random")
 	}

@@ -31,9 +31,10 @@ type library struct {
 
 // A recipe is all that decides a blob, beside the seed.
 type recipe struct {
-	label string
-	size  int64
-	plain bool
+	label  string
+	size   int64
+	period int64
+	plain  bool
 }
 
 type repo struct {
@@ -93,7 +94,7 @@ func newLibrary(cfg Config) (*library, error) {
 }
 
 func (f File) recipe(repo string) recipe {
-	return recipe{cmp.Or(f.Content, repo+"/"+f.Path), f.Size, f.Plain}
+	return recipe{cmp.Or(f.Content, repo+"/"+f.Path), f.Size, f.Period, f.Plain}
 }
 
 func (f BareFile) recipe() recipe { return recipe{label: cmp.Or(f.Content, f.Path), size: f.Size} }
@@ -109,7 +110,7 @@ func (l *library) hash(recipes []recipe) []*blob {
 		l.mu.RUnlock()
 		if blobs[i] == nil {
 			group.Go(func() error {
-				blobs[i] = newBlob(l.seed, r.label, r.size, r.plain)
+				blobs[i] = newBlob(l.seed, r.label, r.size, r.period, r.plain)
 				l.mu.Lock()
 				defer l.mu.Unlock()
 				l.hashed[r] = blobs[i]

@@ -102,7 +102,7 @@ func download(b *testing.B, url string) {
 }
 
 func BenchmarkGenerate(b *testing.B) {
-	content, chunk := newBlob(1, "x", 0, false), make([]byte, maxChunk)
+	content, chunk := newBlob(1, "x", 0, 0, false), make([]byte, maxChunk)
 	b.SetBytes(maxChunk)
 	for b.Loop() {
 		content.fill(chunk, 140<<30+1)

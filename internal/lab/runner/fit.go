@@ -22,7 +22,7 @@ const (
 var ErrTooLarge = errors.New("the scenario will not fit this machine")
 
 // openScratch checks that the plan fits, and makes the folder for its disks.
-func (r *run) openScratch(context.Context) (err error) {
+func (r *run) openScratch(ctx context.Context) (err error) {
 	if r.Dir == "" {
 		r.Dir = scratch.DefaultParent(r.plan.Footprint())
 	}
@@ -40,8 +40,11 @@ func (r *run) openScratch(context.Context) (err error) {
 	if !inMemory {
 		r.note("node data is in %s, not in memory, so the disk may be what limits this run", r.Dir)
 	}
-	r.scratch, err = scratch.New(r.Dir)
-	return err
+	if r.scratch, err = scratch.New(r.Dir); err != nil || r.plan.Dedupe == 0 {
+		return err
+	}
+	r.note("node data is on deduplicating storage, so this run shows correctness and memory, not speed")
+	return r.scratch.Deduplicate(ctx, int64(r.plan.Dedupe))
 }
 
 func fit(plan *scenario.Plan, room process.Room, free int64, inMemory bool) error {

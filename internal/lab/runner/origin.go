@@ -54,7 +54,10 @@ func (r *run) hubRepo(i int) hub.Repo {
 		repo.Access, repo.Tokens = hub.Private, []string{token}
 	}
 	for _, f := range r.plan.Files[i] {
-		repo.Files = append(repo.Files, hub.File{Path: f.Path, Size: f.Size, Plain: slices.Contains(textTypes, path.Ext(f.Path))})
+		repo.Files = append(repo.Files, hub.File{
+			Path: f.Path, Size: f.Size, Period: int64(r.plan.Repos[i].Period),
+			Plain: slices.Contains(textTypes, path.Ext(f.Path)),
+		})
 	}
 	return repo
 }

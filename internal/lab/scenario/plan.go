@@ -222,6 +222,9 @@ func (s *Scenario) Shaped() bool {
 // Footprint returns the bytes that the nodes will store, at one copy of each
 // file on each node that has it.
 func (p *Plan) Footprint() int64 {
+	if p.Dedupe > 0 {
+		return int64(p.Dedupe)
+	}
 	type stored struct {
 		node, repo int
 		path       string

@@ -26,6 +26,9 @@ type Scenario struct {
 	DeadAfter time.Duration `toml:"dead_after"`
 	// ServeFlags are added to every `kettle serve`.
 	ServeFlags []string `toml:"serve_flags"`
+	// Dedupe, if set, is the size of one volume that all disks share, and that
+	// stores equal blocks once.
+	Dedupe Bytes `toml:"dedupe"`
 
 	Links     Links   `toml:"links"`
 	Overrides []Link  `toml:"link"`
@@ -91,6 +94,8 @@ type Repo struct {
 	Size   Bytes   `toml:"size"`
 	Shards int     `toml:"shards"`
 	Skew   float64 `toml:"skew"`
+	// Period, if set, makes each file's content repeat after that many bytes.
+	Period Bytes `toml:"period"`
 	// Files are further files, by path.
 	Files map[string]Bytes `toml:"files"`
 	// Bare makes nodes ask for the repository's one file by a plain URL.

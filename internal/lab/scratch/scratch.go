@@ -28,6 +28,9 @@ type Dir struct {
 	Path    string
 	sweeper *exec.Cmd
 	leash   io.Closer
+	// disks is where disks go, and stop ends whatever looks after them there.
+	disks string
+	stop  func() error
 }
 
 // DefaultParent returns the machine's memory-backed folder if that has room for
@@ -60,6 +63,7 @@ func New(parent string) (*Dir, error) {
 		return nil, err
 	}
 	d := &Dir{Path: path, sweeper: exec.Command("sh", "-c", sweep, "kettle-lab-sweeper", path)}
+	d.disks, d.stop = path, func() error { return nil }
 	d.sweeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if d.leash, err = d.sweeper.StdinPipe(); err == nil {
 		err = d.sweeper.Start()
@@ -72,7 +76,7 @@ func New(parent string) (*Dir, error) {
 
 // Close removes the folder and all that is mounted in it.
 func (d *Dir) Close() error {
-	if err := errors.Join(d.leash.Close(), d.sweeper.Wait()); err != nil {
+	if err := errors.Join(d.stop(), d.leash.Close(), d.sweeper.Wait()); err != nil {
 		return fmt.Errorf("remove %s: %w", d.Path, err)
 	}
 	return nil
@@ -104,8 +108,12 @@ func (d *Dir) WriteRate() (int64, error) {
 // Disk creates one node's disk. With own set it is a filesystem of its own,
 // which can be filled; that needs root.
 func (d *Dir) Disk(name string, own bool) (Disk, error) {
+	if !own {
+		disk := Disk(filepath.Join(d.disks, name))
+		return disk, os.Mkdir(string(disk), 0o755)
+	}
 	disk := Disk(filepath.Join(d.Path, name))
-	if err := os.Mkdir(string(disk), 0o755); err != nil || !own {
+	if err := os.Mkdir(string(disk), 0o755); err != nil {
 		return disk, err
 	}
 	if err := os.WriteFile(string(disk)+".mount", nil, 0o644); err != nil {
