@@ -23,7 +23,7 @@ import (
 const (
 	// BlockSize is the unit of sharing.
 	BlockSize = 1 << 20
-	workers   = 12
+	workers   = 32
 	rest      = 250 * time.Millisecond
 	// urgency is how much less nice than the writers the workers are. The disk
 	// fills if they fall behind.

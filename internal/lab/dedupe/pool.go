@@ -33,10 +33,13 @@ func (p *pool) close() { _ = p.file.Close() } // nothing reads it again
 
 // share makes a block of a file use the pool's copy, and reports whether it does.
 func (p *pool) share(file *os.File, offset int64) (bool, error) {
-	var guess fingerprint
-	_, errFirst := file.ReadAt(guess[0][:], offset)
-	_, errLast := file.ReadAt(guess[1][:], offset+BlockSize-int64(len(guess[1])))
-	if err := errors.Join(errFirst, errLast); err != nil {
+	// The kernel would do this too, but with both files locked.
+	const flush = unix.SYNC_FILE_RANGE_WRITE_AND_WAIT
+	if err := unix.SyncFileRange(int(file.Fd()), offset, BlockSize, flush); err != nil {
+		return false, err
+	}
+	guess, err := load(file, offset)
+	if err != nil {
 		return false, err
 	}
 	p.mu.Lock()
@@ -44,6 +47,9 @@ func (p *pool) share(file *os.File, offset int64) (bool, error) {
 	kept, known := p.offsets[guess]
 	if !known {
 		return p.adopt(guess, file, offset)
+	}
+	if _, err := load(p.file, kept); err != nil {
+		return false, err
 	}
 	request := unix.FileDedupeRange{
 		Src_offset: uint64(kept), Src_length: BlockSize,
@@ -76,4 +82,13 @@ func (p *pool) adopt(guess fingerprint, file *os.File, offset int64) (bool, erro
 	p.offsets[guess] = p.end
 	p.end += BlockSize
 	return true, nil
+}
+
+// load brings a block into memory, which the kernel's comparison would do a page
+// at a time, and returns its fingerprint.
+func load(file *os.File, offset int64) (guess fingerprint, err error) {
+	errAdvice := unix.Fadvise(int(file.Fd()), offset, BlockSize, unix.FADV_WILLNEED)
+	_, errFirst := file.ReadAt(guess[0][:], offset)
+	_, errLast := file.ReadAt(guess[1][:], offset+BlockSize-int64(len(guess[1])))
+	return guess, errors.Join(errAdvice, errFirst, errLast)
 }

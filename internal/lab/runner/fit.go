@@ -44,7 +44,11 @@ func (r *run) openScratch(ctx context.Context) (err error) {
 		return err
 	}
 	r.note("node data is on deduplicating storage, so this run shows correctness and memory, not speed")
-	return r.scratch.Deduplicate(ctx, int64(r.plan.Dedupe))
+	var largest scenario.Bytes
+	for _, repo := range r.plan.Repos {
+		largest = max(largest, repo.Size)
+	}
+	return r.scratch.Deduplicate(ctx, int64(r.plan.Dedupe), int64(largest))
 }
 
 func fit(plan *scenario.Plan, room process.Room, free int64, inMemory bool) error {

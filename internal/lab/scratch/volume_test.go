@@ -16,7 +16,7 @@ func TestVolumeHoldsMoreThanItsSize(t *testing.T) {
 	dir, err := New(t.TempDir())
 	must(t, err)
 	defer func() { must(t, dir.Close()) }()
-	if err = dir.Deduplicate(t.Context(), size); err != nil && os.Getenv("CI") != "true" {
+	if err = dir.Deduplicate(t.Context(), size, 0); err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
 	}
 	must(t, err)
