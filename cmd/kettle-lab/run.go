@@ -139,6 +139,11 @@ func conclude(h *history.History, clientName, out string, say func(string), stdo
 	if err := r.WriteTable(stdout); err != nil {
 		return err
 	}
+	return judge(r, clientName)
+}
+
+// judge holds Kettle to every promise, and another client only to right files.
+func judge(r *report.Report, clientName string) error {
 	for _, rule := range r.Checks.Broken() {
 		if clientName == "kettle" || rule == checker.Identical || rule == checker.Finishes {
 			return errBroken

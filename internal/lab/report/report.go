@@ -116,6 +116,24 @@ func (r *Report) Headline() Waits {
 	return r.Healthy
 }
 
+// Tail returns the seconds from the hub's last byte until the last pull of
+// [Report.Headline] succeeded. That bounds the time to spread the last piece,
+// finish hashing and deliver. It is zero if the hub sent nothing.
+func (r *Report) Tail() float64 {
+	var sent, done time.Duration
+	for _, response := range r.x.Hub.Responses {
+		if response.File != "" && response.End >= r.x.First {
+			sent = max(sent, response.End)
+		}
+	}
+	for i := range r.x.Pulls {
+		if p := &r.x.Pulls[i]; sent > 0 && p.Complete() && r.headlines(p) {
+			done = max(done, p.End)
+		}
+	}
+	return max(0, done-sent).Seconds()
+}
+
 // headlines reports whether a pull is among those of [Report.Headline].
 func (r *Report) headlines(p *history.Pull) bool { return r.Healthy.Pulls == 0 || r.x.Healthy(p) }
 
