@@ -22,7 +22,7 @@ import (
 
 const (
 	// BlockSize is the unit of sharing.
-	BlockSize = 1 << 20
+	BlockSize = 4 << 20
 	workers   = 32
 	rest      = 250 * time.Millisecond
 	// urgency is how much less nice than the writers the workers are. The disk

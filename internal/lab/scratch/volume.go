@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kettle-swarm/kettle/internal/lab/dedupe"
 )
 
@@ -48,4 +50,11 @@ func (d *Dir) Deduplicate(ctx context.Context, size, largest int64) error {
 	go func() { ended <- dedupe.Run(ctx, d.disks, volume) }()
 	d.stop = func() error { cancel(); return <-ended }
 	return nil
+}
+
+// Used returns the bytes in use where the disks are.
+func (d *Dir) Used() (int64, error) {
+	var fs unix.Statfs_t
+	err := unix.Statfs(d.disks, &fs)
+	return int64(fs.Blocks-fs.Bfree) * fs.Bsize, err
 }

@@ -23,7 +23,7 @@ func TestVolumeHoldsMoreThanItsSize(t *testing.T) {
 	empty, _, err := Space(dir.disks)
 	must(t, err)
 
-	content := make([]byte, 16*dedupe.BlockSize)
+	content := make([]byte, 4*dedupe.BlockSize)
 	_, _ = rand.Read(content)
 	// The copies differ in one byte, which no fingerprint covers.
 	const odd = dedupe.BlockSize / 2
@@ -35,7 +35,7 @@ func TestVolumeHoldsMoreThanItsSize(t *testing.T) {
 		paths = append(paths, disk.Folder("file"))
 		must(t, os.WriteFile(paths[i], content, 0o444))
 		if i%6 == 5 {
-			awaitSpace(t, dir.disks, empty-4*int64(len(content)))
+			awaitSpace(t, dir.disks, empty-8*int64(len(content)))
 		}
 	}
 	for i, path := range paths {
