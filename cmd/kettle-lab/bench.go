@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,12 +18,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/lab/scenario"
 )
 
-const suiteFile = "benchmarks/suite.toml"
-
 func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Run the benchmarks, and show their results; use it in the repository's root"}
-	cmd.AddCommand(newBenchRunCommand())
+	cmd.AddCommand(newBenchRunCommand(), &cobra.Command{
+		Use:   "publish",
+		Short: "Redraw the tables and charts of docs/benchmarks.md from the data in benchmarks/",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return publish() },
+	})
 	return cmd
+}
+
+func publish() error {
+	files, err := bench.Publish(".")
+	if err != nil {
+		return err
+	}
+	for path, text := range files {
+		err = errors.Join(err, os.WriteFile(path, []byte(text), 0o644))
+	}
+	return err
 }
 
 type benchOptions struct {
@@ -39,7 +54,7 @@ func newBenchRunCommand() *cobra.Command {
 	var o benchOptions
 	cmd := &cobra.Command{
 		Use:   "run [ROW|GROUP]...",
-		Short: "Run rows of " + suiteFile + ", and print a line of data for each run",
+		Short: "Run rows of " + bench.SuiteFile + ", and print a line of data for each run",
 		Long: `Run gives each row to each subject in turn, and then repeats that. A run that
 fails is a result like any other, and gets its line too.`,
 		Example: "  kettle-lab bench run cold-60 --kettle new=bin/kettle --baseline old=/tmp/kettle --others libtorrent",
@@ -60,7 +75,7 @@ fails is a result like any other, and gets its line too.`,
 }
 
 func (o benchOptions) run(ctx context.Context, names []string, stdout, stderr io.Writer) error {
-	suite, err := bench.LoadSuite(suiteFile)
+	suite, err := bench.LoadSuite(bench.SuiteFile)
 	if err != nil {
 		return err
 	}
