@@ -81,12 +81,12 @@ func (r *run) show(ctx context.Context) {
 	}
 }
 
-// brake freezes every machine for moments while deduplicating storage is a quarter
+// brake freezes every machine for moments while deduplicating storage is half
 // full, so that sharing catches up with writing.
 func (r *run) brake(ctx context.Context) {
 	const running, frozen = 20 * time.Millisecond, time.Second
 	for r.plan.Dedupe > 0 && sleep(ctx, running) {
-		if used, err := r.scratch.Used(); err != nil || used < int64(r.plan.Dedupe)/4 {
+		if used, err := r.scratch.Used(); err != nil || used < int64(r.plan.Dedupe)/2 {
 			continue
 		}
 		_ = r.each(func(m *machine.Machine) error { m.Pause(); return nil })
