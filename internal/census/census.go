@@ -63,6 +63,8 @@ type Holding struct {
 	State  wire.State
 	Want   wire.Want
 	ID     manifest.Hash
+	// Audited is as in wire.Holding.
+	Audited int
 
 	file       *File
 	held       *bitset.BitSet // in state Partial
@@ -167,6 +169,7 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 	f := h.file
 	h.countWish(-1)
 	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
+	h.Audited = report.Audited
 	if h.Wants() && m.wishes == maxWishes {
 		h.Want = wire.Want{} // It is heard when the member next pleads.
 	}

@@ -28,14 +28,20 @@ const (
 func (f *Fetcher) audit(ctx context.Context, job Job) error {
 	pieces := job.Key.Layout().Pieces()
 	batch := min(max(pieces/batchShare, 1), maxBatch)
-	for range maxPasses {
+	for pass := range maxPasses {
 		differed := false
-		for first := 0; first < pieces; first += batch {
-			replaced, err := f.auditBatch(ctx, job, first, min(batch, pieces-first))
+		for done := 0; done < pieces; {
+			first := (job.First + done) % pieces
+			count := min(batch, pieces-first, pieces-done)
+			done += count
+			replaced, err := f.auditBatch(ctx, job, first, count)
 			if err != nil {
 				return err
 			}
 			if !replaced {
+				if pass == 0 && !differed && first >= job.First {
+					job.Audited(first + count)
+				}
 				continue
 			}
 			differed = true

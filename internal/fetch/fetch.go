@@ -29,6 +29,8 @@ type Job struct {
 	File     *store.File
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
+	// Audited is called as an audit finds no difference before a piece.
+	Audited func(before int)
 }
 
 // Fetcher works a node's leases. It is safe for concurrent use.

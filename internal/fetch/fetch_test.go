@@ -123,7 +123,9 @@ func (r *rig) Open(ctx context.Context, _ source.Location, _ string, offset, len
 
 func (r *rig) run(ctx context.Context, l wire.Lease, mishaps ...mishap) wire.Return {
 	l.Key, r.mishaps, r.offsets, r.fetched = r.key, mishaps, nil, nil
-	return r.fetcher.Run(ctx, fetch.Job{Lease: l, File: r.file, Fetched: func(p int) { r.fetched = append(r.fetched, p) }})
+	return r.fetcher.Run(ctx, fetch.Job{
+		Lease: l, File: r.file, Fetched: func(p int) { r.fetched = append(r.fetched, p) }, Audited: func(int) {},
+	})
 }
 
 func (r *rig) wantSealed() {

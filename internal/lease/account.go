@@ -15,6 +15,9 @@ import (
 // 0.3, because the origin also counts bytes that nobody sees arrive.
 func slack(size int64) int64 { return size / 4 }
 
+// bound is the most that is promised.
+func bound(size int64) int64 { return size / 10 * 3 }
+
 // blindSlack is what a blind coordinator may add to the charges that it knows of.
 // Its predecessor may have spent all of the slack, so this has to fit on top.
 func blindSlack(size int64) int64 { return size / 25 }

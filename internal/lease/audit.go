@@ -20,6 +20,7 @@ const askAgain = 30 * time.Second
 type audit struct {
 	since   time.Time // zero while nobody doubts the file
 	retryAt time.Time
+	next    int                  // where an audit should start, so that a lost one is not repeated
 	asked   map[string]time.Time // when each other site last failed to help
 }
 
@@ -42,7 +43,10 @@ func (p *plan) audit(n *need) {
 	if a.since.IsZero() {
 		a.since, a.asked = p.now, map[string]time.Time{}
 	}
-	w := wire.Lease{Key: n.Key, Count: n.Layout.Pieces(), Audit: true}
+	for _, h := range n.tally.Doubted {
+		a.next = min(max(a.next, h.Audited), n.Layout.Pieces()-1)
+	}
+	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
 	w.From, w.Site = p.sealedAbroad(n)
 	// Another site is asked even while the origin is, which may never answer.
 	running := p.count(func(l *lease) bool { return l.Audit && l.Key == n.Key && (w.Site == "" || l.Site != "") })

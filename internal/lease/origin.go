@@ -101,6 +101,11 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 			continue
 		}
 		exposed := n.Bytes(p.leased(n.File, fromOrigin))
+		// A fetcher that dies takes the piece it had begun with it, and that has to be
+		// fetched again whatever is left. So a file that has lost some risks little.
+		if n.spent > 0 && exposed > 0 && n.spent+exposed+o.lease.Bytes() > bound(n.Key.Size) {
+			continue
+		}
 		cost := []int64{
 			int64(flag(o.urgency >= heldAbroad) * o.urgency),
 			p.backlog.rank(n.release, running),

@@ -21,8 +21,9 @@ type holding struct {
 	state wire.State
 	id    manifest.Hash
 	// bits are the pieces of a closed, partial file. The swarm has an open one's.
-	bits wire.Bits
-	want wire.Want
+	bits    wire.Bits
+	want    wire.Want
+	audited int // while it is doubted
 
 	open    bool
 	sealing bool
@@ -110,6 +111,9 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 		h.vouch = nil
 	}
 	h.sealing = h.sealing && !proven
+	if state != wire.Doubted {
+		h.audited = 0
+	}
 	if state == wire.Gone {
 		m.closeFile(h)
 		if h.want.Any() { // It was wanted while being opened only for others.
@@ -130,6 +134,14 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 func (m *Member) Fetched(key source.Key, piece int) {
 	m.swarm.Fetched(key, piece)
 	m.gained(key)
+}
+
+// Audited says that an audit has found no difference before a piece.
+func (m *Member) Audited(key source.Key, before int) {
+	if h := m.holdings[key]; h != nil {
+		h.audited = before
+		m.touch(h, false)
+	}
 }
 
 // Arrived says what became of a piece from a peer.

@@ -86,7 +86,7 @@ func (m *Member) needs(h *holding) (lonely, starved bool) {
 }
 
 func (m *Member) describe(h *holding) wire.Holding {
-	d := wire.Holding{Key: h.key, State: h.state, Want: h.want, Held: h.bits}
+	d := wire.Holding{Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited}
 	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)
 	}

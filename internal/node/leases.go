@@ -37,6 +37,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
 				Fetched: func(piece int) { l.shelf.conclude(sl, func() { l.fetched(sl, piece) }) },
+				Audited: func(before int) { l.shelf.conclude(sl, func() { l.loop.member.Audited(sl.key, before) }) },
 			})
 		}
 		cancel()

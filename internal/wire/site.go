@@ -110,6 +110,8 @@ type Holding struct {
 	Lonely bool `cbor:"6,keyasint,omitzero"`
 	// Starved says that no neighbour has anything that the member needs.
 	Starved bool `cbor:"7,keyasint,omitzero"`
+	// Audited is, in state Doubted, how many pieces from the start the origin has confirmed.
+	Audited int `cbor:"8,keyasint,omitzero"`
 }
 
 // Want describes a member's wish for a file. The zero value is no wish.
@@ -138,7 +140,8 @@ type Lease struct {
 	// From and Site name a holder in another site. Unset, the source is the origin.
 	From Addr   `cbor:"5,keyasint,omitzero"`
 	Site string `cbor:"6,keyasint,omitzero"`
-	// Audit has the member compare its doubted copy with the source's.
+	// Audit has the member compare its doubted copy with the source's: first the
+	// run, then the rest.
 	Audit bool `cbor:"7,keyasint,omitzero"`
 }
 
