@@ -1,0 +1,36 @@
+package roster
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+var members = []wire.Addr{netip.MustParseAddrPort("10.0.0.1:7400"), netip.MustParseAddrPort("[fd00::2]:7400")}
+
+func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
+	data := t.TempDir()
+	if err := Write(data, "oslo", members); err != nil {
+		t.Fatal(err)
+	}
+	for site, want := range map[string][]wire.Addr{"oslo": members, "lima": nil} {
+		if got := Read(data, site); !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", site, got, want)
+		}
+	}
+}
+
+func TestADamagedLineCostsOneMember(t *testing.T) {
+	data := t.TempDir()
+	text := "kettle roster 1 \"oslo\"\n10.0.0.1:7400\n10.0.\x00\n[fd00::2]:7400\n"
+	if err := os.WriteFile(filepath.Join(data, name), []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := Read(data, "oslo"); !slices.Equal(got, members) {
+		t.Errorf("got %v, want %v", got, members)
+	}
+}
