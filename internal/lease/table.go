@@ -151,9 +151,13 @@ func (t *Table) revive(now time.Time) {
 	}
 }
 
-// supersede revokes the lapsed leases that a new one overlaps.
+// supersede revokes the lapsed leases that a new one overlaps. An import leaves
+// those on the origin alone: if it fails, what they had read would be read again.
 func (t *Table) supersede(now time.Time, w wire.Lease) {
 	for _, l := range t.leases {
+		if w.Site != "" && l.Site == "" {
+			continue
+		}
 		if l.lapsed && l.Key == w.Key && l.First < w.First+w.Count && w.First < l.First+l.Count {
 			t.revoke(now, l)
 		}

@@ -99,10 +99,14 @@ func (r *Roster) heardLately(now time.Time) bool {
 
 // review notes the loss and the return of the majority.
 func (r *Roster) review(now time.Time) {
-	if r.incumbent = r.majority(); !r.incumbent {
+	majority := r.majority()
+	if !majority {
 		r.outnumbered = now
+	}
+	if r.incumbent && !majority {
 		r.lapse(now)
 	}
+	r.incumbent = majority
 }
 
 // enfranchise makes novices of guests and members of novices, if there is a

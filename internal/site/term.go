@@ -46,14 +46,13 @@ type gap struct {
 	members int
 }
 
-// lapse opens a gap, unless one is open.
+// lapse opens a gap, or widens the one that is open. Reports from before it no longer count.
 func (r *Roster) lapse(since time.Time) {
-	if r.gap != nil {
-		return
-	}
-	r.gap = &gap{since: since, members: len(r.line.order)}
 	for _, m := range r.members {
-		m.enrolled, m.witness = false, !m.guest && m.exited.IsZero()
+		m.enrolled, m.witness = false, (m.witness || r.gap == nil) && !m.guest && m.exited.IsZero()
+	}
+	if r.gap == nil {
+		r.gap = &gap{since: since, members: len(r.line.order)}
 	}
 }
 

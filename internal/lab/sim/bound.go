@@ -28,8 +28,7 @@ type bill struct {
 	// entered are the pieces that the site has ever had.
 	entered *bitset.BitSet
 	// lost are the pieces whose last live holder has gone. Each may be sent once more.
-	lost     *bitset.BitSet
-	unranged bool
+	lost *bitset.BitSet
 }
 
 func (s *place) bill(key source.Key) *bill {
@@ -62,7 +61,7 @@ func (m *machine) holds(key source.Key, piece uint) bool {
 // ignoredRange excuses a response that was dropped unread. Nobody can know that the
 // hub will ignore a range without asking for one.
 func (b *bill) ignoredRange(sent int64) {
-	b.sent, b.excused, b.unranged = b.sent+sent, b.excused+sent, true
+	b.sent, b.excused = b.sent+sent, b.excused+sent
 }
 
 // unavoidable reports whether a fetch that is starting has to read pieces that the
@@ -71,7 +70,7 @@ func (b *bill) ignoredRange(sent int64) {
 // has. Neither is excused while a healthy node is doing the same work.
 func (f *fetch) unavoidable() bool {
 	whole := f.Count == f.Key.Layout().Pieces()
-	if !f.Audit && !(whole && f.site.bill(f.Key).unranged) {
+	if !f.Audit && !(whole && f.site.hub.unranged) {
 		return false
 	}
 	held := bitset.New(uint(f.Count))

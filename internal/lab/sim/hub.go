@@ -17,9 +17,10 @@ const (
 
 // hub is the origin as one site sees it.
 type hub struct {
-	link   pipe
-	faults map[Kind]int // how many of each kind are in force
-	flaws  uint8        // the wrong pieces that it has sent
+	link     pipe
+	faults   map[Kind]int // how many of each kind are in force
+	flaws    uint8        // the wrong pieces that it has sent
+	unranged bool         // it has ignored a range
 }
 
 // refusal returns the hub's answer to a request, if that is an error.
@@ -64,6 +65,7 @@ func (r *response) begin() {
 	case why != nil:
 		r.finish(why)
 	case h.faults[IgnoreRange] > 0 && r.end-r.piece < r.Key.Layout().Pieces():
+		h.unranged = true
 		r.abandoned += min(r.Key.Size, wire.MaxData)
 		r.site.bill(r.Key).ignoredRange(min(r.Key.Size, wire.MaxData))
 		r.finish(problem.New(problem.Unranged, "the hub ignores Range"))

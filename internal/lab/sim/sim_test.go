@@ -47,7 +47,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a silent seed was not awaited at a first boot":         {15927, 17524, 215680},
 		"a file was audited though a silent node had it right":  {10660, 235587},
 		"half a site took over after the other half had leased": {215114, 227104},
-		"a frozen coordinator believed what it read on waking":  {204550, 217199, 264170},
+		"a frozen coordinator believed what it read on waking":  {204550, 217199, 264170, 415247},
 		"reports held up by a cut passed for new ones":          {235742},
 		"a newcomer tipped a tie that the other side never saw": {208253},
 		"a node woke to a lease that had been given away":       {216264},
