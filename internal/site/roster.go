@@ -44,8 +44,9 @@ type Member struct {
 	witness  bool      // it has run throughout the gap, and would know of a term in it
 	reported bool      // its present session has had a report
 
-	beaten time.Time
-	cursor int // how much of the roster's log it has; negative if it needs all of the roster
+	backlog time.Time // until when its reports may be old ones
+	beaten  time.Time
+	cursor  int // how much of the roster's log it has; negative if it needs all of the roster
 }
 
 // Present reports whether the member can be reached.
@@ -111,7 +112,7 @@ func newRoster(now, vacant time.Time, cfg Config, dialer wire.Dialer, known []wi
 		// The real site may be wherever the other seeds are.
 		for _, addr := range cfg.Seeds {
 			if r.members[addr] == nil {
-				r.admit(now, addr).presumed = addr != cfg.Self
+				r.admit(now, addr).presumed = addr != cfg.Self && addr != predecessor
 			}
 		}
 	}

@@ -45,8 +45,11 @@ func (r *Roster) Sender(link wire.Link) *Member { return r.sessions[link] }
 func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 	first = !m.reported
 	m.heard, m.exited, m.reported = now, time.Time{}, true
-	// What is read just after a freeze may have been sent as it began.
-	m.enrolled = m.enrolled || first || !now.Before(r.holdUntil)
+	// Reports held up by a cut or a freeze come in a burst, and say nothing of the time since.
+	if !m.Present() && !first {
+		m.backlog = now.Add(retryPause)
+	}
+	m.enrolled = m.enrolled || first || (!now.Before(m.backlog) && !now.Before(r.holdUntil))
 	r.set(m, Present)
 	if first {
 		r.settle(now)

@@ -27,11 +27,8 @@ func (r *Roster) HearTerm(now time.Time, term uint64) {
 		return
 	}
 	r.term, r.foreignTerm = term, term
-	for m := range r.all {
+	for _, m := range r.members {
 		m.enrolled, m.heard = false, now
-		if m.reported && !m.Present() {
-			r.hangUp(m) // A cut may be holding up reports from before the term.
-		}
 	}
 }
 
