@@ -242,6 +242,24 @@ func TestAudit(t *testing.T) {
 		}
 		r.wantSealed()
 	})
+	test(t, "takes up where a lost one left off", func(r *rig) {
+		doubt(r)
+		rest := audit
+		rest.First, rest.Count, r.offsets = bad, pieces-bad, nil
+		if ret := r.run(r.Context(), rest); ret.Problem != nil || slices.Min(r.offsets) < bad*piece {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+		r.wantSealed()
+	})
+	test(t, "goes round to the pieces before its run", func(r *rig) {
+		doubt(r)
+		rest := audit
+		rest.First, rest.Count = bad+1, pieces-bad-1
+		if ret := r.run(r.Context(), rest); ret.Problem != nil {
+			r.Errorf("returned %+v", ret)
+		}
+		r.wantSealed()
+	})
 	test(t, "survives a second flip, and an outage", func(r *rig) {
 		doubt(r)
 		if ret := r.run(r.Context(), audit, flip(0), flip(1), refuse(errCut), refuse(errCut)); ret.Problem != nil {

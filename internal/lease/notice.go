@@ -92,13 +92,19 @@ func (p *plan) obstacle(n *need) string {
 		why = "no node that answers has them, and there is no origin to ask"
 	case n.origin.problem != nil && (n.origin.failing() || p.now.Before(n.origin.until)):
 		why = "no node that answers has them, and " + n.origin.problem.Message
-	case n.lacking.Any() && p.wanting(n).None() && p.leased(n.File, live).None():
+	case n.lacking.Any() && p.leased(n.File, live).None() && p.tooCostly(n):
 		why = "only a silent node may have them, and fetching them again would pass the origin bound; " +
 			"waiting for it to answer, or for --dead-after to pass"
 	default:
 		return ""
 	}
 	return fmt.Sprintf("the site lacks %s: %s", describe(absent), why)
+}
+
+// tooCostly reports whether the slack is all that keeps the origin from being asked.
+func (p *plan) tooCostly(n *need) bool {
+	pieces := p.wanting(n)
+	return pieces.None() || !p.prudent(&offer{need: n, lease: n.firstRun(pieces, 0, 1)})
 }
 
 func (t *Table) fail(key source.Key, why *problem.Error) {

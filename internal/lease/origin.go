@@ -14,6 +14,8 @@ import (
 // recover, when starting the file again would overrun the slack.
 const unrangedWait = 30 * time.Second
 
+const briefRisk = 100 * time.Millisecond
+
 // offer is the lease that one file would like next.
 type offer struct {
 	*need
@@ -84,7 +86,7 @@ func (p *plan) drags(l *lease) bool {
 
 // bestOffer shares the link between releases. Within a release the
 // nearest file to done goes first, but no file has more on its way than its
-// slack could replace, unless the link would otherwise idle.
+// slack could replace, unless the link would otherwise idle: then the least exposed does.
 func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost []int64
@@ -97,20 +99,15 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 			continue
 		}
 		o := p.offer(n)
-		if o == nil {
+		if o == nil || !p.prudent(o) {
 			continue
 		}
 		exposed := n.Bytes(p.leased(n.File, fromOrigin))
-		// A fetcher that dies takes the piece it had begun with it, and that has to be
-		// fetched again whatever is left. So a file that has lost some risks little.
-		if n.spent > 0 && exposed > 0 && n.spent+exposed+o.lease.Bytes() > bound(n.Key.Size) {
-			continue
-		}
 		cost := []int64{
 			int64(flag(o.urgency >= heldAbroad) * o.urgency),
 			p.backlog.rank(n.release, running),
 			int64(o.urgency),
-			int64(flag(exposed > 0 && !n.affordsLuxury(exposed+n.Layout.PieceLength))),
+			int64(flag(!n.affordsLuxury(exposed+n.Layout.PieceLength))) * 1000 * exposed / n.Key.Size,
 			n.Bytes(n.lacking),
 		}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
@@ -118,6 +115,24 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		}
 	}
 	return best
+}
+
+// prudent reports whether the file would keep the bound if every fetcher that is
+// at work on it died. Each would take the piece that it had begun, and that has to
+// be fetched again whatever slack is left. One fetcher at a time may always take
+// fresh pieces. A file that has lost nothing also takes the risk if pieces come so
+// fast that it is brief, since round trips are then what costs.
+func (p *plan) prudent(o *offer) bool {
+	pieces := run(o.File, o.lease.First, o.lease.Count)
+	cost := o.Bytes(pieces.Intersection(o.paid))
+	unreplaced := p.leased(o.File, func(l *lease) bool { return fromOrigin(l) && l.lapsed })
+	unreplaced.InPlaceIntersection(o.lacking)
+	lost := o.spent + cost + o.Bytes(unreplaced.Difference(pieces))
+	working := p.count(func(l *lease) bool { return fromOrigin(l) && l.Key == o.Key })
+	whole := o.lease.Count == o.Layout.Pieces()
+	brief := p.origin.rate*briefRisk.Seconds() > float64(o.Layout.PieceLength)
+	return (lost == 0 && brief) || (working == 0 && (cost == 0 || whole)) ||
+		lost+int64(working+1)*o.Layout.PieceLength <= bound(o.Key.Size)
 }
 
 func (p *plan) offer(n *need) *offer {
