@@ -186,10 +186,14 @@ func (r *Roster) Blocked(now time.Time) string {
 	}
 }
 
+// gathering reports whether the roster may still lack members that others know of.
+// A founder's may until it has heard from every seed.
+func (r *Roster) gathering() bool { return !r.settled || (r.firstBoot && r.gap != nil) }
+
 func (r *Roster) standing() *wire.Standing {
 	return &wire.Standing{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Gathering: !r.settled, Roster: r.line.digest,
+		Gathering: r.gathering(), Roster: r.line.digest,
 	}
 }
 

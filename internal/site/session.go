@@ -22,7 +22,7 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 	}
 	// A coordinator with an old or empty disk learns the site's true size here.
 	// Later, a member with an old disk would only bring back the dead.
-	if !r.settled {
+	if r.gathering() {
 		for _, addr := range enrol.Roster {
 			r.admit(now, addr)
 		}

@@ -69,7 +69,7 @@ func (r *Roster) Abreast(now time.Time) bool {
 	age := now.Sub(r.gap.since)
 	half := 2*witnesses == r.gap.members && age < silence(interval(r.present))
 	if half || (2*witnesses > r.gap.members && age < r.cfg.SplitWait) || r.Awaited() == 0 {
-		r.gap = nil
+		r.gap, r.firstBoot = nil, false
 	}
 	return r.gap == nil
 }
