@@ -103,12 +103,13 @@ func (t *Table) Disinherit() {
 }
 
 // Forfeit says that the accounts are lost for good. The census shows what is held,
-// but not what that cost, so a file that is under way keeps only its blind slack.
+// but not what that cost, so a file that is under way keeps only what is left
+// of its blind slack.
 func (t *Table) Forfeit() {
 	for _, key := range t.Census.Keys() {
 		if tally := t.Census.File(key).Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
 			a := t.account(key)
-			a.spent = max(a.spent, slack(key.Size)-blindSlack(key.Size))
+			a.spent += slack(key.Size) - blindSlack(key.Size)
 			t.touched = append(t.touched, key)
 		}
 	}
