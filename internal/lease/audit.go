@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/census"
@@ -53,9 +54,7 @@ func (p *plan) audit(n *need) {
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
-	// A fetcher or an auditor that has fallen silent goes on, and may have the file right by now.
-	unheard := p.Awaiting || p.leased(n.File, func(l *lease) bool { return !l.to.Usable() }).Any()
-	if w.Site == "" && unheard {
+	if w.Site == "" && p.mayBeRight(n) {
 		return
 	}
 	hope := len(p.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
@@ -66,6 +65,13 @@ func (p *plan) audit(n *need) {
 	if to != nil {
 		p.grant(n, w, to)
 	}
+}
+
+// mayBeRight reports whether a silent member may have the file right: it has gone on
+// with a lease, or it holds the other copy of a piece that was fetched twice.
+func (p *plan) mayBeRight(n *need) bool {
+	silent := slices.ContainsFunc(n.Holdings, func(h *census.Holding) bool { return !h.Member.Usable() })
+	return p.Awaiting || (silent && n.spent > 0) || p.leased(n.File, func(l *lease) bool { return !l.to.Usable() }).Any()
 }
 
 func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {

@@ -45,7 +45,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a relayed member misnamed its coordinator for ever":    {1712},
 		"a restarted node vouched for stale accounts":           {6142, 19474},
 		"a silent seed was not awaited at a first boot":         {15927, 17524, 215680, 600164, 737019},
-		"a file was audited though a silent node had it right":  {10660, 235587},
+		"a file was audited though a silent node had it right":  {10660, 235587, 801612},
 		"half a site took over after the other half had leased": {215114, 227104},
 		"a frozen coordinator believed what it read on waking":  {204550, 217199, 264170, 415247},
 		"reports held up by a cut passed for new ones":          {235742, 633333},
