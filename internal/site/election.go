@@ -288,16 +288,16 @@ func (e *Election) advance(now time.Time) {
 	}
 }
 
-func (e *Election) follow(now time.Time, link wire.Link, leader *wire.Standing) {
+func (e *Election) follow(now time.Time, link wire.Link, standing *wire.Standing) {
 	if e.session != nil {
 		e.session.Close()
 	}
-	e.session, e.coordinator, e.referral = link, leader.Coordinator, wire.Addr{}
-	e.beat.Members, e.jitter = leader.Members, e.jitter/2
+	e.session, e.coordinator, e.referral = link, standing.Coordinator, wire.Addr{}
+	e.beat.Members, e.jitter = standing.Members, e.jitter/2
 	// A new coordinator has the whole site's first reports to read.
 	e.heard = now.Add(patience(len(e.known.order)))
 	enrol := &wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.known.digest, Term: e.term}
-	if leader.Gathering && leader.Roster != e.known.digest && e.roster == nil {
+	if standing.Gathering && standing.Roster != e.known.digest && e.roster == nil {
 		enrol.Roster = e.known.addrs()
 	}
 	link.Send(enrol)

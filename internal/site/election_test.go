@@ -145,9 +145,9 @@ func (net *network) want(t *testing.T, when string, leaders map[int]int) {
 	}
 }
 
-func (net *network) wantRoster(t *testing.T, when string, leader, want int) {
+func (net *network) wantRoster(t *testing.T, when string, coordinator, want int) {
 	t.Helper()
-	if _, all := net.nodes[leader].Roster().Size(); all != want {
+	if _, all := net.nodes[coordinator].Roster().Size(); all != want {
 		t.Fatalf("%s: the roster has %d members, want %d", when, all, want)
 	}
 }
@@ -226,8 +226,8 @@ func TestOnlyOneSideOfASplitUsesTheOrigin(t *testing.T) {
 			net.want(t, "after it", map[int]int{c.before: c.size, c.orphan: 6 - c.size})
 			net.split()
 			net.pass(settle)
-			leader := slices.IndexFunc(net.nodes, func(n *node) bool { return n.Roster() != nil })
-			net.want(t, "after healing", map[int]int{leader: 6})
+			coordinator := slices.IndexFunc(net.nodes, func(n *node) bool { return n.Roster() != nil })
+			net.want(t, "after healing", map[int]int{coordinator: 6})
 		})
 	}
 }

@@ -142,7 +142,7 @@ func (w *world) divide(s *place, f Fault, victims []*machine) {
 	for _, m := range victims {
 		m.life.cuts++
 	}
-	whom, leader := strings.Join(names, ","), s.coordinator()
+	whom, coordinator := strings.Join(names, ","), s.coordinator()
 	w.say("FAULT", "%s %s", f.Kind, whom)
 	heal := w.cut(func(from, to *machine) bool {
 		switch f.Kind {
@@ -151,7 +151,7 @@ func (w *world) divide(s *place, f Fault, victims []*machine) {
 		case Deafen:
 			return among[to] && !among[from]
 		case Sever:
-			return (among[from] && to == leader) || (among[to] && from == leader)
+			return (among[from] && to == coordinator) || (among[to] && from == coordinator)
 		default:
 			return among[from] != among[to]
 		}
@@ -168,13 +168,13 @@ func (w *world) divide(s *place, f Fault, victims []*machine) {
 
 // aim chooses a fault's victims.
 func (w *world) aim(s *place, f Fault) []*machine {
-	leader := s.coordinator()
+	coordinator := s.coordinator()
 	rank := func(m *machine) uint64 {
 		switch {
-		case f.Aim == Coordinator && m == leader, f.Aim == Seed && slices.Contains(s.seeds, m.addr):
+		case f.Aim == Coordinator && m == coordinator, f.Aim == Seed && slices.Contains(s.seeds, m.addr):
 			return 0
 		case m.process == nil:
-		case f.Aim == Coordinator, f.Aim == Successor && m != leader:
+		case f.Aim == Coordinator, f.Aim == Successor && m != coordinator:
 			return site.Rank(m.addr)
 		case f.Aim == Fetcher && len(m.process.fetches) > 0:
 			return 0
@@ -191,17 +191,17 @@ func (w *world) aim(s *place, f Fault) []*machine {
 }
 
 // coordinator returns the machine with the largest following, or nil.
-func (s *place) coordinator() (leader *machine) {
+func (s *place) coordinator() (coordinator *machine) {
 	most := 0
 	for _, m := range s.machines {
 		if m.process == nil {
 			continue
 		}
 		if view := m.process.member.View(); view.Coordinator == m.addr && view.Members > most {
-			leader, most = m, view.Members
+			coordinator, most = m, view.Members
 		}
 	}
-	return leader
+	return coordinator
 }
 
 // flaw returns what is wrong with the piece that the hub has just sent, if anything.

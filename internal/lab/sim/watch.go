@@ -55,12 +55,12 @@ func (w *world) trouble() string {
 				return m.pulls[0].trouble()
 			}
 		}
-		leader := s.coordinator()
+		coordinator := s.coordinator()
 		for _, m := range s.machines {
 			if m.process == nil {
 				continue
 			}
-			if view := m.process.member.View(); leader == nil || view.Coordinator != leader.addr || view.Members != running {
+			if view := m.process.member.View(); coordinator == nil || view.Coordinator != coordinator.addr || view.Members != running {
 				return fmt.Sprintf("no agreement: %s follows %s with %d members, of %d running",
 					m.name, w.nameOf(view.Coordinator), view.Members, running)
 			}
