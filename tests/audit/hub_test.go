@@ -71,12 +71,14 @@ type hub struct {
 	rate int
 	next time.Time
 	sent map[string]int
-	// whole counts the responses that held all of a file.
-	whole map[string]int
+	// orphaned counts the bytes of responses that broke off while a daemon was being ended.
+	orphaned map[string]int
+	// endings goes up just before and just after each time that one is.
+	endings atomic.Int64
 }
 
 func newHub(t *testing.T, files release) *hub {
-	h := &hub{files: files, commit: strings.Repeat("c0ffee42", 5), rate: originRate, sent: map[string]int{}, whole: map[string]int{}}
+	h := &hub{files: files, commit: strings.Repeat("c0ffee42", 5), rate: originRate, sent: map[string]int{}, orphaned: map[string]int{}}
 	h.Server = httptest.NewServer(h)
 	t.Cleanup(func() { h.CloseClientConnections(); h.Close() })
 	h.heal()
@@ -142,7 +144,14 @@ func (h *hub) tree() (entries []map[string]any) {
 }
 
 func (h *hub) send(w http.ResponseWriter, r *http.Request, a response) {
-	data := h.files[a.file]
+	data, sent, endings := h.files[a.file], 0, h.endings.Load()
+	defer func() {
+		if sent < a.to-a.from && h.endings.Load() > endings {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.orphaned[a.file] += sent
+		}
+	}()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(a.to-a.from))
 	w.Header().Set("ETag", `"`+h.commit+`"`)
@@ -169,10 +178,8 @@ func (h *hub) send(w http.ResponseWriter, r *http.Request, a response) {
 		h.mu.Lock()
 		h.sent[a.file] += n
 		h.sent[""] += n
-		if a.from == 0 && at+n == len(data) {
-			h.whole[a.file]++
-		}
 		h.mu.Unlock()
+		sent += n
 		w.(http.Flusher).Flush()
 	}
 }

@@ -81,6 +81,14 @@ func TestAHubThatCutsEveryLongBody(t *testing.T) {
 	s.finish(s.pull(s.nodes...))
 }
 
+func TestAHubThatStartsToCutEveryPieceShort(t *testing.T) {
+	s := start(t, 4)
+	pulls := s.pullWith(s.nodes, repo, "--timeout", "12s")
+	s.reach(0.4)
+	s.spoil(func(r *response) { hubFaults["cut"](s, r) })
+	s.finish(pulls)
+}
+
 func TestAFlippedBit(t *testing.T) {
 	t.Parallel()
 	for name, size := range uneven {
@@ -94,7 +102,12 @@ func TestAFlippedBit(t *testing.T) {
 				}
 			})
 			s.succeed(s.pull(s.nodes...))
-			s.bound(2.3) // The site repairs once, not each node.
+			for other := range s.files {
+				if other != name {
+					s.boundFile(other, 1.3)
+				}
+			}
+			s.boundFile(name, 1.3+1) // The site repairs once, not each node.
 		})
 	}
 }

@@ -114,18 +114,23 @@ func (s *site) identify(name, id, dir string) {
 // bound holds the hub's count of every file to a multiple of its size.
 func (s *site) bound(times float64) {
 	s.Helper()
-	for name, data := range s.files {
-		sent := s.bytes(name)
-		// The beginning of a piece dies with its fetcher, and no peer ever held it.
-		// Larger files must absorb that within the bound.
-		if s.killed && len(data) <= 256*kib {
-			s.mu.Lock()
-			sent = s.whole[name] * len(data)
-			s.mu.Unlock()
-		}
-		if ratio := float64(sent) / float64(len(data)); ratio > times {
-			s.Errorf("the origin sent %s %.2f times, over %.2f", name, ratio, times)
-		}
+	for name := range s.files {
+		s.boundFile(name, times)
+	}
+}
+
+func (s *site) boundFile(name string, times float64) {
+	s.Helper()
+	sent, size := s.bytes(name), len(s.files[name])
+	// The beginning of a piece dies with its fetcher, and no peer ever held it.
+	// Larger files must absorb that within the bound.
+	if size <= 256*kib {
+		s.mu.Lock()
+		sent -= s.orphaned[name]
+		s.mu.Unlock()
+	}
+	if ratio := float64(sent) / float64(size); ratio > times {
+		s.Errorf("the origin sent %s %.2f times, over %.2f", name, ratio, times)
 	}
 }
 

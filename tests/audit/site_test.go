@@ -41,7 +41,6 @@ type site struct {
 	nodes          []*node
 	join           string
 	flags, env     []string
-	killed         bool              // some daemon has been killed or stopped
 	ids            map[string]string // the identifier that each path was first given
 }
 
@@ -183,9 +182,11 @@ func (n *node) boot() {
 
 func (n *node) end(signal syscall.Signal) {
 	if n.process != nil {
+		n.site.endings.Add(1)
 		_ = n.process.Process.Signal(signal)
 		_ = n.process.Wait()
-		n.process, n.site.killed = nil, true
+		n.site.endings.Add(1)
+		n.process = nil
 	}
 }
 

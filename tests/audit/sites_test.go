@@ -40,6 +40,7 @@ func TestOnlyAnotherSiteHasIt(t *testing.T) {
 		"outage":    outage,
 		"repo-gone": func(r *response) { r.status = http.StatusNotFound },
 		"stall":     func(r *response) { r.stall = true },
+		"crawl":     func(r *response) { r.cutAfter, r.stall = 1, true },
 		"files-gone": func(r *response) {
 			if r.file != "" {
 				r.status = http.StatusNotFound
