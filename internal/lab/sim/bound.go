@@ -27,6 +27,8 @@ type bill struct {
 	sent, excused int64
 	// entered are the pieces that the site has ever had.
 	entered *bitset.BitSet
+	// begun are the pieces that the hub has ever started to send.
+	begun *bitset.BitSet
 	// lost are the pieces whose last live holder has gone. Each may be sent once more.
 	lost *bitset.BitSet
 }
@@ -34,16 +36,18 @@ type bill struct {
 func (s *place) bill(key source.Key) *bill {
 	if s.bills[key] == nil {
 		pieces := uint(key.Layout().Pieces())
-		s.bills[key] = &bill{key: key, entered: bitset.New(pieces), lost: bitset.New(pieces)}
+		s.bills[key] = &bill{key: key, entered: bitset.New(pieces), begun: bitset.New(pieces), lost: bitset.New(pieces)}
 	}
 	return s.bills[key]
 }
 
 // beginPiece notes that the hub is about to send a piece. A lost one is excused,
-// unless a holder was back in good time before the lease.
+// unless this is its first sending, or a holder was back in good time before the lease.
 func (f *fetch) beginPiece(piece int) {
 	b, known := f.site.bill(f.Key), f.began-silenceMargin
-	if b.lost.Test(uint(piece)) && !slices.ContainsFunc(f.site.machines, func(m *machine) bool {
+	again := b.begun.Test(uint(piece))
+	b.begun.Set(uint(piece))
+	if again && b.lost.Test(uint(piece)) && !slices.ContainsFunc(f.site.machines, func(m *machine) bool {
 		own := m.disk.file(f.Key)
 		return m.holds(f.Key, uint(piece)) && max(m.life.revived, own.contents[piece].written) < min(known, m.life.heard-silenceMargin)
 	}) {
@@ -190,11 +194,13 @@ func (w *world) reviewLives(s *place) {
 			m.die()
 		}
 	}
+	// Short cuts that overlap add up to a long one only if somebody is behind them throughout.
+	parted := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.life.dead && m.life.cuts > 0 })
 	for _, r := range s.rifts {
 		if r.amnesia && r.healed == 0 && !s.hidden() {
 			r.healed = w.now
 		}
-		r.long = r.long || (r.healed == 0 && w.now-r.opened > w.DeadAfter-silenceMargin)
+		r.long = r.long || (parted && r.healed == 0 && w.now-r.opened > w.DeadAfter-silenceMargin)
 	}
 }
 
