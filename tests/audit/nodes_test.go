@@ -241,6 +241,20 @@ func TestTheSlackIsSpentOnce(t *testing.T) {
 	}
 }
 
+// When the holder restarts too, every member reports, and still nobody knows what was spent.
+func TestTheWholeSiteForgetsTheSlack(t *testing.T) {
+	s := start(t, 6)
+	holder := s.except(s.coordinator())[4]
+	s.finish(s.pull(holder))
+	for range 2 {
+		holder.pause()
+		s.end(5, s.pullWith(s.except(holder), repo, "--timeout", "8s"))
+		each(s.nodes, (*node).kill)
+		s.boot()
+	}
+	s.finish(s.pull(s.nodes...))
+}
+
 func TestAMinorityLeavesTheOriginAlone(t *testing.T) {
 	s := start(t, 5)
 	coordinator := s.coordinator()
