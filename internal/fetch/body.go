@@ -16,6 +16,8 @@ const (
 	// maxFruitless is how often in a row a run that has begun is resumed in vain.
 	maxFruitless = 2
 	resumePause  = 50 * time.Millisecond
+	// crawlStalls in one run are no accident.
+	crawlStalls = 3
 	// A file of under fewPieces has too little slack to fetch one again.
 	fewPieces = 8
 )
@@ -41,6 +43,7 @@ type body struct {
 	received          int64
 	abandoned         int64 // what the origin may have sent of responses that were broken off
 	fruitless, stalls int   // since the last byte
+	allStalls         int
 
 	response *response // nil between responses
 }
@@ -98,6 +101,9 @@ func (b *body) worthResuming() bool {
 	return b.received > 0 && b.stalls <= 1 && b.fruitless <= maxFruitless
 }
 
+// crawled reports whether the origin has kept stalling, and yet has sent something.
+func (b *body) crawled() bool { return b.received > 0 && b.allStalls >= crawlStalls }
+
 // readOnce returns bytes or an error. After an error there is no response.
 func (b *body) readOnce(p []byte) (n int, err error) {
 	if b.left == 0 {
@@ -126,6 +132,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	}
 	b.hangUp()
 	if stalled {
+		b.allStalls++
 		if b.stalls++; b.stalls > 1 || b.received == 0 {
 			b.fetcher.patience.set(2 * r.limit)
 		}

@@ -76,6 +76,7 @@ func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error 
 	var kept int64
 	defer func() {
 		ret.Bytes, ret.Latency, ret.Wasted = body.received, body.latency, body.received-kept+body.close()
+		ret.Crawled = body.crawled()
 	}()
 	for piece := job.First; piece < job.First+job.Count; piece++ {
 		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece))

@@ -31,6 +31,8 @@ type site struct {
 	imported int
 	// failure is how the origin fails, if it does.
 	failure *problem.Error
+	// crawls says that it stalls all through what it does send.
+	crawls bool
 }
 
 type member struct {
@@ -123,6 +125,7 @@ func (s *site) work(m *member, l *wire.Lease) {
 		ret.Problem = s.failure
 	default:
 		s.sent[l.Key] += l.Count
+		ret.Crawled = s.crawls
 	}
 	if ret.Problem == nil {
 		ret.Bytes = l.Bytes()

@@ -85,7 +85,7 @@ func (pl *pool) narrow(pieces *bitset.BitSet) (*bitset.BitSet, int) {
 
 // mayImport reports whether pieces of the file may cross between sites.
 func (p *plan) mayImport(n *need) bool {
-	return p.WANRate > 0 || n.origin == nil || n.origin.down(p.now)
+	return p.WANRate > 0 || n.origin == nil || n.origin.crawling || n.origin.down(p.now)
 }
 
 func (p *plan) reachable(name string) bool {

@@ -53,6 +53,18 @@ func TestEachSiteFetchesForItselfWhileItsOriginWorks(t *testing.T) {
 	}
 }
 
+func TestAnotherSiteHelpsAnOriginThatCrawls(t *testing.T) {
+	p := newPair(0)
+	p[1].hold(p[1].members[0], key, 0, pieces)
+	p[0].crawls = true
+	p[0].want(key, p[0].members...)
+	p.pass(time.Minute)
+	p[0].wantDone(t, p[0].members[0], pieces)
+	if p[0].sent[key]+p[0].imported != pieces || p[0].imported == 0 {
+		t.Errorf("%d pieces came from the origin and %d from the other site", p[0].sent[key], p[0].imported)
+	}
+}
+
 func TestPooledSitesShareTheOriginsWork(t *testing.T) {
 	p := newPair(1 << 40)
 	for _, s := range p {

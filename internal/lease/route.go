@@ -155,6 +155,8 @@ type health struct {
 	problem  *problem.Error
 	// silent is set once all its leases were long overdue, which may be well before any fails.
 	silent bool
+	// crawling is set if its last delivery kept stalling. It is still used, and so are other sites.
+	crawling bool
 	// unranged is when it was last seen to ignore Range persistently. A whole file
 	// that arrives says nothing against that.
 	unranged time.Time
@@ -186,14 +188,14 @@ func (h *health) record(now time.Time, l *lease, ret wire.Return) {
 			if l.Count < l.Key.Layout().Pieces() {
 				h.unranged = time.Time{}
 			}
-			*h = health{until: h.until, unranged: h.unranged} // A pause that the origin asked for stands.
+			*h = health{until: h.until, unranged: h.unranged, crawling: ret.Crawled} // A pause that the origin asked for stands.
 		}
 		return
 	}
 	if h.failures == 0 {
 		h.since = l.granted
 	}
-	h.failures, h.problem = h.failures+1, ret.Problem
+	h.failures, h.problem, h.crawling = h.failures+1, ret.Problem, h.crawling || ret.Crawled
 	if ret.Problem.Kind == problem.Unranged && h.failing() {
 		h.unranged = now
 	}

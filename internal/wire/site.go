@@ -154,15 +154,18 @@ func (l Lease) Bytes() int64 {
 // Return ends a lease.
 type Return struct {
 	ID LeaseID `cbor:"1,keyasint"`
-	// Bytes is how much the source delivered, in Elapsed.
+	// Bytes is how much the source delivered, in Elapsed. That is always sent,
+	// which keeps the shortest return within [MaxFootprint].
 	Bytes   int64         `cbor:"2,keyasint,omitzero"`
-	Elapsed time.Duration `cbor:"3,keyasint,omitzero"`
+	Elapsed time.Duration `cbor:"3,keyasint"`
 	// Wasted bounds what the source sent that became no held piece.
 	Wasted int64 `cbor:"4,keyasint,omitzero"`
 	// Problem is set if the source failed.
 	Problem *problem.Error `cbor:"5,keyasint,omitzero"`
 	// Latency is the part of Elapsed before the first byte.
 	Latency time.Duration `cbor:"6,keyasint,omitzero"`
+	// Crawled says that the origin stalled again and again, though bytes came in between.
+	Crawled bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Revoke asks for a lease back.
