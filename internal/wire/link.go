@@ -67,7 +67,7 @@ const (
 func (c Cause) String() string {
 	switch c {
 	case Refused:
-		return "nothing listens there; start kettle serve or correct the address"
+		return "nothing listens there; its daemon is not running, or the address is wrong"
 	case Stranger:
 		return "it has another fleet key or protocol version; give every node the same --key-file"
 	case OtherSite:
