@@ -21,7 +21,7 @@ func (r Results) of(row, subject string) []Run {
 	return where(r.Runs, func(run Run) bool { return run.Row == row && run.Subject == subject })
 }
 
-// A column has one cell for the runs of a row by one build, in one batch.
+// A column has one cell for the runs of a row by one build.
 type column struct {
 	head string
 	cell func(Row, []Run) string
@@ -104,7 +104,7 @@ func (r Results) Table(layout string, names ...string) (string, error) {
 	}
 	var text strings.Builder
 	line := func(cells ...string) { fmt.Fprintf(&text, "| %s |\n", strings.Join(cells, " | ")) }
-	head := []string{"Row", "Program", "Batch"}
+	head := []string{"Row", "Program", "Batches"}
 	for _, c := range columns {
 		head = append(head, c.head)
 	}
@@ -113,7 +113,7 @@ func (r Results) Table(layout string, names ...string) (string, error) {
 	for _, row := range rows {
 		name := "`" + row.Name + "`"
 		for _, runs := range r.groups(row.Name) {
-			cells := []string{name, program(runs[0]), runs[0].Batch}
+			cells := []string{name, program(runs[0]), batches(runs)}
 			for _, c := range columns {
 				cells = append(cells, c.cell(row, runs))
 			}
@@ -127,12 +127,12 @@ func (r Results) Table(layout string, names ...string) (string, error) {
 	return text.String(), nil
 }
 
-// groups divides a row's runs by subject, commit and batch.
+// groups divides a row's runs by subject and commit.
 func (r Results) groups(row string) (groups [][]Run) {
 	for _, subject := range subjects {
 		for runs := r.of(row, subject); len(runs) > 0; {
 			last := runs[len(runs)-1]
-			alike := func(run Run) bool { return run.Commit == last.Commit && run.Batch == last.Batch }
+			alike := func(run Run) bool { return run.Commit == last.Commit }
 			groups = append(groups, where(runs, alike))
 			runs = slices.DeleteFunc(runs, alike)
 		}
@@ -145,4 +145,12 @@ func program(run Run) string {
 		return "**Kettle** " + run.Commit
 	}
 	return strings.TrimSpace(run.Subject + " " + run.Commit)
+}
+
+func batches(runs []Run) string {
+	var names []string
+	for _, run := range runs {
+		names = append(names, run.Batch)
+	}
+	return strings.Join(slices.Compact(names), " ")
 }
