@@ -18,6 +18,8 @@ pieces that is less than one piece, and eight of them could be on their way at o
 | Count a piece for each fetcher at work, count lapsed leases as lost, and keep one piece in reserve | 1 of 24 |
 | The same from the first lease on, unless pieces take under 100 ms | 0 of 43 |
 
+Five more runs of the last rule never started: sixteen copies of the test ran at once, and their ports collided.
+
 The second rule also had a fault that no test showed: it counted a frozen fetcher's lease as exposed even after its
 pieces had been replaced, which could have stopped a file for a minute.
 

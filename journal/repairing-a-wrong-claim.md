@@ -24,3 +24,9 @@ Spreading the audit over the site, like any other work, would finish sooner on a
 when to stop without a round of sealing after each difference, and all leases in flight at that moment are wasted.
 
 Nodes under repair ask only sealed neighbours. The others hold the same wrong piece, with a claim that it matches.
+
+## What went wrong
+
+An audit at first started from the first piece again whenever its node was lost. With that node struck repeatedly, one
+flipped bit cost 2.49 times the file. The node now reports how far it has found no difference, and the next audit starts
+there and goes round. Six runs of the same scenario then gave 1.79 to 1.93.
