@@ -4,8 +4,6 @@ package clerk
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -14,7 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/fleet"
 	"github.com/kettle-swarm/kettle/internal/label"
 	"github.com/kettle-swarm/kettle/internal/loop"
-
 	"github.com/kettle-swarm/kettle/internal/muster"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/status"
@@ -27,7 +24,7 @@ type Host interface {
 	// Resolve pins a target to a listing, and tells waiting what holds it up.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 	) (listing source.Listing, remembered bool, err error)
-	// Fetch is Clerk.Fetch without the logbook.
+	// Fetch gets the wanted files of a listing, and calls sealed as each is proven.
 	Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(e source.Entry, r store.Record, path string) error) error
 	// Reserve keeps files from being evicted until release is called.
@@ -88,38 +85,4 @@ func (c *Clerk) Card(m *wire.Muster) *wire.Card {
 		c.logbook.Fill(now, card, m)
 	})
 	return card
-}
-
-// Fetch has the host fetch files, and writes the pull down in the logbook. Any
-// goroutine but the loop may call it.
-func (c *Clerk) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
-	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
-) error {
-	var entry *muster.Entry
-	c.locked(func(now time.Time) { entry = c.logbook.Begin(now, c.releaseNumber(target, listing), listing, want) })
-	err := c.host.Fetch(ctx, target, listing, want, token,
-		func(f status.File) {
-			c.locked(func(now time.Time) { entry.Update(now, f) })
-			update(f)
-		},
-		func(e source.Entry, r store.Record, path string) error {
-			c.locked(func(now time.Time) { entry.Sealed(now, e.Path) })
-			return sealed(e, r, path)
-		})
-	failure := err
-	if ctx.Err() != nil {
-		failure = nil
-	}
-	c.locked(func(now time.Time) { c.logbook.End(now, entry, failure) })
-	return err
-}
-
-// releaseNumber is the same on every node of the fleet, and means nothing outside it.
-func (c *Clerk) releaseNumber(target source.Target, l source.Listing) uint64 {
-	name := fmt.Sprintln("release", l.Repo, l.Commit)
-	if l.Repo == "" && len(l.Files) > 0 {
-		name = fmt.Sprintln("release", target, l.Files[0].Key)
-	}
-	sum := c.cfg.Key.Fingerprint(name)
-	return binary.BigEndian.Uint64(sum[:]) | 1
 }

@@ -78,7 +78,7 @@ func (c *Clerk) run(ctx context.Context, order wire.Order, job *muster.Job) erro
 	release := c.host.Reserve(want)
 	defer release()
 	c.locked(func(now time.Time) { job.Want(now, want) })
-	err = c.Fetch(ctx, order.Target, listing, want, token,
+	err = c.host.Fetch(ctx, order.Target, listing, want, token,
 		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
 		func(e source.Entry, _ store.Record, _ string) error {
 			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })

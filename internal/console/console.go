@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/loop"
-
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )

@@ -11,10 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/catalog"
-
 	"github.com/dustin/go-humanize"
 
+	"github.com/kettle-swarm/kettle/internal/catalog"
 	"github.com/kettle-swarm/kettle/internal/evict"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"

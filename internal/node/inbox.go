@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/store"
 	"github.com/kettle-swarm/kettle/internal/swarm"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -15,6 +16,7 @@ import (
 type inbox struct {
 	loop  *memberLoop
 	shelf *shelf
+	tally *tally
 	site  string
 }
 
@@ -30,7 +32,7 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
 	s := &sink{inbox: in, link: link, piece: piece, err: store.ErrClosed, began: time.Now()}
-	if s.slot = in.shelf.writable(piece.Key); s.slot != nil {
+	if s.slot = in.shelf.loadedSlot(piece.Key); s.slot != nil {
 		s.writer, s.err = s.slot.file.Write(piece.Index, &store.Claim{Hash: piece.Hash, Start: piece.Start}), nil
 	}
 	return s
@@ -69,8 +71,8 @@ func (s *sink) Commit() {
 		_, s.err = s.writer.Commit()
 	}
 	s.loop.Post(func() {
-		s.shelf.gauge.arriving += arriving
-		s.shelf.gauge.storing += s.storing
+		s.tally.gauge.arriving += arriving
+		s.tally.gauge.storing += s.storing
 		s.loop.member.Arrived(s.link, s.piece, s.outcome())
 	})
 }
@@ -80,15 +82,13 @@ func (s *sink) outcome() swarm.Outcome {
 	length := s.piece.Key.Layout().Length(s.piece.Index)
 	switch {
 	case s.err == nil && s.link.Site() == s.site:
-		s.slot.received.Site += length
-		s.shelf.received.Site += length
+		s.tally.receive(s.slot, status.Bytes{Site: length})
 		return swarm.Stored
 	case s.err == nil:
-		s.slot.received.Remote += length
-		s.shelf.received.Remote += length
+		s.tally.receive(s.slot, status.Bytes{Remote: length})
 		return swarm.Stored
 	case errors.Is(s.err, store.ErrClaim):
-		s.shelf.counts.WrongPieces++
+		s.tally.counts.WrongPieces++
 		return swarm.Wrong
 	case errors.Is(s.err, store.ErrHeld), errors.Is(s.err, store.ErrSuperseded), errors.Is(s.err, store.ErrClosed):
 		return swarm.Unused

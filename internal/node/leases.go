@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/fetch"
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -15,12 +16,13 @@ type leases struct {
 	fetcher *fetch.Fetcher
 	shelf   *shelf
 	wishes  *wishes
+	tally   *tally
 	log     *slog.Logger
 	running map[wire.LeaseID]context.CancelFunc
 }
 
-func newLeases(l *memberLoop, f *fetch.Fetcher, s *shelf, w *wishes, log *slog.Logger) *leases {
-	return &leases{loop: l, fetcher: f, shelf: s, wishes: w, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
+func newLeases(l *memberLoop, f *fetch.Fetcher, s *shelf, w *wishes, t *tally, log *slog.Logger) *leases {
+	return &leases{loop: l, fetcher: f, shelf: s, wishes: w, tally: t, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
 }
 
 // Fetch implements member.Host.
@@ -46,17 +48,15 @@ func (l *leases) Fetch(lease wire.Lease) {
 }
 
 func (l *leases) fetched(sl *slot, piece int) {
-	length := sl.key.Layout().Length(piece)
-	sl.received.Origin += length
-	l.shelf.received.Origin += length
+	l.tally.receive(sl, status.Bytes{Origin: sl.key.Layout().Length(piece)})
 	l.loop.member.Fetched(sl.key, piece)
 }
 
 func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	delete(l.running, lease.ID)
-	l.shelf.counts.Wasted += ret.Wasted
+	l.tally.counts.Wasted += ret.Wasted
 	if why := ret.Problem; why != nil {
-		l.shelf.counts.FailedLeases++
+		l.tally.counts.FailedLeases++
 		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
 		if why.Kind == problem.Disk || why.Kind == problem.NoSpace {
 			l.shelf.broke(sl, why)

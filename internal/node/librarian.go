@@ -9,9 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/loop"
-
 	"github.com/kettle-swarm/kettle/internal/catalog"
+	"github.com/kettle-swarm/kettle/internal/loop"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -33,6 +32,7 @@ type librarian struct {
 	origin  *origin.Client
 	catalog *catalog.Catalog
 	shelf   *shelf
+	tally   *tally
 	log     *slog.Logger
 
 	questions map[wire.Question]*question
@@ -55,8 +55,8 @@ type asker struct {
 	waiting string
 }
 
-func newLibrarian(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *shelf, log *slog.Logger) *librarian {
-	return &librarian{loop: l, origin: o, catalog: c, shelf: s, log: log, questions: map[wire.Question]*question{}}
+func newLibrarian(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *shelf, t *tally, log *slog.Logger) *librarian {
+	return &librarian{loop: l, origin: o, catalog: c, shelf: s, tally: t, log: log, questions: map[wire.Question]*question{}}
 }
 
 func (l *librarian) ask(q wire.Question, token string, a *asker) {
@@ -124,7 +124,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 		l.loop.Post(func() {
 			open.busy = false
 			for _, record := range downloaded {
-				l.shelf.received.Origin += record.Key.Size
+				l.tally.received.Origin += record.Key.Size
 			}
 			if l.shelf.imported(downloaded); open.ctx.Err() == nil {
 				l.loop.member.Relay(answer)

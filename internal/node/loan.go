@@ -20,7 +20,7 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	ignore := func(status.File) {}
 	return n.Fetch(ctx, target, listing, []source.Entry{entry}, token, ignore, func(_ source.Entry, r store.Record, path string) error {
 		file := excerpt.File{Layout: r.Key.Layout()}
-		if sl := n.shelf.writable(r.Key); sl != nil {
+		if sl := n.shelf.loadedSlot(r.Key); sl != nil {
 			file.Layer = sl.file.Layer()
 		}
 		// The hashes may have changed since the seal, but its root has not.
@@ -43,7 +43,7 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 // Head returns the first piece of a file that is being fetched, or has it fetched
 // next. The piece matches its claim, but the claim may yet prove wrong.
 func (n *Node) Head(key source.Key) (excerpt.File, bool) {
-	if sl := n.shelf.writable(key); sl != nil {
+	if sl := n.shelf.loadedSlot(key); sl != nil {
 		if claim, held := sl.file.Claim(0); held {
 			return excerpt.File{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}

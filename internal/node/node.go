@@ -3,6 +3,16 @@
 //
 // One goroutine, the loop, owns the member and everything here that is not marked
 // otherwise. Slow work runs on other goroutines and posts its result to the loop.
+//
+// A pull goes through the parts in this order:
+//
+//	librarian  turns a name into a listing
+//	pull       makes a wish for each file, on the caller's goroutine
+//	wishes     tell the member what is wanted
+//	shelf      opens the file
+//	leases     bring pieces from the origin, and the inbox from neighbours
+//	uploads    pass them on
+//	shelf      seals the file, which grants the wishes
 package node
 
 import (
@@ -17,18 +27,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/catalog"
 	"github.com/kettle-swarm/kettle/internal/clerk"
 	"github.com/kettle-swarm/kettle/internal/console"
-
-	"github.com/kettle-swarm/kettle/internal/janitor"
-
-	"github.com/kettle-swarm/kettle/internal/loop"
-
-	"github.com/kettle-swarm/kettle/internal/catalog"
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/fetch"
 	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/janitor"
 	"github.com/kettle-swarm/kettle/internal/label"
+	"github.com/kettle-swarm/kettle/internal/loop"
 	"github.com/kettle-swarm/kettle/internal/member"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -79,6 +86,7 @@ type Node struct {
 	member    *member.Member
 	transport *transport.Transport
 	leases    *leases
+	tally     tally
 
 	shelf     *shelf
 	wishes    *wishes
@@ -99,6 +107,7 @@ type memberLoop struct {
 type host struct {
 	wire.Dialer
 	*shelf
+	uploads
 	*wishes
 	*leases
 	*librarian
@@ -141,24 +150,24 @@ func Open(cfg Config) (_ *Node, err error) {
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
 	n.clerk = clerk.New(clerk.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
 	n.console = console.New(n.loop.Loop, func(m wire.Message) { n.member.Relay(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
-	n.wishes = newWishes(n.loop)
+	n.wishes = newWishes(n.loop, &n.tally)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
-	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, cfg.Log)
+	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, &n.tally, cfg.Log)
 	n.janitor = janitor.New(janitor.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 	}, janitorHost{n.shelf, n.librarian})
 	n.shelf.create = n.janitor.Open
 	n.transport, err = transport.Listen(transport.Config{
-		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, site: cfg.Site},
+		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, tally: &n.tally, site: cfg.Site},
 		Version: cfg.Version, UploadRate: cfg.UploadRate,
 	})
 	if err != nil {
 		return nil, problem.New(problem.Invalid, "%v", err)
 	}
 	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
-	n.leases = newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, cfg.Log)
+	n.leases = newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, &n.tally, cfg.Log)
 	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.shelf, n.wishes, n.leases, n.librarian, roster,
+		n.transport, n.shelf, uploads{n.shelf}, n.wishes, n.leases, n.librarian, roster,
 	})
 	n.loop.member = n.member
 	n.shelf.takeStock()
@@ -189,7 +198,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Run(ctx, n.member, func(now time.Time) {
 		watcher.observe(now, n.member)
 		n.leases.fetcher.SetCutOff(n.member.CutOff())
-		n.shelf.gauge.observe(now, n.shelf.received.Total(), len(n.wishes.byKey) == 0)
+		n.tally.gauge.observe(now, n.tally.received.Total(), len(n.wishes.byKey) == 0)
 		if n.cfg.Pulse != nil {
 			n.cfg.Pulse(now)
 		}

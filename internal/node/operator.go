@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/kettle-swarm/kettle/internal/inventory"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/wire"
-
-	"github.com/kettle-swarm/kettle/internal/inventory"
 )
 
 // Manage is [janitor.Janitor.Manage].
@@ -35,3 +35,15 @@ func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home stri
 func (n *Node) Survey() (home string, sites map[string]*wire.Summary, err error) {
 	return n.console.Survey()
 }
+
+// clerkHost is the clerk's view of the node.
+type clerkHost struct{ *Node }
+
+// Reserve implements clerk.Host.
+func (n clerkHost) Reserve(files []source.Entry) (release func()) {
+	n.loop.Post(func() { n.wishes.reserve(files, 1) })
+	return func() { n.loop.Post(func() { n.wishes.reserve(files, -1) }) }
+}
+
+// Received implements clerk.Host.
+func (n clerkHost) Received() status.Bytes { return n.tally.received }

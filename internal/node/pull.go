@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/clerk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -27,34 +28,30 @@ const (
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
 ) error {
-	return n.clerk.Fetch(ctx, target, listing, want, token, update, sealed)
-}
-
-// clerkHost is the clerk's view of the node.
-type clerkHost struct{ *Node }
-
-// Reserve implements clerk.Host.
-func (n clerkHost) Reserve(files []source.Entry) (release func()) {
-	n.loop.Post(func() { n.wishes.reserve(files, 1) })
-	return func() { n.loop.Post(func() { n.wishes.reserve(files, -1) }) }
-}
-
-// Received implements clerk.Host.
-func (n clerkHost) Received() status.Bytes { return n.shelf.received }
-
-// Fetch implements clerk.Host. It is the pull itself.
-func (n clerkHost) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
-	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
-) error {
 	p := &pull{
-		node: n.Node, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
+		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
 		queue:   slices.SortedStableFunc(slices.Values(want), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
 		granted: make(chan grant, maxWishes), shown: map[*wish]status.File{}, ids: map[string]manifest.Hash{},
+		sealed: sealed, note: n.clerk.Begin(target, listing, want), places: make(map[string]int, len(listing.Files)),
 	}
 	p.listing.Files = slices.Clone(listing.Files)
+	for i, e := range listing.Files {
+		p.places[e.Path] = i
+	}
 	defer func() { p.drop(p.wishes) }()
 	p.wish()
 	n.loop.Post(func() { n.librarian.save(p.question, listing, nil) })
+	err := p.await(ctx)
+	if ctx.Err() != nil { // Nobody waits any more, so nothing has failed.
+		p.note.End(nil)
+	} else {
+		p.note.End(err)
+	}
+	return err
+}
+
+// await delivers each file as it is granted, and shows the progress of the rest.
+func (p *pull) await(ctx context.Context) error {
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for len(p.wishes) > 0 {
@@ -65,7 +62,7 @@ func (n clerkHost) Fetch(ctx context.Context, target source.Target, listing sour
 		case <-ticker.C:
 			err = p.show()
 		case g := <-p.granted:
-			err = p.deliver(g, sealed)
+			err = p.deliver(g)
 		}
 		if err != nil {
 			return err
@@ -93,8 +90,11 @@ type pull struct {
 	question wire.Question
 	token    string
 	listing  source.Listing
+	places   map[string]int // in the listing, by path
 	release  uint64
 	update   func(status.File)
+	sealed   func(source.Entry, store.Record, string) error
+	note     clerk.Note
 
 	queue   []source.Entry
 	wishes  []*wish
@@ -151,13 +151,18 @@ func (p *pull) show() error {
 		// Only a grant says that the file is proven for this pull.
 		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
 			p.shown[x] = files[i]
-			p.update(files[i])
+			p.tell(files[i])
 		}
 	}
 	return nil
 }
 
-func (p *pull) deliver(g grant, sealed func(source.Entry, store.Record, string) error) error {
+func (p *pull) tell(f status.File) {
+	p.note.Update(f)
+	p.update(f)
+}
+
+func (p *pull) deliver(g grant) error {
 	entry := g.wish.location.Entry
 	if g.problem != nil {
 		return fmt.Errorf("%s: %w", entry.Path, g.problem)
@@ -166,15 +171,16 @@ func (p *pull) deliver(g grant, sealed func(source.Entry, store.Record, string) 
 		return err
 	}
 	p.ids[entry.Path] = g.record.ID
-	if i := slices.IndexFunc(p.listing.Files, func(e source.Entry) bool { return e.Path == entry.Path }); i >= 0 {
+	if i, listed := p.places[entry.Path]; listed {
 		p.listing.Files[i].Root = g.record.Root
 	}
 	if len(p.wishes)+len(p.queue) == 1 {
 		p.node.loop.Post(func() { p.node.librarian.save(p.question, p.listing, p.ids) })
 	}
 	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.wish.before)
-	p.update(g.progress)
-	if err := sealed(entry, g.record, g.path); err != nil {
+	p.tell(g.progress)
+	p.note.Sealed(entry.Path)
+	if err := p.sealed(entry, g.record, g.path); err != nil {
 		return err
 	}
 	p.drop([]*wish{g.wish})

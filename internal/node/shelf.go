@@ -2,18 +2,15 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/loop"
-
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/store"
-	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -28,11 +25,8 @@ type shelf struct {
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.
-	turns    map[source.Key]*loop.Turns
-	loaded   sync.Map // source.Key to *slot, for the links' goroutines
-	received status.Bytes
-	counts   status.Counts
-	gauge    gauge
+	turns  map[source.Key]*loop.Turns
+	loaded sync.Map // source.Key to *slot, for the links' goroutines
 }
 
 // slot is one opening of a file.
@@ -74,8 +68,8 @@ func (s *shelf) imported(records []store.Record) {
 	}
 }
 
-// writable returns a loaded file, or nil. Any goroutine may call it.
-func (s *shelf) writable(key source.Key) *slot {
+// loadedSlot returns a loaded file, or nil. Any goroutine may call it.
+func (s *shelf) loadedSlot(key source.Key) *slot {
 	loaded, _ := s.loaded.Load(key)
 	sl, _ := loaded.(*slot)
 	return sl
@@ -125,7 +119,7 @@ func (s *shelf) Open(key source.Key, create bool) {
 			if create {
 				s.wishes.abandon(key, problem.From(err))
 			}
-			s.loop.member.Loaded(key, wire.Gone, nil, manifest.Hash{}, false)
+			s.discard(sl)
 		})
 	})
 }
@@ -177,85 +171,6 @@ func (s *shelf) load(sl *slot, proven bool) {
 	s.loop.member.Loaded(sl.key, state, held, record.ID, proven)
 }
 
-// Seal implements member.Host.
-func (s *shelf) Seal(key source.Key) { s.operate(key, s.seal) }
-
-func (s *shelf) seal(sl *slot) (result func()) {
-	_, before := sl.file.Record()
-	record, err := sl.file.Seal(sl.ctx)
-	doubted := errors.Is(err, store.ErrDigest)
-	sealed := err == nil
-	switch {
-	case doubted || errors.Is(err, store.ErrChanged):
-		// Before any claim is doubted, this machine's own disk is.
-		var sound bool
-		sound, err = sl.file.Verify(sl.ctx)
-		doubted = doubted && sound
-		s.log.Warn("a file does not match its digest", "key", sl.key, "disk_at_fault", !sound)
-	case errors.Is(err, store.ErrIncomplete):
-		err = nil
-	case sealed:
-		_ = sl.file.Touch() // At worst it is evicted early.
-	}
-	return func() {
-		if err != nil {
-			s.wishes.abandon(sl.key, diskProblem(err))
-			s.discard(sl)
-			return
-		}
-		if got := sl.received; sealed && !before && got.Total() > 0 {
-			s.log.Info("sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote)
-		}
-		sl.doubted = doubted
-		s.load(sl, true)
-		if sealed {
-			s.loop.member.Vouch(sl.key, func() { s.wishes.sealed(record, sl.file.Path(), s.progress(sl.key)) })
-		}
-	}
-}
-
-// Adopt implements swarm.Host.
-func (s *shelf) Adopt(key source.Key, layer []manifest.Hash) {
-	s.operate(key, func(sl *slot) func() {
-		dropped, err := sl.file.Adopt(layer)
-		if len(dropped) > 0 {
-			s.log.Warn("dropping pieces that differ from a sealed peer's", "key", key, "pieces", len(dropped))
-		}
-		return s.reload(sl, err)
-	})
-}
-
-// Recheck implements swarm.Host. One bad piece puts the whole file under suspicion.
-func (s *shelf) Recheck(key source.Key, piece int) {
-	if s.slots[key].rechecking {
-		return
-	}
-	s.slots[key].rechecking = true
-	s.operate(key, func(sl *slot) func() {
-		ok, err := sl.file.Recheck(piece)
-		if !ok {
-			s.log.Warn("a stored piece has gone bad; checking the whole file", "key", key, "piece", piece)
-			_, err = sl.file.Verify(sl.ctx)
-		}
-		return func() {
-			if sl.rechecking = false; !ok {
-				s.reload(sl, err)()
-			}
-		}
-	})
-}
-
-func (s *shelf) reload(sl *slot, err error) (result func()) {
-	return func() {
-		if err != nil {
-			s.wishes.abandon(sl.key, diskProblem(err))
-			s.discard(sl)
-			return
-		}
-		s.load(sl, false)
-	}
-}
-
 // broke ends the pulls of a file that cannot be written. What it holds is still
 // served, if that can be trusted.
 func (s *shelf) broke(sl *slot, err error) {
@@ -266,6 +181,12 @@ func (s *shelf) broke(sl *slot, err error) {
 	if sl.file.Err() != nil {
 		s.discard(sl)
 	}
+}
+
+// lose ends the pulls of a file that cannot be read, and closes it.
+func (s *shelf) lose(sl *slot, err error) {
+	s.wishes.abandon(sl.key, diskProblem(err))
+	s.discard(sl)
 }
 
 // discard closes a file whose state is no longer known.
@@ -279,32 +200,6 @@ func diskProblem(err error) *problem.Error {
 		why.Kind = problem.Disk
 	}
 	return why
-}
-
-// Upload implements swarm.Host.
-func (s *shelf) Upload(to wire.Link, request uint32, key source.Key, piece int) {
-	sl := s.slots[key]
-	claim, held := sl.file.Claim(piece)
-	if !held {
-		to.Send(&wire.Refuse{ID: request})
-		return
-	}
-	header := &wire.Piece{ID: request, Key: key, Index: piece, Hash: claim.Hash, Start: claim.Start}
-	transport.Upload(to, header, func(chunk []byte, offset int64) bool {
-		if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
-			return true
-		}
-		s.conclude(sl, func() { s.Recheck(key, piece) })
-		return false
-	})
-}
-
-// CancelUpload implements swarm.Host.
-func (s *shelf) CancelUpload(to wire.Link, request uint32) { transport.Cancel(to, request) }
-
-// SendLayer implements swarm.Host.
-func (s *shelf) SendLayer(to wire.Link, key source.Key) {
-	to.Send(&wire.Layer{Key: key, Hashes: s.slots[key].file.Layer()})
 }
 
 // progress describes a file.

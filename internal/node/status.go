@@ -21,7 +21,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	err := n.loop.CallWithin(ctx, func() {
 		view := n.member.View()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
-		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.shelf.received
+		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.tally.received
 		for _, key := range slices.SortedFunc(maps.Keys(n.wishes.byKey), source.Key.Compare) {
 			f, x := n.shelf.progress(key), n.wishes.best(key)
 			if f.Path = x.location.Path; x.private {
@@ -29,7 +29,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 			}
 			s.Files = append(s.Files, f)
 		}
-		pace := n.shelf.gauge.pace()
+		pace := n.tally.gauge.pace()
 		s.Rate, s.Diagnosis, s.Counts = pace.Rate, n.diagnose(s.Files, pace), n.counts()
 	})
 	if err != nil {
@@ -60,8 +60,8 @@ func (n *Node) diagnose(files []status.File, pace member.Pace) string {
 }
 
 func (n *Node) counts() status.Counts {
-	c := n.shelf.counts
-	c.FailedFiles, c.Throttled = n.wishes.failed, n.transport.Throttled().Seconds()
+	c := n.tally.counts
+	c.Throttled = n.transport.Throttled().Seconds()
 	c.Evicted, c.EvictedKept = n.janitor.Evicted()
 	return c
 }

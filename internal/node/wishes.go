@@ -13,10 +13,10 @@ import (
 // wishes are the files that local callers are waiting for.
 type wishes struct {
 	loop  *memberLoop
+	tally *tally
 	byKey map[source.Key][]*wish
 	// reserved counts the errands that answer for a file's being on the disk.
 	reserved map[source.Key]int
-	failed   int64 // counts the calls of Failed
 }
 
 // wish is one caller's claim on one file. The file stays open until it is dropped.
@@ -43,8 +43,8 @@ type grant struct {
 	problem  *problem.Error
 }
 
-func newWishes(l *memberLoop) *wishes {
-	return &wishes{loop: l, byKey: map[source.Key][]*wish{}, reserved: map[source.Key]int{}}
+func newWishes(l *memberLoop, t *tally) *wishes {
+	return &wishes{loop: l, tally: t, byKey: map[source.Key][]*wish{}, reserved: map[source.Key]int{}}
 }
 
 // reserve changes the count of each file's reservations.
@@ -123,7 +123,7 @@ func (w *wishes) sealed(record store.Record, path string, progress status.File) 
 // Failed implements member.Host. The member hears that the file is no longer
 // wanted when the callers drop their wishes.
 func (w *wishes) Failed(key source.Key, why *problem.Error) {
-	w.failed++
+	w.tally.counts.FailedFiles++
 	w.grant(key, grant{problem: why})
 }
 

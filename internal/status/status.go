@@ -64,6 +64,11 @@ func (b Bytes) Since(earlier Bytes) Bytes {
 	return Bytes{max(0, b.Origin-earlier.Origin), max(0, b.Site-earlier.Site), max(0, b.Remote-earlier.Remote)}
 }
 
+// Plus returns the sum of two counts.
+func (b Bytes) Plus(c Bytes) Bytes {
+	return Bytes{b.Origin + c.Origin, b.Site + c.Site, b.Remote + c.Remote}
+}
+
 // Total is the sum of all sources.
 func (b Bytes) Total() int64 { return b.Origin + b.Site + b.Remote }
 

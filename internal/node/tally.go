@@ -4,7 +4,20 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/member"
+	"github.com/kettle-swarm/kettle/internal/status"
 )
+
+// tally is what the node has counted since it started. Nothing is decided by it.
+type tally struct {
+	received status.Bytes
+	counts   status.Counts
+	gauge    gauge
+}
+
+// receive counts verified bytes of an open file.
+func (t *tally) receive(sl *slot, bytes status.Bytes) {
+	sl.received, t.received = sl.received.Plus(bytes), t.received.Plus(bytes)
+}
 
 // gaugeSpan is how far back a gauge looks: between once and twice this.
 const gaugeSpan = 2 * time.Second
