@@ -76,7 +76,7 @@ linters:
             - { pkg: github.com/kettle-swarm/kettle/internal/node, desc: *down }
         io:
           files:
-            - &io "!**/internal/{catalog,disk,excerpt,fetch,fleet,hfcache,origin,roster,stitch,store,transport}/**"
+            - &io "!**/internal/{catalog,disk,excerpt,fetch,fleet,hfcache,origin,receipt,roster,stitch,store,transport}/**"
             - *commands
             - *doors
             - *shell
@@ -90,6 +90,7 @@ linters:
             - { pkg: github.com/kettle-swarm/kettle/internal/fleet, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/hfcache, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/origin, desc: *down }
+            - { pkg: github.com/kettle-swarm/kettle/internal/receipt, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/roster, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/stitch, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/store, desc: *down }
@@ -185,7 +186,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path: ^(cmd|tests|internal/(cli|config|cores|deliver|doctor|priority|progress|pull|scan|control|endpoint|mirror|monitor|page|clerk|console|janitor|loop|node|catalog|disk|excerpt|fetch|fleet|hfcache|origin|roster|stitch|store|transport|lab))/
+        path: ^(cmd|tests|internal/(cli|config|cores|deliver|doctor|priority|progress|pull|scan|control|endpoint|mirror|monitor|page|clerk|console|janitor|loop|node|catalog|disk|excerpt|fetch|fleet|hfcache|origin|receipt|roster|stitch|store|transport|lab))/
       - linters: [forbidigo, errcheck, funlen, unparam]
         path: _test\.go$
 

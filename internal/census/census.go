@@ -63,8 +63,9 @@ type Holding struct {
 	State  wire.State
 	Want   wire.Want
 	ID     manifest.Hash
-	// Audited is as in wire.Holding.
+	// Audited and Spent are as in wire.Holding.
 	Audited int
+	Spent   int64
 
 	file       *File
 	held       *bitset.BitSet // in state Partial
@@ -169,7 +170,7 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 	f := h.file
 	h.countWish(-1)
 	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
-	h.Audited = report.Audited
+	h.Audited, h.Spent = report.Audited, report.Spent
 	if h.Wants() && m.wishes == maxWishes {
 		h.Want = wire.Want{} // It is heard when the member next pleads.
 	}

@@ -102,14 +102,20 @@ func (t *Table) Disinherit() {
 	}
 }
 
-// Forfeit says that the accounts are lost for good. The census shows what is held,
-// but not what that cost, so a file that is under way keeps only what is left
-// of its blind slack.
+// Forfeit says that the accounts are lost for good, and that every member has
+// reported. Each file is charged the highest of its fetchers' receipts. The last
+// fetcher may be dead, so one that is under way keeps its blind slack at most.
 func (t *Table) Forfeit() {
 	for _, key := range t.Census.Keys() {
-		if tally := t.Census.File(key).Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
-			a := t.account(key)
-			a.spent += slack(key.Size) - blindSlack(key.Size)
+		f, lost := t.Census.File(key), int64(0)
+		if tally := f.Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
+			lost = slack(key.Size) - blindSlack(key.Size)
+		}
+		for _, h := range f.Holdings {
+			lost = max(lost, min(h.Spent, key.Size))
+		}
+		if lost > 0 {
+			t.account(key).spent += lost
 			t.touched = append(t.touched, key)
 		}
 	}

@@ -41,6 +41,8 @@ type member struct {
 	wants  map[source.Key]wire.Want
 	leases []*wire.Lease
 	notice wire.Notice
+	// receipt is kept for all files together.
+	receipt int64
 	// A hung member works no leases, and a cut-off one trades no pieces.
 	hung, cutOff bool
 }
@@ -60,7 +62,7 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 	m := s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.Addr == to })]
 	switch msg := msg.(type) {
 	case *wire.Lease:
-		m.leases = append(m.leases, msg)
+		m.leases, m.receipt = append(m.leases, msg), max(m.receipt, msg.Spent)
 		s.asked++
 	case *wire.Notice:
 		m.notice = *msg
@@ -80,7 +82,7 @@ func (s *site) hold(m *member, key source.Key, first, end int) {
 		m.held[key] = wiretest.Run(key, 0, 0)
 	}
 	m.held[key].InPlaceUnion(wiretest.Run(key, first, end))
-	h := wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(m.held[key]), Want: m.wants[key]}
+	h := wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(m.held[key]), Want: m.wants[key], Spent: m.receipt}
 	if m.held[key].All() {
 		h.State = wire.Sealed
 	}

@@ -166,6 +166,25 @@ func TestSpentSlackOutlivesItsCoordinator(t *testing.T) {
 	}
 }
 
+// The holder's copy is sealed, so nothing but the fetcher's receipt shows that the file has cost anything.
+func TestSpentSlackOutlivesEveryCoordinator(t *testing.T) {
+	sent, fetcher := 0, newSite(2).members[1]
+	for range 5 {
+		s := newSite(2)
+		s.members[1].held, s.members[1].receipt = fetcher.held, fetcher.receipt
+		fetcher = s.members[1]
+		s.hold(s.members[0], key, 0, pieces)
+		s.want(key, fetcher)
+		s.Forfeit()
+		s.silence(s.members[0])
+		s.pass(time.Minute)
+		sent += s.sent[key]
+	}
+	if sent == 0 || sent > pieces*3/10 {
+		t.Errorf("five coordinators fetched %d of %d pieces again", sent, pieces)
+	}
+}
+
 func TestABadFetcherDoesNotHoldTheSiteUp(t *testing.T) {
 	for name, fail := range map[string]func(*site, *member){
 		"silent":          (*site).silence,

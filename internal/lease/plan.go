@@ -232,6 +232,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
 	if fromOrigin(l) {
 		l.charged = n.Bytes(pieces.Intersection(n.paid))
 		n.spent += l.charged
+		l.Spent = n.spent
 	}
 	p.fetcher(to)
 	p.supersede(p.now, w)

@@ -118,4 +118,5 @@ func (h *strictHost) CancelUpload(wire.Link, uint32)        {}
 func (h *strictHost) Abort(wire.LeaseID)                    {}
 func (h *strictHost) Answered(*wire.Answer)                 {}
 func (h *strictHost) Failed(source.Key, *problem.Error)     {}
+func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
 func (h *strictHost) Remember([]wire.Addr)                  {}

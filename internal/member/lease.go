@@ -18,6 +18,7 @@ func (m *Member) accept(granted wire.Lease) {
 		m.Returned(wire.Return{ID: granted.ID})
 		return
 	}
+	m.receipts.raise(granted.Key, granted.Spent)
 	m.leases = append(m.leases, &lease{Lease: granted})
 	m.startLeases(h)
 }

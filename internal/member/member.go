@@ -48,6 +48,8 @@ type Host interface {
 	Failed(key source.Key, why *problem.Error)
 	// Remember saves the roster for the next start.
 	Remember(roster []wire.Addr)
+	// KeepReceipts saves the receipts for the next start. The host may keep the map.
+	KeepReceipts(receipts map[source.Key]int64)
 }
 
 // Config is a member's settings, and what it finds on its disk.
@@ -60,6 +62,8 @@ type Config struct {
 	Rand        *rand.Rand
 	// Roster is what Host.Remember last saved.
 	Roster []wire.Addr
+	// Receipts are what Host.KeepReceipts last saved.
+	Receipts map[source.Key]int64
 	// Kept, if set, is given the answer to each Surplus that was relayed.
 	Kept func(*wire.Keep)
 	// Clerk is nil for a member that takes no part in orders and surveys.
@@ -97,6 +101,7 @@ type Member struct {
 	leases    []*lease
 	questions []wire.Question
 	reporter  reporter
+	receipts  receipts
 
 	remembered   uint64 // the digest of the saved roster
 	rememberedAt time.Time
@@ -106,6 +111,7 @@ type Member struct {
 // disk, with Stored, before the first Flush.
 func New(now time.Time, cfg Config, host Host) *Member {
 	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
+	m.receipts = newReceipts(cfg.Receipts)
 	m.swarm = swarm.New(swarm.Config{
 		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, Summon: m.Summon, Returned: m.Returned,
 	})
@@ -140,6 +146,7 @@ func (m *Member) Flush() time.Time {
 	}
 	due := m.swarm.Flush()
 	m.report()
+	m.saveReceipts()
 	if m.office != nil {
 		m.office.Flush(m.now)
 	}

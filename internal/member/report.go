@@ -64,6 +64,7 @@ func (m *Member) report() {
 		report.Holdings = append(report.Holdings, m.describe(h))
 		if h.changed = false; h.state == wire.Gone && !h.open {
 			delete(m.holdings, h.key)
+			m.receipts.drop(h.key)
 		}
 	}
 	r.session.Send(report)
@@ -86,7 +87,7 @@ func (m *Member) needs(h *holding) (lonely, starved bool) {
 }
 
 func (m *Member) describe(h *holding) wire.Holding {
-	d := wire.Holding{Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited}
+	d := wire.Holding{Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited, Spent: m.receipts.spent[h.key]}
 	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)
 	}

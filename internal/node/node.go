@@ -39,6 +39,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/member"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/receipt"
 	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/store"
@@ -112,6 +113,7 @@ type host struct {
 	*leases
 	*librarian
 	*rosterFile
+	*receiptFile
 }
 
 // musterEnds is both ends of orders and surveys, as the member sees them.
@@ -165,9 +167,10 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, problem.New(problem.Invalid, "%v", err)
 	}
 	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
+	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
 	n.leases = newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, &n.tally, cfg.Log)
 	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.shelf, uploads{n.shelf}, n.wishes, n.leases, n.librarian, roster,
+		n.transport, n.shelf, uploads{n.shelf}, n.wishes, n.leases, n.librarian, roster, receipts,
 	})
 	n.loop.member = n.member
 	n.shelf.takeStock()
@@ -184,8 +187,8 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
-		Clerk: musterEnds{n.clerk, n.console},
-		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
+		Clerk: musterEnds{n.clerk, n.console}, Receipts: receipt.Read(cfg.Data),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }
 

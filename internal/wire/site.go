@@ -112,6 +112,8 @@ type Holding struct {
 	Starved bool `cbor:"7,keyasint,omitzero"`
 	// Audited is, in state Doubted, how many pieces from the start the origin has confirmed.
 	Audited int `cbor:"8,keyasint,omitzero"`
+	// Spent is the member's receipt: the highest Lease.Spent that it has had for the file.
+	Spent int64 `cbor:"9,keyasint,omitzero"`
 }
 
 // Want describes a member's wish for a file. The zero value is no wish.
@@ -143,6 +145,9 @@ type Lease struct {
 	// Audit has the member compare its doubted copy with the source's: first the
 	// run, then the rest.
 	Audit bool `cbor:"7,keyasint,omitzero"`
+	// Spent is the file's slack that is used up, this lease included. The member
+	// keeps it on disk, for a coordinator that has lost the accounts.
+	Spent int64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Bytes returns the length of the run.

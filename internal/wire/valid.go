@@ -74,7 +74,7 @@ func valid(m Message) bool {
 	}
 }
 
-func (h Holding) valid() bool { return h.Key.Valid() && h.State <= Sealed }
+func (h Holding) valid() bool { return h.Key.Valid() && h.State <= Sealed && h.Spent >= 0 }
 
 func (l Lease) valid() bool {
 	return (l.Site != "") == validAddr(l.From) && inFile(l.Key, l.First) && l.Count > 0 && l.Count <= l.Key.Layout().Pieces()-l.First

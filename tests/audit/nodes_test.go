@@ -255,6 +255,27 @@ func TestTheWholeSiteForgetsTheSlack(t *testing.T) {
 	s.finish(s.pull(s.nodes...))
 }
 
+// Nor does it help to forget again and again, whether or not the holder's copy is still trusted.
+func TestTheWholeSiteForgetsTheSlackOverAndOver(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*node){"killed": (*node).kill, "stopped": (*node).stop} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 6)
+			holder := s.except(s.coordinator())[4]
+			s.finish(s.pull(holder))
+			for range 5 {
+				holder.pause()
+				s.end(5, s.pullWith(s.except(holder), repo, "--timeout", "6s"))
+				each(s.except(holder), (*node).kill)
+				holder.resume()
+				end(holder)
+				s.boot()
+			}
+			s.finish(s.pull(s.nodes...))
+		})
+	}
+}
+
 func TestAMinorityLeavesTheOriginAlone(t *testing.T) {
 	s := start(t, 5)
 	coordinator := s.coordinator()

@@ -104,7 +104,7 @@ func (m *machine) boot() {
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
 			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
 		},
-		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Roster: m.disk.roster,
+		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Roster: m.disk.roster, Receipts: m.disk.receipts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	for _, other := range w.sites {
@@ -213,3 +213,6 @@ func (p *process) resume() {
 
 // Remember implements member.Host.
 func (p *process) Remember(roster []wire.Addr) { p.disk.roster = roster }
+
+// KeepReceipts implements member.Host.
+func (p *process) KeepReceipts(receipts map[source.Key]int64) { p.disk.receipts = receipts }

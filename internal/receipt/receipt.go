@@ -1,0 +1,52 @@
+// Package receipt keeps on disk how much of each file's slack a node has seen
+// spent, so that a site which restarts as a whole does not spend it again.
+//
+// The file is a heading, then a source key and a number of bytes on each line. A
+// damaged line is one receipt fewer, as if its node had died.
+package receipt
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const (
+	name    = "receipts"
+	heading = "kettle receipts 1"
+)
+
+// Read returns the receipts in a data folder.
+func Read(data string) map[source.Key]int64 {
+	text, _ := os.ReadFile(filepath.Join(data, name))
+	lines := strings.Split(string(text), "\n")
+	if lines[0] != heading {
+		return nil
+	}
+	receipts := map[source.Key]int64{}
+	for _, line := range lines[1:] {
+		file, bytes, _ := strings.Cut(line, " ")
+		key, err := source.ParseKey(file)
+		if spent, _ := strconv.ParseInt(bytes, 10, 64); err == nil && spent > 0 {
+			receipts[key] = spent
+		}
+	}
+	return receipts
+}
+
+// Write replaces the receipts in a data folder.
+func Write(data string, receipts map[source.Key]int64) error {
+	text := []byte(heading + "\n")
+	for _, key := range slices.SortedFunc(maps.Keys(receipts), source.Key.Compare) {
+		text = fmt.Appendf(text, "%s %d\n", key, receipts[key])
+	}
+	path := filepath.Join(data, name)
+	return disk.Replace(path, path+".new", text)
+}
