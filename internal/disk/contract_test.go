@@ -119,6 +119,28 @@ var contract = map[string]func(subject){
 			s.Fatalf("%+v, then %+v", before, s.info("a"))
 		}
 	},
+	"a guard notices writers and ignores readers": func(s subject) {
+		for name, access := range map[string]disk.Access{"reader": disk.Read, "writer": disk.Update} {
+			for _, stays := range []bool{false, true} {
+				f, err := s.Open(s.path(name), disk.Guard)
+				s.want(err, nil)
+				_, err = f.WriteAt([]byte("text"), 0)
+				s.want(err, nil)
+				other, err := s.Open(s.path(name), access)
+				if s.want(err, nil); !stays {
+					s.want(other.Close(), nil)
+				}
+				if undisturbed := f.Settle(); undisturbed != (access == disk.Read) {
+					s.Fatalf("with a %s that stays (%v), undisturbed is %v", name, stays, undisturbed)
+				}
+				if _, err := f.WriteAt([]byte("n"), 0); err == nil {
+					s.Fatal("wrote to a settled file")
+				}
+				s.wantText(f, "text")
+				_, _ = f.Close(), other.Close()
+			}
+		}
+	},
 	"access is enforced": func(s subject) {
 		s.create("a", "text")
 		f, err := s.Open(s.path("a"), disk.Read)

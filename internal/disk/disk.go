@@ -24,6 +24,7 @@ type Access int
 const (
 	Read   Access = iota // an existing file, for reading
 	Update               // for reading and writing, created private if it is missing
+	Guard                // as Update, and watched for other writers until File.Settle
 )
 
 // FS is a filesystem. A change to a directory survives a power cut only after
@@ -71,6 +72,10 @@ type File interface {
 	// Freeze makes the file read-only and backdates it, so that any later write
 	// shows in Info.Modified however coarse the filesystem's clock is.
 	Freeze() error
+	// Settle gives up the right to write, and reports whether nobody else has had
+	// the file open for writing since it was opened with Guard. Unlike a timestamp,
+	// that covers a write in the midst of our own. It must not overlap other calls.
+	Settle() (undisturbed bool)
 }
 
 // SectorSize is the unit that a disk writes whole or not at all.

@@ -20,14 +20,17 @@ type OS struct{}
 // Open implements FS.
 func (OS) Open(name string, access Access) (File, error) {
 	flag := os.O_RDONLY
-	if access == Update {
+	if access != Read {
 		flag = os.O_RDWR | os.O_CREATE
 	}
 	f, err := os.OpenFile(name, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	if access == Guard {
+		return osFile{f, guard(f)}, nil
+	}
+	return osFile{File: f}, nil
 }
 
 // Stat implements FS.
@@ -72,7 +75,7 @@ func (OS) Share(src *os.File, to string) error {
 	if err != nil {
 		return err
 	}
-	if errors.Join(Reflink(dst, src), osFile{dst}.Freeze(), dst.Close()) == nil {
+	if errors.Join(Reflink(dst, src), osFile{File: dst}.Freeze(), dst.Close()) == nil {
 		return nil
 	}
 	if err := os.Remove(to); err != nil {
@@ -113,7 +116,17 @@ func (OS) Lock(name string) (io.Closer, error) {
 	return f, nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	intruded func() bool // ends the guard; nil if there is none
+}
+
+func (f osFile) Close() error {
+	if f.intruded != nil {
+		f.intruded()
+	}
+	return f.File.Close()
+}
 
 func (f osFile) Stat() (Info, error) { return describe(f.File.Stat()) }
 

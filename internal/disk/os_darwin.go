@@ -16,6 +16,10 @@ func LinkOpen(_, _ *os.File, _ string) error { return errors.ErrUnsupported }
 // CreateUnnamed is not supported on this system.
 func CreateUnnamed(*os.File) (*os.File, error) { return nil, errors.ErrUnsupported }
 
+func guard(*os.File) (intruded func() bool) { return nil }
+
+func (osFile) Settle() (undisturbed bool) { return false }
+
 func (osFile) StartSync() {}
 
 func (osFile) Evict() {}

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"os"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -22,8 +21,7 @@ func LinkOpen(f, dir *os.File, name string) error {
 	if dir != nil {
 		at = int(dir.Fd())
 	}
-	self := "/proc/self/fd/" + strconv.Itoa(int(f.Fd()))
-	return os.NewSyscallError("link", unix.Linkat(unix.AT_FDCWD, self, at, name, unix.AT_SYMLINK_FOLLOW))
+	return os.NewSyscallError("link", unix.Linkat(unix.AT_FDCWD, procPath(f), at, name, unix.AT_SYMLINK_FOLLOW))
 }
 
 // CreateUnnamed creates a file in dir that vanishes unless LinkOpen names it.

@@ -50,6 +50,7 @@ type File struct {
 	// Guarded by changing.
 	frozen bool      // data has the sealed name, and must not be written
 	stamp  disk.Info // data, as it was before it was last proven
+	proven time.Time // when that was; zero if sealed data has yet to be hashed
 	spoilt bool      // the data is in doubt until it is hashed again
 
 	table   *table

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -118,12 +119,12 @@ func (f *File) openFiles() (err error) {
 	}
 	if f.frozen {
 		f.data, err = s.fs.Open(f.Path(), disk.Read)
-	} else if f.data, err = s.fs.Open(s.path(f.key, partSuffix), disk.Update); err == nil {
+	} else if f.data, err = s.fs.Open(s.path(f.key, partSuffix), disk.Guard); err == nil {
 		err = f.data.Truncate(f.key.Size) // sparse, so instant
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()
-		f.written = f.stamp.Touched
+		f.written, f.proven = f.stamp.Touched, time.Now()
 	}
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err

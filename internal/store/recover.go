@@ -15,7 +15,7 @@ func (f *File) resume(h header) bool {
 		return false
 	}
 	f.durable = f.key.Size
-	f.stamp.Touched = time.Time{} // so that Seal hashes what this process has not
+	f.proven = time.Time{} // so that Seal hashes what this process has not
 	f.setRecord(h.record(f.key))
 	return true
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -39,7 +40,7 @@ func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 			return err
 		}
 		if ok = same && len(bad) == 0; ok {
-			f.stamp, f.spoilt = info, false
+			f.stamp, f.proven, f.spoilt = info, time.Now(), false
 			return nil
 		}
 		_, err = f.repair(bad, f.frozen || !same)

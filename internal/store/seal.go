@@ -8,13 +8,17 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
+// proofLife is how long a hash of sealed data is relied on. A disk that decays
+// moves no timestamp, and a popular file may stay open for weeks.
+const proofLife = time.Hour
+
 // Seal proves the whole file against its key, and makes it read-only and durable
 // at Path. It fails with ErrIncomplete unless every piece is held, and with
 // ErrDigest, keeping the pieces, if they do not add up to the key's digest.
 //
 // Call it before every delivery. It costs one stat if nothing has touched the
-// sealed data. Otherwise it hashes the pieces again, and fails with ErrChanged
-// if they differ, until Verify has put that right.
+// sealed data since a recent hash. Otherwise it hashes the pieces again, and fails
+// with ErrChanged if they differ, until Verify has put that right.
 func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
 		if held, _ := f.progress(); held < f.layout.Size {
@@ -60,7 +64,7 @@ func (f *File) confirm(ctx context.Context) error {
 	if !same {
 		return ErrChanged
 	}
-	if !f.spoilt && (!f.frozen || info == f.stamp) {
+	if !f.spoilt && (!f.frozen || info == f.stamp && time.Since(f.proven) < proofLife) {
 		return nil
 	}
 	bad, err := f.findBad(ctx)
@@ -70,7 +74,7 @@ func (f *File) confirm(ctx context.Context) error {
 	if f.spoilt = len(bad) > 0; f.spoilt {
 		return ErrChanged
 	}
-	f.stamp = info
+	f.stamp, f.proven = info, time.Now()
 	return nil
 }
 
@@ -102,11 +106,8 @@ func (f *File) seal(ctx context.Context) error {
 	} else if err := f.syncAll(); err != nil {
 		return err
 	}
-	if twin != "" {
-		f.stamp.Touched = time.Time{} // its user may have written to it since the comparison
-		if err := f.confirm(ctx); err != nil {
-			return err
-		}
+	if err := f.confirm(ctx); err != nil {
+		return err
 	}
 	f.setRecord(h.record(f.key))
 	return nil
@@ -150,14 +151,34 @@ func (f *File) freeze(twin string) error {
 	}
 	// Only now can a power cut not bring the old name back, to data that is
 	// read-only, or gone.
-	var err error
 	if twin == "" {
-		err = f.data.Freeze()
-	} else {
-		err = s.unlink(part)
+		return f.settle()
 	}
+	f.proven = time.Time{} // its user may have written to it since the comparison
+	err := s.unlink(part)
 	if err == nil {
 		f.stamp, err = f.data.Stat()
+	}
+	return err
+}
+
+// settle makes the data read-only. The hashes made on its way in stand for it
+// only if nobody else can have written to it up to the moment of the stamp.
+func (f *File) settle() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.swapping.Lock()
+	defer f.swapping.Unlock()
+	before, err := f.data.Stat()
+	if err != nil {
+		return err
+	}
+	if err := f.data.Freeze(); err != nil {
+		return err
+	}
+	f.stamp, err = f.data.Stat()
+	if f.proven = time.Now(); !f.data.Settle() || before.Modified.After(f.written) {
+		f.proven = time.Time{}
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func (f *File) thaw(ctx context.Context) error {
 	} else if err := s.admit(f.key, f.key.Size); err != nil {
 		return err
 	}
-	fresh, err := s.fs.Open(part, disk.Update)
+	fresh, err := s.fs.Open(part, disk.Guard)
 	if err != nil {
 		return err
 	}

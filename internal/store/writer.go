@@ -66,7 +66,8 @@ func (w *Writer) put(chunk []byte) error {
 }
 
 // watch notices a write to the data since our own last one. Chunks are hashed on
-// their way in and not read back, so nothing else would. The caller holds writing.
+// their way in and not read back, so otherwise only the seal would, when a repair
+// costs a copy. The caller holds writing.
 func (f *File) watch() {
 	if info, err := f.data.Stat(); err != nil || !info.Touched.Equal(f.written) {
 		f.written, f.meddled = info.Touched, true

@@ -16,6 +16,7 @@ type file struct {
 	inode    *inode
 	name     string
 	writable bool
+	rank     int  // the inode's writers, once this one was counted
 	closed   bool // guarded by fs.mu
 }
 
@@ -128,6 +129,13 @@ func (f *file) Freeze() error {
 		n.live.readOnly, n.touched = true, f.fs.tick()
 		return nil
 	})
+}
+
+func (f *file) Settle() (undisturbed bool) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.writable = false
+	return f.inode.writers == f.rank
 }
 
 func (f *file) Stat() (disk.Info, error) {

@@ -162,7 +162,7 @@ func (m *FS) add(name string, n *inode) error {
 
 // Open implements disk.FS.
 func (m *FS) Open(name string, access disk.Access) (disk.File, error) {
-	f := &file{fs: m, name: name, writable: access == disk.Update}
+	f := &file{fs: m, name: name, writable: access != disk.Read}
 	err := m.do("Open", name, func() error {
 		switch f.inode = m.find(name); {
 		case f.inode == nil && f.writable:
@@ -177,6 +177,12 @@ func (m *FS) Open(name string, access disk.Access) (disk.File, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if f.writable {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		f.inode.writers++
+		f.rank = f.inode.writers
 	}
 	return f, nil
 }

@@ -60,6 +60,7 @@ func (e edit) applyTo(entries map[string]*inode) {
 type inode struct {
 	number            uint64
 	modified, touched time.Time
+	writers           int // how often it has been opened for writing
 
 	live, saved content
 	writes      []write

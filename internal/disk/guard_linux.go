@@ -1,0 +1,96 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// sentry learns from the kernel when a file that was open for writing is closed.
+// Our own descriptor stays open, so each such event is a stranger's. The process
+// has one, because a user may have as few as 128 inotify instances.
+type sentry struct {
+	fd int
+
+	mu       sync.Mutex
+	intruded map[int]bool // by watch
+}
+
+// theSentry returns nil if the kernel grants no inotify instance.
+var theSentry = sync.OnceValue(func() *sentry {
+	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		return nil
+	}
+	return &sentry{fd: fd, intruded: map[int]bool{}}
+})
+
+// guard starts to watch a file. The result ends the watch, and reports whether
+// another writer came and went.
+func guard(f *os.File) (intruded func() bool) {
+	s := theSentry()
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	watch, err := unix.InotifyAddWatch(s.fd, procPath(f), unix.IN_CLOSE_WRITE)
+	if err != nil {
+		return nil
+	}
+	s.intruded[watch] = false
+	return sync.OnceValue(func() bool { return s.end(watch) })
+}
+
+func (s *sentry) end(watch int) (intruded bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, _ = unix.InotifyRmWatch(s.fd, uint32(watch))
+	s.drain()
+	intruded = s.intruded[watch]
+	delete(s.intruded, watch)
+	return intruded
+}
+
+// drain reads the pending events. Those of a file have no name, so all have one size.
+func (s *sentry) drain() {
+	var event [unix.SizeofInotifyEvent]byte
+	for {
+		if _, err := unix.Read(s.fd, event[:]); err != nil {
+			return
+		}
+		watch, mask := int(int32(binary.NativeEndian.Uint32(event[:]))), binary.NativeEndian.Uint32(event[4:])
+		if _, watched := s.intruded[watch]; watched && mask&unix.IN_CLOSE_WRITE != 0 {
+			s.intruded[watch] = true
+		}
+		if mask&unix.IN_Q_OVERFLOW != 0 {
+			for watch := range s.intruded {
+				s.intruded[watch] = true
+			}
+		}
+	}
+}
+
+// Settle asks the sentry about writers that have left, and finds those that
+// remain by trying for a read lease, which the kernel refuses while there are any.
+func (f osFile) Settle() (undisturbed bool) {
+	reader, err := os.Open(procPath(f.File))
+	intruded := f.intruded != nil && f.intruded()
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	if unix.Dup3(int(reader.Fd()), int(f.Fd()), unix.O_CLOEXEC) != nil {
+		return false
+	}
+	_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	return !intruded && !errors.Is(err, unix.EAGAIN)
+}
+
+// procPath leads to an open file's very inode, whatever has become of its name.
+func procPath(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
