@@ -1,11 +1,14 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // Seal implements member.Host.
@@ -13,34 +16,55 @@ func (s *shelf) Seal(key source.Key) { s.operate(key, s.seal) }
 
 func (s *shelf) seal(sl *slot) (result func()) {
 	_, before := sl.file.Record()
-	record, err := sl.file.Seal(sl.ctx)
-	doubted := errors.Is(err, store.ErrDigest)
-	sealed := err == nil
-	switch {
-	case doubted || errors.Is(err, store.ErrChanged):
-		// Before any claim is doubted, this machine's own disk is.
-		var sound bool
-		sound, err = sl.file.Verify(sl.ctx)
-		doubted = doubted && sound
-		s.log.Warn("a file does not match its digest", "key", sl.key, "disk_at_fault", !sound)
-	case errors.Is(err, store.ErrIncomplete):
-		err = nil
-	case sealed:
-		_ = sl.file.Touch() // At worst it is evicted early.
-	}
+	record, state, err := prove(sl.ctx, sl.file, s.log.With("key", sl.key))
 	return func() {
 		if err != nil {
 			s.lose(sl, err)
 			return
 		}
-		if got := sl.received; sealed && !before && got.Total() > 0 {
+		if got := sl.received; state == wire.Sealed && !before && got.Total() > 0 {
 			s.log.Info("sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote)
 		}
-		sl.doubted = doubted
+		sl.doubted = state == wire.Doubted
 		s.load(sl, true)
-		if sealed {
+		if state == wire.Sealed {
 			s.loop.member.Vouch(sl.key, func() { s.wishes.sealed(record, sl.file.Path(), s.progress(sl.key)) })
 		}
+	}
+}
+
+// provable is the part of a [store.File] that prove needs.
+type provable interface {
+	Seal(ctx context.Context) (store.Record, error)
+	Verify(ctx context.Context) (ok bool, err error)
+	Touch() error
+}
+
+// prove seals a file, or leaves it Doubted or Partial. It never leaves a sealed
+// file without returning its record, since nothing would then ask again.
+func prove(ctx context.Context, file provable, log *slog.Logger) (store.Record, wire.State, error) {
+	for {
+		record, err := file.Seal(ctx)
+		wrongDigest := errors.Is(err, store.ErrDigest)
+		switch {
+		case err == nil:
+			_ = file.Touch() // At worst it is evicted early.
+			return record, wire.Sealed, nil
+		case errors.Is(err, store.ErrIncomplete):
+			return record, wire.Partial, nil
+		case !wrongDigest && !errors.Is(err, store.ErrChanged):
+			return record, wire.Partial, err
+		}
+		// Before any claim is doubted, this machine's own disk is.
+		sound, err := file.Verify(ctx)
+		log.Warn("a file does not match its digest", "disk_at_fault", !sound || !wrongDigest)
+		switch {
+		case err != nil || !sound:
+			return record, wire.Partial, err
+		case wrongDigest:
+			return record, wire.Doubted, nil
+		}
+		// The change has been undone, or was a read that failed once.
 	}
 }
 

@@ -107,13 +107,15 @@ func (x *wish) want() wire.Want {
 	return wire.Want{Release: x.release, Origin: x.location.HasOrigin(), Unranged: x.location.Unranged}
 }
 
-func (w *wishes) grant(key source.Key, g grant) {
+// grant ends a file's wishes, and reports whether any was still waiting.
+func (w *wishes) grant(key source.Key, g grant) (waited bool) {
 	for _, x := range w.byKey[key] {
 		if !x.done {
-			x.done, g.wish = true, x
+			x.done, g.wish, waited = true, x, true
 			x.granted <- g
 		}
 	}
+	return waited
 }
 
 func (w *wishes) sealed(record store.Record, path string, progress status.File) {
@@ -123,8 +125,9 @@ func (w *wishes) sealed(record store.Record, path string, progress status.File) 
 // Failed implements member.Host. The member hears that the file is no longer
 // wanted when the callers drop their wishes.
 func (w *wishes) Failed(key source.Key, why *problem.Error) {
-	w.tally.counts.FailedFiles++
-	w.grant(key, grant{problem: why})
+	if w.grant(key, grant{problem: why}) {
+		w.tally.counts.FailedFiles++
+	}
 }
 
 // abandon fails a file's wishes and tells the member at once, so that it does
