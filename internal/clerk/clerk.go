@@ -70,9 +70,9 @@ func (c *Clerk) locked(f func(now time.Time)) {
 
 // Card carries out a muster's orders, and describes the node. Only the loop calls it.
 func (c *Clerk) Card(m *wire.Muster) *wire.Card {
-	card := &wire.Card{Name: c.name, Labels: c.cfg.Labels, Received: wire.Sources(c.host.Received())}
+	card := &wire.Card{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
 	c.locked(func(now time.Time) {
-		card.Rates = wire.Sources{
+		card.Rates = status.Bytes{
 			Origin: c.origin.Read(now, card.Received.Origin),
 			Site:   c.site.Read(now, card.Received.Site),
 			Remote: c.remote.Read(now, card.Received.Remote),

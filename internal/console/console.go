@@ -24,7 +24,7 @@ const (
 // Console sends a node's orders and surveys. The loop owns its maps.
 type Console struct {
 	loop    *loop.Loop
-	relay   func(wire.Message)
+	send    func(wire.Message)
 	home    string
 	remotes []string
 
@@ -33,11 +33,11 @@ type Console struct {
 	surveyed  time.Time
 }
 
-// New returns the console of a node in the site named home. It calls relay, on the
+// New returns the console of a node in the site named home. It calls send, on the
 // loop, with each message for the coordinator.
-func New(l *loop.Loop, relay func(wire.Message), home string, remotes []string) *Console {
+func New(l *loop.Loop, send func(wire.Message), home string, remotes []string) *Console {
 	return &Console{
-		loop: l, relay: relay, home: home, remotes: remotes,
+		loop: l, send: send, home: home, remotes: remotes,
 		turnouts: map[uint64]chan wire.Turnout{}, summaries: map[string]*wire.Summary{},
 	}
 }
@@ -75,7 +75,7 @@ func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err err
 	err = c.loop.Call(func() {
 		if time.Since(c.surveyed) >= renewPause {
 			c.surveyed = time.Now()
-			c.relay(&wire.Survey{})
+			c.send(&wire.Survey{})
 		}
 		maps.Copy(found, c.summaries)
 	})
@@ -91,14 +91,14 @@ func (c *Console) Order(ctx context.Context, order wire.Order, heard func(home s
 	if !order.Valid() {
 		return problem.New(problem.Invalid, "the order is malformed, or has too many or too long patterns")
 	}
-	send := func() { c.relay(&order) }
+	renew := func() { c.send(&order) }
 	if order.Withdrawn {
-		return c.loop.Call(send)
+		return c.loop.Call(renew)
 	}
 	turnouts := make(chan wire.Turnout, maxTurnouts)
 	c.loop.Post(func() {
 		c.turnouts[order.ID] = turnouts
-		send()
+		renew()
 	})
 	defer c.loop.Post(func() {
 		maps.DeleteFunc(c.turnouts, func(_ uint64, other chan wire.Turnout) bool { return other == turnouts })
@@ -110,7 +110,7 @@ func (c *Console) Order(ctx context.Context, order wire.Order, heard func(home s
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
-			c.loop.Post(send)
+			c.loop.Post(renew)
 		case t := <-turnouts:
 			heard(c.home, t)
 		}

@@ -31,7 +31,7 @@ func (e *exam) probe(ctx context.Context, addr wire.Addr, site string) probe {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	hello, err := transport.Probe(ctx, e.self, addr, site)
-	return probe{addr, cmp.Or(hello.Release, "unknown"), err}
+	return probe{addr, cmp.Or(hello.Build, "unknown"), err}
 }
 
 // checkPeers shakes hands with the seeds, every remembered member, and the seeds

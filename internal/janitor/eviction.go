@@ -98,7 +98,7 @@ func (j *Janitor) evict(ctx context.Context, files []evict.File, need evict.Room
 			freed += f.Frees
 			j.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
 			if j.evicted.Add(f.Key.Size); f.Kept {
-				j.evictedKept.Add(f.Key.Size)
+				j.evictedLastCopy.Add(f.Key.Size)
 			}
 		}
 	}

@@ -57,9 +57,9 @@ type Janitor struct {
 	pins  pinFile // guarded by duty
 	asked uint64  // guarded by duty; the last Surplus's ID
 
-	keeps                chan *wire.Keep
-	nudge                chan struct{}
-	evicted, evictedKept atomic.Int64 // bytes
+	keeps                    chan *wire.Keep
+	nudge                    chan struct{}
+	evicted, evictedLastCopy atomic.Int64 // bytes
 }
 
 // New returns a janitor, and holds its store to the quota.
@@ -72,7 +72,7 @@ func New(cfg Config, host Host) *Janitor {
 }
 
 // Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
-func (j *Janitor) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedKept.Load() }
+func (j *Janitor) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedLastCopy.Load() }
 
 func (j *Janitor) onDuty(ctx context.Context, job func() error) error {
 	select {

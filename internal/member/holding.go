@@ -195,9 +195,9 @@ func (m *Member) Use(key source.Key) (wanted, traded bool) {
 	return h.want.Any(), h.open && (h.sealing || m.swarm.Held(key) == nil || m.swarm.Shared(key))
 }
 
-// Release closes a file now, unless it is wanted, so that it can be removed from
+// Close closes a file now, unless it is wanted, so that it can be removed from
 // the disk. It reports whether the file is closed.
-func (m *Member) Release(key source.Key) bool {
+func (m *Member) Close(key source.Key) bool {
 	h := m.holdings[key]
 	if h != nil && h.open && !h.want.Any() {
 		m.closeFile(h)

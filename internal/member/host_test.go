@@ -105,11 +105,11 @@ func (h *strictHost) Fetch(l wire.Lease) {
 func (h *strictHost) Upload(_ wire.Link, _ uint32, key source.Key, _ int) { h.loaded(key) }
 
 func (h *strictHost) Lookup(m *wire.Lookup) {
-	h.pending = append(h.pending, func() { h.member.Relay(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
+	h.pending = append(h.pending, func() { h.member.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
 }
 
 func (h *strictHost) Recall(q wire.Question) {
-	h.pending = append(h.pending, func() { h.member.Relay(&wire.Memory{Question: q}) })
+	h.pending = append(h.pending, func() { h.member.Send(&wire.Memory{Question: q}) })
 }
 
 func (h *strictHost) SendLayer(_ wire.Link, key source.Key) { h.loaded(key) }

@@ -37,9 +37,9 @@ type Host interface {
 	// Abort breaks a fetch off. Returned still follows.
 	Abort(id wire.LeaseID)
 
-	// Lookup puts a question to the origin. Relay follows, with the Answer.
+	// Lookup puts a question to the origin. Send follows, with the Answer.
 	Lookup(m *wire.Lookup)
-	// Recall searches the remembered listings. Relay follows, with the Memory.
+	// Recall searches the remembered listings. Send follows, with the Memory.
 	Recall(q wire.Question)
 
 	// Answered passes on the site's reply to Ask.
@@ -64,7 +64,7 @@ type Config struct {
 	Roster []wire.Addr
 	// Receipts are what Host.KeepReceipts last saved.
 	Receipts map[source.Key]int64
-	// Kept, if set, is given the answer to each Surplus that was relayed.
+	// Kept, if set, is given the answer to each Surplus that was sent.
 	Kept func(*wire.Keep)
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
@@ -271,7 +271,7 @@ func (m *Member) obey(msg wire.Message) {
 		m.answered(msg)
 	case *wire.Muster:
 		if m.cfg.Clerk != nil {
-			m.Relay(m.cfg.Clerk.Card(msg))
+			m.Send(m.cfg.Clerk.Card(msg))
 		}
 	case *wire.Turnout, *wire.Summary:
 		if m.cfg.Clerk != nil {

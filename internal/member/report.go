@@ -104,7 +104,7 @@ func (m *Member) describe(h *holding) wire.Holding {
 func (m *Member) Ask(q wire.Question) {
 	if !slices.Contains(m.questions, q) {
 		m.questions = append(m.questions, q)
-		m.Relay(&wire.Lookup{Question: q})
+		m.Send(&wire.Lookup{Question: q})
 	}
 }
 
@@ -112,13 +112,13 @@ func (m *Member) Ask(q wire.Question) {
 func (m *Member) Withdraw(q wire.Question) {
 	if i := slices.Index(m.questions, q); i >= 0 {
 		m.questions = slices.Delete(m.questions, i, i+1)
-		m.Relay(&wire.Withdraw{Question: q})
+		m.Send(&wire.Withdraw{Question: q})
 	}
 }
 
-// Relay sends the coordinator a message, if there is one to send it to. A new
+// Send sends the coordinator a message, if there is one to send it to. A new
 // coordinator asks again for whatever it needs.
-func (m *Member) Relay(msg wire.Message) {
+func (m *Member) Send(msg wire.Message) {
 	if r := &m.reporter; r.session != nil && !r.first {
 		m.report() // An answer may name a file that this node has just stored.
 		r.session.Send(msg)

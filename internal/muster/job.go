@@ -82,7 +82,7 @@ func (j *Job) Describe(now time.Time) wire.Job {
 	d := wire.Job{ID: j.id}
 	var waiting string
 	for _, p := range j.files {
-		d.Held, d.Size, d.Received = d.Held+p.held, d.Size+p.size, d.Received.Plus(wire.Sources(p.received))
+		d.Held, d.Size, d.Received = d.Held+p.held, d.Size+p.size, d.Received.Plus(p.received)
 		waiting = max(waiting, p.waiting) // any, but always the same one
 	}
 	if d.Why = Clip(j.why); j.ended.IsZero() {
@@ -90,7 +90,7 @@ func (j *Job) Describe(now time.Time) wire.Job {
 			d.Why = Clip(waiting)
 		}
 		d.Elapsed = max(now.Sub(j.began), 0)
-		d.Rate = j.meter.Read(now, d.Received.Origin+d.Received.Site+d.Received.Remote)
+		d.Rate = j.meter.Read(now, d.Received.Total())
 		return d
 	}
 	d.Phase, d.Elapsed, d.Rest = wire.Done, max(j.ended.Sub(j.began), 0), max(now.Sub(j.ended), 0)

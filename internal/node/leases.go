@@ -54,7 +54,7 @@ func (l *leases) fetched(sl *slot, piece int) {
 
 func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	delete(l.running, lease.ID)
-	l.tally.counts.Wasted += ret.Wasted
+	l.tally.counts.OriginWasted += ret.Wasted
 	if why := ret.Problem; why != nil {
 		l.tally.counts.FailedLeases++
 		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)

@@ -127,7 +127,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 				l.tally.received.Origin += record.Key.Size
 			}
 			if l.shelf.imported(downloaded); open.ctx.Err() == nil {
-				l.loop.member.Relay(answer)
+				l.loop.member.Send(answer)
 			}
 		})
 	})
@@ -170,7 +170,7 @@ func (l *librarian) Recall(q wire.Question) {
 		}
 		l.loop.Post(func() {
 			l.recalls--
-			l.loop.member.Relay(memory)
+			l.loop.member.Send(memory)
 		})
 	})
 }

@@ -151,7 +151,7 @@ func Open(cfg Config) (_ *Node, err error) {
 
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
 	n.clerk = clerk.New(clerk.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
-	n.console = console.New(n.loop.Loop, func(m wire.Message) { n.member.Relay(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
+	n.console = console.New(n.loop.Loop, func(m wire.Message) { n.member.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wishes = newWishes(n.loop, &n.tally)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
 	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, &n.tally, cfg.Log)

@@ -44,7 +44,7 @@ func (h janitorHost) Companions(key source.Key) ([]source.Key, error) {
 
 // Ask implements janitor.Host.
 func (h janitorHost) Ask(surplus *wire.Surplus) {
-	h.loop.Post(func() { h.loop.member.Relay(surplus) })
+	h.loop.Post(func() { h.loop.member.Send(surplus) })
 }
 
 // AwaitListings implements janitor.Host.
@@ -70,7 +70,7 @@ func (s *shelf) CloseAbandoned(ctx context.Context) error {
 			if sl.file.Held().None() { // Closing deletes it.
 				state = wire.Gone
 			}
-			s.loop.member.Release(key)
+			s.loop.member.Close(key)
 			s.loop.member.Stored(key, state, manifest.Hash{})
 			closed := make(chan struct{})
 			closing = append(closing, closed)
@@ -95,7 +95,7 @@ func (s *shelf) CloseAbandoned(ctx context.Context) error {
 func (s *shelf) Remove(ctx context.Context, key source.Key) (removed bool, err error) {
 	done := make(chan error, 1)
 	s.loop.Post(func() {
-		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Release(key) {
+		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Close(key) {
 			done <- store.ErrOpen
 			return
 		}

@@ -61,8 +61,8 @@ func (n *Node) diagnose(files []status.File, pace member.Pace) string {
 
 func (n *Node) counts() status.Counts {
 	c := n.tally.counts
-	c.Throttled = n.transport.Throttled().Seconds()
-	c.Evicted, c.EvictedKept = n.janitor.Evicted()
+	c.UploadWait = n.transport.UploadWait().Seconds()
+	c.Evicted, c.EvictedLastCopy = n.janitor.Evicted()
 	return c
 }
 

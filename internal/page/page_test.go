@@ -21,6 +21,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kettle-swarm/kettle/internal/page"
+	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func site(name string, machines int) *wire.Summary {
 	addr, all := netip.MustParseAddrPort("10.0.0.1:7400"), int64(machines)
 	s := &wire.Summary{
 		Site: name, Coordinator: addr, Silent: []int{2},
-		Rates: wire.Sources{Origin: 240 << 20, Site: all * 200 << 20}, Received: wire.Sources{Origin: size, Site: all * size},
+		Rates: status.Bytes{Origin: 240 << 20, Site: all * 200 << 20}, Received: status.Bytes{Origin: size, Site: all * size},
 	}
 	moving := wire.Release{ID: 1, Name: "org/model", Commit: "c0ffee0123", Size: size, Held: all * size / 2, Wanted: all * size, Rate: all * 200 << 20}
 	finished := wire.Release{ID: 2, Size: size, Held: all * size, Wanted: all * size, Longest: 10 * time.Minute, Rest: time.Minute}

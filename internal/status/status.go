@@ -37,25 +37,27 @@ type Node struct {
 	Counts    Counts `json:"counts"`
 }
 
-// Counts are a daemon's mishaps and housekeeping since it started.
+// Counts are a daemon's mishaps and housekeeping since it started. Each is also
+// the metric kettle_KEY_total, where KEY is its name in JSON.
 type Counts struct {
-	// Wasted bounds the bytes that the origin sent and that became no piece.
-	Wasted       int64 `json:"wasted"`
+	// OriginWasted bounds the bytes that the origin sent and that became no piece.
+	OriginWasted int64 `json:"origin_wasted_bytes"`
 	FailedLeases int64 `json:"failed_leases"`
 	WrongPieces  int64 `json:"wrong_pieces"`
 	FailedFiles  int64 `json:"failed_files"`
-	// Evicted counts bytes, and EvictedKept those that the node was the site's keeper of.
-	Evicted     int64 `json:"evicted"`
-	EvictedKept int64 `json:"evicted_kept"`
-	// Throttled is the seconds that uploads waited for the upload rate, summed over links.
-	Throttled float64 `json:"throttled"`
+	// EvictedLastCopy is the part of Evicted that the node was the site's keeper of.
+	Evicted         int64 `json:"evicted_bytes"`
+	EvictedLastCopy int64 `json:"evicted_last_copy_bytes"`
+	// UploadWait is how long uploads waited for the upload rate, summed over links.
+	UploadWait float64 `json:"upload_wait_seconds"`
 }
 
-// Bytes divides piece bytes by where they came from.
+// Bytes divides piece bytes, or their rates, by where they came from. Nodes also
+// send it to each other.
 type Bytes struct {
-	Origin int64 `json:"origin"`
-	Site   int64 `json:"site"`
-	Remote int64 `json:"remote"`
+	Origin int64 `cbor:"1,keyasint,omitzero" json:"origin"`
+	Site   int64 `cbor:"2,keyasint,omitzero" json:"site"`
+	Remote int64 `cbor:"3,keyasint,omitzero" json:"remote"`
 }
 
 // Since returns what has been added to an earlier count. A counter that has

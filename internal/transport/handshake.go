@@ -52,7 +52,7 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 	}()
 
 	var buf bytes.Buffer
-	ours := &wire.Hello{Version: wire.Version, From: t.cfg.Self, Site: t.cfg.Site, Purpose: purpose, Release: t.cfg.Version}
+	ours := &wire.Hello{Version: wire.Version, From: t.cfg.Self, Site: t.cfg.Site, Purpose: purpose, Build: t.cfg.Version}
 	if err := wire.Encode(&buf, ours); err != nil {
 		return hello, err
 	}

@@ -48,8 +48,8 @@ func (t *throttle) write(ctx context.Context, w io.Writer, p []byte) error {
 	return nil
 }
 
-// Throttled returns how long uploads have waited for Config.UploadRate, summed over links.
-func (t *Transport) Throttled() time.Duration {
+// UploadWait returns how long uploads have waited for Config.UploadRate, summed over links.
+func (t *Transport) UploadWait() time.Duration {
 	if t.throttle == nil {
 		return 0
 	}

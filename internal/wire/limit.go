@@ -9,8 +9,8 @@ const (
 
 	// maxPieces is the number of pieces in the largest file.
 	maxPieces = 1 << 18
-	// maxText bounds a string that is kept, or passed on in a small message.
-	maxText = 16 << 10
+	// maxString bounds a string that is kept, or passed on in a small message.
+	maxString = 16 << 10
 )
 
 // limit returns the longest body that a frame of a type may have.

@@ -85,6 +85,6 @@ type Hello struct {
 	From    Addr    `cbor:"2,keyasint"`
 	Site    string  `cbor:"3,keyasint"`
 	Purpose Purpose `cbor:"4,keyasint"`
-	// Release is the sender's version of Kettle. It is for people, and decides nothing.
-	Release string `cbor:"5,keyasint,omitzero"`
+	// Build is the sender's version of Kettle. It is for people, and decides nothing.
+	Build string `cbor:"5,keyasint,omitzero"`
 }

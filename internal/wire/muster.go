@@ -5,6 +5,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/label"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
 )
 
 // Bounds on the messages about orders and surveys.
@@ -106,30 +107,18 @@ type Card struct {
 	Name   string    `cbor:"1,keyasint,omitzero"`
 	Labels label.Set `cbor:"2,keyasint,omitempty"`
 	// Received counts since the daemon started. Rates are recent, in bytes a second.
-	Received Sources   `cbor:"3,keyasint,omitzero"`
-	Rates    Sources   `cbor:"4,keyasint,omitzero"`
-	Errands  []Job     `cbor:"5,keyasint,omitempty"`
-	Releases []Job     `cbor:"6,keyasint,omitempty"`
-	Outlines []Outline `cbor:"7,keyasint,omitempty"`
-}
-
-// Sources divides piece bytes by where they came from.
-type Sources struct {
-	Origin int64 `cbor:"1,keyasint,omitzero" json:"origin"`
-	Site   int64 `cbor:"2,keyasint,omitzero" json:"site"`
-	Remote int64 `cbor:"3,keyasint,omitzero" json:"remote"`
-}
-
-// Plus returns the sum.
-func (s Sources) Plus(t Sources) Sources {
-	return Sources{s.Origin + t.Origin, s.Site + t.Site, s.Remote + t.Remote}
+	Received status.Bytes `cbor:"3,keyasint,omitzero"`
+	Rates    status.Bytes `cbor:"4,keyasint,omitzero"`
+	Errands  []Job        `cbor:"5,keyasint,omitempty"`
+	Releases []Job        `cbor:"6,keyasint,omitempty"`
+	Outlines []Outline    `cbor:"7,keyasint,omitempty"`
 }
 
 // Job is a member's progress with the order, or the release, of that ID.
 type Job struct {
 	ID       uint64 `cbor:"1,keyasint"`
 	Progress `cbor:"2,keyasint"`
-	Received Sources `cbor:"3,keyasint,omitzero"`
+	Received status.Bytes `cbor:"3,keyasint,omitzero"`
 	// Rest is how long ago the job ended.
 	Rest time.Duration `cbor:"4,keyasint,omitzero"`
 }
@@ -181,15 +170,15 @@ func (m *Muster) valid() bool {
 }
 
 func (c *Card) valid() bool {
-	return short(c.Name) && c.Labels.Check() == nil && c.Received.valid() && c.Rates.valid() &&
+	return short(c.Name) && c.Labels.Check() == nil && validBytes(c.Received) && validBytes(c.Rates) &&
 		upTo(MaxOrders, c.Errands, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)
 }
 
-func (s Sources) valid() bool { return s.Origin >= 0 && s.Site >= 0 && s.Remote >= 0 }
+func validBytes(s status.Bytes) bool { return s.Origin >= 0 && s.Site >= 0 && s.Remote >= 0 }
 
 func (j Job) valid() bool {
-	return j.Phase <= Failed && j.Progress.valid() && j.Received.valid() && j.Rest >= 0
+	return j.Phase <= Failed && j.Progress.valid() && validBytes(j.Received) && j.Rest >= 0
 }
 
 func (o Outline) valid() bool {

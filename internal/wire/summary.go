@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/status"
+)
 
 // Bounds on a summary.
 const (
@@ -25,8 +29,8 @@ type Summary struct {
 	Machines []string `cbor:"5,keyasint,omitempty" json:"machines,omitempty"`
 	Silent   []int    `cbor:"6,keyasint,omitempty" json:"silent,omitempty"`
 	// Received and Rates are the sums of the members' cards.
-	Received Sources `cbor:"7,keyasint,omitzero" json:"received"`
-	Rates    Sources `cbor:"8,keyasint,omitzero" json:"rates"`
+	Received status.Bytes `cbor:"7,keyasint,omitzero" json:"received"`
+	Rates    status.Bytes `cbor:"8,keyasint,omitzero" json:"rates"`
 	// Releases start with the most recent.
 	Releases []Release `cbor:"9,keyasint,omitempty" json:"releases,omitempty"`
 }
@@ -40,10 +44,10 @@ type Release struct {
 	// Size is the most that any one machine wants.
 	Size int64 `cbor:"4,keyasint,omitzero" json:"size"`
 	// Held, Wanted, Rate and Received are sums over the machines.
-	Held     int64   `cbor:"5,keyasint,omitzero" json:"held"`
-	Wanted   int64   `cbor:"6,keyasint,omitzero" json:"wanted"`
-	Rate     int64   `cbor:"7,keyasint,omitzero" json:"rate"`
-	Received Sources `cbor:"8,keyasint,omitzero" json:"received"`
+	Held     int64        `cbor:"5,keyasint,omitzero" json:"held"`
+	Wanted   int64        `cbor:"6,keyasint,omitzero" json:"wanted"`
+	Rate     int64        `cbor:"7,keyasint,omitzero" json:"rate"`
+	Received status.Bytes `cbor:"8,keyasint,omitzero" json:"received"`
 	// Longest is the longest wait so far, and Rest the time since the last one ended.
 	Longest time.Duration `cbor:"9,keyasint,omitzero" json:"longest"`
 	Rest    time.Duration `cbor:"10,keyasint,omitzero" json:"rest"`

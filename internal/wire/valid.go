@@ -24,7 +24,7 @@ func valid(m Message) bool {
 	case *Standing:
 		return m.Coordinator == Addr{} || validAddr(m.Coordinator)
 	case *Enrol:
-		return len(m.Rack) <= maxText && all(m.Roster, validAddr) && (m.Member == Addr{} || validAddr(m.Member))
+		return len(m.Rack) <= maxString && all(m.Roster, validAddr) && (m.Member == Addr{} || validAddr(m.Member))
 	case *Beat:
 		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) &&
 			(m.From == Addr{} || validAddr(m.From))
@@ -92,10 +92,12 @@ func (s Stock) valid() bool {
 
 // Valid reports whether the question is short enough to be asked.
 func (q Question) Valid() bool {
-	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxText
+	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxString
 }
 
-func validProblem(p *problem.Error) bool { return p == nil || len(p.Kind)+len(p.Message) <= 2*maxText }
+func validProblem(p *problem.Error) bool {
+	return p == nil || len(p.Kind)+len(p.Message) <= 2*maxString
+}
 
 // validAddr also bounds the zone, which is otherwise any string.
 func validAddr(a Addr) bool {

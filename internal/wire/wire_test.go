@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
 )
 
 var (
@@ -75,7 +76,7 @@ var examples = []Message{
 	&Turnout{Order: 1, Site: "a", Others: []string{"b"}, Machines: []Machine{machine}},
 	&Muster{Orders: []Order{order}, Survey: true, Outline: []uint64{1}},
 	&Card{
-		Name: "gpu-1", Labels: []string{"gpu=h100"}, Releases: []Job{{ID: 1, Progress: machine.Progress, Received: Sources{Site: 1}}},
+		Name: "gpu-1", Labels: []string{"gpu=h100"}, Releases: []Job{{ID: 1, Progress: machine.Progress, Received: status.Bytes{Site: 1}}},
 		Outlines: []Outline{{ID: 1, Files: []OutlinedFile{{Path: "a", Key: key}}}},
 	},
 	&Survey{},
@@ -153,7 +154,7 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 }
 
 func TestValuesOutOfRangeAreGarbled(t *testing.T) {
-	long := strings.Repeat("x", 3*maxText)
+	long := strings.Repeat("x", 3*maxString)
 	for name, m := range map[string]Message{
 		"piece past the end":     &Request{Key: key, Index: 2},
 		"negative piece":         &Have{Key: key, Pieces: []int{-1}},

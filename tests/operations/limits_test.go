@@ -41,8 +41,8 @@ func TestUploadRateSlowsAHolderWithoutLosingIt(t *testing.T) {
 	began := time.Now()
 	s.pullAll("org/model")()
 	holder := s.nodes[0].status()
-	if allowed := limit*(time.Since(began).Seconds()+0.1) + 4*256<<10; holder.Sent < size || float64(holder.Sent) > allowed || holder.Counts.Throttled == 0 {
-		t.Errorf("the holder sent %d bytes and waited %.1f s; the limit allows %.0f", holder.Sent, holder.Counts.Throttled, allowed)
+	if allowed := limit*(time.Since(began).Seconds()+0.1) + 4*256<<10; holder.Sent < size || float64(holder.Sent) > allowed || holder.Counts.UploadWait == 0 {
+		t.Errorf("the holder sent %d bytes and waited %.1f s; the limit allows %.0f", holder.Sent, holder.Counts.UploadWait, allowed)
 	}
 	if sent := s.originBytes(); sent != size {
 		t.Errorf("the origin sent %d bytes, want %d", sent, size)

@@ -155,10 +155,10 @@ func (p *process) Lookup(m *wire.Lookup) {
 	if answer.Problem == nil {
 		answer.Listing = p.pulls[i].listing
 	}
-	p.later(takes, func() { p.member.Relay(answer) })
+	p.later(takes, func() { p.member.Send(answer) })
 }
 
 // Recall implements member.Host.
 func (p *process) Recall(q wire.Question) {
-	p.later(diskDelay, func() { p.member.Relay(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
+	p.later(diskDelay, func() { p.member.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
 }
