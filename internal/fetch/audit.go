@@ -59,7 +59,7 @@ func (f *Fetcher) audit(ctx context.Context, job Job) error {
 }
 
 func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (replaced bool, err error) {
-	if job.Key.Layout().Pieces() < fewPieces {
+	if job.Key.Tiny() {
 		// A third reading would be much of the file, so the second is kept at once.
 		return f.replace(ctx, job, first)
 	}

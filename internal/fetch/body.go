@@ -18,8 +18,6 @@ const (
 	resumePause  = 50 * time.Millisecond
 	// crawlStalls in one run are no accident.
 	crawlStalls = 3
-	// A file of under fewPieces has too little slack to fetch one again.
-	fewPieces = 8
 )
 
 // patience is how long the origin may send nothing. It doubles with each stall,
@@ -88,13 +86,12 @@ func (b *body) limit() time.Duration {
 // worthAwaiting reports whether to keep a silent response open. What the origin
 // has sent into a cut link arrives when it heals, unless we have hung up.
 func (b *body) worthAwaiting() bool {
-	return b.job.Key.Layout().Pieces() < fewPieces && b.fetcher.cutOff.Load()
+	return b.job.Key.Tiny() && b.fetcher.cutOff.Load()
 }
 
 // worthResuming reports whether to ask again for the rest of a broken response.
 func (b *body) worthResuming() bool {
-	layout := b.job.Key.Layout()
-	if layout.Pieces() < fewPieces && b.offset%layout.PieceLength > 0 {
+	if key := b.job.Key; key.Tiny() && b.offset%key.Layout().PieceLength > 0 {
 		return b.fruitless <= 2*maxFruitless
 	}
 	// A second stall goes to the coordinator, which may have other sites to turn to.

@@ -72,8 +72,7 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 		m.swarm.Want(key, want)
 	}
 	if want.Any() && h.state == wire.Sealed && m.swarm.Held(key) != nil {
-		h.sealing = true
-		m.host.Seal(key)
+		m.seal(h)
 	}
 }
 
@@ -105,7 +104,10 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 	if h == nil || !h.open {
 		return
 	}
-	m.touch(h, state != wire.Sealed || h.state != wire.Partial || key.Kind == source.URL)
+	// A download that ends is no news to hurry with: its pieces have been reported.
+	// But the coordinator has to compare the identifiers of a URL key.
+	finished := h.state == wire.Partial && state == wire.Sealed
+	m.touch(h, !finished || key.Kind == source.URL)
 	h.state, h.id, h.bits, h.used = state, id, nil, m.now
 	if state != wire.Sealed {
 		h.vouch = nil
@@ -123,8 +125,7 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 	}
 	m.swarm.Load(key, state, held)
 	if !h.sealing && !proven && state == wire.Sealed && h.want.Any() {
-		h.sealing = true
-		m.host.Seal(key)
+		m.seal(h)
 	}
 	m.sealIfWhole(h)
 	m.startLeases(h)
@@ -161,9 +162,13 @@ func (m *Member) gained(key source.Key) {
 
 func (m *Member) sealIfWhole(h *holding) {
 	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial && !h.sealing && held.All() {
-		h.sealing = true
-		m.host.Seal(h.key)
+		m.seal(h)
 	}
+}
+
+func (m *Member) seal(h *holding) {
+	h.sealing = true
+	m.host.Seal(h.key)
 }
 
 func (m *Member) closeIdle() {

@@ -13,44 +13,11 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/coordinator"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/swarm"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
-
-// Host does a member's I/O. No method blocks or calls back: results come later,
-// as inputs. Disk operations on one file take effect in order.
-type Host interface {
-	swarm.Host
-
-	// Open opens a file, creating it only if create is set. Loaded follows.
-	Open(key source.Key, create bool)
-	// Seal proves a file whose pieces are all held. Loaded follows.
-	Seal(key source.Key)
-	// Close closes a file.
-	Close(key source.Key)
-
-	// Fetch works a lease from the origin. Fetched follows for each piece, then Returned.
-	Fetch(lease wire.Lease)
-	// Abort breaks a fetch off. Returned still follows.
-	Abort(id wire.LeaseID)
-
-	// Lookup puts a question to the origin. Send follows, with the Answer.
-	Lookup(m *wire.Lookup)
-	// Recall searches the remembered listings. Send follows, with the Memory.
-	Recall(q wire.Question)
-
-	// Answered passes on the site's reply to Ask.
-	Answered(answer *wire.Answer)
-	// Failed says that a wanted file cannot be had.
-	Failed(key source.Key, why *problem.Error)
-	// Remember saves the roster for the next start.
-	Remember(roster []wire.Addr)
-	// KeepReceipts saves the receipts for the next start. The host may keep the map.
-	KeepReceipts(receipts map[source.Key]int64)
-}
 
 // Config is a member's settings, and what it finds on its disk.
 type Config struct {
@@ -68,14 +35,6 @@ type Config struct {
 	Kept func(*wire.Keep)
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
-}
-
-// Clerk is the node's end of orders and surveys. Its methods do not call back.
-type Clerk interface {
-	// Card carries out a muster's orders, and describes the node.
-	Card(m *wire.Muster) *wire.Card
-	// Heard passes on a Turnout or a Summary.
-	Heard(m wire.Message)
 }
 
 const (
@@ -282,34 +241,3 @@ func (m *Member) obey(msg wire.Message) {
 
 // Leave hands back the node's leases and its place in the site. It is the last input.
 func (m *Member) Leave() { m.election.Leave(m.now) }
-
-// View is a member's view of itself.
-type View struct {
-	Coordinator, Successor      wire.Addr
-	Members, Leases, Neighbours int
-	Warnings                    []string
-}
-
-// View describes the member.
-func (m *Member) View() View {
-	standing := m.election.Standing()
-	view := View{
-		Coordinator: standing.Coordinator, Successor: m.election.Successor(), Members: max(standing.Members, 1),
-		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
-	}
-	for _, addr := range m.swarm.Shunned() {
-		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
-	}
-	return view
-}
-
-// CutOff reports whether the node seems to have lost its network.
-func (m *Member) CutOff() bool { return m.election.Unanswered(m.now) }
-
-// Adrift says why the node has no coordinator, or nothing if it has one.
-func (m *Member) Adrift() string {
-	if m.election.Seeking() {
-		return m.election.Warnings()[0]
-	}
-	return ""
-}

@@ -81,8 +81,13 @@ func releaseOf(want []source.Entry) uint64 {
 	return sum.Sum64() | 1
 }
 
-// sizeClass puts first the files that have too few pieces to have any slack.
-func sizeClass(e source.Entry) int { return min(e.Key.Layout().Pieces()/8, 1) }
+// sizeClass puts tiny files first.
+func sizeClass(e source.Entry) int {
+	if e.Key.Tiny() {
+		return 0
+	}
+	return 1
+}
 
 // pull is one call of Fetch. It belongs to the caller's goroutine.
 type pull struct {

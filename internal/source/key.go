@@ -126,6 +126,13 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 // Layout returns how the file divides into pieces.
 func (k Key) Layout() manifest.Layout { return manifest.LayoutOf(k.Size) }
 
+// Tiny reports whether the file has too few pieces to have any slack: fetching
+// one of them again would cost the origin too large a share of the whole.
+func (k Key) Tiny() bool {
+	const fewPieces = 8
+	return k.Layout().Pieces() < fewPieces
+}
+
 // Valid reports whether the key could name a file.
 func (k Key) Valid() bool {
 	if k.Kind == GitBlob && [12]byte(k.Digest[gitDigestLength:]) != [12]byte{} {

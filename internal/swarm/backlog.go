@@ -1,5 +1,7 @@
 package swarm
 
+import "github.com/kettle-swarm/kettle/internal/wire"
+
 // Backlog is how far a node is behind its neighbours, in the files that it wants.
 type Backlog struct {
 	// Lacking counts the bytes that the node lacks, and Offered those of them that
@@ -14,7 +16,7 @@ type Backlog struct {
 // Backlog sums up what the node lacks.
 func (s *Swarm) Backlog() Backlog {
 	var b Backlog
-	suppliers := map[string]bool{}
+	suppliers := map[wire.Addr]bool{}
 	for _, f := range s.order {
 		if !f.wants() || f.held == nil {
 			continue
@@ -23,7 +25,7 @@ func (s *Swarm) Backlog() Backlog {
 		for _, v := range f.views {
 			if v.has != nil && !v.neighbour.foreign && v.has.DifferenceCardinality(f.held) > 0 {
 				obtainable.InPlaceUnion(v.has)
-				suppliers[v.neighbour.link.Peer().String()] = true
+				suppliers[v.neighbour.link.Peer()] = true
 			}
 		}
 		b.Lacking += int64(f.held.Len()-f.held.Count()) * f.layout.PieceLength

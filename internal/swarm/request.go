@@ -13,11 +13,6 @@ const (
 	horizon   = 20 * time.Millisecond
 	maxWindow = 16
 
-	// A request is overdue after lateFactor times the usual wait, and minOverdue at least.
-	lateFactor = 4
-	minOverdue = 300 * time.Millisecond
-	benchTime  = 3 * time.Second
-
 	// maxUseless is how many useless substitutes cost a neighbour its choice of piece.
 	maxUseless = 8
 )
@@ -110,31 +105,6 @@ func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 	n.link.Send(&wire.Request{ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny})
 }
 
-// serve answers a request. Where it may, it sends a piece that is nowhere else
-// rather than repeat one, so a lone holder's link is never spent twice over.
-func (s *Swarm) serve(n *neighbour, m *wire.Request) {
-	f, piece := s.files[m.Key], uint(m.Index)
-	if f == nil || f.held == nil || !f.held.Test(piece) {
-		n.link.Send(&wire.Refuse{ID: m.ID})
-		return
-	}
-	if m.OrAny && !f.unsent.Test(piece) && f.unsent.Any() {
-		for _, v := range f.views {
-			if v.has != nil && !v.neighbour.foreign {
-				f.unsent.InPlaceDifference(v.has)
-			}
-		}
-		if other, ok := f.unsent.NextSet(0); ok {
-			piece = other
-		}
-	}
-	if !n.foreign {
-		f.unsent.Clear(piece)
-	}
-	n.traded = s.now
-	s.Host.Upload(n.link, m.ID, m.Key, int(piece))
-}
-
 func (n *neighbour) request(id uint32) *request {
 	for _, r := range n.requests {
 		if r.id == id {
@@ -211,36 +181,6 @@ func (s *Swarm) finish(n *neighbour, r *request, delivered bool) {
 	if r.job != nil {
 		r.job.answered(r, delivered)
 	}
-}
-
-// hedge lets others be asked for the pieces that a neighbour is late with.
-func (s *Swarm) hedge(n *neighbour) {
-	for _, r := range n.requests {
-		usual := time.Duration(s.pace * float64(r.file.layout.PieceLength) * float64(time.Second))
-		if s.intake.ebbed() && r.file.nearlyWhole() {
-			usual = 0
-		}
-		late := s.pace > 0 && s.now.Sub(r.sent) > max(minOverdue, lateFactor*usual)
-		if !r.overdue && (s.stuck(n) || (late && !n.foreign)) && s.idleHolder(r) {
-			r.overdue = true
-			r.file.asked.Clear(uint(r.piece))
-			s.bench(n)
-		}
-	}
-}
-
-// idleHolder reports whether a neighbour with nothing to do has a request's piece.
-// While all are busy, the bottleneck may be this node's own link, and asking twice
-// would only spend it twice.
-func (s *Swarm) idleHolder(r *request) bool {
-	return slices.ContainsFunc(r.file.views, func(v *view) bool {
-		return len(v.neighbour.requests) == 0 && v.has != nil && v.has.Test(uint(r.piece))
-	})
-}
-
-func (s *Swarm) bench(n *neighbour) {
-	n.benched = s.now.Add(benchTime)
-	n.moisten()
 }
 
 // cancel withdraws the requests that match. Each still ends with an answer.

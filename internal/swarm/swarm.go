@@ -1,6 +1,10 @@
 // Package swarm trades pieces with a few neighbours: it decides whom to link to,
 // what to tell them, and which piece to ask of whom.
 //
+// A piece is gained (view.go), told to the neighbours that lack it (news.go), picked
+// by one of them (pick.go), asked for (request.go) and served (serve.go). If it is
+// late, another neighbour is asked as well (hedge.go).
+//
 // The package does no I/O and reads no clock.
 package swarm
 
