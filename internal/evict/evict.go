@@ -10,11 +10,13 @@
 package evict
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -32,7 +34,10 @@ func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 }
 
 // File is a stored file.
 type File struct {
-	Key  source.Key
+	Key source.Key
+	// ID is set once the file is sealed. Files with the same ID are twins: one
+	// content under several keys, which takes up room until the last of them goes.
+	ID   manifest.Hash
 	Used time.Time
 	// Frees is the disk space that removing the file gives back.
 	Frees int64
@@ -43,12 +48,13 @@ type File struct {
 }
 
 // Order returns the files that would help to meet need, the first to go first.
+// Twins are next to each other.
 func Order(files []File, need Room) []File {
-	order := slices.DeleteFunc(slices.Clone(files), func(f File) bool { return f.Pinned || f.InUse || !f.helps(need) })
+	order := slices.DeleteFunc(unite(files), func(f File) bool { return f.Pinned || f.InUse || !f.helps(need) })
 	slices.SortFunc(order, func(a, b File) int {
 		switch {
 		case a.Kept == b.Kept:
-			return cmp.Or(a.Used.Compare(b.Used), a.Key.Compare(b.Key))
+			return cmp.Or(a.Used.Compare(b.Used), bytes.Compare(a.ID[:], b.ID[:]), a.Key.Compare(b.Key))
 		case a.Kept:
 			return 1
 		default:
@@ -58,10 +64,46 @@ func Order(files []File, need Room) []File {
 	return order
 }
 
+// unite returns a copy of files in which whatever protects a file protects its twins.
+func unite(files []File) []File {
+	all := map[manifest.Hash]File{}
+	for _, f := range files {
+		all[f.ID] = f.protectedBy(all[f.ID])
+	}
+	files = slices.Clone(files)
+	for i, f := range files {
+		if !f.ID.IsZero() {
+			files[i] = f.protectedBy(all[f.ID])
+		}
+	}
+	return files
+}
+
+func (f File) protectedBy(twin File) File {
+	f.Pinned, f.InUse, f.Kept = f.Pinned || twin.Pinned, f.InUse || twin.InUse, f.Kept || twin.Kept
+	if twin.Used.After(f.Used) {
+		f.Used = twin.Used
+	}
+	return f
+}
+
+// Distinct returns files with only one of each set of twins, for adding up sizes.
+func Distinct(files []File) []File {
+	seen := map[manifest.Hash]bool{}
+	return slices.DeleteFunc(unite(files), func(f File) bool {
+		again := seen[f.ID]
+		seen[f.ID] = !f.ID.IsZero()
+		return again
+	})
+}
+
 // Choose returns the files to remove, and what is still lacking without them.
 func Choose(files []File, need Room) (chosen []File, lacking Room) {
 	for _, f := range Order(files, need) {
-		if f.helps(need) {
+		switch {
+		case len(chosen) > 0 && !f.ID.IsZero() && f.ID == chosen[len(chosen)-1].ID:
+			chosen, need.Disk = append(chosen, f), need.Disk-f.Frees
+		case f.helps(need):
 			chosen = append(chosen, f)
 			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees}
 		}

@@ -68,3 +68,25 @@ func TestChooseTakesNoMoreThanItMust(t *testing.T) {
 		}
 	})
 }
+
+func TestTwinsStayOrGoTogether(t *testing.T) {
+	old, other, young := file(3, 10), file(2, 10), file(1, 10)
+	old.ID[0], young.ID[0] = 1, 1
+	keys := func(need int64) (keys []source.Key) {
+		chosen, _ := evict.Choose([]evict.File{old, other, young}, evict.Room{Quota: need})
+		for _, f := range chosen {
+			keys = append(keys, f.Key)
+		}
+		return keys
+	}
+	if got := keys(10); !slices.Equal(got, []source.Key{other.Key}) {
+		t.Errorf("chose %v, though twins are as young as the younger", got)
+	}
+	if got := keys(11); len(got) != 3 {
+		t.Errorf("chose %v, though one twin alone makes no room", got)
+	}
+	young.Pinned = true
+	if got := keys(11); !slices.Equal(got, []source.Key{other.Key}) {
+		t.Errorf("chose %v, though the twin of a pinned file makes no room", got)
+	}
+}

@@ -57,7 +57,6 @@ func (r Release) Same(other Release) bool { return r.Name == other.Name && r.Ver
 type File struct {
 	evict.File
 	Sealed bool
-	ID     manifest.Hash
 }
 
 // Stock is a node's files and releases at one moment.

@@ -22,7 +22,7 @@ func (j *Janitor) survey() (files []evict.File, traded map[source.Key]bool, err 
 	var keys []source.Key
 	for _, r := range j.cfg.Store.Inventory() {
 		keys = append(keys, r.Key)
-		files = append(files, evict.File{Key: r.Key, Used: r.Used, Frees: frees[r.Key], Pinned: pinned[r.Key]})
+		files = append(files, evict.File{Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key], Pinned: pinned[r.Key]})
 	}
 	uses, err := j.host.Uses(keys)
 	if err != nil {
@@ -89,23 +89,30 @@ func (j *Janitor) Kept(keep *wire.Keep) { offer(j.keeps, keep) }
 func (j *Janitor) evict(ctx context.Context, files []evict.File, need evict.Room) error {
 	before, _ := j.cfg.Store.Free()
 	var freed int64
+	var gone []evict.File
+	defer func() { j.count(gone) }()
 	for _, f := range files {
 		removed, err := j.host.Remove(ctx, f.Key)
 		if err != nil {
 			return err
 		}
 		if removed {
-			freed += f.Frees
+			freed, gone = freed+f.Frees, append(gone, f)
 			j.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
-			if j.evicted.Add(f.Key.Size); f.Kept {
-				j.evictedLastCopy.Add(f.Key.Size)
-			}
 		}
 	}
 	if need.Disk > 0 {
 		j.awaitFree(ctx, before+min(freed, need.Disk))
 	}
 	return nil
+}
+
+func (j *Janitor) count(evicted []evict.File) {
+	for _, f := range evict.Distinct(evicted) {
+		if j.evicted.Add(f.Key.Size); f.Kept {
+			j.evictedLastCopy.Add(f.Key.Size)
+		}
+	}
 }
 
 // awaitFree waits a little for the disk to show so much free. XFS frees blocks in

@@ -195,7 +195,7 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 
 func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
 	var pinned, inUse, shared uint64
-	for _, f := range files {
+	for _, f := range evict.Distinct(files) {
 		switch size := uint64(f.Key.Size); {
 		case f.Pinned:
 			pinned += size

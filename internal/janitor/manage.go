@@ -19,7 +19,7 @@ func (j *Janitor) Manage(ctx context.Context, r inventory.Request, operator bool
 	if !operator && r.Action != inventory.List {
 		return inventory.Report{}, problem.New(problem.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
 	}
-	c := &chore{Janitor: j, request: r, counted: map[manifest.Hash]bool{}}
+	c := &chore{Janitor: j, request: r, counted: map[fate]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
 	err := j.onDuty(ctx, func() error {
 		if err := c.takeStock(operator); err != nil {
@@ -53,7 +53,7 @@ type chore struct {
 	stock   inventory.Stock
 	pinned  []inventory.Release
 	chosen  []inventory.Release
-	counted map[manifest.Hash]bool
+	counted map[fate]bool
 }
 
 func (c *chore) takeStock(operator bool) error {
@@ -71,7 +71,8 @@ func (c *chore) takeStock(operator bool) error {
 	}
 	for _, r := range c.cfg.Store.Inventory() {
 		if f, ok := c.stock.Files[r.Key]; ok {
-			c.stock.Files[r.Key] = inventory.File{File: f.File, Sealed: r.Sealed, ID: r.ID}
+			f.ID, f.Sealed = r.ID, r.Sealed
+			c.stock.Files[r.Key] = f
 		}
 	}
 	for item := range c.cfg.Catalog.All() {
@@ -180,7 +181,7 @@ func (c *chore) verify(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.done(f)
+		c.done(f.File)
 		if !sound {
 			name := f.Key.String()
 			if i := slices.IndexFunc(c.chosen, func(r inventory.Release) bool { return r.Paths[f.Key] != "" }); i >= 0 {
@@ -221,21 +222,35 @@ func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
 	if !c.request.DryRun {
 		c.cfg.Log.Info("removed a file", "key", f.Key, "command", c.request.Action)
 	}
-	c.done(c.stock.Files[f.Key])
+	c.done(f)
 	c.report.Freed += f.Frees
 	delete(c.stock.Files, f.Key)
 	return nil
 }
 
-// done counts a file, unless a twin has been counted.
-func (c *chore) done(f inventory.File) {
-	if f.ID.IsZero() || !c.counted[f.ID] {
-		c.counted[f.ID], c.report.Done = true, c.report.Done.Plus(f.Key.Size)
+func (c *chore) done(f evict.File) {
+	if c.first(f, "") {
+		c.report.Done = c.report.Done.Plus(f.Key.Size)
 	}
 }
 
 func (c *chore) spare(f evict.File, why inventory.Reason) {
-	c.report.Spared[why] = c.report.Spared[why].Plus(f.Key.Size)
+	if c.first(f, why) {
+		c.report.Spared[why] = c.report.Spared[why].Plus(f.Key.Size)
+	}
+}
+
+// first reports whether a file is the first of its twins to meet this fate.
+func (c *chore) first(f evict.File, spared inventory.Reason) bool {
+	again := c.counted[fate{f.ID, spared}]
+	c.counted[fate{f.ID, spared}] = !f.ID.IsZero()
+	return !again
+}
+
+// fate is what became of some content: why it was spared, or nothing if it was not.
+type fate struct {
+	id     manifest.Hash
+	spared inventory.Reason
 }
 
 func (c *chore) forget(match func(inventory.Release) bool) error {
