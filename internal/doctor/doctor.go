@@ -142,10 +142,11 @@ func (e *exam) checkPorts(ctx context.Context) Finding {
 	if e.daemon.Listen != listen.String() {
 		return find("ports", Warning, "the daemon listens on %s and the settings say %s; restart it", e.daemon.Listen, listen)
 	}
-	if e.self.TLS != nil {
-		if p := e.probe(ctx, listen, e.Site); p.err != nil {
-			return find("ports", Failed, "this node's own %s: %v; if the key file is new, restart the daemon", listen, p.err)
-		}
+	if e.self.TLS == nil {
+		return find("ports", Warning, "%s was not tried, since that takes the key", listen)
+	}
+	if p := e.probe(ctx, listen, e.Site); p.err != nil {
+		return find("ports", Failed, "this node's own %s: %v; if the key file is new, restart the daemon", listen, p.err)
 	}
 	if listen.Addr().IsLoopback() {
 		return find("ports", OK, "%s answers, but only to this machine", listen)
