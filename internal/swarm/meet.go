@@ -27,18 +27,24 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 		if m.Rescue {
 			s.await(f, addr)
 		}
-		n := s.neighbourAt(addr, s.Site)
-		if n != nil && m.Rescue && !s.prod(n) {
-			n = nil
-		}
-		switch {
-		case n == nil && (m.Rescue || s.lonely(f, true)):
-			s.dial(addr, s.Site)
-		case n != nil && n.view(f.key) == nil:
-			s.offer(s.addView(n, f), true)
-		case n != nil && m.Rescue:
-			s.offer(n.view(f.key), true)
-		}
+		s.approach(f, addr, m.Rescue)
+	}
+}
+
+// approach offers a file to a peer. A rescuer is asked however many neighbours
+// the file has, and even if it has been asked before.
+func (s *Swarm) approach(f *file, addr wire.Addr, rescuer bool) {
+	n := s.neighbourAt(addr, s.Site)
+	if n != nil && rescuer && !s.prod(n) {
+		n = nil
+	}
+	switch {
+	case n == nil && (rescuer || s.lonely(f, true)):
+		s.dial(addr, s.Site)
+	case n != nil && n.view(f.key) == nil:
+		s.offer(s.addView(n, f), true)
+	case n != nil && rescuer:
+		s.offer(n.view(f.key), true)
 	}
 }
 

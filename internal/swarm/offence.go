@@ -5,45 +5,51 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
-	// A peer is shunned at its third strike. Strikes are spaced, so that an honest
-	// node with a rotten disk has time to find that out.
+	// A peer is shunned at its third strike over one file. Strikes are spaced, and
+	// counted by file, so that an honest node has time to find out about each rotten one.
 	maxStrikes   = 3
 	strikePause  = 2 * time.Second
 	shunTime     = 5 * time.Minute
 	maxOffenders = 128
+	// maxSpoiled is how many files a peer may have strikes over.
+	maxSpoiled = 16
 )
 
-// offender is a peer that has sent something wrong.
+// offender is a peer that has sent something wrong, or nothing.
 type offender struct {
-	strikes int
+	strikes map[source.Key]int
 	last    time.Time
+	// A shunned peer is refused. A suspect is still asked; see await.
+	shunned, suspect bool
 }
 
-func (s *Swarm) strike(addr wire.Addr) {
-	o := s.offenders[addr]
-	switch {
-	case o == nil:
-		s.record(addr, 1)
-	case s.now.Sub(o.last) < strikePause:
-	case o.strikes+1 < maxStrikes:
-		s.record(addr, o.strikes+1)
-	default:
+func (s *Swarm) strike(addr wire.Addr, key source.Key) {
+	if o := s.offenders[addr]; o != nil && s.now.Sub(o.last) < strikePause {
+		return
+	}
+	o := s.record(addr)
+	if o.strikes[key]++; o.strikes[key] == maxStrikes || len(o.strikes) > maxSpoiled {
 		s.Shun(addr)
 	}
 }
 
 // record notes an offence, forgetting the oldest offender if there is no room.
-func (s *Swarm) record(addr wire.Addr, strikes int) {
+func (s *Swarm) record(addr wire.Addr) *offender {
 	if s.offenders[addr] == nil && len(s.offenders) == maxOffenders {
 		delete(s.offenders, slices.MinFunc(s.offendersInOrder(), func(a, b wire.Addr) int {
 			return s.offenders[a].last.Compare(s.offenders[b].last)
 		}))
 	}
-	s.offenders[addr] = &offender{strikes: strikes, last: s.now}
+	if s.offenders[addr] == nil {
+		s.offenders[addr] = &offender{strikes: map[source.Key]int{}}
+	}
+	s.offenders[addr].last = s.now
+	return s.offenders[addr]
 }
 
 func (s *Swarm) offendersInOrder() []wire.Addr {
@@ -52,7 +58,7 @@ func (s *Swarm) offendersInOrder() []wire.Addr {
 
 // Shun drops a peer's links, and refuses it new ones for a while.
 func (s *Swarm) Shun(addr wire.Addr) {
-	s.record(addr, maxStrikes)
+	s.record(addr).shunned = true
 	for _, n := range slices.Clone(s.neighbours) {
 		if n.link.Peer() == addr {
 			s.drop(n)
@@ -61,42 +67,18 @@ func (s *Swarm) Shun(addr wire.Addr) {
 }
 
 func (s *Swarm) shuns(addr wire.Addr) bool {
-	return s.offenders[addr] != nil && s.offenders[addr].strikes == maxStrikes
+	return s.offenders[addr] != nil && s.offenders[addr].shunned
 }
 
-// Shunned returns the peers that this node will have nothing to do with.
+// Shunned returns the peers that the site should not count on for this node: those
+// that it refuses, and the suspects.
 func (s *Swarm) Shunned() []wire.Addr {
 	if len(s.offenders) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool { return !s.shuns(addr) })
+	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool { return !s.shuns(addr) && !s.offenders[addr].suspect })
 }
 
 func (s *Swarm) forgive() {
 	maps.DeleteFunc(s.offenders, func(_ wire.Addr, o *offender) bool { return s.now.Sub(o.last) > shunTime })
-}
-
-// vigil is how long a file has waited on one peer since it last gained a piece.
-type vigil struct {
-	waited time.Duration
-	last   time.Time
-}
-
-// await notes that a file is at a standstill, and that a peer is said to have what
-// it needs. A holder that the coordinator hears but that gives nothing would stop
-// the site for ever, so after DeadAfter it counts as dead like a silent one.
-func (s *Swarm) await(f *file, addr wire.Addr) {
-	// Longer gaps are time in which the peer was not being asked.
-	const maxGap = 2 * time.Second
-	v, known := f.vigils[addr]
-	if known {
-		v.waited += min(s.now.Sub(v.last), maxGap)
-	}
-	switch v.last = s.now; {
-	case v.waited > s.DeadAfter:
-		delete(f.vigils, addr)
-		s.Shun(addr)
-	case known || len(f.vigils) < maxOffenders:
-		f.vigils[addr] = v
-	}
 }

@@ -18,14 +18,14 @@ const rarities = 4
 //     breaks ties, so that neighbours end up with different pieces to trade;
 //   - whether somebody waits to read the file's header: then the first piece wins;
 //   - whether the neighbour is sound: if not, it is asked only for what nobody else has;
-//   - whether the file is under repair: then only sealed neighbours will do, since
+//   - whether the file is under repair: then only its guide will do, since
 //     the others may hold the same wrong piece.
 func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
 	f, n := v.file, v.neighbour
 	if f.held == nil || v.has == nil || !v.wanted() || f.state != wire.Partial {
 		return 0, false, false
 	}
-	if (f.repair.guided && !v.sealed) || (n.foreign && !f.repair.guided) {
+	if (f.repair.guided && n.link != f.repair.guide) || (n.foreign && !f.repair.guided) {
 		return 0, false, false
 	}
 	if f.hastened && s.sound(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {

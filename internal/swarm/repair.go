@@ -11,8 +11,9 @@ import (
 const layerPause = time.Second
 
 // repair is the way back from a wrong digest: take a sealed neighbour's piece
-// hashes, drop the pieces that differ, and get those from sealed neighbours. The
-// guide is not trusted; the digest is checked again afterwards.
+// hashes, drop the pieces that differ, and get those from the same guide. It is not
+// trusted: the digest is checked again afterwards, and if it is still wrong, nobody
+// else can be to blame.
 type repair struct {
 	guide  wire.Link // whose layer was last asked for
 	asked  time.Time
@@ -26,7 +27,7 @@ func (s *Swarm) pursueRepair(f *file) {
 	}
 	guides := slices.DeleteFunc(slices.Clone(f.views), func(v *view) bool { return !v.sealed || !v.wanted() })
 	switch {
-	case len(guides) == 0 && r.guided:
+	case r.guided && !slices.ContainsFunc(guides, func(v *view) bool { return v.neighbour.link == r.guide }):
 		r.guided = false
 		f.moisten()
 	case len(guides) > 0 && !r.guided && s.now.Sub(r.asked) > layerPause:
@@ -54,7 +55,7 @@ func (s *Swarm) reviewRepair(f *file) {
 		return
 	}
 	if f.state == wire.Doubted && f.repair.guided {
-		s.strike(f.repair.guide.Peer())
+		s.strike(f.repair.guide.Peer(), f.key)
 	}
 	f.repair.guided = false
 	s.pursueRepair(f)

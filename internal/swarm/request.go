@@ -135,6 +135,9 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 		}
 		s.finish(n, r, outcome != Wrong)
 	}
+	if outcome == Stored {
+		s.acquit(link.Peer())
+	}
 	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) && link.Site() != s.Site {
 		f.unsent.Set(uint(piece.Index))
 	}
@@ -147,7 +150,7 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 		link.Send(&wire.Complaint{Key: piece.Key, Index: piece.Index})
 	}
 	s.bench(n)
-	s.strike(link.Peer())
+	s.strike(link.Peer(), piece.Key)
 }
 
 func smooth(mean, sample, span float64) float64 {

@@ -60,6 +60,7 @@ type Swarm struct {
 	neighbours []*neighbour
 	imports    []*importJob
 	offenders  map[wire.Addr]*offender
+	pursued    time.Time // when the suspects were last asked
 
 	requests uint32    // the last request ID
 	told     time.Time // when news last went out
@@ -205,6 +206,7 @@ func (s *Swarm) Tick() {
 		s.pursueRepair(f)
 	}
 	s.weighReleases()
+	s.pursueSuspects()
 	s.forgive()
 }
 

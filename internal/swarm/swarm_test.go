@@ -118,7 +118,38 @@ func TestAHolderThatGivesNothingIsAliveUntilDeadAfter(t *testing.T) {
 	}
 }
 
-func TestRepairTakesPiecesOnlyFromSealedNeighbours(t *testing.T) {
+func TestAHolderThatWasCutOffIsCountedOnAgain(t *testing.T) {
+	r, holder := newRig(4, 0, 1), wiretest.Addr(1)
+	r.pass(2*deadAfter, func() {
+		if len(r.Shunned()) == 0 { // The coordinator introduces nobody who is accused.
+			r.Meet(&wire.Introduce{Key: r.key, Peers: []wire.Addr{holder}, Rescue: true})
+		}
+	})
+	link := r.To(holder)
+	if len(r.Shunned()) != 1 || link.Closed {
+		t.Fatal("the holder must be accused, and still be dialled")
+	}
+	r.offerOn(link, r.run(0, 4))
+	if r.Flush(); len(r.Shunned()) != 1 {
+		t.Error("an offer alone cleared it")
+	}
+	if r.answer(link, Stored); len(r.Shunned()) != 0 {
+		t.Error("a piece did not clear it")
+	}
+}
+
+func TestRotInSeveralFilesIsNoCrime(t *testing.T) {
+	r := newRig(4, 0, 1)
+	link := r.meet(1, r.run(0, 4))
+	for n := range 2 * maxSpoiled {
+		r.Arrived(link, &wire.Piece{Key: wiretest.Key(n, 4)}, Wrong)
+		if r.pass(strikePause, func() { link.Bytes++ }); link.Closed != (n >= maxSpoiled) {
+			t.Fatalf("after a wrong piece in each of %d files, shunned is %v", n+1, link.Closed)
+		}
+	}
+}
+
+func TestRepairTakesPiecesOnlyFromItsGuide(t *testing.T) {
 	r := newRig(4, 4, 1)
 	r.Load(r.key, wire.Doubted, r.run(0, 4))
 	unsealed, sealed := r.meet(1, r.run(0, 3)), r.meet(2, r.run(0, 4))
@@ -127,10 +158,11 @@ func TestRepairTakesPiecesOnlyFromSealedNeighbours(t *testing.T) {
 		t.Fatal("the layer must be asked of the sealed neighbour, and taken from no other")
 	}
 	r.Receive(sealed, layer)
+	other := r.meet(3, r.run(0, 4))
 	r.Load(r.key, wire.Partial, r.run(2, 4))
 	var got []int
 	r.pass(5*time.Second, func() { got = append(got, r.answer(sealed, Stored)...) })
-	if r.adopted != 1 || len(got) != 2 || len(wiretest.Take[wire.Request](unsealed)) > 0 {
+	if r.adopted != 1 || len(got) != 2 || len(wiretest.Take[wire.Request](unsealed))+len(wiretest.Take[wire.Request](other)) > 0 {
 		t.Errorf("adopted %d layers, and got %v from the guide", r.adopted, got)
 	}
 }

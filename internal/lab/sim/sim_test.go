@@ -55,6 +55,8 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a node that restarted behind a cut was given up":       {253664},
 		"slack was spent twice when all the accounts were lost": {217031},
 		"a successor never called on the dead":                  {309073, 339176},
+		"a holder stayed shunned after its cut had healed":      {723429, 1025131, 1030691},
+		"a holder was shunned for one rotten piece a file":      {2021620},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
