@@ -52,23 +52,25 @@ func newRootCommand() *cobra.Command {
 		Short: "A peer-to-peer network for model weights",
 		Long: `Kettle gets model weights from a hub onto every machine that wants them, and
 crosses each site's link to the hub about once.`,
+		Example:       "  kettle pull openai-community/gpt2",
 		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(
-		newPullCommand(),
-		newAddCommand(),
-		newPrefetchCommand(),
-		newServeCommand(),
-		newStatusCommand(),
-		newDoctorCommand(),
-		newKeygenCommand(),
-		newHashCommand(),
-		newTorrentCommand(),
-	)
-	root.AddCommand(newManageCommands()...)
+	addGroup(root, "Getting and sharing files:", newPullCommand(), newPrefetchCommand(), newAddCommand())
+	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newDoctorCommand())
+	addGroup(root, "Managing this machine's store:", newManageCommands()...)
+	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
 	return root
+}
+
+// addGroup adds commands that the help lists under one title.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+	}
+	root.AddCommand(commands...)
 }
 
 // release is set by the linker when packages are built.

@@ -59,6 +59,9 @@ func (s Settings) CheckHub() error {
 
 func (s Settings) checkPlain() error {
 	errs := []error{checkSite("--site", s.Site), label.Set(s.Labels).Check()}
+	if s.Site == "" {
+		errs[0] = errors.New("--site is required; give one name, such as paris, to the machines that share a link to the origin")
+	}
 	if s.KeyFile == "" {
 		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
 	}
@@ -79,6 +82,9 @@ func checkSite(flag, name string) error {
 }
 
 func (a *Addresses) bind(s Settings) (err error) {
+	if s.Listen == "" {
+		return errors.New("--listen is required; give the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400")
+	}
 	// The listen address is also the node's name among its peers.
 	a.Listen, err = netip.ParseAddrPort(s.Listen)
 	if err != nil || a.Listen.Port() == 0 {

@@ -37,7 +37,7 @@ func (s Settings) InSite() (evidence string, ok bool) {
 		return "its settings name a site", true
 	}
 	if _, err := os.Stat(s.marker()); err == nil || errors.Is(err, fs.ErrPermission) && s.Data == SystemData {
-		return fmt.Sprintf("see %s", s.marker()), true
+		return fmt.Sprintf("a daemon left %s; delete that to work alone", s.marker()), true
 	}
 	return "", false
 }

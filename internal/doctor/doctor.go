@@ -66,9 +66,13 @@ type exam struct {
 func Examine(ctx context.Context, settings config.Settings, version string) []Finding {
 	e := &exam{Settings: settings, version: version}
 	findings := []Finding{e.checkDaemon(ctx)}
+	if _, inSite := settings.InSite(); !inSite && e.daemon == nil && settings.Listen == "" {
+		alone := find("daemon", Warning, "none is set up, so each pull goes to the hub by itself; to join a site, see `kettle serve --help`")
+		return []Finding{alone, e.checkHub(ctx), e.checkDisk(ctx)}
+	}
 	var err error
 	if e.config, err = settings.Daemon(ctx, net.DefaultResolver); err != nil {
-		findings = append(findings, find("settings", Failed, "%s", strings.ReplaceAll(err.Error(), "\n", "; ")))
+		findings = append(findings, find("settings", Failed, "%v", err))
 		return append(findings, e.checkHub(ctx), e.checkDisk(ctx))
 	}
 	findings = append(findings, e.checkKey())

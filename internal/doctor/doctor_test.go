@@ -110,6 +110,15 @@ func TestASoundMachinePassesEveryCheck(t *testing.T) {
 	}
 }
 
+func TestAMachineInNoSiteNeedsNoDaemon(t *testing.T) {
+	m := newMachine(t)
+	for _, f := range doctor.Examine(t.Context(), config.Settings{Data: m.Data, Hub: m.Hub}, version) {
+		if f.Grade == doctor.Failed {
+			t.Errorf("found %+v", f)
+		}
+	}
+}
+
 var faults = []struct {
 	name  string
 	cause func(m *machine)
