@@ -26,7 +26,19 @@ func newSimCommand() *cobra.Command {
 	return cmd
 }
 
+// drawFlag adds the flag that chooses what a seed stands for, and returns the choice.
+func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
+	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
+	return func(seed uint64) sim.Scenario {
+		if *amnesia {
+			return sim.DrawAmnesia(seed)
+		}
+		return sim.Draw(seed)
+	}
+}
+
 func newSimSearchCommand() *cobra.Command {
+	var draw func(uint64) sim.Scenario
 	var first uint64
 	var count int
 	cmd := &cobra.Command{
@@ -35,7 +47,7 @@ func newSimSearchCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			failed := 0
-			for i, result := range sim.RunAll(count, func(i int) sim.Scenario { return sim.Draw(first + uint64(i)) }) {
+			for i, result := range sim.RunAll(count, func(i int) sim.Scenario { return draw(first + uint64(i)) }) {
 				if result.Err != nil {
 					failed++
 					summary, _, _ := strings.Cut(result.Err.Error(), "\n")
@@ -49,13 +61,15 @@ func newSimSearchCommand() *cobra.Command {
 			return nil
 		},
 	}
+	draw = drawFlag(cmd)
 	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
 	cmd.Flags().IntVar(&count, "count", 10_000, "how many seeds to try")
 	return cmd
 }
 
 func newSimReplayCommand() *cobra.Command {
-	return &cobra.Command{
+	var draw func(uint64) sim.Scenario
+	cmd := &cobra.Command{
 		Use:   "replay SEED",
 		Short: "Run one fault schedule, and print what happens",
 		Args:  cobra.ExactArgs(1),
@@ -64,7 +78,7 @@ func newSimReplayCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%q is not a seed; give the number that a failure printed", args[0])
 			}
-			scenario := sim.Draw(seed)
+			scenario := draw(seed)
 			fmt.Fprintln(cmd.OutOrStdout(), scenario)
 			if sim.Run(scenario, cmd.OutOrStdout()).Err != nil {
 				return errBroken
@@ -72,6 +86,8 @@ func newSimReplayCommand() *cobra.Command {
 			return nil
 		},
 	}
+	draw = drawFlag(cmd)
+	return cmd
 }
 
 func newSimScaleCommand() *cobra.Command {

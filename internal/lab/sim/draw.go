@@ -22,10 +22,7 @@ func (d dice) upTo(limit time.Duration) time.Duration {
 // small run tries more orders in a second.
 func Draw(seed uint64) Scenario {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	s := Scenario{
-		Seed: seed, BootSpread: oneOf(d, 0, 10*time.Millisecond, time.Second), Encode: d.oneIn(16),
-		DeadAfter: 15 * time.Second, SplitWait: 40 * time.Second, RestartGrace: 5 * time.Second,
-	}
+	s := d.settings(seed)
 	sites := oneOf(d, 1, 1, 1, 2, 3)
 	for range sites {
 		s.Sites = append(s.Sites, d.site(sites))
@@ -48,6 +45,13 @@ func Draw(seed uint64) Scenario {
 		s.Faults = slices.DeleteFunc(s.Faults, func(f Fault) bool { return f.Kind == IgnoreRange })
 	}
 	return s
+}
+
+func (d dice) settings(seed uint64) Scenario {
+	return Scenario{
+		Seed: seed, BootSpread: oneOf(d, 0, 10*time.Millisecond, time.Second), Encode: d.oneIn(16),
+		DeadAfter: 15 * time.Second, SplitWait: 40 * time.Second, RestartGrace: 5 * time.Second,
+	}
 }
 
 func (d dice) site(sites int) Site {
