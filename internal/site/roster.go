@@ -101,7 +101,7 @@ const (
 func newRoster(now, vacant time.Time, cfg Config, dialer wire.Dialer, known []wire.Addr, predecessor wire.Addr) *Roster {
 	r := &Roster{
 		cfg: cfg, members: map[wire.Addr]*Member{}, sessions: map[wire.Link]*Member{},
-		began: now, predecessor: predecessor, scout: scout{dialer: dialer, tried: map[wire.Addr]time.Time{}},
+		began: now, predecessor: predecessor, scout: scout{visits: newVisits(cfg, dialer)},
 	}
 	for _, addr := range known {
 		r.admit(now, addr)

@@ -8,21 +8,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	maxVisits = 16
-	// maxBuried is how many of the dead are still visited. Any one of them is
-	// enough to join two sides that have given each other up.
-	maxBuried    = 16
-	visitPause   = 2 * retryPause
-	visitTimeout = time.Second
-)
+// maxBuried is how many of the dead are still visited. Any one of them is
+// enough to join two sides that have given each other up.
+const maxBuried = 16
 
 // scout is the coordinator's search for those who are not with it: to learn that
 // they have exited, to call them in, or to find that they follow a rival.
 type scout struct {
-	dialer wire.Dialer
-	visits []visit
-	tried  map[wire.Addr]time.Time
+	visits
 	buried graves
 
 	// rival is a coordinator that others say they follow, and have said so since.
@@ -31,26 +24,15 @@ type scout struct {
 	rivalHeard time.Time
 }
 
-type visit struct {
-	link  wire.Link
-	began time.Time
-}
-
 // explore visits the absent that have waited longest for a visit.
 func (r *Roster) explore(now time.Time) {
 	s := &r.scout
-	s.visits = slices.DeleteFunc(s.visits, func(v visit) bool {
-		over := now.Sub(v.began) > visitTimeout
-		if !over {
-			return false
-		}
-		v.link.Close()
+	for _, v := range s.expire(now) {
 		if m := r.members[v.link.Peer()]; m != nil && m.refused.Before(v.began) {
 			m.exited = time.Time{} // Its machine has stopped refusing.
 		}
-		return true
-	})
-	if len(s.visits) == maxVisits {
+	}
+	if s.full() {
 		return
 	}
 	absent := slices.Concat([]wire.Addr{r.predecessor, s.rival}, r.cfg.Seeds, s.buried)
@@ -66,37 +48,22 @@ func (r *Roster) explore(now time.Time) {
 	})
 	slices.SortStableFunc(absent, func(a, b wire.Addr) int { return s.tried[a].Compare(s.tried[b]) })
 	for _, addr := range absent {
-		if len(s.visits) < maxVisits {
+		if !s.full() {
 			r.visit(now, addr)
 		}
 	}
 }
 
 func (r *Roster) visit(now time.Time, addr wire.Addr) {
-	s := &r.scout
-	pause, overlap := visitPause*time.Duration(1+(len(r.members)-r.present)/(4*maxVisits)), visitTimeout
-	// A seed must be found before it founds a site, even if it was off a moment ago.
-	if slices.Contains(r.cfg.Seeds, addr) {
-		pause, overlap = foundingWait/4, foundingWait/2
-	}
-	under := slices.ContainsFunc(s.visits, func(v visit) bool { return v.link.Peer() == addr && now.Sub(v.began) <= overlap })
-	if under || now.Sub(s.tried[addr]) < pause {
-		return
-	}
-	link := s.dialer.Dial(addr, r.cfg.Name, wire.ForSite)
-	ask := r.standing()
-	ask.Ask = true
-	link.Send(ask)
-	s.visits, s.tried[addr] = append(s.visits, visit{link, now}), now
+	pause := visitPause * time.Duration(1+(len(r.members)-r.present)/(4*maxVisits))
+	r.scout.start(now, addr, pause, *r.standing())
 }
 
 // outranked takes another node's standing, and reports whether this coordinator
 // should yield to the one it names.
 func (r *Roster) outranked(now time.Time, link wire.Link, theirs *wire.Standing) bool {
 	s := &r.scout
-	if s.finish(link) {
-		link.Close()
-	}
+	s.finish(link)
 	if m := r.members[link.Peer()]; m != nil {
 		m.exited = time.Time{}
 	}
@@ -132,13 +99,6 @@ func compareBools(a, b bool) int {
 	}
 }
 
-// finish ends the visit on a link, and reports whether there was one.
-func (s *scout) finish(link wire.Link) bool {
-	n := len(s.visits)
-	s.visits = slices.DeleteFunc(s.visits, func(v visit) bool { return v.link == link })
-	return len(s.visits) < n
-}
-
 // graves are the latest of the dead. Every member keeps them, so that a successor
 // goes on visiting: they may come back with a roster that names nobody still alive.
 type graves []wire.Addr
@@ -153,16 +113,4 @@ func (g *graves) add(addr wire.Addr) (forgotten wire.Addr) {
 	}
 	*g = append(*g, addr)
 	return forgotten
-}
-
-func (s *scout) stalled(d time.Duration) {
-	for i := range s.visits {
-		s.visits[i].began = s.visits[i].began.Add(d)
-	}
-}
-
-func (s *scout) end() {
-	for _, v := range s.visits {
-		v.link.Close()
-	}
 }
