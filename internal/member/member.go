@@ -61,9 +61,6 @@ type Member struct {
 	questions []wire.Question
 	reporter  reporter
 	receipts  receipts
-
-	remembered   uint64 // the digest of the saved roster
-	rememberedAt time.Time
 }
 
 // New returns a member that has begun to look for its site. Tell it what is on
@@ -76,7 +73,6 @@ func New(now time.Time, cfg Config, host Host) *Member {
 	})
 	m.swarm.Wake(now, 0)
 	m.election = site.NewElection(now, cfg.Site, host, cfg.Roster)
-	m.remembered = m.election.Digest()
 	m.reconcile()
 	return m
 }
@@ -103,6 +99,9 @@ func (m *Member) Flush() time.Time {
 	if !m.now.Before(m.nextTick) {
 		m.tick()
 	}
+	if roster, changed := m.election.Unsaved(); changed {
+		m.host.Remember(roster)
+	}
 	due := m.swarm.Flush()
 	m.report()
 	m.saveReceipts()
@@ -128,10 +127,6 @@ func (m *Member) tick() {
 	m.swarm.Tick()
 	m.vouchForOverdue()
 	m.closeIdle()
-	if digest := m.election.Digest(); digest != m.remembered && m.now.Sub(m.rememberedAt) >= m.election.Interval() {
-		m.remembered, m.rememberedAt = digest, m.now
-		m.host.Remember(m.election.Known())
-	}
 }
 
 func (m *Member) busy() bool {

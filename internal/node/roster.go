@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync/atomic"
+
 	"github.com/kettle-swarm/kettle/internal/loop"
 	"github.com/kettle-swarm/kettle/internal/roster"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -11,6 +13,9 @@ type rosterFile struct {
 	loop  *loop.Loop
 	cfg   Config
 	turns loop.Turns
+	// unsaved is the latest roster, while a write waits for its turn. So changes
+	// that come faster than the disk takes them cost one write.
+	unsaved atomic.Pointer[[]wire.Addr]
 }
 
 func (r *rosterFile) read() []wire.Addr {
@@ -22,11 +27,11 @@ func (r *rosterFile) read() []wire.Addr {
 
 // Remember implements member.Host.
 func (r *rosterFile) Remember(addrs []wire.Addr) {
-	if r.cfg.embedded() {
+	if r.cfg.embedded() || r.unsaved.Swap(&addrs) != nil {
 		return
 	}
 	r.turns.Take(r.loop, func() {
-		if err := roster.Write(r.cfg.Data, r.cfg.Site, addrs); err != nil {
+		if err := roster.Write(r.cfg.Data, r.cfg.Site, *r.unsaved.Swap(nil)); err != nil {
 			r.cfg.Log.Warn("cannot save the roster; after a restart this node will need its seeds", "error", err)
 		}
 	})

@@ -16,6 +16,8 @@ type Election struct {
 	known  line   // the roster, as last heard
 	buried graves // those lately dropped from it
 	term   uint64 // the latest heard of
+	saved  uint64 // the digest of the roster on disk
+	calls  visits // on missing seeds
 
 	// session is the link to the coordinator. It stays open during a search, so
 	// that a coordinator that was merely slow loses nobody.
@@ -37,8 +39,9 @@ type Election struct {
 // NewElection starts a node's search for its site, given the roster that it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered []wire.Addr) *Election {
-	e := &Election{cfg: cfg, dialer: dialer, relays: map[wire.Link]wire.Link{}}
+	e := &Election{cfg: cfg, dialer: dialer, calls: newVisits(cfg, dialer), relays: map[wire.Link]wire.Link{}}
 	e.known.add(remembered...)
+	e.saved = e.known.digest
 	e.seek(now, cfg.Seeds...)
 	return e
 }
@@ -49,12 +52,6 @@ func (e *Election) Session() wire.Link { return e.session }
 
 // Roster returns the site's roster while this node coordinates, and else nil.
 func (e *Election) Roster() *Roster { return e.roster }
-
-// Known returns the members to remember across a restart.
-func (e *Election) Known() []wire.Addr { return e.known.addrs() }
-
-// Digest changes when Known does.
-func (e *Election) Digest() uint64 { return e.known.digest }
 
 // Seeking reports whether the node has no coordinator that it trusts.
 func (e *Election) Seeking() bool { return e.search != nil }
@@ -74,7 +71,7 @@ func (e *Election) Standing() *wire.Standing {
 	case e.roster != nil:
 		return e.roster.standing()
 	case e.search != nil:
-		return &wire.Standing{Eligible: e.eligible(), Members: 1}
+		return &wire.Standing{Eligible: e.eligible(), Members: 1, Gathering: e.blank()}
 	default:
 		return &wire.Standing{Eligible: true, Coordinator: e.coordinator, Members: e.beat.Members}
 	}
@@ -122,6 +119,8 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Standing:
 		e.hearStanding(now, link, m)
+	case *wire.Remind:
+		e.catchUp(now, m.Roster)
 	case *wire.Relay:
 		e.relay(link)
 	case *wire.Enrol:
@@ -149,7 +148,7 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		for _, addr := range m.Gone {
 			e.buried.add(addr)
 		}
-		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings, Intake: m.Intake}
+		e.beat = wire.Beat{Members: m.Members, Interval: m.Interval, Warnings: m.Warnings, Intake: m.Intake, Missing: m.Missing}
 		if late := now.Sub(e.heard) - e.Interval(); e.search == nil || late < 2*silence(e.Interval()) {
 			e.jitter = max(late, e.jitter-e.jitter/16)
 		}
@@ -168,6 +167,8 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 }
 
 func (e *Election) hearStanding(now time.Time, link wire.Link, m *wire.Standing) {
+	e.remind(link, m)
+	e.calls.finish(link)
 	if m.Ask {
 		if !slices.Contains(e.askers, link) {
 			e.askers = append(e.askers, link)
@@ -201,6 +202,7 @@ func (e *Election) relay(link wire.Link) {
 // Closed takes the end of a ForSite link.
 func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 	e.forgetAsker(link)
+	e.calls.finish(link)
 	if other, ok := e.relays[link]; ok {
 		other.Close()
 		delete(e.relays, link)
@@ -234,12 +236,14 @@ func (e *Election) Tick(now time.Time) {
 		// every member a handshake, and the successor would be as short.
 		e.seek(now)
 	}
+	e.callOnSeeds(now)
 }
 
 // Stalled says that this node itself did not run for a while, so that it does
 // not hold that silence against others.
 func (e *Election) Stalled(now time.Time, d time.Duration) {
 	e.heard = e.heard.Add(d)
+	e.calls.stalled(d)
 	if e.search != nil {
 		e.search.stalled(d)
 	}
@@ -296,11 +300,7 @@ func (e *Election) follow(now time.Time, link wire.Link, standing *wire.Standing
 	e.beat.Members, e.jitter = standing.Members, e.jitter/2
 	// A new coordinator has the whole site's first reports to read.
 	e.heard = now.Add(patience(len(e.known.order)))
-	enrol := &wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.known.digest, Term: e.term}
-	if standing.Gathering && standing.Roster != e.known.digest && e.roster == nil {
-		enrol.Roster = e.known.addrs()
-	}
-	link.Send(enrol)
+	link.Send(&wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.known.digest, Term: e.term})
 	e.endSearch()
 }
 
@@ -317,6 +317,7 @@ func (e *Election) resign() {
 		return
 	}
 	e.roster.dissolve()
+	e.known = e.roster.line
 	if e.session != nil {
 		e.session.Close()
 	}

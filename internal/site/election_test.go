@@ -84,6 +84,7 @@ func (net *network) pass(d time.Duration) {
 				if latest, foreign := r.Terms(); latest == foreign {
 					r.OpenTerm()
 				}
+				r.Abreast(net.now)
 			}
 		}
 	}
@@ -157,8 +158,8 @@ func TestASiteThatBootsAtOnceFollowsItsFirstSeed(t *testing.T) {
 	net.pass(settle)
 	net.want(t, "after booting", map[int]int{3: 9})
 	for i, n := range net.nodes {
-		if len(n.Known()) != 9 || n.Successor() != net.nodes[0].cfg.Self {
-			t.Errorf("node %d knows %v, and expects %s to succeed", i, n.Known(), n.Successor())
+		if known, _ := n.Unsaved(); len(known) != 9 || n.Successor() != net.nodes[0].cfg.Self {
+			t.Errorf("node %d knows %v, and expects %s to succeed", i, known, n.Successor())
 		}
 	}
 }

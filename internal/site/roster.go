@@ -81,6 +81,7 @@ type Roster struct {
 	predecessor      wire.Addr
 	founding         bool // it has no running site to take over
 	firstBoot        bool // it has seen no earlier roster
+	stranger         bool // it began with no roster beyond the seeds
 	incumbent        bool // it had a majority when it last looked
 	settled          bool // it has gathered its site once
 	scout            scout
@@ -108,7 +109,7 @@ func newRoster(now, vacant time.Time, cfg Config, dialer wire.Dialer, known []wi
 	}
 	r.lapse(vacant)
 	if (!predecessor.IsValid() || len(known) == 0) && cfg.Self.IsValid() {
-		r.founding, r.firstBoot = true, len(known) == 0
+		r.founding, r.firstBoot, r.stranger = true, len(known) == 0, len(known) <= len(cfg.Seeds)
 		// The real site may be wherever the other seeds are.
 		for _, addr := range cfg.Seeds {
 			if r.members[addr] == nil {
@@ -307,7 +308,7 @@ func (r *Roster) mayBeSought(now time.Time) bool {
 	if !r.founding || now.Sub(r.began) >= foundingWait {
 		return false
 	}
-	if (r.firstBoot || len(r.members) <= len(r.cfg.Seeds)) && now.Sub(r.began) < foundingWait/2 {
+	if r.stranger && now.Sub(r.began) < foundingWait/2 {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(r.cfg.Seeds), func(a wire.Addr) bool { return a == r.cfg.Self })

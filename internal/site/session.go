@@ -9,8 +9,7 @@ import (
 
 // enrol starts a member's session, ending any earlier one.
 func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
-	if r.sessions[link] != nil || len(r.members)+len(enrol.Roster) > maxMembers ||
-		enrol.Member.IsValid() != r.cfg.Self.IsValid() {
+	if r.sessions[link] != nil || len(r.members) > maxMembers || enrol.Member.IsValid() != r.cfg.Self.IsValid() {
 		link.Close()
 		r.closed(now, link, wire.Garbled)
 		return
@@ -19,14 +18,6 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
 	cursor := -1
 	if enrol.Digest == r.line.digest {
 		cursor = r.logStart + len(r.log)
-	}
-	// A coordinator with an old or empty disk learns the site's true size here.
-	// Later, a member with an old disk would only bring back the dead.
-	if r.gathering() {
-		for _, addr := range enrol.Roster {
-			r.admit(now, addr)
-		}
-		r.firstBoot = r.firstBoot && len(enrol.Roster) == 0
 	}
 	m := r.receive(now, enrol.Member)
 	r.hangUp(m)
@@ -55,8 +46,8 @@ func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 		r.settle(now)
 	}
 	if now.Sub(m.beaten) >= interval(r.present)/2 {
-		m.beaten = now
 		r.sendBeat(m)
+		m.beaten = now
 	}
 	return first
 }
@@ -67,6 +58,11 @@ func (r *Roster) Left(now time.Time, m *Member) { r.bury(now, m.Addr) }
 func (r *Roster) sendBeat(m *Member) {
 	beat := &wire.Beat{Members: r.present, Interval: interval(r.present), Warnings: r.Warnings, Term: r.term, From: r.cfg.Self}
 	beat.Intake = r.Intake
+	for _, seed := range r.cfg.Seeds {
+		if m := r.members[seed]; m == nil || !m.Present() {
+			beat.Missing = append(beat.Missing, seed)
+		}
+	}
 	switch {
 	case !r.cfg.Self.IsValid():
 	case m.cursor < r.logStart:
@@ -76,6 +72,14 @@ func (r *Roster) sendBeat(m *Member) {
 			if listed := r.members[addr]; listed != nil && !listed.guest {
 				beat.Joined = append(beat.Joined, addr)
 			} else {
+				beat.Gone = append(beat.Gone, addr)
+			}
+		}
+	}
+	// A newcomer may be the next coordinator, and must go on visiting the dead.
+	if m.beaten.IsZero() && m.Addr != r.cfg.Self {
+		for _, addr := range r.scout.buried {
+			if r.members[addr] == nil {
 				beat.Gone = append(beat.Gone, addr)
 			}
 		}

@@ -39,7 +39,7 @@ func (vs *visits) start(now time.Time, addr wire.Addr, pause time.Duration, ours
 	// A seed must be found before it founds a site, even if it was off a moment ago,
 	// and TCP waits a second before it tries a handshake again.
 	if slices.Contains(vs.cfg.Seeds, addr) {
-		pause, overlap = foundingWait/4, foundingWait/2
+		pause, overlap = foundingWait/8, foundingWait/2
 	}
 	under := slices.ContainsFunc(vs.open, func(v visit) bool { return v.link.Peer() == addr && now.Sub(v.began) <= overlap })
 	if under || now.Sub(vs.tried[addr]) < pause {

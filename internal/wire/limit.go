@@ -19,10 +19,10 @@ func limit(frame byte) int {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
-	case Hello, Standing, Relay, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall,
+	case Hello, Standing, Relay, Enrol, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall,
 		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
 		return SmallMessage
-	case Enrol, Beat, Have, Order, Muster, Card:
+	case Remind, Beat, Have, Order, Muster, Card:
 		return 2 << 20
 	case Layer:
 		return SmallMessage + maxPieces*34

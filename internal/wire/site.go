@@ -18,10 +18,15 @@ type Standing struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Eligible is set if the sender would coordinate when its turn came.
 	Eligible bool `cbor:"4,keyasint,omitzero"`
-	// Gathering is set by a new coordinator that still accepts rosters.
+	// Gathering is set while the sender's roster may be old or empty, and it heeds a Remind.
 	Gathering bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
+}
+
+// Remind gives the sender's roster to a node that is gathering with another.
+type Remind struct {
+	Roster []Addr `cbor:"1,keyasint,omitempty"`
 }
 
 // Relay asks a follower to join the rest of this link to its coordinator.
@@ -31,10 +36,8 @@ type Relay struct{}
 type Enrol struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
-	// Digest sums up the member's roster. Roster spells it out, for a gathering
-	// coordinator whose own differs.
+	// Digest sums up the member's roster.
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
-	Roster []Addr `cbor:"4,keyasint,omitempty"`
 	// Term is the latest in any Beat that the member has had.
 	Term uint64 `cbor:"5,keyasint,omitzero"`
 }
@@ -57,6 +60,8 @@ type Beat struct {
 	// From is the coordinator, which a relayed session cannot tell otherwise.
 	From   Addr   `cbor:"8,keyasint,omitzero"`
 	Intake Intake `cbor:"10,keyasint,omitzero"`
+	// Missing are the seeds that are not present, and may start again with an empty disk.
+	Missing []Addr `cbor:"11,keyasint,omitempty"`
 }
 
 // Intake says how pieces are entering the site, so that a member can explain its pace.

@@ -24,7 +24,9 @@ func valid(m Message) bool {
 	case *Standing:
 		return m.Coordinator == Addr{} || validAddr(m.Coordinator)
 	case *Enrol:
-		return len(m.Rack) <= maxString && all(m.Roster, validAddr) && (m.Member == Addr{} || validAddr(m.Member))
+		return len(m.Rack) <= maxString && (m.Member == Addr{} || validAddr(m.Member))
+	case *Remind:
+		return all(m.Roster, validAddr)
 	case *Beat:
 		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) &&
 			(m.From == Addr{} || validAddr(m.From))

@@ -40,7 +40,8 @@ var examples = []Message{
 	&Hello{Version: Version, From: addr, Site: "a", Purpose: ForPieces},
 	&Standing{Ask: true, Coordinator: addr, Members: 3, Roster: 9},
 	&Relay{},
-	&Enrol{Member: addr, Rack: "r1", Roster: []Addr{addr}},
+	&Enrol{Member: addr, Rack: "r1"},
+	&Remind{Roster: []Addr{addr}},
 	&Goodbye{},
 	&Beat{Members: 2, Interval: time.Second, Joined: []Addr{addr}, Warnings: []string{"hot"}},
 	&Report{
