@@ -112,15 +112,17 @@ func (f *fetch) charge(piece int, bytes int64) {
 
 // amnesiac reports whether a seed is starting a site that has a past, and cannot
 // know it: its disk is empty, every other seed refuses connections or knows no
-// more, and some holder cannot come looking. That is just what a first boot looks
-// like, so a system that waited here could never start.
+// more, and nobody who remembers the site can come looking. That is just what a
+// first boot looks like, so a system that waited here could never start.
 func (m *machine) amnesiac() bool {
 	seeds := m.site.machines[:m.site.Seeds]
 	informed := func(seed *machine) bool { return seed.off || (seed.process != nil && seed.disk.roster != nil) }
 	if !slices.Contains(seeds, m) || m.disk.roster != nil || slices.ContainsFunc(seeds, func(s *machine) bool { return s != m && informed(s) }) {
 		return false
 	}
-	return m.site.hidden()
+	return m.site.hidden() && !slices.ContainsFunc(m.site.machines, func(other *machine) bool {
+		return other.process != nil && other.process.running() && len(other.disk.roster) > 1 && !m.world.network.parts(m, other)
+	})
 }
 
 // hidden reports whether some member of the site may be out of a new node's sight.

@@ -30,8 +30,15 @@ type cut struct {
 
 // passes reports whether a packet would arrive.
 func (n *network) passes(from, to *machine) bool {
-	return from == to || (!to.off && !slices.ContainsFunc(n.cuts, func(c *cut) bool { return c.loses(from, to) }))
+	return from == to || (!to.off && !n.loses(from, to))
 }
+
+func (n *network) loses(from, to *machine) bool {
+	return slices.ContainsFunc(n.cuts, func(c *cut) bool { return c.loses(from, to) })
+}
+
+// parts reports whether a cut lies between two machines, either way.
+func (n *network) parts(a, b *machine) bool { return n.loses(a, b) || n.loses(b, a) }
 
 // joins reports whether packets pass both ways, as a handshake or bulk data needs.
 func (n *network) joins(a, b *machine) bool { return n.passes(a, b) && n.passes(b, a) }

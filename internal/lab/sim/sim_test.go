@@ -57,6 +57,9 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a successor never called on the dead":                  {309073, 339176},
 		"a holder stayed shunned after its cut had healed":      {723429, 1025131, 1030691},
 		"a holder was shunned for one rotten piece a file":      {2021620},
+		"only the coordinator looked for a wiped seed":          {6673, 534003, 537818},
+		"a founder left before it had saved the roster":         {1020024, 1027619},
+		"a newcomer never heard of the dead":                    {542106},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -64,6 +67,17 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 				check(t, seed, sim.Run(sim.Draw(seed), nil))
 			}
 		})
+	}
+}
+
+// In each of these, a seed once founded a second site. Random ones of the kind are not tried
+// here, since a few are beyond any design; see docs/simulation.md.
+func TestSeedsThatReturnToATroubledSite(t *testing.T) {
+	seeds := []uint64{114, 137, 163, 175, 205, 210, 335, 351, 364, 376, 414, 429, 461, 1801, 4235, 5429, 5507, 5922, 7030, 8813}
+	for i, r := range sim.RunAll(len(seeds), func(i int) sim.Scenario { return sim.DrawAmnesia(seeds[i]) }) {
+		if r.Err != nil {
+			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --amnesia %d", r.Err, seeds[i])
+		}
 	}
 }
 
