@@ -32,4 +32,4 @@ included, in 0.24 to 0.30 s on 32 cores and 2.7 to 2.8 s on two.
 
 What this does not solve: in a cold release nobody knows a piece's state until the prefix before it has
 arrived somewhere. There the frontier still reads pieces back, and keeps up only if the origin is fetched
-roughly in order.
+roughly in order, and [the swarm fills in order](filling-in-order.md) too.

@@ -7,6 +7,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"pgregory.net/rapid"
 
+	"github.com/kettle-swarm/kettle/internal/digest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -78,6 +79,26 @@ func TestTiesAreBrokenEvenly(t *testing.T) {
 	for piece := range has.EachSet() {
 		if fair := draws / int(has.Count()); counts[int(piece)] < fair*3/4 {
 			t.Errorf("seed %d: piece %d was picked %d times, where %d is fair", seed, piece, counts[int(piece)], fair)
+		}
+	}
+}
+
+// The whole-file hash can only follow the unbroken run of pieces at the start of
+// the file, unless pieces come with their states.
+func TestAFileFillsInOrderUnlessItsPiecesAreChained(t *testing.T) {
+	const pieces = 1000
+	for _, start := range []digest.State{{}, digest.Initial()} {
+		r := newRig(pieces, 0, 1)
+		link := r.meet(1, r.run(0, pieces))
+		for r.Held(r.key).Count() < pieces/2 {
+			r.Flush()
+			for _, request := range wiretest.Take[wire.Request](link) {
+				r.Arrived(link, &wire.Piece{ID: request.ID, Key: r.key, Index: request.Index, Start: start}, Stored)
+			}
+		}
+		prefix, _ := r.Held(r.key).NextClear(0)
+		if ordered := prefix >= pieces/2-64*reach; ordered != (start == digest.State{}) {
+			t.Errorf("with states %x, the first of half the pieces to be missing is %d", start[:1], prefix)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/digest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -138,8 +139,9 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 	if outcome == Stored {
 		s.acquit(link.Peer())
 	}
-	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) && link.Site() != s.Site {
-		f.unsent.Set(uint(piece.Index))
+	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) {
+		f.unsent.SetTo(uint(piece.Index), link.Site() != s.Site)
+		f.unchained = f.unchained || piece.Start == digest.State{}
 	}
 	if n == nil || (r != nil && outcome != Wrong) {
 		return

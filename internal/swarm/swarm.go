@@ -80,6 +80,10 @@ type file struct {
 	news    bool      // a piece has been gained since the neighbours were told
 	// hastened is set if somebody waits for the first piece alone.
 	hastened bool
+	// unchained is set once a piece may be held without the whole-file hash's state
+	// at its start. The hash cannot cover such a piece until all before it are in,
+	// so a file that then filled at random would end with a pass over all of it.
+	unchained bool
 
 	held *bitset.BitSet // nil until loaded
 	// asked are the pieces with a request that is not overdue.
@@ -142,6 +146,7 @@ func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 	f := s.files[key]
 	if f.held == nil {
 		f.asked, f.unsent = bitset.New(held.Len()), held.Clone()
+		f.unchained = held.Any()
 	}
 	f.state, f.held = state, held
 	f.unsent.InPlaceIntersection(held)
@@ -171,6 +176,7 @@ func (s *Swarm) Hasten(key source.Key) {
 func (s *Swarm) Fetched(key source.Key, piece int) {
 	if f := s.files[key]; f != nil && f.held != nil && s.gain(f, piece) {
 		f.unsent.Set(uint(piece))
+		f.unchained = true
 	}
 }
 
