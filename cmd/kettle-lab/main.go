@@ -51,6 +51,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
-	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newBenchCommand(), newReportCommand(), newHubCommand())
+	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newBenchCommand(), newReportCommand(), newHubCommand(), newVolumeCommand())
 	return root
 }

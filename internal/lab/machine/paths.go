@@ -71,7 +71,8 @@ func (f *finalPaths) hash(name string, want stamp) string {
 	}
 	defer file.Close()
 	sum := sha256.New()
-	if _, err := io.Copy(sum, file); err != nil {
+	// Long reads, since each is a round trip on deduplicating storage.
+	if _, err := io.CopyBuffer(sum, io.LimitReader(file, want.size), make([]byte, 256<<10)); err != nil {
 		return ""
 	}
 	if info, err := file.Stat(); err != nil || stampOf(info) != want {

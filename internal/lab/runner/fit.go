@@ -22,7 +22,7 @@ const (
 var ErrTooLarge = errors.New("the scenario will not fit this machine")
 
 // openScratch checks that the plan fits, and makes the folder for its disks.
-func (r *run) openScratch(ctx context.Context) (err error) {
+func (r *run) openScratch(context.Context) (err error) {
 	if r.Dir == "" {
 		r.Dir = scratch.DefaultParent(r.plan.Footprint())
 	}
@@ -44,11 +44,7 @@ func (r *run) openScratch(ctx context.Context) (err error) {
 		return err
 	}
 	r.note("node data is on deduplicating storage, so this run shows correctness and memory, not speed")
-	var largest scenario.Bytes
-	for _, repo := range r.plan.Repos {
-		largest = max(largest, repo.Size)
-	}
-	return r.scratch.Deduplicate(ctx, int64(r.plan.Dedupe), int64(largest))
+	return r.scratch.Deduplicate(int64(r.plan.Dedupe))
 }
 
 func fit(plan *scenario.Plan, room process.Room, free int64, inMemory bool) error {

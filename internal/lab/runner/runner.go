@@ -104,7 +104,6 @@ func (r *run) play(ctx context.Context) error {
 	}
 	work.Go(func() error { r.observe(during); return nil })
 	work.Go(func() error { r.sample(during); return nil })
-	work.Go(func() error { r.brake(during); return nil })
 	var showing sync.WaitGroup
 	showing.Go(func() { r.show(during) })
 	answered := r.ask(during, &work)

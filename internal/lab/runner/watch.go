@@ -80,17 +80,3 @@ func (r *run) show(ctx context.Context) {
 		r.Watch(s)
 	}
 }
-
-// brake freezes every machine for moments while deduplicating storage is half
-// full, so that sharing catches up with writing.
-func (r *run) brake(ctx context.Context) {
-	const running, frozen = 20 * time.Millisecond, time.Second
-	for r.plan.Dedupe > 0 && sleep(ctx, running) {
-		if used, err := r.scratch.Used(); err != nil || used < int64(r.plan.Dedupe)/2 {
-			continue
-		}
-		_ = r.each(func(m *machine.Machine) error { m.Pause(); return nil })
-		sleep(ctx, frozen)
-		_ = r.each(func(m *machine.Machine) error { m.Resume(); return nil })
-	}
-}

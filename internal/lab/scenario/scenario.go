@@ -26,8 +26,8 @@ type Scenario struct {
 	DeadAfter time.Duration `toml:"dead_after"`
 	// ServeFlags are added to every `kettle serve`.
 	ServeFlags []string `toml:"serve_flags"`
-	// Dedupe, if set, is the size of one volume that all disks share, and that
-	// stores equal blocks once.
+	// Dedupe, if set, puts all disks in one volume that stores equal blocks once,
+	// and has room for so many bytes of distinct ones.
 	Dedupe Bytes `toml:"dedupe"`
 
 	Links     Links   `toml:"links"`

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/lab/process"
 )
 
 // sweep waits for its input to close, which happens however the lab ends, and
@@ -28,9 +30,9 @@ type Dir struct {
 	Path    string
 	sweeper *exec.Cmd
 	leash   io.Closer
-	// disks is where disks go, and stop ends whatever looks after them there.
-	disks string
-	stop  func() error
+	// disks is where disks go, and volume serves that folder, if anything does.
+	disks  string
+	volume *process.Process
 }
 
 // DefaultParent returns the machine's memory-backed folder if that has room for
@@ -62,8 +64,7 @@ func New(parent string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{Path: path, sweeper: exec.Command("sh", "-c", sweep, "kettle-lab-sweeper", path)}
-	d.disks, d.stop = path, func() error { return nil }
+	d := &Dir{Path: path, disks: path, sweeper: exec.Command("sh", "-c", sweep, "kettle-lab-sweeper", path)}
 	d.sweeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if d.leash, err = d.sweeper.StdinPipe(); err == nil {
 		err = d.sweeper.Start()
@@ -76,7 +77,8 @@ func New(parent string) (*Dir, error) {
 
 // Close removes the folder and all that is mounted in it.
 func (d *Dir) Close() error {
-	if err := errors.Join(d.stop(), d.leash.Close(), d.sweeper.Wait()); err != nil {
+	d.volume.Kill()
+	if err := errors.Join(d.leash.Close(), d.sweeper.Wait()); err != nil {
 		return fmt.Errorf("remove %s: %w", d.Path, err)
 	}
 	return nil

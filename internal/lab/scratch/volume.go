@@ -1,60 +1,41 @@
 package scratch
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/kettle-swarm/kettle/internal/lab/dedupe"
+	"github.com/kettle-swarm/kettle/internal/lab/process"
 )
 
-// Deduplicate puts the disks made from now on in one XFS volume, where equal
-// blocks are stored once. It takes at most size bytes of memory. It needs root
-// and mkfs.xfs.
+// Deduplicate puts the disks made from now on in one volume that stores equal
+// blocks once, and has room for size bytes of distinct ones. It needs root.
 //
-// A node refuses a release that its disk has no room for, so the volume claims
-// to hold twice the largest, and then gives freed blocks back to the machine.
-func (d *Dir) Deduplicate(ctx context.Context, size, largest int64) error {
-	backing, volume := filepath.Join(d.Path, "backing"), filepath.Join(d.Path, "volume")
-	for _, dir := range []string{backing, volume} {
-		if err := errors.Join(os.Mkdir(dir, 0o755), os.WriteFile(dir+".mount", nil, 0o644)); err != nil {
-			return err
-		}
-	}
-	image, options := filepath.Join(backing, "image"), "loop,noatime,allocsize=1m,logbsize=256k"
-	if 2*largest > size {
-		options += ",discard"
-	}
-	for _, command := range [][]string{
-		{"mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", size), "kettle-lab", backing},
-		{"truncate", "-s", fmt.Sprint(max(size, 2*largest)), image},
-		// Reverse maps would record every owner of every block. Each group has its own lock.
-		{"mkfs.xfs", "-q", "-m", "reflink=1,rmapbt=0", "-d", fmt.Sprint("agcount=", max(2, size>>30)), image},
-		{"mount", "-o", options, image, volume},
-	} {
-		if out, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("deduplicating storage needs root, loop devices and xfsprogs: %s: %w: %s", command[0], err, out)
-		}
-	}
-	d.disks = filepath.Join(volume, "disks")
-	if err := os.Mkdir(d.disks, 0o755); err != nil {
+// This program's `volume` command serves it, in a process of its own since the
+// lab reads the disks too. Every node waits for that process, so it goes first.
+func (d *Dir) Deduplicate(size int64) error {
+	volume := filepath.Join(d.Path, "volume")
+	self, err := os.Executable()
+	if err := errors.Join(err, os.Mkdir(volume, 0o755), os.WriteFile(volume+".mount", nil, 0o644)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	ended := make(chan error, 1)
-	go func() { ended <- dedupe.Run(ctx, d.disks, volume) }()
-	d.stop = func() error { cancel(); return <-ended }
+	var complaint bytes.Buffer
+	cmd := exec.Command("nice", "-n", "-10", self, "volume", volume, "--size", fmt.Sprint(size))
+	cmd.Stderr = &complaint
+	mounted, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if d.volume, err = process.Start(cmd); err != nil {
+		return err
+	}
+	if _, err := mounted.Read(make([]byte, 1)); err != nil {
+		d.volume.Wait()
+		return fmt.Errorf("start the volume: %s", bytes.TrimSpace(complaint.Bytes()))
+	}
+	d.disks = volume
 	return nil
-}
-
-// Used returns the bytes in use where the disks are.
-func (d *Dir) Used() (int64, error) {
-	var fs unix.Statfs_t
-	err := unix.Statfs(d.disks, &fs)
-	return int64(fs.Blocks-fs.Bfree) * fs.Bsize, err
 }
