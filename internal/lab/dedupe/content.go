@@ -19,6 +19,8 @@ type content struct {
 	stored int64
 }
 
+func newContent(p *pool) *content { return &content{pool: p, own: map[int64]bool{}} }
+
 // readAt fills p as far as the file goes, and returns how far that is.
 func (c *content) readAt(p []byte, offset int64) int {
 	p = p[:max(0, min(int64(len(p)), c.size-offset))]

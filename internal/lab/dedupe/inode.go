@@ -25,7 +25,7 @@ type inode struct {
 	mu                sync.Mutex
 	mode, links       uint32
 	modified, changed time.Time
-	content           content
+	content           *content
 }
 
 // The library finds these methods by their types, and silently does without any that differ.
@@ -48,7 +48,7 @@ var _ interface {
 
 func newInode(p *pool, mode uint32) *inode {
 	now := time.Now()
-	return &inode{mode: mode, links: 1, modified: now, changed: now, content: content{pool: p, own: map[int64]bool{}}}
+	return &inode{mode: mode, links: 1, modified: now, changed: now, content: newContent(p)}
 }
 
 func (n *inode) describe(out *fuse.Attr) {
