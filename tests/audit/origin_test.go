@@ -107,7 +107,13 @@ func TestAFlippedBit(t *testing.T) {
 					s.boundFile(other, 1.3)
 				}
 			}
-			s.boundFile(name, 1.3+1) // The site repairs once, not each node.
+			// The site repairs once, not each node: it reads the file again, and then
+			// fetches the bad piece. A tiny file keeps the second reading instead.
+			limit := 2.05
+			if piece := 256 * kib; size >= 8*piece {
+				limit = max(limit, 2+float64(piece)/float64(size)+0.001)
+			}
+			s.boundFile(name, limit)
 		})
 	}
 }
