@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +24,18 @@ const (
 	retryPause = time.Second
 )
 
-// audit compares the file with the origin piece by piece, replaces the pieces
+// audit is a job that doubts its file.
+type audit struct {
+	*Fetcher
+	job Job
+	// read counts what the origin may have sent. None of it adds a piece to the site.
+	read atomic.Int64
+}
+
+// run compares the file with the origin piece by piece, replaces the pieces
 // that differ, and stops as soon as the file seals.
-func (f *Fetcher) audit(ctx context.Context, job Job) error {
+func (a *audit) run(ctx context.Context) error {
+	job := a.job
 	pieces := job.Key.Layout().Pieces()
 	batch := min(max(pieces/batchShare, 1), maxBatch)
 	for pass := range maxPasses {
@@ -34,7 +44,7 @@ func (f *Fetcher) audit(ctx context.Context, job Job) error {
 			first := (job.First + done) % pieces
 			count := min(batch, pieces-first, pieces-done)
 			done += count
-			replaced, err := f.auditBatch(ctx, job, first, count)
+			replaced, err := a.compare(ctx, first, count)
 			if err != nil {
 				return err
 			}
@@ -58,17 +68,17 @@ func (f *Fetcher) audit(ctx context.Context, job Job) error {
 			"tell whoever runs it, or the proxy in front of it", job.Location.Path)
 }
 
-func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (replaced bool, err error) {
-	if job.Key.Tiny() {
+func (a *audit) compare(ctx context.Context, first, count int) (replaced bool, err error) {
+	if a.job.Key.Tiny() {
 		// A third reading would be much of the file, so the second is kept at once.
-		return f.replace(ctx, job, first)
+		return a.replace(ctx, first)
 	}
 	hashes := make([]manifest.Hash, count)
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i := range hashes {
 		group.Go(func() error {
 			return persist(groupCtx, func() (err error) {
-				hashes[i], err = f.hashPiece(groupCtx, job, first+i)
+				hashes[i], err = a.hashPiece(groupCtx, first+i)
 				return err
 			})
 		})
@@ -77,11 +87,11 @@ func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (re
 		return false, err
 	}
 	for i, hash := range hashes {
-		if claim, held := job.File.Claim(first + i); held && claim.Hash == hash {
+		if claim, held := a.job.File.Claim(first + i); held && claim.Hash == hash {
 			continue
 		}
 		// Either reading may be the wrong one. A third takes their place.
-		if _, err := f.replace(ctx, job, first+i); err != nil {
+		if _, err := a.replace(ctx, first+i); err != nil {
 			return false, err
 		}
 		replaced = true
@@ -90,21 +100,27 @@ func (f *Fetcher) auditBatch(ctx context.Context, job Job, first, count int) (re
 }
 
 // replace fetches a piece again, and reports whether it came out differently.
-func (f *Fetcher) replace(ctx context.Context, job Job, piece int) (differs bool, err error) {
+func (a *audit) replace(ctx context.Context, piece int) (differs bool, err error) {
+	job := a.job
 	before, _ := job.File.Claim(piece)
 	if err := job.File.Drop(piece); err != nil {
 		return false, err
 	}
 	job.First, job.Count, job.Fetched = piece, 1, func(int) {}
-	err = persist(ctx, func() error { return f.copyRun(ctx, job, new(wire.Return)) })
+	err = persist(ctx, func() error {
+		var ret wire.Return
+		err := a.copyRun(ctx, job, &ret)
+		a.read.Add(max(ret.Bytes, ret.Wasted))
+		return err
+	})
 	after, _ := job.File.Claim(piece)
 	return after.Hash != before.Hash, err
 }
 
-func (f *Fetcher) hashPiece(ctx context.Context, job Job, piece int) (manifest.Hash, error) {
-	layout := job.Key.Layout()
-	body := f.open(ctx, job, layout.Offset(piece), layout.Length(piece))
-	defer body.close()
+func (a *audit) hashPiece(ctx context.Context, piece int) (manifest.Hash, error) {
+	layout := a.job.Key.Layout()
+	body := a.open(ctx, a.job, layout.Offset(piece), layout.Length(piece))
+	defer func() { a.read.Add(body.received + body.close()) }()
 	hasher := manifest.NewPieceHasher(layout)
 	err := readChunks(body, layout.Length(piece), func(chunk []byte) { _, _ = hasher.Write(chunk) })
 	return hasher.Sum(), err

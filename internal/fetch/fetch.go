@@ -59,7 +59,9 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	ret := wire.Return{ID: job.ID}
 	var err error
 	if job.Audit {
-		err = f.audit(ctx, job)
+		a := &audit{Fetcher: f, job: job}
+		err = a.run(ctx)
+		ret.Wasted = min(a.read.Load(), source.MaxSize)
 	} else {
 		err = f.copyRun(ctx, job, &ret)
 	}

@@ -197,6 +197,14 @@ func TestAFlippedBitIsRepairedEverywhere(t *testing.T) {
 	s := startSite(t, repo(weights), 3)
 	must(s.hub.Inject(hub.Fault{Kind: hub.FlipBit, Offset: mib + 5, Count: 1}))
 	pullTogether(s.nodes, model, 1)
+	eventually(t, "the nodes' counts cover the repair", func() bool {
+		var counted int64
+		for _, n := range s.nodes {
+			view := n.status()
+			counted += view.Received.Origin + view.Counts.OriginWasted
+		}
+		return counted >= s.hub.Sent(siteName)
+	})
 }
 
 func (n *testNode) write(name string, data []byte) *os.File {

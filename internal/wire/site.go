@@ -168,7 +168,7 @@ type Return struct {
 	// which keeps the shortest return within [MaxFootprint].
 	Bytes   int64         `cbor:"2,keyasint,omitzero"`
 	Elapsed time.Duration `cbor:"3,keyasint"`
-	// Wasted bounds what the source sent that became no held piece.
+	// Wasted bounds what the source sent that became no new piece: of an audit, everything.
 	Wasted int64 `cbor:"4,keyasint,omitzero"`
 	// Problem is set if the source failed.
 	Problem *problem.Error `cbor:"5,keyasint,omitzero"`
