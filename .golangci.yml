@@ -97,7 +97,7 @@ linters:
             - { pkg: github.com/kettle-swarm/kettle/internal/transport, desc: *down }
         decisions:
           files:
-            - &decisions "!**/internal/{census,coordinator,evict,inventory,lease,lookup,member,muster,prefetch,remote,site,swarm}/**"
+            - &decisions "!**/internal/{account,census,coordinator,evict,inventory,lease,lookup,member,muster,prefetch,remote,route,site,swarm}/**"
             - *commands
             - *doors
             - *shell
@@ -106,6 +106,7 @@ linters:
             - "**/internal/**"
             - "!$test"
           deny:
+            - { pkg: github.com/kettle-swarm/kettle/internal/account, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/census, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/coordinator, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/evict, desc: *down }
@@ -116,6 +117,7 @@ linters:
             - { pkg: github.com/kettle-swarm/kettle/internal/muster, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/prefetch, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/remote, desc: *down }
+            - { pkg: github.com/kettle-swarm/kettle/internal/route, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/site, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/swarm, desc: *down }
         pure:

@@ -51,8 +51,8 @@ type Member struct {
 	pieces, wishes int
 }
 
-// Usable reports whether the member can be reached.
-func (m *Member) Usable() bool { return m.present }
+// Present reports whether the member can be reached.
+func (m *Member) Present() bool { return m.present }
 
 // Holding returns what the member has of a file, or nil.
 func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
@@ -72,9 +72,10 @@ type Holding struct {
 	discounted bool           // as of the file's tally
 }
 
-// Usable reports whether the member can be counted on to supply or fetch the file.
+// Usable reports whether the member can be counted on to supply or fetch the file:
+// it is present, and no accusation stands against it.
 func (h *Holding) Usable() bool {
-	h.file.Tally()
+	h.file.Tally() // That weighs the accusations.
 	return h.Member.present && !h.discounted
 }
 

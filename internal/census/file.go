@@ -14,17 +14,17 @@ type File struct {
 	Layout   manifest.Layout
 	Holdings []*Holding
 
-	wanters int  // silent ones included
+	wanters int  // the holdings that want it, silent ones included
 	listed  bool // in Census.wanted
 	all     *bitset.BitSet
 	tally   *Tally // nil when out of date
 }
 
-// Tally sums up a file's holdings. Twice ⊆ Once ⊆ Paid.
+// Tally sums up a file's holdings, less the discounted. Twice ⊆ Once ⊆ Paid.
 type Tally struct {
 	// Once and Twice are the pieces that so many usable members hold.
 	Once, Twice *bitset.BitSet
-	// Paid adds the pieces that silent members hold or might prove.
+	// Paid adds the pieces that silent members hold, and all that any member might prove.
 	Paid *bitset.BitSet
 
 	// These list usable members only.
@@ -43,6 +43,11 @@ func (f *File) All() *bitset.BitSet {
 
 // None returns a new, empty set of the file's pieces.
 func (f *File) None() *bitset.BitSet { return bitset.New(uint(f.Layout.Pieces())) }
+
+// Run returns a new set of consecutive pieces.
+func (f *File) Run(first, count int) *bitset.BitSet {
+	return f.None().FlipRange(uint(first), uint(first+count))
+}
 
 // Bytes returns the total length of some of the file's pieces.
 func (f *File) Bytes(pieces *bitset.BitSet) int64 {

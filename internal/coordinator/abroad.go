@@ -40,10 +40,11 @@ func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
 	}
 }
 
+// bulletin answers another site's poll.
 func (c *Coordinator) bulletin(poll *wire.Poll) *wire.Bulletin {
 	c.absorb()
-	b := &wire.Bulletin{Rate: c.table.OriginRate()}
-	for _, m := range c.successors() {
+	b := &wire.Bulletin{Rate: c.table.Throughput()}
+	for _, m := range c.standby.line() {
 		b.Successors = append(b.Successors, m.Addr)
 	}
 	blocked := c.roster.Blocked(c.now) != ""
@@ -54,11 +55,10 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.Bulletin {
 			continue
 		}
 		answered[f] = true
-		c.prove(f)
-		fetching, pooling := c.table.Fetching(c.now, f)
+		c.prover.ask(c.now, f)
 		b.Files = append(b.Files, wire.Stock{
-			Key: key, Suppliers: remote.Suppliers(f), Fetching: wire.Pack(fetching),
-			Pooling: pooling && !blocked, Proving: len(f.Tally().Unproven) > 0,
+			Key: key, Suppliers: remote.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
+			Pooling: !blocked && c.table.Pooling(c.now, f), Proving: len(f.Tally().Unproven) > 0,
 		})
 	}
 	return b

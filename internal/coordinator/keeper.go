@@ -17,7 +17,7 @@ func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
 			keep.Keys = append(keep.Keys, key)
 		}
 	}
-	c.Send(addr, keep)
+	c.send(addr, keep)
 }
 
 // keeps reports whether no usable member has a better claim to keep a file. A

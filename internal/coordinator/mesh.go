@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,72 +21,46 @@ const (
 	// rescuesPerRipening keeps a mesh that is merely slow from being sent, all of
 	// it, to the few who are ahead. One link is enough to join two islands.
 	rescuesPerRipening = 8
-	// proveAgain spaces the requests that a member hash a file.
-	proveAgain = 2 * time.Second
 )
 
-// mesh is what the coordinator remembers in order to introduce peers.
+// mesh introduces the members that want a file to those that hold or want it.
 type mesh struct {
-	files   map[source.Key]*spread
+	rand    *rand.Rand
+	send    func(wire.Addr, wire.Message)
+	files   map[source.Key]*spread // of the files that were wanted as of ripened
 	ripened time.Time
-	proved  map[proof]time.Time
 }
 
 // spread is which pieces of a file everyone ought to be able to get by now.
 type spread struct {
 	ripe, ripening *bitset.BitSet
-	rescues        int
+	rescues        int // since the last ripening
 }
 
-type proof struct {
-	member *census.Member
-	key    source.Key
-}
-
-func newMesh() mesh {
-	return mesh{files: map[source.Key]*spread{}, proved: map[proof]time.Time{}}
-}
-
-func (m *mesh) forget(member *census.Member) {
-	maps.DeleteFunc(m.proved, func(p proof, _ time.Time) bool { return p.member == member })
-}
-
-func (c *Coordinator) ripen() {
-	if c.now.Sub(c.mesh.ripened) < ripeAfter {
-		return
+// ripen counts as ripe what the site held at the last ripening, and reports whether
+// one was due.
+func (w *mesh) ripen(now time.Time, wanted []*census.File) bool {
+	if now.Sub(w.ripened) < ripeAfter {
+		return false
 	}
 	files := map[source.Key]*spread{}
-	for _, f := range c.census.Wanted() {
+	for _, f := range wanted {
 		s := &spread{ripe: f.None(), ripening: f.Tally().Once}
-		if old := c.mesh.files[f.Key]; old != nil {
+		if old := w.files[f.Key]; old != nil {
 			s.ripe = old.ripening
 		}
 		files[f.Key] = s
 	}
-	c.mesh.files, c.mesh.ripened = files, c.now
-	maps.DeleteFunc(c.mesh.proved, func(_ proof, at time.Time) bool { return c.now.Sub(at) > proveAgain })
-}
-
-// prove has members hash what they have on disk, if the site may need it.
-func (c *Coordinator) prove(f *census.File) {
-	tally := f.Tally()
-	if len(tally.Sealed) > 0 {
-		return
-	}
-	for _, h := range tally.Unproven {
-		if p := (proof{h.Member, f.Key}); c.mesh.proved[p].IsZero() {
-			c.mesh.proved[p] = c.now
-			c.Send(h.Member.Addr, &wire.Prove{Key: f.Key})
-		}
-	}
+	w.files, w.ripened = files, now
+	return true
 }
 
 // introduce answers one holding's call for peers. It prefers those in met, who
 // were picked for the report's other files, so that one link serves a whole
 // release; it returns met with its own picks added.
-func (c *Coordinator) introduce(m *census.Member, f *census.File, h wire.Holding, met []*census.Member) []*census.Member {
+func (w *mesh) introduce(m *census.Member, f *census.File, h wire.Holding, met []*census.Member) []*census.Member {
 	if h.Starved {
-		c.rescue(m, f)
+		w.rescue(m, f)
 	}
 	if !h.Lonely {
 		return met
@@ -102,11 +76,11 @@ func (c *Coordinator) introduce(m *census.Member, f *census.File, h wire.Holding
 		}
 	}
 	for len(peers) < introductions {
-		other := c.draw(f, func(h *census.Holding) bool {
+		other := w.draw(f, func(h *census.Holding) bool {
 			return len(peers) > 0 && h.Member.Rack == m.Rack && h.State != wire.Unproven && suits(h.Member)
 		})
 		if other == nil {
-			other = c.draw(f, func(h *census.Holding) bool { return suits(h.Member) })
+			other = w.draw(f, func(h *census.Holding) bool { return suits(h.Member) })
 		}
 		if other == nil {
 			break
@@ -115,14 +89,14 @@ func (c *Coordinator) introduce(m *census.Member, f *census.File, h wire.Holding
 		peers, met = append(peers, other.Addr), append(met, other)
 	}
 	if len(peers) > 0 {
-		c.Send(m.Addr, &wire.Introduce{Key: f.Key, Peers: peers})
+		w.send(m.Addr, &wire.Introduce{Key: f.Key, Peers: peers})
 	}
 	return met
 }
 
 // rescue introduces a starved member to someone who has what it needs.
-func (c *Coordinator) rescue(m *census.Member, f *census.File) {
-	s, own := c.mesh.files[f.Key], m.Holding(f.Key)
+func (w *mesh) rescue(m *census.Member, f *census.File) {
+	s, own := w.files[f.Key], m.Holding(f.Key)
 	if s == nil || s.rescues == rescuesPerRipening {
 		return
 	}
@@ -130,7 +104,7 @@ func (c *Coordinator) rescue(m *census.Member, f *census.File) {
 	if needed.None() && own.State != wire.Doubted {
 		return
 	}
-	other := c.draw(f, func(h *census.Holding) bool {
+	other := w.draw(f, func(h *census.Holding) bool {
 		if own.State == wire.Doubted {
 			return h.Usable() && h.State == wire.Sealed
 		}
@@ -139,17 +113,17 @@ func (c *Coordinator) rescue(m *census.Member, f *census.File) {
 	if other != nil {
 		s.rescues++
 		other.Neighbours++
-		c.Send(m.Addr, &wire.Introduce{Key: f.Key, Peers: []wire.Addr{other.Addr}, Rescue: true})
+		w.send(m.Addr, &wire.Introduce{Key: f.Key, Peers: []wire.Addr{other.Addr}, Rescue: true})
 	}
 }
 
 // draw returns the less busy of two suitable members drawn at random, or nil.
 // One draw would crowd the early arrivals; the least busy of all would string the
 // late ones into a chain.
-func (c *Coordinator) draw(f *census.File, suits func(*census.Holding) bool) *census.Member {
+func (w *mesh) draw(f *census.File, suits func(*census.Holding) bool) *census.Member {
 	var best *census.Member
 	for range 2 {
-		start := c.cfg.Rand.IntN(len(f.Holdings))
+		start := w.rand.IntN(len(f.Holdings))
 		for i := range f.Holdings {
 			if h := f.Holdings[(start+i)%len(f.Holdings)]; suits(h) {
 				if best == nil || h.Member.Neighbours < best.Neighbours {

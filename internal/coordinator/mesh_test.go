@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/account"
 	"github.com/kettle-swarm/kettle/internal/coordinator"
 	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -21,7 +22,7 @@ func TestAnIslandIsIntroducedToTheHolder(t *testing.T) {
 	election := site.NewElection(now, site.Config{Self: self, Name: "a"}, dialer, nil)
 	c := coordinator.New(now, coordinator.Config{
 		Self: self, Site: "a", Dialer: dialer, Rand: rand.New(rand.NewPCG(1, 1)),
-	}, election.Roster(), coordinator.Copy{})
+	}, election.Roster(), account.Copy{})
 	report := func(link wire.Link, h wire.Holding) { c.Receive(now, link, &wire.Report{Holdings: []wire.Holding{h}}) }
 	enrol := func(addr wire.Addr) *wiretest.Link {
 		link := wiretest.NewLink(addr, "a", wire.ForSite)

@@ -25,11 +25,12 @@ type audit struct {
 	asked   map[string]time.Time // when each other site last failed to help
 }
 
-func (p *plan) audit(n *need) {
-	a := &n.account.audit
-	if len(n.tally.Doubted) == 0 || len(n.tally.Sealed) > 0 || n.tally.SilentSealed {
+// arrangeAudit starts the search for a doubted file's wrong claim, and ends it.
+func (p *plan) arrangeAudit(n *need) {
+	a := &n.watch.audit
+	if !n.doubted() || n.tally.SilentSealed {
 		for _, l := range p.leases {
-			if l.Audit && l.Key == n.Key && l.Site == "" && l.round == 0 && len(n.tally.Sealed) > 0 {
+			if l.Audit && l.Key == n.Key && !l.imports() && !l.draft() && len(n.tally.Sealed) > 0 {
 				p.revoke(p.now, l)
 			}
 		}
@@ -49,35 +50,39 @@ func (p *plan) audit(n *need) {
 	}
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
 	w.From, w.Site = p.sealedAbroad(n)
+	abroad := w.Site != ""
 	// Another site is asked even while the origin is, which may never answer.
-	running := p.count(func(l *lease) bool { return l.Audit && l.Key == n.Key && (w.Site == "" || l.Site != "") })
+	running := p.leases.running(func(l *lease) bool { return l.Audit && l.Key == n.Key && (!abroad || l.imports()) })
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
-	if w.Site == "" && p.mayBeRight(n) {
+	if !abroad && (p.mayBeRight(n) || p.maySeal(n)) {
 		return
 	}
-	hope := len(p.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
-	if w.Site == "" && hope && p.now.Sub(a.since) < auditWait {
-		return
-	}
-	to := p.choose(n.tally.Doubted, func(h *census.Holding) bool { return h.Wants() && (h.Want.Origin || w.Site != "") })
-	if to != nil {
+	if to := p.choose(n.tally.Doubted, func(h *census.Holding) bool { return h.Wants() && (h.Want.Origin || abroad) }); to != nil {
 		p.grant(n, w, to)
 	}
+}
+
+// maySeal reports whether it is still worth waiting for some other node to seal the file.
+func (p *plan) maySeal(n *need) bool {
+	others := len(p.cfg.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
+	return others && p.now.Sub(n.watch.audit.since) < auditWait
 }
 
 // mayBeRight reports whether a silent member may have the file right: it has gone on
 // with a lease, or it holds the other copy of a piece that was fetched twice.
 func (p *plan) mayBeRight(n *need) bool {
-	silent := slices.ContainsFunc(n.Holdings, func(h *census.Holding) bool { return !h.Member.Usable() })
-	return p.Awaiting || (silent && n.spent > 0) || p.leased(n.File, func(l *lease) bool { return !l.to.Usable() }).Any()
+	silent := slices.ContainsFunc(n.Holdings, func(h *census.Holding) bool { return !h.Member.Present() })
+	return p.Awaiting || (silent && n.budget.Spent() > 0) ||
+		p.leases.pieces(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
 }
 
+// sealedAbroad returns a node of another site that has sealed the file, and that site.
 func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
-	for _, site := range p.Sites {
+	for _, site := range p.cfg.Sites {
 		stock := site.Stock(n.Key)
-		if stock == nil || p.now.Sub(n.account.audit.asked[site.Name]) < askAgain {
+		if stock == nil || p.now.Sub(n.watch.audit.asked[site.Name]) < askAgain {
 			continue
 		}
 		for _, supplier := range stock.Suppliers {
@@ -89,11 +94,12 @@ func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
 	return wire.Addr{}, ""
 }
 
+// audited takes the end of an audit's lease.
 func (t *Table) audited(now time.Time, l *lease, why *problem.Error) {
-	a := &t.account(l.Key).audit
+	a := &t.watch(l.Key).audit
 	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
 	switch {
-	case l.Site != "":
+	case l.imports():
 		if a.asked != nil {
 			a.asked[l.Site] = now
 		}

@@ -4,12 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"github.com/kettle-swarm/kettle/internal/census"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/route"
 )
 
 const (
@@ -19,19 +15,36 @@ const (
 	initialSpread = 500 * time.Millisecond
 )
 
+// fetchers are the members that have had a lease.
+type fetchers struct {
+	records map[*census.Member]*fetcher
+	// spread is how long a run that they fetch usually takes to gain a second copy.
+	spread time.Duration
+}
+
 // fetcher is a member's record with leases.
 type fetcher struct {
 	// benched is until when others are preferred: it failed, was slow, or sat on pieces.
 	benched time.Time
-	spell   time.Duration
+	spell   time.Duration // its last time on the bench
 	denials int
 }
 
-func (t *Table) fetcher(m *census.Member) *fetcher {
-	if t.fetchers[m] == nil {
-		t.fetchers[m] = &fetcher{}
+func newFetchers() fetchers {
+	return fetchers{records: map[*census.Member]*fetcher{}, spread: initialSpread}
+}
+
+// of returns a member's record, starting one if need be.
+func (fs *fetchers) of(m *census.Member) *fetcher {
+	if fs.records[m] == nil {
+		fs.records[m] = &fetcher{}
 	}
-	return t.fetchers[m]
+	return fs.records[m]
+}
+
+func (fs *fetchers) benched(now time.Time, m *census.Member) bool {
+	record := fs.records[m]
+	return record != nil && now.Before(record.benched)
 }
 
 // bench sets a fetcher aside, for longer each time: a slow machine stays slow, and
@@ -50,13 +63,11 @@ func (f *fetcher) rest(now time.Time) {
 	}
 }
 
-// denied ends a member's pull once the origin has refused its token repeatedly.
-// Others may have better tokens.
-func (t *Table) denied(m *census.Member, key source.Key, why *problem.Error) {
-	f := t.fetcher(m)
-	if f.denials++; f.denials%failingAfter == 0 {
-		t.Send(m.Addr, &wire.Notice{Key: key, Problem: why})
-	}
+// denied notes that the origin refused the fetcher's token, and reports whether it
+// has done so often enough to be believed.
+func (f *fetcher) denied() bool {
+	f.denials++
+	return f.denials%route.FailingAfter == 0
 }
 
 // choose returns the best of the eligible members to take a lease, or nil. Leases
@@ -67,96 +78,34 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 	for _, l := range p.leases {
 		load[l.to]++
 	}
-	unfit := func(m *census.Member) int { return flag(m.Behind || p.benched(m)) }
-	// If most are unfit, the fault is not theirs, and the few left must not get all.
-	benched := 0
+	unfit := func(m *census.Member) int { return flag(m.Behind || p.fetchers.benched(p.now, m)) }
+	unfitCount := 0
 	for _, h := range candidates {
-		benched += unfit(h.Member)
+		unfitCount += unfit(h.Member)
 	}
-	handicap := maxSlots
-	if len(candidates)-benched < min(benched, minSlots) {
+	// If most are unfit, the fault is not theirs, and the few left must not get all.
+	handicap := route.MaxSlots
+	if len(candidates)-unfitCount < min(unfitCount, route.MinSlots) {
 		handicap = 1
 	}
 	var best *census.Member
-	var bestCost []int
+	var bestCost [4]int
 	for _, h := range candidates {
 		if !eligible(h) {
 			continue
 		}
-		m, record := h.Member, p.fetchers[h.Member]
+		m, untried := h.Member, p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			handicap*unfit(m) + minSlots*flag(record == nil && len(load) >= p.origin.slots) + load[m],
+			handicap*unfit(m) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			unfit(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
-			flag(record == nil),
+			flag(untried),
 		}
-		if best == nil || slices.Compare(cost[:], bestCost) < 0 {
-			best, bestCost = m, append(bestCost[:0], cost[:]...)
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = m, cost
 		}
 	}
 	return best
-}
-
-func (p *plan) benched(m *census.Member) bool {
-	record := p.fetchers[m]
-	return record != nil && p.now.Before(record.benched)
-}
-
-// hoarded follows a file's fetched runs until they have a second copy. It
-// benches the fetchers that are slow to pass theirs on, and returns those pieces.
-func (p *plan) hoarded(f *census.File, a *account) *bitset.BitSet {
-	hoarded, tally := f.None(), f.Tally()
-	patience := max(time.Second, 4*p.spread)
-	a.lone = slices.DeleteFunc(a.lone, func(r loneRun) bool {
-		holding := r.by.Holding(f.Key)
-		if holding == nil || !slices.ContainsFunc(tally.Wanters, func(h *census.Holding) bool { return h != holding }) {
-			return true
-		}
-		lone := run(f, r.first, r.count)
-		lone.InPlaceIntersection(holding.Held())
-		lone.InPlaceDifference(tally.Twice)
-		age := p.now.Sub(r.since)
-		if lone.None() {
-			p.spread += (min(age, patience) - p.spread) / 16
-			return true
-		}
-		if age > patience && r.by.Usable() {
-			p.fetcher(r.by).bench(p.now)
-			hoarded.InPlaceUnion(lone)
-		}
-		return false
-	})
-	hoarded.InPlaceUnion(p.lingering(f, a, patience))
-	return hoarded
-}
-
-// lingering returns the pieces that have long been with benched members only. A
-// second copy is no help if it is on a member as slow as the first.
-func (p *plan) lingering(f *census.File, a *account, patience time.Duration) *bitset.BitSet {
-	pieces := f.None()
-	for m := range p.fetchers {
-		if h := m.Holding(f.Key); h != nil && p.benched(m) && h.Usable() {
-			pieces.InPlaceUnion(h.Held())
-		}
-	}
-	for _, h := range f.Holdings {
-		if pieces.None() {
-			break
-		}
-		if h.Usable() && !p.benched(h.Member) {
-			pieces.InPlaceDifference(h.Held())
-		}
-	}
-	if a.lingering != nil {
-		a.lingering.InPlaceIntersection(pieces)
-	}
-	if a.lingering == nil || a.lingering.None() {
-		a.lingering, a.lingeringSince = pieces, p.now
-	}
-	if p.now.Sub(a.lingeringSince) <= patience {
-		return f.None()
-	}
-	return a.lingering
 }
 
 func flag(b bool) int {

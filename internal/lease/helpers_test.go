@@ -22,6 +22,7 @@ const tick = 100 * time.Millisecond
 type site struct {
 	*lease.Table
 	lease.Situation
+	lease.Config
 	now     time.Time
 	members []*member
 	// sent is the pieces that the origin has sent, by file; asked counts its requests.
@@ -47,9 +48,12 @@ type member struct {
 	hung, cutOff bool
 }
 
-func newSite(members int) *site {
+func newSite(members int) *site { return configure(lease.Config{Site: "a"}, members) }
+
+func configure(cfg lease.Config, members int) *site {
 	s := &site{now: time.Unix(1e9, 0), sent: map[source.Key]int{}}
-	s.Table = lease.New(lease.Config{Site: "a", Census: census.New(), Rand: rand.New(rand.NewPCG(1, 2)), Send: s.deliver})
+	cfg.Census, cfg.Rand, cfg.Send = census.New(), rand.New(rand.NewPCG(1, 2)), s.deliver
+	s.Table, s.Config = lease.New(cfg), cfg
 	for n := range members {
 		m := &member{Member: s.Census.Member(wiretest.Addr(n)), held: map[source.Key]*bitset.BitSet{}, wants: map[source.Key]wire.Want{}}
 		s.Census.SetPresent(m.Member, true)
@@ -102,7 +106,12 @@ func (s *site) bury(m *member) {
 
 func (s *site) plan() {
 	s.Plan(s.now, s.Situation)
-	s.Dispatch(s.now, s.Drafts())
+	s.dispatch()
+}
+
+func (s *site) dispatch() {
+	_, round := s.Drafts()
+	s.Dispatch(s.now, round)
 }
 
 func (s *site) pass(d time.Duration) {

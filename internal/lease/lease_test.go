@@ -55,7 +55,7 @@ func TestNothingIsSentUntilItIsDispatched(t *testing.T) {
 	if s.asked > 0 || len(accounts) != 1 {
 		t.Fatalf("%d leases sent, with accounts %v", s.asked, accounts)
 	}
-	s.Dispatch(s.now, s.Drafts())
+	s.dispatch()
 	paid := accounts[0].Paid.Unpack(pieces)
 	for _, l := range s.members[0].leases {
 		if !paid.IsSuperSet(wiretest.Run(key, l.First, l.First+l.Count)) {
@@ -108,8 +108,8 @@ func TestTheOriginBoundHoldsUntilTheHolderIsDead(t *testing.T) {
 			return func() { s.bury(s.members[0]) }
 		},
 		"one that only the last coordinator knew": func(s *site) func() {
-			s.Inherit([]wire.Account{{Key: key, Paid: wire.Pack(wiretest.Run(key, 0, pieces))}})
-			return s.Disinherit
+			s.Book().Inherit([]wire.Account{{Key: key, Paid: wire.Pack(wiretest.Run(key, 0, pieces))}})
+			return s.Book().Disinherit
 		},
 		"one that has yet to report": func(s *site) func() {
 			s.Blind = true
@@ -157,7 +157,7 @@ func TestSpentSlackOutlivesItsCoordinator(t *testing.T) {
 	first.pass(time.Minute)
 
 	next := newSite(2)
-	next.Inherit(first.Changed())
+	next.Book().Inherit(first.Changed())
 	next.want(key, next.members[1])
 	next.members[1].held = first.members[1].held
 	next.hold(next.members[1], key, 0, 0)
@@ -175,7 +175,7 @@ func TestSpentSlackOutlivesEveryCoordinator(t *testing.T) {
 		fetcher = s.members[1]
 		s.hold(s.members[0], key, 0, pieces)
 		s.want(key, fetcher)
-		s.Forfeit()
+		s.Book().Reconstruct()
 		s.silence(s.members[0])
 		s.pass(time.Minute)
 		sent += s.sent[key]

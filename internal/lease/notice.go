@@ -25,8 +25,8 @@ type notice struct {
 
 // Waiting returns why a file is not moving, or nothing.
 func (t *Table) Waiting(key source.Key) string {
-	if a := t.accounts[key]; a != nil {
-		return a.notice.waiting
+	if w := t.watches[key]; w != nil {
+		return w.notice.waiting
 	}
 	return ""
 }
@@ -34,29 +34,29 @@ func (t *Table) Waiting(key source.Key) string {
 // explain tells those who want a file why it is not moving, or that it never will.
 func (p *plan) explain(n *need) {
 	if p.hopeless(n) {
-		p.fail(n.Key, n.origin.problem)
+		p.fail(n.Key, n.origin.Obstacle(p.now))
 	}
-	waiting := p.obstacle(n)
-	if waiting == "" && n.notice.waiting == "" || n.notice.quiet.IsZero() {
-		n.notice.quiet = p.now.Add(noticePause)
+	told, waiting := &n.watch.notice, p.obstacle(n)
+	if (waiting == "" && told.waiting == "") || told.quiet.IsZero() {
+		told.quiet = p.now.Add(noticePause)
 	}
-	if waiting == n.notice.waiting || (waiting != "" && p.now.Before(n.notice.quiet)) {
+	if waiting == told.waiting || (waiting != "" && p.now.Before(told.quiet)) {
 		return
 	}
-	n.notice = notice{waiting, p.now.Add(noticePause)}
+	*told = notice{waiting, p.now.Add(noticePause)}
 	for _, h := range n.tally.Wanters {
-		p.Send(h.Member.Addr, &wire.Notice{Key: n.Key, Waiting: waiting})
+		p.cfg.Send(h.Member.Addr, &wire.Notice{Key: n.Key, Waiting: waiting})
 	}
 }
 
 // hopeless reports whether the origin has replaced the file, and pieces of the
 // old one are nowhere to be had. A file that is merely missing may come back.
 func (p *plan) hopeless(n *need) bool {
-	if n.origin == nil || !n.origin.failing() || n.origin.problem.Kind != problem.Changed || n.proving() {
+	if n.origin == nil || !n.origin.Failing() || !problem.Is(n.origin.Obstacle(p.now), problem.Changed) || n.proving() {
 		return false
 	}
 	lost := n.All().Difference(n.tally.Paid)
-	for _, site := range p.Sites {
+	for _, site := range p.cfg.Sites {
 		stock := site.Stock(n.Key)
 		if site.Reachable() && (stock == nil || stock.Proving) {
 			return false
@@ -68,16 +68,17 @@ func (p *plan) hopeless(n *need) bool {
 	return lost.Any()
 }
 
+// obstacle returns why a file is not moving, or nothing.
 func (p *plan) obstacle(n *need) string {
-	if len(n.tally.Doubted) > 0 && len(n.tally.Sealed) == 0 {
+	if n.doubted() {
 		return "the pieces do not add up to the origin's digest; the site is looking for the wrong one"
 	}
 	absent := n.All().Difference(n.tally.Once)
 	if absent.None() {
 		return ""
 	}
-	importing := p.count(func(l *lease) bool { return l.Key == n.Key && l.Site != "" }) > 0
-	abroad := slices.ContainsFunc(p.Sites, func(s *remote.Site) bool {
+	importing := p.leases.running(func(l *lease) bool { return l.Key == n.Key && l.imports() }) > 0
+	abroad := slices.ContainsFunc(p.cfg.Sites, func(s *remote.Site) bool {
 		return s.Stock(n.Key) != nil && s.Stock(n.Key).Held.IntersectionCardinality(absent) > 0
 	})
 	var why string
@@ -90,9 +91,9 @@ func (p *plan) obstacle(n *need) string {
 		return ""
 	case n.origin == nil:
 		why = "no node that answers has them, and there is no origin to ask"
-	case n.origin.problem != nil && (n.origin.failing() || p.now.Before(n.origin.until)):
-		why = "no node that answers has them, and " + n.origin.problem.Message
-	case n.lacking.Any() && p.leased(n.File, live).None() && p.tooCostly(n):
+	case n.origin.Obstacle(p.now) != nil:
+		why = "no node that answers has them, and " + n.origin.Obstacle(p.now).Message
+	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n):
 		why = "only a silent node may have them, and fetching them again would pass the origin bound; " +
 			"waiting for it to answer, or for --dead-after to pass"
 	default:
@@ -104,13 +105,14 @@ func (p *plan) obstacle(n *need) string {
 // tooCostly reports whether the slack is all that keeps the origin from being asked.
 func (p *plan) tooCostly(n *need) bool {
 	pieces := p.wanting(n)
-	return pieces.None() || !p.prudent(&offer{need: n, lease: n.firstRun(pieces, 0, 1)})
+	return pieces.None() || !p.prudent(n, n.firstRun(pieces, 0, 1))
 }
 
+// fail ends every pull of a file.
 func (t *Table) fail(key source.Key, why *problem.Error) {
-	if f := t.Census.File(key); f != nil {
+	if f := t.cfg.Census.File(key); f != nil {
 		for _, h := range f.Tally().Wanters {
-			t.Send(h.Member.Addr, &wire.Notice{Key: key, Problem: why})
+			t.cfg.Send(h.Member.Addr, &wire.Notice{Key: key, Problem: why})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/lease"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/remote"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -16,9 +17,8 @@ type pair [2]*site
 func newPair(wanRate int64) (p pair) {
 	names := [2]string{"a", "b"}
 	for i := range p {
-		p[i] = newSite(4)
-		p[i].Site, p[i].WANRate = names[i], wanRate
-		p[i].Sites = remote.New(new(wiretest.Dialer), map[string][]wire.Addr{names[1-i]: {wiretest.Addr(0)}})
+		others := remote.New(new(wiretest.Dialer), map[string][]wire.Addr{names[1-i]: {wiretest.Addr(0)}})
+		p[i] = configure(lease.Config{Site: names[i], Sites: others, WANRate: wanRate}, 4)
 	}
 	return p
 }
@@ -28,9 +28,9 @@ func (p pair) pass(d time.Duration) {
 		for i, s := range p {
 			other := p[1-i]
 			s.Sites.Poll(s.now, s.Census.Keys())
-			bulletin := &wire.Bulletin{Rate: other.OriginRate()}
+			bulletin := &wire.Bulletin{Rate: other.Throughput()}
 			if f := other.Census.File(key); f != nil {
-				fetching, pooling := other.Fetching(other.now, f)
+				fetching, pooling := other.Fetching(f), other.Pooling(other.now, f)
 				bulletin.Files = []wire.Stock{{Key: key, Suppliers: remote.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling}}
 			}
 			s.Sites[0].Read(bulletin)

@@ -1,11 +1,10 @@
 // Package lease decides who brings which pieces into a site, and from where.
 //
-// A piece that no member can supply is either fresh, or stranded: paid for
-// already, and perhaps still held by a member that is silent but not dead. Fresh
-// pieces are leased freely. Everything else that costs origin bytes is charged to
-// the file's slack, and stops when the slack is spent. That is the origin bound:
-//
-//	origin bytes ≤ size + spent,  spent ≤ slack < 0.3 × size
+// A [Table] follows the leases that exist. Each call of [Table.Plan] is a round of
+// decisions, which looks at every wanted file afresh: it takes back leases that are
+// late, fills the links from other sites and the origin, arranges audits, and
+// explains what is not moving. Package account says what a file may cost, and package
+// route what a link can carry.
 //
 // The package does no I/O and reads no clock.
 package lease
@@ -15,9 +14,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/account"
 	"github.com/kettle-swarm/kettle/internal/census"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/remote"
+	"github.com/kettle-swarm/kettle/internal/route"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -27,159 +30,76 @@ type Config struct {
 	Site   string
 	Census *census.Census
 	Sites  remote.Sites
-	// WANRate caps what is taken from each other site, in bytes a second. If it
-	// is set, the sites pool their origin links.
+	// OriginRate, if set, caps what the site takes from the origin, in bytes a second.
+	OriginRate int64
+	// WANRate, if set, does the same for each other site, and has the sites pool
+	// their origin links.
 	WANRate int64
-	// OriginLimit, if set, caps what the site takes from the origin, in bytes a second.
-	OriginLimit int64
-	Rand        *rand.Rand
-	Send        func(wire.Addr, wire.Message)
+	Rand    *rand.Rand
+	Send    func(wire.Addr, wire.Message)
 }
 
 // Table is a site's leases.
 type Table struct {
-	Config
-
-	leases   []*lease
-	accounts map[source.Key]*account
-	fetchers map[*census.Member]*fetcher
-	releases map[uint64]*health
-	origin   *route
-	imports  map[string]*route
-	// spread is how long a fetched run usually takes to gain a second copy.
-	spread time.Duration
-	// held is when OriginLimit last held a grant back.
-	held time.Time
-	// inheritance is the cost of the inherited accounts; see maxInheritance.
-	inheritance int
-	// touched are the keys whose accounts changed other than through the census.
-	touched []source.Key
+	cfg      Config
+	leases   leases
+	book     *account.Book
+	fetchers fetchers
+	watches  map[source.Key]*watch
+	origin   originLink
+	imports  map[string]*importLink
 	// round numbers the plans that have granted something.
 	round uint64
 }
 
-// lease is a granted lease. Unless it has lapsed, no other covers its pieces.
-type lease struct {
-	wire.Lease
-	to      *census.Member
-	release uint64
-	granted time.Time
-	epoch   int   // of its route's trial when it was granted
-	charged int64 // slack paid in advance
-	// round is set while the lease is a draft, which its holder has not been sent.
-	round   uint64
-	revoked time.Time // zero until it is asked back
-	// lapsed is set once its holder has gone silent, maybe with the pieces.
-	lapsed bool
+// watch is what the table remembers of a file from one round to the next. Unlike
+// the file's account, no successor needs it.
+type watch struct {
+	// strandedSince is when the site last lacked no piece that is paid.
+	strandedSince time.Time
+	hoard         hoard
+	audit         audit
+	notice        notice
 }
 
 // New returns an empty table.
 func New(cfg Config) *Table {
-	return &Table{
-		Config: cfg, accounts: map[source.Key]*account{}, fetchers: map[*census.Member]*fetcher{},
-		releases: map[uint64]*health{}, origin: newRoute(), imports: map[string]*route{},
-		spread: initialSpread,
+	t := &Table{
+		cfg: cfg, fetchers: newFetchers(), watches: map[source.Key]*watch{},
+		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
 	}
+	t.book = account.NewBook(cfg.Census, func(f *census.File) *bitset.BitSet { return t.leases.pieces(f, (*lease).fetches) })
+	return t
 }
 
-// OriginRate estimates what the origin link achieves, in bytes a second.
-func (t *Table) OriginRate() int64 { return int64(t.origin.rate * float64(t.origin.slots)) }
+// Book returns the accounts that the table keeps to.
+func (t *Table) Book() *account.Book { return t.book }
 
-// Idle reports whether the origin link has room for another lease.
-func (t *Table) Idle() bool { return t.count(fromOrigin) < t.origin.slots }
-
-// Stalled says that the coordinator did not run for a while, so that leases
-// whose returns are waiting to be read do not look overdue.
-func (t *Table) Stalled(d time.Duration) {
-	for _, l := range t.leases {
-		if l.granted = l.granted.Add(d); !l.revoked.IsZero() {
-			l.revoked = l.revoked.Add(d)
+// Changed is the book's Changed. It also forgets the files that have left the site.
+func (t *Table) Changed() []wire.Account {
+	accounts := t.book.Changed()
+	for _, a := range accounts {
+		if t.cfg.Census.File(a.Key) == nil {
+			delete(t.watches, a.Key)
 		}
 	}
+	return accounts
 }
 
-func (t *Table) route(site string) *route {
-	if site == "" {
-		return t.origin
+func (t *Table) watch(key source.Key) *watch {
+	if t.watches[key] == nil {
+		t.watches[key] = &watch{}
 	}
-	if t.imports[site] == nil {
-		t.imports[site] = newRoute()
-	}
-	return t.imports[site]
+	return t.watches[key]
 }
 
-// Adopt replaces a member's leases with those that it says it is working on.
-func (t *Table) Adopt(now time.Time, m *census.Member, working []wire.Lease) {
-	t.writeOff(func(l *lease) bool {
-		return l.to == m && !slices.ContainsFunc(working, func(w wire.Lease) bool { return w.ID == l.ID })
-	})
-	for _, w := range working {
-		if l := t.find(m, w.ID); l != nil {
-			if !l.revoked.IsZero() { // That may have been lost with the last session.
-				t.Send(m.Addr, &wire.Revoke{ID: l.ID})
-			}
-			continue
-		}
-		if h := m.Holding(w.Key); h != nil {
-			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now, epoch: -1})
-		}
+// Drafts returns the earliest and the latest round that may have leases waiting to
+// be dispatched, or zeros.
+func (t *Table) Drafts() (first, last uint64) {
+	if i := slices.IndexFunc(t.leases, (*lease).draft); i >= 0 {
+		return t.leases[i].round, t.round
 	}
-}
-
-// Lapse gives up waiting for a member that has gone silent. Its leases are revoked
-// only as their pieces are leased again: breaking one off costs bytes, which a small
-// file cannot afford.
-func (t *Table) Lapse(now time.Time, m *census.Member) {
-	for _, l := range slices.Clone(t.leases) {
-		switch {
-		case l.to != m || l.lapsed:
-		case l.round != 0:
-			t.Return(now, m, wire.Return{ID: l.ID})
-		default:
-			l.lapsed = true
-			t.fetcher(m).rest(now)
-		}
-	}
-}
-
-// revive restores the lapsed leases of members who are back, where nobody has taken over.
-func (t *Table) revive(now time.Time) {
-	for _, l := range t.leases {
-		if l.lapsed && l.revoked.IsZero() && l.to.Usable() {
-			l.lapsed, l.granted, l.epoch = false, now, -1
-		}
-	}
-}
-
-// supersede revokes the lapsed leases that a new one overlaps. An import leaves
-// those on the origin alone: if it fails, what they had read would be read again.
-func (t *Table) supersede(now time.Time, w wire.Lease) {
-	for _, l := range t.leases {
-		if w.Site != "" && l.Site == "" {
-			continue
-		}
-		if l.lapsed && l.Key == w.Key && l.First < w.First+w.Count && w.First < l.First+l.Count {
-			t.revoke(now, l)
-		}
-	}
-}
-
-// Drafts returns the latest round that has leases waiting to be sent, or zero.
-func (t *Table) Drafts() uint64 {
-	if slices.ContainsFunc(t.leases, func(l *lease) bool { return l.round != 0 }) {
-		return t.round
-	}
-	return 0
-}
-
-// retract undoes the drafts. By the time they could be sent, another coordinator
-// may have leased the same pieces.
-func (t *Table) retract(now time.Time) {
-	for _, l := range slices.Clone(t.leases) {
-		if l.round != 0 {
-			t.Return(now, l.to, wire.Return{ID: l.ID})
-		}
-	}
+	return 0, 0
 }
 
 // Dispatch sends the leases drafted up to a round. Call it only once every
@@ -188,9 +108,37 @@ func (t *Table) retract(now time.Time) {
 // not know it yet.
 func (t *Table) Dispatch(now time.Time, round uint64) {
 	for _, l := range t.leases {
-		if l.round != 0 && l.round <= round {
+		if l.draft() && l.round <= round {
 			l.round, l.granted = 0, now
-			t.Send(l.to.Addr, new(l.Lease))
+			t.cfg.Send(l.to.Addr, new(l.Lease))
+		}
+	}
+}
+
+// Adopt replaces a member's leases with those that it says it is working on.
+func (t *Table) Adopt(now time.Time, m *census.Member, working []wire.Lease) {
+	t.writeOff(func(l *lease) bool {
+		return l.to == m && !slices.ContainsFunc(working, func(w wire.Lease) bool { return w.ID == l.ID })
+	})
+	for _, w := range working {
+		switch l, h := t.leases.find(m, w.ID), m.Holding(w.Key); {
+		case l == nil && h != nil:
+			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now})
+		case l != nil && l.askedBack(): // That may have been lost with the last session.
+			t.cfg.Send(m.Addr, &wire.Revoke{ID: l.ID})
+		}
+	}
+}
+
+// Lapse gives up waiting for a member that has gone silent. Its leases are revoked
+// only as their pieces are leased again: breaking one off costs bytes, which a small
+// file cannot afford.
+func (t *Table) Lapse(now time.Time, m *census.Member) {
+	t.retract(now, func(l *lease) bool { return l.to == m })
+	for _, l := range t.leases {
+		if l.to == m && !l.lapsed {
+			l.lapsed = true
+			t.fetchers.of(m).rest(now)
 		}
 	}
 }
@@ -198,110 +146,104 @@ func (t *Table) Dispatch(now time.Time, round uint64) {
 // Bury drops a dead member's leases.
 func (t *Table) Bury(m *census.Member) {
 	t.writeOff(func(l *lease) bool { return l.to == m })
-	delete(t.fetchers, m)
+	delete(t.fetchers.records, m)
 }
 
-// writeOff drops leases that will never be returned. Whatever they leave to be
-// fetched again, the origin may have sent already.
-func (t *Table) writeOff(gone func(*lease) bool) {
-	var dropped []*lease
-	t.leases = slices.DeleteFunc(t.leases, func(l *lease) bool {
-		if gone(l) {
-			dropped = append(dropped, l)
-		}
-		return gone(l)
-	})
-	for _, l := range dropped {
-		t.touched = append(t.touched, l.Key)
-		if f := t.Census.File(l.Key); f != nil && l.Site == "" && !l.Audit {
-			lost := run(f, l.First, l.Count)
-			lost.InPlaceDifference(f.Tally().Once)
-			lost.InPlaceDifference(t.leased(f, live))
-			t.account(l.Key).spent += f.Bytes(lost)
-			t.account(l.Key).trail.add(lost)
+// Stalled says that the coordinator did not run for a while, so that leases
+// whose returns are waiting to be read do not look overdue.
+func (t *Table) Stalled(d time.Duration) {
+	for _, l := range t.leases {
+		if l.granted = l.granted.Add(d); l.askedBack() {
+			l.revoked = l.revoked.Add(d)
 		}
 	}
 }
 
 // Return ends a lease, and learns from how it went.
 func (t *Table) Return(now time.Time, m *census.Member, ret wire.Return) {
-	l := t.find(m, ret.ID)
-	if l == nil {
-		return
+	if l := t.leases.find(m, ret.ID); l != nil {
+		t.leases.take(func(other *lease) bool { return other == l })
+		t.end(now, l, ret)
 	}
-	t.leases = slices.DeleteFunc(t.leases, func(other *lease) bool { return other == l })
-	t.touched = append(t.touched, l.Key)
-	a := t.account(l.Key)
+}
+
+// retract undoes the drafts that match, as if they had come back untouched.
+func (t *Table) retract(now time.Time, match func(*lease) bool) {
+	for _, l := range t.leases.take(func(l *lease) bool { return l.draft() && match(l) }) {
+		t.end(now, l, wire.Return{})
+	}
+}
+
+func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
+	t.book.Touch(l.Key)
 	if l.Audit {
 		t.audited(now, l, ret.Problem)
 		return
 	}
 	// A lease may be taken back before its holder has run out of patience. If that
 	// hid the silence, a dead link would never count as down.
-	if ret.Bytes == 0 && ret.Problem == nil && !l.revoked.IsZero() && !l.lapsed {
+	if ret.Bytes == 0 && ret.Problem == nil && l.askedBack() && !l.lapsed {
 		ret.Problem = problem.New(problem.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
 	}
 	ret.Bytes, ret.Wasted = min(ret.Bytes, l.Bytes()), min(ret.Wasted, l.Bytes()+wire.InFlight)
-	r := t.route(l.Site)
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
-		if r.observe(now, l, ret) {
-			t.fetcher(m).bench(now)
+		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
+		if slow := t.route(l.Lease).Observe(now, route.Sample{Return: ret, Epoch: l.epoch, Scrap: scrap}); slow {
+			t.fetchers.of(l.to).bench(now)
 		}
 	}
-	if l.Site != "" {
-		r.health.record(now, l, ret)
-		return
+	if l.imports() {
+		t.importLink(l.Site).health.Record(now, l.granted, l.Lease, ret)
+	} else {
+		t.fetched(now, l, ret)
 	}
-	t.spendOrigin(ret.Bytes - l.Bytes())
-	// The account may have been closed and opened again since the lease was charged.
-	a.spent = max(0, a.spent+ret.Wasted-max(0, l.charged-ret.Bytes))
+}
+
+// fetched ends a lease on the origin.
+func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
+	t.origin.bucket.Refund(l.Bytes() - ret.Bytes)
+	t.book.Settle(l.Key, l.charged, ret)
 	if ret.Bytes > 0 && l.charged == 0 {
-		a.lone = append(a.lone, loneRun{first: l.First, count: l.Count, by: m, since: now})
+		t.watch(l.Key).hoard.follow(now, l)
 	}
+	var kind problem.Kind
 	if ret.Problem != nil {
-		t.fetcher(m).rest(now)
+		kind = ret.Problem.Kind
+		t.fetchers.of(l.to).rest(now)
 	}
-	switch {
-	case ret.Problem != nil && ret.Problem.Kind == problem.Denied:
-		t.denied(m, l.Key, ret.Problem)
-	case ret.Problem != nil && (ret.Problem.Kind == problem.Disk || ret.Problem.Kind == problem.NoSpace):
-		// The member's own trouble: its pull ends, and the origin is not to blame.
+	switch kind {
+	case problem.Denied: // Others may have better tokens, so only this member's pull can end.
+		if t.fetchers.of(l.to).denied() {
+			t.cfg.Send(l.to.Addr, &wire.Notice{Key: l.Key, Problem: ret.Problem})
+		}
+	case problem.Disk, problem.NoSpace: // The member's own trouble, which has ended its pull.
 	default:
-		t.health(l.release).record(now, l, ret)
+		t.origin.health(l.release).Record(now, l.granted, l.Lease, ret)
+	}
+}
+
+// writeOff drops leases that will never be returned. Whatever they leave to be
+// fetched again, the origin may have sent already.
+func (t *Table) writeOff(gone func(*lease) bool) {
+	for _, l := range t.leases.take(gone) {
+		t.book.Touch(l.Key)
+		if f := t.cfg.Census.File(l.Key); f != nil && l.fetches() {
+			lost := f.Run(l.First, l.Count)
+			lost.InPlaceDifference(f.Tally().Once)
+			lost.InPlaceDifference(t.leases.pieces(f, (*lease).brings))
+			t.book.WriteOff(f, lost)
+		}
 	}
 }
 
 func (t *Table) add(l *lease) {
 	t.leases = append(t.leases, l)
-	t.touched = append(t.touched, l.Key)
-}
-
-func (t *Table) find(m *census.Member, id wire.LeaseID) *lease {
-	for _, l := range t.leases {
-		if l.ID == id && l.to == m {
-			return l
-		}
-	}
-	return nil
+	t.book.Touch(l.Key)
 }
 
 func (t *Table) revoke(now time.Time, l *lease) {
-	if l.revoked.IsZero() {
+	if !l.askedBack() {
 		l.revoked = now
-		t.Send(l.to.Addr, &wire.Revoke{ID: l.ID})
+		t.cfg.Send(l.to.Addr, &wire.Revoke{ID: l.ID})
 	}
 }
-
-// count returns how many leases that have not lapsed match.
-func (t *Table) count(match func(*lease) bool) int {
-	n := 0
-	for _, l := range t.leases {
-		if !l.lapsed && match(l) {
-			n++
-		}
-	}
-	return n
-}
-
-func live(l *lease) bool       { return !l.lapsed && !l.Audit }
-func fromOrigin(l *lease) bool { return l.Site == "" && !l.Audit }

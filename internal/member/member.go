@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/account"
 	"github.com/kettle-swarm/kettle/internal/coordinator"
 	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -24,9 +25,9 @@ type Config struct {
 	Site    site.Config
 	Remotes map[string][]wire.Addr
 	WANRate int64
-	// OriginLimit applies to the whole site while this node coordinates.
-	OriginLimit int64
-	Rand        *rand.Rand
+	// OriginRate applies to the whole site while this node coordinates.
+	OriginRate int64
+	Rand       *rand.Rand
 	// Roster is what Host.Remember last saved.
 	Roster []wire.Addr
 	// Receipts are what Host.KeepReceipts last saved.
@@ -52,7 +53,7 @@ type Member struct {
 
 	election *site.Election
 	office   *coordinator.Coordinator // nil unless this node coordinates
-	standby  coordinator.Copy
+	standby  account.Copy
 	swarm    *swarm.Swarm
 
 	holdings  map[source.Key]*holding
@@ -182,7 +183,7 @@ func (m *Member) reconcile() {
 	if m.office == nil && roster != nil {
 		m.office = coordinator.New(m.now, coordinator.Config{
 			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
-			Dialer: m.host, Rand: m.cfg.Rand, OriginLimit: m.cfg.OriginLimit,
+			Dialer: m.host, Rand: m.cfg.Rand, OriginRate: m.cfg.OriginRate,
 		}, roster, m.standby)
 	}
 	if session := m.election.Session(); session != m.reporter.session {
@@ -191,7 +192,7 @@ func (m *Member) reconcile() {
 			if handover := m.standby.Handover(); handover != nil && m.office == nil {
 				session.Send(handover)
 			}
-			m.standby = coordinator.Copy{}
+			m.standby = account.Copy{}
 		}
 	}
 }

@@ -119,7 +119,7 @@ func copies(f *census.File, fetching *bitset.BitSet, cells int) []int {
 		samples[cell] = uint(cell * pieces / cells)
 	}
 	for _, h := range f.Holdings {
-		if held := h.Held(); h.Member.Usable() {
+		if held := h.Held(); h.Member.Present() {
 			for cell, piece := range samples {
 				if held.Test(piece) {
 					counts[cell]++

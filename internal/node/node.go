@@ -186,7 +186,7 @@ func (n *Node) memberConfig(roster []wire.Addr) member.Config {
 			SplitWait:    cmp.Or(cfg.SplitWait, site.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginLimit: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
 		Clerk: musterEnds{n.clerk, n.console}, Receipts: receipt.Read(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}

@@ -161,6 +161,9 @@ func (l Lease) Bytes() int64 {
 	return min(layout.Offset(l.First+l.Count), layout.Size) - layout.Offset(l.First)
 }
 
+// Whole reports whether the run is the entire file.
+func (l Lease) Whole() bool { return l.Count == l.Key.Layout().Pieces() }
+
 // Return ends a lease.
 type Return struct {
 	ID LeaseID `cbor:"1,keyasint"`

@@ -1,4 +1,4 @@
-package lease
+package account
 
 import (
 	"slices"
@@ -30,22 +30,20 @@ func (t *trail) add(pieces *bitset.BitSet) {
 	t.seen.InPlaceUnion(pieces)
 }
 
-// trace brings a file's trail up to date.
-func (p *plan) trace(f *census.File) {
-	t := &p.account(f.Key).trail
+// follow brings the trail up to date, and reports whether it let go of any pieces.
+func (t *trail) follow(now time.Time, f *census.File) (released bool) {
 	t.add(f.Tally().Once)
 	gone := t.seen.Difference(f.Tally().Paid)
 	if !t.gone.IsSuperSet(gone) {
-		t.since = p.now
+		t.since = now
 	}
-	if t.gone = gone; gone.None() {
-		return
-	}
-	if !slices.ContainsFunc(f.Holdings, func(h *census.Holding) bool {
+	t.gone = gone
+	if gone.None() || slices.ContainsFunc(f.Holdings, func(h *census.Holding) bool {
 		return h.State == wire.Partial && h.Member.Reported.Before(t.since.Add(landingTime))
 	}) {
-		t.seen.InPlaceDifference(gone)
-		t.gone.ClearAll()
-		p.touched = append(p.touched, f.Key)
+		return false
 	}
+	t.seen.InPlaceDifference(gone)
+	t.gone.ClearAll()
+	return true
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const maxWarnings = 8
+const maxAlarms = 8
 
 // checkIdentifier raises the alarm when one URL key has two manifests. With no
 // digest from the origin, nothing says which is right. A member that waits to
@@ -22,7 +22,7 @@ func (c *Coordinator) checkIdentifier(from wire.Addr, f *census.File, sealed wir
 	i := slices.IndexFunc(f.Holdings, func(h *census.Holding) bool { return h.State == wire.Sealed && h.ID != sealed.ID })
 	if i < 0 {
 		if sealed.Want.Any() {
-			c.Send(from, &wire.Notice{Key: f.Key, Agreed: sealed.ID})
+			c.send(from, &wire.Notice{Key: f.Key, Agreed: sealed.ID})
 		}
 		return
 	}
@@ -31,12 +31,12 @@ func (c *Coordinator) checkIdentifier(from wire.Addr, f *census.File, sealed wir
 			"remove the file with `kettle rm` and pull it again", f.Key, f.Holdings[i].ID, sealed.ID)
 	// Every local user can read a warning, and an identifier is enough to pull by.
 	alarm := fmt.Sprintf("a file of %d bytes from a bare URL has two identifiers in this site; pulls of it fail and say which", f.Key.Size)
-	if len(c.alarms) < maxWarnings && !slices.Contains(c.alarms, alarm) {
+	if len(c.alarms) < maxAlarms && !slices.Contains(c.alarms, alarm) {
 		c.alarms = append(c.alarms, alarm)
 	}
 	for _, h := range f.Holdings {
 		if h.Want.Any() {
-			c.Send(h.Member.Addr, &wire.Notice{Key: f.Key, Problem: why})
+			c.send(h.Member.Addr, &wire.Notice{Key: f.Key, Problem: why})
 		}
 	}
 }

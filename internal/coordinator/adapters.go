@@ -10,6 +10,28 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
+// canvassed is the coordinator as its desk sees it.
+type canvassed struct{ *Coordinator }
+
+func (c canvassed) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
+
+func (c canvassed) Canvass(recall *wire.Recall, abroad bool) (asked int, everyone bool) {
+	present, all := c.roster.Size()
+	everyone = present == all && c.roster.Blocked(c.now) == ""
+	for _, m := range c.roster.Present(present) {
+		m.Link.Send(recall)
+		asked++
+	}
+	for _, s := range c.sites {
+		if abroad && s.Send(recall) {
+			asked++
+		} else if abroad && s.Unknown() {
+			everyone = false
+		}
+	}
+	return asked, everyone
+}
+
 // mustered is the coordinator as its board sees it.
 type mustered struct{ *Coordinator }
 
@@ -43,10 +65,7 @@ func (c mustered) Warnings() []string {
 	return warnings
 }
 
-func (c mustered) Fetching(f *census.File) *bitset.BitSet {
-	pieces, _ := c.table.Fetching(c.now, f)
-	return pieces
-}
+func (c mustered) Fetching(f *census.File) *bitset.BitSet { return c.table.Fetching(f) }
 
 func (c mustered) Forward(site string, m wire.Message) {
 	for _, s := range c.sites {

@@ -1,0 +1,74 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/remote"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// mayImport reports whether pieces of the file may cross between sites.
+func (p *plan) mayImport(n *need) bool {
+	return p.cfg.WANRate > 0 || n.origin == nil || n.origin.Crawling() || n.origin.Down(p.now)
+}
+
+func (p *plan) reachable(name string) bool {
+	return slices.ContainsFunc(p.cfg.Sites, func(s *remote.Site) bool { return s.Name == name && s.Reachable() })
+}
+
+// grantImports fills the links from other sites, a lease from each in turn.
+func (p *plan) grantImports() {
+	for granted := true; granted; {
+		granted = false
+		for _, site := range p.cfg.Sites {
+			granted = p.grantImport(site) || granted
+		}
+	}
+}
+
+func (p *plan) grantImport(site *remote.Site) bool {
+	link := p.importLink(site.Name)
+	link.bucket.Refill(p.now)
+	running := p.leases.running(func(l *lease) bool { return l.Site == site.Name })
+	if running >= link.Slots() || !link.health.Allows(p.now, running) {
+		return false
+	}
+	n := p.nextImport(site)
+	if n == nil || link.bucket.Empty() {
+		link.Underfilled()
+		return false
+	}
+	to := p.choose(n.tally.Wanters, func(h *census.Holding) bool { return h.State == wire.Partial })
+	if to == nil {
+		return false
+	}
+	limit := min(p.runLength(link.Route, n), link.bucket.Pieces(n.Layout.PieceLength), wire.MaxImport)
+	stock := site.Stock(n.Key)
+	first, _ := n.lacking.Intersection(stock.Held).NextSet(0)
+	suppliers := slices.DeleteFunc(slices.Clone(stock.Suppliers), func(s remote.Supplier) bool { return !s.Held.Test(first) })
+	supplier := suppliers[p.cfg.Rand.IntN(len(suppliers))]
+	w := n.firstRun(n.lacking.Intersection(supplier.Held), first, limit)
+	w.From, w.Site = supplier.Addr, site.Name
+	link.bucket.Take(w.Bytes())
+	p.grant(n, w, to)
+	return true
+}
+
+// nextImport returns the file to take from a site next, sharing the link between
+// releases as the origin's is.
+func (p *plan) nextImport(site *remote.Site) *need {
+	var best *need
+	var bestCost []int64
+	for _, n := range p.needs {
+		stock := site.Stock(n.Key)
+		if stock == nil || !p.mayImport(n) || n.proving() || n.lacking.IntersectionCardinality(stock.Held) == 0 {
+			continue
+		}
+		running := p.leases.running(func(l *lease) bool { return l.Site == site.Name && l.release == n.release })
+		if cost := []int64{p.backlog.rank(n.release, running), n.Bytes(n.lacking)}; best == nil || slices.Compare(cost, bestCost) < 0 {
+			best, bestCost = n, cost
+		}
+	}
+	return best
+}

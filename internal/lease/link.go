@@ -1,0 +1,86 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/census"
+	"github.com/kettle-swarm/kettle/internal/route"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// throttledFor is how long after holding a grant back the origin rate counts as binding.
+const throttledFor = 2 * time.Second
+
+// originLink is the site's link to the origin.
+type originLink struct {
+	*route.Route
+	bucket route.Bucket
+	// throttled is when the bucket last held a grant back.
+	throttled time.Time
+	// releases has a health for each that is wanted, since they may come from different servers.
+	releases map[uint64]*route.Health
+}
+
+func newOriginLink(rate int64) originLink {
+	return originLink{Route: route.New(), bucket: route.Bucket{Rate: rate}, releases: map[uint64]*route.Health{}}
+}
+
+func (o *originLink) health(release uint64) *route.Health {
+	if o.releases[release] == nil {
+		o.releases[release] = &route.Health{}
+	}
+	return o.releases[release]
+}
+
+// importLink is the link from another site.
+type importLink struct {
+	*route.Route
+	bucket route.Bucket
+	health route.Health
+}
+
+func (t *Table) importLink(site string) *importLink {
+	if t.imports[site] == nil {
+		t.imports[site] = &importLink{Route: route.New(), bucket: route.Bucket{Rate: t.cfg.WANRate}}
+	}
+	return t.imports[site]
+}
+
+// route returns the way by which a lease's pieces come.
+func (t *Table) route(w wire.Lease) *route.Route {
+	if w.Site == "" {
+		return t.origin.Route
+	}
+	return t.importLink(w.Site).Route
+}
+
+// Throughput estimates what the origin link achieves, in bytes a second.
+func (t *Table) Throughput() int64 { return t.origin.Throughput() }
+
+// HasRoom reports whether the origin link has a free slot.
+func (t *Table) HasRoom() bool { return t.leases.running((*lease).fetches) < t.origin.Slots() }
+
+// Intake says how pieces are entering the site.
+func (t *Table) Intake(now time.Time) wire.Intake {
+	intake := wire.Intake{Origin: t.leases.running((*lease).fetches) > 0, Remote: t.leases.running((*lease).imports) > 0}
+	if now.Sub(t.origin.throttled) < throttledFor {
+		intake.Origin, intake.Limit = true, t.cfg.OriginRate
+	}
+	return intake
+}
+
+// Fetching returns the pieces of a file that are on their way from the origin.
+func (t *Table) Fetching(f *census.File) *bitset.BitSet {
+	return t.leases.pieces(f, func(l *lease) bool { return l.fetches() && !l.lapsed })
+}
+
+// Pooling reports whether the site is able to take its share of a file from the origin.
+func (t *Table) Pooling(now time.Time, f *census.File) bool {
+	return t.cfg.WANRate > 0 && slices.ContainsFunc(f.Tally().Wanters, func(h *census.Holding) bool {
+		health := t.origin.releases[h.Want.Release]
+		return h.Want.Origin && (health == nil || !health.Down(now))
+	})
+}

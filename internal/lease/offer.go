@@ -1,0 +1,111 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// strandedWait is how long stranded pieces yield to fresh ones, in case their
+	// holder comes back. Longer would leave a hole that stalls the whole-file hash.
+	strandedWait = 2 * time.Second
+	// briefRisk is so short a time for a piece that its fetcher is unlikely to die in it.
+	briefRisk = 100 * time.Millisecond
+)
+
+// offer is the lease on the origin that one file would like next.
+type offer struct {
+	*need
+	lease   wire.Lease
+	urgency urgency
+}
+
+// urgency is lowest for pieces that only this site's origin link will bring.
+type urgency int
+
+const (
+	ownShare     urgency = iota
+	othersShare          // pooled, and no site has started on it
+	heldAbroad           // it would come from another site, given time
+	comingAbroad         // another site is fetching it
+	secondCopy           // the site has it, on one slow member
+)
+
+// offer returns the file's most urgent run that its slack covers, or nil.
+func (p *plan) offer(n *need) *offer {
+	if p.wholeOnly(n) {
+		return &offer{need: n, lease: wire.Lease{Key: n.Key, Count: n.Layout.Pieces()}}
+	}
+	// A file that has been begun tries for ranges again, one at a time.
+	if n.unranged || (n.origin.IgnoresRange(p.now) && (n.budget.Paid.None() || p.underway(n))) {
+		return nil
+	}
+	limit := p.runLength(p.origin.Route, n)
+	if n.origin.Failing() {
+		limit = 1
+	}
+	o, pieces, from := &offer{need: n}, p.wanting(n), uint(0)
+	if n.pool != nil && pieces.Any() {
+		if pieces, o.urgency = n.pool.narrow(pieces); o.urgency != ownShare {
+			from = p.cfg.Rand.UintN(pieces.Len()) // Other sites are after the same pieces.
+		}
+	}
+	affords := n.budget.Affords
+	if pieces.None() {
+		pieces, o.urgency = n.hoarded, secondCopy
+		affords = func(bytes int64) bool { return n.affordsAfter(p.now.Sub(n.watch.hoard.since), bytes) }
+	}
+	if pieces.None() {
+		return nil
+	}
+	for o.lease = n.firstRun(pieces, from, limit); o.lease.Count > 0; o.lease.Count-- {
+		if cost := n.budget.Cost(n.Run(o.lease.First, o.lease.Count)); cost == 0 || affords(cost) {
+			return o
+		}
+	}
+	return nil
+}
+
+// wanting returns the lacking pieces that the origin may be asked for now.
+func (p *plan) wanting(n *need) *bitset.BitSet {
+	fresh := n.lacking.Difference(n.budget.Paid)
+	if !n.budget.Affords(n.Layout.PieceLength) || (fresh.Any() && p.now.Sub(n.watch.strandedSince) <= strandedWait) {
+		return fresh
+	}
+	return n.budget.Permitted(n.lacking)
+}
+
+// wholeOnly reports whether the file has to come in one response, from its start.
+func (p *plan) wholeOnly(n *need) bool {
+	if (!n.unranged && !n.origin.IgnoresRange(p.now)) || n.lacking.None() || p.underway(n) {
+		return false
+	}
+	paid := n.budget.Paid
+	if paid.None() || n.budget.Affords(n.Bytes(paid)) {
+		return true
+	}
+	// No member, alive or silent, has the rest: it is this or nothing.
+	return n.lacking.DifferenceCardinality(paid) > 0 && (n.unranged || n.origin.Unrecovered(p.now))
+}
+
+// prudent reports whether, with one more lease, the file would keep the bound if
+// every fetcher that is at work on it died. Each would take the piece that it had
+// begun, and that has to be fetched again whatever slack is left.
+func (p *plan) prudent(n *need, w wire.Lease) bool {
+	pieces := n.Run(w.First, w.Count)
+	cost := n.budget.Cost(pieces)
+	working := p.leases.running(func(l *lease) bool { return l.fetches() && l.Key == n.Key })
+	if working == 0 && (cost == 0 || w.Whole()) {
+		return true // Without one fetcher, the file would never come.
+	}
+	unreplaced := p.leases.pieces(n.File, func(l *lease) bool { return l.fetches() && l.lapsed })
+	unreplaced.InPlaceIntersection(n.lacking)
+	loss := cost + n.Bytes(unreplaced.Difference(pieces))
+	if n.budget.Spent()+loss == 0 && p.origin.Delivers(n.Layout.PieceLength, briefRisk) {
+		return true // It has lost nothing, and round trips are what costs.
+	}
+	return n.budget.Survives(loss + int64(working+1)*n.Layout.PieceLength)
+}
