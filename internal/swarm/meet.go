@@ -25,7 +25,7 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
 		if m.Rescue {
-			s.await(f, addr)
+			s.await(f, addr, s.Site)
 		}
 		s.approach(f, addr, m.Rescue)
 	}

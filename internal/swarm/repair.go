@@ -33,7 +33,7 @@ func (s *Swarm) pursueRepair(f *file) {
 	case len(guides) > 0 && !r.guided && s.now.Sub(r.asked) > layerPause:
 		r.guide, r.asked = guides[s.Rand.IntN(len(guides))].neighbour.link, s.now
 		r.guide.Send(&wire.Layer{Key: f.key})
-		s.await(f, r.guide.Peer())
+		s.await(f, r.guide.Peer(), r.guide.Site())
 	}
 }
 

@@ -19,7 +19,8 @@ type vigil struct {
 // it needs. A holder that the coordinator hears but that gives nothing would stop
 // the site for ever, so after DeadAfter it is a suspect, which counts as dead like
 // a silent one. Like a silent one, it may only have been cut off, and can come back.
-func (s *Swarm) await(f *file, addr wire.Addr) {
+// Another site's node is simply shunned, since the origin bound does not count on it.
+func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	// Longer gaps are time in which the peer was not being asked.
 	const maxGap = 2 * time.Second
 	v, known := f.vigils[addr]
@@ -29,7 +30,11 @@ func (s *Swarm) await(f *file, addr wire.Addr) {
 	switch v.last = s.now; {
 	case v.waited > s.DeadAfter:
 		delete(f.vigils, addr)
-		s.record(addr).suspect = true
+		if site == s.Site {
+			s.record(addr).suspect = true
+		} else {
+			s.Shun(addr)
+		}
 	case known || len(f.vigils) < maxOffenders:
 		f.vigils[addr] = v
 	}
