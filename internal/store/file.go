@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -39,6 +40,8 @@ type File struct {
 	writing  sync.Mutex   // makes checking a piece's owner and writing to it one step
 	swapping sync.RWMutex // guards data; held for writing together with the three above
 	mu       sync.Mutex   // guards the last group of fields; never held during I/O
+
+	putting atomic.Int32 // writers that hold or await writing for a chunk
 
 	named bool // the file's names are durable
 	data  disk.File

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"runtime"
 
 	"github.com/kettle-swarm/kettle/internal/disk"
 )
@@ -49,11 +50,12 @@ func (w *Writer) Write(chunk []byte) (int, error) {
 }
 
 // put writes a chunk if w owns the piece. The kernel would serialise the writes
-// to one inode anyway, so the lock costs nothing.
+// to one inode anyway, so the lock costs nothing as long as it is never left idle.
 func (w *Writer) put(chunk []byte) error {
 	f := w.file
+	f.putting.Add(1)
 	f.writing.Lock()
-	defer f.writing.Unlock()
+	defer f.passOn()
 	f.watch()
 	if err := w.own(); err != nil {
 		return err
@@ -63,6 +65,15 @@ func (w *Writer) put(chunk []byte) error {
 		f.written = info.Touched
 	}
 	return disk.Problem(err)
+}
+
+// passOn ends a put, and gives this core to the next in line. Go queues a woken
+// goroutine behind its waker, who is about to hash for as long as a write takes.
+func (f *File) passOn() {
+	f.writing.Unlock()
+	if f.putting.Add(-1) > 0 {
+		runtime.Gosched()
+	}
 }
 
 // watch notices a write to the data since our own last one. Chunks are hashed on
