@@ -137,7 +137,8 @@ func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims
 }
 
 // survey hashes data that has no claims, and returns a complete table. One core
-// walks the chain while the others hash pieces.
+// walks the chain while another hashes pieces. That is never the slower job, so
+// more would only hold more buffers.
 func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout) (*table, error) {
 	t, layer := newTable(layout), make([]manifest.Hash, layout.Pieces())
 	group, ctx := errgroup.WithContext(ctx)
@@ -152,12 +153,14 @@ func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout) (*tab
 		return nil
 	})
 	group.Go(func() error {
-		return eachPiece(ctx, layout, func(piece int) error {
+		for piece := range layer {
 			tree := manifest.NewPieceHasher(layout)
-			err := streamPiece(ctx, tree, data, layout, piece)
+			if err := streamPiece(ctx, tree, data, layout, piece); err != nil {
+				return err
+			}
 			layer[piece] = tree.Sum()
-			return err
-		})
+		}
+		return nil
 	})
 	err := group.Wait()
 	for piece, hash := range layer {
