@@ -11,8 +11,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// bufferLength holds a data frame and the few messages that go with it.
-const bufferLength = wire.MaxData + 8<<10
+const (
+	// headroom holds a data frame's header and the few messages that go with it. It
+	// is whole pages, so that the data starts on one: on AMD's Zen 3, the kernel's
+	// copy from a file to a few bytes past a page boundary is several times slower.
+	headroom     = 8 << 10
+	bufferLength = headroom + wire.MaxData
+)
 
 // Buffers are borrowed only while a piece moves, so idle links cost none.
 var buffers = sync.Pool{New: func() any { return new([bufferLength]byte) }}
@@ -29,7 +34,8 @@ func plain(conn net.Conn) *stream { return &stream{ReadWriter: conn, socket: con
 
 func secure(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) *stream {
 	limitUnsent(conn)
-	return &stream{ReadWriter: side(conn, cfg), socket: conn}
+	below := &batcher{Conn: conn}
+	return &stream{ReadWriter: batched{side(below, cfg), below}, socket: conn}
 }
 
 // close skips TLS's goodbye, which can block; frames delimit themselves.

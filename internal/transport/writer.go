@@ -127,32 +127,40 @@ func (l *link) write(s *stream) {
 // write, unless the messages are large.
 func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 	out := new(bytes.Buffer)
-	if c.upload != nil {
-		buffer := buffers.Get().(*[bufferLength]byte)
-		defer buffers.Put(buffer)
-		out = bytes.NewBuffer(buffer[:0])
-	}
 	if err := l.encode(s, out, messages...); err != nil {
 		return err
 	}
-	frames := out.Bytes()
 	if c.upload != nil {
-		start, length := len(frames), int(c.length)
-		frames = slices.Grow(frames, wire.HeaderLength+length)[:start+wire.HeaderLength+length]
-		wire.PutHeader(frames[start:], wire.DataFrame, length)
-		if c.data(frames[start+wire.HeaderLength:], c.offset) {
-			l.transport.sentData.Add(c.length)
-		} else {
-			if err := l.encode(s, out, l.abandon(c.upload)); err != nil {
-				return err
-			}
-			frames = out.Bytes()
+		buffer := buffers.Get().(*[bufferLength]byte)
+		defer buffers.Put(buffer)
+		if frames := buffer[:headroom+c.length]; c.data(frames[headroom:], c.offset) {
+			return l.writeData(s, out, frames)
+		}
+		if err := l.encode(s, out, l.abandon(c.upload)); err != nil {
+			return err
 		}
 	}
-	if throttle := l.transport.throttle; throttle != nil && c.upload != nil {
-		return throttle.write(l.ctx, s, frames)
+	_, err := out.WriteTo(s)
+	return err
+}
+
+// writeData sends the messages in out, and then what follows the headroom of
+// frames as a data frame.
+func (l *link) writeData(s *stream, out *bytes.Buffer, frames []byte) error {
+	const header = headroom - wire.HeaderLength
+	if out.Len() > header {
+		if _, err := out.WriteTo(s); err != nil {
+			return err
+		}
 	}
-	_, err := s.Write(frames)
+	length, start := len(frames)-headroom, header-out.Len()
+	copy(frames[start:], out.Bytes())
+	wire.PutHeader(frames[header:], wire.DataFrame, length)
+	l.transport.sentData.Add(int64(length))
+	if throttle := l.transport.throttle; throttle != nil {
+		return throttle.write(l.ctx, s, frames[start:])
+	}
+	_, err := s.Write(frames[start:])
 	return err
 }
 
