@@ -16,9 +16,10 @@ import (
 const (
 	// window is the least time over which use is measured.
 	window = 80 * time.Millisecond
-	// Cores are added when more than busy of them are in use, and halved when less
-	// than quiet of them have been for calm.
-	busy  = 0.5
+	// Cores are added when less than a spare one is left or more than busy of them
+	// are in use, and halved when less than quiet of them have been for calm.
+	spare = 0.5
+	busy  = 0.9
 	quiet = 0.15
 	calm  = 2 * time.Second
 	// On an overloaded machine use stays low however much work waits. There, more
@@ -34,9 +35,10 @@ type Governor struct {
 	needed    time.Time // when the cores were last more than quiet
 }
 
-// NewGovernor takes charge of the process's GOMAXPROCS.
+// NewGovernor takes charge of the process's GOMAXPROCS and timer slack. Call it
+// before the process does any work.
 func NewGovernor() *Governor {
-	setTimerSlack(1)
+	loosenTimers()
 	g := &Governor{most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
 	g.used = used()
 	return g
@@ -56,7 +58,6 @@ func (g *Governor) Adjust(now time.Time) {
 		return
 	}
 	g.now = next
-	setTimerSlack(next)
 	runtime.GOMAXPROCS(next)
 	if next == 1 { // The rush is over, and an idle process collects no garbage by itself.
 		debug.FreeOSMemory()
@@ -67,7 +68,7 @@ func (g *Governor) Adjust(now time.Time) {
 // and the number of goroutines that wait for one.
 func (g *Governor) fit(now time.Time, share float64, waiting int) int {
 	switch {
-	case share > busy || waiting > crowd*g.now:
+	case share > min(busy, 1-spare/float64(g.now)) || waiting > crowd*g.now:
 		g.needed = now
 		return min(4*g.now, g.most)
 	case share > quiet:

@@ -39,3 +39,10 @@ func TestAQueueAddsCoresOnAnOverloadedMachine(t *testing.T) {
 		t.Errorf("with 500 goroutines waiting, got %d cores, want the most allowed", got)
 	}
 }
+
+func TestCoresThatSufficeAreNotAddedTo(t *testing.T) {
+	g, now := &Governor{most: 32, now: 1}, time.Unix(0, 0)
+	if settle(g, &now, 3); g.now != 4 {
+		t.Errorf("a demand of 3 cores got %d, want 4", g.now)
+	}
+}

@@ -1,27 +1,19 @@
 package cores
 
 import (
-	"os"
-	"path/filepath"
+	"syscall"
+	"time"
 )
 
-// How late, in nanoseconds, the kernel may end a thread's sleep.
-const (
-	looseSlack = "1000000"
-	usualSlack = "50000"
-)
+// timerSlack is how late the kernel may end a thread's sleep.
+const timerSlack = time.Millisecond
 
-// setTimerSlack fits the threads' timers to the number of cores. On one core, loose
-// timers quiet the runtime's monitor, which otherwise polls every 20 µs whenever the
-// node has just woken, at a fifth of its whole CPU time. On several, they would
-// delay one core's taking work from another. Without CAP_SYS_NICE it does nothing.
-func setTimerSlack(cores int) {
-	slack := usualSlack
-	if cores == 1 {
-		slack = looseSlack
-	}
-	threads, _ := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		_ = os.WriteFile(filepath.Join("/proc", thread.Name(), "timerslack_ns"), []byte(slack), 0)
-	}
+// loosenTimers quiets the runtime's monitor, which otherwise polls every 20 µs
+// whenever the node has just woken, at a fifth of its whole CPU time.
+//
+// Each thread sets its own slack, which takes no privilege, and later threads inherit
+// it. The process stands still until all have, so none may be waiting for a disk.
+// In a build with cgo, it does nothing.
+func loosenTimers() {
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

@@ -36,6 +36,7 @@ type Kettle struct {
 func Build(ctx context.Context, dir string) (string, error) {
 	binary := filepath.Join(dir, "kettle")
 	build := exec.CommandContext(ctx, "go", "build", "-o", binary, kettlePackage)
+	build.Env = append(build.Environ(), "CGO_ENABLED=0") // as a release is
 	if _, err := output(build); err != nil {
 		return "", fmt.Errorf("build kettle (run the lab inside the repository, or give --kettle): %w", err)
 	}
