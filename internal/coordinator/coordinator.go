@@ -47,6 +47,7 @@ type Coordinator struct {
 	table   *lease.Table
 	sight   sight
 	standby standby
+	ballot  ballot
 	mesh    mesh
 	prover  prover
 	desk    *lookup.Desk
@@ -61,7 +62,7 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *site.Roster, inherited account.Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, began: now, now: now, roster: roster, census: census.New(), sites: remote.New(cfg.Dialer, cfg.Remotes),
-		standby: standby{self: cfg.Self, roster: roster},
+		standby: standby{self: cfg.Self, roster: roster}, ballot: ballot{roster: roster},
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
@@ -155,8 +156,18 @@ func (c *Coordinator) Flush(now time.Time) {
 		c.urgent = false
 		c.plan(now)
 	}
+	c.dispatch(now)
+}
+
+// dispatch sends the leases that the next coordinator is sure to allow for, even if
+// this one has been cut off and does not know it: a majority has heard of their
+// term, and every successor has their accounts.
+func (c *Coordinator) dispatch(now time.Time) {
 	first, _ := c.table.Drafts()
-	if round := c.standby.confirmed(); first != 0 && first <= round && c.roster.Blocked(now) == "" {
+	if first == 0 || !c.ballot.passed() {
+		return
+	}
+	if round := c.standby.confirmed(); first <= round && c.roster.Blocked(now) == "" {
 		c.table.Dispatch(now, round)
 	}
 }
@@ -164,6 +175,9 @@ func (c *Coordinator) Flush(now time.Time) {
 // plan drafts a round of leases, and sends the accounts ahead of them.
 func (c *Coordinator) plan(now time.Time) {
 	successors := c.standby.line()
+	if c.standby.dismiss(successors) {
+		c.sight.bereft = true
+	}
 	situation := lease.Situation{Blocked: c.roster.Blocked(now), Officers: []wire.Addr{c.cfg.Self}}
 	if len(successors) > 0 {
 		situation.Officers = append(situation.Officers, successors[0].Addr)
@@ -179,7 +193,5 @@ func (c *Coordinator) plan(now time.Time) {
 	c.roster.Intake = c.table.Intake(now)
 
 	_, round := c.table.Drafts()
-	if c.standby.update(now, successors, &wire.Standby{Term: c.sight.knows, Accounts: c.table.Changed(), Round: round}) {
-		c.sight.bereft = true
-	}
+	c.standby.update(now, successors, &wire.Standby{Term: c.sight.knows, Accounts: c.table.Changed(), Round: round})
 }

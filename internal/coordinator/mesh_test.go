@@ -1,58 +1,60 @@
 package coordinator_test
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/account"
-	"github.com/kettle-swarm/kettle/internal/coordinator"
-	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
+func TestALonelyMemberMeetsOnlyThoseWithAPartInItsFile(t *testing.T) {
+	o := newOffice(12)
+	lonely, sharers := o.members[0], o.members[1:7]
+	for _, m := range sharers {
+		o.report(m, sealed)
+	}
+	sharers[0].silent = true
+	o.pass(2 * time.Second)
+	for range 20 {
+		o.report(lonely, wire.Holding{Key: key, State: wire.Partial, Want: wire.Want{Release: 1}, Lonely: true})
+		peers := wiretest.Take[wire.Introduce](lonely.Link)[0].Peers
+		suitable := 0
+		for _, m := range sharers[1:] {
+			if slices.Contains(peers, m.Peer()) {
+				suitable++
+			}
+		}
+		if len(peers) != 4 || suitable != 4 {
+			t.Fatalf("it met %v, of whom %d are distinct and can supply it", peers, suitable)
+		}
+	}
+}
+
 // Members on an island of the mesh have neighbours enough, so none of them is lonely.
 // Only a rescue leads them to the one node that has the file.
 func TestAnIslandIsIntroducedToTheHolder(t *testing.T) {
-	const islanders = 20
-	now, dialer, key := time.Unix(1e9, 0), &wiretest.Dialer{}, wiretest.Key(1, 8)
-	self, holder := wiretest.Addr(0), wiretest.Addr(1)
-	election := site.NewElection(now, site.Config{Self: self, Name: "a"}, dialer, nil)
-	c := coordinator.New(now, coordinator.Config{
-		Self: self, Site: "a", Dialer: dialer, Rand: rand.New(rand.NewPCG(1, 1)),
-	}, election.Roster(), account.Copy{})
-	report := func(link wire.Link, h wire.Holding) { c.Receive(now, link, &wire.Report{Holdings: []wire.Holding{h}}) }
-	enrol := func(addr wire.Addr) *wiretest.Link {
-		link := wiretest.NewLink(addr, "a", wire.ForSite)
-		election.Receive(now, link, &wire.Enrol{Member: addr})
-		return link
-	}
-
-	report(enrol(holder), wire.Holding{Key: key, State: wire.Sealed})
-	var island []*wiretest.Link
-	for i := range islanders {
-		island = append(island, enrol(wiretest.Addr(2+i)))
-	}
+	o := newOffice(22)
+	holder, island := o.members[1], o.members[2:]
+	o.report(holder, sealed)
 	starve := func() (rescues int) {
-		c.Tick(now)
-		for _, link := range island {
-			report(link, wire.Holding{Key: key, State: wire.Partial, Want: wire.Want{Release: 1}, Starved: true})
-			for _, m := range wiretest.Take[wire.Introduce](link) {
-				if rescues++; !m.Rescue || !slices.Equal(m.Peers, []wire.Addr{holder}) {
-					t.Errorf("%s got %+v, want a rescue by %s", link.Peer(), m, holder)
+		for _, m := range island {
+			o.report(m, wire.Holding{Key: key, State: wire.Partial, Want: wire.Want{Release: 1}, Starved: true})
+			for _, met := range wiretest.Take[wire.Introduce](m.Link) {
+				if rescues++; !met.Rescue || !slices.Equal(met.Peers, []wire.Addr{holder.Peer()}) {
+					t.Errorf("%s got %+v, want a rescue by %s", m.Peer(), met, holder.Peer())
 				}
 			}
 		}
-		now = now.Add(500 * time.Millisecond)
+		o.pass(500 * time.Millisecond)
 		return rescues
 	}
 
 	if early := starve() + starve(); early > 0 {
 		t.Errorf("%d rescues came before the mesh had had time to spread the pieces itself", early)
 	}
-	if rescues := starve(); rescues == 0 || rescues == islanders {
-		t.Errorf("%d of %d starved members were sent to the holder, want some but not all", rescues, islanders)
+	if rescues := starve(); rescues == 0 || rescues == len(island) {
+		t.Errorf("%d of %d starved members were sent to the holder, want some but not all", rescues, len(island))
 	}
 }

@@ -10,6 +10,7 @@ import (
 // never seen as neither held nor leased.
 func (c *Coordinator) report(from *site.Member, r *wire.Report) {
 	first := c.roster.Reported(c.now, from)
+	c.ballot.hear(from.Link, r.Term)
 	c.absorb()
 	m := c.census.Member(from.Addr)
 	m.Rack, m.Neighbours, m.Behind, m.Reported = from.Rack, r.Neighbours, r.Behind, c.now

@@ -46,39 +46,37 @@ func (s *standby) line() []*site.Member {
 	return members[:min(len(members), standbys)]
 }
 
-// update makes the line the successors, and sends them what is new in an update. It
-// reports whether any successor was dropped, whose copy is out of date from now on.
-func (s *standby) update(now time.Time, line []*site.Member, update *wire.Standby) (dropped bool) {
+// dismiss drops the successors that are no longer in the line, and reports whether
+// there were any. Their copies are out of date from now on, and they may not know it.
+func (s *standby) dismiss(line []*site.Member) bool {
+	before := len(s.successors)
+	s.successors = slices.DeleteFunc(s.successors, func(k successor) bool {
+		if slices.ContainsFunc(line, func(m *site.Member) bool { return m.Link == k.link }) {
+			return false
+		}
+		// One that has fallen silent keeps its copy, and may be about to lead by it.
+		if m := s.roster.Sender(k.link); m != nil && m.Present() {
+			k.link.Send(&wire.Standby{Reset: true})
+		}
+		return true
+	})
+	return len(s.successors) < before
+}
+
+// update sends the successors what is new in an update, and everything to those of
+// the line that have no copy yet.
+func (s *standby) update(now time.Time, line []*site.Member, update *wire.Standby) {
 	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !s.sent.Lacks(a) })
 	news := len(update.Accounts) > 0 || update.Term != s.sent.Term() || update.Round > s.asked
 	s.sent.Update(update)
 	s.asked = max(s.asked, update.Round)
-
-	s.successors = slices.DeleteFunc(s.successors, func(k successor) bool {
-		if !slices.ContainsFunc(line, func(m *site.Member) bool { return m.Link == k.link }) {
-			s.dismiss(k.link)
-			dropped = true
-			return true
-		}
-		if news {
-			k.link.Send(update)
-		}
-		return false
-	})
 	for _, m := range line {
 		if !slices.ContainsFunc(s.successors, func(k successor) bool { return k.link == m.Link }) {
 			s.successors = append(s.successors, successor{link: m.Link, current: now})
 			m.Link.Send(&wire.Standby{Reset: true, Term: update.Term, Accounts: s.sent.List(), Round: update.Round})
+		} else if news {
+			m.Link.Send(update)
 		}
-	}
-	return dropped
-}
-
-// dismiss has a former successor discard its copy. One that has fallen silent keeps
-// it, and may be about to lead by it.
-func (s *standby) dismiss(link wire.Link) {
-	if m := s.roster.Sender(link); m != nil && m.Present() {
-		link.Send(&wire.Standby{Reset: true})
 	}
 }
 

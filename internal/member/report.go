@@ -18,6 +18,7 @@ type reporter struct {
 	first   bool
 	urgent  bool
 	sent    time.Time
+	term    uint64 // as last reported
 	changed []*holding
 	returns []wire.Return
 }
@@ -32,7 +33,8 @@ func (m *Member) touch(h *holding, urgent bool) {
 }
 
 func (m *Member) report() {
-	r := &m.reporter
+	r, term := &m.reporter, m.election.Term()
+	r.urgent = r.urgent || term != r.term // Leases may be waiting for a majority to know of it.
 	if r.session == nil || (!r.first && !r.urgent && m.now.Sub(r.sent) < m.election.Interval()-busyTick/2) {
 		return
 	}
@@ -43,6 +45,9 @@ func (m *Member) report() {
 	}
 	report := &wire.Report{
 		Returns: r.returns, Neighbours: m.swarm.Neighbours(), Shunned: m.swarm.Shunned(), Behind: m.swarm.Behind(),
+	}
+	if term != r.term {
+		report.Term = term
 	}
 	if r.first {
 		r.changed = nil
@@ -76,7 +81,7 @@ func (m *Member) report() {
 	if r.first && m.cfg.Clerk != nil { // The coordinator needs the labels even if this node falls silent.
 		r.session.Send(m.cfg.Clerk.Card(&wire.Muster{}))
 	}
-	*r = reporter{session: r.session, sent: m.now}
+	*r = reporter{session: r.session, sent: m.now, term: term}
 }
 
 func (m *Member) needs(h *holding) (lonely, starved bool) {

@@ -83,6 +83,8 @@ type Report struct {
 	Shunned    []Addr   `cbor:"5,keyasint,omitempty"`
 	// Behind says that the member's link is full with catching up.
 	Behind bool `cbor:"6,keyasint,omitzero"`
+	// Term is the latest in any Beat, if the session has not reported it before.
+	Term uint64 `cbor:"7,keyasint,omitzero"`
 }
 
 // State is how far a member has come with a file.
