@@ -4,7 +4,8 @@
 
 One run with a 140 GB file ended with a tail of two minutes, about one pass of SHA-256 over the file. Three causes
 were guessed: a follower too slow for one core, the deduplicating storage moving the change time, and a reflink of
-33,000 extents. A second run of the same commit had no such tail. All three guesses were wrong.
+33,000 extents. A second run, before any fix, kept up with the hub and took 594 s on a floor of 560, which leaves no
+room for such a tail. So none of the three was it.
 
 The clue was in the first report: the nodes had every piece only 87 s after the hub's last byte. The swarm had fallen
 behind the origin. Leases go out in order, so a swarm that keeps up fills in order by itself, as it did in every
