@@ -23,8 +23,9 @@ the file sealed, wrong, under the right digest. It takes root or the daemon's ow
 Only the last was built; the others fail on paper. It costs one watch for each file and nothing for each write. A
 positive answer is not an error, only a reason to hash again.
 
-Where the kernel grants no inotify instance, the change time and the lease remain. Hashing again in that case was
-considered and dropped: it would turn an exhausted per-user limit into a silent second pass over every file.
+Where the kernel grants no inotify instance, the file is hashed again. The first version (`4f8c997`) fell back on the
+change time instead, to spare that pass, and I thought the case remote. Within half an hour the new test failed on a machine
+where a thousand daemons had taken all the instances. A limit that has run out may cost time, but not the answer.
 
 A wrong turn: making `Verify` evict the cache first, so that it reads the medium. If it was the cached copy that had
 gone bad, the eviction heals it, the disk looks innocent, and the site goes off to repair a claim that was right.

@@ -59,6 +59,14 @@ func (s subject) info(name string) disk.Info {
 	return info
 }
 
+// watches reports whether a guard can work at all: the kernel's watches may have run out.
+func (s subject) watches() bool {
+	f, err := s.Open(s.path("untouched"), disk.Guard)
+	s.want(err, nil)
+	defer f.Close()
+	return f.Settle()
+}
+
 var contract = map[string]func(subject){
 	"missing names": func(s subject) {
 		_, err := s.Open(s.path("a"), disk.Read)
@@ -130,7 +138,7 @@ var contract = map[string]func(subject){
 				if s.want(err, nil); !stays {
 					s.want(other.Close(), nil)
 				}
-				if undisturbed := f.Settle(); undisturbed != (access == disk.Read) {
+				if undisturbed := f.Settle(); undisturbed != (access == disk.Read) && (undisturbed || s.watches()) {
 					s.Fatalf("with a %s that stays (%v), undisturbed is %v", name, stays, undisturbed)
 				}
 				if _, err := f.WriteAt([]byte("n"), 0); err == nil {

@@ -72,9 +72,10 @@ type File interface {
 	// Freeze makes the file read-only and backdates it, so that any later write
 	// shows in Info.Modified however coarse the filesystem's clock is.
 	Freeze() error
-	// Settle gives up the right to write, and reports whether nobody else has had
-	// the file open for writing since it was opened with Guard. Unlike a timestamp,
-	// that covers a write in the midst of our own. It must not overlap other calls.
+	// Settle gives up the right to write, and reports whether it is certain that
+	// nobody else has had the file open for writing since it was opened with Guard.
+	// Unlike a timestamp, that covers a write in the midst of our own. It must not
+	// overlap other calls.
 	Settle() (undisturbed bool)
 }
 

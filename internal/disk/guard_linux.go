@@ -14,30 +14,26 @@ import (
 // Our own descriptor stays open, so each such event is a stranger's. The process
 // has one, because a user may have as few as 128 inotify instances.
 type sentry struct {
-	fd int
-
 	mu       sync.Mutex
-	intruded map[int]bool // by watch
+	fd       int
+	intruded map[int]bool // by watch; nil until the kernel has granted an instance
 }
 
-// theSentry returns nil if the kernel grants no inotify instance.
-var theSentry = sync.OnceValue(func() *sentry {
-	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	if err != nil {
-		return nil
-	}
-	return &sentry{fd: fd, intruded: map[int]bool{}}
-})
+var theSentry sentry
 
 // guard starts to watch a file. The result ends the watch, and reports whether
-// another writer came and went.
+// another writer came and went. It is nil if the kernel will not watch the file.
 func guard(f *os.File) (intruded func() bool) {
-	s := theSentry()
-	if s == nil {
-		return nil
-	}
+	s := &theSentry
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.intruded == nil {
+		fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+		if err != nil {
+			return nil
+		}
+		s.fd, s.intruded = fd, map[int]bool{}
+	}
 	watch, err := unix.InotifyAddWatch(s.fd, procPath(f), unix.IN_CLOSE_WRITE)
 	if err != nil {
 		return nil
@@ -79,7 +75,7 @@ func (s *sentry) drain() {
 // remain by trying for a read lease, which the kernel refuses while there are any.
 func (f osFile) Settle() (undisturbed bool) {
 	reader, err := os.Open(procPath(f.File))
-	intruded := f.intruded != nil && f.intruded()
+	intruded := f.intruded == nil || f.intruded()
 	if err != nil {
 		return false
 	}

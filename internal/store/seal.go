@@ -164,20 +164,14 @@ func (f *File) freeze(twin string) error {
 
 // settle makes the data read-only. The hashes made on its way in stand for it
 // only if nobody else can have written to it up to the moment of the stamp.
-func (f *File) settle() error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
+func (f *File) settle() (err error) {
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
-	before, err := f.data.Stat()
-	if err != nil {
-		return err
-	}
 	if err := f.data.Freeze(); err != nil {
 		return err
 	}
 	f.stamp, err = f.data.Stat()
-	if f.proven = time.Now(); !f.data.Settle() || before.Modified.After(f.written) {
+	if f.proven = time.Now(); !f.data.Settle() {
 		f.proven = time.Time{}
 	}
 	return err
