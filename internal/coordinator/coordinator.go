@@ -179,8 +179,8 @@ func (c *Coordinator) plan(now time.Time) {
 		c.sight.bereft = true
 	}
 	situation := lease.Situation{Blocked: c.roster.Blocked(now), Officers: []wire.Addr{c.cfg.Self}}
-	if len(successors) > 0 {
-		situation.Officers = append(situation.Officers, successors[0].Addr)
+	for _, m := range successors {
+		situation.Officers = append(situation.Officers, m.Addr)
 	}
 	if situation.Blocked == "" {
 		situation.Blind = c.sight.review(now)

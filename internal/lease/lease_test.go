@@ -293,3 +293,23 @@ func TestOneMemberAuditsForTheSite(t *testing.T) {
 		t.Errorf("%d audits of a file that a member has sealed", n)
 	}
 }
+
+func TestMoreIsLeasedAheadWhileSuccessorsAreSlow(t *testing.T) {
+	ahead := func(wait time.Duration) int {
+		s := newSite(30)
+		s.want(wiretest.Key(1, 512), s.members...)
+		for range 2 {
+			s.Plan(s.now, s.Situation)
+			s.now = s.now.Add(wait)
+			_, last := s.Drafts()
+			s.Dispatch(s.now, last)
+			s.pass(tick)
+		}
+		before := s.asked
+		s.plan()
+		return s.asked - before
+	}
+	if prompt, slow := ahead(0), ahead(time.Second); slow <= prompt {
+		t.Errorf("%d leases at once with slow successors, and %d with prompt ones", slow, prompt)
+	}
+}

@@ -107,12 +107,15 @@ func (t *Table) Drafts() (first, last uint64) {
 // next coordinator does not know of, even if this one has been cut off and does
 // not know it yet.
 func (t *Table) Dispatch(now time.Time, round uint64) {
+	var waited time.Duration
 	for _, l := range t.leases {
 		if l.draft() && l.round <= round {
+			waited = max(waited, now.Sub(l.granted))
 			l.round, l.granted = 0, now
 			t.cfg.Send(l.to.Addr, new(l.Lease))
 		}
 	}
+	t.origin.Delayed(waited)
 }
 
 // Adopt replaces a member's leases with those that it says it is working on.

@@ -32,9 +32,9 @@ type Route struct {
 	slots   int           // MinSlots ≤ slots ≤ MaxSlots
 	rate    float64       // bytes a second that one lease gets once it flows; zero until known
 	latency time.Duration // until a lease's first byte
+	delay   time.Duration // until a lease that is granted is sent
 
-	// After each epoch, the route tries half as many slots again, and keeps them if
-	// they raised the total.
+	// After each epoch, the route tries more slots, and keeps them if they raised the total.
 	epoch     tally
 	before    trial // zero unless more slots are on trial
 	restUntil time.Time
@@ -84,18 +84,31 @@ func (r *Route) Delivers(bytes int64, d time.Duration) bool {
 	return r.rate*d.Seconds() > float64(bytes)
 }
 
+// Delayed learns how long leases waited to be sent. The estimate rises fast and falls
+// slowly, since even a link that loses packets is quick most of the time.
+func (r *Route) Delayed(wait time.Duration) {
+	if wait > r.delay {
+		r.delay += (wait - r.delay) / 2
+	} else {
+		r.delay -= (r.delay - wait) / 16
+	}
+}
+
+// gap is how long a slot stays idle between one lease and the next.
+func (r *Route) gap() time.Duration { return r.delay + r.latency }
+
 // RunBytes returns how long a lease should be, if the speed is known.
 func (r *Route) RunBytes() (bytes int64, known bool) {
-	return int64(r.rate * max(runTime, maxOverlap*r.latency).Seconds()), r.rate > 0
+	return int64(r.rate * max(runTime, maxOverlap*r.gap()).Seconds()), r.rate > 0
 }
 
 // Load returns how much of a slot a lease of some bytes fills. It fills the slot
-// only while bytes flow, so short runs from a distant origin overlap.
+// only while bytes flow, so leases overlap if the origin is far, or a successor slow.
 func (r *Route) Load(bytes int64) float64 {
 	share := min(1, float64(bytes)/wire.MaxData)
 	if r.rate > 0 {
 		flowing := float64(bytes) / r.rate
-		share = flowing / (flowing + r.latency.Seconds())
+		share = flowing / (flowing + r.gap().Seconds())
 	}
 	return max(share, 1.0/maxOverlap)
 }
@@ -134,22 +147,39 @@ func (r *Route) Observe(now time.Time, s Sample) (slow bool) {
 	r.rate += (min(rate, 2*r.rate) - r.rate) / 4
 	if e := &r.epoch; s.Epoch == e.id {
 		e.bytes, e.elapsed, e.returned = e.bytes+s.Bytes, e.elapsed+flowed, e.returned+1
-		if e.returned >= 2*r.slots {
+		if e.returned >= r.epochLength() {
 			r.endEpoch(now)
 		}
 	}
 	return slow
 }
 
+// opening reports whether the route has yet to find its link full. Until then every
+// moment costs, so its epochs are short and its trials bold.
+func (r *Route) opening() bool { return r.restUntil.IsZero() }
+
+// epochLength is how many leases must return before an epoch is judged.
+func (r *Route) epochLength() int {
+	if r.opening() {
+		return max(MinSlots, r.slots/2)
+	}
+	return 2 * r.slots
+}
+
 func (r *Route) endEpoch(now time.Time) {
 	total := float64(r.slots) * float64(r.epoch.bytes) / max(r.epoch.elapsed, time.Millisecond).Seconds()
+	step, margin := r.slots/2, 0
+	if r.opening() {
+		// The margin covers a gain too small to measure. It is given once, or it would add up.
+		step, margin = r.slots, r.before.slots/4
+	}
 	switch {
 	case r.before.slots != 0 && total < 1.15*r.before.total:
-		r.resize(r.before.slots)
+		r.resize(min(r.before.slots+margin, MaxSlots))
 		r.before, r.restUntil = trial{}, now.Add(trialRest)
 	case now.After(r.restUntil) && r.slots < MaxSlots:
 		r.before = trial{r.slots, total}
-		r.resize(min(r.slots*3/2, MaxSlots))
+		r.resize(min(r.slots+step, MaxSlots))
 	default:
 		r.before = trial{}
 	}
