@@ -36,3 +36,32 @@ The number is a ratio, so a second matters more to a small pull. Each distinct s
 Every release keeps one lease running, so none starves; the other slots go in inverse proportion to what is left. A
 node asks its neighbours first for the release that it is nearest to finishing. The busy week's worst ratio fell from
 8.1 and 9.2 to 4.0, one run each. It cannot reach 1, because each floor supposes an idle link.
+
+## Links that the first eight leases do not fill
+
+Every benchmark had a hub that eight connections saturate. A sweep of other shapes, all with 24 nodes, 200 MiB and
+12 MiB/s, found two that went badly. Each number is one run's worst wait over the floor, on a busy machine.
+
+| Case | Before | After |
+|---|---|---|
+| 700 KiB/s a connection, so 18 are needed | 1.140, 1.131 | 1.077, 1.061, 1.066 |
+| 400 KiB/s a connection and 200 ms away, so 31 | 1.486, 1.468 | 1.237, 1.247, 1.230 |
+| The first successor's uplink slows to 200 KiB/s | 1.189, 1.136 | 1.106, 1.108, 1.089 |
+| The coordinator's does | 1.683, 1.085, 1.588 | 1.085, 1.241, 1.089 |
+| 30 shards, 150 ms away, 2 MiB/s a connection | 1.204, 1.151 | 1.178, 1.179, 1.197 |
+
+The search for slots took ten seconds to reach 27, and then stopped there, because the last tenth of the link is less than
+the 15% that a trial must gain. Until its first failed trial a route now doubles, after half a round of leases. Then it keeps a
+quarter more than the last number that paid.
+
+A lease waits for [all three successors](write-ahead-leases.md), and a slow one's answer queues behind its own uploads. So one slow
+machine throttled the site. That wait now counts like the hub's latency: more leases are on their way at once. No successor is
+made a fetcher while another node will do, where before only the first was spared.
+
+Tried and dropped, each a few lines behind a switch:
+
+- **Leases of three seconds.** They ride out a frozen successor (1.006 against 1.041) and part of a frozen coordinator (1.032 against
+  1.055). But each frozen fetcher then costs three times the slack, and a site that runs out of slack waits for a minute.
+- **Freeing a slot when its lease is expected to end,** to break up the convoys of the last row, where every lease is one piece.
+  It made that row worse (1.211, 1.222), and one with 24 shards 60 ms away too (1.116, 1.133 against 1.048).
+- **Counting the latency twice.** No gain that the noise did not cover. The last row stays as it was.
