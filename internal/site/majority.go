@@ -1,25 +1,28 @@
 package site
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// The roster grows only under a majority. Until there is one, newcomers are guests:
-// served like members, but neither counted nor passed on. Otherwise both sides of
-// a split could fill up to a majority, and at a first boot they would: the roster
-// then starts as the seeds, and everyone else is a newcomer.
+// Only a majority uses the origin, and the roster grows only under one. Until there is
+// one, newcomers are guests: served like members, but neither counted nor passed on.
+// Otherwise both sides of a split could fill up to a majority, and at a first boot they
+// would: the roster then starts as the seeds, and everyone else is a newcomer.
 //
 // Even a majority may be a cut that nobody has noticed yet. So a newcomer is first a
 // novice, and until the rest must have heard of it, the coordinator needs a majority
 // both with the novices and without: the other side may have either roster.
 
+// mandate is the history of a coordinator's majority.
+type mandate struct {
+	held   bool      // at the last count
+	lacked time.Time // the last count at which it was not
+}
+
 // electorate counts those who make up a majority: all but guests, and exited
 // members, which are on no other side of a split.
-func (r *Roster) electorate() int {
+func (ms *membership) electorate() int {
 	n := 0
-	for _, m := range r.members {
-		if !m.guest && m.exited.IsZero() {
+	for _, m := range ms.members {
+		if !m.guest && !m.exited() {
 			n++
 		}
 	}
@@ -27,9 +30,9 @@ func (r *Roster) electorate() int {
 }
 
 // votes counts the electorate's members who are present.
-func (r *Roster) votes() int {
-	n := r.present
-	for _, m := range r.guests {
+func (ms *membership) votes() int {
+	n := ms.present
+	for _, m := range ms.guests {
 		if m.Present() {
 			n--
 		}
@@ -40,54 +43,12 @@ func (r *Roster) votes() int {
 // majority reports whether no other side of a split can be using the origin.
 func (r *Roster) majority() bool { return r.carried(r.votes(), (*Member).Present) }
 
-// carried reports whether some votes are enough, with the novices' and without.
-func (r *Roster) carried(votes int, voted func(*Member) bool) bool {
-	elders, novices := votes, 0
-	for _, m := range r.novices {
-		if voted(m) {
-			elders--
-		}
-		if m.exited.IsZero() {
-			novices++
-		}
-	}
-	return r.enough(votes, 0) && r.enough(elders, novices)
-}
-
-// enough reports whether some votes carry the electorate, less so many of it.
-func (r *Roster) enough(votes, less int) bool {
-	if 2*votes > len(r.line.order)-less {
-		return true
-	}
-	n := r.electorate() - less
-	return n == 0 || 2*votes > n || (2*votes == n && r.winsTies())
-}
-
-// winsTies is true of the coordinator of the latest term, if it has kept its majority throughout. At a
-// first boot there was none, and the first seed in line stands in; but not alone,
-// as it would be if it had only lost its disk.
-func (r *Roster) winsTies() bool {
-	if r.settled {
-		return r.incumbent && r.term > r.foreignTerm
-	}
-	return r.firstBoot && len(r.guests)+len(r.novices) > 0 && r.firstElder().Present()
-}
-
-func (r *Roster) firstElder() *Member {
-	for m := range r.all {
-		if m.listed.IsZero() {
-			return m
-		}
-	}
-	return &Member{}
-}
-
-// heardLately holds the majority to a shorter silence than its members. Those cut
-// off together fall silent up to an interval apart, and by the time a successor is
+// majorityHeardLately holds the majority to a shorter silence than its members. Those
+// cut off together fall silent up to an interval apart, and by the time a successor is
 // replaced for its silence, the rest must have stopped counting.
-func (r *Roster) heardLately(now time.Time) bool {
-	every := interval(r.present)
-	since, votes := now.Add(every+100*time.Millisecond-silence(every)), 0
+func (r *Roster) majorityHeardLately(now time.Time) bool {
+	const margin = 100 * time.Millisecond // for the tick that notices a silence
+	since, votes := now.Add(r.interval()+margin-silence(r.interval())), 0
 	voted := func(m *Member) bool { return !m.guest && m.Present() && m.heard.After(since) }
 	for _, m := range r.members {
 		if voted(m) {
@@ -97,27 +58,68 @@ func (r *Roster) heardLately(now time.Time) bool {
 	return r.carried(votes, voted)
 }
 
-// review notes the loss and the return of the majority.
-func (r *Roster) review(now time.Time) {
-	majority := r.majority()
-	if !majority {
-		r.outnumbered = now
+// carried reports whether some votes are enough, with the novices' and without.
+func (r *Roster) carried(votes int, voted func(*Member) bool) bool {
+	elders, novices := votes, 0
+	for _, m := range r.novices {
+		if voted(m) {
+			elders--
+		}
+		if !m.exited() {
+			novices++
+		}
 	}
-	if r.incumbent && !majority {
-		r.lapse(now)
-	}
-	r.incumbent = majority
+	return r.enough(votes, 0) && r.enough(elders, novices)
 }
 
-// enfranchise makes novices of guests and members of novices, if there is a
+// enough reports whether some votes carry the electorate, less so many of it.
+func (r *Roster) enough(votes, less int) bool {
+	if 2*votes > r.line.size()-less { // This is the usual case, and needs no count.
+		return true
+	}
+	n := r.electorate() - less
+	return n == 0 || 2*votes > n || (2*votes == n && r.winsTies())
+}
+
+// winsTies is true of one coordinator at most: that of the latest term, if it has kept
+// its majority throughout. At a first boot there was none, and the first seed in line
+// stands in; but not without a newcomer, for alone it may only have lost its disk.
+func (r *Roster) winsTies() bool {
+	if r.start.gathered {
+		return r.mandate.held && r.terms.own()
+	}
+	if !r.start.firstBoot || len(r.guests)+len(r.novices) == 0 {
+		return false
+	}
+	for m := range r.all {
+		if m.listed.IsZero() {
+			return m.Present()
+		}
+	}
+	return false
+}
+
+// recount notes the loss and the return of the majority.
+func (r *Roster) recount(now time.Time) {
+	held := r.majority()
+	if !held {
+		r.mandate.lacked = now
+	}
+	if r.mandate.held && !held {
+		r.openGap(now)
+	}
+	r.mandate.held = held
+}
+
+// enfranchise makes novices of guests and full members of novices, if there is a
 // majority to do it.
 func (r *Roster) enfranchise(now time.Time) {
 	if len(r.guests)+len(r.novices) == 0 || !r.majority() {
 		return
 	}
 	// A member that hears no beats stops reporting after one silence, and is missed after another.
-	every := interval(r.present)
-	for len(r.novices) > 0 && now.Sub(r.novices[0].listed) > 2*silence(every)+every {
+	noticed := 2*silence(r.interval()) + r.interval()
+	for len(r.novices) > 0 && now.Sub(r.novices[0].listed) > noticed {
 		r.novices = r.novices[1:]
 	}
 	guests := r.guests
@@ -125,30 +127,5 @@ func (r *Roster) enfranchise(now time.Time) {
 	for _, m := range guests {
 		m.listed = now
 		r.list(m)
-	}
-}
-
-// list puts a member in the roster proper.
-func (r *Roster) list(m *Member) {
-	r.dropGuest(m)
-	r.line.add(m.Addr)
-	r.record(m.Addr)
-}
-
-func (r *Roster) dropGuest(m *Member) {
-	m.guest, r.guests = false, slices.DeleteFunc(r.guests, func(other *Member) bool { return other == m })
-}
-
-// all visits the members in order of succession, and then the guests.
-func (r *Roster) all(visit func(*Member) bool) {
-	for _, entry := range r.line.order {
-		if !visit(r.members[entry.addr]) {
-			return
-		}
-	}
-	for _, m := range r.guests {
-		if !visit(m) {
-			return
-		}
 	}
 }

@@ -1,7 +1,7 @@
 package site
 
 // Term returns the latest term that this node has heard of.
-func (e *Election) Term() uint64 { return e.term }
+func (e *Election) Term() uint64 { return e.memory.term }
 
 // Announce tells every present member the latest term now, rather than in answer
 // to its next report.

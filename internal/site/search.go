@@ -8,8 +8,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// maxWidth bounds how many silent candidates a search waits on at once.
-const maxWidth = 64
+const (
+	// A search waits on twice as many silent candidates after each retryPause, up to 64.
+	maxDoublings = 6
+	maxHints     = 64
+)
 
 // search walks the line of succession, looking for a coordinator.
 type search struct {
@@ -41,32 +44,33 @@ type probe struct {
 	since    time.Time      // when standing first named its coordinator
 }
 
-func newSearch(now time.Time, e *Election, hints []wire.Addr) *search {
-	s := &search{
-		cfg: e.cfg, dialer: e.dialer, began: now, patience: patience(len(e.known.order)),
-		byAddr: map[wire.Addr]*probe{},
+// newSearch lines up the roster and the seeds. A node that is not eligible comes last.
+func newSearch(now time.Time, cfg Config, dialer wire.Dialer, roster *line, eligible bool) *search {
+	candidates := line{order: slices.Clone(roster.order)}
+	candidates.add(cfg.Seeds...)
+	ahead := candidates.addrs()
+	if place, _ := candidates.place(cfg.Self); eligible {
+		ahead = ahead[:place]
 	}
-	candidates := line{order: slices.Clone(e.known.order)}
-	candidates.add(e.cfg.Seeds...)
-	candidates.remove(e.coordinator)
-	s.ahead = candidates.addrs()
-	if _, at, _ := candidates.find(e.cfg.Self); e.eligible() {
-		s.ahead = s.ahead[:at]
+	return &search{
+		cfg: cfg, dialer: dialer, began: now, patience: patience(roster.size()),
+		ahead: ahead, byAddr: map[wire.Addr]*probe{},
 	}
-	for _, addr := range hints {
-		s.hint(addr)
+}
+
+// recall takes the last coordinator out of the line, to be asked apart.
+func (s *search) recall(now time.Time, lost *session) {
+	s.ahead = without(s.ahead, lost.coordinator)
+	if lost.coordinator != s.cfg.Self {
+		s.last, s.lastDue = lost.coordinator, now
 	}
-	if e.coordinator != e.cfg.Self {
-		s.last, s.lastDue = e.coordinator, now
-	}
-	if e.session != nil { // If it is merely overloaded, a thousand handshakes will not help.
+	if lost.link != nil { // If it is merely overloaded, a thousand handshakes will not help.
 		s.lastDue = now.Add(s.patience)
 	}
-	return s
 }
 
 func (s *search) hint(addr wire.Addr) {
-	if addr.IsValid() && addr != s.cfg.Self && !slices.Contains(s.hints, addr) && len(s.hints) < maxWidth {
+	if addr.IsValid() && addr != s.cfg.Self && !slices.Contains(s.hints, addr) && len(s.hints) < maxHints {
 		s.hints = append(s.hints, addr)
 	}
 }
@@ -107,14 +111,14 @@ func (s *search) onlyRoute(now time.Time, p *probe) bool {
 // walk asks the candidates ahead, more at once as time passes, and reports
 // whether all of them are out.
 func (s *search) walk(now time.Time) bool {
-	width := 1 << min(now.Sub(s.began)/retryPause, 6)
+	width := 1 << min(now.Sub(s.began)/retryPause, maxDoublings)
 	waiting := 0
 	for _, addr := range s.ahead {
 		switch p := s.probe(now, addr); {
 		case p.standing != nil && p.standing.Eligible:
 			return false
 		case p.standing == nil && !p.failed:
-			if waiting++; waiting >= min(width, maxWidth) {
+			if waiting++; waiting >= width {
 				return false
 			}
 		}
@@ -194,7 +198,7 @@ func (s *search) end() {
 }
 
 // trouble explains the search by its most telling failure.
-func (s *search) trouble(name string) string {
+func (s *search) trouble() string {
 	var worst *probe
 	for _, p := range s.probes {
 		if p.failed && (worst == nil || p.cause > worst.cause) {
@@ -202,7 +206,7 @@ func (s *search) trouble(name string) string {
 		}
 	}
 	if worst == nil {
-		return fmt.Sprintf("looking for the coordinator of site %q", name)
+		return fmt.Sprintf("looking for the coordinator of site %q", s.cfg.Name)
 	}
-	return fmt.Sprintf("cannot reach site %q at %s: %s", name, worst.addr, worst.cause)
+	return fmt.Sprintf("cannot reach site %q at %s: %s", s.cfg.Name, worst.addr, worst.cause)
 }

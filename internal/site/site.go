@@ -6,13 +6,20 @@
 // node that answers. There is no vote: several coordinators may arise, but only
 // one can have a majority, and the smaller yields when they meet.
 //
+// Every node has an [Election], and the coordinator's has a [Roster]. What keeps two
+// coordinators from paying for one piece is a handful of rules, each with its file:
+//
+//	majority.go   only a majority uses the origin, or adds to the roster
+//	term.go       a coordinator that may have missed a term asks witnesses
+//	gathering.go  a new coordinator waits for its site, and a founder to be found
+//	remind.go     the site finds a seed that has forgotten it
+//	death.go      when a member is given up
+//	rival.go      which of two coordinators yields
+//
 // The package does no I/O and reads no clock.
 package site
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -36,6 +43,8 @@ type Config struct {
 	RestartGrace time.Duration
 }
 
+func (c *Config) isSeed(addr wire.Addr) bool { return slices.Contains(c.Seeds, addr) }
+
 // Defaults for the durations in Config.
 const (
 	DefaultDeadAfter    = time.Minute
@@ -43,8 +52,12 @@ const (
 	DefaultRestartGrace = 10 * time.Second
 )
 
-// retryPause spaces the attempts to reach one address.
-const retryPause = 250 * time.Millisecond
+const (
+	// retryPause spaces the attempts to reach one address.
+	retryPause = 250 * time.Millisecond
+	// maxMembers bounds the roster that other nodes can make this one keep.
+	maxMembers = 1 << 16
+)
 
 // interval is how often each member reports. It grows with the site, so that
 // the coordinator hears a bounded number of reports a second.
@@ -60,59 +73,4 @@ func silence(interval time.Duration) time.Duration { return 2*interval + 600*tim
 // successor is asked by the whole site at once.
 func patience(members int) time.Duration {
 	return 600*time.Millisecond + time.Duration(members)*2*time.Millisecond
-}
-
-// Rank is an address's place in the line of succession: lowest first. A hash
-// scatters the first few over racks, and over the order in which nodes started.
-func Rank(addr wire.Addr) uint64 {
-	sum := sha256.Sum256([]byte(addr.String()))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-// ranked is an address with its rank worked out.
-type ranked struct {
-	addr wire.Addr
-	rank uint64
-}
-
-func compareRanks(a, b ranked) int {
-	return cmp.Or(cmp.Compare(a.rank, b.rank), a.addr.Compare(b.addr))
-}
-
-// line is a set of addresses in order of succession.
-type line struct {
-	order  []ranked
-	digest uint64 // the XOR of all ranks
-}
-
-func (l *line) find(addr wire.Addr) (r ranked, at int, found bool) {
-	r = ranked{addr, Rank(addr)}
-	at, found = slices.BinarySearchFunc(l.order, r, compareRanks)
-	return r, at, found
-}
-
-func (l *line) add(addrs ...wire.Addr) {
-	for _, addr := range addrs {
-		if r, at, found := l.find(addr); !found {
-			l.order = slices.Insert(l.order, at, r)
-			l.digest ^= r.rank
-		}
-	}
-}
-
-func (l *line) remove(addrs ...wire.Addr) {
-	for _, addr := range addrs {
-		if r, at, found := l.find(addr); found {
-			l.order = slices.Delete(l.order, at, at+1)
-			l.digest ^= r.rank
-		}
-	}
-}
-
-func (l *line) addrs() []wire.Addr {
-	addrs := make([]wire.Addr, len(l.order))
-	for i, r := range l.order {
-		addrs[i] = r.addr
-	}
-	return addrs
 }

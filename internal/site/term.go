@@ -7,28 +7,34 @@ import "time"
 // member, so a coordinator learns if the origin was used behind its back; see gap.
 // Terms elect nobody: they only say whose knowledge is out of date.
 
+// terms is the latest term, and the latest that another coordinator opened.
+type terms struct{ latest, foreign uint64 }
+
+// own reports whether the latest term is this coordinator's.
+func (t terms) own() bool { return t.latest > t.foreign }
+
 // Terms returns the latest term, and the latest that another coordinator opened.
-func (r *Roster) Terms() (latest, foreign uint64) { return r.term, r.foreignTerm }
+func (r *Roster) Terms() (latest, foreign uint64) { return r.terms.latest, r.terms.foreign }
 
 // OpenTerm starts a term of this coordinator's.
 func (r *Roster) OpenTerm() {
 	// A new coordinator's term is later than any that the last one may still open.
-	const perReign = 1 << 24
-	if r.term == r.foreignTerm {
-		r.term |= perReign - 1
+	const perOffice = 1 << 24
+	if !r.terms.own() {
+		r.terms.latest |= perOffice - 1
 	}
-	r.term++
+	r.terms.latest++
 }
 
 // HearTerm takes word of a term. If it is news, any member may have been fetching
 // for someone else until now, and all are awaited anew.
 func (r *Roster) HearTerm(now time.Time, term uint64) {
-	if term <= r.term {
+	if term <= r.terms.latest {
 		return
 	}
-	r.term, r.foreignTerm = term, term
+	r.terms = terms{latest: term, foreign: term}
 	for _, m := range r.members {
-		m.enrolled, m.heard = false, now
+		m.current, m.heard = false, now
 	}
 }
 
@@ -43,33 +49,59 @@ type gap struct {
 	members int
 }
 
-// lapse opens a gap, or widens the one that is open. Reports from before it no longer count.
-func (r *Roster) lapse(since time.Time) {
+// openGap opens a gap, or widens the one that is open. Reports from before it no longer count.
+func (r *Roster) openGap(since time.Time) {
 	for _, m := range r.members {
-		m.enrolled, m.witness = false, (m.witness || r.gap == nil) && !m.guest && m.exited.IsZero()
+		m.current, m.witness = false, (m.witness || r.gap == nil) && !m.guest && !m.exited()
 	}
 	if r.gap == nil {
-		r.gap = &gap{since: since, members: len(r.line.order)}
+		r.gap = &gap{since: since, members: r.line.size()}
 	}
+}
+
+// credit makes a member current if the report that has just come is a new one. Reports
+// held up by a cut or a freeze come in a burst, and say nothing of the time since.
+func (r *Roster) credit(now time.Time, m *Member, first bool) {
+	if !m.Present() && !first {
+		m.backlog = now.Add(retryPause)
+	}
+	m.current = m.current || first || (!now.Before(m.backlog) && !now.Before(r.thawed))
+}
+
+// Awaited counts the members that have yet to tell this coordinator what they
+// hold. One whose process has exited counts, since it may be restarting. At a first
+// boot, so does a silent seed: it may have founded the site already.
+func (r *Roster) Awaited() int {
+	n := 0
+	for _, m := range r.members {
+		if !m.current && (!m.presumed || r.start.firstBoot) {
+			n++
+		}
+	}
+	return n
 }
 
 // Abreast reports whether this coordinator can have missed no term, or has heard
 // from everyone who could have fetched in one. Only one that is not blocked may ask.
 func (r *Roster) Abreast(now time.Time) bool {
-	if r.gap == nil {
-		return true
+	if r.gap != nil && (r.witnessed(now) || r.Awaited() == 0) {
+		r.gap, r.start.firstBoot = nil, false
 	}
+	return r.gap == nil
+}
+
+// witnessed reports whether the rest of the site cannot have leased in the gap without a
+// witness knowing. The other half needs a silence to go on alone, and a minority --split-wait.
+func (r *Roster) witnessed(now time.Time) bool {
 	witnesses := 0
 	for _, m := range r.members {
-		if m.witness && m.enrolled && m.Present() {
+		if m.witness && m.current && m.Present() {
 			witnesses++
 		}
 	}
-	// The other half needs a silence to go on alone, and a minority --split-wait.
 	age := now.Sub(r.gap.since)
-	half := 2*witnesses == r.gap.members && age < silence(interval(r.present))
-	if half || (2*witnesses > r.gap.members && age < r.cfg.SplitWait) || r.Awaited() == 0 {
-		r.gap, r.firstBoot = nil, false
+	if 2*witnesses == r.gap.members {
+		return age < silence(r.interval())
 	}
-	return r.gap == nil
+	return 2*witnesses > r.gap.members && age < r.cfg.SplitWait
 }

@@ -33,12 +33,18 @@ func newVisits(cfg Config, dialer wire.Dialer) visits {
 
 func (vs *visits) full() bool { return len(vs.open) >= maxVisits }
 
+// compareTurns puts first the address that has waited longest for a visit.
+func (vs *visits) compareTurns(a, b wire.Addr) int { return vs.tried[a].Compare(vs.tried[b]) }
+
+// forget drops the record of an address that will not be visited again.
+func (vs *visits) forget(addr wire.Addr) { delete(vs.tried, addr) }
+
 // start visits an address, unless that was done within the pause or is under way.
 func (vs *visits) start(now time.Time, addr wire.Addr, pause time.Duration, ours wire.Standing) {
 	overlap := visitTimeout
 	// A seed must be found before it founds a site, even if it was off a moment ago,
 	// and TCP waits a second before it tries a handshake again.
-	if slices.Contains(vs.cfg.Seeds, addr) {
+	if vs.cfg.isSeed(addr) {
 		pause, overlap = foundingWait/8, foundingWait/2
 	}
 	under := slices.ContainsFunc(vs.open, func(v visit) bool { return v.link.Peer() == addr && now.Sub(v.began) <= overlap })
