@@ -30,7 +30,7 @@ type Election struct {
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered []wire.Addr) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, visits: newVisits(cfg, dialer), relays: relays{}}
 	e.memory.line.add(remembered...)
-	e.memory.saved = e.memory.line.digest
+	e.memory.saved, e.memory.sure = e.memory.line.digest, len(remembered) > 0
 	e.seek(now, cfg.Seeds...)
 	return e
 }

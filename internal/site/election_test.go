@@ -27,7 +27,7 @@ func startNode(cfg Config, remembered ...int) *lone {
 func follower(self int, missing ...int) *lone {
 	n := startNode(config(self, 0, 1))
 	n.Receive(n.now, n.dialer.To(everyone[0]), &wire.Standing{Coordinator: everyone[0]})
-	n.Receive(n.now, n.Session(), &wire.Beat{Reset: true, Joined: addrs(first(20)...), Missing: addrs(missing...)})
+	n.Receive(n.now, n.Session(), &wire.Beat{Term: lastTerm, Reset: true, Joined: addrs(first(20)...), Missing: addrs(missing...)})
 	n.dialer.Links = nil
 	return n
 }

@@ -9,6 +9,9 @@ type memory struct {
 	graves graves
 	term   uint64 // the latest heard of
 	saved  uint64 // the digest of the roster on disk
+	// sure is set once the line is known to be a real site's: it came from the disk, from
+	// a reminder or with a term. Until then it may be a founder's guess.
+	sure bool
 }
 
 func (m *memory) hear(beat *wire.Beat) {
@@ -22,6 +25,7 @@ func (m *memory) hear(beat *wire.Beat) {
 		m.graves.add(addr)
 	}
 	m.term = max(m.term, beat.Term)
+	m.sure = m.sure || m.term != 0
 }
 
 // Unsaved returns the roster if it has changed since the last call. It is to be saved

@@ -38,11 +38,10 @@ func (e *Election) visitSeeds(now time.Time) {
 	}
 }
 
-// remind sends the roster to a node that is gathering with another. At a first boot
-// a coordinator has nothing to tell: its roster is a guess.
+// remind sends the roster to a node that is gathering with another. A founder's guess is
+// not passed on, or a seed that was never started would be awaited as a member.
 func (e *Election) remind(link wire.Link, theirs *wire.Standing) {
-	ours, guess := e.latestLine(), e.roster != nil && e.roster.start.firstBoot
-	if theirs.Gathering && theirs.Roster != ours.digest && ours.size() > 0 && !guess {
+	if ours := e.latestLine(); e.memory.sure && theirs.Gathering && theirs.Roster != ours.digest {
 		link.Send(&wire.Remind{Roster: ours.addrs()})
 	}
 }
@@ -57,8 +56,10 @@ func (e *Election) catchUp(now time.Time, roster []wire.Addr) {
 	case len(roster) == 0 || e.latestLine().size()+len(roster) > maxMembers:
 	case e.blank():
 		e.memory.line.add(roster...)
+		e.memory.sure = true
 	case e.roster != nil && e.roster.gathering():
 		e.roster.catchUp(now, roster)
+		e.memory.sure = true
 	}
 }
 

@@ -45,7 +45,8 @@ func TestASeedThatIsOffIsVisitedSeveralTimesInAFoundingWait(t *testing.T) {
 }
 
 func TestWhoIsReminded(t *testing.T) {
-	member := follower(5)
+	member, early := follower(5), startNode(config(5, 0))
+	early.memory.hear(&wire.Beat{Joined: addrs(0, 1, 5)})
 	for name, c := range map[string]struct {
 		node     *lone
 		theirs   wire.Standing
@@ -54,7 +55,7 @@ func TestWhoIsReminded(t *testing.T) {
 		"a node that is gathering":     {member, wire.Standing{Gathering: true}, true},
 		"not one with the same roster": {member, wire.Standing{Gathering: true, Roster: member.memory.line.digest}, false},
 		"not one that has gathered":    {member, wire.Standing{}, false},
-		"nobody, at a first boot":      {startNode(config(0, 0)), wire.Standing{Gathering: true}, false},
+		"nobody, of a founder's guess": {early, wire.Standing{Gathering: true}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := wiretest.Take[wire.Remind](c.node.hear(1, &c.theirs)); (len(got) == 1) != c.reminded {

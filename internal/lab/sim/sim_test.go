@@ -3,6 +3,7 @@ package sim_test
 import (
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,6 +79,22 @@ func TestSeedsThatReturnToATroubledSite(t *testing.T) {
 	for i, r := range sim.RunAll(len(seeds), func(i int) sim.Scenario { return sim.DrawAmnesia(seeds[i]) }) {
 		if r.Err != nil {
 			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --amnesia %d", r.Err, seeds[i])
+		}
+	}
+}
+
+func TestAFirstBootDoesNotWaitForSeedsThatAreNotStarted(t *testing.T) {
+	scenario := func(i int) sim.Scenario {
+		s := sim.Cold(uint64(i), 8, sim.MiB, 8*sim.MiB, sim.Fault{Kind: sim.Kill, Aim: sim.Seed, Count: 1 + i%2, For: 12 * time.Second})
+		s.BootSpread = time.Millisecond
+		for node := range s.Pulls {
+			s.Pulls[node].At = 0
+		}
+		return s
+	}
+	for i, r := range sim.RunAll(scaled(100), scenario) {
+		if r.Err != nil || slices.Max(r.Waits) > 2*time.Second {
+			t.Errorf("%s%v, after %v", scenario(i), r.Err, r.Waits)
 		}
 	}
 }
