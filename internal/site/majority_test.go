@@ -100,7 +100,7 @@ func TestAFreezeDoesNotAgeANovice(t *testing.T) {
 
 func TestASuccessorWinsNoTie(t *testing.T) {
 	o := succeed(t, 2)
-	if o.join(0, 5); o.majority() {
-		t.Error("one of two, with a guest, is a majority")
+	if o.join(0, 5); !o.Member(everyone[5]).guest {
+		t.Error("one of two has listed a newcomer")
 	}
 }

@@ -91,10 +91,10 @@ func TestACoordinatorThatWasFrozenDoubtsWhatItReads(t *testing.T) {
 }
 
 func TestAMemberBringsWordOfALaterTerm(t *testing.T) {
-	o := running(t, 3)
-	o.pass(o.cfg.DeadAfter-time.Second, 0, 1)
+	o := running(t, 5)
+	o.pass(o.cfg.DeadAfter-time.Second, 0, 1, 3, 4)
 	o.join(1<<40, 1)
-	o.pass(2*time.Second, 0, 1)
+	o.pass(2*time.Second, 0, 1, 3, 4)
 	o.wantAlive("after a silence in which it may have followed another", 2, true)
 }
 
