@@ -59,7 +59,7 @@ func (p *plan) arrangeAudit(n *need) {
 	if !abroad && (p.mayBeRight(n) || p.maySeal(n)) {
 		return
 	}
-	if to := p.choose(n.tally.Doubted, func(h *census.Holding) bool { return h.Wants() && (h.Want.Origin || abroad) }); to != nil {
+	if to := p.choose(n, n.tally.Doubted, func(h *census.Holding) bool { return h.Wants() && (h.Want.Origin || abroad) }); to != nil {
 		p.grant(n, w, to)
 	}
 }

@@ -73,11 +73,8 @@ func (f *fetcher) denied() bool {
 // choose returns the best of the eligible members to take a lease, or nil. Leases
 // spread over as many members as there are slots, and then stay with them, since
 // each new fetcher costs the hub a request.
-func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holding) bool) *census.Member {
-	load := map[*census.Member]int{}
-	for _, l := range p.leases {
-		load[l.to]++
-	}
+func (p *plan) choose(n *need, candidates []*census.Holding, eligible func(*census.Holding) bool) *census.Member {
+	load := p.loads(n)
 	unfit := func(m *census.Member) int { return flag(m.Behind || p.fetchers.benched(p.now, m)) }
 	unfitCount := 0
 	for _, h := range candidates {
@@ -106,6 +103,26 @@ func (p *plan) choose(candidates []*census.Holding, eligible func(*census.Holdin
 		}
 	}
 	return best
+}
+
+// loads returns how many leases each member has, as it counts for a file. A tiny file
+// has no slack, so the silence of its fetcher stops the release. Where such files only
+// accompany large ones, they go to one member together: it counts as having less than
+// none, for as long as it keeps up.
+func (p *plan) loads(n *need) map[*census.Member]int {
+	load := map[*census.Member]int{}
+	for _, l := range p.leases {
+		load[l.to]++
+	}
+	if !n.Key.Tiny() || !slices.ContainsFunc(p.needs, func(other *need) bool { return !other.Key.Tiny() }) {
+		return load
+	}
+	for _, l := range p.leases {
+		if l.Key.Tiny() && l.fetches() && load[l.to] < route.MinSlots && p.lateness(l) <= 0 {
+			load[l.to] = -1
+		}
+	}
+	return load
 }
 
 func flag(b bool) int {

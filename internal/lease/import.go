@@ -39,7 +39,7 @@ func (p *plan) grantImport(site *remote.Site) bool {
 		link.Underfilled()
 		return false
 	}
-	to := p.choose(n.tally.Wanters, func(h *census.Holding) bool { return h.State == wire.Partial })
+	to := p.choose(n, n.tally.Wanters, func(h *census.Holding) bool { return h.State == wire.Partial })
 	if to == nil {
 		return false
 	}

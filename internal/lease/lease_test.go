@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -224,6 +225,26 @@ func TestASmallReleaseGoesAlongsideABigOne(t *testing.T) {
 	s.want(small, s.members[0])
 	if s.pass(3 * tick); !s.members[0].held[small].All() || s.members[0].held[big].All() {
 		t.Errorf("the small release has %v, after %d pieces of the big one", s.members[0].held[small], s.sent[big])
+	}
+}
+
+func TestTheTinyFilesOfAReleaseDependOnOneFetcher(t *testing.T) {
+	s := newSite(20)
+	s.want(key, s.members...)
+	for n := range 5 {
+		tiny := wiretest.Key(1, 1)
+		tiny.Size -= int64(n)
+		s.want(tiny, s.members...)
+	}
+	s.plan()
+	var tiny []int
+	for _, m := range s.members {
+		if n := len(slices.DeleteFunc(m.leases, func(l *wire.Lease) bool { return l.Key == key })); n > 0 {
+			tiny = append(tiny, n)
+		}
+	}
+	if !slices.Equal(tiny, []int{5}) {
+		t.Errorf("the fetchers of five tiny files have %v of them", tiny)
 	}
 }
 

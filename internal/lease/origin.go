@@ -24,7 +24,7 @@ func (p *plan) grantOrigin() {
 			return
 		}
 		room := p.HasRoom()
-		to := p.choose(o.tally.Wanters, func(h *census.Holding) bool {
+		to := p.choose(o.need, o.tally.Wanters, func(h *census.Holding) bool {
 			return h.Want.Origin && h.State == wire.Partial && (room || !laggards[h.Member]) &&
 				(o.urgency != secondCopy || !p.fetchers.benched(p.now, h.Member))
 		})
