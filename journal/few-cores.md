@@ -32,3 +32,16 @@ slower (5.0 and 6.3 s against 3.5 and 4.1), most likely because a thread that st
 slack now applies only while the daemon is on one core. That also ruled out setting it once from the service's unit.
 
 I had expected the cost to be in copies and TLS. They matter on one fast link, and hardly here.
+
+## Without privilege
+
+So the benchmarks, run as root, had a saving that users did not: without the slack, 60 nodes took 7.43 and 7.08 s/GiB
+over a short release, against 6.51 with it. A quarter of a millisecond gave 6.76.
+
+A thread may always set its own slack, and `syscall.AllThreadsSyscall` has each do so. But it stops the world until the
+last has answered, and one may be inside an `fsync`. It is safe only at the start, which means one slack for good.
+
+That had cost a third on a fast link, most likely because of [one lock](one-fast-link.md), whose next holder
+waited to be stolen. With that mended, 2 GiB took 1.47 and 1.57 s with the slack and 1.45 without. The daemon now sets it
+once. I checked that all its threads have it when it runs with no capabilities. A build with cgo cannot do this; releases
+are built without.

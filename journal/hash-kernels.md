@@ -41,6 +41,9 @@ does not need 16 leaves at a time.
 **Nothing here was measured on AMD.** We expect more from *pair* and *fused* there, and Zen 2 and 3 have no AVX-512,
 but that is a guess until someone runs the benchmark.
 
+Later, one run on Zen 3 bore it out: the chain alone 0.69, *pair* 0.35, and *fused* 0.69 for both hashes, against 1.43
+for the standard library. There the leaves are free.
+
 ## What is left
 
 The chain is now two thirds of the cost. It could run in 16 lanes too, at the price of the leaves, if claims carried

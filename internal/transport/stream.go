@@ -14,7 +14,7 @@ import (
 const (
 	// headroom holds a data frame's header and the few messages that go with it. It
 	// is whole pages, so that the data starts on one: on AMD's Zen 3, the kernel's
-	// copy from a file to a few bytes past a page boundary is several times slower.
+	// copy from a file to a few bytes past a page boundary is much slower.
 	headroom     = 8 << 10
 	bufferLength = headroom + wire.MaxData
 )
