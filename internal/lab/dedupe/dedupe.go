@@ -30,6 +30,7 @@ func Mount(dir string, size int64) (*fuse.Server, error) {
 	server, err := fs.Mount(dir, newInode(newPool(size), syscall.S_IFDIR|0o755), &fs.Options{
 		MountOptions: fuse.MountOptions{
 			Name: "kettle-lab", DirectMountStrict: true, MaxWrite: maxRequest, DisableXAttrs: true,
+			ExplicitDataCacheControl: true, SyncRead: true,
 		},
 		EntryTimeout: remember, AttrTimeout: remember, NegativeTimeout: remember,
 		FirstAutomaticIno: 2, NullPermissions: true,

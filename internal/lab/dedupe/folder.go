@@ -12,9 +12,10 @@ import (
 // The library keeps the names, and the kernel checks them and locks the folders
 // before it calls. What is left is to make inodes and to count their links.
 
-func (n *inode) Create(ctx context.Context, name string, _, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+func (n *inode) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	child, errno := n.Mknod(ctx, name, syscall.S_IFREG|mode, 0, out)
-	return child, nil, openFlags, errno
+	h := handleFor(flags)
+	return child, h, uint32(h), errno
 }
 
 func (n *inode) Mkdir(ctx context.Context, name string, mode uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// openFlags keep files out of the page cache, which would hold every copy.
-	openFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
+	// linger is how long bytes stay in the page cache, which would otherwise hold
+	// every copy. A node passes on what it has just written. If each such read had
+	// to wait for the volume, it would hold a thread, and a thousand nodes would
+	// take all that the machine allows.
+	linger = 30 * time.Second
 	// claimed is the free space that the volume reports. A node refuses a release
 	// that its disk has no room for, and cannot know that it will take none.
 	claimed = 1 << 50
@@ -83,11 +86,38 @@ func (n *inode) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, 
 	return fs.OK
 }
 
-func (*inode) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	return nil, openFlags, fs.OK
+func (*inode) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	h := handleFor(flags)
+	return h, uint32(h), fs.OK
 }
 
-func (n *inode) Read(_ context.Context, _ fs.FileHandle, p []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+// A handle is an open file, and says how the kernel is to treat it.
+type handle uint32
+
+const (
+	direct handle = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO
+	cached handle = fuse.FOPEN_NOFLUSH | fuse.FOPEN_KEEP_CACHE
+)
+
+// handleFor lets only writers use the page cache, so that whoever checks a file
+// reads what is really stored.
+func handleFor(openFlags uint32) handle {
+	if openFlags&syscall.O_ACCMODE == syscall.O_RDONLY {
+		return direct
+	}
+	return cached
+}
+
+// expire has the kernel drop a range from its cache after a while. That fails
+// only if the file or the volume has gone.
+func (n *inode) expire(offset int64, length int) {
+	time.AfterFunc(linger, func() { _ = n.NotifyContent(offset, int64(length)) })
+}
+
+func (n *inode) Read(_ context.Context, h fs.FileHandle, p []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	if h == cached {
+		n.expire(offset, len(p))
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return fuse.ReadResultData(p[:n.content.readAt(p, offset)]), fs.OK
@@ -100,6 +130,7 @@ func (n *inode) Write(_ context.Context, _ fs.FileHandle, p []byte, offset int64
 	if done == 0 {
 		return 0, syscall.ENOSPC
 	}
+	n.expire(offset, done)
 	n.changed = time.Now()
 	n.modified = n.changed
 	return uint32(done), fs.OK
