@@ -58,7 +58,8 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 	}
 	wait := ret.Problem.RetryAfter
 	if h.Failing() && !now.Before(h.until) {
-		h.backoff = min(max(2*h.backoff, 100*time.Millisecond), maxBackoff)
+		// It grows slowly, since the whole site sits out whatever of it outlasts the outage.
+		h.backoff = min(max(h.backoff*5/4, 100*time.Millisecond), maxBackoff)
 		wait = max(wait, h.backoff)
 	}
 	if until := now.Add(wait); until.After(h.until) {
