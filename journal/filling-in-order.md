@@ -24,14 +24,30 @@ busy shared machine:
 | Within the first two words | 1.044 | 1.079 | 1.146, 1.156, 1.166 |
 | One word, but half the time a piece that only this neighbour has, anywhere | 1.027 | 1.082 | 1.228 |
 | One word, but anywhere from a sealed neighbour | | | 1.247, 1.296 |
-| **Two words, once a piece has come without its state** | 1.046, 1.055 | | as before |
+| Two words, once a piece has come without its state (`cfc6f09`) | 1.046, 1.055 | | as before |
 
 Order costs variety, and a warm swarm lives on variety. But there every piece comes with its state, and order buys
-nothing. So the rule applies only to a file that holds a piece without one. Two words rather than one, because a crowd
-that joins a half-finished release is under the rule, and is much like a warm swarm.
+nothing. So the rule applies only to a file that holds a piece without one.
 
 The four nodes also took 1.02 to 1.07 times the file from the origin before, and 1.00 after. Probably a run of pieces
 now gets its second copy in turn, where before its last piece could wait long enough to look hoarded.
 
-What remains is the hash of up to 128 pieces at the end, 2 GiB at the largest piece length, for a machine whose own link
-is its floor. The variants were a few lines behind a switch, and were not committed.
+## Not wholly in order
+
+That version harmed a case that I had not run. Two nodes start, and 28 join when 60% is in. The newcomers get leases, but want
+only early pieces from each other, so the newest pieces stopped spreading and the first two waited for them. A second round,
+on a busier machine, varied how many requests may go anywhere:
+
+| Requests that may go anywhere | The first two nodes' waits, on a floor of 16 s | 4 slow nodes, over the floor |
+|---|---|---|
+| All, as at first | 17.2, 16.7 | 1.165, 1.181 |
+| None, two words | 18.4, 18.7 | 1.063, 1.071 |
+| Half; else two words | 17.3, 16.8 | 1.065, 1.115 |
+| Half; else one word | 16.8, 17.0 | 1.050, 1.063 |
+| **A third; else one word** | 17.1, 17.5 | 1.066, 1.077 |
+
+Runs this short cannot separate the last two; arithmetic does. If a share *r* roams, the unbroken prefix lacks (1 − *t*)^(1 − *r*)
+of the file when *t* of it is in, so it speeds up without limit at the end and the hash falls behind. With a hash five times as fast as
+the link, that tail is 1% of the download for a half, and about 0.1% for a third.
+
+Only the two versions that were on main were committed. The rest were a few lines behind a switch.

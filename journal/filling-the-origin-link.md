@@ -65,3 +65,5 @@ Tried and dropped, each a few lines behind a switch:
 - **Freeing a slot when its lease is expected to end,** to break up the convoys of the last row, where every lease is one piece.
   It made that row worse (1.211, 1.222), and one with 24 shards 60 ms away too (1.116, 1.133 against 1.048).
 - **Counting the latency twice.** No gain that the noise did not cover. The last row stays as it was.
+
+The same sweep had a hub outage of 2 s cost 3.5 s, because the pause between probes doubled. It now grows by a quarter.

@@ -10,10 +10,10 @@ import (
 // neighbours than this hold is in no danger.
 const rarities = 4
 
-// reach is how many words of 64 pieces an unchained file chooses among. The
-// whole-file hash trails by no more than that. With one word, neighbours are too
-// alike to keep each other's links full.
-const reach = 2
+// roaming is the share of an unchained file's requests that may go anywhere. They
+// spread the newest pieces, and keep neighbours different enough to trade. The
+// rest choose among the first 64 that are left, for the whole-file hash to follow.
+const roaming = 1.0 / 3
 
 // pick chooses the piece to ask a neighbour for, and says whether no other sound
 // neighbour has it. The choice depends on:
@@ -21,7 +21,7 @@ const reach = 2
 //   - what the neighbour has, less what is held or asked for already;
 //   - how many other sound neighbours have each piece: the rarest wins, and chance
 //     breaks ties, so that neighbours end up with different pieces to trade;
-//   - whether the file is unchained: then only the earliest pieces compete;
+//   - whether the file is unchained: then mostly the earliest pieces compete;
 //   - whether somebody waits to read the file's header: then the first piece wins;
 //   - whether the neighbour is sound: if not, it is asked only for what nobody else has;
 //   - whether the file is under repair: then only its guide will do, since
@@ -50,7 +50,8 @@ func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
 		best = 0
 	}
 	has, held, asked := v.has.Words(), f.held.Words(), f.asked.Words()
-	for i, end := 0, len(has); i < end; i++ {
+	inOrder := f.unchained && s.Rand.Float64() > roaming
+	for i := 0; i < len(has) && (!inOrder || ties == 0); i++ {
 		open := has[i] &^ held[i] &^ asked[i]
 		if open == 0 {
 			continue
@@ -58,9 +59,6 @@ func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
 		rarity, rarest := rarestIn(open, others, i)
 		if rarity > best {
 			continue
-		}
-		if f.unchained {
-			end = min(end, i+reach)
 		}
 		if rarity < best {
 			best, ties = rarity, 0

@@ -97,7 +97,7 @@ func TestAFileFillsInOrderUnlessItsPiecesAreChained(t *testing.T) {
 			}
 		}
 		prefix, _ := r.Held(r.key).NextClear(0)
-		if ordered := prefix >= pieces/2-64*reach; ordered != (start == digest.State{}) {
+		if ordered := prefix > pieces/4; ordered != (start == digest.State{}) {
 			t.Errorf("with states %x, the first of half the pieces to be missing is %d", start[:1], prefix)
 		}
 	}
