@@ -48,8 +48,13 @@ func (r *Roster) majority() bool { return r.carried(r.votes(), (*Member).Present
 // replaced for its silence, the rest must have stopped counting.
 func (r *Roster) majorityHeardLately(now time.Time) bool {
 	const margin = 100 * time.Millisecond // for the tick that notices a silence
-	since, votes := now.Add(r.interval()+margin-silence(r.interval())), 0
-	voted := func(m *Member) bool { return !m.guest && m.Present() && m.heard.After(since) }
+	since := now.Add(r.interval() + margin - silence(r.interval()))
+	return r.Carries(func(m *Member) bool { return m.heard.After(since) })
+}
+
+// Carries reports whether the present members that agree to something are a majority.
+func (r *Roster) Carries(agrees func(*Member) bool) bool {
+	voted, votes := func(m *Member) bool { return !m.guest && m.Present() && agrees(m) }, 0
 	for _, m := range r.members {
 		if voted(m) {
 			votes++

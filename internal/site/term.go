@@ -13,6 +13,9 @@ type terms struct{ latest, foreign uint64 }
 // own reports whether the latest term is this coordinator's.
 func (t terms) own() bool { return t.latest > t.foreign }
 
+// Term returns the latest term that this node has heard of.
+func (e *Election) Term() uint64 { return e.memory.term }
+
 // Terms returns the latest term, and the latest that another coordinator opened.
 func (r *Roster) Terms() (latest, foreign uint64) { return r.terms.latest, r.terms.foreign }
 
@@ -24,6 +27,16 @@ func (r *Roster) OpenTerm() {
 		r.terms.latest |= perOffice - 1
 	}
 	r.terms.latest++
+}
+
+// Announce tells every present member the latest term now, rather than in answer
+// to its next report.
+func (r *Roster) Announce() {
+	for m := range r.all {
+		if m.Present() {
+			r.sendBeat(m)
+		}
+	}
 }
 
 // HearTerm takes word of a term. If it is news, any member may have been fetching
