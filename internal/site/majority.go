@@ -1,6 +1,9 @@
 package site
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Only a majority uses the origin, and the roster grows only under one. Until there is
 // one, newcomers are guests: served like members, but neither counted nor passed on.
@@ -9,7 +12,7 @@ import "time"
 //
 // Even a majority may be a cut that nobody has noticed yet. So a newcomer is first a
 // novice, and until the rest must have heard of it, the coordinator needs a majority
-// both with the novices and without: the other side may have either roster.
+// both with it and without: the other side may have either roster.
 
 // mandate is the history of a coordinator's majority.
 type mandate struct {
@@ -63,27 +66,29 @@ func (r *Roster) Carries(agrees func(*Member) bool) bool {
 	return r.carried(votes, voted)
 }
 
-// carried reports whether some votes are enough, with the novices' and without.
+// carried reports whether some votes are enough in each roster that a member may have:
+// the present one, and the one before each novice.
 func (r *Roster) carried(votes int, voted func(*Member) bool) bool {
-	elders, novices := votes, 0
-	for _, m := range r.novices {
-		if voted(m) {
-			elders--
-		}
-		if !m.exited() {
-			novices++
-		}
-	}
-	return r.enough(votes, 0) && r.enough(elders, novices)
-}
-
-// enough reports whether some votes carry the electorate, less so many of it.
-func (r *Roster) enough(votes, less int) bool {
-	if 2*votes > r.line.size()-less { // This is the usual case, and needs no count.
+	if 2*(votes-len(r.novices)) > r.line.size()-len(r.novices) { // The usual case needs no count.
 		return true
 	}
-	n := r.electorate() - less
-	return n == 0 || 2*votes > n || (2*votes == n && r.winsTies())
+	electorate := r.electorate()
+	for _, m := range slices.Backward(r.novices) {
+		if !r.enough(votes, electorate) {
+			return false
+		}
+		if voted(m) {
+			votes--
+		}
+		if !m.exited() {
+			electorate--
+		}
+	}
+	return r.enough(votes, electorate)
+}
+
+func (r *Roster) enough(votes, electorate int) bool {
+	return electorate == 0 || 2*votes > electorate || (2*votes == electorate && r.winsTies())
 }
 
 // winsTies is true of one coordinator at most: that of the latest term, if it has kept

@@ -51,6 +51,14 @@ func TestNovicesDoNotMakeAMajority(t *testing.T) {
 	o.wantLeasing("once the rest have heard of them", true)
 }
 
+func TestTheOtherSideMayKnowSomeOfTheNovices(t *testing.T) {
+	o := running(t, 1)
+	o.join(0, 1, 2) // These two are then cut off, with a roster of three.
+	o.join(0, 3, 4)
+	o.pass(2*time.Second, 0, 3, 4)
+	o.wantLeasing("with three of five, and all of the first roster", false)
+}
+
 func TestWhoWinsATie(t *testing.T) {
 	for name, c := range map[string]struct {
 		before func(o *office)
