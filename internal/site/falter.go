@@ -36,11 +36,13 @@ func (r *Roster) falters(now time.Time) bool {
 	return now.Sub(before) < falterWindow
 }
 
-// standAside resigns, and keeps this node out of the line for a while.
+// standAside resigns, and keeps this node out of the line for a while. The successor may be waiting
+// for its report, and on such a link a handshake takes many seconds.
 func (e *Election) standAside(now time.Time) {
 	e.resign()
 	e.asideSince = now
 	e.seek(now)
+	e.search.redial = falterWindow
 }
 
 // stepBackIn returns the node to its place in line, once the time is up.

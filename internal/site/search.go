@@ -19,7 +19,8 @@ type search struct {
 	cfg      Config
 	dialer   wire.Dialer
 	began    time.Time
-	patience time.Duration
+	patience time.Duration // with an answer, before others are asked
+	redial   time.Duration // with a link, before it is dialled again
 
 	ahead []wire.Addr // those who would coordinate before this node
 	hints []wire.Addr // those who may know of a coordinator
@@ -54,7 +55,7 @@ func newSearch(now time.Time, cfg Config, dialer wire.Dialer, roster *line, elig
 	}
 	return &search{
 		cfg: cfg, dialer: dialer, began: now, patience: patience(roster.size()),
-		ahead: ahead, byAddr: map[wire.Addr]*probe{},
+		redial: 4 * patience(roster.size()), ahead: ahead, byAddr: map[wire.Addr]*probe{},
 	}
 }
 
@@ -141,7 +142,7 @@ func (s *search) maintain(now time.Time, p *probe) {
 	switch {
 	case !p.pending && waited > retryPause*time.Duration(1+len(s.probes)/16):
 		s.ask(now, p)
-	case p.pending && waited > 4*s.patience:
+	case p.pending && waited > s.redial:
 		// TCP backs off for longer than a healed network should have to wait.
 		p.link.Close()
 		s.closed(now, p.link, wire.Broken)
