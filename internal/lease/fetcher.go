@@ -93,7 +93,7 @@ func (p *plan) choose(n *need, candidates []*census.Holding, eligible func(*cens
 		}
 		m, untried := h.Member, p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			handicap*unfit(m) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			unfit(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(untried),
@@ -123,6 +123,13 @@ func (p *plan) loads(n *need) map[*census.Member]int {
 		}
 	}
 	return load
+}
+
+// spares reports whether a member is the coordinator, and others can do its fetching.
+// Should its link slow down, responses would bury its beats, and the site would have to
+// wait for the one node that has both the latest accounts and pieces that nobody else has.
+func (p *plan) spares(m *census.Member, candidates int) bool {
+	return candidates > 2 && len(p.Officers) > 0 && m.Addr == p.Officers[0]
 }
 
 func flag(b bool) int {

@@ -20,7 +20,7 @@ type Situation struct {
 	Blind bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
-	// Officers are the coordinator and its successors.
+	// Officers are the coordinator, and then its successors.
 	Officers []wire.Addr
 }
 
