@@ -20,8 +20,6 @@ type Election struct {
 	search *search // while the node has no coordinator that it trusts
 	roster *Roster // while the node coordinates
 
-	asideSince time.Time // while it leaves the office to others; see falter.go
-
 	askers []wire.Link // those who want to hear of a new standing
 	visits visits      // to missing seeds
 	relays relays
@@ -124,12 +122,9 @@ func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 
 // Tick lets time pass.
 func (e *Election) Tick(now time.Time) {
-	e.stepBackIn(now)
 	switch {
 	case e.roster != nil:
-		if e.roster.tick(now); e.roster.falters(now) {
-			e.standAside(now)
-		}
+		e.roster.tick(now)
 	case e.search != nil || e.session.silent(now):
 		e.seek(now)
 	}

@@ -49,8 +49,8 @@ func (e *Election) latestLine() *line {
 }
 
 // eligible keeps a node that no roster has ever listed from founding a site, unless
-// it is one of its own seeds. Nor does one lead while it stands aside.
+// it is one of its own seeds.
 func (e *Election) eligible() bool {
 	_, listed := e.memory.line.place(e.cfg.Self)
-	return e.asideSince.IsZero() && (listed || len(e.cfg.Seeds) == 0 || e.cfg.isSeed(e.cfg.Self))
+	return listed || len(e.cfg.Seeds) == 0 || e.cfg.isSeed(e.cfg.Self)
 }

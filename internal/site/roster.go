@@ -21,7 +21,6 @@ type Roster struct {
 
 	start   start
 	mandate mandate
-	lapses  lapses
 	terms   terms
 	gap     *gap      // nil while no term can have been missed
 	thawed  time.Time // until when, after a freeze, what it reads may be from before

@@ -19,8 +19,7 @@ type search struct {
 	cfg      Config
 	dialer   wire.Dialer
 	began    time.Time
-	patience time.Duration // with an answer, before others are asked
-	redial   time.Duration // with a link, before it is dialled again
+	patience time.Duration
 
 	ahead []wire.Addr // those who would coordinate before this node
 	hints []wire.Addr // those who may know of a coordinator
@@ -55,7 +54,7 @@ func newSearch(now time.Time, cfg Config, dialer wire.Dialer, roster *line, elig
 	}
 	return &search{
 		cfg: cfg, dialer: dialer, began: now, patience: patience(roster.size()),
-		redial: 4 * patience(roster.size()), ahead: ahead, byAddr: map[wire.Addr]*probe{},
+		ahead: ahead, byAddr: map[wire.Addr]*probe{},
 	}
 }
 
@@ -142,7 +141,7 @@ func (s *search) maintain(now time.Time, p *probe) {
 	switch {
 	case !p.pending && waited > retryPause*time.Duration(1+len(s.probes)/16):
 		s.ask(now, p)
-	case p.pending && waited > s.redial:
+	case p.pending && waited > 4*s.patience:
 		// TCP backs off for longer than a healed network should have to wait.
 		p.link.Close()
 		s.closed(now, p.link, wire.Broken)

@@ -15,7 +15,6 @@
 //	remind.go     the site finds a seed that has forgotten it
 //	death.go      when a member is given up
 //	rival.go      which of two coordinators yields
-//	falter.go     a coordinator on a choked link stands aside
 //
 // The package does no I/O and reads no clock.
 package site
