@@ -50,4 +50,8 @@ Runs this short cannot separate the last two; arithmetic does. If a share *r* ro
 of the file when *t* of it is in, so it speeds up without limit at the end and the hash falls behind. With a hash five times as fast as
 the link, that tail is 1% of the download for a half, and about 0.1% for a third.
 
+Order had one more cost. In a site of two, the first node's new runs got no second copy while the other caught up, so it was
+benched for hoarding them, and the site fetched them again: 1.18 to 1.21 times the floor in three runs of five, against 1.05 to 1.08
+without order. A run now counts as hoarded only once another member has got near it. Ten runs then gave 1.02 to 1.03.
+
 Only the two versions that were on main were committed. The rest were a few lines behind a switch.

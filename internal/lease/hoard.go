@@ -24,6 +24,17 @@ type loneRun struct {
 	since        time.Time
 }
 
+// awaited reports whether any other member has got as far as the run. Members fill
+// a file mostly in order, so a run that all are far from is not held back by its fetcher.
+func (r loneRun) awaited(f *census.File) bool {
+	const near = 64 // pieces
+	earlier := f.Run(0, r.first)
+	earlier.InPlaceIntersection(f.Tally().Once)
+	return slices.ContainsFunc(f.Tally().Wanters, func(h *census.Holding) bool {
+		return h.Member != r.by && earlier.DifferenceCardinality(h.Held()) < near
+	})
+}
+
 // follow starts to watch the run of a lease that has just ended.
 func (h *hoard) follow(now time.Time, l *lease) {
 	h.lone = append(h.lone, loneRun{first: l.First, count: l.Count, by: l.to, since: now})
@@ -46,6 +57,9 @@ func (h *hoard) review(now time.Time, f *census.File, fs *fetchers) *bitset.BitS
 			return true
 		}
 		if age > patience && r.by.Present() {
+			if !r.awaited(f) {
+				return true
+			}
 			fs.of(r.by).bench(now)
 			hoarded.InPlaceUnion(lone)
 		}
