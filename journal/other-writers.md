@@ -27,5 +27,10 @@ Where the kernel grants no inotify instance, the file is hashed again. The first
 change time instead, to spare that pass, and I thought the case remote. Within half an hour the new test failed on a machine
 where a thousand daemons had taken all the instances. A limit that has run out may cost time, but not the answer.
 
+An independent check then wrote into parts at full speed. Opening and closing, keeping open and mapping were all caught, 96 times
+of 96. But `truncate(2)` takes a name and no descriptor, and 8 of 16 tries had a file delivered with a hole in it. Now a wrong size after
+any of the node's writes counts as meddling, and so does a hole at the seal. What is left needs aim to the microsecond: cutting less than
+a block and growing it back within one of the node's writes, or hiding a write there and closing the file between the seal's two questions.
+
 A wrong turn: making `Verify` evict the cache first, so that it reads the medium. If it was the cached copy that had
 gone bad, the eviction heals it, the disk looks innocent, and the site goes off to repair a claim that was right.

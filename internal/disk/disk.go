@@ -73,7 +73,8 @@ type File interface {
 	// shows in Info.Modified however coarse the filesystem's clock is.
 	Freeze() error
 	// Settle gives up the right to write, and reports whether it is certain that
-	// nobody else has had the file open for writing since it was opened with Guard.
+	// nobody else has had the file open for writing since it was opened with Guard,
+	// and that every part of it has been written.
 	// Unlike a timestamp, that covers a write in the midst of our own. It must not
 	// overlap other calls.
 	Settle() (undisturbed bool)

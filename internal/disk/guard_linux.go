@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"strconv"
 	"sync"
@@ -73,6 +74,7 @@ func (s *sentry) drain() {
 
 // Settle asks the sentry about writers that have left, and finds those that
 // remain by trying for a read lease, which the kernel refuses while there are any.
+// A truncation by name is neither, but leaves a hole where the file grew back.
 func (f osFile) Settle() (undisturbed bool) {
 	reader, err := os.Open(procPath(f.File))
 	intruded := f.intruded == nil || f.intruded()
@@ -85,7 +87,13 @@ func (f osFile) Settle() (undisturbed bool) {
 	}
 	_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
-	return !intruded && !errors.Is(err, unix.EAGAIN)
+	return !intruded && !errors.Is(err, unix.EAGAIN) && !f.holed()
+}
+
+func (f osFile) holed() bool {
+	end, errEnd := f.Seek(0, io.SeekEnd)
+	hole, err := f.Seek(0, unix.SEEK_HOLE)
+	return errEnd != nil || (end > 0 && (err != nil || hole < end))
 }
 
 // procPath leads to an open file's very inode, whatever has become of its name.

@@ -39,7 +39,7 @@ func (f *File) relink() error {
 		return nil
 	}
 	l := linker{state: start}
-	err := streamPiece(f.ctx, &l, f, f.layout, piece)
+	err := streamPiece(f.ctx, &l, regrown{f}, f.layout, piece)
 
 	f.writing.Lock()
 	defer f.writing.Unlock()
@@ -56,6 +56,19 @@ func (f *File) relink() error {
 	_ = f.ledger.putClaim(piece, claim) // the Start only speeds up the next Open
 	f.hold(piece, proof{claim, l.end(f.layout, piece)})
 	return nil
+}
+
+// regrown reads a file that was cut short as it will be once it has grown back.
+// The seal finds the loss, and only the pieces concerned are dropped.
+type regrown struct{ *File }
+
+func (r regrown) ReadAt(p []byte, off int64) (int, error) {
+	n, err := r.File.ReadAt(p, off)
+	if errors.Is(err, ErrChanged) {
+		clear(p[n:])
+		return len(p), nil
+	}
+	return n, err
 }
 
 // keepDurable syncs the file while it has unsynced pieces, until it is closed.

@@ -134,7 +134,7 @@ func (f *File) setRecord(r Record) {
 func (f *File) Path() string { return f.store.path(f.key, sealedSuffix) }
 
 // ReadAt implements io.ReaderAt. It fails with ErrMissing unless every byte
-// asked for is in a held piece.
+// asked for is in a held piece, and with ErrChanged if the data was cut short.
 func (f *File) ReadAt(p []byte, off int64) (int, error) {
 	if off >= f.layout.Size {
 		return 0, io.EOF
@@ -149,6 +149,8 @@ func (f *File) ReadAt(p []byte, off int64) (int, error) {
 	switch {
 	case errors.Is(err, fs.ErrClosed):
 		return n, ErrClosed
+	case n < len(want) && errors.Is(err, io.EOF):
+		return n, ErrChanged
 	case n < len(want):
 		return n, disk.Problem(err)
 	case n < len(p):

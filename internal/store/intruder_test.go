@@ -2,7 +2,10 @@ package store
 
 import (
 	"errors"
+	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,5 +106,48 @@ func TestAFileThatStaysOpenIsNotTrustedForEver(t *testing.T) {
 		time.Sleep(proofLife)
 		_, err := f.Seal(t.Context())
 		wantError(t, err, ErrChanged)
+	})
+}
+
+func TestATruncationInsideOurOwnWriteIsNeverSealed(t *testing.T) {
+	sample := newSample(fourPieces)
+	// The write of the last piece hides the truncation by restoring the size.
+	for _, order := range [][]int{{0, 1, 2, 3}, {0, 2, 1, 3}, {3, 0, 1, 2}} {
+		for struck := 1; struck < len(order); struck++ {
+			fs := &ambushed{before: func(string, string) {}}
+			f := openFile(t, openStore(t, fs, t.TempDir()), sample.key)
+			var once sync.Once
+			var armed atomic.Bool
+			fs.before = func(verb, name string) {
+				if verb == "WriteAt" && armed.Load() {
+					once.Do(func() { check(t, os.Truncate(name, 100)) })
+				}
+			}
+			for i, piece := range order {
+				armed.Store(i >= struck)
+				check(t, put(f, piece, &sample.claims[piece], sample.piece(piece)))
+			}
+			if _, err := f.Seal(t.Context()); !errors.Is(err, ErrChanged) {
+				t.Errorf("in order %v, struck at piece %d: sealing gave %v", order, order[struck], err)
+			}
+		}
+	}
+}
+
+func TestATruncationAheadOfTheHashCostsOnlyItsPieces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sample, store := newSample(fourPieces), openStore(t, disk.OS{}, t.TempDir())
+		f := openFile(t, store, sample.key)
+		sample.write(t, f, 3, 2, 1)
+		check(t, os.Truncate(store.path(sample.key, partSuffix), sample.layout.Offset(2)+100))
+		sample.write(t, f, 0)
+		synctest.Wait()
+		_, err := f.Seal(t.Context())
+		wantError(t, err, ErrChanged)
+		if ok, err := f.Verify(t.Context()); ok || err != nil {
+			t.Fatalf("good is %v (%v)", ok, err)
+		}
+		sample.expect(t, f, 0, 1)
+		sample.finish(t, f)
 	})
 }

@@ -62,7 +62,8 @@ func (w *Writer) put(chunk []byte) error {
 	}
 	_, err := f.data.WriteAt(chunk, f.layout.Offset(w.piece)+w.written)
 	if info, err := f.data.Stat(); err == nil {
-		f.written = info.Touched
+		// Truncating takes no descriptor, so the guard would not tell of it.
+		f.written, f.meddled = info.Touched, f.meddled || info.Size != f.layout.Size
 	}
 	return disk.Problem(err)
 }
