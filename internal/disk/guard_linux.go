@@ -91,6 +91,12 @@ func (f osFile) Settle() (undisturbed bool) {
 }
 
 func (f osFile) holed() bool {
+	// On tmpfs a seek visits every page, and the count of blocks is exact.
+	var fs unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
+		info, err := f.Stat()
+		return err != nil || info.Allocated < info.Size
+	}
 	end, errEnd := f.Seek(0, io.SeekEnd)
 	hole, err := f.Seek(0, unix.SEEK_HOLE)
 	return errEnd != nil || (end > 0 && (err != nil || hole < end))
