@@ -56,3 +56,23 @@ over. Four runs then gave 1.06 to 1.08.
 
 My first rule for "behind" also fitted everyone who waited on one slow fetcher, which kept that fetcher in work. The
 simulation's cost test caught it. It now takes three suppliers to be behind.
+
+## A link far thinner than the rest
+
+An independent check had 3 of 40 nodes on 640 KiB/s, beside 12 MiB/s. They took in 1.3 to 1.4 times what they needed, and waited that
+much over their floors. Sixteen senders into so thin a link lose packets, TCP leaves one link after another silent for over a second,
+and each silence looked like a failed neighbour: 155 pieces of 240 were asked for twice.
+
+| Slow nodes' wait over floor | |
+|---|---|
+| As it was | 1.15 to 1.46 |
+| Never asking twice | 1.12 to 1.81 |
+| Asking for only a second's worth at once | 1.38 to 1.64 |
+| Both | 1.01 to 1.07 |
+| **Both, once stuck links have been seen to start again** | 1.01 to 1.04 |
+
+My first two cures each limited the asking twice, and did nothing. Neither half works alone, which is also why capping senders failed above.
+
+The hard part is knowing when. A failed neighbour does not start again, so two links that do are the sign. But in a swarm of 100 on equal,
+full links it is the senders that lose packets, and the rule took that from 1.2 times the floor to 1.8 and 1.9. So it holds only while most
+neighbours have sealed the file. That swarm then gave 1.19 to 1.24, against 1.17 to 1.23 without the rule.

@@ -20,7 +20,7 @@ func (s *Swarm) hedge(n *neighbour) {
 			usual = 0
 		}
 		late := s.pace > 0 && s.now.Sub(r.sent) > max(minOverdue, lateFactor*usual)
-		if !r.overdue && (s.stuck(n) || (late && !n.foreign)) && s.idleHolder(r) {
+		if !r.overdue && (s.stuck(n) || (late && !n.foreign)) && s.idleHolder(r) && !s.patient(n) {
 			r.overdue = true
 			r.file.asked.Clear(uint(r.piece))
 			s.bench(n)

@@ -169,6 +169,9 @@ func (s *Swarm) drop(n *neighbour) {
 // watch holds a neighbour to its deadlines.
 func (s *Swarm) watch(n *neighbour) {
 	if progress := n.link.Progress(); progress != n.progress || len(n.requests) == 0 {
+		if n.heard && !n.foreign && s.stuck(n) && s.straggling() {
+			s.choke.resume(s.now)
+		}
 		s.intake.bytes += progress - n.progress
 		n.progress, n.moved = progress, s.now
 	}

@@ -54,7 +54,7 @@ func (s *Swarm) askOne(n *neighbour) bool {
 	if owed > 0 && (n.pace == 0 || float64(owed)*n.pace > horizon.Seconds()) {
 		return false
 	}
-	for v := n.nextView(); v != nil; v = n.nextView() {
+	for v := n.nextView(); v != nil && !s.sated(); v = n.nextView() {
 		piece, sole, ok := s.pick(v)
 		if !ok {
 			v.dry = true
