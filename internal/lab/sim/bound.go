@@ -175,8 +175,10 @@ type life struct {
 	// heard is when it last ran, unpaused and with no cut; ran is when it last had a process.
 	heard, ran time.Duration
 	revived    time.Duration // when it last came back from the dead
-	exited     bool          // its last process ended on a running machine
-	dead       bool
+	// died is when its pieces were last written off; lasted is when its last process ended.
+	died, lasted time.Duration
+	exited       bool // its last process ended on a running machine
+	dead         bool
 }
 
 // reviewLives declares dead those who have been silent for long enough.
@@ -192,8 +194,13 @@ func (w *world) reviewLives(s *place) {
 			}
 			l.heard, l.dead = w.now, false
 		}
-		if !l.dead && (w.now-l.heard > w.DeadAfter-silenceMargin || w.now-l.ran > w.RestartGrace-restartMargin) {
+		if !l.dead && w.overdue(l.heard, l.ran) {
 			m.die()
+		}
+		if p != nil {
+			l.lasted = w.now
+		} else if l.dead && l.died < l.lasted && w.overdue(l.lasted, l.ran) {
+			m.dieAgain()
 		}
 	}
 	// Short cuts that overlap add up to a long one only if somebody is behind them throughout.
@@ -206,8 +213,29 @@ func (w *world) reviewLives(s *place) {
 	}
 }
 
+// overdue reports whether a machine has been silent, or refused connections, for long enough to be dead.
+func (w *world) overdue(heard, ran time.Duration) bool {
+	return w.now-heard > w.DeadAfter-silenceMargin || w.now-ran > w.RestartGrace-restartMargin
+}
+
+// dieAgain writes off what a machine took while it counted as dead behind a cut,
+// once it is dead to its own side too. A piece that any process still has is not lost.
+func (m *machine) dieAgain() {
+	for _, f := range m.disk.files {
+		gone := bitset.New(f.held.Len())
+		for piece := range f.held.EachSet() {
+			gone.SetTo(piece, f.contents[piece].written > m.life.died && !slices.ContainsFunc(m.site.machines, func(other *machine) bool {
+				own := other.disk.file(f.key)
+				return other.process != nil && own != nil && own.held.Test(piece)
+			}))
+		}
+		m.site.lose(f.key, gone)
+	}
+	m.life.died = m.world.now
+}
+
 func (m *machine) die() {
-	m.life.dead = true
+	m.life.dead, m.life.died = true, m.world.now
 	for _, f := range m.disk.files {
 		m.site.lose(f.key, f.held)
 	}

@@ -72,6 +72,12 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 	}
 }
 
+// Two machines that count as dead behind a cut fetch half a file, and are killed. Their side must fetch it again.
+func TestPiecesThatDieBehindACutAreLost(t *testing.T) {
+	const seed = 2025522
+	check(t, seed, sim.Run(sim.Draw(seed), nil))
+}
+
 // In each of these, a seed once founded a second site. Random ones of the kind are not tried
 // here, since a few are beyond any design; see docs/simulation.md.
 func TestSeedsThatReturnToATroubledSite(t *testing.T) {
