@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 )
+
+const strickenSize = 96 * mib
 
 // An intrusion spoils the start of a file that is arriving, once. What it leaves
 // open stays so until the pull has ended.
@@ -37,7 +40,10 @@ var intrusions = map[string]intrusion{
 		}
 		return nil, err
 	},
-	// This one never opens the file. The node's later writes make it long again.
+	// These never open the file.
+	"regrows": func(_ *site, path string) (*os.File, error) {
+		return nil, errors.Join(os.Truncate(path, 1000), os.Truncate(path, strickenSize))
+	},
 	"truncates": func(_ *site, path string) (*os.File, error) { return nil, os.Truncate(path, 1000) },
 }
 
@@ -52,11 +58,12 @@ func scribble(path string) (*os.File, error) {
 // At full speed a node is nearly always in a write of its own, which hides a stranger's change time.
 func TestAStrangerWritesIntoADownload(t *testing.T) {
 	t.Parallel()
-	const size, rounds = 96 * mib, 8
+	const size, rounds = strickenSize, 8
 	files := newRelease(rand.New(rand.NewPCG(*seed, 0)), map[string]int{"big.bin": size})
 	for how, intrude := range intrusions {
 		for _, from := range []string{"origin", "peer"} {
 			t.Run(how+"-"+from, func(t *testing.T) {
+				t.Parallel()
 				s := plan(t, "main", map[string]int{"origin": 1, "peer": 2}[from], files)
 				s.rate, s.env = 1<<40, []string{"GOMAXPROCS=8"}
 				s.boot()
