@@ -81,7 +81,9 @@ func TestAStrangerWritesIntoADownload(t *testing.T) {
 					s.succeed(pulls)
 					victim.wipe()
 					s.must(os.RemoveAll(pulls[0].dir))
-					s.boot()
+					victim.boot()
+					s.await("it is back", func() bool { return victim.status().Members == len(s.nodes) })
+					time.Sleep(time.Second)
 				}
 				if struck == 0 {
 					t.Error("every download was over before it could be struck")
