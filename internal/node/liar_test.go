@@ -3,6 +3,7 @@ package node_test
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -178,17 +179,16 @@ func TestWrongListingsForAnIdentifier(t *testing.T) {
 	other := source.Entry{Path: "x", Key: source.Key{Kind: source.SHA256, Digest: manifest.Hash{1}, Size: 1}, Root: manifest.Hash{2}}
 	git := other
 	git.Key.Kind = source.GitBlob
-	lies := make(chan *source.Listing, 1)
+	var told atomic.Pointer[source.Listing]
 	s.rogue().enrol(&wire.Report{}, func(c conn, m wire.Message) {
 		if recall, ok := m.(*wire.Recall); ok {
-			lie := <-lies
-			lies <- lie
+			lie := told.Load()
 			// Speaking first and often must not drown the others out.
 			c.send(slices.Repeat([]wire.Message{&wire.Memory{Question: recall.Question, Listing: lie}}, 8)...)
 		}
 	})
 	for i, lie := range []*source.Listing{nil, {}, {Files: []source.Entry{other}}, {Files: []source.Entry{git}}} {
-		lies <- lie
+		told.Store(lie)
 		for range 3 {
 			s.nodes[0].pull(release.String(), 2)
 			s.nodes[0].pull(truth.ids[weights.Path].String(), 1)
@@ -199,7 +199,6 @@ func TestWrongListingsForAnIdentifier(t *testing.T) {
 				t.Errorf("with the lie %+v, an unknown identifier gave %v", lie, err)
 			}
 		}
-		<-lies
 	}
 }
 
