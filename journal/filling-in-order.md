@@ -54,4 +54,7 @@ Order had one more cost. In a site of two, the first node's new runs got no seco
 benched for hoarding them, and the site fetched them again: 1.18 to 1.21 times the floor in three runs of five, against 1.05 to 1.08
 without order. A run now counts as hoarded only once another member has got near it. Ten runs then gave 1.02 to 1.03.
 
+With 140 GB the row then ended 1.3 s after the hub's last byte. With node links below the origin's, the tail was 9.5 s of 773, ten times
+my estimate. In a site of two, half of each node's pieces come from the origin, far ahead, and the lab's volume reads back slowly.
+
 Only the two versions that were on main were committed. The rest were a few lines behind a switch.
