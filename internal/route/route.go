@@ -168,13 +168,14 @@ func (r *Route) epochLength() int {
 
 func (r *Route) endEpoch(now time.Time) {
 	total := float64(r.slots) * float64(r.epoch.bytes) / max(r.epoch.elapsed, time.Millisecond).Seconds()
-	step, margin := r.slots/2, 0
+	step, margin, gain := r.slots/2, 0, 1.15
 	if r.opening() {
 		// The margin covers a gain too small to measure. It is given once, or it would add up.
-		step, margin = r.slots, r.before.slots/4
+		// A doubling must gain much: on a slow link, crowding alone makes leases look faster.
+		step, margin, gain = r.slots, r.before.slots/4, 1.5
 	}
 	switch {
-	case r.before.slots != 0 && total < 1.15*r.before.total:
+	case r.before.slots != 0 && total < gain*r.before.total:
 		r.resize(min(r.before.slots+margin, MaxSlots))
 		r.before, r.restUntil = trial{}, now.Add(trialRest)
 	case now.After(r.restUntil) && r.slots < MaxSlots:
