@@ -67,3 +67,10 @@ Tried and dropped, each a few lines behind a switch:
 - **Counting the latency twice.** No gain that the noise did not cover. The last row stays as it was.
 
 The same sweep had a hub outage of 2 s cost 3.5 s, because the pause between probes doubled. It now grows by a quarter.
+
+## A doubling that gained nothing
+
+At 1.5 MiB/s the bolder search went to 32 leases, in six small runs of six. I saw that, found the waits unharmed, and left it. That was
+wrong: `site-1000` then took 1.15 and 1.17 times the floor in two runs of five, with a tenth of the file fetched twice. My reading is that on a
+crowded link a lease queues for its first byte, which counts as latency, so the rest looks faster than it is. A doubling must now gain half,
+not 15%. Five small runs then stayed at 10 leases, and six of `site-1000` gave 1.017 to 1.029. The narrow hubs above gave 1.057 and 1.258.
