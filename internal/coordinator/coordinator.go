@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/lookup"
 	"github.com/kettle-swarm/kettle/internal/muster"
 	"github.com/kettle-swarm/kettle/internal/remote"
+	"github.com/kettle-swarm/kettle/internal/route"
 	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -43,6 +44,8 @@ type Coordinator struct {
 	roster *site.Roster
 	census *census.Census
 	sites  remote.Sites
+	hub    route.Contact
+	probes int // sent so far
 
 	table   *lease.Table
 	sight   sight
@@ -66,13 +69,13 @@ func New(now time.Time, cfg Config, roster *site.Roster, inherited account.Copy)
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
-		Rand: cfg.Rand, Send: c.send,
+		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
 	})
 	c.sight = sight{roster: roster, book: c.table.Book()}
 	c.sight.inherit(now, inherited.Handover())
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proof]time.Time{}}
-	c.desk, c.board = lookup.New(canvassed{c}), newBoard(c)
+	c.desk, c.board = lookup.New(canvassed{c}, &c.hub), newBoard(c)
 	return c
 }
 
@@ -119,6 +122,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.desk.Answered(now, from.Addr, m)
 	case *wire.Memory:
 		c.desk.Remembered(now, from.Addr, m)
+	case *wire.Probe:
+		c.hub.Heard()
 	case *wire.Card:
 		c.board.Card(from.Addr, m)
 	case *wire.Order, *wire.Survey:
@@ -129,6 +134,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 // Tick lets time pass.
 func (c *Coordinator) Tick(now time.Time) {
 	c.now, c.urgent = now, true
+	c.probe(now)
 	c.desk.Tick(now)
 	c.board.Tick(now)
 	if c.mesh.ripen(now, c.census.Wanted()) {
@@ -142,9 +148,23 @@ func (c *Coordinator) Tick(now time.Time) {
 	}
 }
 
+// probe has the members take turns to try a hub that owes an answer, so that one
+// machine's bad route is not taken for the site's.
+func (c *Coordinator) probe(now time.Time) {
+	if !c.hub.Probe(now) {
+		return
+	}
+	present, _ := c.roster.Size()
+	if members := c.roster.Present(present); len(members) > 0 {
+		members[c.probes%len(members)].Link.Send(&wire.Probe{})
+		c.probes++
+	}
+}
+
 // Stalled says that this node itself did not run for a while.
 func (c *Coordinator) Stalled(d time.Duration) {
 	c.sites.Stalled(d)
+	c.hub.Stalled(d)
 	c.table.Stalled(d)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/census"
 	"github.com/kettle-swarm/kettle/internal/lease"
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/route"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -53,6 +54,7 @@ func newSite(members int) *site { return configure(lease.Config{Site: "a"}, memb
 func configure(cfg lease.Config, members int) *site {
 	s := &site{now: time.Unix(1e9, 0), sent: map[source.Key]int{}}
 	cfg.Census, cfg.Rand, cfg.Send = census.New(), rand.New(rand.NewPCG(1, 2)), s.deliver
+	cfg.Hub = new(route.Contact)
 	s.Table, s.Config = lease.New(cfg), cfg
 	for n := range members {
 		m := &member{Member: s.Census.Member(wiretest.Addr(n)), held: map[source.Key]*bitset.BitSet{}, wants: map[source.Key]wire.Want{}}

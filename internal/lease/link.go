@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/census"
 	"github.com/kettle-swarm/kettle/internal/route"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -34,6 +35,9 @@ func (o *originLink) health(release uint64) *route.Health {
 	}
 	return o.releases[release]
 }
+
+// fromHub reports whether a file's origin, if it has one, is the hub and not a bare server.
+func fromHub(key source.Key) bool { return key.Kind != source.URL }
 
 // importLink is the link from another site.
 type importLink struct {

@@ -42,6 +42,9 @@ func (p *plan) assess(f *census.File) *need {
 	want := p.backlog.sponsor(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {
 		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
+		if fromHub(f.Key) && p.cfg.Hub.Lost(p.now) {
+			n.origin.Silence()
+		}
 	}
 	// While the origin is down, the one lease that tests it holds nothing back.
 	down := n.origin != nil && n.origin.Down(p.now)

@@ -1,12 +1,14 @@
 package lease_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/lease"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/remote"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -29,9 +31,10 @@ func (p pair) pass(d time.Duration) {
 			other := p[1-i]
 			s.Sites.Poll(s.now, s.Census.Keys())
 			bulletin := &wire.Bulletin{Rate: other.Throughput()}
-			if f := other.Census.File(key); f != nil {
+			for _, key := range other.Census.Keys() {
+				f := other.Census.File(key)
 				fetching, pooling := other.Fetching(f), other.Pooling(other.now, f)
-				bulletin.Files = []wire.Stock{{Key: key, Suppliers: remote.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling}}
+				bulletin.Files = append(bulletin.Files, wire.Stock{Key: key, Suppliers: remote.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling})
 			}
 			s.Sites[0].Read(bulletin)
 			s.pass(tick)
@@ -50,6 +53,49 @@ func TestEachSiteFetchesForItselfWhileItsOriginWorks(t *testing.T) {
 		if p[0].sent[key]+p[0].imported != pieces || (p[0].imported > 0) != (failure != nil) {
 			t.Errorf("with the origin's failure %v, %d pieces came from it and %d from the other site", failure, p[0].sent[key], p[0].imported)
 		}
+	}
+}
+
+func TestANewReleaseDoesNotWaitForAHubThatIsOutOfReach(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind          source.Kind
+		back, crosses bool
+	}{
+		"a file of the hub":     {kind: source.SHA256, crosses: true},
+		"once the hub is back":  {kind: source.SHA256, back: true},
+		"a file of another URL": {kind: source.URL},
+	} {
+		p, key := newPair(0), key
+		key.Kind = c.kind
+		p[1].hold(p[1].members[0], key, 0, pieces)
+		p[0].Hub.Expect(p[0].now)
+		if p.pass(time.Minute); c.back {
+			p[0].Hub.Heard()
+		}
+		for _, m := range p[0].members {
+			m.hung = true // so that no lease tells the table anything
+		}
+		p[0].want(key, p[0].members...)
+		p.pass(time.Second)
+		crosses := slices.ContainsFunc(p[0].members, func(m *member) bool {
+			return slices.ContainsFunc(m.leases, func(l *wire.Lease) bool { return l.Site != "" })
+		})
+		if crosses != c.crosses {
+			t.Errorf("%s: asked of the other site: %v", name, crosses)
+		}
+	}
+}
+
+func TestLeasesTellWhetherTheHubIsInReach(t *testing.T) {
+	s := newSite(4)
+	s.failure = problem.New(problem.Unavailable, "no answer")
+	s.want(key, s.members...)
+	if s.pass(10 * time.Second); !s.Hub.Lost(s.now) {
+		t.Error("failed leases left no doubt about the hub")
+	}
+	s.failure = nil
+	if s.pass(3 * time.Second); s.Hub.Lost(s.now) {
+		t.Error("a delivery did not end the doubt")
 	}
 }
 

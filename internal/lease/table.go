@@ -30,6 +30,8 @@ type Config struct {
 	Site   string
 	Census *census.Census
 	Sites  remote.Sites
+	// Hub is shared with whatever else hears from the hub.
+	Hub *route.Contact
 	// OriginRate, if set, caps what the site takes from the origin, in bytes a second.
 	OriginRate int64
 	// WANRate, if set, does the same for each other site, and has the sites pool
@@ -213,6 +215,13 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	if ret.Problem != nil {
 		kind = ret.Problem.Kind
 		t.fetchers.of(l.to).rest(now)
+	}
+	switch {
+	case !fromHub(l.Key):
+	case ret.Bytes > 0:
+		t.cfg.Hub.Heard()
+	case kind == problem.Unavailable:
+		t.cfg.Hub.Expect(now)
 	}
 	switch kind {
 	case problem.Denied: // Others may have better tokens, so only this member's pull can end.

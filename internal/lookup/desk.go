@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/route"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -27,7 +28,9 @@ const (
 	hedgeAfter = 2 * time.Second
 	// recallAfter is how long the origin may fail before memory stands in.
 	recallAfter = 3 * time.Second
-	maxBackoff  = 2 * time.Second
+	// lastChance is how long a hub that is out of reach has, in case it has just come back.
+	lastChance = 250 * time.Millisecond
+	maxBackoff = 2 * time.Second
 	// These bound what members can make the coordinator remember: questions in
 	// all, those that one member waits on, and the memory of the answers kept.
 	maxQuestions = 1 << 12
@@ -46,6 +49,7 @@ type Site interface {
 // Desk is the coordinator's open questions.
 type Desk struct {
 	site      Site
+	hub       *route.Contact
 	inquiries []*inquiry
 	recalls   []*recall
 }
@@ -73,8 +77,8 @@ type inquiry struct {
 	told     map[wire.Addr]bool
 }
 
-// New returns an empty desk.
-func New(site Site) *Desk { return &Desk{site: site} }
+// New returns an empty desk, which shares what it learns of the hub.
+func New(site Site, hub *route.Contact) *Desk { return &Desk{site: site, hub: hub} }
 
 func (d *Desk) find(q wire.Question) *inquiry {
 	for _, in := range d.inquiries {
@@ -180,7 +184,7 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 	}
 	byID := !in.Target.ID.IsZero()
 	// A URL's lookup may be its whole download, so it is neither hedged nor timed.
-	slow := in.Target.Repo != "" && now.Sub(in.began) > 2*recallAfter
+	slow := in.ofHub() && now.Sub(in.began) > d.patience(now)
 	failed := in.problem != nil && (now.Sub(in.began) > recallAfter || in.wasRemembered())
 	if (byID || slow || failed) && !in.recalling && !now.Before(in.nextRecall) && !in.throttledBriefly(now) {
 		d.recallFor(now, in, nil)
@@ -200,7 +204,20 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 		request.Known = in.answer.Listing
 	}
 	d.site.Send(agent, request)
+	if in.ofHub() {
+		d.hub.Expect(now)
+	}
 }
+
+// patience is how long the hub may take over a question before memory stands in.
+func (d *Desk) patience(now time.Time) time.Duration {
+	if d.hub.Lost(now) {
+		return lastChance
+	}
+	return route.LostAfter
+}
+
+func (in *inquiry) ofHub() bool { return in.Target.Repo != "" }
 
 func (in *inquiry) wasRemembered() bool { return in.answer != nil && in.answer.Remembered }
 
@@ -219,6 +236,9 @@ func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	}
 	in.dismiss(from)
 	why := answer.Problem
+	if in.ofHub() && (why == nil || why.Kind != problem.Unavailable) {
+		d.hub.Heard()
+	}
 	switch {
 	case why == nil:
 		in.problem, in.backoff = nil, 0

@@ -7,6 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/lookup"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/route"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -22,6 +23,7 @@ var (
 // site is a desk, and members that do only what a test has them do.
 type site struct {
 	*lookup.Desk
+	hub      route.Contact
 	now      time.Time
 	links    map[wire.Addr]*wiretest.Link
 	recalls  int
@@ -33,7 +35,7 @@ func newSite() *site {
 	for n := range members {
 		s.links[wiretest.Addr(n)] = new(wiretest.Link)
 	}
-	s.Desk = lookup.New(s)
+	s.Desk = lookup.New(s, &s.hub)
 	return s
 }
 
@@ -186,6 +188,30 @@ func TestTheNewestMemoryStandsInForADeadHub(t *testing.T) {
 	}
 	s.remember(branch, commit("old", 1), commit("new", 3), nil, commit("middle", 2))
 	wantCommit(t, s.answer(0), "new", true)
+}
+
+func TestASilentHubIsWaitedForOnlyOnce(t *testing.T) {
+	s, q := newSite(), branch
+	recalledWithin := func(repo string, limit time.Duration) bool {
+		q.Target.Repo, s.recalls = repo, 0
+		s.ask(q, 0)
+		defer s.Withdraw(wiretest.Addr(0), q)
+		return s.passUntil(limit, func() bool { return s.recalls > 0 })
+	}
+	if recalledWithin("org/first", 5*time.Second) {
+		t.Error("a hub that may only be slow was not waited for")
+	}
+	s.now = s.now.Add(time.Hour)
+	if !recalledWithin("org/second", time.Second) {
+		t.Error("a hub that has answered nothing for an hour was waited for again")
+	}
+	s.agents()
+	s.ask(branch, 1)
+	s.origin(branch, commit("back", 1), nil)
+	wantCommit(t, s.answer(1), "back", false)
+	if recalledWithin("org/third", 5*time.Second) {
+		t.Error("a hub that has come back was not waited for")
+	}
 }
 
 func TestMemoryDoesNotOverruleTheHubOnAccess(t *testing.T) {

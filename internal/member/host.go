@@ -28,6 +28,8 @@ type Host interface {
 	Lookup(m *wire.Lookup)
 	// Recall searches the remembered listings. Send follows, with the Memory.
 	Recall(q wire.Question)
+	// Probe sees whether the hub answers at all. If it does, Send follows, with a Probe.
+	Probe()
 
 	// Answered passes on the site's reply to Ask.
 	Answered(answer *wire.Answer)

@@ -108,6 +108,8 @@ func (h *strictHost) Lookup(m *wire.Lookup) {
 	h.pending = append(h.pending, func() { h.member.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
 }
 
+func (*strictHost) Probe() {}
+
 func (h *strictHost) Recall(q wire.Question) {
 	h.pending = append(h.pending, func() { h.member.Send(&wire.Memory{Question: q}) })
 }

@@ -222,6 +222,8 @@ func (m *Member) obey(msg wire.Message) {
 		m.host.Lookup(msg)
 	case *wire.Recall:
 		m.host.Recall(msg.Question)
+	case *wire.Probe:
+		m.host.Probe()
 	case *wire.Answer:
 		m.answered(msg)
 	case *wire.Muster:

@@ -167,7 +167,7 @@ func chatter(i int, held source.Key, from wire.Addr) []wire.Message {
 			Holdings: []wire.Holding{{Key: hugeKey(i), State: wire.Partial, Held: wire.Bits{1}}},
 			Returns:  []wire.Return{{ID: wire.LeaseID(i)}},
 		},
-		&wire.Lookup{Question: q}, &wire.Answer{Question: q, Listing: listing}, &wire.Recall{Question: q},
+		&wire.Lookup{Question: q}, &wire.Answer{Question: q, Listing: listing}, &wire.Recall{Question: q}, &wire.Probe{},
 		&wire.Memory{Question: q, Listing: listing}, &wire.Withdraw{}, &wire.Copied{Round: uint64(i)},
 		&wire.Surplus{Keys: []source.Key{held}}, &wire.Keep{}, &wire.Survey{}, &wire.Summary{Site: fmt.Sprint(i)},
 		&wire.Order{ID: uint64(i + 1), Target: q.Target, Withdrawn: true}, &wire.Turnout{Order: uint64(i), Site: fmt.Sprint(i)},

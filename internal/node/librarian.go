@@ -22,8 +22,11 @@ import (
 // downloadPatience is how long an unversioned download may stall. It cannot be resumed.
 const downloadPatience = 30 * time.Second
 
-// maxRecalls bounds the searches that others can queue on this node.
-const maxRecalls = 1 << 10
+// These bound the searches and the probes that others can have this node make at once.
+const (
+	maxRecalls = 1 << 10
+	maxProbes  = 16
+)
 
 // librarian deals in listings: it asks for them, looks them up for the site, and
 // remembers them.
@@ -39,6 +42,7 @@ type librarian struct {
 	// turns makes a recall see every listing saved before it.
 	turns   loop.Turns
 	recalls int // waiting their turn
+	probes  int // under way
 }
 
 // question is the local callers who wait for one answer.
@@ -171,6 +175,22 @@ func (l *librarian) Recall(q wire.Question) {
 		l.loop.Post(func() {
 			l.recalls--
 			l.loop.member.Send(memory)
+		})
+	})
+}
+
+// Probe implements member.Host.
+func (l *librarian) Probe() {
+	if l.probes == maxProbes {
+		return
+	}
+	l.probes++
+	l.loop.Work(func() {
+		answered := l.origin.Probe(l.loop.Context())
+		l.loop.Post(func() {
+			if l.probes--; answered {
+				l.loop.member.Send(&wire.Probe{})
+			}
 		})
 	})
 }

@@ -27,7 +27,7 @@ type Health struct {
 
 	// until is the end of a pause. A delivery does not end one that the source asked for.
 	until time.Time
-	// silent is set once all its leases were long overdue, which may be well before any fails.
+	// silent is set by Silence, which may be well before any lease fails.
 	silent bool
 	// crawling is set if its last delivery kept stalling.
 	crawling bool
@@ -67,8 +67,8 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 	}
 }
 
-// Silence says that all the source's leases are overdue by DownAfter. It stands
-// until one delivers.
+// Silence says that the source is out of reach, or that all its leases are overdue by
+// DownAfter. It stands until one delivers.
 func (h *Health) Silence() { h.silent = true }
 
 // Failing reports whether the source's last few leases all failed.

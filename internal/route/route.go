@@ -1,6 +1,7 @@
 // Package route measures the ways into a site: the origin link, and the link from
 // each other site. A [Route] finds how many leases fill a link, a [Health] says
-// whether the source behind it works, and a [Bucket] holds it to a rate.
+// whether the source behind it works, and a [Bucket] holds it to a rate. A
+// [Contact] says whether the hub can be reached at all.
 //
 // The package does no I/O and reads no clock.
 package route

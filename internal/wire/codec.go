@@ -34,7 +34,7 @@ var frames = [...]Message{
 	10: Standing{}, 11: Relay{}, 12: Enrol{}, 13: Goodbye{}, 14: Beat{}, 15: Report{},
 	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{}, 21: Standby{}, 22: Copied{}, 23: Remind{},
 
-	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{},
+	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
 
 	40: Offer{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},

@@ -19,7 +19,7 @@ func limit(frame byte) int {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
-	case Hello, Standing, Relay, Enrol, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall,
+	case Hello, Standing, Relay, Enrol, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall, Probe,
 		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
 		return SmallMessage
 	case Remind, Beat, Have, Order, Muster, Card:

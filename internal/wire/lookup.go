@@ -45,3 +45,7 @@ type Memory struct {
 	Question Question        `cbor:"1,keyasint"`
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
 }
+
+// Probe asks a member to see whether the hub answers at all. The member sends it
+// back if the hub does, and otherwise says nothing.
+type Probe struct{}

@@ -62,6 +62,7 @@ var examples = []Message{
 	&Withdraw{Question: asked},
 	&Recall{Question: asked},
 	&Memory{Question: asked, Listing: listing},
+	&Probe{},
 	&Offer{Key: key, Held: Bits{1}, Wants: true},
 	&Decline{Key: key},
 	&Have{Key: key, Pieces: []int{1, 0}},

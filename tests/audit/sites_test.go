@@ -34,6 +34,22 @@ func TestNothingCrossesWhileTheOriginWorks(t *testing.T) {
 	}
 }
 
+// The hub comes back while nobody asks it anything, and is then too slow to win a race with memory.
+func TestNothingCrossesOnceTheOriginIsBack(t *testing.T) {
+	oslo, lima := pair(t)
+	lima.boot()
+	oslo.boot().finish(oslo.pull(oslo.nodes[0]))
+	lima.spoil(func(r *response) { r.hang = true })
+	lima.end(0, lima.pullWith(lima.nodes[:1], repo, "--include", "config.json"))
+	lima.spoil(func(*response) { time.Sleep(300 * time.Millisecond) })
+	time.Sleep(3 * time.Second)
+	before := lima.imported()
+	lima.finish(lima.pull(lima.nodes...))
+	if n := lima.imported() - before; before == 0 || n > 0 {
+		t.Errorf("%d bytes crossed while the origin was silent, and %d afterwards", before, n)
+	}
+}
+
 func TestOnlyAnotherSiteHasIt(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*response){

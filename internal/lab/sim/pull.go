@@ -162,3 +162,10 @@ func (p *process) Lookup(m *wire.Lookup) {
 func (p *process) Recall(q wire.Question) {
 	p.later(diskDelay, func() { p.member.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
 }
+
+// Probe implements member.Host.
+func (p *process) Probe() {
+	if faults := p.site.hub.faults; faults[HubStalls] == 0 && faults[HubDown] == 0 {
+		p.later(p.site.HubDelay, func() { p.member.Send(&wire.Probe{}) })
+	}
+}
