@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/lease"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -286,6 +287,27 @@ func TestAFailingOrigin(t *testing.T) {
 			t.Errorf("the member was only told %+v", s.members[0].notice)
 		})
 	}
+}
+
+func TestAnOriginThatDoesNotQuiteFailIsGivenAsTheReason(t *testing.T) {
+	t.Run("it crawls", func(t *testing.T) {
+		s := configure(lease.Config{Site: "a", OriginRate: key.Layout().PieceLength}, 4)
+		s.crawls = true
+		s.want(key, s.members...)
+		s.pass(5 * time.Second)
+		s.members[0].wantWaiting(t, "the origin keeps stalling")
+	})
+	t.Run("no lease ends", func(t *testing.T) {
+		s := newSite(1)
+		s.members[0].hung = true
+		s.want(key, s.members...)
+		s.pass(time.Minute)
+		s.members[0].wantWaiting(t, "the origin is sending little or nothing")
+		s.members[0].hung = false
+		if s.pass(3 * tick); s.members[0].notice.Waiting != "" {
+			t.Errorf("after a delivery, the member is still told %q", s.members[0].notice.Waiting)
+		}
+	})
 }
 
 func TestOneMemberAuditsForTheSite(t *testing.T) {

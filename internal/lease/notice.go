@@ -96,6 +96,10 @@ func (p *plan) obstacle(n *need) string {
 	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n):
 		why = "only a silent node may have them, and fetching them again would pass the origin bound; " +
 			"waiting for it to answer, or for --dead-after to pass"
+	case n.origin.Crawling():
+		why = "no node that answers has them, and the origin keeps stalling"
+	case n.origin.Silent():
+		why = "no node that answers has them, and the origin is sending little or nothing"
 	default:
 		return ""
 	}

@@ -71,6 +71,9 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 // DownAfter. It stands until one delivers.
 func (h *Health) Silence() { h.silent = true }
 
+// Silent reports whether Silence stands.
+func (h *Health) Silent() bool { return h.silent }
+
 // Failing reports whether the source's last few leases all failed.
 func (h *Health) Failing() bool { return h.failures >= FailingAfter }
 

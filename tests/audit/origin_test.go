@@ -69,6 +69,14 @@ func TestTheHubFailsForGood(t *testing.T) {
 	}
 }
 
+func TestAHubThatCrawlsIsBlamed(t *testing.T) {
+	s := start(t, 4)
+	s.spoil(func(r *response) { hubFaults["crawl"](s, r) })
+	pulls := s.pullWith(s.nodes, repo, "--timeout", "30s")
+	s.end(5, pulls)
+	s.say(pulls, "no node that answers has them, and the origin")
+}
+
 func TestAHubThatNeverHonoursRanges(t *testing.T) {
 	s := start(t, 4)
 	s.spoil(s.ignoreRange)
