@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strconv"
@@ -10,11 +9,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
-)
-
-const (
-	formatVersion = 1
-	formatLine    = "kettle store format %d\n"
 )
 
 // The names in the content directory are a source key and one of these suffixes.
@@ -77,28 +71,6 @@ func (s *Store) makeDir(dir string, perm fs.FileMode) error {
 		return err
 	}
 	return s.fs.SyncDir(parent)
-}
-
-// checkFormat refuses a store of another version. A missing or damaged marker is
-// written again, without a sync: data that is not ours cannot pass verification.
-func (s *Store) checkFormat(dir string) error {
-	marker, err := s.fs.Open(filepath.Join(dir, "format"), disk.Update)
-	if err != nil {
-		return err
-	}
-	defer marker.Close()
-	text := make([]byte, 64)
-	n, _ := marker.ReadAt(text, 0)
-	var version int
-	if _, err := fmt.Sscanf(string(text[:n]), formatLine, &version); err != nil {
-		_ = marker.Truncate(0)
-		_, _ = marker.WriteAt(fmt.Appendf(nil, formatLine, formatVersion), 0)
-	} else if version != formatVersion {
-		return problem.New(problem.Disk,
-			"%s has store format %d, and this kettle reads format %d; run the version that wrote it, or choose another --data",
-			dir, version, formatVersion)
-	}
-	return nil
 }
 
 // takeInventory reads every ledger's header, and sweeps up after a crash.

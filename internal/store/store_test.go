@@ -50,7 +50,7 @@ func TestOneOwnerAndOneFormat(t *testing.T) {
 	_, err = store.Open(t.Context(), small.key)
 	wantError(t, err, ErrClosed)
 
-	check(t, os.WriteFile(filepath.Join(dir, "format"), []byte("kettle store format 2\n"), 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, "format"), marker("2", 3), 0o600))
 	_, err = Open(disk.OS{}, dir)
 	wantProblem(t, err, problem.Disk)
 }
