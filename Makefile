@@ -3,6 +3,7 @@
 
 LINT := go tool -modfile=tools/lint.mod golangci-lint
 NFPM := go tool -modfile=tools/package.mod nfpm
+GOTEST ?= go test
 FUZZTIME ?= 30s
 ARCHES ?= amd64 arm64
 # The last tag and what came since, in a form that sorts as a Debian version.
@@ -26,7 +27,7 @@ deb: dist ## Build Debian packages for ARCHES into dist/
 	done
 
 test: ## Run every test; add flags with, say, TESTFLAGS=-race
-	go test $(TESTFLAGS) ./...
+	$(GOTEST) $(TESTFLAGS) ./...
 
 lint: ## Check formatting, layering and likely bugs
 	$(LINT) run

@@ -1,34 +1,19 @@
 package main
 
 import (
-	"bufio"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"golang.org/x/sys/unix"
+	"github.com/kettle-swarm/kettle/internal/lab/dedupe"
 )
 
-// needVolume tries a volume in a process of its own. In this one, a child that
-// another test is starting could inherit a file of the volume, and keep it busy.
+// needVolume skips even in CI, since no package can give a kernel FUSE.
 func needVolume(t *testing.T) {
 	t.Helper()
 	needCurl(t)
-	dir := t.TempDir()
-	cmd := lab(t, "volume", dir)
-	out, err := cmd.StdoutPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
-	if line, _ := bufio.NewReader(out).ReadString('\n'); line != "mounted\n" {
-		t.Skip("cannot mount a volume; it needs root and FUSE")
-	}
-	if err := unix.Unmount(dir, unix.MNT_DETACH); err != nil {
-		t.Fatal(err)
+	if err := dedupe.Available(); err != nil {
+		t.Skip(err)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestEveryThreadGetsLooseTimers(t *testing.T) {
 	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno == syscall.ENOTSUP {
-		t.Skip("this test binary uses cgo")
+		t.Skip("this test needs a build without cgo, which .ci/run also makes")
 	}
 	loosenTimers()
 	const threads = 64 // both old ones and new ones

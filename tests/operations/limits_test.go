@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 func TestOriginRateHoldsForTheWholeSite(t *testing.T) {
@@ -90,7 +92,7 @@ func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 	n := s.addNode()
 	s.check(os.Mkdir(n.data(), 0o755))
 	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, fmt.Sprint("mode=755,size=", 8*shard+shard/2)); err != nil {
-		t.Skipf("cannot mount a small disk: %v", err)
+		cluster.Missing(t, "root, to mount a small disk: "+err.Error())
 	}
 	t.Cleanup(func() { unix.Unmount(n.data(), unix.MNT_DETACH) })
 	n.start()
@@ -140,7 +142,7 @@ func TestAFileInUseIsNeverRemoved(t *testing.T) {
 
 func TestOtherUsersMayOnlyListWhatIsPublic(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can run a command as another user")
+		cluster.Missing(t, "root, to run a command as another user")
 	}
 	s := newSite(t, 1, nil, repo("org/open", 1, 100), private(repo("org/secret", 1, 200)))
 	n := s.nodes[0]

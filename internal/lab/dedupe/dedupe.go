@@ -7,7 +7,9 @@
 package dedupe
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 
@@ -17,6 +19,18 @@ import (
 
 // maxRequest is the longest read or write that the kernel passes on in one piece.
 const maxRequest = 256 << 10
+
+// Available returns why this machine can mount no volume, or nil.
+func Available() error {
+	if os.Geteuid() != 0 {
+		return errors.New("mounting a volume needs root")
+	}
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("mounting a volume needs FUSE: %w", err)
+	}
+	return device.Close()
+}
 
 // Mount serves an empty volume at dir until it is unmounted, and needs root.
 // Writes fail with ENOSPC once size bytes of distinct blocks have been written,

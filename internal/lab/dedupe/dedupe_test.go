@@ -31,14 +31,16 @@ func randomBytes(t *testing.T, n int) []byte {
 	return data
 }
 
-// enter mounts a volume, and makes it the working folder.
+// enter mounts a volume, and makes it the working folder. No package can give a
+// kernel FUSE, so these tests skip without it even in CI; inode_test.go needs none.
 func enter(t *testing.T, size int64) {
 	t.Helper()
+	if err := Available(); err != nil {
+		t.Skip(err)
+	}
 	dir := t.TempDir()
 	server, err := Mount(dir, size)
-	if err != nil {
-		t.Skip(err) // containers seldom have FUSE
-	}
+	must(t, err)
 	t.Cleanup(func() { must(t, server.Unmount()) })
 	t.Chdir(dir)
 }
