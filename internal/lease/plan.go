@@ -42,6 +42,7 @@ type plan struct {
 	now     time.Time
 	needs   []*need
 	backlog backlog
+	lacking int64 // bytes, summed over the needs
 	drafted bool
 }
 
@@ -56,7 +57,8 @@ func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 	p.noteSilence()
 	for _, f := range t.cfg.Census.Wanted() {
 		if len(f.Tally().Wanters) > 0 {
-			p.needs = append(p.needs, p.assess(f))
+			n := p.assess(f)
+			p.needs, p.lacking = append(p.needs, n), p.lacking+n.Bytes(n.lacking)
 		}
 	}
 	p.review()
@@ -82,15 +84,11 @@ func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 // vary by chance, so that the others do not: the link would idle for a round trip.
 // The slack can replace one run for each slot.
 func (p *plan) runLength(r *route.Route, n *need) int {
-	var left int64
-	for _, other := range p.needs {
-		left += other.Bytes(other.lacking)
-	}
 	bytes, known := r.RunBytes()
 	if !known {
 		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
 	}
-	bytes = min(bytes, left/int64(2*r.Slots()), account.Slack(n.Key.Size)/route.MinSlots)
+	bytes = min(bytes, p.lacking/int64(2*r.Slots()), account.Slack(n.Key.Size)/route.MinSlots)
 	return max(1, int(float64(bytes)/float64(n.Layout.PieceLength)*(0.5+p.cfg.Rand.Float64())))
 }
 
@@ -102,6 +100,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
 	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
 	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round}
 	pieces := n.Run(w.First, w.Count)
+	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)
 	n.hoarded.InPlaceDifference(pieces)
 	if l.fetches() {

@@ -14,8 +14,8 @@ import (
 func (s *Store) twins(sum manifest.Hash, size int64) (keys []source.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key, r := range s.records {
-		if r.Sealed && r.SHA256 == sum && key.Size == size {
+	for key := range s.records {
+		if key.Size == size && s.records[key].Sealed && s.records[key].SHA256 == sum {
 			keys = append(keys, key)
 		}
 	}
