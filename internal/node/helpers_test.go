@@ -50,6 +50,9 @@ type testSite struct {
 	hub   *hub.Hub
 	key   fleet.Key
 	nodes []*testNode
+	// laborious renews a pull's patience with each file, for a test without faults
+	// that is mostly work, and would otherwise measure the machine.
+	laborious bool
 }
 
 type testNode struct {
@@ -162,8 +165,14 @@ type pulled struct {
 }
 
 func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	deadline := time.AfterFunc(patience, cancel)
+	defer func() {
+		if !deadline.Stop() {
+			err = fmt.Errorf("no end within %s: %w", patience, context.DeadlineExceeded)
+		}
+	}()
 	target := must(source.ParseTarget(text))
 	if p.listing, p.remembered, err = n.Resolve(ctx, target, token, func(string) {}); err != nil {
 		return p, err
@@ -171,6 +180,9 @@ func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, e
 	p.ids, p.sums = map[string]manifest.Hash{}, map[string]string{}
 	return p, n.Fetch(ctx, target, p.listing, p.listing.Files, token, func(status.File) {},
 		func(e source.Entry, r store.Record, path string) error {
+			if n.site.laborious {
+				deadline.Reset(patience)
+			}
 			data, err := os.ReadFile(path)
 			sum := sha256.Sum256(data)
 			p.ids[e.Path], p.sums[e.Path] = r.ID, hex.EncodeToString(sum[:])

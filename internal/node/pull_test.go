@@ -107,6 +107,7 @@ func TestTwoThousandSmallFiles(t *testing.T) {
 		size += 100 + i
 	}
 	s := startSite(t, repo(files...), 2)
+	s.laborious = true
 	pullTogether(s.nodes, model, len(files))
 	s.wantOriginBytes(size)
 }
