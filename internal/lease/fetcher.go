@@ -88,12 +88,14 @@ func (p *plan) choose(n *need, candidates []*census.Holding, eligible func(*cens
 	var best *census.Member
 	var bestCost [4]int
 	for _, h := range candidates {
-		if !eligible(h) {
+		m, spared := h.Member, p.spares(h.Member, len(candidates))
+		// To a coordinator on a choked link, everybody else looks worse than itself.
+		if !eligible(h) || (spared && m.Behind) {
 			continue
 		}
-		m, untried := h.Member, p.fetchers.records[h.Member] == nil
+		untried := p.fetchers.records[m] == nil
 		cost := [...]int{
-			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+			handicap*(unfit(m)+flag(spared)) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			unfit(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(untried),

@@ -18,3 +18,16 @@ func TestTheCoordinatorFetchesOnlyWhereFewOthersCan(t *testing.T) {
 		}
 	}
 }
+
+func TestACoordinatorThatIsBehindLeavesEvenUnfitMembersToFetch(t *testing.T) {
+	s := newSite(3)
+	coordinator := s.members[0]
+	s.Officers = []wire.Addr{coordinator.Addr}
+	s.want(wiretest.Key(1, 256), s.members...)
+	for _, m := range s.members {
+		m.Behind = true
+	}
+	if s.plan(); s.asked == 0 || len(coordinator.leases) > 0 {
+		t.Errorf("the coordinator has %d of %d leases", len(coordinator.leases), s.asked)
+	}
+}

@@ -55,6 +55,9 @@ func (r *Roster) majorityHeardLately(now time.Time) bool {
 	return r.Carries(func(m *Member) bool { return m.heard.After(since) })
 }
 
+// Deaf reports whether a coordinator that has gathered its site has stopped hearing most of it.
+func (r *Roster) Deaf(now time.Time) bool { return r.start.gathered && !r.majorityHeardLately(now) }
+
 // Carries reports whether the present members that agree to something are a majority.
 func (r *Roster) Carries(agrees func(*Member) bool) bool {
 	voted, votes := func(m *Member) bool { return !m.guest && m.Present() && agrees(m) }, 0

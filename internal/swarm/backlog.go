@@ -37,8 +37,11 @@ func (s *Swarm) Backlog() Backlog {
 }
 
 // Behind reports whether the node needs over a second for what it could ask for
-// now. It would be slow to fetch, and slower to pass pieces on.
+// now, or is hushed. It would be slow to fetch, and slower to pass pieces on.
 func (s *Swarm) Behind() bool {
+	if s.hushed {
+		return true
+	}
 	if s.intake.usual == 0 {
 		return false
 	}

@@ -20,7 +20,7 @@ const (
 // Meet takes an introduction.
 func (s *Swarm) Meet(m *wire.Introduce) {
 	f := s.files[m.Key]
-	if f == nil || !f.wants() {
+	if f == nil || !f.wants() || s.hushed {
 		return
 	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
@@ -64,7 +64,7 @@ func (s *Swarm) prod(n *neighbour) bool {
 // Needs says what a file needs from the coordinator.
 func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
 	f := s.files[key]
-	if f == nil || !f.wants() || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
+	if f == nil || !f.wants() || s.hushed || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
 		return false, false
 	}
 	starved = f.held != nil && !slices.ContainsFunc(f.views, func(v *view) bool {

@@ -68,6 +68,7 @@ type Swarm struct {
 	pace   float64
 	intake intake
 	choke  choke
+	hushed bool // it asks for nothing
 }
 
 // file is a file that the node has open, or is opening.
@@ -221,7 +222,7 @@ func (s *Swarm) Tick() {
 // holds something back, it returns when to be called again.
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
-	for asked := len(s.neighbours) > 0; asked; {
+	for asked := len(s.neighbours) > 0 && !s.hushed; asked; {
 		asked = false
 		start := s.Rand.IntN(len(s.neighbours))
 		for i := range s.neighbours {
