@@ -46,6 +46,18 @@ func (e *Election) remind(link wire.Link, theirs *wire.Standing) {
 	}
 }
 
+// awaitedDigest is the digest of the line, less the seeds that are only presumed and
+// not waited for. Whoever knows one of them for a member then sees a difference.
+func (r *Roster) awaitedDigest() uint64 {
+	var guessed line
+	for _, seed := range r.cfg.Seeds {
+		if m := r.members[seed]; m != nil && m.presumed && !r.start.firstBoot {
+			guessed.add(seed)
+		}
+	}
+	return r.line.digest ^ guessed.digest
+}
+
 // blank reports whether this node may be about to found a site, for want of any memory of one.
 func (e *Election) blank() bool { return e.search != nil && e.memory.line.size() == 0 && e.eligible() }
 

@@ -104,7 +104,7 @@ func (r *Roster) Blocked(now time.Time) string {
 func (r *Roster) standing() *wire.Standing {
 	return &wire.Standing{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Gathering: r.gathering(), Roster: r.line.digest,
+		Gathering: r.gathering(), Roster: r.awaitedDigest(),
 	}
 }
 

@@ -61,6 +61,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"only the coordinator looked for a wiped seed":          {6673, 534003, 537818},
 		"a founder left before it had saved the roster":         {1020024, 1027619},
 		"a newcomer never heard of the dead":                    {542106},
+		"a guess that was right hid a roster that was old":      {41004767},
 		"a suspect of another site was dialled in this one":     {2006326, 2027610},
 	} {
 		t.Run(name, func(t *testing.T) {
