@@ -24,4 +24,31 @@ tried: it would change what every clean cut costs.
 What stays is that the coordinator does not fetch where two others can. I first guessed that this alone was the cure. It is not: a
 throttle aimed at the coordinator still hung 1 run of 72. It does keep one slow link from taking the accounts and the newest pieces
 together. `throttle-fetcher` then finished in 160 runs of 160, the slowest in 6.3 s, and simulated healthy sites of 3 to 8 nodes
-moved by less than 1.5% either way. The hang remains, and is in [limits.md](../docs/limits.md).
+moved by less than 1.5% either way. The hang remained.
+
+## Clearing the link
+
+All of that tried to get the office off the bad link. But 128 KiB/s carries the reports of a small site many times over. What fills
+it is pieces that the coordinator itself has asked for, and it can stop asking. I ran `scenarios/audit/choked-coordinator.toml`
+12 to 16 at a time on a loaded machine, one design after another:
+
+| A pull of 4 s | Runs | Over 15 s | Unfinished at 40 s | Over 6 s |
+|---|---|---|---|---|
+| As it was | 160 | 24 | not counted | 38 |
+| It never leases to itself | 200 | 21 | 8 | 35 |
+| A majority does not yield on a straggler's word | 200 | 28 | 13 | 30 |
+| It pauses its download when it stops hearing a majority | 200 | 15 | 0 | 24 |
+| That, and it never leases to itself | 200 | 0 | 0 | 33 |
+| That, but only while paused or behind | 200 | 1 | 0 | 22 |
+| The same, ending the pause early when nothing is leased (kept) | 200 | 2 | 0 | 37 |
+
+The second and third rows were my wrong guesses, each a few lines that were never committed. The logs bore both out. A choked coordinator
+sees everyone else as late, so it gave the leases to itself. And a successor with three of five members gave way, on the word of a
+straggler that still counted five for the old one. But curing either left the link full. The first matters once the pause has emptied it.
+
+Never leasing to itself is the simplest and did best, but it would shut out a coordinator that is the only node with a way to the
+hub, or the only fast one. The pause closes links rather than cancel requests, since what TCP has already taken would need
+seconds to arrive. It doubles each time that the trouble returns, so a long download stalls the site only a few times.
+
+The price is a false alarm. A coordinator that loses its majority for another reason, a split or a want of CPU, delays its own pull
+by at least two seconds. The first few seconds of a choke are still lost to everyone.

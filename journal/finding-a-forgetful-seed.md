@@ -35,3 +35,8 @@ does not *wait* for a member that its disk lacks, and one such holder is enough.
 reminders passed on a founder's own guess, so that a seed that had never been started became a member and was awaited for ten
 seconds: in 163 of 1,000 simultaneous first boots with a seed down. No check of the bound could see that. A mean wait that
 rose from 2.74 s to 2.90 s did. A roster is now passed on only if it came from a disk, a reminder or with a term.
+
+A third showed much later, in one schedule of 6,000 (41004767). A founder adds its seeds to its roster as a guess, and does not wait for
+them. If the guess made up exactly for the member that its old disk lacked, the digests agreed, nobody reminded it, and it fetched
+what that member held. Guessed seeds are now left out of the digest. Waiting for every silent seed would have been simpler, and would
+cost each restart of a whole site a minute while one `--join` machine is off.
