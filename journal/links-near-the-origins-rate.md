@@ -48,8 +48,10 @@ Three more things go wrong on links of about 1 MiB/s.
 - **Silence looks like failure.** Full queues made round trips of 0.2 to 0.5 s, so a lost packet can silence a link for the second after
   which another neighbour is asked. On 0.75 MiB/s, nodes took in 1.46 times the file and waited 1.69 times the floor. With six
   seconds' patience that was 1.15 and 1.71, and never asking twice, 1.02 and 1.52. On 8 MiB/s and more they took in 1.02 at most.
-- **The coordinator's link fills.** The reports of 600 members came to 5.7 MB in 26 s, which is over a quarter of 0.75 MiB/s. On such
-  links four of them lost the coordinator once. It is 0.2% of 1 Gbit/s.
+- **The coordinator's link fills.** The reports of 600 members came to 5.7 MB in 26 s, which is over a quarter of 0.75 MiB/s. It is 0.2%
+  of 1 Gbit/s. On the thin links, members lost the coordinator 4, 199 and 616 times in three runs, and the last had three coordinators. All three
+  took 1.9 to 2.0 times the floor. With a coordinator that pauses its download when it goes deaf, two runs had 309 and 379 losses, five and
+  four coordinators, and took 1.9.
 - **Rescues crowd the fetchers.** A piece counts as ripe after half a second, long before it could have spread, so the starved are sent to
   the few who hold it. One node reached 112 neighbours, in a run that never asked twice. Without rescues the largest daemon of the run
   above took 36 MiB instead of 59, but the swarm was no faster. Rescues are what joins islands, so they stay as they are.
