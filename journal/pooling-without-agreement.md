@@ -32,3 +32,18 @@ idling: near the end a site fetches pieces that were about to arrive.
 A silently dead origin link was not noticed for a minute. Leases on it were revoked as slow before their holders ran
 out of patience, so they came back without an error, and the origin never counted as down. Two deadlines watched one
 thing, and the earlier hid the later. A lease that comes back empty now counts against the origin, whoever ended it.
+
+## The slow site's last leases
+
+With origin links from 1 to 14 MiB/s, the ratio to each site's own floor looked well, and hid that the slowest site ended up to five seconds after
+the rest. Only the column for the pooled floor showed it. Its last leases shared 1 MiB/s among eight connections or more, and a piece under a lease was
+never imported, though every other site had it by then. Now a link from another site that would otherwise idle brings such pieces too. That costs no
+origin bytes, and the duplicates are at most what was under lease.
+
+| Worst wait in `pool-unequal-origins`, side by side on a loaded machine | Three runs, s |
+|---|---|
+| Before | 19.2, 23.7, 19.5 |
+| After | 18.5, 18.2, 18.8 |
+
+`pool-5-sites` gained 0.3 and 0.6 s in two such pairs, and `pool-slow-links` lost 0.2 s in each, of 38. Giving a slow site fewer leases would shorten
+its tail as well, and was not tried: the same slots fill its link when it is alone.

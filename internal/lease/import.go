@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/census"
 	"github.com/kettle-swarm/kettle/internal/remote"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -34,7 +36,10 @@ func (p *plan) grantImport(site *remote.Site) bool {
 	if running >= link.Slots() || !link.health.Allows(p.now, running) {
 		return false
 	}
-	n := p.nextImport(site)
+	n, pieces := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
+	if n == nil { // A link that would idle races the origin, whose last leases may be slow.
+		n, pieces = p.nextImport(site, func(n *need) *bitset.BitSet { return n.contested })
+	}
 	if n == nil || link.bucket.Empty() {
 		link.Underfilled()
 		return false
@@ -45,30 +50,29 @@ func (p *plan) grantImport(site *remote.Site) bool {
 	}
 	limit := min(p.runLength(link.Route, n), link.bucket.Pieces(n.Layout.PieceLength), wire.MaxImport)
 	stock := site.Stock(n.Key)
-	first, _ := n.lacking.Intersection(stock.Held).NextSet(0)
+	first, _ := pieces.Intersection(stock.Held).NextSet(0)
 	suppliers := slices.DeleteFunc(slices.Clone(stock.Suppliers), func(s remote.Supplier) bool { return !s.Held.Test(first) })
 	supplier := suppliers[p.cfg.Rand.IntN(len(suppliers))]
-	w := n.firstRun(n.lacking.Intersection(supplier.Held), first, limit)
+	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
 	w.From, w.Site = supplier.Addr, site.Name
 	link.bucket.Take(w.Bytes())
 	p.grant(n, w, to)
 	return true
 }
 
-// nextImport returns the file to take from a site next, sharing the link between
-// releases as the origin's is.
-func (p *plan) nextImport(site *remote.Site) *need {
-	var best *need
+// nextImport returns the file to take from a site next, and its pieces of the kind that
+// is sought. It shares the link between releases as the origin's is.
+func (p *plan) nextImport(site *remote.Site, sought func(*need) *bitset.BitSet) (best *need, pieces *bitset.BitSet) {
 	var bestCost []int64
 	for _, n := range p.needs {
 		stock := site.Stock(n.Key)
-		if stock == nil || !p.mayImport(n) || n.proving() || n.lacking.IntersectionCardinality(stock.Held) == 0 {
+		if stock == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(stock.Held) == 0 {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.Site == site.Name && l.release == n.release })
 		if cost := []int64{p.backlog.rank(n.release, running), n.Bytes(n.lacking)}; best == nil || slices.Compare(cost, bestCost) < 0 {
-			best, bestCost = n, cost
+			best, pieces, bestCost = n, sought(n), cost
 		}
 	}
-	return best
+	return best, pieces
 }

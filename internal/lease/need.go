@@ -33,6 +33,9 @@ type need struct {
 	// hoarded are the pieces that sit with a fetcher who is not passing them on, and
 	// that no lease is bringing. Each grant takes its pieces out of both sets.
 	hoarded *bitset.BitSet
+	// contested are the pieces that only the origin is bringing, if the sites pool their
+	// links. Another site may have them sooner, and asking it costs no origin bytes.
+	contested *bitset.BitSet
 	// pool is nil unless the sites pool their origin links.
 	pool *pool
 }
@@ -56,8 +59,13 @@ func (p *plan) assess(f *census.File) *need {
 	if n.lacking.IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now
 	}
-	if p.cfg.WANRate > 0 && n.lacking.Any() {
-		n.pool = p.divide(n)
+	n.contested = f.None()
+	if p.cfg.WANRate > 0 {
+		n.contested = coming.Difference(n.tally.Once)
+		n.contested.InPlaceDifference(p.leases.pieces(f, func(l *lease) bool { return l.brings() && l.imports() }))
+		if n.lacking.Any() {
+			n.pool = p.divide(n)
+		}
 	}
 	return n
 }

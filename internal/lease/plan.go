@@ -103,6 +103,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *census.Member) {
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)
 	n.hoarded.InPlaceDifference(pieces)
+	n.contested.InPlaceDifference(pieces)
 	if l.fetches() {
 		l.charged = n.budget.Charge(pieces)
 		l.Spent = n.budget.Spent()

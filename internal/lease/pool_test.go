@@ -135,3 +135,18 @@ func TestTheRateBetweenSitesIsKept(t *testing.T) {
 		t.Errorf("%d pieces crossed in 20 s, at %d a second", p[0].imported, perSecond)
 	}
 }
+
+func TestAnIdleLinkFromAnotherSiteRacesTheOriginOnlyInAPool(t *testing.T) {
+	for wanRate, races := range map[int64]bool{0: false, 1 << 40: true} {
+		p, small := newPair(wanRate), wiretest.Key(2, 1)
+		p[0].want(small, p[0].members...)
+		p[0].plan()
+		for _, m := range p[0].members {
+			m.hung = len(m.leases) > 0
+		}
+		p[1].hold(p[1].members[0], small, 0, 1)
+		if p.pass(time.Second); (p[0].imported == 1) != races || p[0].imported > 1 || p[0].asked > 1+p[0].imported {
+			t.Errorf("at a rate of %d between sites, %d leases brought %d pieces from the other", wanRate, p[0].asked, p[0].imported)
+		}
+	}
+}
