@@ -31,8 +31,10 @@ func (e *Election) visitSeeds(now time.Time) {
 	if ahead, listed := e.memory.line.place(e.cfg.Self); !listed || ahead >= seedVisitors || e.roster != nil {
 		return
 	}
+	// Waiting for Unanswered would take longer than a founder waits.
+	late := e.search != nil || now.Sub(e.session.beaten) > 2*e.Interval()
 	for _, seed := range e.cfg.Seeds {
-		if seed != e.cfg.Self && !e.visits.full() && (e.Unanswered(now) || slices.Contains(e.session.beat.Missing, seed)) {
+		if seed != e.cfg.Self && !e.visits.full() && (late || slices.Contains(e.session.beat.Missing, seed)) {
 			e.visits.start(now, seed, visitPause, *e.Standing())
 		}
 	}

@@ -62,6 +62,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a founder left before it had saved the roster":         {1020024, 1027619},
 		"a newcomer never heard of the dead":                    {542106},
 		"a guess that was right hid a roster that was old":      {41004767},
+		"members were slower to look than a seed to found":      {43081683},
 		"a suspect of another site was dialled in this one":     {2006326, 2027610},
 	} {
 		t.Run(name, func(t *testing.T) {
