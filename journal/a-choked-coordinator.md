@@ -40,7 +40,8 @@ it is pieces that the coordinator itself has asked for, and it can stop asking. 
 | It pauses its download when it stops hearing a majority | 200 | 15 | 0 | 24 |
 | That, and it never leases to itself | 200 | 0 | 0 | 33 |
 | That, but only while paused or behind | 200 | 1 | 0 | 22 |
-| The same, ending the pause early when nothing is leased (kept) | 200 | 2 | 0 | 37 |
+| The same, ending the pause early when nothing is leased | 200 | 2 | 0 | 37 |
+| And when it does not help (kept) | 200 | 0 | 0 | 28 |
 
 The second and third rows were my wrong guesses, each a few lines that were never committed. The logs bore both out. A choked coordinator
 sees everyone else as late, so it gave the leases to itself. And a successor with three of five members gave way, on the word of a
@@ -51,4 +52,7 @@ hub, or the only fast one. The pause closes links rather than cancel requests, s
 seconds to arrive. It doubles each time that the trouble returns, so a long download stalls the site only a few times.
 
 The price is a false alarm. A coordinator that loses its majority for another reason, a split or a want of CPU, delays its own pull
-by at least two seconds. The first few seconds of a choke are still lost to everyone.
+by at least two seconds. I had thought that this was all. The independent check cut a coordinator off for 0.7 s in every four
+(`scenarios/audit/deaf-coordinator.toml`), the pause doubled and doubled, and a wait of 54 to 59 s became 60 to 73. Now going deaf during a
+pause shows that the download was not to blame, and ends pausing for a while; a pause doubles only after a prompt relapse, and up to 32 s. Three runs
+then took 55 to 56 s, beside 54 to 56 without any pause. The first few seconds of a choke are still lost to everyone.

@@ -10,18 +10,20 @@ import "time"
 const (
 	// minHush outlasts the retransmissions that a cleared link still owes.
 	minHush = 2 * time.Second
-	// Trouble that takes so many spells to come back counts as new.
-	forgetAfter = 5
+	maxHush = 32 * time.Second
+	// relapseWithin is how soon a download that has resumed would choke the link again.
+	relapseWithin = 4 * time.Second
 )
 
 // hush is the last time that the node stopped its download for its office.
 type hush struct {
 	began time.Time
-	// spell doubles while the trouble keeps coming back, so that a long download
-	// holds the site up only a few times.
+	// spell doubles with each relapse, so that a long download seldom holds the site up.
 	spell time.Duration
 	on    bool
 	deaf  bool // as of the last tick
+	// acquitted is when it last went deaf although hushed, so for some other reason.
+	acquitted time.Time
 }
 
 // putOfficeFirst hushes the swarm and lets it resume.
@@ -36,14 +38,18 @@ func (m *Member) putOfficeFirst() {
 // it early once the site leases nothing. If the coordinator stays deaf, its link was
 // not the cause: the spell runs out, and a minority goes on trading.
 func (h *hush) review(now time.Time, deaf, asking, leasing bool) {
-	switch age := now.Sub(h.began); {
+	age, lapse := now.Sub(h.began), deaf && !h.deaf
+	h.deaf = deaf
+	switch {
+	case h.on && age <= minHush:
+	case h.on && lapse:
+		h.on, h.acquitted = false, now
 	case h.on:
-		h.on = age <= minHush || (age <= h.spell && (deaf || leasing))
-	case deaf && !h.deaf && asking:
-		if age > forgetAfter*h.spell {
+		h.on = age <= h.spell && (deaf || leasing)
+	case lapse && asking && now.Sub(h.acquitted) > maxHush:
+		if age > h.spell+relapseWithin {
 			h.spell = 0
 		}
-		h.on, h.began, h.spell = true, now, max(minHush, 2*h.spell)
+		h.on, h.began, h.spell = true, now, min(max(minHush, 2*h.spell), maxHush)
 	}
-	h.deaf = deaf
 }

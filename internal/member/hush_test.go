@@ -46,3 +46,19 @@ func TestHowLongACoordinatorIsHushed(t *testing.T) {
 		t.Error("a coordinator that stayed deaf was hushed again")
 	}
 }
+
+func TestLapsesThatHushingDoesNotStopCostLittle(t *testing.T) {
+	for period := time.Second; period < time.Minute; period += time.Second {
+		var h hush
+		var hushed, spell time.Duration
+		const span = 10 * time.Minute
+		for at := time.Duration(0); at < span; at += busyTick {
+			if h.review(time.Unix(0, 0).Add(at), at%period < time.Second/2, true, true); h.on {
+				hushed, spell = hushed+busyTick, max(spell, h.spell)
+			}
+		}
+		if hushed > span/3 || spell > 4*minHush {
+			t.Errorf("with a lapse every %s, it was hushed for %s of %s, in spells of up to %s", period, hushed, span, spell)
+		}
+	}
+}
