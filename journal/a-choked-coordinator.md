@@ -41,7 +41,8 @@ it is pieces that the coordinator itself has asked for, and it can stop asking. 
 | That, and it never leases to itself | 200 | 0 | 0 | 33 |
 | That, but only while paused or behind | 200 | 1 | 0 | 22 |
 | The same, ending the pause early when nothing is leased | 200 | 2 | 0 | 37 |
-| And when it does not help (kept) | 200 | 0 | 0 | 28 |
+| And when it does not help | 200 | 0 | 0 | 28 |
+| And it takes no leases for 32 s after going deaf (kept) | 200 | 0 | 0 | 21 |
 
 The second and third rows were my wrong guesses, each a few lines that were never committed. The logs bore both out. A choked coordinator
 sees everyone else as late, so it gave the leases to itself. And a successor with three of five members gave way, on the word of a
@@ -56,3 +57,7 @@ by at least two seconds. I had thought that this was all. The independent check 
 (`scenarios/audit/deaf-coordinator.toml`), the pause doubled and doubled, and a wait of 54 to 59 s became 60 to 73. Now going deaf during a
 pause shows that the download was not to blame, and ends pausing for a while; a pause doubles only after a prompt relapse, and up to 32 s. Three runs
 then took 55 to 56 s, beside 54 to 56 without any pause. The first few seconds of a choke are still lost to everyone.
+
+The last row came from separate machines. There a coordinator capped at 4 Mbit/s stalled its site of six for 39 s, until the cap was lifted.
+Between pauses, and with few members in hearing, it still leased to itself, and the hub kept its link full. I could not make that happen on one machine.
+In my nearest try, six nodes and two releases, the stricter rule even cost a little: 20 to 27 s over 54 runs, against 20 to 23.

@@ -39,6 +39,9 @@ type Config struct {
 // Coordinator lives for as long as its node leads one roster. It passes each input
 // to the part that it concerns, and decides only when to plan and to dispatch.
 type Coordinator struct {
+	// Strained is as in lease.Situation.
+	Strained bool
+
 	cfg    Config
 	began  time.Time
 	roster *site.Roster
@@ -198,7 +201,7 @@ func (c *Coordinator) plan(now time.Time) {
 	if c.standby.dismiss(successors) {
 		c.sight.bereft = true
 	}
-	situation := lease.Situation{Blocked: c.roster.Blocked(now), Officers: []wire.Addr{c.cfg.Self}}
+	situation := lease.Situation{Blocked: c.roster.Blocked(now), Strained: c.Strained, Officers: []wire.Addr{c.cfg.Self}}
 	for _, m := range successors {
 		situation.Officers = append(situation.Officers, m.Addr)
 	}

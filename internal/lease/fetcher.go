@@ -88,14 +88,12 @@ func (p *plan) choose(n *need, candidates []*census.Holding, eligible func(*cens
 	var best *census.Member
 	var bestCost [4]int
 	for _, h := range candidates {
-		m, spared := h.Member, p.spares(h.Member, len(candidates))
-		// To a coordinator on a choked link, everybody else looks worse than itself.
-		if !eligible(h) || (spared && m.Behind) {
+		if !eligible(h) || p.bars(h.Member, len(candidates)) {
 			continue
 		}
-		untried := p.fetchers.records[m] == nil
+		m, untried := h.Member, p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			handicap*(unfit(m)+flag(spared)) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + route.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			unfit(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(untried),
@@ -131,8 +129,16 @@ func (p *plan) loads(n *need) map[*census.Member]int {
 // Should its link slow down, responses would bury its beats, and the site would have to
 // wait for the one node that has both the latest accounts and pieces that nobody else has.
 func (p *plan) spares(m *census.Member, candidates int) bool {
-	return candidates > 2 && len(p.Officers) > 0 && m.Addr == p.Officers[0]
+	return candidates > 2 && p.coordinates(m)
 }
+
+// bars reports whether a member is a strained coordinator, to which everybody else would
+// look worse than itself. It fetches only what nobody else wants, and only while it keeps up.
+func (p *plan) bars(m *census.Member, candidates int) bool {
+	return p.Strained && p.coordinates(m) && (candidates > 1 || m.Behind)
+}
+
+func (p *plan) coordinates(m *census.Member) bool { return len(p.Officers) > 0 && m.Addr == p.Officers[0] }
 
 func flag(b bool) int {
 	if b {

@@ -20,6 +20,8 @@ type Situation struct {
 	Blind bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
+	// Strained is set while the coordinator's own link may be choked.
+	Strained bool
 	// Officers are the coordinator, and then its successors.
 	Officers []wire.Addr
 }

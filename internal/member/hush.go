@@ -22,16 +22,20 @@ type hush struct {
 	spell time.Duration
 	on    bool
 	deaf  bool // as of the last tick
-	// acquitted is when it last went deaf although hushed, so for some other reason.
-	acquitted time.Time
+	// lapsed is when it last went deaf with pieces on their way, and acquitted when it
+	// last did so although hushed, and so for some other reason.
+	lapsed, acquitted time.Time
 }
 
 // putOfficeFirst hushes the swarm and lets it resume.
 func (m *Member) putOfficeFirst() {
 	roster, intake := m.election.Roster(), m.election.Intake()
 	deaf := roster != nil && roster.Deaf(m.now)
-	m.hush.review(m.now, deaf, m.swarm.Asking(), intake.Origin || intake.Remote)
+	m.hush.review(m.now, deaf, m.swarm.Asking() || len(m.leases) > 0, intake.Origin || intake.Remote)
 	m.swarm.Hush(m.hush.on)
+	if m.office != nil {
+		m.office.Strained = m.now.Sub(m.hush.lapsed) <= maxHush
+	}
 }
 
 // review begins a spell as the coordinator goes deaf with pieces on their way, and ends
@@ -39,7 +43,9 @@ func (m *Member) putOfficeFirst() {
 // not the cause: the spell runs out, and a minority goes on trading.
 func (h *hush) review(now time.Time, deaf, asking, leasing bool) {
 	age, lapse := now.Sub(h.began), deaf && !h.deaf
-	h.deaf = deaf
+	if h.deaf = deaf; lapse && asking {
+		h.lapsed = now
+	}
 	switch {
 	case h.on && age <= minHush:
 	case h.on && lapse:
