@@ -138,7 +138,9 @@ func (p *plan) bars(m *census.Member, candidates int) bool {
 	return p.Strained && p.coordinates(m) && (candidates > 1 || m.Behind)
 }
 
-func (p *plan) coordinates(m *census.Member) bool { return len(p.Officers) > 0 && m.Addr == p.Officers[0] }
+func (p *plan) coordinates(m *census.Member) bool {
+	return len(p.Officers) > 0 && m.Addr == p.Officers[0]
+}
 
 func flag(b bool) int {
 	if b {
