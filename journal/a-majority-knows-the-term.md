@@ -33,3 +33,9 @@ mean waits over the floor, for 60 nodes and 12 seeds each:
 | Coordinator frozen | 1.0389 | 1.0387 |
 | Successor frozen | 1.0270 | 1.0272 |
 | 1,000 nodes, coordinator and a fetcher killed (2 seeds) | 1.0138 | 1.0139 |
+
+Two more holes showed in 40,000 fresh schedules of the independent check, both in a site of two, and both of a node that wakes from a freeze. A successor
+read the beats that had waited in its socket, took them for new, and so believed that its copy of the accounts was a moment old: 1.50 times a file
+(2385608718). Coordinators already distrusted what they read on waking, and now members do. And a founder that had been alone slept through the whole
+life of another seed: 1.74 times (2385639468). After a freeze longer than `--dead-after` it now counts its seeds again, as it would after a restart.
+I first blamed that one on a stale refusal, and dropping those changed nothing.

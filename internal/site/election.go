@@ -134,7 +134,7 @@ func (e *Election) Tick(now time.Time) {
 // Stalled says that this node itself did not run for a while, so that it does
 // not hold that silence against others.
 func (e *Election) Stalled(now time.Time, d time.Duration) {
-	e.session.heard = e.session.heard.Add(d)
+	e.session.stalled(now, d)
 	e.visits.stalled(d)
 	if e.search != nil {
 		e.search.stalled(d)

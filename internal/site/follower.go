@@ -16,7 +16,8 @@ type session struct {
 	referral    wire.Addr // whom the coordinator last named: itself, or a rival that it yields to
 
 	beat   wire.Beat     // the last one, without its changes to the roster
-	beaten time.Time     // when that came
+	beaten time.Time     // when the last one came that cannot have waited out a freeze
+	thawed time.Time     // until when, after a freeze, what it reads may be from before
 	heard  time.Time     // like beaten, but with allowances for a new coordinator and for stalls
 	jitter time.Duration // the worst that a beat has lately been late by
 }
@@ -46,7 +47,18 @@ func (s *session) hear(now time.Time, beat *wire.Beat, seeking bool) {
 	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silence(s.interval()) {
 		s.jitter = max(late, s.jitter-s.jitter/16)
 	}
-	s.heard, s.beaten, s.coordinator = now, now, cmp.Or(beat.From, s.coordinator)
+	s.heard, s.coordinator = now, cmp.Or(beat.From, s.coordinator)
+	if !now.Before(s.thawed) {
+		s.beaten = now
+	}
+}
+
+// stalled keeps a time in which this node did not run from counting against its
+// coordinator, and from passing for a time in which it heard from it.
+func (s *session) stalled(now time.Time, d time.Duration) {
+	if s.heard = s.heard.Add(d); d > silence(s.interval())/2 {
+		s.thawed = now.Add(retryPause)
+	}
 }
 
 // silent reports whether it is time to look for another coordinator. One that is short

@@ -136,4 +136,8 @@ func (r *Roster) stalled(now time.Time, d time.Duration) {
 		r.thawed = now.Add(retryPause)
 		r.openGap(now.Add(-d))
 	}
+	// Seeds that it had given up may have come back since, and given it up in turn.
+	if d > r.cfg.DeadAfter {
+		r.presumeSeeds(now)
+	}
 }

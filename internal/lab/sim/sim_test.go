@@ -63,6 +63,8 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a newcomer never heard of the dead":                    {542106},
 		"a guess that was right hid a roster that was old":      {41004767},
 		"members were slower to look than a seed to found":      {43081683},
+		"a successor took beats from before a freeze for new":   {2385608718},
+		"a founder slept through the life of another seed":      {2385639468},
 		"a suspect of another site was dialled in this one":     {2006326, 2027610},
 	} {
 		t.Run(name, func(t *testing.T) {
