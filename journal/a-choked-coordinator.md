@@ -61,3 +61,8 @@ then took 55 to 56 s, beside 54 to 56 without any pause. The first few seconds o
 The last row came from separate machines. There a coordinator capped at 4 Mbit/s stalled its site of six for 39 s, until the cap was lifted.
 Between pauses, and with few members in hearing, it still leased to itself, and the hub kept its link full. I could not make that happen on one machine.
 In my nearest try, six nodes and two releases, the stricter rule even cost a little: 20 to 27 s over 54 runs, against 20 to 23.
+
+The check then choked twelve more coordinators on separate machines, with that rule in place, and the long stall did not return. The eight at
+1 Mbit/s were replaced within ten seconds. The four at 4 Mbit/s stayed in office, and their sites' origin links faltered again and again,
+for 5, 8, 11 and 16 s in all out of 70. Four runs do not rule out a stall that was seen once. In one of them (`d33c392`), a coordinator
+at 1 Mbit/s leased itself a small release just before it was replaced, and the others waited up to 38 s for pieces that only it could give.
