@@ -102,24 +102,26 @@ func (s *shelf) Open(key source.Key, create bool) {
 	if s.turns[key] == nil {
 		s.turns[key] = &loop.Turns{}
 	}
-	open := s.store.Reopen
-	if create {
-		open = s.create
-	}
 	s.turns[key].Take(s.loop.Loop, func() {
 		var err error
-		sl.file, err = open(sl.ctx, key)
+		if create {
+			if sl.file, err = s.create(sl.ctx, key); err != nil {
+				refusal := problem.From(err)
+				s.conclude(sl, func() { s.wishes.abandon(key, refusal) })
+			}
+		}
+		// A file with no room to grow must still be offered, or the site would fetch again what it holds.
+		if !create || err != nil {
+			sl.file, err = s.store.Reopen(sl.ctx, key)
+		}
 		s.conclude(sl, func() {
-			if err == nil {
-				sl.loaded = true
-				s.loaded.Store(key, sl)
-				s.load(sl, false)
+			if err != nil {
+				s.discard(sl)
 				return
 			}
-			if create {
-				s.wishes.abandon(key, problem.From(err))
-			}
-			s.discard(sl)
+			sl.loaded = true
+			s.loaded.Store(key, sl)
+			s.load(sl, false)
 		})
 	})
 }
