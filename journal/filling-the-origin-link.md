@@ -74,3 +74,7 @@ At 1.5 MiB/s the bolder search went to 32 leases, in six small runs of six. I sa
 wrong: `site-1000` then took 1.15 and 1.17 times the floor in two runs of five, with a tenth of the file fetched twice. My reading is that on a
 crowded link a lease queues for its first byte, which counts as latency, so the rest looks faster than it is. A doubling must now gain half,
 not 15%. Five small runs then stayed at 10 leases, and six of `site-1000` gave 1.017 to 1.029. The narrow hubs above gave 1.057 and 1.258.
+
+That threshold had a price, which I had not looked for. `narrow-hub` needs 25 leases, so its step from 16 to 32 gains about 1.5 times at best. It now failed,
+the site fell back to 20, and the row went from 1.11 times the floor to 1.36, behind the baseline. All or nothing was the mistake: a step that gains 1.4 times
+shows that the link fills at about 1.4 times the slots, so that many are now kept. Three alternating runs gave 1.30, 1.28 and 1.30 before, and 1.13, 1.13 and 1.11 after.

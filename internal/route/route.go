@@ -177,7 +177,9 @@ func (r *Route) endEpoch(now time.Time) {
 	}
 	switch {
 	case r.before.slots != 0 && total < gain*r.before.total:
-		r.resize(min(r.before.slots+margin, MaxSlots))
+		// The link filled part of the way through the step, so that part is kept.
+		used := float64(r.before.slots) * max(1, total/r.before.total)
+		r.resize(min(int(used)+margin, MaxSlots))
 		r.before, r.restUntil = trial{}, now.Add(trialRest)
 	case now.After(r.restUntil) && r.slots < MaxSlots:
 		r.before = trial{r.slots, total}

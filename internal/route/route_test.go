@@ -14,7 +14,7 @@ var start = time.Unix(1e9, 0)
 
 func TestSlotsGrowOnlyWhileThatRaisesTheTotal(t *testing.T) {
 	const perConnection = 10 << 20
-	for _, needed := range []int{1, 8, 30, 1000} {
+	for _, needed := range []int{1, 8, 11, 23, 30, 1000} {
 		r, now, most := route.New(), start, 0
 		for range 12 {
 			slots, epoch := r.Slots(), r.Epoch()
@@ -25,7 +25,7 @@ func TestSlotsGrowOnlyWhileThatRaisesTheTotal(t *testing.T) {
 			now, most = now.Add(time.Second), max(most, r.Slots())
 		}
 		enough := min(max(needed, route.MinSlots), route.MaxSlots)
-		if got := r.Slots(); got < enough*4/5 || most > enough*9/4 {
+		if got := r.Slots(); got < enough || most > enough*9/4 {
 			t.Errorf("a link that %d connections fill has %d slots, after %d at most", needed, got, most)
 		}
 	}
