@@ -13,6 +13,9 @@ import (
 const (
 	minPatience = 1500 * time.Millisecond
 	maxPatience = 30 * time.Second
+	// tinyPatience outlasts the time that a node takes to notice that it is cut off. That
+	// is longest for a coordinator that cannot send, since reports keep coming for a while.
+	tinyPatience = 3 * time.Second
 	// maxFruitless is how often in a row a run that has begun is resumed in vain.
 	maxFruitless = 2
 	resumePause  = 50 * time.Millisecond
@@ -36,6 +39,7 @@ type body struct {
 	ctx     context.Context // io.Reader has no room for it.
 
 	opened            time.Time
+	cuts              int64         // the fetcher's, when it was opened
 	latency           time.Duration // until the first byte
 	offset, left      int64
 	received          int64
@@ -56,7 +60,7 @@ type response struct {
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
-	return &body{fetcher: f, job: job, ctx: ctx, opened: time.Now(), offset: offset, left: length}
+	return &body{fetcher: f, job: job, ctx: ctx, opened: time.Now(), cuts: f.cuts.Load(), offset: offset, left: length}
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -80,13 +84,18 @@ func (b *body) Read(p []byte) (int, error) {
 // limit returns how long the next response may be silent. A node's first takes two
 // round trips, and the site's lookup has shown how long those are.
 func (b *body) limit() time.Duration {
-	return max(b.fetcher.patience.get(), min(3*b.job.Location.Delay, maxPatience/2))
+	limit := max(b.fetcher.patience.get(), min(3*b.job.Location.Delay, maxPatience/2))
+	if b.job.Key.Tiny() {
+		return max(limit, tinyPatience)
+	}
+	return limit
 }
 
 // worthAwaiting reports whether to keep a silent response open. What the origin
-// has sent into a cut link arrives when it heals, unless we have hung up.
+// has sent into a cut link arrives when it heals, unless we have hung up. TCP
+// may take seconds over that, by when the node's peers are long back.
 func (b *body) worthAwaiting() bool {
-	return b.job.Key.Tiny() && b.fetcher.cutOff.Load()
+	return b.job.Key.Tiny() && (b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts)
 }
 
 // worthResuming reports whether to ask again for the rest of a broken response.

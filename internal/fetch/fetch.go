@@ -38,6 +38,7 @@ type Fetcher struct {
 	origin   Origin
 	patience patience
 	cutOff   atomic.Bool
+	cuts     atomic.Int64 // that have ended
 }
 
 // New returns a fetcher.
@@ -45,7 +46,12 @@ func New(origin Origin) *Fetcher { return &Fetcher{origin: origin} }
 
 // SetCutOff says whether the node's peers have fallen silent. If they have, the
 // origin's silence is probably the network's, and its bytes may yet arrive.
-func (f *Fetcher) SetCutOff(cutOff bool) { f.cutOff.Store(cutOff) }
+func (f *Fetcher) SetCutOff(cutOff bool) {
+	if !cutOff && f.cutOff.Load() {
+		f.cuts.Add(1)
+	}
+	f.cutOff.Store(cutOff)
+}
 
 // errSilent says that the origin stalled. It is reported even if the lease was
 // revoked first, since that is why the lease was late.

@@ -33,6 +33,15 @@ func TestASmallFileIsNotSentTwice(t *testing.T) {
 			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
 		}
 	})
+	test(t, "and for TCP, after a cut that it was slow to notice", func(r *rig) {
+		time.AfterFunc(2500*time.Millisecond, func() {
+			r.fetcher.SetCutOff(true)
+			r.fetcher.SetCutOff(false)
+		})
+		if ret := r.run(r.Context(), r.shrink(), pauseAfter(100, 8*time.Second)); ret.Problem != nil || len(r.offsets) != 1 {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+	})
 	test(t, "a piece that has begun outlasts several failures", func(r *rig) {
 		mishaps := append([]mishap{cutAfter(100)}, slices.Repeat([]mishap{refuse(errCut)}, 3)...)
 		if ret := r.run(r.Context(), r.shrink(), mishaps...); ret.Problem != nil || ret.Wasted != 0 {
