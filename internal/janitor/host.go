@@ -11,7 +11,8 @@ import (
 type Host interface {
 	// Uses says who is using each file.
 	Uses(keys []source.Key) ([]Use, error)
-	// Companions returns a key, and those that its pull asked for at the same time.
+	// Companions returns a key, and those that its pull asked for at the same time, or
+	// nothing if no pull wants it any more.
 	Companions(key source.Key) ([]source.Key, error)
 	// Ask sends the coordinator a question, whose answer goes to Janitor.Kept.
 	Ask(surplus *wire.Surplus)

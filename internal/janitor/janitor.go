@@ -162,6 +162,9 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 	if err != nil {
 		return false, err
 	}
+	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
+		return false, refusal
+	}
 	if err := j.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}

@@ -56,6 +56,15 @@ func TestAPullThatCannotFitEvictsNothing(t *testing.T) {
 	})
 }
 
+func TestAPullThatHasFailedAlreadyEvictsNothing(t *testing.T) {
+	onMachine(t, janitor.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		_, err := m.Open(t.Context(), m.key("x"))
+		wantProblem(t, err, problem.NoSpace, "--quota")
+		m.wantFiles("a", "b")
+	})
+}
+
 func TestAFileUnderTwoKeysIsNotEvictedInVain(t *testing.T) {
 	onMachine(t, janitor.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
 		m.add("a")

@@ -95,12 +95,17 @@ func (w *wishes) best(key source.Key) *wish {
 	return best
 }
 
-// companions returns a key, and those that its pull asked for at the same time.
+// companions returns a key, and those that its pull asked for at the same time, or
+// nothing if no pull wants it any more.
 func (w *wishes) companions(key source.Key) []source.Key {
-	if x := w.best(key); x != nil && len(x.batch) > 0 {
+	switch x := w.best(key); {
+	case x == nil:
+		return nil
+	case len(x.batch) > 0:
 		return x.batch
+	default:
+		return []source.Key{key}
 	}
-	return []source.Key{key}
 }
 
 func (x *wish) want() wire.Want {
