@@ -102,28 +102,36 @@ func (s *shelf) Open(key source.Key, create bool) {
 	if s.turns[key] == nil {
 		s.turns[key] = &loop.Turns{}
 	}
+	open := s.store.Reopen
+	if create {
+		open = s.create
+	}
 	s.turns[key].Take(s.loop.Loop, func() {
 		var err error
-		if create {
-			if sl.file, err = s.create(sl.ctx, key); err != nil {
-				refusal := problem.From(err)
-				s.conclude(sl, func() { s.wishes.abandon(key, refusal) })
-			}
-		}
-		// A file with no room to grow must still be offered, or the site would fetch again what it holds.
-		if !create || err != nil {
-			sl.file, err = s.store.Reopen(sl.ctx, key)
-		}
+		sl.file, err = open(sl.ctx, key)
 		s.conclude(sl, func() {
-			if err != nil {
+			switch {
+			case err == nil:
+				sl.loaded = true
+				s.loaded.Store(key, sl)
+				s.load(sl, false)
+			case create:
+				s.refuse(sl, problem.From(err))
+			default:
 				s.discard(sl)
-				return
 			}
-			sl.loaded = true
-			s.loaded.Store(key, sl)
-			s.load(sl, false)
 		})
 	})
+}
+
+// refuse ends the wishes for a file that could not be opened for writing. What the store
+// has of it stays on offer, or the site would fetch that again.
+func (s *shelf) refuse(sl *slot, why *problem.Error) {
+	s.wishes.abandon(sl.key, why)
+	s.discard(sl)
+	if s.store.Has(sl.key) {
+		s.loop.member.Stored(sl.key, wire.Unproven, manifest.Hash{})
+	}
 }
 
 // Close implements member.Host.

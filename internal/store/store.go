@@ -102,6 +102,14 @@ func Open(fs disk.FS, dir string) (*Store, error) {
 	return s, nil
 }
 
+// Has reports whether any of a file is stored. It does no I/O.
+func (s *Store) Has(key source.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, stored := s.records[key]
+	return stored
+}
+
 // Inventory returns what the disk says it has, in key order. It does no I/O.
 func (s *Store) Inventory() []Record {
 	s.mu.Lock()
