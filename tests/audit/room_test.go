@@ -1,0 +1,69 @@
+//go:build audit
+
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	smallDisk = 64 * mib
+	exitDisk  = 6
+)
+
+// mountSmallDisk gives a node that has not yet started a disk of its own.
+func (n *node) mountSmallDisk() {
+	s := n.site
+	s.must(os.Mkdir(n.data, 0o700))
+	if err := unix.Mount("tmpfs", n.data, "tmpfs", 0, fmt.Sprint("mode=700,size=", smallDisk)); err != nil {
+		s.Fatalf("cannot mount a small disk, which needs root: %v", err)
+	}
+	s.Cleanup(func() { s.must(unix.Unmount(n.data, unix.MNT_DETACH)) })
+}
+
+// fill takes all the room on a small disk, and returns the file that has it.
+func (n *node) fill() string {
+	path := filepath.Join(n.data, "filler")
+	if err := os.WriteFile(path, make([]byte, smallDisk), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		n.site.Fatalf("the disk did not fill: %v", err)
+	}
+	return path
+}
+
+// What a node holds of a file stays on offer when it is refused the room for the rest.
+func TestTheOnlyHolderTriesAgainOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*node){
+		"idle":      func(*node) { time.Sleep(20 * time.Second) }, // It closes the file.
+		"restarted": func(n *node) { n.kill(); n.boot() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			files := newRelease(rand.New(rand.NewPCG(*seed, 1)), map[string]int{"big.bin": 24 * mib})
+			s := plan(t, "main", 3, files)
+			holder := s.nodes[2]
+			holder.mountSmallDisk()
+			first := s.boot().pull(holder)
+			s.reach(0.6)
+			filler := holder.fill()
+			s.end(exitDisk, first)
+
+			meanwhile(holder)
+			s.end(exitDisk, s.pull(holder))
+			time.Sleep(2 * time.Second) // The site hears what the holder now offers.
+			s.finish(s.pull(s.except(holder)...))
+
+			s.must(os.Remove(filler))
+			s.finish(s.pull(holder))
+		})
+	}
+}
