@@ -30,3 +30,11 @@ These are the runs in which the others waited out `--dead-after`:
 None that shows with gigabit links: 1.022 times the floor either way. Where a node's link is barely faster than the origin's,
 1.055 became 1.059, which is 11 ms. I first applied the rule to every tiny file, and a repository of 600 of them went from 1.010 to
 1.016, or from 1.033 to 1.057 on the slow links. So it applies only while a larger file is wanted too, which keeps the link full.
+
+## Hanging up too soon
+
+`tiny-files-cut` failed in the independent check, and on that seed in 9 runs of 60. Each time a fetcher hung up on a response that the hub had
+sent into a cut link, although it keeps such responses while it is cut off. I guessed twice. First, that the cut had just healed while TCP was still
+backing off: remembering recent cuts alone failed 3 runs of 24. Then, from the hub's log, that the victim was a coordinator that could not send, which goes
+on hearing reports for two seconds: waiting 3 s instead of 1.5 failed 9 of 60, since it now hung up just as the cut healed. Both were true, and together
+they failed none of 120. A hub that stalls on a small file now costs 1.5 s more.
