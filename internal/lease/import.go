@@ -44,10 +44,6 @@ func (p *plan) grantImport(site *remote.Site) bool {
 		link.Underfilled()
 		return false
 	}
-	to := p.choose(n, n.tally.Wanters, func(h *census.Holding) bool { return h.State == wire.Partial })
-	if to == nil {
-		return false
-	}
 	limit := min(p.runLength(link.Route, n), link.bucket.Pieces(n.Layout.PieceLength), wire.MaxImport)
 	stock := site.Stock(n.Key)
 	first, _ := pieces.Intersection(stock.Held).NextSet(0)
@@ -56,7 +52,7 @@ func (p *plan) grantImport(site *remote.Site) bool {
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
 	w.From, w.Site = supplier.Addr, site.Name
 	link.bucket.Take(w.Bytes())
-	p.grant(n, w, to)
+	p.grant(n, w, p.choose(n, n.tally.Wanters, filling))
 	return true
 }
 
@@ -66,7 +62,7 @@ func (p *plan) nextImport(site *remote.Site, sought func(*need) *bitset.BitSet) 
 	var bestCost []int64
 	for _, n := range p.needs {
 		stock := site.Stock(n.Key)
-		if stock == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(stock.Held) == 0 {
+		if stock == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(stock.Held) == 0 || !p.hasImporter(n) {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.Site == site.Name && l.release == n.release })
@@ -76,3 +72,12 @@ func (p *plan) nextImport(site *remote.Site, sought func(*need) *bitset.BitSet) 
 	}
 	return best, pieces
 }
+
+// hasImporter reports whether any member may be given an import of the file. One that
+// has none would always be next, since nothing of it runs, and would hold up the rest.
+func (p *plan) hasImporter(n *need) bool {
+	wanters := n.tally.Wanters
+	return slices.ContainsFunc(wanters, func(h *census.Holding) bool { return filling(h) && !p.bars(h.Member, len(wanters)) })
+}
+
+func filling(h *census.Holding) bool { return h.State == wire.Partial }
