@@ -31,11 +31,11 @@ func TestHowLongACoordinatorIsHushed(t *testing.T) {
 		want            time.Duration
 	}{
 		{"with no pieces on their way", 0, time.Second, false, true, 0},
-		{"the first time", 0, time.Second, true, true, minHush},
-		{"soon again", time.Second, time.Second, true, true, 2 * minHush},
-		{"and again", time.Second, time.Second, true, true, 4 * minHush},
-		{"when nothing is leased", time.Second, time.Second, true, false, minHush},
-		{"much later, in a split", time.Hour, time.Hour, true, false, minHush},
+		{"the first time", 0, time.Second, true, true, minSpell},
+		{"soon again", time.Second, time.Second, true, true, 2 * minSpell},
+		{"and again", time.Second, time.Second, true, true, 4 * minSpell},
+		{"when nothing is leased", time.Second, time.Second, true, false, minSpell},
+		{"much later, in a split", time.Hour, time.Hour, true, false, minSpell},
 	} {
 		r.now = r.now.Add(step.after)
 		if got := r.lapse(step.deafFor, step.asking, step.leasing); got != step.want {
@@ -57,7 +57,7 @@ func TestLapsesThatHushingDoesNotStopCostLittle(t *testing.T) {
 				hushed, spell = hushed+busyTick, max(spell, h.spell)
 			}
 		}
-		if hushed > span/3 || spell > 4*minHush {
+		if hushed > span/3 || spell > 4*minSpell {
 			t.Errorf("with a lapse every %s, it was hushed for %s of %s, in spells of up to %s", period, hushed, span, spell)
 		}
 	}
