@@ -66,3 +66,7 @@ The check then choked twelve more coordinators on separate machines, with that r
 1 Mbit/s were replaced within ten seconds. The four at 4 Mbit/s stayed in office, and their sites' origin links faltered again and again,
 for 5, 8, 11 and 16 s in all out of 70. Four runs do not rule out a stall that was seen once. In one of them (`d33c392`), a coordinator
 at 1 Mbit/s leased itself a small release just before it was replaced, and the others waited up to 38 s for pieces that only it could give.
+
+A later reading found a side effect of that rule. Imports went to the release with the fewest running, and stopped if no member could take
+the next. A file that only the strained coordinator wanted never had one running, so it was always next. In a test of the table alone, with
+the hub down, none of the other members' 400 pieces crossed in 30 s. Such a file is now passed over, as it already was for the origin.
