@@ -128,23 +128,38 @@ func (j *Janitor) excess() (need evict.Room, err error) {
 
 // Open is store.Open, evicting what it takes. It evicts nothing in vain.
 func (j *Janitor) Open(ctx context.Context, key source.Key) (*store.File, error) {
+	var file *store.File
+	err := j.withRoom(ctx, key, func() (err error) {
+		file, err = j.cfg.Store.Open(ctx, key)
+		return err
+	})
+	return file, err
+}
+
+// Admit is the same for a file that is open already.
+func (j *Janitor) Admit(ctx context.Context, key source.Key, file *store.File) error {
+	return j.withRoom(ctx, key, file.Admit)
+}
+
+// withRoom calls admit, and again after making room for key if it failed for lack of that.
+func (j *Janitor) withRoom(ctx context.Context, key source.Key, admit func() error) error {
 	defer offer(j.nudge, struct{}{})
-	file, refusal := j.cfg.Store.Open(ctx, key)
+	refusal := admit()
 	if !problem.Is(refusal, problem.NoSpace) {
-		return file, refusal
+		return refusal
 	}
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again bool
 		err := j.onDuty(ctx, func() (err error) {
 			if again, err = j.makeRoom(ctx, key, refusal); err == nil {
-				file, err = j.cfg.Store.Open(ctx, key)
+				err = admit()
 				tries++ // Another pull may have taken the room.
 				again = problem.Is(err, problem.NoSpace) && tries < roomTries
 			}
 			return err
 		})
 		if !again || time.Now().After(deadline) {
-			return file, err
+			return err
 		}
 	}
 }

@@ -65,6 +65,25 @@ func TestAPullThatHasFailedAlreadyEvictsNothing(t *testing.T) {
 	})
 }
 
+func TestAnOpenFileGetsRoomToo(t *testing.T) {
+	onMachine(t, janitor.Config{}, func(t *testing.T, m *machine) {
+		m.store("old", "young")
+		m.begin("x")
+		m.disk.SetFree(0)
+		key := m.key("x")
+		file := must(m.cfg.Store.Reopen(t.Context(), key))
+		wantProblem(t, m.Admit(t.Context(), key, file), problem.NoSpace, "more is needed") // Its pull has failed.
+		m.wantFiles("old", "x", "young")
+
+		m.pulling = []source.Key{key}
+		check(m.Admit(t.Context(), key, file))
+		m.wantFiles("x", "young")
+		if free := must(m.cfg.Store.Free()); free >= unit || file.Held().Count() != 1 {
+			t.Errorf("%d bytes are left for others, and %d pieces are held", free, file.Held().Count())
+		}
+	})
+}
+
 func TestAFileUnderTwoKeysIsNotEvictedInVain(t *testing.T) {
 	onMachine(t, janitor.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
 		m.add("a")

@@ -8,8 +8,8 @@
 //
 //	librarian  turns a name into a listing
 //	pull       makes a wish for each file, on the caller's goroutine
-//	wishes     tell the member what is wanted
-//	shelf      opens the file
+//	wishes     tell the member what is wanted, once an open file has room
+//	shelf      opens a closed file, and makes room for it
 //	leases     bring pieces from the origin, and the inbox from neighbours
 //	uploads    pass them on
 //	shelf      seals the file, which grants the wishes
@@ -158,7 +158,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.janitor = janitor.New(janitor.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 	}, janitorHost{n.shelf, n.librarian})
-	n.shelf.create = n.janitor.Open
+	n.shelf.janitor = n.janitor
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, tally: &n.tally, site: cfg.Site},
 		Version: cfg.Version, UploadRate: cfg.UploadRate,

@@ -126,8 +126,7 @@ func (p *pull) wish() {
 	if len(added) > 0 {
 		p.node.loop.Post(func() {
 			for _, x := range added {
-				x.before = p.node.shelf.progress(x.location.Key).Received
-				p.node.wishes.add(x)
+				p.node.shelf.wish(x)
 			}
 		})
 	}

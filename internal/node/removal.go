@@ -63,7 +63,8 @@ func (s *shelf) CloseAbandoned(ctx context.Context) error {
 	var closing []chan struct{}
 	err := s.loop.Call(func() {
 		for key, sl := range s.slots {
-			if wanted, traded := s.loop.member.Use(key); wanted || traded || !sl.loaded || sl.file.Held().All() {
+			wanted, traded := s.loop.member.Use(key)
+			if wanted || traded || s.wishes.heldBack[key] != nil || !sl.loaded || sl.file.Held().All() {
 				continue
 			}
 			state := wire.Unproven

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/kettle-swarm/kettle/internal/janitor"
 	"github.com/kettle-swarm/kettle/internal/loop"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/problem"
@@ -20,8 +21,8 @@ type shelf struct {
 	store  *store.Store
 	wishes *wishes
 	log    *slog.Logger
-	// create is store.Open, with room made first if need be.
-	create func(context.Context, source.Key) (*store.File, error)
+	// janitor makes room for wanted files. It is set last, since it needs the shelf.
+	janitor *janitor.Janitor
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.
@@ -104,7 +105,7 @@ func (s *shelf) Open(key source.Key, create bool) {
 	}
 	open := s.store.Reopen
 	if create {
-		open = s.create
+		open = s.janitor.Open
 	}
 	s.turns[key].Take(s.loop.Loop, func() {
 		var err error
@@ -215,6 +216,9 @@ func diskProblem(err error) *problem.Error {
 // progress describes a file.
 func (s *shelf) progress(key source.Key) status.File {
 	f := status.File{Key: key, Waiting: s.loop.member.Waiting(key)}
+	if s.wishes.heldBack[key] != nil {
+		f.Waiting = "checking the copy on this machine's disk, and making room for the rest"
+	}
 	if sl := s.slots[key]; sl != nil && sl.loaded {
 		f.Held, f.Received = sl.file.Durable(), sl.received
 		if record, sealed := sl.file.Record(); sealed {

@@ -15,6 +15,8 @@ type wishes struct {
 	loop  *memberLoop
 	tally *tally
 	byKey map[source.Key][]*wish
+	// heldBack are the files whose wishes the member will hear of once there is room.
+	heldBack map[source.Key]*roomSearch
 	// reserved counts the errands that answer for a file's being on the disk.
 	reserved map[source.Key]int
 }
@@ -44,7 +46,9 @@ type grant struct {
 }
 
 func newWishes(l *memberLoop, t *tally) *wishes {
-	return &wishes{loop: l, tally: t, byKey: map[source.Key][]*wish{}, reserved: map[source.Key]int{}}
+	return &wishes{
+		loop: l, tally: t, byKey: map[source.Key][]*wish{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
+	}
 }
 
 // reserve changes the count of each file's reservations.
@@ -56,16 +60,37 @@ func (w *wishes) reserve(files []source.Entry, change int) {
 	}
 }
 
-// use is member.Use, with reserved files counted as wanted.
+// use is member.Use, with reserved and held back files counted as wanted.
 func (w *wishes) use(key source.Key) (wanted, traded bool) {
 	wanted, traded = w.loop.member.Use(key)
-	return wanted || w.reserved[key] > 0, traded
+	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil, traded
 }
 
 func (w *wishes) add(x *wish) {
 	key := x.location.Key
 	w.byKey[key] = append(w.byKey[key], x)
-	w.loop.member.Want(key, w.best(key).want())
+	w.tell(key)
+}
+
+// tell passes a file's best wish on to the member, unless it is held back.
+func (w *wishes) tell(key source.Key) {
+	if w.heldBack[key] == nil {
+		w.loop.member.Want(key, w.best(key).want())
+	}
+}
+
+// forget leaves a file with no wishes.
+func (w *wishes) forget(key source.Key) {
+	delete(w.byKey, key)
+	w.endSearch(key)
+	w.loop.member.Want(key, wire.Want{})
+}
+
+func (w *wishes) endSearch(key source.Key) {
+	if search := w.heldBack[key]; search != nil {
+		search.cancel()
+		delete(w.heldBack, key)
+	}
 }
 
 func (w *wishes) drop(x *wish) {
@@ -76,10 +101,9 @@ func (w *wishes) drop(x *wish) {
 	w.byKey[key] = slices.DeleteFunc(w.byKey[key], func(other *wish) bool { return other == x })
 	switch {
 	case len(w.byKey[key]) == 0:
-		delete(w.byKey, key)
-		w.loop.member.Want(key, wire.Want{})
+		w.forget(key)
 	case !x.done:
-		w.loop.member.Want(key, w.best(key).want())
+		w.tell(key)
 	}
 }
 
@@ -123,8 +147,11 @@ func (w *wishes) grant(key source.Key, g grant) (waited bool) {
 	return waited
 }
 
+// sealed grants a file's wishes. Those that are held back will get a seal of their own.
 func (w *wishes) sealed(record store.Record, path string, progress status.File) {
-	w.grant(record.Key, grant{record: record, path: path, progress: progress})
+	if w.heldBack[record.Key] == nil {
+		w.grant(record.Key, grant{record: record, path: path, progress: progress})
+	}
 }
 
 // Failed implements member.Host. The member hears that the file is no longer
@@ -139,6 +166,5 @@ func (w *wishes) Failed(key source.Key, why *problem.Error) {
 // not try the same disk again.
 func (w *wishes) abandon(key source.Key, why *problem.Error) {
 	w.Failed(key, why)
-	delete(w.byKey, key)
-	w.loop.member.Want(key, wire.Want{})
+	w.forget(key)
 }

@@ -67,6 +67,21 @@ func (s *Store) checkQuota(key source.Key) error {
 		humanize.IBytes(uint64(key.Size)), humanize.IBytes(uint64(s.quota)))
 }
 
+// Admit sets room aside for the pieces that an open file lacks, as Open does, or
+// fails with NoSpace. Either way the file keeps what it holds.
+func (f *File) Admit() error {
+	f.changing.Lock() // A close gives the room back after this, never before.
+	defer f.changing.Unlock()
+	if err := f.Err(); err != nil {
+		return err
+	}
+	_, info, _ := f.store.statData(f.key)
+	f.mu.Lock()
+	held := f.table.bytes
+	f.mu.Unlock()
+	return classify(f.store.admit(f.key, f.key.Size-max(held, info.Allocated)))
+}
+
 // Room fails with NoSpace if the disk could not take so many bytes right now.
 func (s *Store) Room(bytes int64) error {
 	if free, err := s.fs.Free(s.content); err == nil && free < bytes {

@@ -67,3 +67,59 @@ func TestTheOnlyHolderTriesAgainOnAFullDisk(t *testing.T) {
 		})
 	}
 }
+
+// Room is made whenever a file is wanted, even one that the last try has left open.
+func TestARetryEvictsWhatItTakes(t *testing.T) {
+	t.Parallel()
+	files := newRelease(rand.New(rand.NewPCG(*seed, 1)), map[string]int{"big.bin": 24 * mib})
+	s := plan(t, "main", 3, files)
+	n := s.nodes[2]
+	n.mountSmallDisk()
+	s.boot()
+	old := filepath.Join(s.dir, "old.bin")
+	s.must(os.WriteFile(old, make([]byte, 10*mib), 0o600))
+	s.must(s.command("add", "--data", n.data, old).Run())
+	first := s.pull(n)
+	s.reach(0.3)
+	filler := n.fill()
+	s.end(exitDisk, first)
+	s.end(exitDisk, s.pull(n)) // It lacks about 17 MiB, so the old file would go in vain.
+	if evicted := n.status().Counts.Evicted; evicted > 0 {
+		t.Errorf("%d bytes were evicted for a pull that failed", evicted)
+	}
+
+	info, err := os.Stat(filler)
+	s.must(err)
+	s.must(os.Truncate(filler, info.Size()-12*mib))
+	s.finish(s.pull(n))
+}
+
+// A pull with no room for a file asks nobody for its pieces, however often it is tried.
+func TestNothingIsSentToAFullDisk(t *testing.T) {
+	t.Parallel()
+	files := newRelease(rand.New(rand.NewPCG(*seed, 1)), map[string]int{"big.bin": 24 * mib})
+	s := plan(t, "main", 4, files)
+	full := s.nodes[3]
+	full.mountSmallDisk()
+	peers := s.except(full)
+	sent := func() (bytes int) {
+		each(peers, func(n *node) { bytes += n.status().Sent })
+		return bytes
+	}
+	first, others := s.boot().pull(full), s.pull(peers...)
+	s.reach(0.3)
+	filler := full.fill()
+	s.end(exitDisk, first)
+	s.finish(others)
+
+	before := sent()
+	for range 20 {
+		s.end(exitDisk, s.pull(full))
+		time.Sleep(time.Second)
+	}
+	if wasted := sent() - before; wasted > 0 {
+		t.Errorf("peers sent %.1f MiB that could not be written", float64(wasted)/mib)
+	}
+	s.must(os.Remove(filler))
+	s.finish(s.pull(full))
+}

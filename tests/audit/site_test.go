@@ -199,9 +199,13 @@ func (n *node) wipe()   { n.kill(); n.site.must(os.RemoveAll(n.data)) }
 type status struct {
 	Listen, Coordinator string
 	Members, Leases     int
+	Sent                int
 	Warnings            []string
 	Received            struct{ Origin, Site, Remote int }
 	Files               []struct{ Held int }
+	Counts              struct {
+		Evicted int `json:"evicted_bytes"`
+	}
 }
 
 func (n *node) status() (st status) {
