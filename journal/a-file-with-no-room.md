@@ -14,5 +14,22 @@ making room after it had failed, by evicting its own unfinished shards.
 
 The second row had a price. Room is made only as a file opens, so a retry that found it open evicted nothing, and failed again. I changed to the third
 row's way in order to leave the file closed, and said so in the commit without trying it. That was wrong: retries within 8 s still fail, and one at 12 s succeeds.
-Probably the coordinator has the unproven copy hashed, which opens it. The fault is in tying room to opening, rather than to wanting. That is
-[not yet changed](../docs/limits.md#smaller-things).
+Probably the coordinator has the unproven copy hashed, which opens it. The fault is in tying room to opening, rather than to wanting.
+
+## Room for a wish
+
+The same fault had a second face. On separate machines, a node that kept trying through 20 s of a full disk took in 458 MB, and had lacked 362. A retry
+that found its file open skipped the check for room, asked its peers for pieces, and learned of the full disk by failing to write them.
+
+Now the first wish for an open, unfinished file is held back from the member until the janitor has found it room. The file stays open meanwhile, and also
+after a refusal, so peers go on reading it. The search ends when its last wish does, and so evicts nothing for a pull that has gone.
+
+Two tests in `tests/audit` use a file of 24 MiB and a disk of 64, and were run three times on each side:
+
+| | Before (`4a8892b`) | After |
+|---|---|---|
+| Piece bytes that peers sent during 20 retries, a second apart, on a full disk | 199, 165, 191 MiB | 0, 0, 0 |
+| A retry at once, when eviction can make the room | exit 6, each time | exit 0, each time |
+
+A closed file still gets its room as it opens, when the member knows of the wish but can ask for nothing yet. Holding those wishes back too would be one
+rule in place of two. I did not build it: only opening a file shows whether a twin makes room needless, and room set aside for a closed file would need an owner to give it back.

@@ -12,6 +12,9 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/lab/hub"
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/store"
 )
 
 var (
@@ -149,6 +152,36 @@ func TestACancelledPullDoesNotHurtTheOthers(t *testing.T) {
 	}
 	if sent := s.hub.Sent(siteName); sent > 16*mib*13/10 {
 		t.Errorf("the origin sent %d bytes", sent)
+	}
+}
+
+// Each try finds the file open, and some end while its room is still being sought.
+func TestAPullThatIsCancelledOverAndOverResumes(t *testing.T) {
+	t.Parallel()
+	content := repo(hub.File{Path: "w.bin", Size: 16 * mib})
+	content.Sites = []hub.Site{{Name: siteName, Rate: 8 * mib}}
+	n := startSite(t, content, 1).nodes[0]
+	quit, cancel := n.pullInBackground(model)
+	eventually(t, "the file has a piece", func() bool { return n.status().Received.Origin > 0 })
+	cancel()
+	<-quit
+	target := must(source.ParseTarget(model))
+	listing, _, err := n.Resolve(t.Context(), target, "", func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for range 100 {
+		err := n.Fetch(ended, target, listing, listing.Files, "", func(status.File) {},
+			func(source.Entry, store.Record, string) error { return nil })
+		if err != nil && !errors.Is(err, context.Canceled) {
+			t.Fatalf("a cancelled pull ended with %v", err)
+		}
+	}
+	n.pull(model, 1)
+	if got := n.status().Received.Origin; got != 16*mib {
+		t.Errorf("the node took %d bytes", got)
 	}
 }
 
