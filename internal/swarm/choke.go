@@ -1,9 +1,6 @@
 package swarm
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// A link is taken to be choked for chokeTime after two stalls end within chokeWindow.
@@ -11,6 +8,8 @@ const (
 	chokeTime   = time.Minute
 	// A choked node asks for a second's worth of pieces at once, and for minAsked at least.
 	minAsked = 3
+	// Trade goes one way if one side has this many times as much to give as the other.
+	oneWay = 8
 )
 
 // choke notices that the node's own link is too thin for all who send to it. Their
@@ -28,16 +27,28 @@ func (c *choke) resume(now time.Time) {
 
 func (s *Swarm) choked() bool { return s.now.Before(s.choke.until) && s.straggling() }
 
-// straggling reports whether most neighbours are done. While they trade, it may be
-// their links that lose packets, and then asking fewer of them does harm.
+// straggling reports whether most neighbours have left this node behind. Among equals,
+// it may be their links that lose packets, and then asking fewer of them does harm.
 func (s *Swarm) straggling() bool {
-	done := 0
+	ahead := 0
 	for _, n := range s.neighbours {
-		if len(n.views) > 0 && !slices.ContainsFunc(n.views, func(v *view) bool { return !v.sealed }) {
-			done++
+		if n.ahead() {
+			ahead++
 		}
 	}
-	return 2*done > len(s.neighbours)
+	return 2*ahead > len(s.neighbours)
+}
+
+// ahead reports whether trade with the neighbour goes almost all one way, to this node.
+func (n *neighbour) ahead() bool {
+	var gives, takes uint
+	for _, v := range n.views {
+		if held := v.file.held; held != nil && v.has != nil && v.wanted() {
+			gives += v.has.DifferenceCardinality(held)
+			takes += held.DifferenceCardinality(v.has)
+		}
+	}
+	return gives > oneWay*takes
 }
 
 // sated reports whether a choked node has asked for all that its link can take.

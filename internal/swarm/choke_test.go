@@ -33,3 +33,24 @@ func TestOnlyAChokedNodeAsksFewNeighboursAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// A slow node falls behind long before its neighbours are done.
+func TestANodeStragglesBehindNeighboursThatNeedNothingOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, end int // what the neighbours have; the node has the first 40
+		want       bool
+	}{
+		"sealed":           {0, 200, true},
+		"well ahead":       {2, 100, true},
+		"trading":          {20, 100, false},
+		"no further ahead": {0, 40, false},
+	} {
+		r := newRig(200, 40, 1)
+		for n := range 8 {
+			r.meet(n, r.run(c.first, c.end))
+		}
+		if got := r.straggling(); got != c.want {
+			t.Errorf("%s: straggling is %v", name, got)
+		}
+	}
+}

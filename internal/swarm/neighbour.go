@@ -13,8 +13,8 @@ const (
 
 	// linger keeps an unused link for the next file of a release.
 	linger = 3 * time.Second
-	// stuckAfter is how long a link may owe pieces and send nothing before others
-	// are asked; after dropAfter it is closed.
+	// stuckAfter is the least that a link may owe pieces and send nothing before others
+	// are asked; see lull. After dropAfter it is closed.
 	stuckAfter = time.Second
 	dropAfter  = 10 * time.Second
 )
@@ -54,7 +54,7 @@ func (s *Swarm) stuck(n *neighbour) bool {
 	if !n.heard {
 		return s.now.Sub(n.opened) > 2*stuckAfter
 	}
-	return len(n.requests) > 0 && s.now.Sub(n.moved) > stuckAfter
+	return len(n.requests) > 0 && s.now.Sub(n.moved) > s.lull.length()
 }
 
 func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
@@ -169,8 +169,8 @@ func (s *Swarm) drop(n *neighbour) {
 // watch holds a neighbour to its deadlines.
 func (s *Swarm) watch(n *neighbour) {
 	if progress := n.link.Progress(); progress != n.progress || len(n.requests) == 0 {
-		if n.heard && !n.foreign && s.stuck(n) && s.straggling() {
-			s.choke.resume(s.now)
+		if n.heard && !n.foreign && s.stuck(n) {
+			s.falseAlarm()
 		}
 		s.intake.bytes += progress - n.progress
 		n.progress, n.moved = progress, s.now
@@ -187,6 +187,14 @@ func (s *Swarm) watch(n *neighbour) {
 	s.hedge(n)
 	if len(n.requests) > 0 && len(n.views) > 0 {
 		s.widen(n.views[n.turn%len(n.views)])
+	}
+}
+
+// falseAlarm learns from a stuck link that has delivered again.
+func (s *Swarm) falseAlarm() {
+	s.lull.grow()
+	if s.straggling() {
+		s.choke.resume(s.now)
 	}
 }
 

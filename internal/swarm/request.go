@@ -124,6 +124,9 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 	}
 	if r != nil {
 		length := float64(piece.Key.Layout().Length(piece.Index))
+		if !r.overdue {
+			s.lull.shrink()
+		}
 		// A short piece measures the round trip, not the link.
 		if length >= wire.MaxData {
 			n.pace = smooth(n.pace, s.now.Sub(n.started).Seconds()/length, 4)

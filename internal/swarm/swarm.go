@@ -67,6 +67,7 @@ type Swarm struct {
 	// pace is how long requests usually take from asking to having, in seconds a byte.
 	pace   float64
 	intake intake
+	lull   lull
 	choke  choke
 	hushed bool // it asks for nothing
 }
