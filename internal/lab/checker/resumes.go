@@ -73,8 +73,6 @@ type restart struct {
 	// held is what the node must still have had of each file when the life began,
 	// and received what it says that it got during the life.
 	held, received map[string]int64
-	// chatter is the node's own count of all that it sent during the life.
-	chatter int64
 }
 
 func (r *restart) recall(earlier []history.Life, flips flips) {
@@ -89,7 +87,6 @@ func (r *restart) recall(earlier []history.Life, flips flips) {
 		}
 	}
 	for _, s := range r.x.SamplesIn(r.life) {
-		r.chatter = s.Status.Sent + s.Status.Control
 		for _, progress := range s.Status.Files {
 			if f, ok := r.x.FileOf(progress.Key); ok {
 				got := progress.Received
@@ -184,9 +181,8 @@ func (r *restart) checkPulls(v *Verdict, before history.Life, flips flips) {
 }
 
 // checkLink catches a node that fetches from peers what it held, and does not
-// admit it. The kernel also counts headers, acknowledgements, control messages
-// and the endgame's duplicates, so this account is a coarse one: it lets pass
-// half of what was held.
+// admit it. The kernel also counts handshakes and the endgame's duplicates, so this
+// account is a coarse one: it lets pass half of what was held.
 func (r *restart) checkLink(v *Verdict) {
 	var held, lacked int64
 	for _, f := range r.x.Files {
@@ -201,8 +197,13 @@ func (r *restart) checkLink(v *Verdict) {
 	if r.life.LinkIn == 0 || held == 0 || spoiled {
 		return
 	}
-	const idle = 4 << 20
-	overhead := lacked/4 + r.chatter/10 + idle
-	v.require(r.life.LinkIn <= lacked+overhead+held/2, "%s held %s and lacked %s, yet %s entered its link after its restart at %.1f s",
-		r.node.Name, size(held), size(lacked), size(r.life.LinkIn), r.x.Clock(r.life.Start))
+	const (
+		idle = 4 << 20
+		// framing is what the headers of Ethernet, IP, TCP and TLS take of a packet. Most
+		// of a coordinator's packets, and of an uploader's, are little else.
+		framing = 14 + 20 + 32 + 22
+	)
+	overhead := r.life.LinkPackets*framing + lacked/5 + idle
+	v.require(r.life.LinkIn <= lacked+overhead+held/2, "%s held %s and lacked %s, yet %s entered its link, in %d packets, after its restart at %.1f s",
+		r.node.Name, size(held), size(lacked), size(r.life.LinkIn), r.life.LinkPackets, r.x.Clock(r.life.Start))
 }

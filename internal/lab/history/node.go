@@ -18,9 +18,10 @@ type Life struct {
 	// Sockets is the most that the daemon was seen to have open, listeners
 	// included. In a large run only some nodes are counted.
 	Sockets int `json:"sockets,omitempty"`
-	// LinkIn counts the bytes that entered the node's link during this life, by
-	// the kernel's count. It is zero for a node with no link of its own.
-	LinkIn int64 `json:"link_in,omitempty"`
+	// LinkIn and LinkPackets count the bytes and packets that entered the node's link during
+	// this life, by the kernel's count. They are zero for a node with no link of its own.
+	LinkIn      int64 `json:"link_in,omitempty"`
+	LinkPackets int64 `json:"link_packets,omitempty"`
 }
 
 // Ending is how a process came to its end.

@@ -16,9 +16,9 @@ const stopTimeout = 10 * time.Second
 type life struct {
 	history.Life
 	process *process.Process
-	// setupCPU and linkBefore are readings that are not charged to the life.
-	setupCPU   time.Duration
-	linkBefore int64
+	// setupCPU and the link's counts are readings that are not charged to the life.
+	setupCPU                  time.Duration
+	linkBefore, packetsBefore int64
 }
 
 // daemon returns the latest life, or an empty one. The caller holds the lock.
@@ -45,7 +45,8 @@ func (m *Machine) Boot() error {
 	defer log.Close()
 	cmd := m.command(args)
 	cmd.Stdout, cmd.Stderr = log, log
-	l := &life{Life: history.Life{Node: m.Name, Start: m.lab.Now()}, linkBefore: m.lab.Network.Received(m.Host)}
+	l := &life{Life: history.Life{Node: m.Name, Start: m.lab.Now()}}
+	l.linkBefore, l.packetsBefore = m.lab.Network.Received(m.Host)
 	if l.process, err = m.start(cmd); err != nil {
 		return err
 	}
@@ -134,7 +135,8 @@ func (m *Machine) endDaemon(ending history.Ending) {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l.End, l.LinkIn = ended.Sub(m.lab.Epoch), m.lab.Network.Received(m.Host)-l.linkBefore
+	bytes, packets := m.lab.Network.Received(m.Host)
+	l.End, l.LinkIn, l.LinkPackets = ended.Sub(m.lab.Epoch), bytes-l.linkBefore, packets-l.packetsBefore
 }
 
 // Pause freezes the daemon and the pulls.

@@ -37,8 +37,8 @@ type Network interface {
 	// Drop silently discards every packet from one set of addresses to another,
 	// until heal is called.
 	Drop(from, to []netip.Prefix) (heal func() error, err error)
-	// Received counts the bytes that have entered a node's link, if it has one.
-	Received(h Host) int64
+	// Received counts what has entered a node's link, if it has one.
+	Received(h Host) (bytes, packets int64)
 	// Close releases the network.
 	Close() error
 }

@@ -102,13 +102,14 @@ func (r *routed) Limit(h Host, send, receive int64) error {
 	return errors.Join(node.limit(send), router.limit(receive))
 }
 
-func (r *routed) Received(h Host) (bytes int64) {
+func (r *routed) Received(h Host) (bytes, packets int64) {
 	node, _ := r.ends(h)
 	_ = node.with(func(link netlink.Link) error { // a link that is gone has no count
-		bytes = int64(link.Attrs().Statistics.RxBytes)
+		counts := link.Attrs().Statistics
+		bytes, packets = int64(counts.RxBytes), int64(counts.RxPackets)
 		return nil
 	})
-	return bytes
+	return bytes, packets
 }
 
 // Drop gives the routers a table in which the destinations lead nowhere, and
