@@ -39,16 +39,18 @@ func (s *Swarm) straggling() bool {
 	return 2*ahead > len(s.neighbours)
 }
 
-// ahead reports whether trade with the neighbour goes almost all one way, to this node.
+// ahead reports whether the neighbour is done, or has much to give and little to take.
 func (n *neighbour) ahead() bool {
 	var gives, takes uint
+	done := len(n.views) > 0
 	for _, v := range n.views {
+		done = done && v.sealed
 		if held := v.file.held; held != nil && v.has != nil && v.wanted() {
 			gives += v.has.DifferenceCardinality(held)
 			takes += held.DifferenceCardinality(v.has)
 		}
 	}
-	return gives > oneWay*takes
+	return done || gives >= wellAhead+oneWay*takes
 }
 
 // sated reports whether a choked node has asked for all that its link can take.

@@ -43,7 +43,7 @@ func TestANodeStragglesBehindNeighboursThatNeedNothingOfIt(t *testing.T) {
 		"sealed":           {0, 200, true},
 		"well ahead":       {2, 100, true},
 		"trading":          {20, 100, false},
-		"no further ahead": {0, 40, false},
+		"a little ahead":   {0, 43, false},
 	} {
 		r := newRig(200, 40, 1)
 		for n := range 8 {
