@@ -31,6 +31,8 @@ type neighbour struct {
 
 	// prodded is when it was first asked to rescue this node, if it has said nothing since.
 	prodded time.Time
+	// owesLayer is set from a request for a layer until one comes.
+	owesLayer bool
 
 	views []*view
 	turn  int // the view to ask from next
@@ -168,7 +170,7 @@ func (s *Swarm) drop(n *neighbour) {
 
 // watch holds a neighbour to its deadlines.
 func (s *Swarm) watch(n *neighbour) {
-	if progress := n.link.Progress(); progress != n.progress || len(n.requests) == 0 {
+	if progress := n.link.Progress(); progress != n.progress || (len(n.requests) == 0 && !n.owesLayer) {
 		if n.heard && !n.foreign && s.stuck(n) {
 			s.falseAlarm()
 		}

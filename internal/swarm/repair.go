@@ -31,13 +31,15 @@ func (s *Swarm) pursueRepair(f *file) {
 		r.guided = false
 		f.moisten()
 	case len(guides) > 0 && !r.guided && s.now.Sub(r.asked) > layerPause:
-		r.guide, r.asked = guides[s.Rand.IntN(len(guides))].neighbour.link, s.now
+		n := guides[s.Rand.IntN(len(guides))].neighbour
+		r.guide, r.asked, n.owesLayer = n.link, s.now, true
 		r.guide.Send(&wire.Layer{Key: f.key})
 		s.await(f, r.guide.Peer(), r.guide.Site())
 	}
 }
 
 func (s *Swarm) hearLayer(n *neighbour, m *wire.Layer) {
+	n.owesLayer = n.owesLayer && len(m.Hashes) == 0
 	f := s.files[m.Key]
 	switch {
 	case f == nil:

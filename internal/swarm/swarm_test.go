@@ -167,6 +167,23 @@ func TestRepairTakesPiecesOnlyFromItsGuide(t *testing.T) {
 	}
 }
 
+// Across a cut the guide's offer may arrive though the request does not, and TCP
+// leaves such a link silent long after the cut has healed.
+func TestALinkThatOwesALayerIsDroppedBeforeItsPeerIsSuspected(t *testing.T) {
+	for _, answers := range []bool{false, true} {
+		r := newRig(4, 4, 1)
+		r.Load(r.key, wire.Doubted, r.run(0, 4))
+		guide := r.meet(1, r.run(0, 4))
+		if answers {
+			r.Receive(guide, &wire.Layer{Key: r.key, Hashes: make([]manifest.Hash, 4)})
+		}
+		r.pass(2*deadAfter, nil)
+		if guide.Closed == answers || r.starved() == answers || len(r.Shunned()) > 0 {
+			t.Errorf("answers %v: closed %v, starved %v, shunned %v", answers, guide.Closed, r.starved(), r.Shunned())
+		}
+	}
+}
+
 func TestSquattersCannotLockANeighbourOut(t *testing.T) {
 	r := newRig(4, 4, 1)
 	for n := range 1000 {
