@@ -64,6 +64,15 @@ func (p *plan) arrangeAudit(n *need) {
 	}
 }
 
+// mending reports whether an audit at the origin will bring what the file lacks: it drops
+// a piece before it reads it again, and tells of the new one only with its seal. Like any
+// lease, it is not waited for once it may be hung.
+func (p *plan) mending(n *need) bool {
+	return p.now.Sub(n.watch.auditedAt) < auditWait || p.leases.running(func(l *lease) bool {
+		return l.Audit && l.Key == n.Key && !l.imports() && p.now.Sub(l.granted) < hungAfter
+	}) > 0
+}
+
 // maySeal reports whether it is still worth waiting for some other node to seal the file.
 func (p *plan) maySeal(n *need) bool {
 	others := len(p.cfg.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
@@ -96,7 +105,11 @@ func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
 
 // audited takes the end of an audit's lease.
 func (t *Table) audited(now time.Time, l *lease, why *problem.Error) {
-	a := &t.watch(l.Key).audit
+	w := t.watch(l.Key)
+	if !l.imports() {
+		w.auditedAt = now
+	}
+	a := &w.audit
 	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
 	switch {
 	case l.imports():

@@ -337,6 +337,32 @@ func TestOneMemberAuditsForTheSite(t *testing.T) {
 	}
 }
 
+func TestAPieceThatAnAuditHasDroppedIsLeftToIt(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		s, small := newSite(2), wiretest.Key(2, 1)
+		auditor := s.members[0]
+		auditor.hung = true
+		s.Census.Update(auditor.Member, wire.Holding{Key: small, State: wire.Doubted, Want: wire.Want{Release: 2, Origin: true}})
+		s.plan()
+		s.want(small, s.members...)
+		for _, m := range s.members {
+			m.Reported = s.now.Add(time.Second) // so that the piece is known to be gone, and is free
+		}
+		if s.pass(50 * time.Second); s.asked != 1 || !auditor.leases[0].Audit {
+			t.Fatalf("%d leases, where the audit is enough", s.asked)
+		}
+		if returns {
+			s.Return(s.now, auditor.Member, wire.Return{ID: auditor.leases[0].ID})
+			if s.pass(time.Second); s.asked != 1 {
+				t.Error("the audit's seal was not waited for")
+			}
+		}
+		if s.pass(15 * time.Second); s.asked == 1 {
+			t.Errorf("returns %v: an audit that brings nothing holds the piece for good", returns)
+		}
+	}
+}
+
 func TestMoreIsLeasedAheadWhileSuccessorsAreSlow(t *testing.T) {
 	ahead := func(wait time.Duration) int {
 		s := newSite(30)

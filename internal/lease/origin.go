@@ -77,7 +77,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost [5]int64
 	for _, n := range needs {
-		if n.origin == nil || n.proving() || (n.lacking.None() && n.hoarded.None()) {
+		if n.origin == nil || n.proving() || (n.lacking.None() && n.hoarded.None()) || p.mending(n) {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })

@@ -59,9 +59,11 @@ type Table struct {
 type watch struct {
 	// strandedSince is when the site last lacked no piece that is paid.
 	strandedSince time.Time
-	hoard         hoard
-	audit         audit
-	notice        notice
+	// auditedAt is when the last audit at the origin came back.
+	auditedAt time.Time
+	hoard     hoard
+	audit     audit
+	notice    notice
 }
 
 // New returns an empty table.
