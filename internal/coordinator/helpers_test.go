@@ -61,7 +61,7 @@ func gather(members int) *office {
 	o.election = site.NewElection(o.now, site.Config{
 		Self: addrs[0], Name: "a",
 		DeadAfter: site.DefaultDeadAfter, SplitWait: site.DefaultSplitWait, RestartGrace: site.DefaultRestartGrace,
-	}, dialer, nil)
+	}, dialer, site.Record{})
 	o.Coordinator = coordinator.New(o.now, coordinator.Config{
 		Self: addrs[0], Site: "a", Dialer: dialer, Rand: rand.New(rand.NewPCG(1, 1)),
 	}, o.election.Roster(), account.Copy{})

@@ -20,6 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/fleet"
 	"github.com/kettle-swarm/kettle/internal/inventory"
 	"github.com/kettle-swarm/kettle/internal/roster"
+	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -97,7 +98,7 @@ func TestASoundMachinePassesEveryCheck(t *testing.T) {
 	m := newMachine(t)
 	m.Join = []string{m.Listen, m.peer(freeAddr(), "oslo", version, m.key)}
 	m.Remotes = []string{"lima=" + m.peer(freeAddr(), "lima", version, m.key)}
-	check(roster.Write(m.Data, m.Site, []wire.Addr{netip.MustParseAddrPort(m.Join[1])}))
+	check(roster.Write(m.Data, m.Site, site.Record{Members: []wire.Addr{netip.MustParseAddrPort(m.Join[1])}}))
 	m.start(nil)
 	var got []string
 	for _, f := range doctor.Examine(t.Context(), m.Settings, version) {
@@ -181,7 +182,7 @@ var faults = []struct {
 		"dead seeds, but a live member", func(m *machine) {
 			m.Join = []string{freeAddr().String()}
 			member := netip.MustParseAddrPort(m.peer(freeAddr(), "oslo", version, m.key))
-			check(roster.Write(m.Data, m.Site, []wire.Addr{member}))
+			check(roster.Write(m.Data, m.Site, site.Record{Members: []wire.Addr{member}}))
 		},
 		doctor.Finding{Check: "seeds", Grade: doctor.Warning, Message: "nothing listens"},
 	},

@@ -50,7 +50,7 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		}
 		return probes
 	}
-	seeds, members := start(e.config.Join, e.Site), start(roster.Read(e.Data, e.Site), e.Site)
+	seeds, members := start(e.config.Join, e.Site), start(roster.Read(e.Data, e.Site).Members, e.Site)
 	remotes := map[string][]probe{}
 	for site, addrs := range e.config.Remotes {
 		remotes[site] = start(addrs, site)

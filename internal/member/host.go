@@ -2,6 +2,7 @@ package member
 
 import (
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/swarm"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -36,7 +37,7 @@ type Host interface {
 	// Failed says that a wanted file cannot be had.
 	Failed(key source.Key, why *problem.Error)
 	// Remember saves the roster for the next start.
-	Remember(roster []wire.Addr)
+	Remember(roster site.Record)
 	// KeepReceipts saves the receipts for the next start. The host may keep the map.
 	KeepReceipts(receipts map[source.Key]int64)
 }

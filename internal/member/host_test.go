@@ -8,6 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/member"
 	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -121,4 +122,4 @@ func (h *strictHost) Abort(wire.LeaseID)                    {}
 func (h *strictHost) Answered(*wire.Answer)                 {}
 func (h *strictHost) Failed(source.Key, *problem.Error)     {}
 func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
-func (h *strictHost) Remember([]wire.Addr)                  {}
+func (h *strictHost) Remember(site.Record)                  {}

@@ -29,7 +29,7 @@ type Config struct {
 	OriginRate int64
 	Rand       *rand.Rand
 	// Roster is what Host.Remember last saved.
-	Roster []wire.Addr
+	Roster site.Record
 	// Receipts are what Host.KeepReceipts last saved.
 	Receipts map[source.Key]int64
 	// Kept, if set, is given the answer to each Surplus that was sent.

@@ -177,7 +177,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-func (n *Node) memberConfig(roster []wire.Addr) member.Config {
+func (n *Node) memberConfig(roster site.Record) member.Config {
 	cfg := n.cfg
 	return member.Config{
 		Site: site.Config{

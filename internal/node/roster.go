@@ -5,7 +5,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/loop"
 	"github.com/kettle-swarm/kettle/internal/roster"
-	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/site"
 )
 
 // rosterFile is the member's roster on disk. An embedded node has none.
@@ -15,19 +15,19 @@ type rosterFile struct {
 	turns loop.Turns
 	// unsaved is the latest roster, while a write waits for its turn. So changes
 	// that come faster than the disk takes them cost one write.
-	unsaved atomic.Pointer[[]wire.Addr]
+	unsaved atomic.Pointer[site.Record]
 }
 
-func (r *rosterFile) read() []wire.Addr {
+func (r *rosterFile) read() site.Record {
 	if r.cfg.embedded() {
-		return nil
+		return site.Record{}
 	}
 	return roster.Read(r.cfg.Data, r.cfg.Site)
 }
 
 // Remember implements member.Host.
-func (r *rosterFile) Remember(addrs []wire.Addr) {
-	if r.cfg.embedded() || r.unsaved.Swap(&addrs) != nil {
+func (r *rosterFile) Remember(record site.Record) {
+	if r.cfg.embedded() || r.unsaved.Swap(&record) != nil {
 		return
 	}
 	r.turns.Take(r.loop, func() {

@@ -1,8 +1,8 @@
 // Package roster keeps a site's members on disk across a restart, so that a node
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
-// The file is a heading, then one address a line. A damaged line is one member
-// fewer, which the first coordinator met puts right.
+// The file is a heading, then one address a line; the dead have a word before theirs.
+// A damaged line is one member fewer, which the first coordinator met puts right.
 package roster
 
 import (
@@ -13,34 +13,44 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/disk"
-	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/site"
 )
 
-const name = "roster"
+const (
+	name = "roster"
+	dead = "dead "
+)
 
-func heading(site string) string { return fmt.Sprintf("kettle roster 1 %q", site) }
+func heading(siteName string) string { return fmt.Sprintf("kettle roster 1 %q", siteName) }
 
-// Read returns the members that the node in a data folder last knew a site to have.
-func Read(data, site string) []wire.Addr {
+// Read returns what the node in a data folder last knew of a site.
+func Read(data, siteName string) (record site.Record) {
 	text, _ := os.ReadFile(filepath.Join(data, name))
 	lines := strings.Split(string(text), "\n")
-	if lines[0] != heading(site) {
-		return nil
+	if lines[0] != heading(siteName) {
+		return record
 	}
-	var addrs []wire.Addr
 	for _, line := range lines[1:] {
-		if addr, err := netip.ParseAddrPort(line); err == nil {
-			addrs = append(addrs, addr)
+		line, isDead := strings.CutPrefix(line, dead)
+		switch addr, err := netip.ParseAddrPort(line); {
+		case err != nil:
+		case isDead:
+			record.Dead = append(record.Dead, addr)
+		default:
+			record.Members = append(record.Members, addr)
 		}
 	}
-	return addrs
+	return record
 }
 
 // Write replaces the roster in a data folder.
-func Write(data, site string, addrs []wire.Addr) error {
-	text := []byte(heading(site) + "\n")
-	for _, addr := range addrs {
+func Write(data, siteName string, record site.Record) error {
+	text := []byte(heading(siteName) + "\n")
+	for _, addr := range record.Members {
 		text = append(addr.AppendTo(text), '\n')
+	}
+	for _, addr := range record.Dead {
+		text = fmt.Appendln(text, dead+addr.String())
 	}
 	path := filepath.Join(data, name)
 	return disk.Replace(path, path+".new", text)

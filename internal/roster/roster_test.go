@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -14,12 +15,13 @@ var members = []wire.Addr{netip.MustParseAddrPort("10.0.0.1:7400"), netip.MustPa
 
 func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 	data := t.TempDir()
-	if err := Write(data, "oslo", members); err != nil {
+	record := site.Record{Members: members, Dead: []wire.Addr{netip.MustParseAddrPort("10.0.0.3:7400")}}
+	if err := Write(data, "oslo", record); err != nil {
 		t.Fatal(err)
 	}
-	for site, want := range map[string][]wire.Addr{"oslo": members, "lima": nil} {
-		if got := Read(data, site); !slices.Equal(got, want) {
-			t.Errorf("%s: got %v, want %v", site, got, want)
+	for siteName, want := range map[string]site.Record{"oslo": record, "lima": {}} {
+		if got := Read(data, siteName); !slices.Equal(got.Members, want.Members) || !slices.Equal(got.Dead, want.Dead) {
+			t.Errorf("%s: got %v, want %v", siteName, got, want)
 		}
 	}
 }
@@ -30,7 +32,7 @@ func TestADamagedLineCostsOneMember(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(data, name), []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if got := Read(data, "oslo"); !slices.Equal(got, members) {
+	if got := Read(data, "oslo").Members; !slices.Equal(got, members) {
 		t.Errorf("got %v, want %v", got, members)
 	}
 }

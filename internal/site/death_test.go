@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
 func TestAMemberThatRefusesIsAwaitedForTheGrace(t *testing.T) {
@@ -65,5 +68,15 @@ func TestTheDeadAreVisitedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
 	newRoster(o.now, config(5), &o.dialer, known, &session{coordinator: everyone[0]}).tick(o.now)
 	if o.dialer.To(everyone[2]) == nil {
 		t.Error("as a coordinator, it does not visit them")
+	}
+}
+
+func TestTheDeadAreVisitedAfterARestart(t *testing.T) {
+	n := follower(5)
+	n.Receive(n.now, n.Session(), &wire.Beat{Term: lastTerm, Reset: true, Joined: addrs(5), Gone: addrs(7)})
+	saved, _ := n.Unsaved()
+	var dialer wiretest.Dialer
+	if NewElection(n.now, config(5), &dialer, saved).Tick(n.now.Add(step)); dialer.To(everyone[7]) == nil {
+		t.Errorf("with %+v on its disk, it does not visit them", saved)
 	}
 }

@@ -25,12 +25,15 @@ type Election struct {
 	relays relays
 }
 
-// NewElection starts a node's search for its site, given the roster that it
+// NewElection starts a node's search for its site, given what it
 // remembers from its last run.
-func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered []wire.Addr) *Election {
+func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, visits: newVisits(cfg, dialer), relays: relays{}}
-	e.memory.line.add(remembered...)
-	e.memory.saved, e.memory.sure = e.memory.line.digest, len(remembered) > 0
+	e.memory.line.add(remembered.Members...)
+	for _, addr := range remembered.Dead {
+		e.memory.graves.add(addr)
+	}
+	e.memory.saved, e.memory.sure = e.memory.line.digest, len(remembered.Members) > 0
 	e.seek(now, cfg.Seeds...)
 	return e
 }

@@ -18,7 +18,7 @@ type lone struct {
 
 func startNode(cfg Config, remembered ...int) *lone {
 	n := &lone{now: time.Unix(1e9, 0)}
-	n.Election = NewElection(n.now, cfg, &n.dialer, addrs(remembered...))
+	n.Election = NewElection(n.now, cfg, &n.dialer, Record{Members: addrs(remembered...)})
 	return n
 }
 

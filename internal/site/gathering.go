@@ -9,7 +9,9 @@ import (
 
 // A new coordinator gathers its site before it uses the origin. A successor waits for
 // the members to find it. A founder, which has no running site to take over, also waits
-// to be found by one: it cannot tell a first boot from having been away.
+// to be found by one: it cannot tell a first boot from having been away. So does a
+// successor that was away for long enough to be dead: the site may have gone on
+// without it, among members that its roster does not name.
 
 // foundingWait lets a running site find a founder; see remind.go.
 const foundingWait = 600 * time.Millisecond
@@ -24,13 +26,15 @@ type start struct {
 	// firstBoot is set for one that remembered none, until it hears of an earlier
 	// roster or from every seed.
 	firstBoot bool
-	gathered  bool
+	// outdated is set if its last word from a coordinator is older than --dead-after.
+	outdated bool
+	gathered bool
 }
 
-func newStart(now time.Time, cfg Config, remembered int, predecessor wire.Addr) start {
-	founder := cfg.Self.IsValid() && (!predecessor.IsValid() || remembered == 0)
+func newStart(now time.Time, cfg Config, remembered int, last *session) start {
+	founder := cfg.Self.IsValid() && (!last.coordinator.IsValid() || remembered == 0)
 	return start{
-		at: now, predecessor: predecessor, founder: founder,
+		at: now, predecessor: last.coordinator, founder: founder, outdated: now.Sub(last.vacantSince(now)) > cfg.DeadAfter,
 		stranger: founder && remembered <= len(cfg.Seeds), firstBoot: founder && remembered == 0,
 	}
 }
@@ -74,12 +78,17 @@ func (r *Roster) mayEndGathering(now time.Time) bool {
 	return r.votes() >= expected || waited > patience(len(r.members))
 }
 
-// mayBeSought reports whether a running site may yet come looking for this founder.
+// mayBeSought reports whether a running site may yet come looking for this coordinator.
 // Other seeds that are all here would know of one, unless they have forgotten it too,
 // which only a founder that remembers more than the seeds can rule out.
 func (r *Roster) mayBeSought(now time.Time) bool {
 	waited := now.Sub(r.start.at)
-	if !r.start.founder || waited >= foundingWait {
+	switch {
+	case waited >= foundingWait:
+		return false
+	case r.start.outdated: // The seeds may have been away with it.
+		return true
+	case !r.start.founder:
 		return false
 	}
 	others := without(slices.Clone(r.cfg.Seeds), r.cfg.Self)

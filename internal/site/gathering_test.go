@@ -3,6 +3,8 @@ package site
 import (
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func TestASuccessorWaitsForAllButItsPredecessor(t *testing.T) {
@@ -36,6 +38,21 @@ func TestHowLongAFounderWaitsToBeFound(t *testing.T) {
 			o.wantLeasing("after the wait", true)
 			o.wantAbreast("after the wait", true)
 		})
+	}
+}
+
+func TestASuccessorThatMayHaveBeenGivenUpWaitsToBeFound(t *testing.T) {
+	cfg := config(0, 1)
+	for away, waits := range map[time.Duration]bool{cfg.DeadAfter - step: false, cfg.DeadAfter + step: true} {
+		o := takeOffice(t, cfg, nil, wire.Addr{})
+		var known memory
+		known.line.add(addrs(0, 1, 2)...)
+		o.Roster = newRoster(o.now, cfg, &o.dialer, &known, &session{coordinator: everyone[2], beaten: o.now.Add(-away)})
+		o.join(lastTerm, 0, 1, 2)
+		o.pass(foundingWait-step, 0, 1, 2)
+		o.wantLeasing("with all that it knows of", !waits)
+		o.pass(step, 0, 1, 2)
+		o.wantLeasing("after a founder's wait", true)
 	}
 }
 

@@ -1,9 +1,20 @@
 package site
 
-import "github.com/kettle-swarm/kettle/internal/wire"
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Record is what a node keeps of its site across a restart.
+type Record struct {
+	Members []wire.Addr
+	// Dead are the latest to be given up. They may be back, in a site of their own.
+	Dead []wire.Addr
+}
 
 // memory is what a node knows of its site from one coordinator to the next. Only the
-// line outlasts a restart.
+// line and the graves outlast a restart.
 type memory struct {
 	line   line // the roster, as last heard
 	graves graves
@@ -28,16 +39,20 @@ func (m *memory) hear(beat *wire.Beat) {
 	m.sure = m.sure || m.term != 0
 }
 
-// Unsaved returns the roster if it has changed since the last call. It is to be saved
+// Unsaved returns the record if the roster has changed since the last call. It is to be saved
 // at once, for NewElection after a restart: a node does not wait for a member that its
 // disk does not name. A follower's changes once a beat at most.
-func (e *Election) Unsaved() (roster []wire.Addr, changed bool) {
+func (e *Election) Unsaved() (record Record, changed bool) {
 	latest := e.latestLine()
 	if latest.digest == e.memory.saved {
-		return nil, false
+		return Record{}, false
 	}
 	e.memory.saved = latest.digest
-	return latest.addrs(), true
+	dead := e.memory.graves
+	if e.roster != nil {
+		dead = e.roster.graves
+	}
+	return Record{Members: latest.addrs(), Dead: slices.Clone(dead)}, true
 }
 
 // latestLine returns the roster as this node knows it, without waiting for its own beat.

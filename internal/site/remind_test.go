@@ -73,7 +73,7 @@ func TestASeedWithAnEmptyDiskCatchesUpAndSavesWhatItLearns(t *testing.T) {
 				t.Error("it does not ask to be reminded")
 			}
 			n.hear(2, &wire.Remind{Roster: addrs(0, 1, 2)})
-			if saved, _ := n.Unsaved(); !slices.Equal(saved, addrs(0, 1, 2)) {
+			if saved, _ := n.Unsaved(); !slices.Equal(saved.Members, addrs(0, 1, 2)) {
 				t.Errorf("it saves %v", saved)
 			}
 			if _, again := n.Unsaved(); again {

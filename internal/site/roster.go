@@ -34,7 +34,7 @@ type Roster struct {
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
 		cfg: cfg, membership: membership{members: map[wire.Addr]*Member{}}, sessions: map[wire.Link]*Member{},
-		start: newStart(now, cfg, known.line.size(), last.coordinator), visits: newVisits(cfg, dialer),
+		start: newStart(now, cfg, known.line.size(), last), visits: newVisits(cfg, dialer),
 	}
 	for _, addr := range known.line.addrs() {
 		r.admit(now, addr)

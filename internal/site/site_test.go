@@ -61,7 +61,7 @@ func boot(size int, seeds ...int) *network {
 		for _, seed := range seeds {
 			n.cfg.Seeds = append(n.cfg.Seeds, net.nodes[seed].cfg.Self)
 		}
-		n.Election = site.NewElection(net.now, n.cfg, n, nil)
+		n.Election = site.NewElection(net.now, n.cfg, n, site.Record{})
 	}
 	return net
 }
@@ -158,7 +158,7 @@ func TestASiteThatBootsAtOnceFollowsItsFirstSeed(t *testing.T) {
 	net.pass(settle)
 	net.want(t, "after booting", map[int]int{3: 9})
 	for i, n := range net.nodes {
-		if known, _ := n.Unsaved(); len(known) != 9 || n.Successor() != net.nodes[0].cfg.Self {
+		if known, _ := n.Unsaved(); len(known.Members) != 9 || n.Successor() != net.nodes[0].cfg.Self {
 			t.Errorf("node %d knows %v, and expects %s to succeed", i, known, n.Successor())
 		}
 	}

@@ -22,6 +22,7 @@ const (
 type disk struct {
 	files    []*file
 	roster   []wire.Addr
+	dead     []wire.Addr // saved with the roster
 	receipts map[source.Key]int64
 	listings map[wire.Question]*source.Listing
 }

@@ -104,8 +104,9 @@ func (m *machine) boot() {
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
 			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
 		},
-		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Roster: m.disk.roster, Receipts: m.disk.receipts,
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
+		Roster: site.Record{Members: m.disk.roster, Dead: m.disk.dead},
+		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	for _, other := range w.sites {
 		if other != m.site {
@@ -212,7 +213,7 @@ func (p *process) resume() {
 }
 
 // Remember implements member.Host.
-func (p *process) Remember(roster []wire.Addr) { p.disk.roster = roster }
+func (p *process) Remember(r site.Record) { p.disk.roster, p.disk.dead = r.Members, r.Dead }
 
 // KeepReceipts implements member.Host.
 func (p *process) KeepReceipts(receipts map[source.Key]int64) { p.disk.receipts = receipts }
