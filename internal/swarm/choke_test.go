@@ -40,10 +40,10 @@ func TestANodeStragglesBehindNeighboursThatNeedNothingOfIt(t *testing.T) {
 		first, end int // what the neighbours have; the node has the first 40
 		want       bool
 	}{
-		"sealed":           {0, 200, true},
-		"well ahead":       {2, 100, true},
-		"trading":          {20, 100, false},
-		"a little ahead":   {0, 43, false},
+		"sealed":         {0, 200, true},
+		"well ahead":     {2, 100, true},
+		"trading":        {20, 100, false},
+		"a little ahead": {0, 43, false},
 	} {
 		r := newRig(200, 40, 1)
 		for n := range 8 {
