@@ -183,16 +183,16 @@ func TestResumes(t *testing.T) {
 	crash := func(r run) run {
 		return r.end(history.Killed, 5*s, "a0").report("a0", 5*s, size/2, size/2).restart(6*s, "a0")
 	}
-	// a0 takes in so many bytes of pieces in full packets, and so many heartbeats.
+	// a0 takes in so many bytes of pieces in full packets, and so many heartbeats, each with an acknowledgement.
 	takes := func(pieces, beats int64) func(run) {
 		return func(r run) {
 			life := &crash(r).report("a0", 11*s, size, size/2).Lives[6]
-			life.LinkIn, life.LinkPackets = pieces/1448*1514+beats*90, pieces/1448+beats
+			life.LinkIn, life.LinkPackets = pieces/1448*1514+beats*(90+66), pieces/1448+2*beats
 		}
 	}
 	expect(t, map[string]func(run){
 		"with its headers":     takes(size, 0),
-		"among heartbeats":     takes(size, 1e6),
+		"among heartbeats":     takes(size, 2e5),
 		"by its own account":   func(r run) { crash(r).report("a0", 11*s, size, size/2+1) },
 		"by the hub's account": func(r run) { crash(r).refetch(7*s, size/2+1).Client = "10.0.0.0"; r.Hub.Responses[0].Sent = size / 2 },
 		"by the link's count":  func(r run) { crash(r).report("a0", 11*s, size, size/2).Lives[6].LinkIn = size },
@@ -209,7 +209,7 @@ func TestResumes(t *testing.T) {
 		"more held than was ever sent": func(r run) { r.Hub.Responses[0].Start, r.Hub.Responses[1].Start = 3*s, 3*s },
 	}, checker.Resumes)
 	expect(t, map[string]func(run){
-		"a coordinator's heartbeats": takes(size/2, 1e6),
+		"a coordinator's heartbeats": takes(size/2, 2e5),
 		"just the rest":              func(r run) { crash(r).report("a0", 11*s, size, size/2).Lives[6].LinkIn = size * 55 / 100 },
 		"a wiped disk":               func(r run) { crash(r).report("a0", 11*s, size, size).fault(history.Wipe, 5*s, 5*s, "a0") },
 		"a rotted piece": func(r run) {

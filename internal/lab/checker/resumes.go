@@ -199,9 +199,9 @@ func (r *restart) checkLink(v *Verdict) {
 	}
 	const (
 		idle = 4 << 20
-		// framing is what the headers of Ethernet, IP, TCP and TLS take of a packet. Most
-		// of a coordinator's packets, and of an uploader's, are little else.
-		framing = 14 + 20 + 32 + 22
+		// framing is what the headers of Ethernet, IP and TCP take of every packet, and about
+		// half of what enters a busy coordinator. TLS is left out: acknowledgements have none.
+		framing = 14 + 20 + 32
 	)
 	overhead := r.life.LinkPackets*framing + lacked/5 + idle
 	v.require(r.life.LinkIn <= lacked+overhead+held/2, "%s held %s and lacked %s, yet %s entered its link, in %d packets, after its restart at %.1f s",
