@@ -30,103 +30,64 @@ linters:
 
   settings:
     depguard:
-      # The layers of docs/architecture.md, from the top. Each rule keeps a layer's
-      # packages from those below it. A package that is named nowhere counts as
-      # vocabulary, so a new one cannot escape the rules by being forgotten.
+      # The top-level folders of internal/ are the layers of docs/architecture.md.
+      # Each rule keeps one layer out of the layers below it. A folder that is named
+      # nowhere counts as the lowest layer, so a new one cannot escape the rules.
       rules:
-        commands:
+        cli:
           files:
-            - &commands "!**/internal/{cli,config,cores,deliver,doctor,priority,progress,pull,scan}/**"
+            - &cli "!**/internal/cli/**"
             - "**/internal/**"
             - "!$test"
           deny:
             - { pkg: github.com/kettle-swarm/kettle/internal/cli, desc: &down imports point down the table in docs/architecture.md }
-            - { pkg: github.com/kettle-swarm/kettle/internal/config, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/cores, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/deliver, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/doctor, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/priority, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/progress, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/pull, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/scan, desc: *down }
-        doors:
+        api:
           files:
-            - &doors "!**/internal/{control,endpoint,mirror,monitor,page}/**"
-            - *commands
+            - &api "!**/internal/api/**"
+            - *cli
             - "**/internal/**"
             - "!$test"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/control, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/endpoint, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/mirror, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/monitor, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/page, desc: *down }
-        shell:
+            - { pkg: github.com/kettle-swarm/kettle/internal/api, desc: *down }
+        node:
           files:
-            - &shell "!**/internal/{clerk,console,janitor,loop,node}/**"
-            - *commands
-            - *doors
+            - &node "!**/internal/node/**"
+            - *cli
+            - *api
             - "**/internal/**"
             - "!$test"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/clerk, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/console, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/janitor, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/loop, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/node, desc: *down }
         io:
           files:
-            - &io "!**/internal/{catalog,disk,excerpt,fetch,fleet,hfcache,origin,receipt,roster,stitch,store,transport}/**"
-            - *commands
-            - *doors
-            - *shell
+            - &io "!**/internal/{storage,transport,origin}/**"
+            - *cli
+            - *api
+            - *node
             - "**/internal/**"
             - "!$test"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/catalog, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/disk, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/excerpt, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/fetch, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/fleet, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/hfcache, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/origin, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/receipt, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/roster, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/stitch, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/store, desc: *down }
+            - { pkg: github.com/kettle-swarm/kettle/internal/storage, desc: *down }
             - { pkg: github.com/kettle-swarm/kettle/internal/transport, desc: *down }
-        decisions:
+            - { pkg: github.com/kettle-swarm/kettle/internal/origin, desc: *down }
+        core:
           files:
-            - &decisions "!**/internal/{account,census,coordinator,evict,inventory,lease,lookup,member,muster,prefetch,remote,route,site,swarm}/**"
-            - *commands
-            - *doors
-            - *shell
+            - &core "!**/internal/core/**"
+            - *cli
+            - *api
+            - *node
             - *io
-            - "!**/internal/lab/sim/**"
             - "**/internal/**"
             - "!$test"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/account, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/census, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/coordinator, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/evict, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/inventory, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/lease, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/lookup, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/member, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/muster, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/prefetch, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/remote, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/route, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/site, desc: *down }
-            - { pkg: github.com/kettle-swarm/kettle/internal/swarm, desc: *down }
+            - { pkg: github.com/kettle-swarm/kettle/internal/core, desc: *down }
         pure:
           files:
-            - *commands
-            - *doors
-            - *shell
+            - *cli
+            - *api
+            - *node
             - *io
-            - "!**/internal/{lab,digest/asm}/**"
+            - "!**/internal/manifest/{scan,sha256x/asm}/**"
             - "**/internal/**"
             - "!$test"
           deny:
@@ -142,11 +103,11 @@ linters:
           files:
             - "$all"
             - "!$test"
-            - "!**/internal/lab/**"
+            - "!**/lab/**"
             - "!**/cmd/kettle-lab/**"
             - "!**/tests/**"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/lab/, desc: the kettle binary contains nothing of the lab }
+            - { pkg: github.com/kettle-swarm/kettle/lab/, desc: the kettle binary contains nothing of the lab }
 
     # These apply only to decisions and vocabulary; see the exclusions.
     forbidigo:
@@ -188,7 +149,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path: ^(cmd|tests|internal/(cli|config|cores|deliver|doctor|priority|progress|pull|scan|control|endpoint|mirror|monitor|page|clerk|console|janitor|loop|node|catalog|disk|excerpt|fetch|fleet|hfcache|origin|receipt|roster|stitch|store|transport|lab))/
+        path: ^(cmd|lab|tests|internal/(cli|api|node|storage|transport|origin|manifest/scan))/
       - linters: [forbidigo, errcheck, funlen, unparam]
         path: _test\.go$
 

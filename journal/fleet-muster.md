@@ -34,7 +34,7 @@ run a prefetch by label went to 225 machines. One was frozen for about 8 s, and 
 but the killed one finished, and the command named it.
 
 With 1,000 simulated members in the middle of a 30-shard release, a summary is 31,049 bytes, of which the machines'
-progress is 1,000, and a round takes 5.0 ms (`BenchmarkRound` in `internal/muster`). Counting every piece's copies would
+progress is 1,000, and a round takes 5.0 ms (`BenchmarkRound` in `internal/core/coordinator/jobs`). Counting every piece's copies would
 be 18 million bit tests on the coordinator's loop; it counts one piece in each of 512 columns instead, and takes the
 two counts that matter, none and one, exactly from the census.
 

@@ -8,7 +8,7 @@ two processes over TLS ([frames-or-http](frames-or-http.md)). The chain is seria
 16 at a time.
 
 Numbers are CPU seconds per GiB over one 256 KiB chunk in cache, on a shared Intel Xeon (family 6, model 207) with
-Go 1.26. Our own rows are medians of five from `go test -bench . ./internal/digest`.
+Go 1.26. Our own rows are medians of five from `go test -bench . ./internal/manifest/sha256x`.
 
 | | Leaves | Leaves and chain |
 |---|---|---|
@@ -25,7 +25,7 @@ The chain alone costs 0.75.
 
 The one Go library that we found with a 16-lane kernel is minio's, last released in February 2023. It offers that
 kernel only through a server goroutine fed by channels, and driven by one goroutine per leaf it cost more than the
-standard library. So `internal/digest/asm` generates three kernels with avo, in about 300 lines. Each is tested and
+standard library. So `internal/manifest/sha256x/asm` generates three kernels with avo, in about 300 lines. Each is tested and
 fuzzed on its own against `crypto/sha256`, which also does all the work on other CPUs and under the `purego` tag.
 
 ## What runs where

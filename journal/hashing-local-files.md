@@ -5,7 +5,7 @@
 A file's manifest needs two SHA-256 passes over every byte: the tree, and the plain digest that is its name. The
 target for `kettle hash` was one read, at most 1.15 times the time of a plain SHA-256, and under 128 MiB.
 
-`BenchmarkCachedFile` in `internal/scan` runs both designs on a cached file of 1 GiB. These are medians of three, on a
+`BenchmarkCachedFile` in `internal/manifest/scan` runs both designs on a cached file of 1 GiB. These are medians of three, on a
 shared 32-core machine with the SHA and AVX-512 instructions:
 
 | | 1 core | 2 cores | 4 cores | 32 cores |

@@ -4,7 +4,7 @@
 
 The core passed its scenarios with real processes when we first ran it through 1,000 random schedules. 17
 failed. Each repair uncovered rarer failures, down to 11 in 50,000 fresh seeds. The seeds are kept in
-`internal/lab/sim/sim_test.go`.
+`lab/sim/sim_test.go`.
 
 **A majority was not enough.** We had assumed that if only a majority leases, the bound follows.
 

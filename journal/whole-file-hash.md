@@ -21,7 +21,7 @@ dec5218, on a 32-core machine that had other work (load 4 to 12):
 | 2 | streaming | 3,657 to 3,692 ms | 6.16 to 6.38 s |
 | 2 | chained | 0.3 to 0.4 ms | 3.31 to 3.40 s |
 
-    TMPDIR=/dev/shm go test ./internal/store -run '^$' -bench . -benchtime 1x -count 3 -cpu 32,2 -mib 4096
+    TMPDIR=/dev/shm go test ./internal/storage -run '^$' -bench . -benchtime 1x -count 3 -cpu 32,2 -mib 4096
 
 The streaming tail is the whole file at 1.1 GB/s, which would be two minutes for 140 GB. Chained costs 32
 bytes a piece on the wire and in the ledger, and needs no trust, since a link is crossed only from the true

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/bench"
-	"github.com/kettle-swarm/kettle/internal/lab/report"
-	"github.com/kettle-swarm/kettle/internal/lab/runner"
-	"github.com/kettle-swarm/kettle/internal/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/bench"
+	"github.com/kettle-swarm/kettle/lab/report"
+	"github.com/kettle-swarm/kettle/lab/runner"
+	"github.com/kettle-swarm/kettle/lab/scenario"
 )
 
 func newBenchCommand() *cobra.Command {

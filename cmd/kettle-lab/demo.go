@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/client"
-	"github.com/kettle-swarm/kettle/internal/lab/live"
-	"github.com/kettle-swarm/kettle/internal/lab/report"
-	"github.com/kettle-swarm/kettle/internal/lab/runner"
-	"github.com/kettle-swarm/kettle/internal/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/live"
+	"github.com/kettle-swarm/kettle/lab/report"
+	"github.com/kettle-swarm/kettle/lab/runner"
+	"github.com/kettle-swarm/kettle/lab/scenario"
 )
 
 //go:embed demo.toml

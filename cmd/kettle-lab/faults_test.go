@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kettle-swarm/kettle/internal/lab/client"
-	"github.com/kettle-swarm/kettle/internal/lab/runner"
+	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/runner"
 )
 
 // TestFaults runs real nodes through every small fault scenario, on a fresh seed,

@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 type hubOptions struct {

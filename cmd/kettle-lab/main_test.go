@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/lab/history"
+	"github.com/kettle-swarm/kettle/lab/history"
 )
 
 // asLab makes the test binary behave as kettle-lab, so that tests can signal it.

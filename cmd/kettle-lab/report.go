@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/history"
+	"github.com/kettle-swarm/kettle/lab/history"
 )
 
 func newReportCommand() *cobra.Command {

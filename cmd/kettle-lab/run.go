@@ -14,12 +14,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/checker"
-	"github.com/kettle-swarm/kettle/internal/lab/client"
-	"github.com/kettle-swarm/kettle/internal/lab/history"
-	"github.com/kettle-swarm/kettle/internal/lab/report"
-	"github.com/kettle-swarm/kettle/internal/lab/runner"
-	"github.com/kettle-swarm/kettle/internal/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/checker"
+	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/lab/report"
+	"github.com/kettle-swarm/kettle/lab/runner"
+	"github.com/kettle-swarm/kettle/lab/scenario"
 )
 
 type runOptions struct {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/sim"
+	"github.com/kettle-swarm/kettle/lab/sim"
 )
 
 func newSimCommand() *cobra.Command {

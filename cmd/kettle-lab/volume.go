@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/lab/dedupe"
+	"github.com/kettle-swarm/kettle/lab/dedupe"
 )
 
 // newVolumeCommand returns the process that scratch.Dir.Deduplicate starts.

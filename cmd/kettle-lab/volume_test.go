@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/lab/dedupe"
+	"github.com/kettle-swarm/kettle/lab/dedupe"
 )
 
 // needVolume skips even in CI, since no package can give a kernel FUSE.

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/progress"
-	"github.com/kettle-swarm/kettle/internal/scan"
+	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -73,7 +73,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 
 	display := progress.ForPeople(cmd.ErrOrStderr())
 	var id manifest.Hash
-	err = withNode(ctx, settings, display.Waiting, func(node control.Client) (err error) {
+	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
 		display.Waiting("the node is hashing " + path)
 		id, err = node.Add(ctx, files, folder)
 		return err
@@ -87,14 +87,14 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 
 // openAdditions opens a file, or a folder's files, with the user's permissions.
 // The caller closes the files that it returns, even with an error.
-func openAdditions(ctx context.Context, path, url string) (files []control.Addition, folder bool, err error) {
+func openAdditions(ctx context.Context, path, url string) (files []local.Addition, folder bool, err error) {
 	entries, folder, err := listAdditions(ctx, path)
 	if err != nil {
 		return nil, false, err
 	}
 	if url != "" {
 		if folder {
-			return nil, false, problem.New(problem.Invalid, "--url names one file, but %s is a folder", path)
+			return nil, false, errcode.New(errcode.Invalid, "--url names one file, but %s is a folder", path)
 		}
 		if url, err = source.NormalizeURL(url); err != nil {
 			return nil, false, err
@@ -103,9 +103,9 @@ func openAdditions(ctx context.Context, path, url string) (files []control.Addit
 	for _, e := range entries {
 		file, err := os.Open(e.Location)
 		if err != nil {
-			return files, folder, problem.New(problem.Disk, "%v", err)
+			return files, folder, errcode.New(errcode.Disk, "%v", err)
 		}
-		files = append(files, control.Addition{Path: e.Path, URL: url, File: file})
+		files = append(files, local.Addition{Path: e.Path, URL: url, File: file})
 	}
 	return files, folder, nil
 }
@@ -114,9 +114,9 @@ func listAdditions(ctx context.Context, path string) (entries []scan.Entry, fold
 	info, err := os.Stat(path)
 	switch {
 	case os.IsNotExist(err):
-		return nil, false, problem.New(problem.FileNotFound, "%s does not exist", path)
+		return nil, false, errcode.New(errcode.FileNotFound, "%s does not exist", path)
 	case err != nil:
-		return nil, false, problem.New(problem.Disk, "%v", err)
+		return nil, false, errcode.New(errcode.Disk, "%v", err)
 	case info.Mode().IsRegular():
 		name := filepath.Base(path)
 		if manifest.CheckPath(name) != nil { // a file's name is no part of its identifier
@@ -124,13 +124,13 @@ func listAdditions(ctx context.Context, path string) (entries []scan.Entry, fold
 		}
 		return []scan.Entry{{Location: path, Path: name}}, false, nil
 	case !info.IsDir():
-		return nil, false, problem.New(problem.Invalid, "%s is neither a regular file nor a folder", path)
+		return nil, false, errcode.New(errcode.Invalid, "%s is neither a regular file nor a folder", path)
 	}
 	if entries, err = scan.Walk(ctx, path); err != nil {
-		return nil, true, problem.New(problem.Invalid, "%v", err)
+		return nil, true, errcode.New(errcode.Invalid, "%v", err)
 	}
 	if len(entries) == 0 {
-		return nil, true, problem.New(problem.Invalid, "%s holds no files", path)
+		return nil, true, errcode.New(errcode.Invalid, "%s holds no files", path)
 	}
 	return entries, true, nil
 }

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/endpoint"
-	"github.com/kettle-swarm/kettle/internal/mirror"
-	"github.com/kettle-swarm/kettle/internal/monitor"
+	"github.com/kettle-swarm/kettle/internal/api"
+	"github.com/kettle-swarm/kettle/internal/api/hfproxy"
+	"github.com/kettle-swarm/kettle/internal/api/metrics"
+	"github.com/kettle-swarm/kettle/internal/api/ui"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/page"
-	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
 // listenEndpoint binds --endpoint. The listener is nil if nobody chose an address
@@ -23,7 +23,7 @@ func listenEndpoint(settings config.Settings) (net.Listener, error) {
 	}
 	listener, err := net.Listen("tcp", settings.Endpoint)
 	if err != nil {
-		return nil, problem.New(problem.Invalid, "cannot serve --endpoint: %v; choose another address", err)
+		return nil, errcode.New(errcode.Invalid, "cannot serve --endpoint: %v; choose another address", err)
 	}
 	return listener, nil
 }
@@ -40,14 +40,14 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
 			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
 		}
-		server := endpoint.New(listener, settings.EndpointNames...)
-		hub := mirror.New(n, cfg.Data, cfg.Hub)
+		server := api.New(listener, settings.EndpointNames...)
+		hub := hfproxy.New(n, cfg.Data, cfg.Hub)
 		defer hub.Close()
 		server.Handle("/", hub)
-		monitor.Mount(server, n)
-		live := page.Handler(n)
+		metrics.Mount(server, n)
+		live := ui.Handler(n)
 		server.Handle("GET /{$}", live)
-		server.Handle("GET "+page.Prefix, live)
+		server.Handle("GET "+ui.Prefix, live)
 		return server.Serve(ctx)
 	}
 }

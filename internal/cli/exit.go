@@ -3,7 +3,7 @@ package cli
 import (
 	"errors"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // Exit codes. Scripts rely on them: add, but never renumber.
@@ -36,8 +36,8 @@ Exit codes:
 var errInterrupted = errors.New("interrupted")
 
 // kindOf returns the kind of a problem, and nothing for any other error.
-func kindOf(err error) problem.Kind {
-	if p, ok := errors.AsType[*problem.Error](err); ok {
+func kindOf(err error) errcode.Kind {
+	if p, ok := errors.AsType[*errcode.Error](err); ok {
 		return p.Kind
 	}
 	return ""
@@ -51,19 +51,19 @@ func exitCode(err error) int {
 		return exitInterrupted
 	}
 	switch kindOf(err) {
-	case problem.Invalid:
+	case errcode.Invalid:
 		return exitInvalid
-	case problem.RepoNotFound, problem.RevisionNotFound, problem.FileNotFound:
+	case errcode.RepoNotFound, errcode.RevisionNotFound, errcode.FileNotFound:
 		return exitNotFound
-	case problem.Denied:
+	case errcode.Denied:
 		return exitDenied
-	case problem.Throttled, problem.Unavailable, problem.Unranged:
+	case errcode.Throttled, errcode.Unavailable, errcode.Unranged:
 		return exitUnavailable
-	case problem.NoSpace:
+	case errcode.NoSpace:
 		return exitNoSpace
-	case problem.Disk:
+	case errcode.Disk:
 		return exitDisk
-	case problem.Changed, problem.Corrupt:
+	case errcode.Changed, errcode.Corrupt:
 		return exitCorrupt
 	}
 	return exitFailed

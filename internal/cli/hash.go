@@ -14,7 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/scan"
+	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 )
 
 type hashOptions struct {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 )
 
 func newKeygenCommand() *cobra.Command {
@@ -17,7 +17,7 @@ Whoever has it can join the fleet and read what it holds.`,
 		Example: "  (umask 077; kettle keygen > fleet.key)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), fleet.NewKey().Text())
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), auth.NewKey().Text())
 			return err
 		},
 	}

@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/disk"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // redial is the pause between attempts to reach a node that is not there. It is
@@ -20,18 +20,18 @@ const redial = 50 * time.Millisecond
 // withNode calls use with this machine's node, and again whenever that node
 // goes away. It waits for the daemon on a machine that belongs to a site, and
 // elsewhere runs an embedded node if there is no other.
-func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(control.Client) error) error {
-	attempt := func() error { return use(control.Client{Data: settings.Data}) }
+func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
+	attempt := func() error { return use(local.Client{Data: settings.Data}) }
 	for {
 		err := attempt()
-		if !errors.Is(err, control.ErrUnreachable) {
+		if !errors.Is(err, local.ErrUnreachable) {
 			return err
 		}
 		if evidence, ok := settings.InSite(); ok {
 			waiting(fmt.Sprintf("no daemon answers in %s; this machine belongs to a site (%s), so `kettle serve` must run", settings.Data, evidence))
-		} else if err = embed(ctx, settings, attempt); errors.Is(err, control.ErrBusy) {
+		} else if err = embed(ctx, settings, attempt); errors.Is(err, local.ErrBusy) {
 			waiting("another kettle process is using " + settings.Data)
-		} else if !errors.Is(err, control.ErrUnreachable) {
+		} else if !errors.Is(err, local.ErrUnreachable) {
 			return err
 		}
 		if err := sleep(ctx, redial); err != nil {
@@ -46,8 +46,8 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 	if err := settings.CheckHub(); err != nil {
 		return err
 	}
-	socket, err := control.ListenEmbedded(settings.Data)
-	if errors.Is(err, control.ErrBusy) {
+	socket, err := local.ListenEmbedded(settings.Data)
+	if errors.Is(err, local.ErrBusy) {
 		return err
 	} else if err != nil {
 		return dataFolderProblem(err)
@@ -65,14 +65,14 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 	go func() { stopped <- runNode(ctx, n, socket) }()
 	err = use()
 	stop()
-	if nodeErr := <-stopped; err != nil && nodeErr != nil && !errors.Is(nodeErr, control.ErrYielded) {
+	if nodeErr := <-stopped; err != nil && nodeErr != nil && !errors.Is(nodeErr, local.ErrYielded) {
 		return nodeErr
 	}
 	return err
 }
 
 func dataFolderProblem(err error) error {
-	return fmt.Errorf("cannot use the data folder (--data): %w", disk.Problem(err))
+	return fmt.Errorf("cannot use the data folder (--data): %w", vfs.Problem(err))
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

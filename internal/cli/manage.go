@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/inventory"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/progress"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
 const nameHelp = `
@@ -102,9 +102,9 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	}
 	switch inUse := report.Spared[inventory.InUse]; {
 	case len(report.Damaged) > 0:
-		return problem.New(problem.Corrupt, "%s gone bad; pull again to repair, which also replaces delivered copies", count(len(report.Damaged), "file has", "files have"))
+		return errcode.New(errcode.Corrupt, "%s gone bad; pull again to repair, which also replaces delivered copies", count(len(report.Damaged), "file has", "files have"))
 	case inUse.Files > 0 && opts.request.Action == inventory.Remove:
-		return problem.New(problem.Unavailable, "%s in use by a pull, here or on a neighbour; try again when it ends", count(inUse.Files, "file is", "files are"))
+		return errcode.New(errcode.Unavailable, "%s in use by a pull, here or on a neighbour; try again when it ends", count(inUse.Files, "file is", "files are"))
 	}
 	return err
 }
@@ -112,14 +112,14 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 // manage does not wait for a site's daemon as a pull does: nothing is lost by
 // asking again.
 func manage(ctx context.Context, settings config.Settings, request inventory.Request) (report inventory.Report, err error) {
-	ask := func(node control.Client) (err error) {
+	ask := func(node local.Client) (err error) {
 		report, err = node.Manage(ctx, request)
 		return err
 	}
 	if _, inSite := settings.InSite(); !inSite {
 		err = withNode(ctx, settings, func(string) {}, ask)
-	} else if err = ask(control.Client{Data: settings.Data}); errors.Is(err, control.ErrUnreachable) {
-		err = problem.New(problem.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+	} else if err = ask(local.Client{Data: settings.Data}); errors.Is(err, local.ErrUnreachable) {
+		err = errcode.New(errcode.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
 	}
 	return report, err
 }
@@ -130,7 +130,7 @@ func completeRelease(cmd *cobra.Command, _ []string, _ string) (names []string, 
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
-	report, _ := control.Client{Data: settings.Data}.Manage(cmd.Context(), inventory.Request{Action: inventory.List})
+	report, _ := local.Client{Data: settings.Data}.Manage(cmd.Context(), inventory.Request{Action: inventory.List})
 	for _, r := range report.Releases {
 		if r.Version != "" {
 			names = append(names, r.Name)

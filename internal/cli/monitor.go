@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/monitor"
+	"github.com/kettle-swarm/kettle/internal/api/metrics"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
 // listenMetrics binds --metrics. The listener is nil if that is not set.
@@ -17,7 +17,7 @@ func listenMetrics(address string) (listener net.Listener, err error) {
 		return nil, nil
 	}
 	if listener, err = net.Listen("tcp", address); err != nil {
-		return nil, problem.New(problem.Invalid, "cannot serve --metrics: %v; choose another address", err)
+		return nil, errcode.New(errcode.Invalid, "cannot serve --metrics: %v; choose another address", err)
 	}
 	return listener, nil
 }
@@ -31,7 +31,7 @@ func metricsService(listener net.Listener, n *node.Node) service {
 		}
 		const patience = 10 * time.Second
 		mux := http.NewServeMux()
-		monitor.Mount(mux, n)
+		metrics.Mount(mux, n)
 		server := &http.Server{Handler: mux, ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10}
 		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 		if err := server.Serve(listener); ctx.Err() == nil {

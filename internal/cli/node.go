@@ -9,14 +9,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/cores"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/cpu"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // daemonConfig checks the settings and turns them into a node's configuration.
@@ -42,7 +42,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		Key: key, OldKeys: oldKeys,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
-		Version: version(), Log: log, Pulse: cores.NewGovernor().Adjust,
+		Version: version(), Log: log, Pulse: cpu.NewGovernor().Adjust,
 	}, nil
 }
 
@@ -50,7 +50,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 type service func(ctx context.Context) error
 
 // runNode runs a node, its socket and other services until ctx ends or one fails.
-func runNode(ctx context.Context, n *node.Node, socket *control.Socket, services ...service) error {
+func runNode(ctx context.Context, n *node.Node, socket *local.Socket, services ...service) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// The callers go first. They then see a node that went away, and come back,
 	// instead of the errors of one that is stopping.
@@ -73,19 +73,19 @@ type controlled struct{ *node.Node }
 
 // The socket finds these by assertion, so nothing else would notice their loss.
 var (
-	_ control.Manager    = controlled{}
-	_ control.Dispatcher = controlled{}
+	_ local.Manager    = controlled{}
+	_ local.Dispatcher = controlled{}
 )
 
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
-	update func(status.File), sealed func(control.Sealed, string) error,
+	update func(status.File), sealed func(local.Sealed, string) error,
 ) error {
-	return n.Node.Fetch(ctx, target, l, want, token, update, func(e source.Entry, r store.Record, path string) error {
-		return sealed(control.Sealed{Entry: e, ID: r.ID, Root: r.Root, Modified: r.Modified}, path)
+	return n.Node.Fetch(ctx, target, l, want, token, update, func(e source.Entry, r storage.Record, path string) error {
+		return sealed(local.Sealed{Entry: e, ID: r.ID, Root: r.Root, Modified: r.Modified}, path)
 	})
 }
 
-func (n controlled) Add(ctx context.Context, files []control.Addition, folder bool) (manifest.Hash, error) {
+func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool) (manifest.Hash, error) {
 	additions := make([]node.Addition, len(files))
 	for i, f := range files {
 		additions[i] = node.Addition{Path: f.Path, File: f.File, URL: f.URL, Private: f.Private}

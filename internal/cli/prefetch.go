@@ -10,13 +10,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/label"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/progress"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 type prefetchOptions struct {
@@ -83,9 +83,9 @@ func (o prefetchOptions) check(target source.Target) error {
 	case o.interval <= 0 || o.patience < 0 || o.timeout < 0 || o.expect < 0:
 		mistake = "--interval must be positive, and --patience, --timeout and --expect cannot be negative"
 	default:
-		return label.Selector(o.selector).Check()
+		return wire.Selector(o.selector).Check()
 	}
-	return problem.New(problem.Invalid, "%s", mistake)
+	return errcode.New(errcode.Invalid, "%s", mistake)
 }
 
 func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) error {
@@ -134,14 +134,14 @@ type prefetcher struct {
 }
 
 // withDaemon calls use again whenever the daemon has gone away, until ctx ends.
-func (p *prefetcher) withDaemon(ctx context.Context, use func(control.Client) error) error {
+func (p *prefetcher) withDaemon(ctx context.Context, use func(local.Client) error) error {
 	for {
-		err := use(control.Client{Data: p.settings.Data})
-		if !errors.Is(err, control.ErrUnreachable) {
+		err := use(local.Client{Data: p.settings.Data})
+		if !errors.Is(err, local.ErrUnreachable) {
 			return err
 		}
 		if _, inSite := p.settings.InSite(); !inSite {
-			return problem.New(problem.Unavailable, "%v; run prefetch on a machine of the fleet, or point --data at its daemon's folder", err)
+			return errcode.New(errcode.Unavailable, "%v; run prefetch on a machine of the fleet, or point --data at its daemon's folder", err)
 		}
 		p.view.Waiting("no daemon answers in " + p.settings.Data)
 		if err := sleep(ctx, redial); err != nil {
@@ -150,8 +150,8 @@ func (p *prefetcher) withDaemon(ctx context.Context, use func(control.Client) er
 	}
 }
 
-func (p *prefetcher) pin(ctx context.Context) (resolved control.Resolved, err error) {
-	err = p.withDaemon(ctx, func(daemon control.Client) error {
+func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err error) {
+	err = p.withDaemon(ctx, func(daemon local.Client) error {
 		resolved, err = daemon.ResolveOrder(ctx, p.target, origin.Token(), p.view.Waiting)
 		return err
 	})
@@ -160,21 +160,21 @@ func (p *prefetcher) pin(ctx context.Context) (resolved control.Resolved, err er
 
 // followBranch deploys each commit, until the next one lands. What fails is told
 // and does not end it, since the next commit or the next look may do better.
-func (p *prefetcher) followBranch(ctx context.Context, resolved control.Resolved) error {
+func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	for ctx.Err() == nil {
 		current, supersede := context.WithCancel(ctx)
-		next := make(chan control.Resolved, 1)
+		next := make(chan local.Resolved, 1)
 		commit := resolved.Listing.Commit
 		watcher.Go(func() {
 			next <- p.awaitCommit(ctx, commit)
 			supersede()
 		})
 		switch err := p.deploy(current, resolved); {
-		case problem.Is(err, problem.Invalid) && ctx.Err() == nil:
+		case errcode.Is(err, errcode.Invalid) && ctx.Err() == nil:
 			return err
 		case err != nil && current.Err() == nil:
 			p.view.Failed(err)
@@ -188,7 +188,7 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved control.Resolved
 }
 
 // awaitCommit returns when the branch has moved from a commit, or ctx ends.
-func (p *prefetcher) awaitCommit(ctx context.Context, commit string) control.Resolved {
+func (p *prefetcher) awaitCommit(ctx context.Context, commit string) local.Resolved {
 	for sleep(ctx, p.interval) == nil {
 		resolved, err := p.pin(ctx)
 		if err != nil && ctx.Err() == nil {
@@ -199,5 +199,5 @@ func (p *prefetcher) awaitCommit(ctx context.Context, commit string) control.Res
 			return resolved
 		}
 	}
-	return control.Resolved{}
+	return local.Resolved{}
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/prefetch"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -24,7 +24,7 @@ const (
 )
 
 // deploy gets one listing onto the machines.
-func (p *prefetcher) deploy(ctx context.Context, resolved control.Resolved) error {
+func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error {
 	listing := resolved.Listing
 	order := wire.Order{
 		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
@@ -38,7 +38,7 @@ func (p *prefetcher) deploy(ctx context.Context, resolved control.Resolved) erro
 		terms.Size += e.Key.Size
 	}
 	if len(files) == 0 {
-		return problem.New(problem.FileNotFound, "no file of %s matches --include and --exclude; patterns match whole paths", p.target)
+		return errcode.New(errcode.FileNotFound, "no file of %s matches --include and --exclude; patterns match whole paths", p.target)
 	}
 	if resolved.Remembered {
 		p.view.Note("The hub is not answering. Using commit " + listing.Commit + " from an earlier listing; there may be a newer one.")
@@ -61,7 +61,7 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 	ctx, stop := context.WithCancel(ctx)
 	var issuer sync.WaitGroup
 	issuer.Go(func() {
-		failed <- p.withDaemon(ctx, func(daemon control.Client) error {
+		failed <- p.withDaemon(ctx, func(daemon local.Client) error {
 			return daemon.Order(ctx, order, func(home string, t wire.Turnout) {
 				select {
 				case heard <- news{home, t}:
@@ -100,7 +100,7 @@ func (p *prefetcher) withdraw(ctx context.Context, order wire.Order) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawPatience)
 	defer cancel()
 	order.Withdrawn = true
-	_ = control.Client{Data: p.settings.Data}.Order(ctx, order, func(string, wire.Turnout) {})
+	_ = local.Client{Data: p.settings.Data}.Order(ctx, order, func(string, wire.Turnout) {})
 }
 
 // verdict is nil exactly if every selected machine is done.
@@ -126,5 +126,5 @@ func (p *prefetcher) verdict(ctx context.Context, st prefetch.Standing, err erro
 	case st.Machines < st.Expect && st.Counted():
 		summary += fmt.Sprintf(", but %d were expected", st.Expect)
 	}
-	return problem.New(problem.Unavailable, "%s", summary)
+	return errcode.New(errcode.Unavailable, "%s", summary)
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // startProfiler serves Go's profiles at the address, unless it is empty.
@@ -17,7 +17,7 @@ func startProfiler(address string) (stop func(), _ error) {
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, problem.New(problem.Invalid, "--pprof: %v", err)
+		return nil, errcode.New(errcode.Invalid, "--pprof: %v", err)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/progress"
-	"github.com/kettle-swarm/kettle/internal/pull"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -88,7 +88,7 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 	}
 	p := pull.New(request, display)
 	var result pull.Result
-	err = withNode(ctx, settings, display.Waiting, func(node control.Client) (err error) {
+	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
 		result, err = p.Run(ctx, node)
 		return err
 	})
@@ -106,7 +106,7 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 func limit(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc, error) {
 	switch {
 	case timeout < 0:
-		return nil, nil, problem.New(problem.Invalid, "--timeout cannot be negative")
+		return nil, nil, errcode.New(errcode.Invalid, "--timeout cannot be negative")
 	case timeout == 0:
 		return ctx, func() {}, nil
 	}
@@ -118,7 +118,7 @@ func limit(ctx context.Context, timeout time.Duration) (context.Context, context
 func explainEnd(ctx context.Context, err error, timeout time.Duration, lacking string) error {
 	switch {
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		return problem.New(problem.Unavailable, "timed out after %s: %s", timeout, lacking)
+		return errcode.New(errcode.Unavailable, "timed out after %s: %s", timeout, lacking)
 	case ctx.Err() != nil:
 		return fmt.Errorf("%w; run the same command to resume", errInterrupted)
 	}

@@ -20,8 +20,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/kettle-swarm/kettle/internal/cli"
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 func TestMain(m *testing.M) {

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/priority"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/node/cpu"
 )
 
 const (
@@ -65,7 +65,7 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 		debug.SetGCPercent(gcPercent)
 	}
 	if settings.Background {
-		if err := priority.Lower(); err != nil {
+		if err := cpu.LowerPriority(); err != nil {
 			log.Warn("cannot lower the daemon's priority", "error", err)
 		}
 	}
@@ -104,7 +104,7 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 }
 
 // claim takes the data folder, from an embedded node if need be.
-func claim(ctx context.Context, settings config.Settings) (*control.Socket, error) {
+func claim(ctx context.Context, settings config.Settings) (*local.Socket, error) {
 	// The mark comes first, so that a command that yields does not embed again.
 	if err := settings.MarkSite(); err != nil {
 		return nil, dataFolderProblem(err)
@@ -112,15 +112,15 @@ func claim(ctx context.Context, settings config.Settings) (*control.Socket, erro
 	ctx, cancel := context.WithTimeout(ctx, claimPatience)
 	defer cancel()
 	for {
-		socket, err := control.Listen(settings.Data)
+		socket, err := local.Listen(settings.Data)
 		if err == nil {
 			return socket, nil
-		} else if !errors.Is(err, control.ErrBusy) {
+		} else if !errors.Is(err, local.ErrBusy) {
 			return nil, dataFolderProblem(err)
 		}
-		refused := problem.Is(control.Client{Data: settings.Data}.Yield(ctx), problem.Invalid)
+		refused := errcode.Is(local.Client{Data: settings.Data}.Yield(ctx), errcode.Invalid)
 		if refused || sleep(ctx, redial) != nil {
-			return nil, problem.New(problem.Invalid, "another daemon is using %s; stop it, or give this one its own --data", settings.Data)
+			return nil, errcode.New(errcode.Invalid, "another daemon is using %s; stop it, or give this one its own --data", settings.Data)
 		}
 	}
 }
@@ -128,7 +128,7 @@ func claim(ctx context.Context, settings config.Settings) (*control.Socket, erro
 func newLogger(settings config.Settings, w io.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
-		return nil, problem.New(problem.Invalid, "--log-level is debug, info, warn or error, not %q", settings.LogLevel)
+		return nil, errcode.New(errcode.Invalid, "--log-level is debug, info, warn or error, not %q", settings.LogLevel)
 	}
 	options := &slog.HandlerOptions{Level: level}
 	switch settings.LogFormat {
@@ -137,7 +137,7 @@ func newLogger(settings config.Settings, w io.Writer) (*slog.Logger, error) {
 	case "json":
 		return slog.New(slog.NewJSONHandler(w, options)), nil
 	}
-	return nil, problem.New(problem.Invalid, "--log-format is text or json, not %q", settings.LogFormat)
+	return nil, errcode.New(errcode.Invalid, "--log-format is text or json, not %q", settings.LogFormat)
 }
 
 // notifySystemd sends one sd_notify message, if a service manager listens. A

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/progress"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 type statusOptions struct {
@@ -50,12 +50,12 @@ func runStatus(cmd *cobra.Command, opts statusOptions) error {
 		return err
 	}
 	defer cancel()
-	s, err := control.Client{Data: settings.Data}.Status(ctx)
+	s, err := local.Client{Data: settings.Data}.Status(ctx)
 	switch {
-	case errors.Is(err, control.ErrUnreachable):
-		return problem.New(problem.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
+	case errors.Is(err, local.ErrUnreachable):
+		return errcode.New(errcode.Unavailable, "%v; start one with `kettle serve`, or point --data at its folder", err)
 	case errors.Is(err, context.DeadlineExceeded):
-		return problem.New(problem.Unavailable, "the daemon in %s did not answer within %s; it is starting, frozen or overloaded", settings.Data, opts.timeout)
+		return errcode.New(errcode.Unavailable, "the daemon in %s did not answer within %s; it is starting, frozen or overloaded", settings.Data, opts.timeout)
 	case err != nil:
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/scan"
+	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 )
 
 type torrentOptions struct {

@@ -5,7 +5,7 @@ import (
 	"hash"
 	"slices"
 
-	"github.com/kettle-swarm/kettle/internal/digest"
+	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 )
 
 // PieceHasher computes the hash of one piece: its entry in the piece layer, or
@@ -33,12 +33,12 @@ func (h *PieceHasher) Write(p []byte) (int, error) {
 
 // Advance adds p as Write does, and returns digest.Advance(s, p). For whole
 // blocks that can be cheaper than doing one after the other.
-func (h *PieceHasher) Advance(s digest.State, p []byte) digest.State {
+func (h *PieceHasher) Advance(s sha256x.State, p []byte) sha256x.State {
 	if h.filled > 0 || len(p)%BlockLength != 0 {
 		h.add(p)
-		return digest.Advance(s, p)
+		return sha256x.Advance(s, p)
 	}
-	return digest.AdvanceLeaves(s, h.grow(len(p)/BlockLength), p)
+	return sha256x.AdvanceLeaves(s, h.grow(len(p)/BlockLength), p)
 }
 
 // grow returns room for n more leaves.
@@ -53,7 +53,7 @@ func (h *PieceHasher) add(p []byte) {
 		p = h.fill(p)
 	}
 	if blocks := len(p) / BlockLength; blocks > 0 {
-		digest.Leaves(h.grow(blocks), p[:blocks*BlockLength])
+		sha256x.Leaves(h.grow(blocks), p[:blocks*BlockLength])
 		p = p[blocks*BlockLength:]
 	}
 	h.fill(p)

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/catalog"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	}
 	if folder {
 		if id, err = listing.ReleaseID(); err != nil {
-			return id, problem.New(problem.Invalid, "%v", err)
+			return id, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}
 	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
@@ -66,22 +66,22 @@ func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) err
 	return nil
 }
 
-func (n *Node) addFile(ctx context.Context, f Addition) (store.Record, error) {
+func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) {
 	var keys []source.Key
 	if f.URL != "" {
 		target, err := source.ParseTarget(f.URL)
 		if err != nil || target.URL == "" {
-			return store.Record{}, problem.New(problem.Invalid, "%q is not an HTTP or HTTPS URL", f.URL)
+			return storage.Record{}, errcode.New(errcode.Invalid, "%q is not an HTTP or HTTPS URL", f.URL)
 		}
 		listing, err := n.librarian.origin.Lookup(ctx, target, "", nil)
 		if err != nil {
-			return store.Record{}, err
+			return storage.Record{}, err
 		}
 		keys = append(keys, listing.Files[0].Key)
 	}
 	records, err := n.shelf.store.ImportFile(ctx, f.File, keys...)
 	if err != nil {
-		return store.Record{}, err
+		return storage.Record{}, err
 	}
 	return records[0], n.loop.Call(func() { n.shelf.imported(records) })
 }

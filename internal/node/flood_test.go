@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -80,7 +80,7 @@ func TestStrangersGetNothing(t *testing.T) {
 	}
 
 	stranger := s.rogue()
-	stranger.tls = must(fleet.TLS(fleet.NewKey(), s.key))
+	stranger.tls = must(auth.TLS(auth.NewKey(), s.key))
 	for _, certificates := range [][]tls.Certificate{stranger.tls.Certificates, nil} {
 		stranger.tls.Certificates = certificates
 		c := stranger.dial(victim, wire.ForSite)

@@ -20,14 +20,14 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 func TestMain(m *testing.M) {
@@ -48,7 +48,7 @@ const (
 type testSite struct {
 	t     *testing.T
 	hub   *hub.Hub
-	key   fleet.Key
+	key   auth.Key
 	nodes []*testNode
 	// laborious renews a pull's patience with each file, for a test without faults
 	// that is mostly work, and would otherwise measure the machine.
@@ -72,7 +72,7 @@ func startSite(t *testing.T, content hub.Config, nodes int, options ...func(*nod
 	if content.Sites == nil {
 		content.Sites = []hub.Site{{Name: siteName}}
 	}
-	s := &testSite{t: t, hub: must(hub.Start(content)), key: fleet.NewKey()}
+	s := &testSite{t: t, hub: must(hub.Start(content)), key: auth.NewKey()}
 	t.Cleanup(s.hub.Close)
 	for range nodes {
 		s.add(options...)
@@ -179,7 +179,7 @@ func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, e
 	}
 	p.ids, p.sums = map[string]manifest.Hash{}, map[string]string{}
 	return p, n.Fetch(ctx, target, p.listing, p.listing.Files, token, func(status.File) {},
-		func(e source.Entry, r store.Record, path string) error {
+		func(e source.Entry, r storage.Record, path string) error {
 			if n.site.laborious {
 				deadline.Reset(patience)
 			}

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 var bare = hub.BareFile{Path: "w.bin", Size: 2 * mib}
@@ -64,7 +64,7 @@ func TestPullByIdentifier(t *testing.T) {
 		}
 	}
 	s.nodes[3].pull(release.String(), 3)
-	if _, err := s.nodes[3].tryPull(t.Context(), manifest.Hash{1}.String(), ""); !problem.Is(err, problem.FileNotFound) {
+	if _, err := s.nodes[3].tryPull(t.Context(), manifest.Hash{1}.String(), ""); !errcode.Is(err, errcode.FileNotFound) {
 		t.Errorf("an unknown identifier gave %v", err)
 	}
 }
@@ -81,7 +81,7 @@ func TestTwoIdentifiersForOneURLAreALoudError(t *testing.T) {
 
 	for _, n := range []*testNode{s.nodes[2], s.nodes[1], s.nodes[3]} {
 		_, err := n.tryPull(t.Context(), url, "")
-		if !problem.Is(err, problem.Corrupt) || !strings.Contains(err.Error(), "two identifiers") {
+		if !errcode.Is(err, errcode.Corrupt) || !strings.Contains(err.Error(), "two identifiers") {
 			t.Errorf("%s pulled with %v, want an error about two identifiers", n.cfg.Listen, err)
 		}
 	}

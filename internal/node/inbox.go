@@ -4,11 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
-	"github.com/kettle-swarm/kettle/internal/swarm"
+	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // inbox is the transport's handler. It runs on the links' goroutines, so piece
@@ -31,9 +31,9 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 }
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
-	s := &sink{inbox: in, link: link, piece: piece, err: store.ErrClosed, began: time.Now()}
+	s := &sink{inbox: in, link: link, piece: piece, err: storage.ErrClosed, began: time.Now()}
 	if s.slot = in.shelf.loadedSlot(piece.Key); s.slot != nil {
-		s.writer, s.err = s.slot.file.Write(piece.Index, &store.Claim{Hash: piece.Hash, Start: piece.Start}), nil
+		s.writer, s.err = s.slot.file.Write(piece.Index, &storage.Claim{Hash: piece.Hash, Start: piece.Start}), nil
 	}
 	return s
 }
@@ -44,7 +44,7 @@ type sink struct {
 	link   wire.Link
 	piece  *wire.Piece
 	slot   *slot
-	writer *store.Writer
+	writer *storage.Writer
 	err    error
 
 	began   time.Time
@@ -87,10 +87,10 @@ func (s *sink) outcome() swarm.Outcome {
 	case s.err == nil:
 		s.tally.receive(s.slot, status.Bytes{Remote: length})
 		return swarm.Stored
-	case errors.Is(s.err, store.ErrClaim):
+	case errors.Is(s.err, storage.ErrClaim):
 		s.tally.counts.WrongPieces++
 		return swarm.Wrong
-	case errors.Is(s.err, store.ErrHeld), errors.Is(s.err, store.ErrSuperseded), errors.Is(s.err, store.ErrClosed):
+	case errors.Is(s.err, storage.ErrHeld), errors.Is(s.err, storage.ErrSuperseded), errors.Is(s.err, storage.ErrClosed):
 		return swarm.Unused
 	default:
 		s.shelf.broke(s.slot, s.err)

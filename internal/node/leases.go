@@ -4,10 +4,10 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/kettle-swarm/kettle/internal/fetch"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // leases runs the fetches from the origin.
@@ -34,7 +34,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 		ret := wire.Return{ID: lease.ID}
 		// Finding out by writing would cost the origin a piece for every full disk.
 		if err := l.shelf.store.Room(lease.Bytes()); err != nil && !lease.Audit {
-			ret.Problem = problem.From(err)
+			ret.Problem = errcode.From(err)
 		} else if x != nil && x.location.HasOrigin() {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
@@ -58,7 +58,7 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	if why := ret.Problem; why != nil {
 		l.tally.counts.FailedLeases++
 		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
-		if why.Kind == problem.Disk || why.Kind == problem.NoSpace {
+		if why.Kind == errcode.Disk || why.Kind == errcode.NoSpace {
 			l.shelf.broke(sl, why)
 		}
 	}

@@ -9,12 +9,12 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 // seed answers as a node would that had sealed data under a key.
@@ -195,7 +195,7 @@ func TestWrongListingsForAnIdentifier(t *testing.T) {
 		}
 		if lie == nil || !slices.Contains(lie.Files, git) { // Only its bytes can disprove a git file.
 			unknown := manifest.Hash{byte(1 + i)}.String()
-			if _, err := s.nodes[0].tryPull(t.Context(), unknown, ""); !problem.Is(err, problem.FileNotFound) {
+			if _, err := s.nodes[0].tryPull(t.Context(), unknown, ""); !errcode.Is(err, errcode.FileNotFound) {
 				t.Errorf("with the lie %+v, an unknown identifier gave %v", lie, err)
 			}
 		}

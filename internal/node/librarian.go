@@ -9,13 +9,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/catalog"
-	"github.com/kettle-swarm/kettle/internal/loop"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -111,17 +111,17 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 	}
 	open.busy = true
 	l.loop.Work(func() {
-		var downloaded []store.Record
+		var downloaded []storage.Record
 		began := time.Now()
 		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
 		listing.Delay = time.Since(began)
 		if errors.Is(err, origin.ErrUnversioned) {
-			var record store.Record
+			var record storage.Record
 			if record, err = l.download(open.ctx, m.Question.Target); err == nil {
-				listing.Files[0].Key, downloaded = record.Key, []store.Record{record}
+				listing.Files[0].Key, downloaded = record.Key, []storage.Record{record}
 			}
 		}
-		answer := &wire.Answer{Question: m.Question, Problem: problem.From(err)}
+		answer := &wire.Answer{Question: m.Question, Problem: errcode.From(err)}
 		if err == nil {
 			answer.Listing = &listing
 		}
@@ -138,14 +138,14 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 }
 
 // download takes a file that has no name until it has been read.
-func (l *librarian) download(ctx context.Context, target source.Target) (store.Record, error) {
+func (l *librarian) download(ctx context.Context, target source.Target) (storage.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
 	defer watchdog.Stop()
 	body, err := l.origin.Download(ctx, target)
 	if err != nil {
-		return store.Record{}, err
+		return storage.Record{}, err
 	}
 	defer func() { _ = body.Close() }()
 	return l.shelf.store.ImportStream(ctx, watched{body, watchdog})

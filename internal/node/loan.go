@@ -4,34 +4,33 @@ import (
 	"context"
 	"os"
 
-	"github.com/kettle-swarm/kettle/internal/disk"
-	"github.com/kettle-swarm/kettle/internal/excerpt"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Lend fetches one file of a listing and, once it is sealed, calls use with it.
 // The file stays on the disk until use returns.
 func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Listing, entry source.Entry, token string,
-	use func(excerpt.File),
+	use func(storage.Excerpt),
 ) error {
 	ignore := func(status.File) {}
-	return n.Fetch(ctx, target, listing, []source.Entry{entry}, token, ignore, func(_ source.Entry, r store.Record, path string) error {
-		file := excerpt.File{Layout: r.Key.Layout()}
+	return n.Fetch(ctx, target, listing, []source.Entry{entry}, token, ignore, func(_ source.Entry, r storage.Record, path string) error {
+		file := storage.Excerpt{Layout: r.Key.Layout()}
 		if sl := n.shelf.loadedSlot(r.Key); sl != nil {
 			file.Layer = sl.file.Layer()
 		}
 		// The hashes may have changed since the seal, but its root has not.
 		if len(file.Layer) != file.Layout.Pieces() || manifest.Root(file.Layout, file.Layer) != r.Root {
-			return store.ErrChanged
+			return storage.ErrChanged
 		}
 		data, err := os.Open(path)
 		if os.IsNotExist(err) {
-			return store.ErrChanged
+			return storage.ErrChanged
 		} else if err != nil {
-			return disk.Problem(err)
+			return vfs.Problem(err)
 		}
 		defer func() { _ = data.Close() }()
 		file.Data = data
@@ -42,14 +41,14 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 
 // Head returns the first piece of a file that is being fetched, or has it fetched
 // next. The piece matches its claim, but the claim may yet prove wrong.
-func (n *Node) Head(key source.Key) (excerpt.File, bool) {
+func (n *Node) Head(key source.Key) (storage.Excerpt, bool) {
 	if sl := n.shelf.loadedSlot(key); sl != nil {
 		if claim, held := sl.file.Claim(0); held {
-			return excerpt.File{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
+			return storage.Excerpt{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}
 	}
 	n.loop.Post(func() { n.member.Hasten(key) })
-	return excerpt.File{}, false
+	return storage.Excerpt{}, false
 }
 
 // Doubt has a piece of an open file hashed again, before any later fetch of it.
@@ -69,11 +68,11 @@ func (n *Node) Public(id manifest.Hash) (source.Listing, bool) {
 }
 
 // Sealed returns the record of a file that is sealed on this node and matches.
-func (n *Node) Sealed(match func(store.Record) bool) (store.Record, bool) {
+func (n *Node) Sealed(match func(storage.Record) bool) (storage.Record, bool) {
 	for _, r := range n.shelf.store.Inventory() {
 		if r.Sealed && match(r) {
 			return r, true
 		}
 	}
-	return store.Record{}, false
+	return storage.Record{}, false
 }

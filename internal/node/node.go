@@ -27,35 +27,33 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/catalog"
-	"github.com/kettle-swarm/kettle/internal/clerk"
-	"github.com/kettle-swarm/kettle/internal/console"
-	"github.com/kettle-swarm/kettle/internal/disk"
-	"github.com/kettle-swarm/kettle/internal/fetch"
-	"github.com/kettle-swarm/kettle/internal/fleet"
-	"github.com/kettle-swarm/kettle/internal/janitor"
-	"github.com/kettle-swarm/kettle/internal/label"
-	"github.com/kettle-swarm/kettle/internal/loop"
-	"github.com/kettle-swarm/kettle/internal/member"
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/node/jobs"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
-	"github.com/kettle-swarm/kettle/internal/problem"
-	"github.com/kettle-swarm/kettle/internal/receipt"
-	"github.com/kettle-swarm/kettle/internal/site"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/transport"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // Config is a node's settings.
 type Config struct {
 	Data, Site, Rack string
-	Labels           label.Set
+	Labels           wire.Labels
 	// Listen is unset for an embedded node, which opens no port.
 	Listen  wire.Addr
 	Join    []wire.Addr
-	Key     fleet.Key
-	OldKeys []fleet.Key
+	Key     auth.Key
+	OldKeys []auth.Key
 	Hub     string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
@@ -84,7 +82,7 @@ const leaveTime = 50 * time.Millisecond
 type Node struct {
 	cfg       Config
 	loop      *memberLoop
-	member    *member.Member
+	member    *core.Member
 	transport *transport.Transport
 	leases    *leases
 	tally     tally
@@ -92,16 +90,16 @@ type Node struct {
 	shelf     *shelf
 	wishes    *wishes
 	librarian *librarian
-	janitor   *janitor.Janitor
-	clerk     *clerk.Clerk
-	console   *console.Console
+	janitor   *gc.Janitor
+	clerk     *jobs.Worker
+	console   *jobs.Console
 }
 
 // memberLoop is the loop with the member that it owns. The member is set last,
 // since it is made from the parts that need it.
 type memberLoop struct {
 	*loop.Loop
-	member *member.Member
+	member *core.Member
 }
 
 // host is the member's view of the node.
@@ -118,8 +116,8 @@ type host struct {
 
 // musterEnds is both ends of orders and surveys, as the member sees them.
 type musterEnds struct {
-	*clerk.Clerk
-	*console.Console
+	*jobs.Worker
+	*jobs.Console
 }
 
 // Open takes the data folder and binds the node's address. Run must follow.
@@ -131,11 +129,11 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	var credentials *tls.Config
 	if !cfg.embedded() {
-		if credentials, err = fleet.TLS(cfg.Key, cfg.OldKeys...); err != nil {
+		if credentials, err = auth.TLS(cfg.Key, cfg.OldKeys...); err != nil {
 			return nil, err
 		}
 	}
-	files, err := store.Open(disk.OS{}, filepath.Join(cfg.Data, "store"))
+	files, err := storage.Open(vfs.OS{}, filepath.Join(cfg.Data, "store"))
 	if err != nil {
 		return nil, err
 	}
@@ -150,12 +148,12 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
-	n.clerk = clerk.New(clerk.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
-	n.console = console.New(n.loop.Loop, func(m wire.Message) { n.member.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
+	n.clerk = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
+	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.member.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wishes = newWishes(n.loop, &n.tally)
 	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
 	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, &n.tally, cfg.Log)
-	n.janitor = janitor.New(janitor.Config{
+	n.janitor = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 	}, janitorHost{n.shelf, n.librarian})
 	n.shelf.janitor = n.janitor
@@ -164,12 +162,12 @@ func Open(cfg Config) (_ *Node, err error) {
 		Version: cfg.Version, UploadRate: cfg.UploadRate,
 	})
 	if err != nil {
-		return nil, problem.New(problem.Invalid, "%v", err)
+		return nil, errcode.New(errcode.Invalid, "%v", err)
 	}
 	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
 	n.leases = newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, &n.tally, cfg.Log)
-	n.member = member.New(time.Now(), n.memberConfig(roster.read()), host{
+	n.member = core.New(time.Now(), n.memberConfig(roster.read()), host{
 		n.transport, n.shelf, uploads{n.shelf}, n.wishes, n.leases, n.librarian, roster, receipts,
 	})
 	n.loop.member = n.member
@@ -177,17 +175,17 @@ func Open(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-func (n *Node) memberConfig(roster site.Record) member.Config {
+func (n *Node) memberConfig(roster membership.Record) core.Config {
 	cfg := n.cfg
-	return member.Config{
-		Site: site.Config{
+	return core.Config{
+		Site: membership.Config{
 			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join,
-			DeadAfter:    cmp.Or(cfg.DeadAfter, site.DefaultDeadAfter),
-			SplitWait:    cmp.Or(cfg.SplitWait, site.DefaultSplitWait),
-			RestartGrace: cmp.Or(cfg.RestartGrace, site.DefaultRestartGrace),
+			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
+			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
+			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
-		Clerk: musterEnds{n.clerk, n.console}, Receipts: receipt.Read(cfg.Data),
+		Clerk: musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/kettle-swarm/kettle/internal/inventory"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Manage is [janitor.Janitor.Manage].

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/clerk"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // Fetch gets the wanted files of a listing. It calls update as they progress, and
 // sealed for each as soon as it is proven, with a path that is valid during the call.
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
-	update func(status.File), sealed func(e source.Entry, r store.Record, path string) error,
+	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
 	p := &pull{
 		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
@@ -98,8 +98,8 @@ type pull struct {
 	places   map[string]int // in the listing, by path
 	release  uint64
 	update   func(status.File)
-	sealed   func(source.Entry, store.Record, string) error
-	note     clerk.Note
+	sealed   func(source.Entry, storage.Record, string) error
+	note     jobs.Note
 
 	queue   []source.Entry
 	wishes  []*wish
@@ -195,7 +195,7 @@ func (p *pull) deliver(g grant) error {
 }
 
 // checkIdentifier holds a pull by identifier to it: the listing came from a peer.
-func (p *pull) checkIdentifier(entry source.Entry, record store.Record) error {
+func (p *pull) checkIdentifier(entry source.Entry, record storage.Record) error {
 	id := p.question.Target.ID
 	if id.IsZero() || (record.ID == id && len(p.listing.Files) == 1) {
 		return nil
@@ -207,7 +207,7 @@ func (p *pull) checkIdentifier(entry source.Entry, record store.Record) error {
 		confirmed = err == nil && listed == id
 	}
 	if !confirmed || (record.Root != entry.Root && entry.Key.Size > 0) {
-		return problem.New(problem.Corrupt, "%s: a peer listed it under %s, which it is no part of; "+
+		return errcode.New(errcode.Corrupt, "%s: a peer listed it under %s, which it is no part of; "+
 			"pull by name instead, and look for a faulty node", entry.Path, id)
 	}
 	return nil

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 var (
@@ -174,7 +174,7 @@ func TestAPullThatIsCancelledOverAndOverResumes(t *testing.T) {
 	end()
 	for range 100 {
 		err := n.Fetch(ended, target, listing, listing.Files, "", func(status.File) {},
-			func(source.Entry, store.Record, string) error { return nil })
+			func(source.Entry, storage.Record, string) error { return nil })
 		if err != nil && !errors.Is(err, context.Canceled) {
 			t.Fatalf("a cancelled pull ended with %v", err)
 		}
@@ -198,7 +198,7 @@ func TestAPrivateRepositoryNeedsAProvenToken(t *testing.T) {
 	for _, n := range s.nodes[:2] { // with the file on its disk, and without
 		for _, token := range []string{"", "hf_wrong"} {
 			for _, target := range []string{model, model + "@" + first.listing.Commit, first.ids[weights.Path].String()} {
-				if err := try(n, target, token); err == nil || problem.From(err).Passing() {
+				if err := try(n, target, token); err == nil || errcode.From(err).Passing() {
 					t.Errorf("pulling %s with token %q gave %v, want a refusal", target, token, err)
 				}
 			}

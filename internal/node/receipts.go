@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/kettle-swarm/kettle/internal/loop"
-	"github.com/kettle-swarm/kettle/internal/receipt"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -16,7 +16,7 @@ type receiptFile struct {
 // KeepReceipts implements member.Host.
 func (r *receiptFile) KeepReceipts(receipts map[source.Key]int64) {
 	r.turns.Take(r.loop, func() {
-		if err := receipt.Write(r.cfg.Data, receipts); err != nil {
+		if err := state.WriteReceipts(r.cfg.Data, receipts); err != nil {
 			r.cfg.Log.Warn("cannot save the receipts; a restart of the whole site may cost origin bytes", "error", err)
 		}
 	})

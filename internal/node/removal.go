@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"github.com/kettle-swarm/kettle/internal/janitor"
-	"github.com/kettle-swarm/kettle/internal/loop"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -20,8 +20,8 @@ type janitorHost struct {
 }
 
 // Uses implements janitor.Host.
-func (h janitorHost) Uses(keys []source.Key) ([]janitor.Use, error) {
-	uses := make([]janitor.Use, len(keys))
+func (h janitorHost) Uses(keys []source.Key) ([]gc.Use, error) {
+	uses := make([]gc.Use, len(keys))
 	err := h.loop.Call(func() {
 		for i, key := range keys {
 			uses[i].Wanted, uses[i].Traded = h.wishes.use(key)
@@ -97,7 +97,7 @@ func (s *shelf) Remove(ctx context.Context, key source.Key) (removed bool, err e
 	done := make(chan error, 1)
 	s.loop.Post(func() {
 		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Close(key) {
-			done <- store.ErrOpen
+			done <- storage.ErrOpen
 			return
 		}
 		s.loop.member.Stored(key, wire.Gone, manifest.Hash{})
@@ -115,7 +115,7 @@ func (s *shelf) Remove(ctx context.Context, key source.Key) (removed bool, err e
 	case <-s.loop.Context().Done():
 		err = loop.ErrStopped
 	}
-	if errors.Is(err, store.ErrOpen) {
+	if errors.Is(err, storage.ErrOpen) {
 		return false, nil
 	}
 	return err == nil, err

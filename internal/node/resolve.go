@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -28,7 +28,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 		return listing, false, origin.Forbidden(target.URL)
 	}
 	if !q.Valid() {
-		return listing, false, problem.New(problem.Invalid, "the target is too long to be a real URL or revision; check it")
+		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
 	n.loop.Post(func() { n.librarian.ask(q, token, a) })
 	defer n.loop.Post(func() { n.librarian.withdraw(q, a) })
@@ -64,10 +64,10 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 // checkListing repeats the origin client's check, since another node made it.
 func checkListing(target source.Target, l source.Listing) error {
 	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
-		return problem.New(problem.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
+		return errcode.New(errcode.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
 	}
 	if err := source.CheckPaths(l.Files); err != nil && len(l.Files) > 0 {
-		return problem.New(problem.Invalid, "the listing is unsafe: %v", err)
+		return errcode.New(errcode.Invalid, "the listing is unsafe: %v", err)
 	}
 	return nil
 }

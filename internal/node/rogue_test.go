@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -24,7 +24,7 @@ type rogue struct {
 }
 
 func (s *testSite) rogue() *rogue {
-	r := &rogue{site: s, addr: freeAddr(), tls: must(fleet.TLS(s.key))}
+	r := &rogue{site: s, addr: freeAddr(), tls: must(auth.TLS(s.key))}
 	s.t.Cleanup(r.running.Wait)
 	return r
 }

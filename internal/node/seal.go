@@ -7,7 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -35,24 +35,24 @@ func (s *shelf) seal(sl *slot) (result func()) {
 
 // provable is the part of a [store.File] that prove needs.
 type provable interface {
-	Seal(ctx context.Context) (store.Record, error)
+	Seal(ctx context.Context) (storage.Record, error)
 	Verify(ctx context.Context) (ok bool, err error)
 	Touch() error
 }
 
 // prove seals a file, or leaves it Doubted or Partial. It never leaves a sealed
 // file without returning its record, since nothing would then ask again.
-func prove(ctx context.Context, file provable, log *slog.Logger) (store.Record, wire.State, error) {
+func prove(ctx context.Context, file provable, log *slog.Logger) (storage.Record, wire.State, error) {
 	for {
 		record, err := file.Seal(ctx)
-		wrongDigest := errors.Is(err, store.ErrDigest)
+		wrongDigest := errors.Is(err, storage.ErrDigest)
 		switch {
 		case err == nil:
 			_ = file.Touch() // At worst it is evicted early.
 			return record, wire.Sealed, nil
-		case errors.Is(err, store.ErrIncomplete):
+		case errors.Is(err, storage.ErrIncomplete):
 			return record, wire.Partial, nil
-		case !wrongDigest && !errors.Is(err, store.ErrChanged):
+		case !wrongDigest && !errors.Is(err, storage.ErrChanged):
 			return record, wire.Partial, err
 		}
 		// Before any claim is doubted, this machine's own disk is.

@@ -9,16 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/disk"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // meddled is a file whose user gets to act between a failed seal and its verification.
 type meddled struct {
-	*store.File
+	*storage.File
 	meanwhile func()
 }
 
@@ -64,9 +64,9 @@ func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
 	}
 }
 
-func sealedFile(t *testing.T, content []byte) *store.File {
+func sealedFile(t *testing.T, content []byte) *storage.File {
 	t.Helper()
-	files, err := store.Open(disk.OS{}, t.TempDir())
+	files, err := storage.Open(vfs.OS{}, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,24 +5,24 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/kettle-swarm/kettle/internal/janitor"
-	"github.com/kettle-swarm/kettle/internal/loop"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // shelf is the node's open files. It does the member's disk operations.
 type shelf struct {
 	loop   *memberLoop
-	store  *store.Store
+	store  *storage.Store
 	wishes *wishes
 	log    *slog.Logger
 	// janitor makes room for wanted files. It is set last, since it needs the shelf.
-	janitor *janitor.Janitor
+	janitor *gc.Janitor
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.
@@ -36,7 +36,7 @@ type slot struct {
 	ctx    context.Context // It ends the slot's operations when it closes.
 	cancel context.CancelFunc
 	// file is set by the first operation. Others may use it once that is over.
-	file *store.File
+	file *storage.File
 
 	loaded     bool
 	doubted    bool
@@ -44,7 +44,7 @@ type slot struct {
 	received   status.Bytes
 }
 
-func newShelf(l *memberLoop, s *store.Store, w *wishes, log *slog.Logger) *shelf {
+func newShelf(l *memberLoop, s *storage.Store, w *wishes, log *slog.Logger) *shelf {
 	return &shelf{loop: l, store: s, wishes: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{}}
 }
 
@@ -60,7 +60,7 @@ func (s *shelf) takeStock() {
 }
 
 // imported tells the member of files that the store has sealed by itself.
-func (s *shelf) imported(records []store.Record) {
+func (s *shelf) imported(records []storage.Record) {
 	for _, r := range records {
 		if s.slots[r.Key] != nil {
 			s.Seal(r.Key)
@@ -117,7 +117,7 @@ func (s *shelf) Open(key source.Key, create bool) {
 				s.loaded.Store(key, sl)
 				s.load(sl, false)
 			case create:
-				s.refuse(sl, problem.From(err))
+				s.refuse(sl, errcode.From(err))
 			default:
 				s.discard(sl)
 			}
@@ -127,7 +127,7 @@ func (s *shelf) Open(key source.Key, create bool) {
 
 // refuse ends the wishes for a file that could not be opened for writing. What the store
 // has of it stays on offer, or the site would fetch that again.
-func (s *shelf) refuse(sl *slot, why *problem.Error) {
+func (s *shelf) refuse(sl *slot, why *errcode.Error) {
 	s.wishes.abandon(sl.key, why)
 	s.discard(sl)
 	if s.store.Has(sl.key) {
@@ -205,10 +205,10 @@ func (s *shelf) discard(sl *slot) {
 	s.loop.member.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
 }
 
-func diskProblem(err error) *problem.Error {
-	why := problem.From(err)
+func diskProblem(err error) *errcode.Error {
+	why := errcode.From(err)
 	if why.Passing() {
-		why.Kind = problem.Disk
+		why.Kind = errcode.Disk
 	}
 	return why
 }

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -17,8 +17,8 @@ func TestANewKeyRollsThroughASite(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights), 3)
 	s.nodes[0].pull(model, 1)
-	old, next := s.key, fleet.NewKey()
-	for _, keys := range [][]fleet.Key{{old, next}, {next, old}, {next}} {
+	old, next := s.key, auth.NewKey()
+	for _, keys := range [][]auth.Key{{old, next}, {next, old}, {next}} {
 		for _, n := range s.nodes {
 			n.stop()
 			n.cfg.Key, n.cfg.OldKeys = keys[0], keys[1:]
@@ -47,7 +47,7 @@ func TestShutdownEndsPullsAndFreesEverything(t *testing.T) {
 	defer cancel()
 	eventually(t, "the pull is under way", func() bool { return leaver.status().Received.Origin > 0 })
 	leaver.stop()
-	if err := <-outcome; !problem.Is(err, problem.Unavailable) {
+	if err := <-outcome; !errcode.Is(err, errcode.Unavailable) {
 		t.Errorf("the pull ended with %v, want an error that invites a retry", err)
 	}
 	if _, err := leaver.Status(t.Context()); err == nil {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/member"
+	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Status describes the node and the files that it is pulling. Any local user may
@@ -39,7 +39,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 }
 
 // diagnose puts a reason to wait before any bound on speed.
-func (n *Node) diagnose(files []status.File, pace member.Pace) string {
+func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 	if adrift := n.member.Adrift(); adrift != "" && len(files)+len(n.librarian.questions) > 0 {
 		return "waiting: " + adrift
 	}
@@ -85,7 +85,7 @@ type watcher struct {
 	seen, said  []string
 }
 
-func (w *watcher) observe(now time.Time, m *member.Member) {
+func (w *watcher) observe(now time.Time, m *core.Member) {
 	if w.quiet {
 		return
 	}

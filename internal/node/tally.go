@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/member"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // tally is what the node has counted since it started. Nothing is decided by it.
@@ -47,8 +47,8 @@ func (g *gauge) observe(now time.Time, bytes int64, idle bool) {
 	}
 }
 
-func (g *gauge) pace() member.Pace {
-	return member.Pace{
+func (g *gauge) pace() core.Pace {
+	return core.Pace{
 		Rate:    int64(float64(g.bytes-g.older.bytes) / max(g.at.Sub(g.older.at), time.Millisecond).Seconds()),
 		Storing: float64(g.storing-g.older.storing) / float64(max(g.arriving-g.older.arriving, 1)),
 	}

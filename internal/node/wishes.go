@@ -3,11 +3,11 @@ package node
 import (
 	"slices"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
-	"github.com/kettle-swarm/kettle/internal/store"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // wishes are the files that local callers are waiting for.
@@ -39,10 +39,10 @@ type wish struct {
 // grant is how a wish ended: with a sealed file, or with a problem.
 type grant struct {
 	wish     *wish
-	record   store.Record
+	record   storage.Record
 	path     string
 	progress status.File
-	problem  *problem.Error
+	problem  *errcode.Error
 }
 
 func newWishes(l *memberLoop, t *tally) *wishes {
@@ -148,7 +148,7 @@ func (w *wishes) grant(key source.Key, g grant) (waited bool) {
 }
 
 // sealed grants a file's wishes. Those that are held back will get a seal of their own.
-func (w *wishes) sealed(record store.Record, path string, progress status.File) {
+func (w *wishes) sealed(record storage.Record, path string, progress status.File) {
 	if w.heldBack[record.Key] == nil {
 		w.grant(record.Key, grant{record: record, path: path, progress: progress})
 	}
@@ -156,7 +156,7 @@ func (w *wishes) sealed(record store.Record, path string, progress status.File) 
 
 // Failed implements member.Host. The member hears that the file is no longer
 // wanted when the callers drop their wishes.
-func (w *wishes) Failed(key source.Key, why *problem.Error) {
+func (w *wishes) Failed(key source.Key, why *errcode.Error) {
 	if w.grant(key, grant{problem: why}) {
 		w.tally.counts.FailedFiles++
 	}
@@ -164,7 +164,7 @@ func (w *wishes) Failed(key source.Key, why *problem.Error) {
 
 // abandon fails a file's wishes and tells the member at once, so that it does
 // not try the same disk again.
-func (w *wishes) abandon(key source.Key, why *problem.Error) {
+func (w *wishes) abandon(key source.Key, why *errcode.Error) {
 	w.Failed(key, why)
 	w.forget(key)
 }

@@ -5,8 +5,8 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
 // fallbackName is the name of a file whose URL offers no usable one.
@@ -17,10 +17,10 @@ const fallbackName = "download"
 func parseURL(text string) (*url.URL, error) {
 	u, err := url.Parse(text)
 	if err != nil || !isHTTP(u) {
-		return nil, problem.New(problem.Invalid, "the URL is malformed; it must look like https://HOST/PATH")
+		return nil, errcode.New(errcode.Invalid, "the URL is malformed; it must look like https://HOST/PATH")
 	}
 	if u.User != nil {
-		return nil, problem.New(problem.Invalid,
+		return nil, errcode.New(errcode.Invalid,
 			"%s: a URL is shared with other machines, so it cannot hold a user name or password; remove them", redact(u))
 	}
 	return u, nil
@@ -52,7 +52,7 @@ func (c *Client) hubURL(segments ...[]string) (*url.URL, error) {
 	for _, group := range segments {
 		for _, segment := range group {
 			if segment == "" || segment == "." || segment == ".." {
-				return nil, problem.New(problem.Invalid,
+				return nil, errcode.New(errcode.Invalid,
 					"%q cannot be part of a repository, revision or path; check the name", segment)
 			}
 			address += "/" + url.PathEscape(segment)

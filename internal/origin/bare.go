@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // ErrUnversioned says that a server gives no size or no strong ETag for a URL.
 // Ranges of it could come from different versions, so it takes one Download.
-var ErrUnversioned error = problem.New(problem.Invalid,
+var ErrUnversioned error = errcode.New(errcode.Invalid,
 	"the server gives no size or no strong ETag, so the file can only be downloaded whole")
 
 // bareRequest returns a GET of a URL that the user gave.
@@ -21,7 +21,7 @@ func bareRequest(address, token string, confined bool) (request, error) {
 	if err != nil {
 		return request{}, err
 	}
-	return request{url: u, token: token, subject: redact(u), bare: true, confined: confined, missing: problem.FileNotFound}, nil
+	return request{url: u, token: token, subject: redact(u), bare: true, confined: confined, missing: errcode.FileNotFound}, nil
 }
 
 // lookupURL probes without the token first: a URL on the hub is private exactly
@@ -71,7 +71,7 @@ func (c *Client) probe(ctx context.Context, r request, address string) (source.E
 		return source.Entry{}, err
 	}
 	if size > source.MaxSize {
-		return source.Entry{}, r.fail(problem.Invalid, "the file is over %d TiB; split it", source.MaxSize>>40)
+		return source.Entry{}, r.fail(errcode.Invalid, "the file is over %d TiB; split it", source.MaxSize>>40)
 	}
 	if etag := strongETag(resp.Header); etag != "" && size != unknownLength {
 		file.ETag, file.Unranged = etag, resp.StatusCode == http.StatusOK && size > 0

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // unknownLength stands for a length that a server did not state.
@@ -59,7 +59,7 @@ func (b *body) classify(err error) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
-	return b.request.fail(problem.Unavailable,
+	return b.request.fail(errcode.Unavailable,
 		"the origin's answer broke off after %d bytes (%s); if this lasts, check the network and any proxy",
 		b.got, b.request.scrub(b.resp.Request.URL, err))
 }

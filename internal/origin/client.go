@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -55,7 +55,7 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	hub, err := parseURL(strings.TrimRight(cmp.Or(config.Hub, DefaultHub), "/"))
 	if err != nil || hub.RawQuery != "" || hub.Fragment != "" {
-		return nil, problem.New(problem.Invalid,
+		return nil, errcode.New(errcode.Invalid,
 			"the hub's address must look like %s, without a password or query; correct --hub", DefaultHub)
 	}
 	dialer := &net.Dialer{Timeout: answerTimeout, Control: bindSource(config.LocalIP.Unmap())}

@@ -14,14 +14,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 func TestMalformedHub(t *testing.T) {
 	for _, hub := range []string{"hub.example", "ftp://hub", "http://", "http://me:" + secret + "@hub", "http://hub?" + secret} {
 		_, err := New(Config{Hub: hub})
-		wantKind(t, err, problem.Invalid)
+		wantKind(t, err, errcode.Invalid)
 	}
 }
 
@@ -65,7 +65,7 @@ func TestEnvironment(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	_, err := newClient(t, "").Lookup(t.Context(), source.Target{URL: server.URL}, "", nil)
-	wantKind(t, err, problem.Invalid)
+	wantKind(t, err, errcode.Invalid)
 
 	authority := filepath.Join(t.TempDir(), "ca.pem")
 	must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))

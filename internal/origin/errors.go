@@ -9,22 +9,22 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // fail returns a problem about the request's subject.
-func (r request) fail(kind problem.Kind, format string, args ...any) *problem.Error {
-	return problem.New(kind, "%s: %s", r.subject, fmt.Sprintf(format, args...))
+func (r request) fail(kind errcode.Kind, format string, args ...any) *errcode.Error {
+	return errcode.New(kind, "%s: %s", r.subject, fmt.Sprintf(format, args...))
 }
 
 // garbled reports an answer that cannot be what was asked for.
-func (r request) garbled(format string, args ...any) *problem.Error {
-	return r.fail(problem.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",
+func (r request) garbled(format string, args ...any) *errcode.Error {
+	return r.fail(errcode.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",
 		fmt.Sprintf(format, args...))
 }
 
-func (r request) changed() *problem.Error {
-	return r.fail(problem.Changed, "the origin now serves different content; pull again to get the new version")
+func (r request) changed() *errcode.Error {
+	return r.fail(errcode.Changed, "the origin now serves different content; pull again to get the new version")
 }
 
 // unreachable explains why a hop got no response.
@@ -35,11 +35,11 @@ func (r request) unreachable(ctx context.Context, at *url.URL, err error) error 
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	_, misnamed := errors.AsType[x509.HostnameError](err)
 	if unknown || misnamed {
-		return r.fail(problem.Invalid,
+		return r.fail(errcode.Invalid,
 			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
 			at.Host, r.scrub(at, err))
 	}
-	return r.fail(problem.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
+	return r.fail(errcode.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
 		at.Host, r.scrub(at, err))
 }
 
@@ -57,11 +57,11 @@ func (r request) scrub(at *url.URL, err error) string {
 
 // refused explains a response whose status is not the expected one. It never
 // quotes the server, whose words may hold anything.
-func (r request) refused(resp *http.Response) *problem.Error {
+func (r request) refused(resp *http.Response) *errcode.Error {
 	status, host := resp.StatusCode, resp.Request.URL.Host
 	switch {
 	case status == http.StatusTooManyRequests:
-		err := r.fail(problem.Throttled, "%s is limiting requests; wait, or use a token with a higher quota", host)
+		err := r.fail(errcode.Throttled, "%s is limiting requests; wait, or use a token with a higher quota", host)
 		err.RetryAfter = max(retryAfter(resp.Header), minPause)
 		return err
 	case status < 400 || status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooEarly:
@@ -72,11 +72,11 @@ func (r request) refused(resp *http.Response) *problem.Error {
 
 	switch resp.Header.Get("X-Error-Code") {
 	case "RepoNotFound":
-		return r.notFound(problem.RepoNotFound)
+		return r.notFound(errcode.RepoNotFound)
 	case "RevisionNotFound":
-		return r.notFound(problem.RevisionNotFound)
+		return r.notFound(errcode.RevisionNotFound)
 	case "EntryNotFound":
-		return r.notFound(problem.FileNotFound)
+		return r.notFound(errcode.FileNotFound)
 	case "GatedRepo":
 		return r.gated()
 	}
@@ -87,51 +87,51 @@ func (r request) refused(resp *http.Response) *problem.Error {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return r.denied(host, status)
 	case http.StatusProxyAuthRequired:
-		return r.fail(problem.Denied, "the proxy wants credentials; add them to HTTP_PROXY and HTTPS_PROXY")
+		return r.fail(errcode.Denied, "the proxy wants credentials; add them to HTTP_PROXY and HTTPS_PROXY")
 	}
-	return r.fail(problem.Invalid, "%s rejected the request with status %d %s; check the name and the address",
+	return r.fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
 		host, status, http.StatusText(status))
 }
 
-func (r request) notFound(kind problem.Kind) *problem.Error {
+func (r request) notFound(kind errcode.Kind) *errcode.Error {
 	switch kind {
-	case problem.RepoNotFound:
+	case errcode.RepoNotFound:
 		return r.fail(kind, "the hub shows no such repository; check the name, and if it is private "+
 			"set HF_TOKEN to a token that may read it")
-	case problem.RevisionNotFound:
+	case errcode.RevisionNotFound:
 		return r.fail(kind, "the repository has no such revision; check the branch, tag or commit")
 	default:
-		return r.fail(problem.FileNotFound, "the origin has no such file; check the name")
+		return r.fail(errcode.FileNotFound, "the origin has no such file; check the name")
 	}
 }
 
-func (r request) gated() *problem.Error {
-	err := r.fail(problem.Denied,
+func (r request) gated() *errcode.Error {
+	err := r.fail(errcode.Denied,
 		"the repository is gated; accept its terms on the hub, and set HF_TOKEN to that account's token")
 	err.Gated = true
 	return err
 }
 
-func (r request) denied(host string, status int) *problem.Error {
+func (r request) denied(host string, status int) *errcode.Error {
 	advice := "check that HF_TOKEN holds a valid token that may read it"
 	if r.bare {
 		advice = "check that the link is public and has not expired"
 	}
-	return r.fail(problem.Denied, "%s denies access (status %d); %s", host, status, advice)
+	return r.fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
 }
 
 // withheld reports whether err says that the caller may not see something. Hubs
 // deny that private things exist.
 func withheld(err error) bool {
-	return problem.Is(err, problem.Denied) || problem.Is(err, problem.RepoNotFound) ||
-		problem.Is(err, problem.FileNotFound)
+	return errcode.Is(err, errcode.Denied) || errcode.Is(err, errcode.RepoNotFound) ||
+		errcode.Is(err, errcode.FileNotFound)
 }
 
 // Forbidden explains that a confined target may not lead to a URL's server.
-func Forbidden(address string) *problem.Error {
+func Forbidden(address string) *errcode.Error {
 	if u, err := url.Parse(address); err == nil {
 		address = u.Scheme + "://" + u.Host
 	}
-	return problem.New(problem.Denied, "only root and the daemon's own user may have it fetch from %s; "+
+	return errcode.New(errcode.Denied, "only root and the daemon's own user may have it fetch from %s; "+
 		"an operator can let everyone with `kettle serve --allow-origin %[1]s`", address)
 }

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -85,13 +85,13 @@ func must(t *testing.T, err error) {
 }
 
 // wantKind checks that err is a problem of the kind, or nil for the empty kind.
-func wantKind(t *testing.T, err error, kind problem.Kind) {
+func wantKind(t *testing.T, err error, kind errcode.Kind) {
 	t.Helper()
 	if kind == "" {
 		must(t, err)
 		return
 	}
-	if got, ok := errors.AsType[*problem.Error](err); !ok || got.Kind != kind {
+	if got, ok := errors.AsType[*errcode.Error](err); !ok || got.Kind != kind {
 		t.Fatalf("got %#v, want a problem of kind %s", err, kind)
 	}
 	if strings.Contains(err.Error(), secret) {

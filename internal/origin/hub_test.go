@@ -11,10 +11,10 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 const site = "east"
@@ -151,20 +151,20 @@ func TestLookupRefusals(t *testing.T) {
 		target source.Target
 		token  string
 		known  *source.Listing
-		want   problem.Kind
+		want   errcode.Kind
 	}{
-		"unknown repository":    {target: source.Target{Repo: "org/none"}, want: problem.RepoNotFound},
-		"unknown branch":        {target: source.Target{Repo: repo.Repo, Revision: "none"}, want: problem.RevisionNotFound},
-		"unknown commit":        {target: source.Target{Repo: repo.Repo, Revision: commit}, want: problem.RevisionNotFound},
-		"unknown URL":           {target: source.Target{URL: h.BareURL(site, "none")}, want: problem.FileNotFound},
-		"private":               {target: source.Target{Repo: "org/private"}, want: problem.RepoNotFound},
-		"gated":                 {target: gated, want: problem.Denied},
-		"gated, listing known":  {target: gated, known: &known, want: problem.Denied},
-		"gated, another token":  {target: gated, token: token + "2", known: &known, want: problem.Denied},
-		"repository that walks": {target: source.Target{Repo: "../whoami"}, want: problem.Invalid},
-		"token with a newline":  {target: repo, token: token + "\nX: y", want: problem.Invalid},
-		"URL with a password":   {target: source.Target{URL: "http://me:" + secret + "@localhost/a"}, want: problem.Invalid},
-		"identifier":            {target: source.Target{ID: manifest.Hash{1}}, want: problem.Invalid},
+		"unknown repository":    {target: source.Target{Repo: "org/none"}, want: errcode.RepoNotFound},
+		"unknown branch":        {target: source.Target{Repo: repo.Repo, Revision: "none"}, want: errcode.RevisionNotFound},
+		"unknown commit":        {target: source.Target{Repo: repo.Repo, Revision: commit}, want: errcode.RevisionNotFound},
+		"unknown URL":           {target: source.Target{URL: h.BareURL(site, "none")}, want: errcode.FileNotFound},
+		"private":               {target: source.Target{Repo: "org/private"}, want: errcode.RepoNotFound},
+		"gated":                 {target: gated, want: errcode.Denied},
+		"gated, listing known":  {target: gated, known: &known, want: errcode.Denied},
+		"gated, another token":  {target: gated, token: token + "2", known: &known, want: errcode.Denied},
+		"repository that walks": {target: source.Target{Repo: "../whoami"}, want: errcode.Invalid},
+		"token with a newline":  {target: repo, token: token + "\nX: y", want: errcode.Invalid},
+		"URL with a password":   {target: source.Target{URL: "http://me:" + secret + "@localhost/a"}, want: errcode.Invalid},
+		"identifier":            {target: source.Target{ID: manifest.Hash{1}}, want: errcode.Invalid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := c.Lookup(t.Context(), test.target, test.token, test.known)
@@ -208,18 +208,18 @@ func TestLinkIsNotLentToAnotherToken(t *testing.T) {
 	_, err := read(t.Context(), c, l.Locate(l.Files[2]), token, 0, 100)
 	must(t, err)
 	_, err = read(t.Context(), c, l.Locate(l.Files[2]), "", 0, 100)
-	wantKind(t, err, problem.Denied)
+	wantKind(t, err, errcode.Denied)
 }
 
 func TestHubFaultsAreClassifiedAndPass(t *testing.T) {
-	for fault, want := range map[hub.FaultKind]problem.Kind{
-		hub.Throttle:    problem.Throttled,
-		hub.ServerError: problem.Unavailable,
-		hub.Outage:      problem.Unavailable,
-		hub.CutBody:     problem.Unavailable,
-		hub.ErrorPage:   problem.Unavailable,
-		hub.IgnoreRange: problem.Unranged,
-		hub.RemoveFile:  problem.FileNotFound,
+	for fault, want := range map[hub.FaultKind]errcode.Kind{
+		hub.Throttle:    errcode.Throttled,
+		hub.ServerError: errcode.Unavailable,
+		hub.Outage:      errcode.Unavailable,
+		hub.CutBody:     errcode.Unavailable,
+		hub.ErrorPage:   errcode.Unavailable,
+		hub.IgnoreRange: errcode.Unranged,
+		hub.RemoveFile:  errcode.FileNotFound,
 	} {
 		t.Run(string(fault), func(t *testing.T) {
 			h, c := startHub(t)
@@ -254,7 +254,7 @@ func TestBareFiles(t *testing.T) {
 	l := lookup(t, c, source.Target{URL: h.BareURL(site, "strong.bin")})
 	inject(t, h, hub.ChangeBare)
 	_, err := read(t.Context(), c, l.Locate(l.Files[0]), "", 100, 100)
-	wantKind(t, err, problem.Changed)
+	wantKind(t, err, errcode.Changed)
 }
 
 func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
@@ -279,7 +279,7 @@ func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
 		for _, fault := range []hub.FaultKind{hub.CutBody, hub.ErrorPage} {
 			lift := inject(t, h, fault)
 			_, err = download()
-			wantKind(t, err, problem.Unavailable)
+			wantKind(t, err, errcode.Unavailable)
 			lift()
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -36,7 +36,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	case target.URL != "":
 		return c.lookupURL(ctx, target, token)
 	}
-	return source.Listing{}, problem.New(problem.Invalid,
+	return source.Listing{}, errcode.New(errcode.Invalid,
 		"only peers can look up an identifier; name a repository or a URL to use the origin")
 }
 
@@ -51,7 +51,7 @@ type revision struct {
 }
 
 func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known *source.Listing) (source.Listing, error) {
-	r := request{token: token, subject: repo + "@" + name, missing: problem.RepoNotFound}
+	r := request{token: token, subject: repo + "@" + name, missing: errcode.RepoNotFound}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tree := sync.OnceValues(func() ([]source.Entry, error) { return c.tree(ctx, r, repo, name) })

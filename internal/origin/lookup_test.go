@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -38,26 +38,26 @@ func TestHostileListings(t *testing.T) {
 	longPaths := page(strings.Repeat(plainFile(strings.Repeat("a", 1<<20), 1)+",", 2) + a)
 	for name, test := range map[string]struct {
 		tree http.HandlerFunc
-		want problem.Kind
+		want errcode.Kind
 	}{
 		"sound":             {answer(200, page(a, `{"type":"directory","path":"d"}`)), ""},
-		"parent":            {answer(200, page(a, plainFile("../b", 1))), problem.Invalid},
-		"absolute":          {answer(200, page(a, plainFile("/etc/b", 1))), problem.Invalid},
-		"duplicate":         {answer(200, page(a, a)), problem.Invalid},
-		"file as folder":    {answer(200, page(a, plainFile("a/b", 1))), problem.Invalid},
-		"negative size":     {answer(200, page(plainFile("a", -1))), problem.Invalid},
-		"huge size":         {answer(200, page(plainFile("a", source.MaxSize+1))), problem.Invalid},
-		"no size":           {answer(200, page(`{"type":"file","path":"a","oid":"`+commit+`"}`)), problem.Invalid},
-		"bad digest":        {answer(200, page(lfsFile("beef"))), problem.Invalid},
-		"masked digest":     {answer(200, page(lfsFile(strings.Repeat("*", 64)))), problem.Denied},
-		"lost file":         {answer(200, page(plainFile("b", 1))), problem.Unavailable},
-		"no files":          {answer(200, page()), problem.FileNotFound},
-		"web page":          {answer(200, "<html>"), problem.Unavailable},
-		"cut":               {answer(200, page(a), "Content-Length", "9999"), problem.Unavailable},
-		"oversized":         {answer(200, strings.Repeat(" ", maxAnswerSize+1)), problem.Invalid},
-		"next is elsewhere": {answer(200, page(a), "Link", "<"+elsewhere+`>; rel="next"`), problem.Invalid},
-		"next is itself":    {answer(200, page(), "Link", `<?again>; rel="next"`), problem.Invalid},
-		"endless paths":     {answer(200, longPaths, "Link", `<?again>; rel="next"`), problem.Invalid},
+		"parent":            {answer(200, page(a, plainFile("../b", 1))), errcode.Invalid},
+		"absolute":          {answer(200, page(a, plainFile("/etc/b", 1))), errcode.Invalid},
+		"duplicate":         {answer(200, page(a, a)), errcode.Invalid},
+		"file as folder":    {answer(200, page(a, plainFile("a/b", 1))), errcode.Invalid},
+		"negative size":     {answer(200, page(plainFile("a", -1))), errcode.Invalid},
+		"huge size":         {answer(200, page(plainFile("a", source.MaxSize+1))), errcode.Invalid},
+		"no size":           {answer(200, page(`{"type":"file","path":"a","oid":"`+commit+`"}`)), errcode.Invalid},
+		"bad digest":        {answer(200, page(lfsFile("beef"))), errcode.Invalid},
+		"masked digest":     {answer(200, page(lfsFile(strings.Repeat("*", 64)))), errcode.Denied},
+		"lost file":         {answer(200, page(plainFile("b", 1))), errcode.Unavailable},
+		"no files":          {answer(200, page()), errcode.FileNotFound},
+		"web page":          {answer(200, "<html>"), errcode.Unavailable},
+		"cut":               {answer(200, page(a), "Content-Length", "9999"), errcode.Unavailable},
+		"oversized":         {answer(200, strings.Repeat(" ", maxAnswerSize+1)), errcode.Invalid},
+		"next is elsewhere": {answer(200, page(a), "Link", "<"+elsewhere+`>; rel="next"`), errcode.Invalid},
+		"next is itself":    {answer(200, page(), "Link", `<?again>; rel="next"`), errcode.Invalid},
+		"endless paths":     {answer(200, longPaths, "Link", `<?again>; rel="next"`), errcode.Invalid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -70,7 +70,7 @@ func TestHostileListings(t *testing.T) {
 func TestCommitMustBeAnObjectName(t *testing.T) {
 	c := newClient(t, serve(t, answer(200, `{"sha":"../../elsewhere"}`)))
 	_, err := c.Lookup(t.Context(), repo, "", nil)
-	wantKind(t, err, problem.Unavailable)
+	wantKind(t, err, errcode.Unavailable)
 }
 
 func TestSilentMirrorIsPrivateUnlessItServesAnyone(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -37,7 +37,7 @@ func TestHubWithoutHEAD(t *testing.T) {
 
 				// A refusal of the method must not pass for a proof of access.
 				listing := source.Listing{Repo: loc.Repo, Commit: loc.Commit, Files: []source.Entry{loc.Entry}}
-				wantKind(t, c.proveAccess(t.Context(), listing, ""), problem.Denied)
+				wantKind(t, c.proveAccess(t.Context(), listing, ""), errcode.Denied)
 			})
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -18,7 +18,7 @@ import (
 // request to it fails with problem.Unranged.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error) {
 	if offset < 0 || length < 0 || offset > loc.Key.Size || length > loc.Key.Size-offset {
-		return nil, problem.New(problem.Invalid, "%q has %d bytes, so %d cannot be read from offset %d",
+		return nil, errcode.New(errcode.Invalid, "%q has %d bytes, so %d cannot be read from offset %d",
 			loc.Path, loc.Key.Size, length, offset)
 	}
 	r, err := c.fileRequest(loc, token)
@@ -49,14 +49,14 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 // fileRequest returns a GET of a file at its origin.
 func (c *Client) fileRequest(loc source.Location, token string) (request, error) {
 	if !loc.HasOrigin() {
-		return request{}, problem.New(problem.FileNotFound,
+		return request{}, errcode.New(errcode.FileNotFound,
 			"%q has no known origin; start a node that holds it, or pull it by repository or URL", loc.Path)
 	}
 	if loc.Repo == "" {
 		return bareRequest(loc.URL, token, loc.Confined)
 	}
 	u, err := c.resolveURL(loc.Repo, loc.Commit, loc.Path)
-	return request{url: u, token: token, subject: loc.Repo + "/" + loc.Path, missing: problem.FileNotFound}, err
+	return request{url: u, token: token, subject: loc.Repo + "/" + loc.Path, missing: errcode.FileNotFound}, err
 }
 
 // checkRange decides from its headers whether a response is the asked range of
@@ -103,7 +103,7 @@ func checkWhole(r request, resp *http.Response, file source.Entry, length int64)
 	case otherSize:
 		return r.garbled("%d bytes in place of the file's %d", resp.ContentLength, file.Key.Size)
 	case length < file.Key.Size:
-		return r.fail(problem.Unranged, "the origin ignores Range, so the file can only be fetched whole")
+		return r.fail(errcode.Unranged, "the origin ignores Range, so the file can only be fetched whole")
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -27,37 +27,37 @@ func TestAnswersToARange(t *testing.T) {
 	for name, test := range map[string]struct {
 		handler http.HandlerFunc
 		whole   bool
-		want    problem.Kind
+		want    errcode.Kind
 	}{
 		"right":               {handler: answer(206, part, tag, v1, span, asked, size, "10")},
 		"right, chunked":      {handler: answer(206, part, tag, v1, span, "bytes 10-19/*")},
 		"whole, as asked":     {handler: answer(200, all, tag, v1, size, "100"), whole: true},
 		"whole, chunked":      {handler: answer(200, all, tag, v1), whole: true},
-		"whole, unasked":      {handler: answer(200, all, tag, v1, size, "100"), want: problem.Unranged},
-		"whole, short":        {handler: answer(200, part, tag, v1), whole: true, want: problem.Unavailable},
-		"range sent as 200":   {handler: answer(200, part, tag, v1, size, "10"), want: problem.Unavailable},
-		"another offset":      {handler: answer(206, part, tag, v1, span, "bytes 0-9/100"), want: problem.Unavailable},
-		"another length":      {handler: answer(206, part, tag, v1, span, "bytes 10-14/100"), want: problem.Unavailable},
-		"no Content-Range":    {handler: answer(206, part, tag, v1), want: problem.Unavailable},
-		"short":               {handler: answer(206, part[:9], tag, v1, span, asked), want: problem.Unavailable},
-		"cut":                 {handler: answer(206, part[:9], tag, v1, span, asked, size, "10"), want: problem.Unavailable},
-		"long":                {handler: answer(206, all, tag, v1, span, asked), want: problem.Unavailable},
-		"compressed":          {handler: answer(206, part, tag, v1, span, asked, "Content-Encoding", "gzip"), want: problem.Unavailable},
-		"no ETag":             {handler: answer(206, part, span, asked), want: problem.Unavailable},
-		"weakened ETag":       {handler: answer(206, part, tag, "W/"+v1, span, asked), want: problem.Unavailable},
-		"new ETag":            {handler: answer(206, part, tag, v2, span, asked), want: problem.Changed},
-		"new ETag, whole":     {handler: answer(200, all, tag, v2), whole: true, want: problem.Changed},
-		"new size":            {handler: answer(206, part, tag, v1, span, "bytes 10-19/101"), want: problem.Changed},
-		"shrunk":              {handler: answer(416, ""), want: problem.Changed},
-		"page with an ETag":   {handler: answer(200, "<html>", tag, v2, kind, "text/html", size, "6"), want: problem.Unavailable},
-		"page of equal size":  {handler: answer(200, all, kind, "text/html", size, "100"), whole: true, want: problem.Unavailable},
-		"no content":          {handler: answer(204, ""), want: problem.Unavailable},
-		"forbidden":           {handler: answer(403, secret, "X-Error-Message", secret), want: problem.Denied},
-		"redirect loop":       {handler: answer(302, "", "Location", "/a?"+secret), want: problem.Unavailable},
-		"redirect to a file":  {handler: answer(302, "", "Location", "file:///etc/passwd"), want: problem.Unavailable},
-		"malformed redirect":  {handler: answer(302, "", "Location", "http://a b/?"+secret), want: problem.Unavailable},
-		"redirect to nothing": {handler: answer(302, "", "Location", "http://127.0.0.1:1/?"+secret), want: problem.Unavailable},
-		"echo":                {handler: echo, want: problem.Unavailable},
+		"whole, unasked":      {handler: answer(200, all, tag, v1, size, "100"), want: errcode.Unranged},
+		"whole, short":        {handler: answer(200, part, tag, v1), whole: true, want: errcode.Unavailable},
+		"range sent as 200":   {handler: answer(200, part, tag, v1, size, "10"), want: errcode.Unavailable},
+		"another offset":      {handler: answer(206, part, tag, v1, span, "bytes 0-9/100"), want: errcode.Unavailable},
+		"another length":      {handler: answer(206, part, tag, v1, span, "bytes 10-14/100"), want: errcode.Unavailable},
+		"no Content-Range":    {handler: answer(206, part, tag, v1), want: errcode.Unavailable},
+		"short":               {handler: answer(206, part[:9], tag, v1, span, asked), want: errcode.Unavailable},
+		"cut":                 {handler: answer(206, part[:9], tag, v1, span, asked, size, "10"), want: errcode.Unavailable},
+		"long":                {handler: answer(206, all, tag, v1, span, asked), want: errcode.Unavailable},
+		"compressed":          {handler: answer(206, part, tag, v1, span, asked, "Content-Encoding", "gzip"), want: errcode.Unavailable},
+		"no ETag":             {handler: answer(206, part, span, asked), want: errcode.Unavailable},
+		"weakened ETag":       {handler: answer(206, part, tag, "W/"+v1, span, asked), want: errcode.Unavailable},
+		"new ETag":            {handler: answer(206, part, tag, v2, span, asked), want: errcode.Changed},
+		"new ETag, whole":     {handler: answer(200, all, tag, v2), whole: true, want: errcode.Changed},
+		"new size":            {handler: answer(206, part, tag, v1, span, "bytes 10-19/101"), want: errcode.Changed},
+		"shrunk":              {handler: answer(416, ""), want: errcode.Changed},
+		"page with an ETag":   {handler: answer(200, "<html>", tag, v2, kind, "text/html", size, "6"), want: errcode.Unavailable},
+		"page of equal size":  {handler: answer(200, all, kind, "text/html", size, "100"), whole: true, want: errcode.Unavailable},
+		"no content":          {handler: answer(204, ""), want: errcode.Unavailable},
+		"forbidden":           {handler: answer(403, secret, "X-Error-Message", secret), want: errcode.Denied},
+		"redirect loop":       {handler: answer(302, "", "Location", "/a?"+secret), want: errcode.Unavailable},
+		"redirect to a file":  {handler: answer(302, "", "Location", "file:///etc/passwd"), want: errcode.Unavailable},
+		"malformed redirect":  {handler: answer(302, "", "Location", "http://a b/?"+secret), want: errcode.Unavailable},
+		"redirect to nothing": {handler: answer(302, "", "Location", "http://127.0.0.1:1/?"+secret), want: errcode.Unavailable},
+		"echo":                {handler: echo, want: errcode.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := serve(t, test.handler)
@@ -86,10 +86,10 @@ func TestOpenRefusesWhatCannotBeRead(t *testing.T) {
 	loc := locate(source.SHA256, "")
 	for _, span := range [][2]int64{{-1, 1}, {0, -1}, {0, 101}, {101, 0}, {1, 1<<63 - 1}} {
 		_, err := c.Open(t.Context(), loc, "", span[0], span[1])
-		wantKind(t, err, problem.Invalid)
+		wantKind(t, err, errcode.Invalid)
 	}
 	_, err := c.Open(t.Context(), source.Location{Entry: loc.Entry}, "", 0, 1)
-	wantKind(t, err, problem.FileNotFound)
+	wantKind(t, err, errcode.FileNotFound)
 }
 
 func TestTokenReachesOnlyTheHub(t *testing.T) {
@@ -135,7 +135,7 @@ func TestRefusedLinkIsRenewedOnlyOnce(t *testing.T) {
 		answer(302, "", "Location", cdn+"/blob?"+query)(w, r)
 	}))
 	_, err := c.Open(t.Context(), locate(source.SHA256, ""), token, 0, 1)
-	wantKind(t, err, problem.Unavailable)
+	wantKind(t, err, errcode.Unavailable)
 	if n := resolves.Load(); n != 2 {
 		t.Errorf("resolved %d times", n)
 	}
@@ -146,7 +146,7 @@ func TestResolveMustDescribeTheListedFile(t *testing.T) {
 	for header, value := range map[string]string{"X-Linked-Size": "101", "X-Linked-Etag": fmt.Sprintf(`"%064d"`, 1)} {
 		c := newClient(t, serve(t, answer(302, "", "Location", cdn, header, value)))
 		_, err := c.Open(t.Context(), locate(source.SHA256, ""), "", 0, 1)
-		wantKind(t, err, problem.Changed)
+		wantKind(t, err, errcode.Changed)
 	}
 }
 
@@ -196,8 +196,8 @@ func TestStalledRefusalStillAnswers(t *testing.T) {
 		<-r.Context().Done()
 	})
 	_, err := newClient(t, server).Open(t.Context(), locate(source.GitBlob, ""), "", 0, 10)
-	wantKind(t, err, problem.Throttled)
-	if pause := problem.From(err).RetryAfter; pause != 42*time.Second {
+	wantKind(t, err, errcode.Throttled)
+	if pause := errcode.From(err).RetryAfter; pause != 42*time.Second {
 		t.Errorf("RetryAfter = %v", pause)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 const (
@@ -36,7 +36,7 @@ type request struct {
 	// confined is set when every hop must be to an allowed origin.
 	confined bool
 	// missing is what a 404 means when the server does not say.
-	missing problem.Kind
+	missing errcode.Kind
 	// stopAt, if set, picks a redirect to return instead of following it.
 	stopAt func(redirect *http.Response, to *url.URL) bool
 }
@@ -46,12 +46,12 @@ type request struct {
 // other ports and subdomains, and quote signed links in errors and in Referer.
 func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	if strings.ContainsFunc(r.token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, problem.New(problem.Invalid, "the hub token has characters that no token has; check HF_TOKEN")
+		return nil, errcode.New(errcode.Invalid, "the hub token has characters that no token has; check HF_TOKEN")
 	}
 	at, token := r.url, r.token
 	for range maxRedirects {
 		if server := at.Scheme + "://" + at.Host; r.confined && !c.origins.Allows(server) {
-			return nil, r.fail(problem.Denied, "%v", Forbidden(server))
+			return nil, r.fail(errcode.Denied, "%v", Forbidden(server))
 		}
 		if !c.onHub(at) {
 			token = ""

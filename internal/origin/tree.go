@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -69,8 +69,8 @@ func (c *Client) tree(ctx context.Context, r request, repo, commit string) (_ []
 }
 
 // hostile reports a listing that no honest hub would send.
-func (r request) hostile(format string, args ...any) *problem.Error {
-	return r.fail(problem.Invalid, "the hub's listing cannot be used: %.300s; check --hub, or tell the repository's owner",
+func (r request) hostile(format string, args ...any) *errcode.Error {
+	return r.fail(errcode.Invalid, "the hub's listing cannot be used: %.300s; check --hub, or tell the repository's owner",
 		fmt.Sprintf(format, args...))
 }
 
@@ -102,7 +102,7 @@ func (l *fileList) add(page []treeEntry) error {
 func (l *fileList) finish(r request) ([]source.Entry, error) {
 	slices.SortFunc(l.files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	if len(l.files) == 0 {
-		return nil, r.fail(problem.FileNotFound, "the revision has no files; check that the upload has finished")
+		return nil, r.fail(errcode.FileNotFound, "the revision has no files; check that the upload has finished")
 	}
 	if err := source.CheckPaths(l.files); err != nil {
 		return nil, r.hostile("%v", err)

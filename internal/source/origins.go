@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // Origins are the servers that a confined target may lead to. The zero value has none.
@@ -29,7 +29,7 @@ func ParseOrigins(patterns []string) (Origins, error) {
 		plain := strings.Replace(pattern, "://*.", "://", 1)
 		origin, rest, ok := splitOrigin(plain)
 		if !ok || rest != "" {
-			return Origins{}, problem.New(problem.Invalid,
+			return Origins{}, errcode.New(errcode.Invalid,
 				"%q is not an origin; give https://HOST[:PORT] or https://*.DOMAIN, without a path, or *", pattern)
 		}
 		if scheme, host, _ := strings.Cut(origin, "://"); plain != pattern {

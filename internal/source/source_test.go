@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
 // The fixed answers for keys and URLs are in tests/conformance.
@@ -31,7 +31,7 @@ func TestParseTarget(t *testing.T) {
 		"", "a/b/c", "/a", "a/", "../a", "a/..", "./model", "a b", "a?b", "@main", "a@", "a@../b", "a@b//c", "a@b\n",
 		"ftp://host/a", manifest.Hash{}.String(), strings.Repeat("a", 97),
 	} {
-		if got, err := ParseTarget(text); !problem.Is(err, problem.Invalid) {
+		if got, err := ParseTarget(text); !errcode.Is(err, errcode.Invalid) {
 			t.Errorf("ParseTarget(%q) = %#v, %v; want it refused as invalid", text, got, err)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 )
 
 // DefaultRevision is the revision of a target that names none.
@@ -36,20 +36,20 @@ func ParseTarget(text string) (Target, error) {
 	}
 	if id, err := manifest.ParseHash(strings.ToLower(text)); err == nil {
 		if id.IsZero() {
-			return Target{}, problem.New(problem.Invalid, "%s is not the identifier of anything", text)
+			return Target{}, errcode.New(errcode.Invalid, "%s is not the identifier of anything", text)
 		}
 		return Target{ID: id}, nil
 	}
 	repo, revision, pinned := strings.Cut(text, "@")
 	if !validRepo(repo) {
-		return Target{}, problem.New(problem.Invalid,
+		return Target{}, errcode.New(errcode.Invalid,
 			"%q is not a target: give ORG/NAME[@REV], an http(s) URL or a 64-digit identifier", text)
 	}
 	if !pinned {
 		revision = DefaultRevision
 	}
 	if !validRevision(revision) {
-		return Target{}, problem.New(problem.Invalid, "%q has no valid revision: give a branch, tag or commit after @", text)
+		return Target{}, errcode.New(errcode.Invalid, "%q has no valid revision: give a branch, tag or commit after @", text)
 	}
 	return Target{Repo: repo, Revision: revision}, nil
 }

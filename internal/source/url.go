@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // Character classes of RFC 3986.
@@ -30,10 +30,10 @@ func NormalizeURL(url string) (string, error) {
 	authority, path, _ := strings.Cut(rest, "/")
 	if strings.Contains(authority, "@") {
 		// The message leaves the URL out, because it holds a secret.
-		return "", problem.New(problem.Invalid, "a URL may not hold a user name or password, since peers see it")
+		return "", errcode.New(errcode.Invalid, "a URL may not hold a user name or password, since peers see it")
 	}
 	refuse := func(rule any) (string, error) {
-		return "", problem.New(problem.Invalid, "URL %q: %v", url, rule)
+		return "", errcode.New(errcode.Invalid, "URL %q: %v", url, rule)
 	}
 	if strings.ContainsFunc(url, isControl) {
 		return refuse("it may not contain a control character")

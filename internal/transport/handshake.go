@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"syscall"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -82,7 +82,7 @@ func causeOf(err error) wire.Cause {
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return wire.Refused
-	case errors.Is(err, fleet.ErrStranger), errors.Is(err, errVersion),
+	case errors.Is(err, auth.ErrStranger), errors.Is(err, errVersion),
 		isOp && op.Op == "remote error": // a TLS alert: the peer turned us down
 		return wire.Stranger
 	case errors.Is(err, errOtherSite):

@@ -14,9 +14,9 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -62,7 +62,7 @@ type end struct {
 	events chan event
 }
 
-func listen(t *testing.T, site string, k fleet.Key) *end {
+func listen(t *testing.T, site string, k auth.Key) *end {
 	t.Helper()
 	e := &end{t: t, events: make(chan event)}
 	handler := recorder(func(ev event) {
@@ -71,7 +71,7 @@ func listen(t *testing.T, site string, k fleet.Key) *end {
 		case <-t.Context().Done():
 		}
 	})
-	credentials, _ := fleet.TLS(k)
+	credentials, _ := auth.TLS(k)
 	var err error
 	if e.Transport, err = Listen(Config{Self: freeAddr(t), Site: site, TLS: credentials, Handler: handler}); err != nil {
 		t.Fatal(err)
@@ -116,7 +116,7 @@ func (e *end) expectCause(want wire.Cause) {
 
 // request has one transport ask another for a piece, and returns both ends of the link.
 func request(t *testing.T, piece int) (asker, holder *end, near, far wire.Link) {
-	asker, holder = listen(t, "a", fleet.Key{}), listen(t, "a", fleet.Key{})
+	asker, holder = listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
 	near = asker.Dial(holder.cfg.Self, "a", wire.ForPieces)
 	near.Send(&wire.Request{ID: 1, Key: key, Index: piece})
 	_, far = expect[*wire.Request](holder)
@@ -192,11 +192,11 @@ func TestCloseSendsWhatIsQueued(t *testing.T) {
 }
 
 func TestAFailedDialSaysWhy(t *testing.T) {
-	dialler := listen(t, "a", fleet.Key{})
+	dialler := listen(t, "a", auth.Key{})
 	for want, peer := range map[wire.Cause]wire.Addr{
 		wire.Refused:   freeAddr(t),
-		wire.Stranger:  listen(t, "a", fleet.Key{1}).cfg.Self,
-		wire.OtherSite: listen(t, "b", fleet.Key{}).cfg.Self,
+		wire.Stranger:  listen(t, "a", auth.Key{1}).cfg.Self,
+		wire.OtherSite: listen(t, "b", auth.Key{}).cfg.Self,
 	} {
 		dialler.Dial(peer, "a", wire.ForSite)
 		dialler.expectCause(want)
@@ -214,7 +214,7 @@ func TestAPeerThatStopsReadingLosesTheLink(t *testing.T) {
 
 func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
 	const room = 4
-	caller, callee := listen(t, "a", fleet.Key{}), listen(t, "a", fleet.Key{})
+	caller, callee := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
 	callee.handshakes.mu.Lock()
 	callee.handshakes.limit = room
 	callee.handshakes.mu.Unlock()
@@ -238,7 +238,7 @@ func TestSlowHandshakesCannotLockAMemberOut(t *testing.T) {
 }
 
 func TestTheQuietestLinkMakesRoom(t *testing.T) {
-	caller, callee := listen(t, "a", fleet.Key{}), listen(t, "a", fleet.Key{})
+	caller, callee := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
 	callee.accepted.mu.Lock()
 	callee.accepted.limit = 2
 	callee.accepted.mu.Unlock()

@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -25,7 +25,7 @@ type Lookup struct {
 type Answer struct {
 	Question Question        `cbor:"1,keyasint"`
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
-	Problem  *problem.Error  `cbor:"3,keyasint,omitzero"`
+	Problem  *errcode.Error  `cbor:"3,keyasint,omitzero"`
 	// Remembered is set if the listing came from a node, not from the origin.
 	Remembered bool `cbor:"4,keyasint,omitzero"`
 }

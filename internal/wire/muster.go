@@ -3,9 +3,8 @@ package wire
 import (
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/label"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Bounds on the messages about orders and surveys.
@@ -40,8 +39,8 @@ type Order struct {
 	Include []string `cbor:"6,keyasint,omitempty" json:"include,omitempty"`
 	Exclude []string `cbor:"7,keyasint,omitempty" json:"exclude,omitempty"`
 	// Sites is empty for all sites.
-	Sites    []string       `cbor:"8,keyasint,omitempty" json:"sites,omitempty"`
-	Selector label.Selector `cbor:"9,keyasint,omitempty" json:"selector,omitempty"`
+	Sites    []string `cbor:"8,keyasint,omitempty" json:"sites,omitempty"`
+	Selector Selector `cbor:"9,keyasint,omitempty" json:"selector,omitempty"`
 	// Withdrawn stops the machines, for good.
 	Withdrawn bool `cbor:"10,keyasint,omitzero" json:"withdrawn,omitempty"`
 }
@@ -104,8 +103,8 @@ type Muster struct {
 
 // Card is what a member says about itself: as a session starts, and to each Muster.
 type Card struct {
-	Name   string    `cbor:"1,keyasint,omitzero"`
-	Labels label.Set `cbor:"2,keyasint,omitempty"`
+	Name   string `cbor:"1,keyasint,omitzero"`
+	Labels Labels `cbor:"2,keyasint,omitempty"`
 	// Received counts since the daemon started. Rates are recent, in bytes a second.
 	Received status.Bytes `cbor:"3,keyasint,omitzero"`
 	Rates    status.Bytes `cbor:"4,keyasint,omitzero"`

@@ -3,8 +3,8 @@ package wire
 import (
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -176,7 +176,7 @@ type Return struct {
 	// Wasted bounds what the source sent that became no new piece: of an audit, everything.
 	Wasted int64 `cbor:"4,keyasint,omitzero"`
 	// Problem is set if the source failed.
-	Problem *problem.Error `cbor:"5,keyasint,omitzero"`
+	Problem *errcode.Error `cbor:"5,keyasint,omitzero"`
 	// Latency is the part of Elapsed before the first byte.
 	Latency time.Duration `cbor:"6,keyasint,omitzero"`
 	// Crawled says that the origin stalled again and again, though bytes came in between.
@@ -207,7 +207,7 @@ type Notice struct {
 	Key     source.Key `cbor:"1,keyasint"`
 	Waiting string     `cbor:"2,keyasint,omitzero"`
 	// Problem is set if waiting cannot help.
-	Problem *problem.Error `cbor:"3,keyasint,omitzero"`
+	Problem *errcode.Error `cbor:"3,keyasint,omitzero"`
 	// Agreed answers the report of a sealed URL key: no member has another identifier.
 	Agreed manifest.Hash `cbor:"4,keyasint,omitzero"`
 }

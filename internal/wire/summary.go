@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Bounds on a summary.

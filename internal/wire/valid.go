@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/problem"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -97,7 +97,7 @@ func (q Question) Valid() bool {
 	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxString
 }
 
-func validProblem(p *problem.Error) bool {
+func validProblem(p *errcode.Error) bool {
 	return p == nil || len(p.Kind)+len(p.Message) <= 2*maxString
 }
 

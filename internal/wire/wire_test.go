@@ -18,10 +18,10 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"pgregory.net/rapid"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/problem"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 var (
@@ -33,7 +33,7 @@ var (
 	lease   = Lease{ID: 7, Key: key, First: 1, Count: 1, From: addr, Site: "b"}
 	order   = Order{ID: 1, Target: asked.Target, Commit: "c0ffee", Taken: listing.Taken, Selector: []string{"gpu"}}
 	machine = Machine{Addr: addr, Name: "gpu-1", Progress: Progress{Phase: Failed, Held: 1, Size: 2, Why: "no room"}}
-	trouble = problem.New(problem.Throttled, "slow down, \xe9tranger")
+	trouble = errcode.New(errcode.Throttled, "slow down, \xe9tranger")
 )
 
 var examples = []Message{
@@ -173,7 +173,7 @@ func TestValuesOutOfRangeAreGarbled(t *testing.T) {
 		"peer with no address":   &Introduce{Key: key, Peers: []Addr{{}}},
 		"address with long zone": &Enrol{Member: netip.AddrPortFrom(netip.IPv6Loopback().WithZone(long), 1)},
 		"long question":          &Lookup{Question: Question{Target: source.Target{URL: long}}},
-		"long problem":           &Report{Returns: []Return{{Problem: &problem.Error{Message: long}}}},
+		"long problem":           &Report{Returns: []Return{{Problem: &errcode.Error{Message: long}}}},
 	} {
 		if _, err := roundTrip(m); !errors.Is(err, ErrGarbled) {
 			t.Errorf("%s: got %v, want garbled", name, err)

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/cli"
-	"github.com/kettle-swarm/kettle/internal/fleet"
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 // Site is the name of every cluster's one site.
@@ -71,7 +71,7 @@ type Cluster struct {
 	Hub   *hub.Hub
 	Nodes []*Node
 	// Key is the fleet key of the nodes that start from now on.
-	Key fleet.Key
+	Key auth.Key
 
 	dir string
 }
@@ -79,7 +79,7 @@ type Cluster struct {
 // New starts a hub with one site, and no nodes. The test runs in parallel.
 func New(t *testing.T, rate int64, repos ...hub.Repo) *Cluster {
 	t.Parallel()
-	c := &Cluster{T: t, Key: fleet.NewKey()}
+	c := &Cluster{T: t, Key: auth.NewKey()}
 	var err error
 	c.dir, err = os.MkdirTemp(filepath.Dir(binary), "")
 	c.Must(err)

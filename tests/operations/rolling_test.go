@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 )
 
 // Nothing but a goodbye lets these sites stop waiting for a node.
@@ -83,7 +83,7 @@ func rollThroughPull(t *testing.T, rounds ...func(*node)) *site {
 func TestRollingRestart(t *testing.T) { rollThroughPull(t, func(*node) {}) }
 
 func TestRollingKeyRotation(t *testing.T) {
-	fresh := fleet.NewKey()
+	fresh := auth.NewKey()
 	s := rollThroughPull(t,
 		func(n *node) { n.setKeys(n.site.key, fresh) },
 		func(n *node) { n.setKeys(fresh, n.site.key) },

@@ -19,11 +19,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli"
-	"github.com/kettle-swarm/kettle/internal/control"
-	"github.com/kettle-swarm/kettle/internal/fleet"
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
-	"github.com/kettle-swarm/kettle/internal/status"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 const (
@@ -47,7 +47,7 @@ type site struct {
 	hub *hub.Hub
 	// link is the origin link. Slowing it keeps a pull going for as long as a test needs.
 	link  *rate.Limiter
-	key   fleet.Key
+	key   auth.Key
 	flags []string
 	nodes []*node
 }
@@ -60,7 +60,7 @@ type node struct {
 
 func newSite(t *testing.T, nodes int, flags []string, repos ...hub.Repo) *site {
 	t.Parallel()
-	s := &site{T: t, link: rate.NewLimiter(rate.Inf, slice), key: fleet.NewKey(), flags: flags}
+	s := &site{T: t, link: rate.NewLimiter(rate.Inf, slice), key: auth.NewKey(), flags: flags}
 	var err error
 	s.hub, err = hub.Start(hub.Config{
 		Sites: []hub.Site{{Name: siteName}}, Repos: repos,
@@ -151,7 +151,7 @@ func (s *site) pullAll(repo string) (finish func()) {
 
 func (n *node) data() string { return filepath.Join(n.dir, "data") }
 
-func (n *node) setKeys(keys ...fleet.Key) {
+func (n *node) setKeys(keys ...auth.Key) {
 	var text string
 	for _, key := range keys {
 		text += key.Text() + "\n"
@@ -177,7 +177,7 @@ func (n *node) stop() {
 
 // status is zero while no daemon answers.
 func (n *node) status() status.Node {
-	s, _ := control.Client{Data: n.data()}.Status(n.site.Context())
+	s, _ := local.Client{Data: n.data()}.Status(n.site.Context())
 	return s
 }
 

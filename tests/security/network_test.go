@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/config"
-	"github.com/kettle-swarm/kettle/internal/fleet"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -24,7 +24,7 @@ func TestWithoutTheKeyNobodyGetsIn(t *testing.T) {
 	me.Run(0, "kettle", "pull", "--data", member.Data, public.Name, "--to", "got")
 	id := me.Run(0, "kettle", "hash", "got").Stdout
 
-	c.Key = fleet.NewKey()
+	c.Key = auth.NewKey()
 	outsider := c.Me().Serve()
 	me.Run(timedOut, "kettle", "pull", "--data", outsider.Data, id, "--to", "loot", "--timeout", "1s")
 	if status := member.Status(); !strings.Contains(status, `"members":1,`) || !strings.Contains(status, `"sent":0,`) {
@@ -32,7 +32,7 @@ func TestWithoutTheKeyNobodyGetsIn(t *testing.T) {
 	}
 
 	// Nor does a client that is not particular about whom it talks to.
-	wrong, err := fleet.TLS(c.Key)
+	wrong, err := auth.TLS(c.Key)
 	c.Must(err)
 	for _, cfg := range []*tls.Config{{}, wrong} {
 		cfg.InsecureSkipVerify, cfg.VerifyConnection, cfg.VerifyPeerCertificate, cfg.NextProtos = true, nil, nil, wrong.NextProtos

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/internal/lab/hub"
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 

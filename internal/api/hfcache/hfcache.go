@@ -1,0 +1,159 @@
+// Package hfcache writes the cache layout that Hugging Face's clients read.
+//
+// Those clients trust whatever they find, so the order of writes matters. The
+// tree comes first: without it they take a partial snapshot for a whole one. A
+// blob comes before its link, and the ref comes last.
+//
+// The clients' locks are not taken. A client may hold one while it downloads
+// from this very node, and every write here is an atomic rename.
+package hfcache
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// gitHashSize is the length in bytes of a commit or a git object name.
+const gitHashSize = 20
+
+// Root returns the cache folder that the calling user's clients would use.
+func Root() (string, error) {
+	dir := cmp.Or(
+		os.Getenv("HF_HUB_CACHE"),
+		os.Getenv("HUGGINGFACE_HUB_CACHE"),
+		filepath.Join(cmp.Or(os.Getenv("HF_HOME"), filepath.Join(cmp.Or(os.Getenv("XDG_CACHE_HOME"), "~/.cache"), "huggingface")), "hub"),
+	)
+	if rest, ok := strings.CutPrefix(dir, "~/"); ok {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", errcode.New(errcode.Invalid, "cannot find the Hugging Face cache: %v; set HF_HOME, or use --to", err)
+		}
+		dir = filepath.Join(home, rest)
+	}
+	return filepath.Abs(dir)
+}
+
+// Snapshot is one commit of one repository in a cache.
+type Snapshot struct {
+	root, repo, commit string
+}
+
+// NewSnapshot names a snapshot. It writes nothing.
+func NewSnapshot(root, repo, commit string) (Snapshot, error) {
+	if b, err := hex.DecodeString(commit); err != nil || len(b) != gitHashSize {
+		return Snapshot{}, errcode.New(errcode.Invalid, "the hub gave %q as the commit of %s", commit, repo)
+	}
+	return Snapshot{root, "models--" + strings.ReplaceAll(repo, "/", "--"), commit}, nil
+}
+
+// Dir returns the folder that holds the snapshot's files under their own paths.
+func (s Snapshot) Dir() string { return filepath.Join(s.root, s.repo, "snapshots", s.commit) }
+
+// BlobDir returns the folder for content.
+func (s Snapshot) BlobDir() string { return filepath.Join(s.root, s.repo, "blobs") }
+
+// BlobName returns a file's name in BlobDir, which is the hub's ETag for it.
+func BlobName(e source.Entry) string {
+	if e.Key.Kind == source.GitBlob {
+		return hex.EncodeToString(e.Key.Digest[:gitHashSize])
+	}
+	return e.Key.Digest.String()
+}
+
+type treeFile struct {
+	Size      int64  `json:"size"`
+	BlobID    string `json:"blob_id"`
+	LFSSHA256 string `json:"lfs_sha256,omitempty"`
+	LFSSize   *int64 `json:"lfs_size,omitempty"`
+}
+
+// WriteTree records every file of the commit, whether or not it will be pulled.
+func (s Snapshot) WriteTree(files []source.Entry) error {
+	tree := make(map[string]treeFile, len(files))
+	for _, e := range files {
+		f := treeFile{Size: e.Key.Size, BlobID: BlobName(e)}
+		if e.Key.Kind == source.SHA256 {
+			f.BlobID, f.LFSSHA256, f.LFSSize = e.GitOID, BlobName(e), &e.Key.Size
+		}
+		tree[e.Path] = f
+	}
+	text, err := json.Marshal(map[string]any{"format_version": 1, "files": tree})
+	if err != nil {
+		return err
+	}
+	return s.writeFile(path.Join("trees", s.commit+".json"), text)
+}
+
+// Link puts a file into the snapshot. Its blob must be durable already.
+func (s Snapshot) Link(e source.Entry) error {
+	name := path.Join("snapshots", s.commit, e.Path)
+	blob := strings.Repeat("../", strings.Count(name, "/")) + "blobs/" + BlobName(e)
+	return s.replace(name, func(temp string) error { return os.Symlink(blob, temp) })
+}
+
+// WriteRef points a branch or tag at the snapshot. A commit needs no ref.
+func (s Snapshot) WriteRef(revision string) error {
+	if revision == s.commit {
+		return nil
+	}
+	return s.writeFile("refs/"+revision, []byte(s.commit)) // clients fail on a newline
+}
+
+func (s Snapshot) writeFile(name string, content []byte) error {
+	return s.replace(name, func(temp string) error {
+		f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write(content)
+		return cmp.Or(err, f.Sync(), f.Close())
+	})
+}
+
+// replace durably gives a name in the repository's folder to what create makes.
+func (s Snapshot) replace(name string, create func(temp string) error) error {
+	if path.Clean(name) != name || !filepath.IsLocal(name) {
+		return errcode.New(errcode.Invalid, "%q is not a path inside the cache", name)
+	}
+	final := filepath.Join(s.root, s.repo, name)
+	if err := os.MkdirAll(filepath.Dir(final), 0o777); err != nil {
+		return vfs.Problem(err)
+	}
+	// Clients list snapshots and refs, so nothing temporary may appear in those.
+	temp := filepath.Join(s.root, s.repo, ".kettle-"+rand.Text())
+	err := create(temp)
+	if err == nil {
+		err = os.Rename(temp, final)
+	}
+	if err != nil {
+		_ = os.Remove(temp)
+		return vfs.Problem(err)
+	}
+	return vfs.Problem(syncAncestors(final))
+}
+
+// syncAncestors makes a whole path durable. Any folder on it may be new, except
+// those that are closed to us or on a filesystem that cannot be written.
+func syncAncestors(name string) error {
+	for dir := filepath.Dir(name); dir != name; name, dir = dir, filepath.Dir(dir) {
+		if unix.Access(dir, unix.W_OK|unix.R_OK) != nil {
+			return nil
+		}
+		if err := (vfs.OS{}).SyncDir(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}

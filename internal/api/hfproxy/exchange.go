@@ -1,0 +1,142 @@
+package hfproxy
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+// pollPause is how often a waiting request looks for something that has no signal.
+const pollPause = 20 * time.Millisecond
+
+// errSlow ends a wait that has run out of time.
+var errSlow = errors.New("the file is still on its way")
+
+// exchange is one request and its response.
+type exchange struct {
+	*Mirror
+	w http.ResponseWriter
+	r *http.Request
+	// begun is set once the status is out, after which only a cut can report an error.
+	begun bool
+}
+
+func (x *exchange) token() string {
+	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// await waits until ready is closed or poll, if there is one, reports true. It
+// commits the response to nothing, and keeps the client from giving up.
+func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-chan time.Time) error {
+	var beats, polls <-chan time.Time
+	if !x.begun && x.needsHeartbeat() {
+		beats = time.Tick(x.timing.heartbeat)
+	}
+	if poll != nil {
+		polls = time.Tick(pollPause)
+	}
+	for {
+		select {
+		case <-ready:
+			return nil
+		case <-polls:
+			if poll() {
+				return nil
+			}
+		case <-beats:
+			x.w.WriteHeader(http.StatusContinue)
+		case <-deadline:
+			return errSlow
+		case <-x.r.Context().Done():
+			return x.r.Context().Err()
+		}
+	}
+}
+
+// needsHeartbeat picks out Python, whose clients have short time-outs and skip
+// "100 Continue". Node's fetch is patient, and fails on one.
+func (x *exchange) needsHeartbeat() bool {
+	return x.r.ProtoAtLeast(1, 1) && strings.Contains(strings.ToLower(x.r.UserAgent()), "python")
+}
+
+func (x *exchange) set(name, value string) { x.w.Header().Set(name, value) }
+
+func (x *exchange) reply(status int, value any) {
+	body, _ := json.Marshal(value) // only plain data is passed
+	x.set("Content-Type", "application/json")
+	x.set("Content-Length", strconv.Itoa(len(body)))
+	x.w.WriteHeader(status)
+	_, _ = x.w.Write(body)
+}
+
+// redirect sends the client to another path of this server.
+func (x *exchange) redirect(location string) {
+	x.set("Location", location)
+	x.set("Cache-Control", "no-store")
+	x.w.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+// refusal is an error as the hub would put it. Clients choose their exception by code.
+type refusal struct {
+	status        int
+	code, message string
+}
+
+func (r refusal) Error() string { return r.message }
+
+var errNoRoute = refusal{status: http.StatusNotFound, message: "Kettle does not mirror this part of the hub; unset HF_ENDPOINT to use it"}
+
+// absent says that a commit has no such path. Clients remember that for good, so
+// nothing but a listing may be its cause.
+func (x *exchange) absent(commit, path string) error {
+	x.set("X-Repo-Commit", commit)
+	return refusal{http.StatusNotFound, "EntryNotFound", strconv.Quote(path) + " does not exist in commit " + commit}
+}
+
+func (x *exchange) fail(err error) {
+	if x.begun || x.r.Context().Err() != nil {
+		panic(http.ErrAbortHandler) // which is how a handler cuts its connection
+	}
+	r, ok := errors.AsType[refusal](err)
+	if !ok {
+		r = refuse(errcode.From(err), x.token() == "")
+	}
+	if r.code != "" {
+		x.set("X-Error-Code", r.code)
+	}
+	x.set("X-Error-Message", r.message)
+	x.reply(r.status, map[string]string{"error": r.message})
+}
+
+func refuse(why *errcode.Error, anonymous bool) refusal {
+	r := refusal{status: http.StatusBadGateway, message: why.Message}
+	switch why.Kind {
+	case errcode.RepoNotFound:
+		r.status, r.code = http.StatusNotFound, "RepoNotFound"
+	case errcode.RevisionNotFound:
+		return refusal{http.StatusNotFound, "RevisionNotFound", why.Message}
+	case errcode.Denied:
+		if r.status = http.StatusUnauthorized; why.Gated {
+			r.status, r.code = http.StatusForbidden, "GatedRepo"
+		}
+	case errcode.NoSpace:
+		r.status = http.StatusInsufficientStorage
+	case errcode.Disk:
+		r.status = http.StatusInternalServerError
+	case errcode.Unavailable, errcode.Throttled:
+		r.status = http.StatusServiceUnavailable
+	}
+	if anonymous && r.code != "" {
+		r.status = http.StatusUnauthorized
+	}
+	return r
+}

@@ -1,0 +1,168 @@
+package hfproxy
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+const (
+	site      = "here"
+	shard     = "model.safetensors"
+	shardSize = 2<<20 + 7
+	branchURL = "/org/model/resolve/main/" + shard
+)
+
+var files = []hub.File{
+	{Path: "config.json", Size: 100, Plain: true},
+	{Path: "empty", Plain: true},
+	{Path: shard, Size: shardSize},
+	{Path: "onnx/a b#1.onnx", Size: 1000},
+}
+
+// world is a hub, and a real node with a mirror of it.
+type world struct {
+	*testing.T
+	hub    *hub.Hub
+	data   string
+	timing timing
+
+	url  string
+	stop func()
+}
+
+func newWorld(t *testing.T, adjust ...func(*hub.Config, *timing)) *world {
+	t.Parallel()
+	w := &world{T: t, data: t.TempDir(), timing: usualTiming}
+	cfg := hub.Config{Sites: []hub.Site{{Name: site}}, Repos: []hub.Repo{
+		{Name: "org/model", Files: files},
+		{Name: "gpt2", Files: files[:1]},
+		{Name: "org/private", Files: files, Access: hub.Private, Tokens: []string{"good"}},
+		{Name: "org/gated", Files: files, Access: hub.Gated, Tokens: []string{"good"}},
+	}}
+	for _, f := range adjust {
+		f(&cfg, &w.timing)
+	}
+	var err error
+	w.hub, err = hub.Start(cfg)
+	w.must(err)
+	t.Cleanup(w.hub.Close)
+	w.start()
+	return w
+}
+
+func (w *world) start() {
+	n, err := node.Open(node.Config{Data: w.data, Hub: w.hub.URL(site)})
+	w.must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- n.Run(ctx) }()
+	m := New(n, w.data, w.hub.URL(site))
+	m.timing = w.timing
+	server := httptest.NewServer(m)
+	w.url, w.stop = server.URL, sync.OnceFunc(func() {
+		server.CloseClientConnections()
+		server.Close()
+		m.Close()
+		cancel()
+		w.must(<-done)
+	})
+	w.Cleanup(w.stop)
+}
+
+func (w *world) restart() {
+	w.stop()
+	w.start()
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) inject(f hub.Fault) (lift func()) {
+	lift, err := w.hub.Inject(f)
+	w.must(err)
+	return lift
+}
+
+func (w *world) head() history.Release {
+	versions := w.hub.Versions("org/model", hub.DefaultBranch)
+	return versions[len(versions)-1]
+}
+
+func (w *world) pinnedURL() string { return "/org/model/resolve/" + w.head().Commit + "/" + shard }
+
+// content returns what the branch has at a path now, and its SHA-256.
+func (w *world) content(path string) (content, sum string) {
+	for _, f := range w.head().Files {
+		if f.Path == path {
+			all, _ := io.ReadAll(w.hub.Open(f.SHA256))
+			return string(all), f.SHA256
+		}
+	}
+	w.Fatalf("the hub has no %s", path)
+	return "", ""
+}
+
+func (w *world) requests() (total int) {
+	for _, n := range w.hub.Counters(site).Requests {
+		total += n
+	}
+	return total
+}
+
+type response struct {
+	*http.Response
+	body string
+}
+
+// do makes a request such as "GET /path", with headers such as "Range: bytes=0-0".
+// The header "Body" is sent as the body.
+func (w *world) do(line string, headers ...string) response {
+	w.Helper()
+	method, path, _ := strings.Cut(line, " ")
+	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, method, w.url+strings.TrimPrefix(path, w.url), nil)
+	w.must(err)
+	for _, header := range headers {
+		if name, value, _ := strings.Cut(header, ": "); name == "Body" {
+			r.Body = io.NopCloser(strings.NewReader(value))
+		} else {
+			r.Header.Set(name, value)
+		}
+	}
+	resp, err := http.DefaultClient.Do(r)
+	w.must(err)
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	w.must(err)
+	return response{resp, string(body)}
+}
+
+func (w *world) expect(r response, status int, body string) {
+	w.Helper()
+	if r.StatusCode != status || r.body != body {
+		w.Fatalf("%s %v: got %d with %d bytes (%.100q), want %d with %d bytes (%.100q)",
+			r.Request.URL, r.Request.Header, r.StatusCode, len(r.body), r.body, status, len(body), body)
+	}
+}
+
+func (w *world) expectRefusal(r response, status int, code string) {
+	w.Helper()
+	if got := r.Header.Get("X-Error-Code"); r.StatusCode != status || got != code {
+		w.Errorf("%s %v: got %d %q (%.100q), want %d %q", r.Request.URL, r.Request.Header, r.StatusCode, got, r.body, status, code)
+	}
+}

@@ -1,0 +1,97 @@
+package hfproxy
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// shares lets requests for one thing share the work of getting it, and keeps that
+// work alive for a while after the last of them, since another usually follows.
+type shares[K comparable, V any] struct {
+	ctx     context.Context // It is the workers' lifetime.
+	workers *sync.WaitGroup
+
+	mu   sync.Mutex // guards open, and the last group of each share's fields
+	open map[K]*share[V]
+}
+
+// share is one piece of work.
+type share[V any] struct {
+	ready chan struct{} // closed once value or err is set
+	value V
+	err   error
+	// retire makes later requests start afresh. Those that have joined go on.
+	retire func()
+
+	users  int
+	idle   *time.Timer
+	cancel context.CancelFunc
+}
+
+// work produces a value, and calls offer with it at most once. The value is given
+// to new requests until work returns. Its context ends when nobody is left.
+type work[V any] func(ctx context.Context, offer func(V)) error
+
+func newShares[K comparable, V any](ctx context.Context, workers *sync.WaitGroup) *shares[K, V] {
+	return &shares[K, V]{ctx: ctx, workers: workers, open: map[K]*share[V]{}}
+}
+
+// join returns the share of a key, starting do if there is none. The caller must
+// call leave, which says how long the share should outlive it.
+func (s *shares[K, V]) join(key K, do work[V]) (sh *share[V], leave func(linger time.Duration)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sh = s.open[key]; sh == nil {
+		sh = s.start(key, do)
+	}
+	if sh.users++; sh.idle != nil {
+		sh.idle.Stop()
+	}
+	return sh, func(linger time.Duration) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if sh.users--; sh.users == 0 {
+			sh.idle = time.AfterFunc(linger, func() { s.endIfIdle(key, sh) })
+		}
+	}
+}
+
+func (s *shares[K, V]) start(key K, do work[V]) *share[V] {
+	ctx, cancel := context.WithCancel(s.ctx)
+	sh := &share[V]{ready: make(chan struct{}), cancel: cancel}
+	sh.retire = func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.remove(key, sh)
+	}
+	s.open[key] = sh
+	s.workers.Go(func() {
+		defer cancel()
+		offered := false
+		err := do(ctx, func(value V) {
+			sh.value, offered = value, true
+			close(sh.ready)
+		})
+		if sh.retire(); !offered {
+			sh.err = err
+			close(sh.ready)
+		}
+	})
+	return sh
+}
+
+func (s *shares[K, V]) endIfIdle(key K, sh *share[V]) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sh.users == 0 {
+		s.remove(key, sh)
+		sh.cancel()
+	}
+}
+
+func (s *shares[K, V]) remove(key K, sh *share[V]) {
+	if s.open[key] == sh {
+		delete(s.open, key)
+	}
+}

@@ -1,0 +1,55 @@
+package hfproxy
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// span is the bytes that a request asks for, from start up to end. One that
+// starts at or after the end of the file cannot be satisfied.
+type span struct {
+	start, end, size int64
+	// ranged is set if the answer is a 206.
+	ranged bool
+	// resumes is set for a range with no end, whose sender knows how to start over
+	// when it gets a 200. The sender of any other would take that for its range.
+	resumes bool
+}
+
+func whole(size int64) span { return span{end: size, size: size} }
+
+// spanOf reads a request's range. As RFC 9110 allows, it ignores one that is
+// malformed or in several parts.
+func spanOf(r *http.Request, etag string, size int64) span {
+	text, ok := strings.CutPrefix(r.Header.Get("Range"), "bytes=")
+	first, last, dashed := strings.Cut(strings.TrimSpace(text), "-")
+	validator := r.Header.Get("If-Range")
+	if !ok || !dashed || size == 0 || r.Method != http.MethodGet || validator != "" && validator != etag {
+		return whole(size)
+	}
+	from, fromErr := strconv.ParseUint(first, 10, 63)
+	to, toErr := strconv.ParseUint(last, 10, 63)
+	s := span{start: int64(from), end: size, size: size, ranged: true}
+	switch {
+	case fromErr == nil && last == "":
+		s.resumes = true
+	case fromErr == nil && toErr == nil && from <= to:
+		s.end = min(int64(to), size-1) + 1
+	case first == "" && toErr == nil:
+		s.start = max(size-int64(to), 0)
+	default:
+		return whole(size)
+	}
+	return s
+}
+
+func (s span) part() Part {
+	switch {
+	case s.end < s.size:
+		return Inner
+	case s.start > 0:
+		return Tail
+	}
+	return Whole
+}

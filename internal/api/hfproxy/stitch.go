@@ -1,0 +1,149 @@
+package hfproxy
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file keeps a client from sewing two versions of a file into one.
+//
+// Clients resume without a validator and check no hash, so a server whose answer
+// for a name can change has to remember what it has handed out. Any complete file
+// includes its last byte. It is therefore enough that, of two parts of different
+// versions, neither is a tail: a part that ends the file.
+
+const (
+	// Memory is how long a client may keep a part and still be protected.
+	Memory = 7 * 24 * time.Hour
+	// renewal spaces the writes for a name in steady use, and the sweeps.
+	renewal = 24 * time.Hour
+)
+
+// Part is how much of a file a response holds.
+type Part uint8
+
+// The parts of a file.
+const (
+	Whole Part = iota // all of it, unless the client breaks off
+	Inner             // a range without the last byte
+	Tail              // a range with the last byte, and without the first
+)
+
+// Ledger is a folder with a page for each name. It is safe for concurrent use.
+type Ledger struct {
+	dir string
+	now func() time.Time
+
+	mu    sync.Mutex // makes deciding and recording one step
+	swept time.Time
+}
+
+// page says, for each version, when parts of it were last handed out.
+type page map[string]entry
+
+type entry struct {
+	Any  time.Time `json:"any"`
+	Tail time.Time `json:"tail,omitzero"`
+}
+
+// unknown stands for whatever a damaged page said.
+const unknown = "unknown"
+
+// NewLedger returns the ledger in dir. It touches the disk only when it is used.
+func NewLedger(dir string) *Ledger { return &Ledger{dir: dir, now: time.Now} }
+
+// Path returns the file whose removal makes the ledger forget a name.
+func (l *Ledger) Path(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return filepath.Join(l.dir, hex.EncodeToString(sum[:16]))
+}
+
+// Admit reports whether a part of a version may be handed out under a name. If
+// so, that is on the disk before it returns. A Whole is always admitted.
+func (l *Ledger) Admit(name, version string, part Part) (bool, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, path := l.now(), l.Path(name)
+	p, err := read(path)
+	if err != nil {
+		return false, vfs.Problem(err)
+	}
+	maps.DeleteFunc(p, func(_ string, e entry) bool { return !remembered(now, e.Any) })
+	for other, e := range p {
+		if other != version && (part == Tail || part == Inner && remembered(now, e.Tail)) {
+			return false, nil
+		}
+	}
+	e := p[version]
+	if now.Sub(e.Any) < renewal && (part != Tail || now.Sub(e.Tail) < renewal) {
+		return true, nil
+	}
+	if e.Any = now; part == Tail {
+		e.Tail = now
+	}
+	p[version] = e
+	l.sweep(now)
+	if err := l.write(path, p); err != nil {
+		return false, vfs.Problem(err)
+	}
+	return true, nil
+}
+
+// remembered allows for a time on a page being up to a renewal behind.
+func remembered(now, then time.Time) bool { return now.Sub(then) < Memory+renewal }
+
+func read(path string) (page, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return page{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var p page
+	if json.Unmarshal(text, &p) == nil && len(p) > 0 {
+		return p, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	return page{unknown: {Any: info.ModTime(), Tail: info.ModTime()}}, nil
+}
+
+func (l *Ledger) write(path string, p page) error {
+	text, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(l.dir, 0o700); err == nil {
+		_ = vfs.OS{}.SyncDir(filepath.Dir(l.dir)) // the sync below meets the same disk
+	}
+	if err := vfs.Replace(path, filepath.Join(l.dir, "draft"), text); err != nil {
+		return err
+	}
+	return vfs.OS{}.SyncDir(l.dir)
+}
+
+// sweep removes the pages that are wholly out of date.
+func (l *Ledger) sweep(now time.Time) {
+	if now.Sub(l.swept) < renewal {
+		return
+	}
+	l.swept = now
+	files, _ := os.ReadDir(l.dir)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && !remembered(now, info.ModTime()) {
+			_ = os.Remove(filepath.Join(l.dir, file.Name()))
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package hfproxy
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// errNotSeeded is the same for what is private as for what is absent.
+var errNotSeeded = refusal{status: http.StatusNotFound, message: "this node has no such public file; pull it or add it first"}
+
+// serveWebseed answers the paths that BEP 19 derives from a webseed's URL:
+//
+//	/webseed/SHA256            a file, from /webseed/
+//	/webseed/ID/SHA256         a file, from /webseed/ID/
+//	/webseed/ID/release/PATH   a file of a release, from /webseed/ID/
+//	/webseed/ID/PATH           the only file of a release, from /webseed/ID/
+func (x *exchange) serveWebseed(name string, rest []string) error {
+	id, _ := manifest.ParseHash(name)
+	// A file's torrent is named after its SHA-256, which clients may add once more.
+	if len(rest) == 0 || len(rest) == 1 && rest[0] == name {
+		record, ok := x.node.Sealed(func(r storage.Record) bool { return r.SHA256 == id })
+		if !ok {
+			return errNotSeeded
+		}
+		id, rest = record.ID, []string{name}
+	}
+	listing, ok := x.node.Public(id)
+	if !ok {
+		return errNotSeeded
+	}
+	i := slices.IndexFunc(listing.Files, func(e source.Entry) bool {
+		path := strings.Join(rest, "/")
+		return path == "release/"+e.Path || len(listing.Files) == 1 && (path == e.Path || isHash(path))
+	})
+	if i < 0 {
+		return errNotSeeded
+	}
+	entry := listing.Files[i]
+	if _, ok := x.node.Sealed(func(r storage.Record) bool { return r.Key == entry.Key }); !ok {
+		return errNotSeeded
+	}
+	t := x.newTransfer(source.Target{ID: id}, listing, entry)
+	t.careful = true
+	return t.run()
+}

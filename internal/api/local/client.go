@@ -1,0 +1,177 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// Client calls the node that owns a data folder. A call fails with a
+// *problem.Error if the node refuses it, and with ErrUnreachable if the node is
+// absent or goes away.
+type Client struct {
+	Data string
+}
+
+// Status asks a daemon to describe itself.
+func (c Client) Status(ctx context.Context) (status.Node, error) {
+	r, err := c.ask(ctx, request{Status: true})
+	if err == nil && r.Status == nil {
+		err = errUnexpected
+	}
+	if err != nil {
+		return status.Node{}, err
+	}
+	return *r.Status, nil
+}
+
+// Add offers files to the swarm, and returns their identifier.
+func (c Client) Add(ctx context.Context, files []Addition, folder bool) (manifest.Hash, error) {
+	call, err := c.start(ctx, request{Add: &addRequest{Files: len(files), Folder: folder}})
+	if err != nil {
+		return manifest.Hash{}, err
+	}
+	defer call.hangUp()
+	for _, f := range files {
+		call.tell(request{File: &f}, f.File)
+	}
+	r, _, err := call.next()
+	if err == nil && r.ID.IsZero() {
+		err = errUnexpected
+	}
+	return r.ID, err
+}
+
+// Yield asks an embedded node to give up the data folder. A daemon refuses.
+func (c Client) Yield(ctx context.Context) error {
+	call, err := c.start(ctx, request{Yield: true})
+	if err != nil {
+		return err
+	}
+	defer call.hangUp()
+	if _, _, err := call.next(); !errors.Is(err, ErrUnreachable) {
+		return err
+	}
+	return nil
+}
+
+// Pull is a resolved target whose files can be fetched.
+type Pull struct {
+	Resolved
+	call *call
+	data string
+}
+
+// Resolve pins a target to a listing. The Pull lasts until ctx ends or it is closed.
+func (c Client) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (*Pull, error) {
+	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token}})
+	for err == nil {
+		var r reply
+		if r, _, err = call.next(); r.Resolved != nil {
+			return &Pull{*r.Resolved, call, c.Data}, nil
+		} else if r.Waiting != "" {
+			waiting(r.Waiting)
+		}
+	}
+	if call != nil {
+		call.hangUp()
+	}
+	return nil, err
+}
+
+// Fetch gets the files at the given indexes of the listing, which must ascend.
+// It calls sealed once for each, with a read-only file that sealed must close.
+func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
+	p.call.tell(request{Want: want}, nil)
+	for left := len(want); left > 0; {
+		r, file, err := p.call.next()
+		switch {
+		case err != nil:
+			return err
+		case r.Progress != nil:
+			update(*r.Progress)
+		case r.Sealed != nil:
+			if r.Sealed.Handoff != "" {
+				r.Sealed.Handoff = filepath.Join(p.data, r.Sealed.Handoff)
+			}
+			sealed(*r.Sealed, file)
+			left--
+		}
+	}
+	return nil
+}
+
+// Close ends the pull. It may be called during Fetch, and more than once.
+func (p *Pull) Close() { p.call.hangUp() }
+
+// call is a command's side of one connection.
+type call struct {
+	*conn
+	ctx     context.Context
+	unwatch func() bool
+}
+
+func (c Client) start(ctx context.Context, first request) (*call, error) {
+	conn, err := dial(ctx, c.Data)
+	if err != nil {
+		return nil, err
+	}
+	call := &call{conn, ctx, context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	call.tell(first, nil)
+	return call, nil
+}
+
+// ask makes an exchange of one request and one reply.
+func (c Client) ask(ctx context.Context, question request) (reply, error) {
+	call, err := c.start(ctx, question)
+	if err != nil {
+		return reply{}, err
+	}
+	defer call.hangUp()
+	r, _, err := call.next()
+	return r, err
+}
+
+// tell leaves failures to next, since a node that hangs up usually says why.
+func (c *call) tell(r request, file *os.File) {
+	r.Version = version
+	if err := c.send(r, file); err != nil {
+		_ = c.CloseWrite()
+	}
+}
+
+// next returns the next reply, with a file exactly if the reply is Sealed.
+func (c *call) next() (r reply, file *os.File, err error) {
+	file, err = c.receive(&r)
+	if r.Sealed != nil && file != nil {
+		return r, file, nil
+	}
+	closeIfAny(file)
+	_, classified := errors.AsType[*errcode.Error](err)
+	switch {
+	case err != nil && c.ctx.Err() != nil:
+		err = c.ctx.Err()
+	case err != nil && !classified:
+		err = fmt.Errorf("%w: it went away", ErrUnreachable)
+	case r.Problem != nil:
+		err = r.Problem
+	case r.Sealed != nil:
+		err = errUnexpected
+	}
+	if err != nil {
+		return reply{}, nil, err
+	}
+	return r, nil, nil
+}
+
+func (c *call) hangUp() {
+	c.unwatch()
+	_ = c.Close()
+}

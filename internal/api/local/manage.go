@@ -1,0 +1,53 @@
+package local
+
+import (
+	"context"
+	"os"
+
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+)
+
+// Manager is a Node whose stored files can be managed.
+type Manager interface {
+	// Manage acts on stored files. Operator is set if the kernel says that the
+	// caller is root or the node's own user.
+	Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error)
+}
+
+// Manage lists, removes, pins or verifies the node's files.
+func (c Client) Manage(ctx context.Context, r inventory.Request) (inventory.Report, error) {
+	answer, err := c.ask(ctx, request{Manage: &r})
+	if err == nil && answer.Report == nil {
+		err = errUnexpected
+	}
+	if err != nil {
+		return inventory.Report{}, err
+	}
+	return *answer.Report, nil
+}
+
+func (x *exchange) manage(ctx context.Context, r inventory.Request) error {
+	manager, ok := x.node.(Manager)
+	if !ok {
+		return errUnexpected
+	}
+	report, err := manager.Manage(ctx, r, x.fromOperator())
+	if err != nil {
+		return err
+	}
+	return x.send(reply{Report: &report}, nil)
+}
+
+// fromOperator reports whether the other end is root or this process's user.
+func (c *conn) fromOperator() bool { return c.from(0) || c.from(os.Geteuid()) }
+
+// from reports whether the kernel says that the other end is the given user.
+func (c *conn) from(user int) (ok bool) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			uid, err := peerUser(int(fd))
+			ok = err == nil && uid == user
+		})
+	}
+	return ok
+}

@@ -1,0 +1,105 @@
+// Package local is how commands talk to the node on their machine: a typed
+// client and server over a Unix socket in the data folder.
+//
+// Every user of the machine may connect, so the node never opens a path that a
+// caller names, and never believes a listing that a caller sends. Files cross
+// the socket as open descriptors, and a caller can only choose from the listing
+// that the node resolved for it, with its token, on the same connection.
+//
+// A connection carries one exchange, and hanging up cancels it:
+//
+//	status                → status
+//	add, then each file   → id
+//	manage                → report
+//	yield                 → (the end of the connection)
+//	resolve               → waiting…, listing
+//	    then want         → progress and sealed, until every file is sealed
+//	resolve order         → waiting…, listing
+//	order                 → turnout…
+//
+// A problem may take the place of any reply, and ends the exchange.
+package local
+
+import (
+	"os"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// version changes only when old and new would misunderstand each other. Added
+// fields do not need that.
+const version = 1
+
+// request is a message from a command. One field besides Version is set.
+type request struct {
+	Version      int                `json:"version"`
+	Status       bool               `json:"status,omitempty"`
+	Yield        bool               `json:"yield,omitempty"`
+	Resolve      *resolveRequest    `json:"resolve,omitempty"`
+	Want         []int              `json:"want,omitempty"` // indexes into the listing
+	Add          *addRequest        `json:"add,omitempty"`
+	Manage       *inventory.Request `json:"manage,omitempty"`
+	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
+	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
+	Order        *wire.Order        `json:"order,omitempty"`
+}
+
+type resolveRequest struct {
+	Target source.Target `json:"target"`
+	Token  string        `json:"token,omitempty"`
+}
+
+type addRequest struct {
+	Files  int  `json:"files"`
+	Folder bool `json:"folder,omitempty"`
+}
+
+// reply is a message from the node. One field is set.
+type reply struct {
+	Problem  *errcode.Error    `json:"problem,omitempty"`
+	Status   *status.Node      `json:"status,omitempty"`
+	Report   *inventory.Report `json:"report,omitempty"`
+	Waiting  string            `json:"waiting,omitempty"`
+	Resolved *Resolved         `json:"resolved,omitempty"`
+	Progress *status.File      `json:"progress,omitempty"`
+	Sealed   *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	ID       manifest.Hash     `json:"id,omitzero"`
+	Turnout  *turnout          `json:"turnout,omitempty"`
+}
+
+// Resolved is what a target turned out to mean.
+type Resolved struct {
+	Listing source.Listing `json:"listing"`
+	// Remembered is set when the origin is down and the listing is an earlier one.
+	Remembered bool `json:"remembered,omitempty"`
+}
+
+// Sealed describes a file of the listing that is complete, verified and durable.
+type Sealed struct {
+	Entry source.Entry  `json:"entry"`
+	ID    manifest.Hash `json:"id"`
+	Root  manifest.Hash `json:"root,omitzero"`
+	// Modified is the file's modification time when it was verified. A file with
+	// any other has been written to since.
+	Modified time.Time `json:"modified"`
+	// Handoff, if set, is a hard link to the file that the caller may rename into
+	// place until it hangs up. The node sends it relative to the data folder.
+	Handoff string `json:"handoff,omitempty"`
+}
+
+// Addition is one file that a user offers to the swarm.
+type Addition struct {
+	// Path is relative, as in the release.
+	Path string `json:"path"`
+	// URL, if set, is where a bare HTTP origin has the same file.
+	URL string `json:"url,omitempty"`
+	// Private keeps the addition from being pulled by its identifier.
+	Private bool     `json:"private,omitempty"`
+	File    *os.File `json:"-"`
+}

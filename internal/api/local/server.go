@@ -1,0 +1,168 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// Node is what the socket gives access to. Its methods wait out any failure
+// that may pass, until their context ends.
+type Node interface {
+	// Resolve pins a target to a listing that the token may see.
+	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
+	// Fetch gets the wanted files of a listing. It calls sealed once for each,
+	// with a path that is valid during that call.
+	Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
+		update func(status.File), sealed func(s Sealed, path string) error) error
+	// Add offers a file, or a folder's files, to the swarm, and returns the identifier.
+	Add(ctx context.Context, files []Addition, folder bool) (manifest.Hash, error)
+	// Status describes the node.
+	Status(ctx context.Context) (status.Node, error)
+}
+
+// ErrYielded is what Serve returns when a daemon has asked for the data folder.
+var ErrYielded = errors.New("a daemon takes over the data folder")
+
+// acceptPause is the wait after a failed accept, which means that descriptors
+// or memory have run out for now.
+const acceptPause = 100 * time.Millisecond
+
+// Serve answers callers until ctx ends. It returns when none is left.
+func (s *Socket) Serve(ctx context.Context, node Node) error {
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer context.AfterFunc(ctx, func() { _ = s.listener.Close() })()
+	for {
+		c, err := s.listener.AcceptUnix()
+		switch {
+		case err == nil:
+			x := exchange{conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded, stopServer: stop}
+			callers.Go(func() { x.run(ctx) })
+		case errors.Is(context.Cause(ctx), ErrYielded):
+			return ErrYielded
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default:
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+// exchange is the node's side of one connection.
+type exchange struct {
+	*conn
+	node       Node
+	data       string
+	embedded   bool
+	stopServer context.CancelCauseFunc
+	requests   chan received
+}
+
+type received struct {
+	request
+	file *os.File
+}
+
+func (x *exchange) run(server context.Context) {
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	ctx, end := context.WithCancel(server)
+	defer end()
+	// Closing also frees a send that is stuck on a stopped caller.
+	context.AfterFunc(ctx, func() { _ = x.Close() })
+	x.requests = make(chan received)
+	reader.Go(func() {
+		defer end()
+		x.read(ctx)
+	})
+	// A node that is stopping reports nothing, so that the caller comes back.
+	if err := x.answer(ctx); err != nil && server.Err() == nil {
+		x.tell(reply{Problem: errcode.From(err)})
+	}
+}
+
+// read passes on the caller's messages until it hangs up.
+func (x *exchange) read(ctx context.Context) {
+	for {
+		var r received
+		var err error
+		if r.file, err = x.receive(&r.request); err != nil {
+			if p, ok := errors.AsType[*errcode.Error](err); ok {
+				x.tell(reply{Problem: p})
+			}
+			return
+		}
+		if r.File == nil {
+			closeIfAny(r.file)
+			r.file = nil
+		}
+		select {
+		case x.requests <- r:
+		case <-ctx.Done():
+			closeIfAny(r.file)
+			return
+		}
+	}
+}
+
+func (x *exchange) next(ctx context.Context) (received, error) {
+	select {
+	case r := <-x.requests:
+		return r, nil
+	case <-ctx.Done():
+		return received{}, ctx.Err()
+	}
+}
+
+// tell sends a reply whose loss needs no handling: read sees the caller leave.
+func (x *exchange) tell(r reply) { _ = x.send(r, nil) }
+
+func (x *exchange) answer(ctx context.Context) error {
+	r, err := x.next(ctx)
+	closeIfAny(r.file)
+	switch {
+	case err != nil:
+		return err
+	case r.Version != version:
+		return errcode.New(errcode.Invalid, "this command speaks control version %d and the daemon %d; run the same kettle as the daemon", r.Version, version)
+	case r.Resolve != nil:
+		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token)
+	case r.Add != nil:
+		return x.add(ctx, *r.Add)
+	case r.Manage != nil:
+		return x.manage(ctx, *r.Manage)
+	case r.ResolveOrder != nil, r.Order != nil:
+		return x.dispatch(ctx, r.request)
+	case r.Status:
+		return x.status(ctx)
+	case r.Yield && x.embedded:
+		x.stopServer(ErrYielded)
+		return nil
+	case r.Yield:
+		return errcode.New(errcode.Invalid, "a daemon is already running there")
+	}
+	return errUnexpected
+}
+
+func (x *exchange) status(ctx context.Context) error {
+	if x.embedded {
+		return errcode.New(errcode.Unavailable, "no daemon answers: the data folder is in use by a command's embedded node")
+	}
+	s, err := x.node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return x.send(reply{Status: &s}, nil)
+}

@@ -1,0 +1,123 @@
+// Package metrics serves a node's Prometheus metrics and health checks. They name
+// no release and no file, so they are safe to show beyond the machine.
+package metrics
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// patience is how long a node may take to answer before it counts as unhealthy.
+const patience = 2 * time.Second
+
+// Node is what is monitored.
+type Node interface {
+	Status(ctx context.Context) (status.Node, error)
+	Usage() (inventory.Usage, error)
+}
+
+// Mux is where the handlers go.
+type Mux interface {
+	Handle(pattern string, handler http.Handler)
+}
+
+// Mount adds three handlers:
+//
+//	/metrics   in Prometheus's text format
+//	/healthz   200 while the node's loop answers: if not, restart it
+//	/readyz    200 while it also has a coordinator: if not, restarting will not help
+func Mount(mux Mux, node Node) {
+	mux.Handle("GET /healthz", handler(node, func(http.ResponseWriter, status.Node) error { return nil }))
+	mux.Handle("GET /readyz", handler(node, func(_ http.ResponseWriter, s status.Node) error {
+		if s.Coordinator == "" {
+			return fmt.Errorf("this node has not found the coordinator of site %s", s.Site)
+		}
+		return nil
+	}))
+	mux.Handle("GET /metrics", handler(node, func(w http.ResponseWriter, s status.Node) error {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		usage, err := node.Usage()
+		writeMetrics(w, s, usage, err)
+		metrics.WriteProcMetrics(w)
+		metrics.WriteFDMetrics(w)
+		return nil
+	}))
+}
+
+func handler(node Node, answer func(http.ResponseWriter, status.Node) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		defer cancel()
+		s, err := node.Status(ctx)
+		if err == nil {
+			err = answer(w, s)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// family starts a metric, and returns a function that writes its samples.
+func family(w io.Writer, kind, name, help string) func(labels string, value float64) {
+	_, _ = fmt.Fprintf(w, "# HELP kettle_%s %s\n# TYPE kettle_%[1]s %[3]s\n", name, help, kind)
+	return func(labels string, value float64) { metrics.WriteGaugeFloat64(w, "kettle_"+name+labels, value) }
+}
+
+func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr error) {
+	gauge := func(name, help string, value int64) { family(w, "gauge", name, help)("", float64(value)) }
+	counter := func(name, help string, value int64) { family(w, "counter", name, help)("", float64(value)) }
+
+	family(w, "gauge", "info", "The node's site and version.")(fmt.Sprintf("{site=%q,version=%q}", s.Site, s.Version), 1)
+	gauge("members", "Live nodes of the site, as this node sees it.", int64(s.Members))
+	gauge("has_coordinator", "Whether the node follows a coordinator, or is one.", one(s.Coordinator != ""))
+	gauge("is_coordinator", "Whether the node coordinates its site.", one(s.Coordinator == s.Listen))
+	gauge("warnings", "Warnings in kettle status.", int64(len(s.Warnings)))
+	gauge("leases", "Leases that the node is working on.", int64(s.Leases))
+	gauge("neighbours", "Links on which the node trades pieces.", int64(s.Neighbours))
+
+	var pending, lacking int64
+	for _, f := range s.Files {
+		if f.Held < f.Key.Size {
+			pending, lacking = pending+1, lacking+f.Key.Size-f.Held
+		}
+	}
+	gauge("pending_files", "Files that a pull on this machine is waiting for.", pending)
+	gauge("pending_bytes", "Bytes of those files that are not yet verified and durable.", lacking)
+
+	received := family(w, "counter", "received_bytes_total", "Verified piece bytes, by where they came from.")
+	received(`{source="origin"}`, float64(s.Received.Origin))
+	received(`{source="site"}`, float64(s.Received.Site))
+	received(`{source="remote"}`, float64(s.Received.Remote))
+	counter("sent_bytes_total", "Piece bytes sent to peers.", s.Sent)
+	counter("control_bytes_total", "All other bytes sent to peers.", s.Control)
+	counter("origin_wasted_bytes_total", "Bytes that the origin may have sent and that became no piece.", s.Counts.OriginWasted)
+	counter("failed_leases_total", "Leases from the origin that ended in an error.", s.Counts.FailedLeases)
+	counter("wrong_pieces_total", "Pieces from peers that did not match their claim.", s.Counts.WrongPieces)
+	counter("failed_files_total", "Files that a pull asked for and did not get.", s.Counts.FailedFiles)
+	counter("evicted_bytes_total", "Bytes of evicted files.", s.Counts.Evicted)
+	counter("evicted_last_copy_bytes_total", "Bytes of evicted files that the node was the site's keeper of.", s.Counts.EvictedLastCopy)
+	family(w, "counter", "upload_wait_seconds_total", "Time that uploads waited for --upload-rate, summed over links.")("", s.Counts.UploadWait)
+
+	gauge("store_files", "Stored files.", int64(usage.Files))
+	gauge("store_bytes", "Stored files at their full size, as the quota counts them.", usage.Bytes)
+	gauge("store_quota_bytes", "The --quota, or zero.", usage.Quota)
+	if diskErr == nil {
+		gauge("disk_free_bytes", "Free disk space, less what downloads have yet to write.", usage.Free)
+	}
+}
+
+func one(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,143 @@
+// Package config gathers a machine's settings from flags, KETTLE_* variables
+// and a TOML file, in that order of precedence. The flags define the settings:
+// the other two sources are spelled after them and parsed by them.
+package config
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin"
+)
+
+// Defaults that documentation and packaging refer to.
+const (
+	DefaultFile     = "/etc/kettle/kettle.toml"
+	DefaultHub      = origin.DefaultHub
+	DefaultEndpoint = "127.0.0.1:7480"
+	// SystemData is the data folder wherever it exists.
+	SystemData = "/var/lib/kettle"
+)
+
+// Settings are a machine's settings as they were written. Data and Hub are
+// always set. Only a daemon needs the rest checked: see Settings.Daemon.
+type Settings struct {
+	Data, Site, Rack string
+	Labels           []string
+	Listen           string
+	Join, Remotes    []string
+	KeyFile          string
+	Hub              string
+	// Endpoint is empty unless someone chose one.
+	Endpoint string
+	// EndpointNames are host names by which callers may address the endpoint.
+	EndpointNames []string
+	// Origins are the servers whose URLs any user may pull.
+	Origins []string
+	WANRate Rate
+	// Zero limits are none.
+	Quota, KeepFree        Size
+	UploadRate, OriginRate Rate
+	Background             bool
+	// Metrics is empty unless someone chose an address.
+	Metrics string
+	// Zero durations stand for the node's defaults.
+	DeadAfter, RestartGrace time.Duration
+	SplitWait               Patience
+	LogLevel, LogFormat     string
+	Pprof                   string
+}
+
+const (
+	fileFlag = "config"
+	dataFlag = "data"
+)
+
+// flags binds every setting to its flag.
+func (s *Settings) flags() *pflag.FlagSet {
+	f := pflag.NewFlagSet("settings", pflag.ContinueOnError)
+	f.SortFlags = false
+	f.StringVar(&s.Data, dataFlag, "", "the node's data `DIR` (default "+SystemData+" if it exists, else ~/.cache/kettle)")
+	f.StringVar(&s.Site, "site", "", "`NAME` of the site: the machines that share one link to the origin")
+	f.StringVar(&s.Listen, "listen", "", "`IP:PORT` at which other nodes reach this one")
+	f.StringSliceVar(&s.Join, "join", nil, "a few nodes of the site, as `HOST:PORT,...`; may include this one")
+	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
+	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
+	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+", if free)")
+	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
+	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
+	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
+	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB; pools the origin links")
+	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
+	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
+	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")
+	f.Var(&s.OriginRate, "origin-rate", "most bytes a second that the whole site takes from the origin; give every node the same")
+	f.BoolVar(&s.Background, "background", false, "run at a low CPU and disk priority")
+	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")
+	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
+	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
+	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
+	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever" (default 10m)`)
+	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
+	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")
+	f.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT` of the log: text or json")
+	f.StringVar(&s.Pprof, "pprof", "", "`IP:PORT` on which to serve Go's profiles")
+	f.Lookup("pprof").Hidden = true
+	return f
+}
+
+// AddDaemonFlags adds a flag for every setting. Load reads their values.
+func AddDaemonFlags(f *pflag.FlagSet) {
+	f.SortFlags = false
+	f.AddFlagSet(new(Settings).flags())
+	addFileFlag(f)
+}
+
+// AddClientFlags adds the flags by which a command finds its node.
+func AddClientFlags(f *pflag.FlagSet) {
+	f.AddFlag(new(Settings).flags().Lookup(dataFlag))
+	addFileFlag(f)
+}
+
+func addFileFlag(f *pflag.FlagSet) {
+	f.String(fileFlag, "", "TOML `FILE` of settings (default "+DefaultFile+", if it exists)")
+}
+
+// Load merges the parsed flags with the environment and the file.
+func Load(given *pflag.FlagSet) (Settings, error) {
+	var s Settings
+	flags := s.flags()
+	// The first source to give a setting wins.
+	for _, read := range []func(known, given *pflag.FlagSet) ([]value, error){fromFlags, fromEnvironment, fromFile} {
+		values, err := read(flags, given)
+		if err == nil {
+			err = apply(flags, values)
+		}
+		if err != nil {
+			return Settings{}, errcode.New(errcode.Invalid, "%v", err)
+		}
+	}
+	s.Hub = cmp.Or(s.Hub, os.Getenv("HF_ENDPOINT"), DefaultHub)
+	if s.Data == "" {
+		var err error
+		if s.Data, err = defaultData(); err != nil {
+			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %v; give one with --data", err)
+		}
+	}
+	return s, nil
+}
+
+func defaultData() (string, error) {
+	if _, err := os.Stat(SystemData); !errors.Is(err, fs.ErrNotExist) {
+		return SystemData, nil
+	}
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "kettle"), err
+}

@@ -1,0 +1,127 @@
+package config
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/spf13/pflag"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+func load(t *testing.T, file string, args ...string) (Settings, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "kettle.toml")
+	if err := os.WriteFile(path, []byte(file), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("KETTLE_CONFIG", path)
+	flags := pflag.NewFlagSet("serve", pflag.ContinueOnError)
+	AddDaemonFlags(flags)
+	if err := flags.Parse(args); err != nil {
+		t.Fatal(err)
+	}
+	return Load(flags)
+}
+
+func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
+	t.Setenv("KETTLE_SITE", "variable")
+	t.Setenv("KETTLE_RACK", "variable")
+	t.Setenv("KETTLE_JOIN", "a:1,b:1 c:1")
+	t.Setenv("KETTLE_PORT", "tcp://10.0.0.1:80")
+	t.Setenv("HF_ENDPOINT", "http://mirror")
+	got, err := load(t, `
+		data = "/file"
+		site = "file"
+		rack = "file"
+		join = ["file:1"]
+		key_file = "/key"
+		dead-after = "90s"
+		[remote]
+		east = ["e:1", "e:2"]
+		west = "w:1"`,
+		"--site", "flag", "--wan-rate", "100MiB", "--split-wait", "forever")
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := Settings{
+		Data: "/file", Site: "flag", Rack: "variable", KeyFile: "/key", Hub: "http://mirror",
+		Join: []string{"a:1", "b:1", "c:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
+		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever,
+		LogLevel: "info", LogFormat: "text",
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestBadFiles(t *testing.T) {
+	for file, want := range map[string]string{
+		`sight = "a"`:       `unknown setting "sight"`,
+		`site = ["a", "b"]`: "takes one value",
+		`wan-rate = "fast"`: "bytes a second",
+		`dead-after = 60`:   "missing unit",
+		`site = `:           "kettle.toml",
+	} {
+		if _, err := load(t, file); !errcode.Is(err, errcode.Invalid) || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+type hosts map[string][]netip.Addr
+
+func (h hosts) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	if h[host] == nil {
+		return nil, fmt.Errorf("no such host %s", host)
+	}
+	return h[host], nil
+}
+
+func TestDaemon(t *testing.T) {
+	dns := hosts{"seeds": {netip.MustParseAddr("10.0.0.3"), netip.MustParseAddr("::ffff:10.0.0.2")}}
+	for args, want := range map[string]string{
+		"--join seeds:7,10.0.0.2:7":            "[10.0.0.2:7 10.0.0.3:7] map[] 0",
+		"--join gone:7,10.0.0.2:7":             "[10.0.0.2:7] map[] 1",
+		"--remote a=gone:7 --remote b=seeds:8": "[] map[b:[10.0.0.2:8 10.0.0.3:8]] 0",
+		"--join gone:7,10.0.0.1:7":             "no other node",
+		"--join seeds":                         "not HOST:PORT",
+		"--remote 10.0.0.2:7":                  "SITE=HOST:PORT",
+		"--listen 0.0.0.0:7":                   "--listen needs",
+		"--endpoint localhost":                 "--endpoint needs",
+		"--hub huggingface.co":                 "not an http",
+		"--site a/b":                           "site name",
+		"--key-file=":                          "--key-file is required",
+	} {
+		base := "--site a --listen 10.0.0.1:7 --key-file key --hub http://hub "
+		s, err := load(t, "", strings.Fields(base+args)...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a, err := s.Daemon(t.Context(), dns)
+		got := fmt.Sprint(a.Join, a.Remotes, len(a.Unresolved), err)
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", args, got, want)
+		}
+	}
+}
+
+func TestMarkerOutlivesTheSettings(t *testing.T) {
+	s := Settings{Data: filepath.Join(t.TempDir(), "new")}
+	if _, ok := s.InSite(); ok {
+		t.Error("a fresh folder belongs to a site")
+	}
+	if err := s.MarkSite(); err != nil {
+		t.Fatal(err)
+	}
+	if _, ok := s.InSite(); !ok {
+		t.Error("a marked folder belongs to no site")
+	}
+}

@@ -1,0 +1,183 @@
+package config
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// minUploadRate catches a forgotten unit.
+const minUploadRate = 256 << 10
+
+// Addresses are the daemon's addresses, checked and resolved.
+type Addresses struct {
+	Listen, Endpoint netip.AddrPort
+	Join             []netip.AddrPort
+	Remotes          map[string][]netip.AddrPort
+	// Unresolved lists the host names that were left out. A retired seed must
+	// not keep a fleet from starting.
+	Unresolved []error
+}
+
+// Resolver looks up host names. *net.Resolver is one.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+// Daemon checks every setting that a daemon needs, and resolves its addresses.
+func (s Settings) Daemon(ctx context.Context, dns Resolver) (Addresses, error) {
+	var a Addresses
+	err := errors.Join(s.checkPlain(), s.CheckHub(), a.bind(s))
+	if err == nil {
+		err = errors.Join(a.join(ctx, dns, s.Join), a.remotes(ctx, dns, s.Site, s.Remotes))
+	}
+	if err != nil {
+		return Addresses{}, errcode.New(errcode.Invalid, "%v", err)
+	}
+	return a, nil
+}
+
+// CheckHub checks the one setting that an embedded node needs too.
+func (s Settings) CheckHub() error {
+	u, err := url.Parse(s.Hub)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
+		return errcode.New(errcode.Invalid, "the hub %q (from --hub or HF_ENDPOINT) is not an http:// or https:// URL", s.Hub)
+	}
+	return nil
+}
+
+func (s Settings) checkPlain() error {
+	errs := []error{checkSite("--site", s.Site), wire.Labels(s.Labels).Check()}
+	if s.Site == "" {
+		errs[0] = errors.New("--site is required; give one name, such as paris, to the machines that share a link to the origin")
+	}
+	if s.KeyFile == "" {
+		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
+	}
+	if s.UploadRate > 0 && s.UploadRate < minUploadRate {
+		errs = append(errs, errors.New("--upload-rate is in bytes a second, and must be 256KiB or more"))
+	}
+	if s.DeadAfter < 0 || s.RestartGrace < 0 {
+		errs = append(errs, errors.New("--dead-after and --restart-grace cannot be negative"))
+	}
+	return errors.Join(errs...)
+}
+
+func checkSite(flag, name string) error {
+	if ok, _ := regexp.MatchString(`^[A-Za-z0-9._-]{1,63}$`, name); !ok {
+		return fmt.Errorf("%s needs a site name of up to 63 letters, digits, dots, dashes and underscores, not %q", flag, name)
+	}
+	return nil
+}
+
+func (a *Addresses) bind(s Settings) (err error) {
+	if s.Listen == "" {
+		return errors.New("--listen is required; give the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400")
+	}
+	// The listen address is also the node's name among its peers.
+	a.Listen, err = netip.ParseAddrPort(s.Listen)
+	if err != nil || a.Listen.Port() == 0 {
+		return fmt.Errorf("--listen needs the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400, not %q", s.Listen)
+	}
+	if a.Listen.Addr().IsUnspecified() {
+		return fmt.Errorf("--listen needs one of this machine's own addresses in place of %s, since other nodes "+
+			"know this one by it; `hostname -I` lists them", a.Listen.Addr())
+	}
+	if a.Endpoint, err = netip.ParseAddrPort(cmp.Or(s.Endpoint, DefaultEndpoint)); err != nil {
+		return fmt.Errorf("--endpoint needs an IP:PORT, such as %s, not %q", DefaultEndpoint, s.Endpoint)
+	}
+	if s.Endpoint != "" && a.Endpoint == a.Listen {
+		return errors.New("--endpoint and --listen need different ports")
+	}
+	if isAt(s.Hub, a.Endpoint) {
+		return fmt.Errorf("the hub %s is this node's own endpoint; HF_ENDPOINT is for its clients, so give the daemon --hub", s.Hub)
+	}
+	return nil
+}
+
+// isAt reports whether a URL plainly names a listener on this machine.
+func isAt(address string, listener netip.AddrPort) bool {
+	u, err := url.Parse(address)
+	if err != nil || u.Port() != strconv.Itoa(int(listener.Port())) {
+		return false
+	}
+	ip, _ := netip.ParseAddr(strings.Replace(u.Hostname(), "localhost", "127.0.0.1", 1))
+	return ip == listener.Addr() || ip.IsLoopback() && listener.Addr().IsUnspecified()
+}
+
+func (a *Addresses) join(ctx context.Context, dns Resolver, seeds []string) (err error) {
+	if a.Join, err = a.resolve(ctx, dns, seeds); err != nil {
+		return fmt.Errorf("--join: %w", err)
+	}
+	// A node left with no seed but itself would take itself for the whole site.
+	other := func(seed netip.AddrPort) bool { return seed != a.Listen }
+	if len(a.Unresolved) > 0 && !slices.ContainsFunc(a.Join, other) {
+		return fmt.Errorf("--join names no other node that can be found: %w", errors.Join(a.Unresolved...))
+	}
+	return nil
+}
+
+func (a *Addresses) remotes(ctx context.Context, dns Resolver, own string, remotes []string) error {
+	a.Remotes = map[string][]netip.AddrPort{}
+	for _, remote := range remotes {
+		site, seeds, ok := strings.Cut(remote, "=")
+		if !ok {
+			return fmt.Errorf("--remote needs SITE=HOST:PORT[,...], not %q", remote)
+		}
+		if err := checkSite("--remote", site); err != nil {
+			return err
+		}
+		if site == own { // so that a whole fleet can share one list of sites
+			continue
+		}
+		found, err := a.resolve(ctx, dns, strings.Split(seeds, ","))
+		if err != nil {
+			return fmt.Errorf("--remote %s: %w", site, err)
+		}
+		if len(found) > 0 {
+			a.Remotes[site] = append(a.Remotes[site], found...)
+		}
+	}
+	return nil
+}
+
+// resolve returns every address of every seed. Host names yield addresses of
+// the listener's family only: the others would be second names for one node.
+func (a *Addresses) resolve(ctx context.Context, dns Resolver, seeds []string) (found []netip.AddrPort, _ error) {
+	network := "ip6"
+	if a.Listen.Addr().Is4() {
+		network = "ip4"
+	}
+	for _, seed := range seeds {
+		host, digits, _ := net.SplitHostPort(strings.TrimSpace(seed))
+		port, err := strconv.ParseUint(digits, 10, 16)
+		if err != nil || port == 0 || host == "" {
+			return nil, fmt.Errorf("%q is not HOST:PORT", seed)
+		}
+		ip, err := netip.ParseAddr(host)
+		ips := []netip.Addr{ip}
+		if err != nil {
+			if ips, err = dns.LookupNetIP(ctx, network, host); err != nil {
+				a.Unresolved = append(a.Unresolved, err)
+			}
+			slices.SortFunc(ips, func(x, y netip.Addr) int { return x.Unmap().Compare(y.Unmap()) })
+		}
+		for _, ip := range ips {
+			if addr := netip.AddrPortFrom(ip.Unmap(), uint16(port)); !slices.Contains(found, addr) {
+				found = append(found, addr)
+			}
+		}
+	}
+	return found, nil
+}

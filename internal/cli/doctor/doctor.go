@@ -1,0 +1,225 @@
+// Package doctor examines a machine's part in a fleet from outside the daemon, so
+// that it works when the daemon does not.
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/transport"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// patience is how long any one party gets to answer.
+const patience = 3 * time.Second
+
+// Grade is how a check came out.
+type Grade string
+
+// The grades. Only Failed keeps pulls from working.
+const (
+	OK      Grade = "ok"
+	Warning Grade = "warn"
+	Failed  Grade = "fail"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check string `json:"check"`
+	Grade Grade  `json:"grade"`
+	// Message says what was found and, unless that is fine, what to do.
+	Message string `json:"message"`
+}
+
+func find(check string, grade Grade, format string, args ...any) Finding {
+	return Finding{check, grade, fmt.Sprintf(format, args...)}
+}
+
+// exam is what the checks have learnt so far.
+type exam struct {
+	config.Settings
+	config  config.Addresses
+	version string
+	daemon  *status.Node     // nil if none answers
+	self    transport.Config // without TLS if there is no key
+}
+
+// Examine runs every check that the settings allow. Version is this binary's.
+func Examine(ctx context.Context, settings config.Settings, version string) []Finding {
+	e := &exam{Settings: settings, version: version}
+	findings := []Finding{e.checkDaemon(ctx)}
+	if _, inSite := settings.InSite(); !inSite && e.daemon == nil && settings.Listen == "" {
+		alone := find("daemon", Warning, "none is set up, so each pull goes to the hub by itself; to join a site, see `kettle serve --help`")
+		return []Finding{alone, e.checkHub(ctx), e.checkDisk(ctx)}
+	}
+	var err error
+	if e.config, err = settings.Daemon(ctx, net.DefaultResolver); err != nil {
+		findings = append(findings, find("settings", Failed, "%v", err))
+		return append(findings, e.checkHub(ctx), e.checkDisk(ctx))
+	}
+	findings = append(findings, e.checkKey())
+	var hub Finding
+	var wait sync.WaitGroup
+	wait.Go(func() { hub = e.checkHub(ctx) })
+	findings = append(findings, e.checkPorts(ctx))
+	if e.self.TLS != nil {
+		findings = append(findings, e.checkPeers(ctx)...)
+	}
+	wait.Wait()
+	return append(findings, hub, e.checkDisk(ctx))
+}
+
+func (e *exam) checkDaemon(ctx context.Context) Finding {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s, err := local.Client{Data: e.Data}.Status(ctx)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return find("daemon", Failed, "it does not answer within %s; it is frozen or overloaded", patience)
+	case err != nil:
+		return find("daemon", Failed, "%v; start it, or point --data at its folder", err)
+	}
+	e.daemon = &s
+	switch {
+	case s.Coordinator == "":
+		return find("daemon", Failed, "it runs, but has no coordinator: %s", strings.Join(s.Warnings, "; "))
+	case len(s.Warnings) > 0:
+		return find("daemon", Warning, "%s", strings.Join(s.Warnings, "; "))
+	}
+	return find("daemon", OK, "one of %d in site %s, which %s coordinates", s.Members, s.Site, s.Coordinator)
+}
+
+func (e *exam) checkKey() Finding {
+	info, statErr := os.Stat(e.KeyFile)
+	if f, err := os.Open(e.KeyFile); err == nil {
+		_ = f.Close()
+	} else if errors.Is(err, os.ErrPermission) {
+		return find("key", Warning, "this user cannot read %s, so no peer was checked; try sudo", e.KeyFile)
+	}
+	key, others, err := e.Keys()
+	if err == nil {
+		e.self = transport.Config{Self: e.config.Listen, Site: e.Site, Version: e.version}
+		e.self.TLS, err = auth.TLS(key, others...)
+	}
+	switch {
+	case err != nil:
+		return find("key", Failed, "%v", err)
+	case statErr == nil && info.Mode().Perm()&0o004 != 0:
+		return find("key", Warning, "every user can read %s, and so join the fleet; chmod o= it", e.KeyFile)
+	case len(others) > 0:
+		return find("key", Warning, "%s holds %d keys; finish the rotation by removing all but the first", e.KeyFile, len(others)+1)
+	}
+	return find("key", OK, "%s holds one key, and is closed to other users", e.KeyFile)
+}
+
+func (e *exam) checkPorts(ctx context.Context) Finding {
+	listen, endpoint := e.config.Listen, e.config.Endpoint
+	if e.daemon == nil {
+		for _, addr := range []netip.AddrPort{listen, endpoint} {
+			l, err := new(net.ListenConfig).Listen(ctx, "tcp", addr.String())
+			if err == nil {
+				_ = l.Close()
+			} else if addr == listen || e.Endpoint != "" {
+				return find("ports", Failed, "%v; choose a free port on one of this machine's addresses", err)
+			}
+		}
+		return find("ports", OK, "%s can be bound", listen)
+	}
+	if e.daemon.Listen != listen.String() {
+		return find("ports", Warning, "the daemon listens on %s and the settings say %s; restart it", e.daemon.Listen, listen)
+	}
+	if e.self.TLS == nil {
+		return find("ports", Warning, "%s was not tried, since that takes the key", listen)
+	}
+	if p := e.probe(ctx, listen, e.Site); p.err != nil {
+		return find("ports", Failed, "this node's own %s: %v; if the key file is new, restart the daemon", listen, p.err)
+	}
+	if listen.Addr().IsLoopback() {
+		return find("ports", OK, "%s answers, but only to this machine", listen)
+	}
+	return find("ports", OK, "%s answers; run doctor on another node to test the firewall", listen)
+}
+
+// checkHub asks for a repository that does not exist, as a lookup would.
+func (e *exam) checkHub(ctx context.Context) Finding {
+	client, err := origin.New(origin.Config{Hub: e.Hub, LocalIP: e.config.Listen.Addr()})
+	if err != nil {
+		return find("hub", Failed, "%v", err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	began := time.Now()
+	_, err = client.Lookup(ctx, source.Target{Repo: "kettle-doctor/probe", Revision: source.DefaultRevision}, "", nil)
+	switch {
+	case err == nil, errcode.Is(err, errcode.RepoNotFound), errcode.Is(err, errcode.Denied):
+		return find("hub", OK, "it answers in %s", time.Since(began).Round(time.Millisecond))
+	case errcode.Is(err, errcode.Throttled):
+		return find("hub", Warning, "%v", err)
+	case ctx.Err() != nil:
+		return find("hub", Failed, "no answer within %s; check --hub, the proxy and the firewall", patience)
+	}
+	return find("hub", Failed, "%v; until it answers, only what the fleet holds can be pulled", err)
+}
+
+func (e *exam) checkDisk(ctx context.Context) Finding {
+	dir := e.Data
+	free, err := vfs.OS{}.Free(dir)
+	for errors.Is(err, os.ErrNotExist) && filepath.Dir(dir) != dir {
+		dir = filepath.Dir(dir)
+		free, err = vfs.OS{}.Free(dir)
+	}
+	if err == nil {
+		err = tryWrite(dir)
+	}
+	// The daemon may have rights that this user lacks.
+	if err != nil && (e.daemon == nil || !errors.Is(err, os.ErrPermission)) {
+		return find("disk", Failed, "%v", vfs.Problem(err))
+	}
+	var report inventory.Report
+	if e.daemon != nil {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if report, err = (local.Client{Data: e.Data}).Manage(ctx, inventory.Request{Action: inventory.List}); err != nil {
+			return find("disk", Failed, "the daemon cannot list its files: %v", err)
+		}
+	}
+	size := func(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
+	stored := report.Usage.Bytes
+	switch {
+	case free < int64(e.KeepFree):
+		return find("disk", Warning, "%s free is below --keep-free; see what `kettle ls` says is pinned or frees nothing", size(free))
+	case e.daemon != nil && int64(e.Quota) > free+stored:
+		return find("disk", Warning, "the disk fills before the --quota of %s: %s is stored and %s free", size(int64(e.Quota)), size(stored), size(free))
+	case e.Quota == 0 && e.KeepFree == 0:
+		return find("disk", Warning, "%s free, and nothing keeps the store from filling it; set --quota or --keep-free", size(free))
+	}
+	return find("disk", OK, "%s free in %s", size(free), dir)
+}
+
+func tryWrite(dir string) error {
+	f, err := os.CreateTemp(dir, ".doctor")
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString("kettle")
+	return errors.Join(err, f.Sync(), f.Close(), os.Remove(f.Name()))
+}

@@ -1,0 +1,164 @@
+package pull
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/fstest"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newSource makes a file. One that is writable cannot be hard-linked.
+func newSource(t *testing.T, text string, mode fs.FileMode) Source {
+	path := filepath.Join(t.TempDir(), "sealed")
+	check(t, os.WriteFile(path, []byte(text), mode))
+	file, err := os.Open(path)
+	check(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	info, err := file.Stat()
+	check(t, err)
+	return Source{File: file, Size: info.Size(), Modified: info.ModTime()}
+}
+
+func wantDelivered(t *testing.T, dir string, want ...string) {
+	t.Helper()
+	var got []string
+	check(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			text, _ := os.ReadFile(filepath.Join(dir, path))
+			got = append(got, path+"="+string(text))
+		}
+		return err
+	}))
+	if !slices.Equal(got, want) {
+		t.Fatalf("files are %.80q, want %.80q", got, want)
+	}
+}
+
+func TestPlaceCreatesAndReplaces(t *testing.T) {
+	for mode, methods := range map[fs.FileMode][]Method{0o444: {HardLink, Present}, 0o644: {Copy, Copy}} {
+		dir := filepath.Join(t.TempDir(), "new", "folder")
+		for _, text := range []string{"first", "", strings.Repeat("long", 300_000)} {
+			src := newSource(t, text, mode)
+			for _, want := range methods {
+				got, err := Place(t.Context(), src, dir, "a/b/weights")
+				if check(t, err); got != want && got != Reflink {
+					t.Errorf("placed by %q, want %q", got, want)
+				}
+				wantDelivered(t, dir, "a/b/weights="+text)
+			}
+		}
+	}
+}
+
+func TestReadersSeeOnlyWholeFiles(t *testing.T) {
+	dir := t.TempDir()
+	texts := []string{strings.Repeat("a", 2<<20), strings.Repeat("b", 3<<20)}
+	placing, done := context.WithCancel(t.Context())
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer done()
+	reader.Go(func() {
+		for seen := false; placing.Err() == nil; {
+			got, err := os.ReadFile(filepath.Join(dir, "weights"))
+			if seen = seen || err == nil; seen && !slices.Contains(texts, string(got)) {
+				t.Errorf("read %d bytes (%v)", len(got), err)
+				return
+			}
+		}
+	})
+	for i := range 6 {
+		_, err := Place(t.Context(), newSource(t, texts[i%2], 0o644), dir, "weights")
+		check(t, err)
+	}
+}
+
+func TestPlaceStaysInside(t *testing.T) {
+	outside, dir, src := t.TempDir(), t.TempDir(), newSource(t, "new", 0o444)
+	check(t, os.WriteFile(filepath.Join(outside, "victim"), []byte("old"), 0o644))
+	check(t, os.Symlink(outside, filepath.Join(dir, "out")))
+	check(t, os.Symlink(".", filepath.Join(dir, "self")))
+	check(t, os.Symlink(filepath.Join(outside, "victim"), filepath.Join(dir, "link")))
+	check(t, os.Mkdir(filepath.Join(dir, "folder"), 0o755))
+	for _, path := range []string{"", ".", "../x", "a/../../x", outside + "/x", "out/victim", "self/x", "folder", "nul\x00"} {
+		if _, err := Place(t.Context(), src, dir, path); !errcode.Is(err, errcode.Invalid) && !errcode.Is(err, errcode.Disk) {
+			t.Errorf("placing %q: %v", path, err)
+		}
+	}
+	_, err := Place(t.Context(), src, dir, "link") // replaced, not followed
+	check(t, err)
+	wantDelivered(t, dir, "link=new")
+	wantDelivered(t, outside, "victim=old")
+}
+
+// meddler is a context that acts whenever a copy checks on it.
+type meddler struct {
+	context.Context
+	act func() error
+}
+
+func (m meddler) Err() error { return m.act() }
+
+func TestAnInterruptedCopyLeavesNothing(t *testing.T) {
+	dir, src := t.TempDir(), newSource(t, "text", 0o644)
+	if method, _ := Place(t.Context(), src, t.TempDir(), "weights"); method != Copy {
+		t.Skipf("this filesystem delivers by %s", method)
+	}
+	_, err := Place(meddler{t.Context(), func() error { return context.Canceled }}, src, dir, "weights")
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("when cancelled: %v", err)
+	}
+	_, err = Place(meddler{t.Context(), func() error {
+		return errors.Join(os.WriteFile(src.File.Name(), []byte("edit"), 0), os.Chtimes(src.File.Name(), src.Modified, src.Modified.Add(1e9)))
+	}}, src, dir, "weights")
+	if !errors.Is(err, ErrChanged) {
+		t.Errorf("when changed during the copy: %v", err)
+	}
+	if _, err = Place(t.Context(), src, dir, "weights"); !errors.Is(err, ErrChanged) {
+		t.Errorf("when changed before the copy: %v", err)
+	}
+	wantDelivered(t, dir)
+}
+
+// folding is a disk that ignores case.
+type folding struct{ files fstest.MapFS }
+
+func (f folding) Open(name string) (fs.File, error) { return f.files.Open(strings.ToLower(name)) }
+
+func TestMergedNamesAreRefused(t *testing.T) {
+	files := fstest.MapFS{"readme": {}, "é": {}}
+	for name, merged := range map[string]bool{"readme": false, "README": true, "ReadMe": true, "é": false, "É": true} {
+		if err := checkSpelling(folding{files}, name); (err != nil) != merged {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+	check(t, checkSpelling(fstest.MapFS{"readme": {}, "README": {}}, "README"))
+}
+
+func TestCheck(t *testing.T) {
+	dir := t.TempDir()
+	check(t, CheckPaths(filepath.Join(dir, "not", "yet")))
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		t.Errorf("left behind: %v", entries)
+	}
+	file := newSource(t, "", 0o644).File.Name()
+	for _, bad := range []string{file, filepath.Join(file, "below"), "/proc/kettle"} {
+		if err := CheckPaths(bad); !errcode.Is(err, errcode.Disk) {
+			t.Errorf("%s: %v", bad, err)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package pull
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// CheckPaths fails unless files could be placed under dir, which need not exist. It
+// leaves nothing behind.
+func CheckPaths(dir string) error {
+	if err := probe(filepath.Clean(dir)); err != nil {
+		return vfs.Problem(fmt.Errorf("cannot write to %s: %w", dir, err))
+	}
+	return nil
+}
+
+// probe creates a file in dir, or in its nearest ancestor that exists.
+func probe(dir string) error {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) && filepath.Dir(dir) != dir {
+		return probe(filepath.Dir(dir))
+	}
+	f, err := openParent(os.OpenRoot(dir))
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	draft, name, err := f.draft()
+	if err == nil {
+		f.discard(draft, name)
+	}
+	return err
+}
+
+// parent is an open directory. Names resolve in it, whatever becomes of its path.
+type parent struct {
+	root *os.Root
+	file *os.File
+}
+
+func openParent(root *os.Root, err error) (parent, error) {
+	if err != nil {
+		return parent{}, err
+	}
+	file, err := root.Open(".")
+	if err != nil {
+		_ = root.Close()
+	}
+	return parent{root, file}, err
+}
+
+func (f parent) close() { _, _ = f.file.Close(), f.root.Close() }
+
+// descend opens rel under dir, and makes every step of the way exist durably.
+func descend(dir, rel string) (parent, error) {
+	if err := makeAll(filepath.Clean(dir)); err != nil {
+		return parent{}, err
+	}
+	f, err := openParent(os.OpenRoot(dir))
+	if err != nil || rel == "." {
+		return f, err
+	}
+	for name := range strings.SplitSeq(rel, "/") {
+		child, err := f.enter(name)
+		f.close()
+		if err != nil {
+			return parent{}, err
+		}
+		f = child
+	}
+	return f, nil
+}
+
+// makeAll makes the user's own path, in which symbolic links are their business.
+func makeAll(dir string) error {
+	parent := filepath.Dir(dir)
+	err := os.Mkdir(dir, 0o777)
+	if errors.Is(err, fs.ErrNotExist) && parent != dir {
+		if err = makeAll(parent); err == nil {
+			err = os.Mkdir(dir, 0o777)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		_ = vfs.OS{}.SyncDir(parent) // it may be new all the same, or closed to us
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return vfs.OS{}.SyncDir(parent)
+}
+
+func (f parent) enter(name string) (parent, error) {
+	if err := f.root.Mkdir(name, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		return parent{}, err
+	}
+	info, err := f.find(name)
+	if err != nil {
+		return parent{}, err
+	}
+	if info == nil || !info.IsDir() {
+		return parent{}, errcode.New(errcode.Disk, "%q is a file or a link where a folder is needed; move it, or choose another target", name)
+	}
+	if err := f.file.Sync(); err != nil {
+		return parent{}, err
+	}
+	return openParent(f.root.OpenRoot(name))
+}
+
+// find describes what has the name, or returns nil if nothing does.
+func (f parent) find(name string) (fs.FileInfo, error) {
+	info, err := f.root.Lstat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return info, checkSpelling(f.root.FS(), name)
+}
+
+// checkSpelling fails if a name that dir resolves is not one that it lists. Such
+// a disk ignores case or accents, and would let one file overwrite another.
+func checkSpelling(dir fs.FS, name string) error {
+	// Listing a directory for each of its files would be quadratic, and an ASCII
+	// name can only be merged by a disk that also finds it in the other case.
+	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+		other := strings.ToUpper(name)
+		if other == name {
+			other = strings.ToLower(name)
+		}
+		if _, err := fs.Lstat(dir, other); other == name || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
+	entries, err := fs.ReadDir(dir, ".")
+	if err != nil || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == name }) {
+		return err
+	}
+	return errcode.New(errcode.Disk,
+		"this disk takes %q for another name that is already there; choose a target on a disk that tells them apart", name)
+}

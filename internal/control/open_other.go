@@ -1,7 +1,0 @@
-//go:build !linux
-
-package control
-
-// pathOnly is the flag that opens a file without the right to read it. Only
-// Linux has one.
-const pathOnly = 0

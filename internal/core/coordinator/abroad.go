@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// ReceiveRemote takes a message from a ForRemote link, whichever site opened it.
+func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Message) {
+	c.now = now
+	polled := c.sites.On(link)
+	switch m := m.(type) {
+	case *wire.Poll:
+		link.Send(c.bulletin(m))
+	case *wire.Recall:
+		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
+	case *wire.Memory:
+		c.desk.Remembered(now, link.Peer(), m)
+	case *wire.Order, *wire.Turnout, *wire.Survey, *wire.Summary:
+		c.board.Receive(now, link, m)
+	case *wire.Standing:
+		if polled != nil {
+			polled.Redirect(now, m)
+		}
+	case *wire.Bulletin:
+		if polled != nil {
+			polled.Read(m)
+			c.urgent = c.urgent || len(m.Files) > 0
+		}
+	}
+}
+
+// ClosedRemote takes the end of a ForRemote link.
+func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
+	if polled := c.sites.On(link); polled != nil {
+		polled.Closed(cause)
+	}
+}
+
+// bulletin answers another site's poll.
+func (c *Coordinator) bulletin(poll *wire.Poll) *wire.Bulletin {
+	c.absorb()
+	b := &wire.Bulletin{Rate: c.table.Throughput()}
+	for _, m := range c.standby.line() {
+		b.Successors = append(b.Successors, m.Addr)
+	}
+	blocked := c.roster.Blocked(c.now) != ""
+	answered := map[*availability.File]bool{}
+	for _, key := range poll.Keys {
+		f := c.census.File(key)
+		if f == nil || answered[f] {
+			continue
+		}
+		answered[f] = true
+		c.prover.ask(c.now, f)
+		b.Files = append(b.Files, wire.Stock{
+			Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
+			Pooling: !blocked && c.table.Pooling(c.now, f), Proving: len(f.Tally().Unproven) > 0,
+		})
+	}
+	return b
+}

@@ -1,0 +1,233 @@
+// Package availability is the coordinator's knowledge of who holds and wants what. It
+// is built from reports alone, so a successor can build it again.
+package availability
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// These bound what one member can make the coordinator remember and plan for. A
+// key of forty bytes can name a file of 262,144 pieces.
+const (
+	maxHoldings = 1 << 18
+	maxPieces   = 1 << 24
+	maxWishes   = 1 << 12
+)
+
+// Census covers every member that is not dead.
+type Census struct {
+	members map[wire.Addr]*Member
+	files   map[source.Key]*File
+	wanted  []*File
+	changed map[source.Key]struct{}
+}
+
+// Member is a node of the site.
+type Member struct {
+	Addr wire.Addr
+	Rack string
+	// Rank is site.Rank of the address.
+	Rank uint64
+	// Neighbours is how many peers the member trades with.
+	Neighbours int
+	// Behind is set while its link is full with catching up.
+	Behind bool
+	// Reported is when its last report came.
+	Reported time.Time
+
+	present  bool
+	accused  []wire.Addr
+	holdings map[source.Key]*Holding
+	// pieces and wishes are sums over holdings.
+	pieces, wishes int
+}
+
+// Present reports whether the member can be reached.
+func (m *Member) Present() bool { return m.present }
+
+// Holding returns what the member has of a file, or nil.
+func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
+
+// Holding is one member's part in one file.
+type Holding struct {
+	Member *Member
+	State  wire.State
+	Want   wire.Want
+	ID     manifest.Hash
+	// Audited and Spent are as in wire.Holding.
+	Audited int
+	Spent   int64
+
+	file       *File
+	held       *bitset.BitSet // in state Partial
+	discounted bool           // as of the file's tally
+}
+
+// Usable reports whether the member can be counted on to supply or fetch the file:
+// it is present, and no accusation stands against it.
+func (h *Holding) Usable() bool {
+	h.file.Tally() // That weighs the accusations.
+	return h.Member.present && !h.discounted
+}
+
+// Wants reports whether the member is waiting for the file.
+func (h *Holding) Wants() bool { return h.Want.Any() && h.State != wire.Sealed }
+
+// Held returns the member's verified pieces. The caller must not change them.
+func (h *Holding) Held() *bitset.BitSet {
+	switch h.State {
+	case wire.Partial:
+		return h.held
+	case wire.Doubted, wire.Sealed:
+		return h.file.All()
+	default:
+		return new(bitset.BitSet)
+	}
+}
+
+// New returns an empty census.
+func New() *Census {
+	return &Census{
+		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
+	}
+}
+
+// Member returns a member, adding it as silent if it is new.
+func (c *Census) Member(addr wire.Addr) *Member {
+	m := c.members[addr]
+	if m == nil {
+		m = &Member{Addr: addr, Rank: membership.Rank(addr), holdings: map[source.Key]*Holding{}}
+		c.members[addr] = m
+	}
+	return m
+}
+
+// File returns a file that someone holds or wants, or nil.
+func (c *Census) File(key source.Key) *File { return c.files[key] }
+
+// Keys returns the keys of all such files, in order.
+func (c *Census) Keys() []source.Key {
+	return slices.SortedFunc(maps.Keys(c.files), source.Key.Compare)
+}
+
+// Wanted returns the files that someone waits for, oldest wish first.
+func (c *Census) Wanted() []*File {
+	c.wanted = slices.DeleteFunc(c.wanted, func(f *File) bool {
+		f.listed = f.wanters > 0
+		return !f.listed
+	})
+	return c.wanted
+}
+
+// Changed returns the keys of the files whose holdings changed since the last call.
+func (c *Census) Changed() []source.Key {
+	keys := slices.SortedFunc(maps.Keys(c.changed), source.Key.Compare)
+	clear(c.changed)
+	return keys
+}
+
+// SetPresent records whether a member can be reached.
+func (c *Census) SetPresent(m *Member, present bool) {
+	m.present = present
+	c.touchAll(m)
+}
+
+// Clear forgets all that a member holds.
+func (c *Census) Clear(m *Member) {
+	for _, h := range m.holdings {
+		c.remove(h)
+	}
+}
+
+// Bury forgets a member.
+func (c *Census) Bury(m *Member) {
+	c.Clear(m)
+	m.present = false
+	delete(c.members, m.Addr)
+}
+
+// Update records one holding from a report. It returns the file, or nil if the
+// member has no more part in it.
+func (c *Census) Update(m *Member, report wire.Holding) *File {
+	h := m.holdings[report.Key]
+	switch {
+	case report.State == wire.Gone && h != nil:
+		c.remove(h)
+		return nil
+	case report.State == wire.Gone, h == nil && !m.hasRoom(report.Key):
+		return nil
+	case h == nil:
+		h = c.add(m, report.Key)
+	}
+	f := h.file
+	h.countWish(-1)
+	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
+	h.Audited, h.Spent = report.Audited, report.Spent
+	if h.Wants() && m.wishes == maxWishes {
+		h.Want = wire.Want{} // It is heard when the member next pleads.
+	}
+	if h.State == wire.Partial {
+		h.held = report.Held.Unpack(f.Layout.Pieces())
+	}
+	h.countWish(+1)
+	if f.wanters > 0 && !f.listed {
+		f.listed, c.wanted = true, append(c.wanted, f)
+	}
+	c.touch(f)
+	return f
+}
+
+func (c *Census) add(m *Member, key source.Key) *Holding {
+	f := c.files[key]
+	if f == nil {
+		f = &File{Key: key, Layout: key.Layout()}
+		c.files[key] = f
+	}
+	h := &Holding{Member: m, file: f}
+	m.pieces += f.Layout.Pieces()
+	m.holdings[key], f.Holdings = h, append(f.Holdings, h)
+	return h
+}
+
+func (c *Census) remove(h *Holding) {
+	f := h.file
+	h.countWish(-1)
+	h.Member.pieces -= f.Layout.Pieces()
+	f.Holdings = slices.DeleteFunc(f.Holdings, func(other *Holding) bool { return other == h })
+	delete(h.Member.holdings, f.Key)
+	if len(f.Holdings) == 0 {
+		delete(c.files, f.Key)
+	}
+	c.touch(f)
+}
+
+func (c *Census) touch(f *File) {
+	f.tally = nil
+	c.changed[f.Key] = struct{}{}
+}
+
+func (c *Census) touchAll(m *Member) {
+	for _, h := range m.holdings {
+		c.touch(h.file)
+	}
+}
+
+func (m *Member) hasRoom(key source.Key) bool {
+	return len(m.holdings) < maxHoldings && m.pieces+key.Layout().Pieces() <= maxPieces
+}
+
+func (h *Holding) countWish(delta int) {
+	if h.Wants() {
+		h.file.wanters += delta
+		h.Member.wishes += delta
+	}
+}

@@ -1,0 +1,104 @@
+package availability
+
+import (
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// File is one file across the site.
+type File struct {
+	Key      source.Key
+	Layout   manifest.Layout
+	Holdings []*Holding
+
+	wanters int  // the holdings that want it, silent ones included
+	listed  bool // in Census.wanted
+	all     *bitset.BitSet
+	tally   *Tally // nil when out of date
+}
+
+// Tally sums up a file's holdings, less the discounted. Twice ⊆ Once ⊆ Paid.
+type Tally struct {
+	// Once and Twice are the pieces that so many usable members hold.
+	Once, Twice *bitset.BitSet
+	// Paid adds the pieces that silent members hold, and all that any member might prove.
+	Paid *bitset.BitSet
+
+	// These list usable members only.
+	Wanters, Unproven, Doubted, Sealed []*Holding
+	// SilentSealed is set if a silent member has sealed the file.
+	SilentSealed bool
+}
+
+// All returns the set of all the file's pieces. The caller must not change it.
+func (f *File) All() *bitset.BitSet {
+	if f.all == nil {
+		f.all = f.None().SetAll()
+	}
+	return f.all
+}
+
+// None returns a new, empty set of the file's pieces.
+func (f *File) None() *bitset.BitSet { return bitset.New(uint(f.Layout.Pieces())) }
+
+// Run returns a new set of consecutive pieces.
+func (f *File) Run(first, count int) *bitset.BitSet {
+	return f.None().FlipRange(uint(first), uint(first+count))
+}
+
+// Bytes returns the total length of some of the file's pieces.
+func (f *File) Bytes(pieces *bitset.BitSet) int64 {
+	n := int64(pieces.Count()) * f.Layout.PieceLength
+	if last := f.Layout.Pieces() - 1; last >= 0 && pieces.Test(uint(last)) {
+		n -= f.Layout.PieceLength - f.Layout.Length(last)
+	}
+	return n
+}
+
+// Tally returns the file's sums. The caller must not change them.
+func (f *File) Tally() *Tally {
+	if f.tally == nil {
+		f.tally = &Tally{Once: f.None(), Twice: f.None(), Paid: f.None()}
+		f.discount()
+		for _, h := range f.Holdings {
+			f.tally.add(h)
+		}
+	}
+	return f.tally
+}
+
+func (t *Tally) add(h *Holding) {
+	if h.discounted {
+		return
+	}
+	if !h.Member.present {
+		t.Paid.InPlaceUnion(h.Held())
+		if h.State == wire.Unproven {
+			t.Paid.SetAll()
+		}
+		t.SilentSealed = t.SilentSealed || h.State == wire.Sealed
+		return
+	}
+	once, twice, paid := t.Once.Words(), t.Twice.Words(), t.Paid.Words()
+	for i, word := range h.Held().Words() {
+		twice[i] |= once[i] & word
+		once[i] |= word
+		paid[i] |= word
+	}
+	if h.Wants() {
+		t.Wanters = append(t.Wanters, h)
+	}
+	switch h.State {
+	case wire.Unproven:
+		t.Unproven = append(t.Unproven, h)
+		t.Paid.SetAll()
+	case wire.Doubted:
+		t.Doubted = append(t.Doubted, h)
+	case wire.Sealed:
+		t.Sealed = append(t.Sealed, h)
+	default:
+	}
+}

@@ -1,0 +1,220 @@
+// Package coordinator is the office that one node of each site holds. It reads
+// the members' reports into the census, and from it grants leases, shares
+// lookups and introduces peers. All of its state is soft.
+//
+// The package does no I/O and reads no clock.
+package coordinator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// gatherNotice is how long a new coordinator may be blocked before that is worth a warning.
+const gatherNotice = 3 * time.Second
+
+// Config is what a coordinator needs beyond its roster.
+type Config struct {
+	Self    wire.Addr
+	Site    string
+	Remotes map[string][]wire.Addr
+	// OriginRate and WANRate are as in lease.Config.
+	OriginRate, WANRate int64
+
+	Dialer wire.Dialer
+	Rand   *rand.Rand
+}
+
+// Coordinator lives for as long as its node leads one roster. It passes each input
+// to the part that it concerns, and decides only when to plan and to dispatch.
+type Coordinator struct {
+	// Strained is as in lease.Situation.
+	Strained bool
+
+	cfg    Config
+	began  time.Time
+	roster *membership.Roster
+	census *availability.Census
+	sites  federation.Sites
+	hub    uplink.Contact
+	probes int // sent so far
+
+	table   *lease.Table
+	sight   sight
+	standby standby
+	ballot  ballot
+	mesh    mesh
+	prover  prover
+	desk    *lookup.Desk
+	board   *jobs.Board
+	alarms  []string // of source keys with two identifiers
+
+	now    time.Time // of the input being handled
+	urgent bool      // something has happened that should not wait for a tick
+}
+
+// New takes office, with whatever copy the last coordinator left this node.
+func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.Copy) *Coordinator {
+	c := &Coordinator{
+		cfg: cfg, began: now, now: now, roster: roster, census: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
+		standby: standby{self: cfg.Self, roster: roster}, ballot: ballot{roster: roster},
+	}
+	c.table = lease.New(lease.Config{
+		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
+		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
+	})
+	c.sight = sight{roster: roster, book: c.table.Book()}
+	c.sight.inherit(now, inherited.Handover())
+	c.mesh = mesh{rand: cfg.Rand, send: c.send}
+	c.prover = prover{send: c.send, asked: map[proof]time.Time{}}
+	c.desk, c.board = lookup.New(canvassed{c}, &c.hub), newBoard(c)
+	return c
+}
+
+// Roster returns the roster that this coordinator leads.
+func (c *Coordinator) Roster() *membership.Roster { return c.roster }
+
+// Resign ends the links that only a coordinator has. It returns the accounts, for
+// whoever comes next.
+func (c *Coordinator) Resign() budget.Copy {
+	c.sites.Close()
+	return c.standby.sent
+}
+
+// send sends a message to a member, if it has a session.
+func (c *Coordinator) send(to wire.Addr, m wire.Message) {
+	if member := c.roster.Member(to); member != nil && member.Link != nil {
+		member.Link.Send(m)
+	}
+}
+
+// Receive takes a message from a member's session.
+func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
+	from := c.roster.Sender(link)
+	if from == nil {
+		return
+	}
+	c.now = now
+	switch m := m.(type) {
+	case *wire.Report:
+		c.report(from, m)
+	case *wire.Standby:
+		c.sight.inherit(now, m)
+	case *wire.Copied:
+		c.standby.confirm(now, link, m.Round)
+	case *wire.Goodbye:
+		c.roster.Left(now, from)
+	case *wire.Lookup:
+		c.desk.Ask(now, from.Addr, m.Question)
+	case *wire.Surplus:
+		c.keep(from.Addr, m)
+	case *wire.Withdraw:
+		c.desk.Withdraw(from.Addr, m.Question)
+	case *wire.Answer:
+		c.desk.Answered(now, from.Addr, m)
+	case *wire.Memory:
+		c.desk.Remembered(now, from.Addr, m)
+	case *wire.Probe:
+		c.hub.Heard()
+	case *wire.Card:
+		c.board.Card(from.Addr, m)
+	case *wire.Order, *wire.Survey:
+		c.board.Receive(now, link, m)
+	}
+}
+
+// Tick lets time pass.
+func (c *Coordinator) Tick(now time.Time) {
+	c.now, c.urgent = now, true
+	c.probe(now)
+	c.desk.Tick(now)
+	c.board.Tick(now)
+	if c.mesh.ripen(now, c.census.Wanted()) {
+		c.prover.expire(now)
+	}
+	first, _ := c.table.Drafts()
+	c.standby.passOverDeaf(now, first != 0)
+	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.alarms)
+	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > gatherNotice {
+		c.roster.Warnings = append(c.roster.Warnings, blocked)
+	}
+}
+
+// probe has the members take turns to try a hub that owes an answer, so that one
+// machine's bad route is not taken for the site's.
+func (c *Coordinator) probe(now time.Time) {
+	if !c.hub.Probe(now) {
+		return
+	}
+	present, _ := c.roster.Size()
+	if members := c.roster.Present(present); len(members) > 0 {
+		members[c.probes%len(members)].Link.Send(&wire.Probe{})
+		c.probes++
+	}
+}
+
+// Stalled says that this node itself did not run for a while.
+func (c *Coordinator) Stalled(d time.Duration) {
+	c.sites.Stalled(d)
+	c.hub.Stalled(d)
+	c.table.Stalled(d)
+}
+
+// Flush acts on the inputs since the last call.
+func (c *Coordinator) Flush(now time.Time) {
+	c.now = now
+	c.absorb()
+	if c.urgent {
+		c.urgent = false
+		c.plan(now)
+	}
+	c.dispatch(now)
+}
+
+// dispatch sends the leases that the next coordinator is sure to allow for, even if
+// this one has been cut off and does not know it: a majority has heard of their
+// term, and every successor has their accounts.
+func (c *Coordinator) dispatch(now time.Time) {
+	first, _ := c.table.Drafts()
+	if first == 0 || !c.ballot.passed() {
+		return
+	}
+	if round := c.standby.confirmed(); first <= round && c.roster.Blocked(now) == "" {
+		c.table.Dispatch(now, round)
+	}
+}
+
+// plan drafts a round of leases, and sends the accounts ahead of them.
+func (c *Coordinator) plan(now time.Time) {
+	successors := c.standby.line()
+	if c.standby.dismiss(successors) {
+		c.sight.bereft = true
+	}
+	situation := lease.Situation{Blocked: c.roster.Blocked(now), Strained: c.Strained, Officers: []wire.Addr{c.cfg.Self}}
+	for _, m := range successors {
+		situation.Officers = append(situation.Officers, m.Addr)
+	}
+	if situation.Blocked == "" {
+		situation.Blind = c.sight.review(now)
+	}
+	situation.Awaiting = c.roster.Awaited() > 0
+	for _, f := range c.census.Wanted() {
+		c.prover.ask(now, f)
+	}
+	c.sites.Poll(now, c.table.Plan(now, situation))
+	c.roster.Intake = c.table.Intake(now)
+
+	_, round := c.table.Drafts()
+	c.standby.update(now, successors, &wire.Standby{Term: c.sight.knows, Accounts: c.table.Changed(), Round: round})
+}

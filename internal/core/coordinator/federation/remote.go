@@ -1,0 +1,220 @@
+// Package federation is what one site's coordinator knows of the other sites. It
+// polls their coordinators; nothing is agreed, so no site ever waits for another.
+package federation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	busyPoll = 100 * time.Millisecond
+	idlePoll = time.Second
+	// staleAfter is how long a poll may go unanswered before the site is written off.
+	staleAfter = 1500 * time.Millisecond
+	// redialAfter is how long before another of its nodes is tried.
+	redialAfter = 2500 * time.Millisecond
+	retryPause  = 250 * time.Millisecond
+)
+
+// Sites are the other sites, in order of name.
+type Sites []*Site
+
+// Site is another site.
+type Site struct {
+	Name string
+	// Rate is what its origin link achieves, in bytes a second; zero if unknown.
+	Rate int64
+
+	dialer    wire.Dialer
+	seeds     []wire.Addr
+	learnt    []wire.Addr // where its last bulletin said to look
+	attempts  int
+	link      wire.Link
+	asked     time.Time
+	pending   bool
+	polled    []source.Key
+	reachable bool
+	trouble   string
+	stocks    map[source.Key]*Stock
+}
+
+// Stock is what another site has of a file.
+type Stock struct {
+	Suppliers      []Supplier
+	Held, Fetching *bitset.BitSet
+	Pooling        bool
+	Proving        bool
+}
+
+// Supplier is a node of another site, and what it holds.
+type Supplier struct {
+	Addr   wire.Addr
+	Held   *bitset.BitSet
+	Sealed bool
+}
+
+// New returns the sites with the given seeds. None is reachable yet.
+func New(dialer wire.Dialer, seeds map[string][]wire.Addr) Sites {
+	var sites Sites
+	for _, name := range slices.Sorted(maps.Keys(seeds)) {
+		if len(seeds[name]) > 0 {
+			sites = append(sites, &Site{Name: name, dialer: dialer, seeds: seeds[name]})
+		}
+	}
+	return sites
+}
+
+// Reachable reports whether the site answers.
+func (s *Site) Reachable() bool { return s.reachable }
+
+// Unknown reports whether the site has neither answered nor failed to yet.
+func (s *Site) Unknown() bool { return !s.reachable && s.trouble == "" }
+
+// Stock returns what a reachable site has of a file, or nil if it has not been asked.
+func (s *Site) Stock(key source.Key) *Stock { return s.stocks[key] }
+
+// Send sends a message to the site's coordinator, and reports whether it could.
+func (s *Site) Send(m wire.Message) bool {
+	if s.reachable {
+		s.link.Send(m)
+	}
+	return s.reachable
+}
+
+// Poll asks each site that is due about the given files.
+func (sites Sites) Poll(now time.Time, keys []source.Key) {
+	for _, s := range sites {
+		s.poll(now, keys)
+	}
+}
+
+func (s *Site) poll(now time.Time, keys []source.Key) {
+	waited := now.Sub(s.asked)
+	if s.pending {
+		if waited > staleAfter {
+			s.lose(wire.Broken)
+		}
+		if waited <= redialAfter {
+			return
+		}
+		s.link.Close()
+		s.link = nil
+	}
+	pause := idlePoll
+	if s.link == nil {
+		pause = retryPause
+	} else if len(keys) > 0 {
+		pause = busyPoll
+	}
+	if waited < pause {
+		return
+	}
+	if s.link == nil {
+		addrs := slices.Concat(s.learnt, s.seeds)
+		s.link = s.dialer.Dial(addrs[s.attempts%len(addrs)], s.Name, wire.ForRemote)
+		s.attempts++
+	}
+	s.ask(now, keys)
+}
+
+func (s *Site) ask(now time.Time, keys []source.Key) {
+	s.link.Send(&wire.Poll{Keys: keys})
+	s.asked, s.pending, s.polled = now, true, keys
+}
+
+func (s *Site) lose(cause wire.Cause) {
+	s.reachable, s.stocks = false, nil
+	s.trouble = fmt.Sprintf("remote site %q at %s: %s", s.Name, s.link.Peer(), cause)
+}
+
+// On returns the site that a link leads to, or nil.
+func (sites Sites) On(link wire.Link) *Site {
+	for _, s := range sites {
+		if s.link == link {
+			return s
+		}
+	}
+	return nil
+}
+
+// Redirect takes the reply of a node that does not coordinate the site.
+func (s *Site) Redirect(now time.Time, standing *wire.Standing) {
+	if s.reachable {
+		s.lose(wire.Broken)
+	}
+	s.link.Close()
+	s.link, s.pending = nil, false
+	if standing.Coordinator.IsValid() {
+		s.link = s.dialer.Dial(standing.Coordinator, s.Name, wire.ForRemote)
+		s.ask(now, s.polled)
+	}
+}
+
+// Read takes the site's reply to a poll.
+func (s *Site) Read(b *wire.Bulletin) {
+	s.pending, s.reachable, s.trouble, s.attempts = false, true, "", 0
+	s.Rate, s.learnt = b.Rate, b.Successors
+	s.stocks = make(map[source.Key]*Stock, len(s.polled))
+	for _, key := range s.polled {
+		s.stocks[key] = readStock(wire.Stock{Key: key})
+	}
+	for _, stock := range b.Files {
+		if s.stocks[stock.Key] != nil {
+			s.stocks[stock.Key] = readStock(stock)
+		}
+	}
+}
+
+func readStock(w wire.Stock) *Stock {
+	pieces := w.Key.Layout().Pieces()
+	stock := &Stock{
+		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,
+	}
+	for _, supplier := range w.Suppliers {
+		held := supplier.Held.Unpack(pieces)
+		stock.Held.InPlaceUnion(held)
+		stock.Suppliers = append(stock.Suppliers, Supplier{supplier.Addr, held, supplier.Sealed})
+	}
+	return stock
+}
+
+// Closed takes the end of the site's link.
+func (s *Site) Closed(cause wire.Cause) {
+	s.lose(cause)
+	s.link, s.pending = nil, false
+}
+
+// Stalled says that this node itself did not run for a while.
+func (sites Sites) Stalled(d time.Duration) {
+	for _, s := range sites {
+		s.asked = s.asked.Add(d)
+	}
+}
+
+// Warnings explains each site that does not answer.
+func (sites Sites) Warnings() []string {
+	var warnings []string
+	for _, s := range sites {
+		if s.trouble != "" {
+			warnings = append(warnings, s.trouble)
+		}
+	}
+	return warnings
+}
+
+// Close ends every link.
+func (sites Sites) Close() {
+	for _, s := range sites {
+		if s.link != nil {
+			s.link.Close()
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package federation_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+var key = wiretest.Key(1, 40)
+
+func TestASiteIsFollowedThroughAChangeOfCoordinator(t *testing.T) {
+	seed, coordinator, successor := wiretest.Addr(1), wiretest.Addr(2), wiretest.Addr(3)
+	dialer, now := new(wiretest.Dialer), time.Unix(1e9, 0)
+	sites := federation.New(dialer, map[string][]wire.Addr{"b": {seed}})
+	b := sites[0]
+	awaitPoll := func(at wire.Addr) {
+		t.Helper()
+		for end := now.Add(time.Minute); dialer.To(at) == nil || len(wiretest.Take[wire.Poll](dialer.To(at))) == 0; {
+			if now = now.Add(50 * time.Millisecond); now.After(end) {
+				t.Fatalf("%s was never polled", at)
+			}
+			sites.Poll(now, []source.Key{key})
+		}
+	}
+
+	awaitPoll(seed)
+	b.Redirect(now, &wire.Standing{Coordinator: coordinator})
+	awaitPoll(coordinator)
+	unasked := wire.Stock{Key: wiretest.Key(2, 1)}
+	stock := wire.Stock{Key: key, Suppliers: []wire.Supplier{{Addr: seed, Held: wire.Pack(wiretest.Run(key, 0, 5))}}}
+	b.Read(&wire.Bulletin{Successors: []wire.Addr{successor}, Files: []wire.Stock{stock, unasked}})
+	if !b.Reachable() || b.Stock(key).Held.Count() != 5 || b.Stock(unasked.Key) != nil {
+		t.Fatalf("after a bulletin, the stock is %+v", b.Stock(key))
+	}
+
+	awaitPoll(successor) // The coordinator has fallen silent.
+	if warnings := sites.Warnings(); b.Reachable() || b.Stock(key) != nil || !strings.Contains(warnings[0], `"b"`) {
+		t.Errorf("a silent site is still counted on, with warnings %q", warnings)
+	}
+	if b.Read(&wire.Bulletin{}); !b.Reachable() || len(sites.Warnings()) > 0 {
+		t.Error("the site is not taken back")
+	}
+}
+
+func TestAFewPresentSuppliersCoverTheSite(t *testing.T) {
+	c := availability.New()
+	for n := range 100 { // Four sets of ten pieces, each with many holders. The first is silent.
+		m, first := c.Member(wiretest.Addr(n)), n/25*10
+		c.SetPresent(m, first > 0)
+		c.Update(m, wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, first, first+10))})
+	}
+	suppliers, covered := federation.Suppliers(c.File(key)), wiretest.Run(key, 0, 0)
+	for _, s := range suppliers {
+		covered.InPlaceUnion(s.Held.Unpack(40))
+	}
+	if len(suppliers) > 20 || !covered.Equal(wiretest.Run(key, 10, 40)) {
+		t.Errorf("%d suppliers cover %v", len(suppliers), covered)
+	}
+}

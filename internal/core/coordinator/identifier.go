@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const maxAlarms = 8
+
+// checkIdentifier raises the alarm when one URL key has two manifests. With no
+// digest from the origin, nothing says which is right. A member that waits to
+// deliver the file is told either way.
+func (c *Coordinator) checkIdentifier(from wire.Addr, f *availability.File, sealed wire.Holding) {
+	if f.Key.Kind != source.URL || sealed.State != wire.Sealed {
+		return
+	}
+	i := slices.IndexFunc(f.Holdings, func(h *availability.Holding) bool { return h.State == wire.Sealed && h.ID != sealed.ID })
+	if i < 0 {
+		if sealed.Want.Any() {
+			c.send(from, &wire.Notice{Key: f.Key, Agreed: sealed.ID})
+		}
+		return
+	}
+	why := errcode.New(errcode.Corrupt,
+		"source key %s has two identifiers in this site, %s and %s, and its origin gives no digest to settle it; "+
+			"remove the file with `kettle rm` and pull it again", f.Key, f.Holdings[i].ID, sealed.ID)
+	// Every local user can read a warning, and an identifier is enough to pull by.
+	alarm := fmt.Sprintf("a file of %d bytes from a bare URL has two identifiers in this site; pulls of it fail and say which", f.Key.Size)
+	if len(c.alarms) < maxAlarms && !slices.Contains(c.alarms, alarm) {
+		c.alarms = append(c.alarms, alarm)
+	}
+	for _, h := range f.Holdings {
+		if h.Want.Any() {
+			c.send(h.Member.Addr, &wire.Notice{Key: f.Key, Problem: why})
+		}
+	}
+}

@@ -1,0 +1,279 @@
+// Package jobs is how operators reach a site's machines: orders to get a
+// release, and surveys for the live page.
+//
+// Both are subscriptions that lapse unless renewed, so a new coordinator needs
+// nothing from the last one, and a site that nobody watches does no work. While any
+// stands, the coordinator's Board musters the members in rounds, and sums up the
+// cards that they write from their Logbooks.
+//
+// The package does no I/O and reads no clock.
+package jobs
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// lapse is how long a subscription lasts without being renewed.
+	lapse = 5 * time.Second
+	// maxViewers is how many nodes can watch a site at once.
+	maxViewers = 64
+)
+
+// period is the time between rounds. It grows with the site, so that the
+// coordinator reads at most 500 cards a second.
+func period(members int) time.Duration {
+	return max(500*time.Millisecond, time.Duration(members)*2*time.Millisecond)
+}
+
+// Site is what a board needs of its coordinator.
+type Site interface {
+	// Roll lists the members that are not dead.
+	Roll() []Member
+	// Unsure says why the roll may be incomplete, or nothing.
+	Unsure() string
+	Warnings() []string
+	// Fetching returns a file's pieces that are on their way from the origin.
+	Fetching(f *availability.File) *bitset.BitSet
+	// Forward sends a message to another site's coordinator, if it answers.
+	Forward(site string, m wire.Message)
+}
+
+// Member is an entry of the roll.
+type Member struct {
+	Addr wire.Addr
+	// Link is nil while the member is silent.
+	Link wire.Link
+}
+
+// Config places a board in its site.
+type Config struct {
+	Self   wire.Addr
+	Name   string
+	Others []string
+	Census *availability.Census
+	Site   Site
+}
+
+// Board is the coordinator's side of orders and surveys.
+type Board struct {
+	cfg      Config
+	cards    map[wire.Addr]*wire.Card
+	outlines map[uint64]wire.Outline
+	orders   []*order
+	viewers  []*subscription
+
+	began   time.Time          // when the last round did
+	awaited map[wire.Addr]bool // nil between rounds
+	hurry   bool               // the next round should not wait for its time
+}
+
+// subscription is where to send each round's results.
+type subscription struct {
+	link    wire.Link
+	renewed time.Time
+}
+
+// local reports whether the subscriber is a member. Only a member's requests are
+// forwarded, so none can circle between sites.
+func (s *subscription) local() bool { return s.link.Purpose() == wire.ForSite }
+
+type order struct {
+	wire.Order
+	subscription
+}
+
+func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Contains(o.Sites, site) }
+
+// NewBoard returns an empty board.
+func NewBoard(cfg Config) *Board {
+	return &Board{cfg: cfg, cards: map[wire.Addr]*wire.Card{}, outlines: map[uint64]wire.Outline{}}
+}
+
+// Receive takes a message from a member or from another site. It ignores those
+// that are not about orders or surveys.
+func (b *Board) Receive(now time.Time, link wire.Link, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Order:
+		b.post(&order{*m, subscription{link, now}})
+	case *wire.Survey:
+		b.view(&subscription{link, now})
+	case *wire.Turnout:
+		if i := b.find(m.Order); i >= 0 && b.orders[i].local() && m.Site == link.Site() {
+			b.orders[i].link.Send(m)
+		}
+	case *wire.Summary:
+		for _, v := range b.viewers {
+			if v.local() && m.Site == link.Site() {
+				v.link.Send(m)
+			}
+		}
+	}
+}
+
+func (b *Board) find(id uint64) int {
+	return slices.IndexFunc(b.orders, func(o *order) bool { return o.ID == id })
+}
+
+func (b *Board) post(o *order) {
+	if len(b.orders) == wire.MaxOrders && b.find(o.ID) < 0 {
+		o.link.Send(&wire.Turnout{
+			Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: "the site is busy with too many other prefetches",
+		})
+		return
+	}
+	if i := b.find(o.ID); i < 0 {
+		b.orders, b.hurry = append(b.orders, o), true
+	} else if !b.orders[i].Withdrawn {
+		b.orders[i], b.hurry = o, b.hurry || o.Withdrawn
+	}
+	for _, site := range b.cfg.Others {
+		if o.local() && o.covers(site) {
+			b.cfg.Site.Forward(site, &o.Order)
+		}
+	}
+}
+
+func (b *Board) view(s *subscription) {
+	if i := slices.IndexFunc(b.viewers, func(v *subscription) bool { return v.link == s.link }); i >= 0 {
+		b.viewers[i] = s
+	} else if len(b.viewers) < maxViewers {
+		b.viewers = append(b.viewers, s)
+	}
+}
+
+// Card takes a member's card.
+func (b *Board) Card(from wire.Addr, card *wire.Card) {
+	kept := *card
+	kept.Outlines = nil
+	b.cards[from] = &kept
+	delete(b.awaited, from)
+	for _, outline := range card.Outlines {
+		if _, asked := b.outlines[outline.ID]; asked {
+			b.outlines[outline.ID] = outline
+		}
+	}
+}
+
+// Forget drops a dead member's card.
+func (b *Board) Forget(addr wire.Addr) {
+	delete(b.cards, addr)
+	delete(b.awaited, addr)
+}
+
+// Tick ends a round when all have answered or its time is up, and starts the next.
+func (b *Board) Tick(now time.Time) {
+	due := now.Sub(b.began) >= period(len(b.cards))
+	if b.awaited != nil && (due || len(b.awaited) == 0) {
+		b.awaited = nil
+		b.publish(b.roll())
+	}
+	b.orders = slices.DeleteFunc(b.orders, func(o *order) bool { return now.Sub(o.renewed) > lapse })
+	b.viewers = slices.DeleteFunc(b.viewers, func(v *subscription) bool { return now.Sub(v.renewed) > lapse })
+	if len(b.orders)+len(b.viewers) > 0 && (b.hurry || due) && b.awaited == nil {
+		b.began, b.hurry = now, false
+		b.muster(b.roll())
+	}
+}
+
+func (b *Board) roll() []Member {
+	return slices.SortedFunc(slices.Values(b.cfg.Site.Roll()), func(a, b Member) int { return a.Addr.Compare(b.Addr) })
+}
+
+func (b *Board) muster(roll []Member) {
+	if slices.ContainsFunc(b.viewers, (*subscription).local) {
+		for _, site := range b.cfg.Others {
+			b.cfg.Site.Forward(site, &wire.Survey{})
+		}
+	}
+	b.awaited = map[wire.Addr]bool{}
+	asked := map[uint64]bool{}
+	for _, m := range roll {
+		card := b.cards[m.Addr]
+		if m.Link == nil || card == nil {
+			continue
+		}
+		muster := &wire.Muster{Survey: len(b.viewers) > 0, Outline: b.lacking(card, asked)}
+		for _, o := range b.orders {
+			if o.covers(b.cfg.Name) && o.Selector.Match(card.Labels) {
+				muster.Orders = append(muster.Orders, o.Order)
+			}
+		}
+		if muster.Survey || len(muster.Orders) > 0 {
+			b.awaited[m.Addr] = true
+			m.Link.Send(muster)
+		}
+	}
+	maps.DeleteFunc(b.outlines, func(id uint64, _ wire.Outline) bool { return !asked[id] })
+}
+
+// lacking returns the releases that a member should outline: those of which it is
+// the first in this round to be seen, and that nobody has outlined yet.
+func (b *Board) lacking(card *wire.Card, seen map[uint64]bool) (ids []uint64) {
+	for _, job := range card.Releases {
+		if !seen[job.ID] && b.outlines[job.ID].ID == 0 {
+			b.outlines[job.ID] = wire.Outline{}
+			ids = append(ids, job.ID)
+		}
+		seen[job.ID] = true
+	}
+	return ids
+}
+
+func (b *Board) publish(roll []Member) {
+	for _, o := range b.orders {
+		if !o.Withdrawn {
+			o.link.Send(b.turnout(o, roll))
+		}
+	}
+	if len(b.viewers) > 0 {
+		summary := b.summary(roll)
+		for _, v := range b.viewers {
+			v.link.Send(summary)
+		}
+	}
+}
+
+func (b *Board) turnout(o *order, roll []Member) *wire.Turnout {
+	t := &wire.Turnout{Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure())}
+	if !o.covers(b.cfg.Name) {
+		return t
+	}
+	for _, m := range roll {
+		card := b.cards[m.Addr]
+		if card == nil {
+			t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Progress: wire.Progress{Phase: wire.Unknown}})
+		} else if o.Selector.Match(card.Labels) {
+			var errand wire.Job
+			if i := slices.IndexFunc(card.Errands, func(j wire.Job) bool { return j.ID == o.ID }); i >= 0 {
+				errand = card.Errands[i]
+			}
+			t.Machines = append(t.Machines, m.machine(card, errand))
+		}
+	}
+	return t
+}
+
+func (m Member) machine(card *wire.Card, job wire.Job) wire.Machine {
+	if m.Link == nil && job.Phase == wire.Working {
+		job.Phase, job.Rate, job.Why = wire.Silent, 0, ""
+	}
+	return wire.Machine{Addr: m.Addr, Name: card.Name, Progress: job.Progress}
+}
+
+// Clip makes any text fit a message.
+func Clip(text string) string {
+	const more = "…"
+	if text = strings.ToValidUTF8(text, "?"); len(text) > wire.MaxText {
+		return strings.ToValidUTF8(text[:wire.MaxText-len(more)], "") + more
+	}
+	return text
+}

@@ -1,0 +1,120 @@
+package jobs
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// keepFor is how long a release stays on the page after its last pull.
+	keepFor = time.Hour
+	// maxKept bounds the files of the releases that nobody pulls any more.
+	maxKept = 8192
+)
+
+// Logbook is a member's recent releases. The zero value is empty.
+type Logbook struct {
+	entries []*Entry // the most recently pulled first
+}
+
+// Entry is a release in a logbook.
+type Entry struct {
+	*Job
+	outline wire.Outline
+	private bool
+	pulls   int
+}
+
+// Begin records a pull of some files of a listing. End must follow.
+func (l *Logbook) Begin(now time.Time, id uint64, listing source.Listing, want []source.Entry) *Entry {
+	var e *Entry
+	if i := slices.IndexFunc(l.entries, func(e *Entry) bool { return e.id == id }); i >= 0 {
+		e = l.entries[i]
+		l.entries = slices.Delete(l.entries, i, i+1)
+	} else {
+		e = &Entry{Job: NewJob(now, id), outline: outline(id, listing), private: listing.Secret()}
+	}
+	l.entries = slices.Insert(l.entries, 0, e)
+	if e.pulls++; e.pulls == 1 {
+		e.dropUnsealed()
+	}
+	e.Want(now, want)
+	return e
+}
+
+// End records the end of a pull. Failure is nil if it succeeded or was cancelled.
+func (l *Logbook) End(now time.Time, e *Entry, failure error) {
+	if e.pulls--; e.pulls > 0 || e.open == 0 {
+		l.prune(now)
+		return
+	}
+	if failure != nil {
+		e.Fail(now, failure.Error())
+	} else { // What nobody waits for any more is not late.
+		l.entries = slices.DeleteFunc(l.entries, func(other *Entry) bool { return other == e })
+	}
+	l.prune(now)
+}
+
+// dropUnsealed forgets what a failed pull lacked.
+func (e *Entry) dropUnsealed() {
+	for path, p := range e.files {
+		if !p.sealed {
+			delete(e.files, path)
+		}
+	}
+	e.open = 0
+}
+
+func (l *Logbook) prune(now time.Time) {
+	entries, files := 0, 0
+	l.entries = slices.DeleteFunc(l.entries, func(e *Entry) bool {
+		if e.pulls > 0 {
+			return false
+		}
+		entries, files = entries+1, files+len(e.files)
+		return entries > wire.MaxReleases || files > maxKept || now.Sub(e.ended) > keepFor
+	})
+}
+
+// Fill adds to a card the releases and outlines that a muster asks for.
+func (l *Logbook) Fill(now time.Time, card *wire.Card, m *wire.Muster) {
+	if !m.Survey {
+		return
+	}
+	l.prune(now)
+	entries := slices.SortedStableFunc(slices.Values(l.entries), func(a, b *Entry) int { return min(b.pulls, 1) - min(a.pulls, 1) })
+	for _, e := range entries[:min(len(entries), wire.MaxReleases)] {
+		job := e.Describe(now)
+		if e.private && job.Why != "" { // Reasons quote repositories and paths.
+			job.Why = "only the pull itself can say why, since the release is private"
+		}
+		card.Releases = append(card.Releases, job)
+		if slices.Contains(m.Outline, e.id) {
+			card.Outlines = append(card.Outlines, e.outline)
+		}
+	}
+}
+
+func outline(id uint64, listing source.Listing) wire.Outline {
+	files := slices.SortedStableFunc(slices.Values(listing.Files), func(a, b source.Entry) int { return cmp.Compare(b.Key.Size, a.Key.Size) })
+	files = files[:min(len(files), wire.MaxOutlined)]
+	o := wire.Outline{ID: id}
+	if !listing.Secret() && len(files) > 0 {
+		// What has no repository goes by its largest file.
+		o.Name, o.Commit = Clip(cmp.Or(listing.Repo, files[0].Path)), Clip(listing.Commit)
+	}
+	slices.SortFunc(files, func(a, b source.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	for _, e := range files {
+		f := wire.OutlinedFile{Key: e.Key}
+		if !listing.Secret() {
+			f.Path = Clip(e.Path)
+		}
+		o.Files = append(o.Files, f)
+	}
+	return o
+}

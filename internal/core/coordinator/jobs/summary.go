@@ -1,0 +1,144 @@
+package jobs
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// crowd is the machines that have a part in one release.
+type crowd struct {
+	wire.Release
+	machines []wire.Machine
+	places   []int // of each machine in the roll
+}
+
+func (b *Board) summary(roll []Member) *wire.Summary {
+	s := &wire.Summary{Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others}
+	for _, warning := range b.cfg.Site.Warnings() {
+		s.Warnings = append(s.Warnings, Clip(warning))
+	}
+	crowds := map[uint64]*crowd{}
+	for place, m := range roll {
+		card := cmp.Or(b.cards[m.Addr], &wire.Card{})
+		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: card.Name})))
+		if s.Received = s.Received.Plus(card.Received); m.Link == nil {
+			s.Silent = append(s.Silent, place)
+		} else {
+			s.Rates = s.Rates.Plus(card.Rates)
+		}
+		for _, job := range card.Releases {
+			if b.outlines[job.ID].ID == 0 {
+				continue // It would pass for private until its outline comes.
+			}
+			if crowds[job.ID] == nil {
+				crowds[job.ID] = &crowd{Release: wire.Release{ID: job.ID, Rest: math.MaxInt64}}
+			}
+			crowds[job.ID].add(place, m.machine(card, job), job)
+		}
+	}
+	recent := slices.SortedFunc(maps.Values(crowds), func(a, b *crowd) int {
+		return cmp.Or(cmp.Compare(a.Rest, b.Rest), cmp.Compare(b.Wanted, a.Wanted), cmp.Compare(a.ID, b.ID))
+	})
+	for _, c := range recent[:min(len(recent), wire.MaxReleases)] {
+		s.Releases = append(s.Releases, b.release(c, len(roll)))
+	}
+	return s
+}
+
+func (c *crowd) add(place int, m wire.Machine, job wire.Job) {
+	c.machines, c.places = append(c.machines, m), append(c.places, place)
+	c.Held, c.Wanted, c.Rate, c.Received = c.Held+m.Held, c.Wanted+m.Size, c.Rate+m.Rate, c.Received.Plus(job.Received)
+	c.Size, c.Longest, c.Rest = max(c.Size, m.Size), max(c.Longest, m.Elapsed), min(c.Rest, job.Rest)
+}
+
+func (b *Board) release(c *crowd, members int) wire.Release {
+	r, outline := c.Release, b.outlines[c.ID]
+	r.Name, r.Commit = outline.Name, outline.Commit
+	r.Levels = bytes.Repeat([]byte{wire.LevelUninvolved}, members)
+	for i, m := range c.machines {
+		r.Levels[c.places[i]] = level(m.Progress)
+	}
+	for _, i := range Stragglers(c.machines) {
+		if c.machines[i].Phase == wire.Working {
+			r.Levels[c.places[i]] += wire.LevelStraggling
+		}
+		if len(r.Stragglers) < wire.MaxStragglers {
+			r.Stragglers = append(r.Stragglers, c.machines[i])
+		}
+	}
+	if slices.ContainsFunc(c.machines, func(m wire.Machine) bool { return m.Phase == wire.Working }) {
+		r.Files = b.mapFiles(outline)
+	}
+	return r
+}
+
+func level(p wire.Progress) byte {
+	switch p.Phase {
+	case wire.Done:
+		return wire.LevelDone
+	case wire.Failed:
+		return wire.LevelFailed
+	case wire.Working:
+		return byte(min(100*p.Held/max(p.Size, 1), 99))
+	default:
+		return wire.LevelSilent
+	}
+}
+
+// mapFiles maps those of a release's files that the site holds or wants.
+func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
+	var total int64
+	for _, f := range outline.Files {
+		if b.cfg.Census.File(f.Key) != nil {
+			total += f.Key.Size
+		}
+	}
+	for _, outlined := range outline.Files {
+		if f := b.cfg.Census.File(outlined.Key); f != nil && f.Key.Size > 0 {
+			cells := min(max(int(wire.MaxCells*f.Key.Size/total), 1), f.Layout.Pieces())
+			files = append(files, wire.FileMap{Path: outlined.Path, Size: f.Key.Size, Cells: copies(f, b.cfg.Site.Fetching(f), cells)})
+		}
+	}
+	return files
+}
+
+// copies counts one piece of each cell. Counting them all would take the
+// coordinator members × pieces steps, and only the rarest need to be exact: the
+// census already knows which those are.
+func copies(f *availability.File, fetching *bitset.BitSet, cells int) []int {
+	counts, samples, pieces := make([]int, cells), make([]uint, cells), f.Layout.Pieces()
+	for cell := range cells {
+		samples[cell] = uint(cell * pieces / cells)
+	}
+	for _, h := range f.Holdings {
+		if held := h.Held(); h.Member.Present() {
+			for cell, piece := range samples {
+				if held.Test(piece) {
+					counts[cell]++
+				}
+			}
+		}
+	}
+	tally := f.Tally()
+	for piece := range uint(pieces) {
+		count := &counts[(int(piece+1)*cells-1)/pieces]
+		switch {
+		case tally.Twice.Test(piece):
+		case tally.Once.Test(piece):
+			*count = min(*count, 1)
+		case fetching.Test(piece):
+			*count = wire.CellFetching
+		default:
+			*count = min(*count, 0)
+		}
+	}
+	return counts
+}

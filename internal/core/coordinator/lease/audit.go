@@ -1,0 +1,124 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// auditWait is how long a wrong digest waits for some other node, here or in
+// another site, to seal the file. Its hashes would find the bad piece for free.
+const auditWait = 2 * time.Second
+
+// askAgain spaces the audits against one other site.
+const askAgain = 30 * time.Second
+
+// audit is the search for the wrong claim in a doubted file. One member does it
+// for the site: once it has sealed, the others compare their hashes with its own.
+type audit struct {
+	since   time.Time // zero while nobody doubts the file
+	retryAt time.Time
+	next    int                  // where an audit should start, so that a lost one is not repeated
+	asked   map[string]time.Time // when each other site last failed to help
+}
+
+// arrangeAudit starts the search for a doubted file's wrong claim, and ends it.
+func (p *plan) arrangeAudit(n *need) {
+	a := &n.watch.audit
+	if !n.doubted() || n.tally.SilentSealed {
+		for _, l := range p.leases {
+			if l.Audit && l.Key == n.Key && !l.imports() && !l.draft() && len(n.tally.Sealed) > 0 {
+				p.revoke(p.now, l)
+			}
+		}
+		*a = audit{}
+		return
+	}
+	if n.Layout.Pieces() == 0 {
+		p.fail(n.Key, errcode.New(errcode.Corrupt, "it is listed as empty, with the digest of something else; "+
+			"tell whoever runs the origin"))
+		return
+	}
+	if a.since.IsZero() {
+		a.since, a.asked = p.now, map[string]time.Time{}
+	}
+	for _, h := range n.tally.Doubted {
+		a.next = min(max(a.next, h.Audited), n.Layout.Pieces()-1)
+	}
+	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
+	w.From, w.Site = p.sealedAbroad(n)
+	abroad := w.Site != ""
+	// Another site is asked even while the origin is, which may never answer.
+	running := p.leases.running(func(l *lease) bool { return l.Audit && l.Key == n.Key && (!abroad || l.imports()) })
+	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
+		return
+	}
+	if !abroad && (p.mayBeRight(n) || p.maySeal(n)) {
+		return
+	}
+	if to := p.choose(n, n.tally.Doubted, func(h *availability.Holding) bool { return h.Wants() && (h.Want.Origin || abroad) }); to != nil {
+		p.grant(n, w, to)
+	}
+}
+
+// mending reports whether an audit at the origin will bring what the file lacks: it drops
+// a piece before it reads it again, and tells of the new one only with its seal. Like any
+// lease, it is not waited for once it may be hung.
+func (p *plan) mending(n *need) bool {
+	return p.now.Sub(n.watch.auditedAt) < auditWait || p.leases.running(func(l *lease) bool {
+		return l.Audit && l.Key == n.Key && !l.imports() && p.now.Sub(l.granted) < hungAfter
+	}) > 0
+}
+
+// maySeal reports whether it is still worth waiting for some other node to seal the file.
+func (p *plan) maySeal(n *need) bool {
+	others := len(p.cfg.Sites) > 0 || len(n.tally.Doubted) < len(n.tally.Wanters)
+	return others && p.now.Sub(n.watch.audit.since) < auditWait
+}
+
+// mayBeRight reports whether a silent member may have the file right: it has gone on
+// with a lease, or it holds the other copy of a piece that was fetched twice.
+func (p *plan) mayBeRight(n *need) bool {
+	silent := slices.ContainsFunc(n.Holdings, func(h *availability.Holding) bool { return !h.Member.Present() })
+	return p.Awaiting || (silent && n.budget.Spent() > 0) ||
+		p.leases.pieces(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
+}
+
+// sealedAbroad returns a node of another site that has sealed the file, and that site.
+func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
+	for _, site := range p.cfg.Sites {
+		stock := site.Stock(n.Key)
+		if stock == nil || p.now.Sub(n.watch.audit.asked[site.Name]) < askAgain {
+			continue
+		}
+		for _, supplier := range stock.Suppliers {
+			if supplier.Sealed {
+				return supplier.Addr, site.Name
+			}
+		}
+	}
+	return wire.Addr{}, ""
+}
+
+// audited takes the end of an audit's lease.
+func (t *Table) audited(now time.Time, l *lease, why *errcode.Error) {
+	w := t.watch(l.Key)
+	if !l.imports() {
+		w.auditedAt = now
+	}
+	a := &w.audit
+	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
+	switch {
+	case l.imports():
+		if a.asked != nil {
+			a.asked[l.Site] = now
+		}
+	case why != nil && !why.Passing():
+		t.fail(l.Key, why)
+	case why != nil:
+		a.retryAt = a.retryAt.Add(why.RetryAfter)
+	}
+}

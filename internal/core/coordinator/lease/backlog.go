@@ -1,0 +1,46 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+)
+
+// backlog is how many bytes the site lacks of each release that someone waits for.
+type backlog map[uint64]int64
+
+func backlogOf(files []*availability.File) backlog {
+	b := backlog{}
+	var releases []uint64
+	for _, f := range files {
+		releases = releases[:0]
+		for _, h := range f.Tally().Wanters {
+			if !slices.Contains(releases, h.Want.Release) {
+				releases = append(releases, h.Want.Release)
+				b[h.Want.Release] += f.Key.Size - f.Bytes(f.Tally().Once)
+			}
+		}
+	}
+	return b
+}
+
+// sponsor returns the wanter on whose behalf a file is fetched: one that knows the
+// origin, and of those the one whose release is nearest to done.
+func (b backlog) sponsor(wanters []*availability.Holding) *availability.Holding {
+	best := wanters[0]
+	for _, h := range wanters[1:] {
+		if h.Want == best.Want || (best.Want.Origin && !h.Want.Origin) {
+			continue
+		}
+		if h.Want.Origin != best.Want.Origin || b[h.Want.Release] < b[best.Want.Release] {
+			best = h
+		}
+	}
+	return best
+}
+
+// rank is lowest for the release that should have a link's next slot. Every
+// release keeps one lease running, and the rest go in inverse proportion to what
+// is left. An equal split would double a small release's wait to spare a large
+// one a few percent.
+func (b backlog) rank(release uint64, running int) int64 { return int64(running) * b[release] }

@@ -1,0 +1,150 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+)
+
+const (
+	restTime      = 10 * time.Second
+	minBench      = time.Minute
+	maxBench      = time.Hour
+	initialSpread = 500 * time.Millisecond
+)
+
+// fetchers are the members that have had a lease.
+type fetchers struct {
+	records map[*availability.Member]*fetcher
+	// spread is how long a run that they fetch usually takes to gain a second copy.
+	spread time.Duration
+}
+
+// fetcher is a member's record with leases.
+type fetcher struct {
+	// benched is until when others are preferred: it failed, was slow, or sat on pieces.
+	benched time.Time
+	spell   time.Duration // its last time on the bench
+	denials int
+}
+
+func newFetchers() fetchers {
+	return fetchers{records: map[*availability.Member]*fetcher{}, spread: initialSpread}
+}
+
+// of returns a member's record, starting one if need be.
+func (fs *fetchers) of(m *availability.Member) *fetcher {
+	if fs.records[m] == nil {
+		fs.records[m] = &fetcher{}
+	}
+	return fs.records[m]
+}
+
+func (fs *fetchers) benched(now time.Time, m *availability.Member) bool {
+	record := fs.records[m]
+	return record != nil && now.Before(record.benched)
+}
+
+// bench sets a fetcher aside, for longer each time: a slow machine stays slow, and
+// one more try near the end of a download would be everyone's tail.
+func (f *fetcher) bench(now time.Time) {
+	if !now.Before(f.benched) {
+		f.spell = min(max(4*f.spell, minBench), maxBench)
+	}
+	f.benched = now.Add(f.spell)
+}
+
+// rest gives others a turn after a failure that may be no fault of the fetcher's.
+func (f *fetcher) rest(now time.Time) {
+	if until := now.Add(restTime); until.After(f.benched) {
+		f.benched = until
+	}
+}
+
+// denied notes that the origin refused the fetcher's token, and reports whether it
+// has done so often enough to be believed.
+func (f *fetcher) denied() bool {
+	f.denials++
+	return f.denials%uplink.FailingAfter == 0
+}
+
+// choose returns the best of the eligible members to take a lease, or nil. Leases
+// spread over as many members as there are slots, and then stay with them, since
+// each new fetcher costs the hub a request.
+func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool) *availability.Member {
+	load := p.loads(n)
+	unfit := func(m *availability.Member) int { return flag(m.Behind || p.fetchers.benched(p.now, m)) }
+	unfitCount := 0
+	for _, h := range candidates {
+		unfitCount += unfit(h.Member)
+	}
+	// If most are unfit, the fault is not theirs, and the few left must not get all.
+	handicap := uplink.MaxSlots
+	if len(candidates)-unfitCount < min(unfitCount, uplink.MinSlots) {
+		handicap = 1
+	}
+	var best *availability.Member
+	var bestCost [4]int
+	for _, h := range candidates {
+		if !eligible(h) || p.bars(h.Member, len(candidates)) {
+			continue
+		}
+		m, untried := h.Member, p.fetchers.records[h.Member] == nil
+		cost := [...]int{
+			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+			unfit(m),
+			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
+			flag(untried),
+		}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = m, cost
+		}
+	}
+	return best
+}
+
+// loads returns how many leases each member has, as it counts for a file. A tiny file
+// has no slack, so the silence of its fetcher stops the release. Where such files only
+// accompany large ones, they go to one member together: it counts as having less than
+// none, for as long as it keeps up.
+func (p *plan) loads(n *need) map[*availability.Member]int {
+	load := map[*availability.Member]int{}
+	for _, l := range p.leases {
+		load[l.to]++
+	}
+	if !n.Key.Tiny() || !slices.ContainsFunc(p.needs, func(other *need) bool { return !other.Key.Tiny() }) {
+		return load
+	}
+	for _, l := range p.leases {
+		if l.Key.Tiny() && l.fetches() && load[l.to] < uplink.MinSlots && p.lateness(l) <= 0 {
+			load[l.to] = -1
+		}
+	}
+	return load
+}
+
+// spares reports whether a member is the coordinator, and others can do its fetching.
+// Should its link slow down, responses would bury its beats, and the site would have to
+// wait for the one node that has both the latest accounts and pieces that nobody else has.
+func (p *plan) spares(m *availability.Member, candidates int) bool {
+	return candidates > 2 && p.coordinates(m)
+}
+
+// bars reports whether a member is a strained coordinator, to which everybody else would
+// look worse than itself. It fetches only what nobody else wants, and only while it keeps up.
+func (p *plan) bars(m *availability.Member, candidates int) bool {
+	return p.Strained && p.coordinates(m) && (candidates > 1 || m.Behind)
+}
+
+func (p *plan) coordinates(m *availability.Member) bool {
+	return len(p.Officers) > 0 && m.Addr == p.Officers[0]
+}
+
+func flag(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,103 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+)
+
+// hoard finds the pieces of a file that are in the site, and are not spreading.
+type hoard struct {
+	lone []loneRun
+	// lingering are the pieces that only benched members have held since a time.
+	lingering *bitset.BitSet
+	since     time.Time
+}
+
+// loneRun is a fetched run that may have no second copy yet.
+type loneRun struct {
+	first, count int
+	by           *availability.Member
+	since        time.Time
+}
+
+// awaited reports whether any other member has got as far as the run. Members fill
+// a file mostly in order, so a run that all are far from is not held back by its fetcher.
+func (r loneRun) awaited(f *availability.File) bool {
+	const near = 64 // pieces
+	earlier := f.Run(0, r.first)
+	earlier.InPlaceIntersection(f.Tally().Once)
+	return slices.ContainsFunc(f.Tally().Wanters, func(h *availability.Holding) bool {
+		return h.Member != r.by && earlier.DifferenceCardinality(h.Held()) < near
+	})
+}
+
+// follow starts to watch the run of a lease that has just ended.
+func (h *hoard) follow(now time.Time, l *lease) {
+	h.lone = append(h.lone, loneRun{first: l.First, count: l.Count, by: l.to, since: now})
+}
+
+// review returns a new set of the hoarded pieces, and benches the fetchers that sit on them.
+func (h *hoard) review(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+	hoarded, tally := f.None(), f.Tally()
+	patience := max(time.Second, 4*fs.spread)
+	h.lone = slices.DeleteFunc(h.lone, func(r loneRun) bool {
+		own := r.by.Holding(f.Key)
+		if own == nil || !slices.ContainsFunc(tally.Wanters, func(other *availability.Holding) bool { return other != own }) {
+			return true
+		}
+		lone, age := f.Run(r.first, r.count), now.Sub(r.since)
+		lone.InPlaceIntersection(own.Held())
+		lone.InPlaceDifference(tally.Twice)
+		if lone.None() {
+			fs.spread += (min(age, patience) - fs.spread) / 16
+			return true
+		}
+		if age > patience && r.by.Present() {
+			if !r.awaited(f) {
+				return true
+			}
+			fs.of(r.by).bench(now)
+			hoarded.InPlaceUnion(lone)
+		}
+		return false
+	})
+	// A second copy is no help if it is on a member as slow as the first.
+	if h.linger(now, withBenchedOnly(now, f, fs)); now.Sub(h.since) > patience {
+		hoarded.InPlaceUnion(h.lingering)
+	}
+	return hoarded
+}
+
+// linger keeps those of the lingering pieces that still do. When none is left, it
+// starts again with the present ones.
+func (h *hoard) linger(now time.Time, pieces *bitset.BitSet) {
+	if h.lingering != nil {
+		h.lingering.InPlaceIntersection(pieces)
+	}
+	if h.lingering == nil || h.lingering.None() {
+		h.lingering, h.since = pieces, now
+	}
+}
+
+// withBenchedOnly returns the pieces whose usable holders are all benched.
+func withBenchedOnly(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+	pieces := f.None()
+	for m := range fs.records {
+		if h := m.Holding(f.Key); h != nil && fs.benched(now, m) && h.Usable() {
+			pieces.InPlaceUnion(h.Held())
+		}
+	}
+	for _, h := range f.Holdings {
+		if pieces.None() {
+			break
+		}
+		if h.Usable() && !fs.benched(now, h.Member) {
+			pieces.InPlaceDifference(h.Held())
+		}
+	}
+	return pieces
+}

@@ -1,0 +1,83 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// mayImport reports whether pieces of the file may cross between sites.
+func (p *plan) mayImport(n *need) bool {
+	return p.cfg.WANRate > 0 || n.origin == nil || n.origin.Crawling() || n.origin.Down(p.now)
+}
+
+func (p *plan) reachable(name string) bool {
+	return slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool { return s.Name == name && s.Reachable() })
+}
+
+// grantImports fills the links from other sites, a lease from each in turn.
+func (p *plan) grantImports() {
+	for granted := true; granted; {
+		granted = false
+		for _, site := range p.cfg.Sites {
+			granted = p.grantImport(site) || granted
+		}
+	}
+}
+
+func (p *plan) grantImport(site *federation.Site) bool {
+	link := p.importLink(site.Name)
+	link.bucket.Refill(p.now)
+	running := p.leases.running(func(l *lease) bool { return l.Site == site.Name })
+	if running >= link.Slots() || !link.health.Allows(p.now, running) {
+		return false
+	}
+	n, pieces := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
+	if n == nil { // A link that would idle races the origin, whose last leases may be slow.
+		n, pieces = p.nextImport(site, func(n *need) *bitset.BitSet { return n.contested })
+	}
+	if n == nil || link.bucket.Empty() {
+		link.Underfilled()
+		return false
+	}
+	limit := min(p.runLength(link.Route, n), link.bucket.Pieces(n.Layout.PieceLength), wire.MaxImport)
+	stock := site.Stock(n.Key)
+	first, _ := pieces.Intersection(stock.Held).NextSet(0)
+	suppliers := slices.DeleteFunc(slices.Clone(stock.Suppliers), func(s federation.Supplier) bool { return !s.Held.Test(first) })
+	supplier := suppliers[p.cfg.Rand.IntN(len(suppliers))]
+	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
+	w.From, w.Site = supplier.Addr, site.Name
+	link.bucket.Take(w.Bytes())
+	p.grant(n, w, p.choose(n, n.tally.Wanters, filling))
+	return true
+}
+
+// nextImport returns the file to take from a site next, and its pieces of the kind that
+// is sought. It shares the link between releases as the origin's is.
+func (p *plan) nextImport(site *federation.Site, sought func(*need) *bitset.BitSet) (best *need, pieces *bitset.BitSet) {
+	var bestCost []int64
+	for _, n := range p.needs {
+		stock := site.Stock(n.Key)
+		if stock == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(stock.Held) == 0 || !p.hasImporter(n) {
+			continue
+		}
+		running := p.leases.running(func(l *lease) bool { return l.Site == site.Name && l.release == n.release })
+		if cost := []int64{p.backlog.rank(n.release, running), n.Bytes(n.lacking)}; best == nil || slices.Compare(cost, bestCost) < 0 {
+			best, pieces, bestCost = n, sought(n), cost
+		}
+	}
+	return best, pieces
+}
+
+// hasImporter reports whether any member may be given an import of the file. One that
+// has none would always be next, since nothing of it runs, and would hold up the rest.
+func (p *plan) hasImporter(n *need) bool {
+	wanters := n.tally.Wanters
+	return slices.ContainsFunc(wanters, func(h *availability.Holding) bool { return filling(h) && !p.bars(h.Member, len(wanters)) })
+}
+
+func filling(h *availability.Holding) bool { return h.State == wire.Partial }

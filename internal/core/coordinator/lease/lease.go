@@ -1,0 +1,96 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// lease is a granted lease, until it is returned or written off. It starts as a
+// draft, and runs once it is dispatched. Then it may be revoked, or lapse, or both.
+// Unless it has lapsed, no other lease from the same source covers its pieces.
+type lease struct {
+	wire.Lease
+	to      *availability.Member
+	release uint64
+	granted time.Time
+	epoch   uplink.Epoch // none if its time says nothing about the link
+	charged int64        // slack paid in advance
+	// round is set while the lease is a draft, which its holder has not been sent.
+	round   uint64
+	revoked time.Time // zero until it is asked back
+	// lapsed is set once its holder has gone silent, maybe with the pieces.
+	lapsed bool
+}
+
+func (l *lease) draft() bool     { return l.round != 0 }
+func (l *lease) askedBack() bool { return !l.revoked.IsZero() }
+func (l *lease) imports() bool   { return l.Site != "" }
+
+// fetches reports whether the lease takes pieces from the origin. An audit only compares them.
+func (l *lease) fetches() bool { return !l.imports() && !l.Audit }
+
+// brings reports whether the lease can be expected to bring its pieces into the site.
+func (l *lease) brings() bool { return !l.lapsed && !l.Audit }
+
+func (l *lease) overlaps(w wire.Lease) bool {
+	return l.Key == w.Key && l.First < w.First+w.Count && w.First < l.First+l.Count
+}
+
+// abandonCost bounds the bytes lost by breaking off a lease: a piece, and what
+// is on its way.
+func (l *lease) abandonCost() int64 {
+	return min(l.Bytes(), l.Key.Layout().PieceLength+wire.InFlight)
+}
+
+// leases is a list of leases, oldest first. There are about as many as a link has
+// slots, however large the site, so it is searched rather than indexed.
+type leases []*lease
+
+func (ls leases) find(m *availability.Member, id wire.LeaseID) *lease {
+	for _, l := range ls {
+		if l.ID == id && l.to == m {
+			return l
+		}
+	}
+	return nil
+}
+
+// running returns how many leases match, of those that have not lapsed.
+func (ls leases) running(match func(*lease) bool) int {
+	n := 0
+	for _, l := range ls {
+		if !l.lapsed && match(l) {
+			n++
+		}
+	}
+	return n
+}
+
+// pieces returns a new set of the pieces under the file's leases that match.
+func (ls leases) pieces(f *availability.File, match func(*lease) bool) *bitset.BitSet {
+	pieces := f.None()
+	for _, l := range ls {
+		if l.Key == f.Key && match(l) {
+			pieces.InPlaceUnion(f.Run(l.First, l.Count))
+		}
+	}
+	return pieces
+}
+
+// take removes the leases that match, and returns them.
+func (ls *leases) take(match func(*lease) bool) (taken leases) {
+	*ls = slices.DeleteFunc(*ls, func(l *lease) bool {
+		if !match(l) {
+			return false
+		}
+		taken = append(taken, l)
+		return true
+	})
+	return taken
+}

@@ -1,0 +1,90 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// throttledFor is how long after holding a grant back the origin rate counts as binding.
+const throttledFor = 2 * time.Second
+
+// originLink is the site's link to the origin.
+type originLink struct {
+	*uplink.Route
+	bucket uplink.Bucket
+	// throttled is when the bucket last held a grant back.
+	throttled time.Time
+	// releases has a health for each that is wanted, since they may come from different servers.
+	releases map[uint64]*uplink.Health
+}
+
+func newOriginLink(rate int64) originLink {
+	return originLink{Route: uplink.New(), bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}}
+}
+
+func (o *originLink) health(release uint64) *uplink.Health {
+	if o.releases[release] == nil {
+		o.releases[release] = &uplink.Health{}
+	}
+	return o.releases[release]
+}
+
+// fromHub reports whether a file's origin, if it has one, is the hub and not a bare server.
+func fromHub(key source.Key) bool { return key.Kind != source.URL }
+
+// importLink is the link from another site.
+type importLink struct {
+	*uplink.Route
+	bucket uplink.Bucket
+	health uplink.Health
+}
+
+func (t *Table) importLink(site string) *importLink {
+	if t.imports[site] == nil {
+		t.imports[site] = &importLink{Route: uplink.New(), bucket: uplink.Bucket{Rate: t.cfg.WANRate}}
+	}
+	return t.imports[site]
+}
+
+// route returns the way by which a lease's pieces come.
+func (t *Table) route(w wire.Lease) *uplink.Route {
+	if w.Site == "" {
+		return t.origin.Route
+	}
+	return t.importLink(w.Site).Route
+}
+
+// Throughput estimates what the origin link achieves, in bytes a second.
+func (t *Table) Throughput() int64 { return t.origin.Throughput() }
+
+// HasRoom reports whether the origin link has a free slot.
+func (t *Table) HasRoom() bool { return t.leases.running((*lease).fetches) < t.origin.Slots() }
+
+// Intake says how pieces are entering the site.
+func (t *Table) Intake(now time.Time) wire.Intake {
+	intake := wire.Intake{Origin: t.leases.running((*lease).fetches) > 0, Remote: t.leases.running((*lease).imports) > 0}
+	if now.Sub(t.origin.throttled) < throttledFor {
+		intake.Origin, intake.Limit = true, t.cfg.OriginRate
+	}
+	return intake
+}
+
+// Fetching returns the pieces of a file that are on their way from the origin.
+func (t *Table) Fetching(f *availability.File) *bitset.BitSet {
+	return t.leases.pieces(f, func(l *lease) bool { return l.fetches() && !l.lapsed })
+}
+
+// Pooling reports whether the site is able to take its share of a file from the origin.
+func (t *Table) Pooling(now time.Time, f *availability.File) bool {
+	return t.cfg.WANRate > 0 && slices.ContainsFunc(f.Tally().Wanters, func(h *availability.Holding) bool {
+		health := t.origin.releases[h.Want.Release]
+		return h.Want.Origin && (health == nil || !health.Down(now))
+	})
+}

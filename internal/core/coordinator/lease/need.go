@@ -1,0 +1,99 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// luxuryWait is how long a saving of time is a luxury. After that the pieces might
+// as well be out of reach, and all of the slack may be spent on them.
+const luxuryWait = 5 * time.Second
+
+// need is a wanted file as one round sees it.
+type need struct {
+	*availability.File
+	tally  *availability.Tally
+	watch  *watch
+	budget budget.Budget
+
+	// These are its sponsor's. Origin is nil if nobody who wants the file knows
+	// where the origin keeps it.
+	release  uint64
+	origin   *uplink.Health
+	unranged bool
+
+	// lacking are the pieces that no usable member holds, and no lease is bringing.
+	lacking *bitset.BitSet
+	// hoarded are the pieces that sit with a fetcher who is not passing them on, and
+	// that no lease is bringing. Each grant takes its pieces out of both sets.
+	hoarded *bitset.BitSet
+	// contested are the pieces that only the origin is bringing, if the sites pool their
+	// links. Another site may have them sooner, and asking it costs no origin bytes.
+	contested *bitset.BitSet
+	// pool is nil unless the sites pool their origin links.
+	pool *pool
+}
+
+func (p *plan) assess(f *availability.File) *need {
+	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key), budget: p.book.Budget(p.now, f, p.sight())}
+	want := p.backlog.sponsor(n.tally.Wanters).Want
+	if n.release = want.Release; want.Origin {
+		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
+		if fromHub(f.Key) && p.cfg.Hub.Lost(p.now) {
+			n.origin.Silence()
+		}
+	}
+	// While the origin is down, the one lease that tests it holds nothing back.
+	down := n.origin != nil && n.origin.Down(p.now)
+	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
+	n.lacking = f.All().Difference(n.tally.Once)
+	n.lacking.InPlaceDifference(coming)
+	n.hoarded = n.budget.Permitted(n.watch.hoard.review(p.now, f, &p.fetchers))
+	n.hoarded.InPlaceDifference(coming)
+	if n.lacking.IntersectionCardinality(n.budget.Paid) == 0 {
+		n.watch.strandedSince = p.now
+	}
+	n.contested = f.None()
+	if p.cfg.WANRate > 0 {
+		n.contested = coming.Difference(n.tally.Once)
+		n.contested.InPlaceDifference(p.leases.pieces(f, func(l *lease) bool { return l.brings() && l.imports() }))
+		if n.lacking.Any() {
+			n.pool = p.divide(n)
+		}
+	}
+	return n
+}
+
+// underway reports whether any lease is bringing pieces of the file.
+func (p *plan) underway(n *need) bool { return p.leases.pieces(n.File, (*lease).brings).Any() }
+
+// proving reports whether a member's disk may yet turn up what is lacking.
+func (n *need) proving() bool { return len(n.tally.Unproven) > 0 && len(n.tally.Sealed) == 0 }
+
+// doubted reports whether members have every piece, and none has them right.
+func (n *need) doubted() bool { return len(n.tally.Doubted) > 0 && len(n.tally.Sealed) == 0 }
+
+// affordsAfter reports whether so many bytes may be spent to end a wait that has lasted so long.
+func (n *need) affordsAfter(waited time.Duration, bytes int64) bool {
+	return n.budget.AffordsLuxury(bytes) || (waited > luxuryWait && n.budget.Affords(bytes))
+}
+
+// firstRun returns a lease on up to limit consecutive pieces of a set, from the
+// first at or after a position, wrapping round.
+func (n *need) firstRun(pieces *bitset.BitSet, from uint, limit int) wire.Lease {
+	first, ok := pieces.NextSet(from)
+	if !ok {
+		first, _ = pieces.NextSet(0)
+	}
+	count := 1
+	for count < limit && pieces.Test(first+uint(count)) {
+		count++
+	}
+	return wire.Lease{Key: n.Key, First: int(first), Count: count}
+}

@@ -1,0 +1,104 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// grantOrigin fills the origin link's free slots.
+func (p *plan) grantOrigin() {
+	p.origin.bucket.Refill(p.now)
+	if len(p.needs) == 0 {
+		p.origin.Idle()
+	}
+	needs, slots := slices.Clone(p.needs), float64(p.origin.Slots())
+	for {
+		load, laggards := p.originLoad()
+		o := p.bestOffer(needs, load >= slots)
+		if o == nil || load >= 2*slots || !p.throttle(o) {
+			if load < slots {
+				p.origin.Underfilled()
+			}
+			return
+		}
+		room := p.HasRoom()
+		to := p.choose(o.need, o.tally.Wanters, func(h *availability.Holding) bool {
+			return h.Want.Origin && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+				(o.urgency != secondCopy || !p.fetchers.benched(p.now, h.Member))
+		})
+		if to == nil {
+			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
+			continue
+		}
+		p.origin.bucket.Take(o.lease.Bytes())
+		p.grant(o.need, o.lease, to)
+	}
+}
+
+// originLoad returns how many of the origin link's slots are filled, and the members
+// whose leases drag on. Each of those fills one slot, however many leases it holds:
+// the first to ask for a file gets them all, and only a lease to somebody else can
+// tell its slowness from the origin's.
+func (p *plan) originLoad() (load float64, laggards map[*availability.Member]bool) {
+	const margin = 0.25 // so that a few milliseconds of latency do not add a lease
+	laggards = map[*availability.Member]bool{}
+	for _, l := range p.leases {
+		switch {
+		case l.lapsed || !l.fetches():
+		case p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)):
+			laggards[l.to] = true
+		default:
+			load += p.origin.Load(l.Bytes())
+		}
+	}
+	return load + margin + float64(len(laggards)), laggards
+}
+
+// throttle reports whether the origin rate allows a lease now, and shortens the
+// offer to what is allowed unless the file must come whole.
+func (p *plan) throttle(o *offer) bool {
+	if p.origin.bucket.Empty() {
+		p.origin.throttled = p.now
+		return false
+	}
+	if !p.wholeOnly(o.need) {
+		o.lease.Count = min(o.lease.Count, p.origin.bucket.Pieces(o.Layout.PieceLength))
+	}
+	return true
+}
+
+// bestOffer shares the link between releases. One that has nothing running does not
+// wait for a slot, which on a slow link can take minutes to come free. Within a release
+// the nearest file to done goes first, but no file has more on its way than its
+// slack could replace, unless the link would otherwise idle: then the least exposed does.
+func (p *plan) bestOffer(needs []*need, full bool) *offer {
+	var best *offer
+	var bestCost [5]int64
+	for _, n := range needs {
+		if n.origin == nil || n.proving() || (n.lacking.None() && n.hoarded.None()) || p.mending(n) {
+			continue
+		}
+		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
+		if (full && running > 0) || !n.origin.Allows(p.now, running) {
+			continue
+		}
+		o := p.offer(n)
+		if o == nil || !p.prudent(n, o.lease) {
+			continue
+		}
+		exposed := n.Bytes(p.leases.pieces(n.File, (*lease).fetches))
+		cost := [...]int64{
+			int64(flag(o.urgency >= heldAbroad)) * int64(o.urgency),
+			p.backlog.rank(n.release, running),
+			int64(o.urgency),
+			int64(flag(!n.budget.AffordsLuxury(exposed+n.Layout.PieceLength))) * 1000 * exposed / n.Key.Size,
+			n.Bytes(n.lacking),
+		}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = o, cost
+		}
+	}
+	return best
+}

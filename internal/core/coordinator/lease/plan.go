@@ -1,0 +1,126 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Situation is what the coordinator knows that the table does not.
+type Situation struct {
+	// Blocked, if not empty, is why nothing may be leased.
+	Blocked string
+	// Blind is set while a member may be running whose holdings nobody knows.
+	Blind bool
+	// Awaiting is set while some member has yet to report to this coordinator.
+	Awaiting bool
+	// Strained is set while the coordinator's own link may be choked.
+	Strained bool
+	// Officers are the coordinator, and then its successors.
+	Officers []wire.Addr
+}
+
+func (s Situation) sight() budget.Sight {
+	switch {
+	case s.Blind:
+		return budget.Blind
+	case s.Blocked != "":
+		return budget.Untested
+	default:
+		return budget.Clear
+	}
+}
+
+// plan is one round of decisions.
+type plan struct {
+	*Table
+	Situation
+	now     time.Time
+	needs   []*need
+	backlog backlog
+	lacking int64 // bytes, summed over the needs
+	drafted bool
+}
+
+// Plan drafts and revokes leases. It returns the files to ask other sites about.
+func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
+	p := &plan{Table: t, Situation: s, now: now, backlog: backlogOf(t.cfg.Census.Wanted())}
+	if s.Blocked != "" {
+		// By the time they could be sent, another coordinator may have leased the same pieces.
+		t.retract(now, (*lease).draft)
+	}
+	p.revive()
+	p.noteSilence()
+	for _, f := range t.cfg.Census.Wanted() {
+		if len(f.Tally().Wanters) > 0 {
+			n := p.assess(f)
+			p.needs, p.lacking = append(p.needs, n), p.lacking+n.Bytes(n.lacking)
+		}
+	}
+	p.review()
+	if s.Blocked == "" {
+		p.grantImports()
+		p.grantOrigin()
+	}
+	for _, n := range p.needs {
+		p.arrangeAudit(n)
+		p.explain(n)
+		if len(n.tally.Doubted) > 0 || (p.mayImport(n) && !n.tally.Once.All()) {
+			abroad = append(abroad, n.Key)
+		}
+	}
+	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool {
+		return !slices.ContainsFunc(p.needs, func(n *need) bool { return n.release == release })
+	})
+	return abroad
+}
+
+// runLength returns how many pieces a route's next lease should have. Runs
+// shrink towards the end of the work, so that the last leases end together, and
+// vary by chance, so that the others do not: the link would idle for a round trip.
+// The slack can replace one run for each slot.
+func (p *plan) runLength(r *uplink.Route, n *need) int {
+	bytes, known := r.RunBytes()
+	if !known {
+		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
+	}
+	bytes = min(bytes, p.lacking/int64(2*r.Slots()), budget.Slack(n.Key.Size)/uplink.MinSlots)
+	return max(1, int(float64(bytes)/float64(n.Layout.PieceLength)*(0.5+p.cfg.Rand.Float64())))
+}
+
+// grant drafts a lease, and charges the slack for what the origin has sent before.
+func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) {
+	if !p.drafted {
+		p.drafted, p.round = true, p.round+1
+	}
+	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
+	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round}
+	pieces := n.Run(w.First, w.Count)
+	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
+	n.lacking.InPlaceDifference(pieces)
+	n.hoarded.InPlaceDifference(pieces)
+	n.contested.InPlaceDifference(pieces)
+	if l.fetches() {
+		l.charged = n.budget.Charge(pieces)
+		l.Spent = n.budget.Spent()
+	}
+	p.fetchers.of(to)
+	p.supersede(l)
+	p.add(l)
+}
+
+// supersede revokes the lapsed leases that a new one overlaps. An import leaves
+// those on the origin alone: if it fails, what they had read would be read again.
+func (p *plan) supersede(by *lease) {
+	for _, l := range p.leases {
+		if l.lapsed && l.overlaps(by.Lease) && (l.imports() || !by.imports()) {
+			p.revoke(p.now, l)
+		}
+	}
+}

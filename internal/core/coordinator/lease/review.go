@@ -1,0 +1,83 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+)
+
+const (
+	// returnWait is how long a revoked lease has to come back, before it lapses.
+	returnWait = 2 * time.Second
+	// hungAfter is how long a member that reports may sit on a lease, whatever the cost.
+	hungAfter = time.Minute
+)
+
+// revive restores the lapsed leases of members who are back, where nobody has taken over.
+func (p *plan) revive() {
+	for _, l := range p.leases {
+		if l.lapsed && !l.askedBack() && l.to.Present() {
+			l.lapsed, l.granted, l.epoch = false, p.now, 0
+		}
+	}
+}
+
+// noteSilence finds the releases of which every lease on the origin is long overdue.
+func (p *plan) noteSilence() {
+	silent := map[uint64]bool{}
+	for _, l := range p.leases {
+		if so, seen := silent[l.release]; l.fetches() && !l.lapsed && !l.draft() {
+			silent[l.release] = (so || !seen) && p.lateness(l) > uplink.DownAfter
+		}
+	}
+	for release, health := range p.origin.releases {
+		if silent[release] {
+			health.Silence()
+		}
+	}
+}
+
+// review takes back the leases that others would finish sooner, and gives up on
+// those that a member with a hung disk never returns.
+func (p *plan) review() {
+	for _, n := range p.needs {
+		p.takeBack(n)
+	}
+	for _, l := range p.leases {
+		l.lapsed = l.lapsed || (l.askedBack() && p.now.Sub(l.revoked) > returnWait)
+	}
+	p.writeOff(func(l *lease) bool { return l.lapsed && l.to.Present() && p.now.Sub(l.revoked) > hungAfter })
+}
+
+// takeBack revokes a file's late leases. Breaking off an import is free. Those on
+// the origin are charged only when they return, so their costs are added up here.
+func (p *plan) takeBack(n *need) {
+	var risked int64
+	for _, l := range p.leases {
+		if l.Key == n.Key && l.fetches() && l.askedBack() && !l.lapsed {
+			risked += l.abandonCost()
+		}
+	}
+	for _, l := range p.leases {
+		if l.Key != n.Key || !l.brings() || l.draft() || l.askedBack() {
+			continue
+		}
+		switch late := p.lateness(l); {
+		case l.imports():
+			if late > 0 || !p.reachable(l.Site) {
+				p.revoke(p.now, l)
+			}
+		case late > 0 && len(n.tally.Wanters) > 1:
+			// Nobody does better with a failing origin, and a slow answer must get its chance.
+			helps := !l.Whole() && (n.origin == nil || !n.origin.Failing())
+			if risked += l.abandonCost(); late > hungAfter || (helps && n.affordsAfter(late, risked)) {
+				p.revoke(p.now, l)
+				p.fetchers.of(l.to).bench(p.now)
+			}
+		}
+	}
+}
+
+func (p *plan) lateness(l *lease) time.Duration {
+	return p.route(l.Lease).Lateness(l.Bytes(), p.now.Sub(l.granted))
+}

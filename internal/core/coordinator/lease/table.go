@@ -1,0 +1,263 @@
+// Package lease decides who brings which pieces into a site, and from where.
+//
+// A [Table] follows the leases that exist. Each call of [Table.Plan] is a round of
+// decisions, which looks at every wanted file afresh: it takes back leases that are
+// late, fills the links from other sites and the origin, arranges audits, and
+// explains what is not moving. Package account says what a file may cost, and package
+// route what a link can carry.
+//
+// The package does no I/O and reads no clock.
+package lease
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Config connects a table to the rest of its coordinator.
+type Config struct {
+	Site   string
+	Census *availability.Census
+	Sites  federation.Sites
+	// Hub is shared with whatever else hears from the hub.
+	Hub *uplink.Contact
+	// OriginRate, if set, caps what the site takes from the origin, in bytes a second.
+	OriginRate int64
+	// WANRate, if set, does the same for each other site, and has the sites pool
+	// their origin links.
+	WANRate int64
+	Rand    *rand.Rand
+	Send    func(wire.Addr, wire.Message)
+}
+
+// Table is a site's leases.
+type Table struct {
+	cfg      Config
+	leases   leases
+	book     *budget.Book
+	fetchers fetchers
+	watches  map[source.Key]*watch
+	origin   originLink
+	imports  map[string]*importLink
+	// round numbers the plans that have granted something.
+	round uint64
+}
+
+// watch is what the table remembers of a file from one round to the next. Unlike
+// the file's account, no successor needs it.
+type watch struct {
+	// strandedSince is when the site last lacked no piece that is paid.
+	strandedSince time.Time
+	// auditedAt is when the last audit at the origin came back.
+	auditedAt time.Time
+	hoard     hoard
+	audit     audit
+	notice    notice
+}
+
+// New returns an empty table.
+func New(cfg Config) *Table {
+	t := &Table{
+		cfg: cfg, fetchers: newFetchers(), watches: map[source.Key]*watch{},
+		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
+	}
+	t.book = budget.NewBook(cfg.Census, func(f *availability.File) *bitset.BitSet { return t.leases.pieces(f, (*lease).fetches) })
+	return t
+}
+
+// Book returns the accounts that the table keeps to.
+func (t *Table) Book() *budget.Book { return t.book }
+
+// Changed is the book's Changed. It also forgets the files that have left the site.
+func (t *Table) Changed() []wire.Account {
+	accounts := t.book.Changed()
+	for _, a := range accounts {
+		if t.cfg.Census.File(a.Key) == nil {
+			delete(t.watches, a.Key)
+		}
+	}
+	return accounts
+}
+
+func (t *Table) watch(key source.Key) *watch {
+	if t.watches[key] == nil {
+		t.watches[key] = &watch{}
+	}
+	return t.watches[key]
+}
+
+// Drafts returns the earliest and the latest round that may have leases waiting to
+// be dispatched, or zeros.
+func (t *Table) Drafts() (first, last uint64) {
+	if i := slices.IndexFunc(t.leases, (*lease).draft); i >= 0 {
+		return t.leases[i].round, t.round
+	}
+	return 0, 0
+}
+
+// Dispatch sends the leases drafted up to a round. Call it only once every
+// successor has that round's accounts: then no byte leaves the origin that the
+// next coordinator does not know of, even if this one has been cut off and does
+// not know it yet.
+func (t *Table) Dispatch(now time.Time, round uint64) {
+	var waited time.Duration
+	for _, l := range t.leases {
+		if l.draft() && l.round <= round {
+			waited = max(waited, now.Sub(l.granted))
+			l.round, l.granted = 0, now
+			t.cfg.Send(l.to.Addr, new(l.Lease))
+		}
+	}
+	t.origin.Delayed(waited)
+}
+
+// Adopt replaces a member's leases with those that it says it is working on.
+func (t *Table) Adopt(now time.Time, m *availability.Member, working []wire.Lease) {
+	t.writeOff(func(l *lease) bool {
+		return l.to == m && !slices.ContainsFunc(working, func(w wire.Lease) bool { return w.ID == l.ID })
+	})
+	for _, w := range working {
+		switch l, h := t.leases.find(m, w.ID), m.Holding(w.Key); {
+		case l == nil && h != nil:
+			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now})
+		case l != nil && l.askedBack(): // That may have been lost with the last session.
+			t.cfg.Send(m.Addr, &wire.Revoke{ID: l.ID})
+		}
+	}
+}
+
+// Lapse gives up waiting for a member that has gone silent. Its leases are revoked
+// only as their pieces are leased again: breaking one off costs bytes, which a small
+// file cannot afford.
+func (t *Table) Lapse(now time.Time, m *availability.Member) {
+	t.retract(now, func(l *lease) bool { return l.to == m })
+	for _, l := range t.leases {
+		if l.to == m && !l.lapsed {
+			l.lapsed = true
+			t.fetchers.of(m).rest(now)
+		}
+	}
+}
+
+// Bury drops a dead member's leases.
+func (t *Table) Bury(m *availability.Member) {
+	t.writeOff(func(l *lease) bool { return l.to == m })
+	delete(t.fetchers.records, m)
+}
+
+// Stalled says that the coordinator did not run for a while, so that leases
+// whose returns are waiting to be read do not look overdue.
+func (t *Table) Stalled(d time.Duration) {
+	for _, l := range t.leases {
+		if l.granted = l.granted.Add(d); l.askedBack() {
+			l.revoked = l.revoked.Add(d)
+		}
+	}
+}
+
+// Return ends a lease, and learns from how it went.
+func (t *Table) Return(now time.Time, m *availability.Member, ret wire.Return) {
+	if l := t.leases.find(m, ret.ID); l != nil {
+		t.leases.take(func(other *lease) bool { return other == l })
+		t.end(now, l, ret)
+	}
+}
+
+// retract undoes the drafts that match, as if they had come back untouched.
+func (t *Table) retract(now time.Time, match func(*lease) bool) {
+	for _, l := range t.leases.take(func(l *lease) bool { return l.draft() && match(l) }) {
+		t.end(now, l, wire.Return{})
+	}
+}
+
+func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
+	t.book.Touch(l.Key)
+	if l.Audit {
+		t.audited(now, l, ret.Problem)
+		return
+	}
+	// A lease may be taken back before its holder has run out of patience. If that
+	// hid the silence, a dead link would never count as down.
+	if ret.Bytes == 0 && ret.Problem == nil && l.askedBack() && !l.lapsed {
+		ret.Problem = errcode.New(errcode.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
+	}
+	ret.Bytes, ret.Wasted = min(ret.Bytes, l.Bytes()), min(ret.Wasted, l.Bytes()+wire.InFlight)
+	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
+		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
+		if slow := t.route(l.Lease).Observe(now, uplink.Sample{Return: ret, Epoch: l.epoch, Scrap: scrap}); slow {
+			t.fetchers.of(l.to).bench(now)
+		}
+	}
+	if l.imports() {
+		t.importLink(l.Site).health.Record(now, l.granted, l.Lease, ret)
+	} else {
+		t.fetched(now, l, ret)
+	}
+}
+
+// fetched ends a lease on the origin.
+func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
+	t.origin.bucket.Refund(l.Bytes() - ret.Bytes)
+	t.book.Settle(l.Key, l.charged, ret)
+	if ret.Bytes > 0 && l.charged == 0 {
+		t.watch(l.Key).hoard.follow(now, l)
+	}
+	var kind errcode.Kind
+	if ret.Problem != nil {
+		kind = ret.Problem.Kind
+		t.fetchers.of(l.to).rest(now)
+	}
+	switch {
+	case !fromHub(l.Key):
+	case ret.Bytes > 0:
+		t.cfg.Hub.Heard()
+	case kind == errcode.Unavailable:
+		t.cfg.Hub.Expect(now)
+	}
+	switch kind {
+	case errcode.Denied: // Others may have better tokens, so only this member's pull can end.
+		if t.fetchers.of(l.to).denied() {
+			t.cfg.Send(l.to.Addr, &wire.Notice{Key: l.Key, Problem: ret.Problem})
+		}
+	case errcode.Disk, errcode.NoSpace: // The member's own trouble, which has ended its pull.
+	default:
+		t.origin.health(l.release).Record(now, l.granted, l.Lease, ret)
+	}
+}
+
+// writeOff drops leases that will never be returned. Whatever they leave to be
+// fetched again, the origin may have sent already.
+func (t *Table) writeOff(gone func(*lease) bool) {
+	for _, l := range t.leases.take(gone) {
+		t.book.Touch(l.Key)
+		if f := t.cfg.Census.File(l.Key); f != nil && l.fetches() {
+			lost := f.Run(l.First, l.Count)
+			lost.InPlaceDifference(f.Tally().Once)
+			lost.InPlaceDifference(t.leases.pieces(f, (*lease).brings))
+			t.book.WriteOff(f, lost)
+		}
+	}
+}
+
+func (t *Table) add(l *lease) {
+	t.leases = append(t.leases, l)
+	t.book.Touch(l.Key)
+}
+
+func (t *Table) revoke(now time.Time, l *lease) {
+	if !l.askedBack() {
+		l.revoked = now
+		t.cfg.Send(l.to.Addr, &wire.Revoke{ID: l.ID})
+	}
+}

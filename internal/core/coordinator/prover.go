@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// proveAgain spaces the requests that a member hash a file.
+const proveAgain = 2 * time.Second
+
+// prover has members hash what they have on disk, when the site may need it.
+type prover struct {
+	send  func(wire.Addr, wire.Message)
+	asked map[proof]time.Time
+}
+
+type proof struct {
+	member *availability.Member
+	key    source.Key
+}
+
+// ask has a file's unproven copies hashed, unless somebody has it sealed.
+func (p *prover) ask(now time.Time, f *availability.File) {
+	tally := f.Tally()
+	if len(tally.Sealed) > 0 {
+		return
+	}
+	for _, h := range tally.Unproven {
+		if request := (proof{h.Member, f.Key}); p.asked[request].IsZero() {
+			p.asked[request] = now
+			p.send(h.Member.Addr, &wire.Prove{Key: f.Key})
+		}
+	}
+}
+
+// expire lets old requests be made again.
+func (p *prover) expire(now time.Time) {
+	maps.DeleteFunc(p.asked, func(_ proof, at time.Time) bool { return now.Sub(at) > proveAgain })
+}
+
+// forget says that a member's session is over, and the requests with it.
+func (p *prover) forget(m *availability.Member) {
+	maps.DeleteFunc(p.asked, func(request proof, _ time.Time) bool { return request.member == m })
+}

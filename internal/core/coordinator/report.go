@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// report takes a member's report. Holdings come before leases, so that a run is
+// never seen as neither held nor leased.
+func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
+	first := c.roster.Reported(c.now, from)
+	c.ballot.hear(from.Link, r.Term)
+	c.absorb()
+	m := c.census.Member(from.Addr)
+	m.Rack, m.Neighbours, m.Behind, m.Reported = from.Rack, r.Neighbours, r.Behind, c.now
+	if first {
+		c.census.Clear(m)
+		c.forgetSession(m)
+	}
+	c.census.Accuse(m, r.Shunned)
+	var met []*availability.Member
+	for _, h := range r.Holdings {
+		if f := c.record(m, h); f != nil {
+			c.checkIdentifier(m.Addr, f, h)
+			met = c.mesh.introduce(m, f, h, met)
+		}
+	}
+	if first {
+		c.table.Adopt(c.now, m, r.Leases)
+	}
+	for _, ret := range r.Returns {
+		c.table.Return(c.now, m, ret)
+		c.urgent = true
+	}
+}
+
+// record puts a holding in the census, and returns its file unless the member has
+// no more part in it. A new wish is acted on at once, or told what it waits for.
+func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availability.File {
+	old := m.Holding(h.Key)
+	wish := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven)
+	f := c.census.Update(m, h)
+	if f != nil && wish {
+		c.urgent = c.urgent || c.table.HasRoom()
+		if waiting := c.table.Waiting(h.Key); waiting != "" {
+			c.send(m.Addr, &wire.Notice{Key: h.Key, Waiting: waiting})
+		}
+	}
+	return f
+}
+
+// forgetSession drops what a member asked, and was asked, in a session that is over.
+func (c *Coordinator) forgetSession(m *availability.Member) {
+	c.desk.Forget(m.Addr)
+	c.prover.forget(m)
+}
+
+// absorb carries the roster's changes into everything that depends on them.
+func (c *Coordinator) absorb() {
+	for _, change := range c.roster.Changes() {
+		m := c.census.Member(change.Addr)
+		switch change.Presence {
+		case membership.Present:
+			c.census.SetPresent(m, true)
+		case membership.Silent:
+			c.census.SetPresent(m, false)
+			c.table.Lapse(c.now, m)
+			c.desk.Silent(m.Addr)
+			c.urgent = true
+		case membership.Dead:
+			c.table.Bury(m)
+			c.census.Bury(m)
+			c.board.Forget(m.Addr)
+			c.forgetSession(m)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package uplink
+
+import (
+	"math"
+	"time"
+)
+
+// burst is how far a route may run ahead of its rate.
+const burst = 200 * time.Millisecond
+
+// Bucket holds a route to a rate. It delays grants, and never slows a lease that is
+// under way. So it holds for the whole site, and no deadline on progress can notice
+// it. A lease may overdraw the bucket, which later ones then wait for.
+type Bucket struct {
+	// Rate is in bytes a second. Zero means no limit.
+	Rate int64
+
+	tokens   float64 // bytes, at most a burst's worth
+	refilled time.Time
+}
+
+// Refill adds what has been earned since the last call.
+func (b *Bucket) Refill(now time.Time) {
+	b.add(float64(b.Rate) * min(now.Sub(b.refilled), burst).Seconds())
+	b.refilled = now
+}
+
+// Pieces returns how many pieces of some length a lease may have now.
+func (b *Bucket) Pieces(length int64) int {
+	if b.Rate == 0 {
+		return math.MaxInt
+	}
+	return max(1, int(b.tokens)/int(length))
+}
+
+// Empty reports whether the next lease has to wait.
+func (b *Bucket) Empty() bool { return b.Rate > 0 && b.tokens <= 0 }
+
+// Take counts the bytes of a lease.
+func (b *Bucket) Take(bytes int64) { b.add(-float64(bytes)) }
+
+// Refund gives back bytes that never came.
+func (b *Bucket) Refund(bytes int64) { b.add(float64(bytes)) }
+
+func (b *Bucket) add(bytes float64) { b.tokens = min(b.tokens+bytes, float64(b.Rate)*burst.Seconds()) }

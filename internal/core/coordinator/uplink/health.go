@@ -1,0 +1,109 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// FailingAfter failures in a row leave a source one lease at a time.
+	FailingAfter = 3
+	// DownAfter is how long it may fail before other sites are asked instead.
+	DownAfter  = 2 * time.Second
+	maxBackoff = 2 * time.Second
+	// unrangedWait is how long a source that has begun to ignore Range is given to recover.
+	unrangedWait = 30 * time.Second
+)
+
+// Health is how a source has behaved lately. The zero value is a healthy one.
+type Health struct {
+	// These describe the failures since the last delivery.
+	failures int
+	since    time.Time
+	backoff  time.Duration
+	problem  *errcode.Error
+
+	// until is the end of a pause. A delivery does not end one that the source asked for.
+	until time.Time
+	// silent is set by Silence, which may be well before any lease fails.
+	silent bool
+	// crawling is set if its last delivery kept stalling.
+	crawling bool
+	// unranged is when it was last seen to ignore Range persistently. A whole file
+	// that arrives says nothing against that.
+	unranged time.Time
+}
+
+// Record learns from how a lease ended.
+func (h *Health) Record(now, granted time.Time, l wire.Lease, ret wire.Return) {
+	switch {
+	case ret.Problem != nil:
+		h.failed(now, granted, ret)
+	case ret.Bytes > 0 && l.Whole():
+		*h = Health{until: h.until, crawling: ret.Crawled, unranged: h.unranged}
+	case ret.Bytes > 0:
+		*h = Health{until: h.until, crawling: ret.Crawled}
+	}
+}
+
+func (h *Health) failed(now, granted time.Time, ret wire.Return) {
+	if h.failures == 0 {
+		h.since = granted
+	}
+	h.failures, h.problem, h.crawling = h.failures+1, ret.Problem, h.crawling || ret.Crawled
+	if ret.Problem.Kind == errcode.Unranged && h.Failing() {
+		h.unranged = now
+	}
+	wait := ret.Problem.RetryAfter
+	if h.Failing() && !now.Before(h.until) {
+		// It grows slowly, since the whole site sits out whatever of it outlasts the outage.
+		h.backoff = min(max(h.backoff*5/4, 100*time.Millisecond), maxBackoff)
+		wait = max(wait, h.backoff)
+	}
+	if until := now.Add(wait); until.After(h.until) {
+		h.until = until
+	}
+}
+
+// Silence says that the source is out of reach, or that all its leases are overdue by
+// DownAfter. It stands until one delivers.
+func (h *Health) Silence() { h.silent = true }
+
+// Silent reports whether Silence stands.
+func (h *Health) Silent() bool { return h.silent }
+
+// Failing reports whether the source's last few leases all failed.
+func (h *Health) Failing() bool { return h.failures >= FailingAfter }
+
+// Down reports whether the source cannot be counted on for some time to come.
+func (h *Health) Down(now time.Time) bool {
+	return h.silent || h.until.Sub(now) > 5*DownAfter || (h.Failing() && now.Sub(h.since) > DownAfter)
+}
+
+// Crawling reports whether the source delivers, but keeps stalling.
+func (h *Health) Crawling() bool { return h.crawling }
+
+// Allows reports whether the source may have another lease beside those running.
+func (h *Health) Allows(now time.Time, running int) bool {
+	return !now.Before(h.until) && (!h.Failing() || running == 0)
+}
+
+// Obstacle returns the problem for which the source is being spared, or nil.
+func (h *Health) Obstacle(now time.Time) *errcode.Error {
+	if h.Failing() || now.Before(h.until) {
+		return h.problem
+	}
+	return nil
+}
+
+// IgnoresRange reports whether to ask for whole files. It lapses, since they are
+// slower and cost more to lose.
+func (h *Health) IgnoresRange(now time.Time) bool { return now.Sub(h.unranged) < unrangedWait }
+
+// Unrecovered reports whether the source has failed for so long that ranges are
+// not worth waiting for.
+func (h *Health) Unrecovered(now time.Time) bool {
+	return h.Failing() && now.Sub(h.since) > unrangedWait
+}

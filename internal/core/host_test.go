@@ -1,0 +1,125 @@
+package core_test
+
+import (
+	"fmt"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// strictHost panics where a daemon would: on any use of a file that is not loaded.
+// Its results wait in pending until the test lets them happen.
+type strictHost struct {
+	wiretest.Dialer
+	member  *core.Member
+	files   map[source.Key]*file
+	pending []func()
+	// wrongDigest decides how each seal ends.
+	wrongDigest func() bool
+}
+
+type file struct {
+	held   *bitset.BitSet
+	loaded bool
+}
+
+func (h *strictHost) loaded(key source.Key) *file {
+	if f := h.files[key]; f != nil && f.loaded {
+		return f
+	}
+	panic(fmt.Sprintf("%s is not loaded", key))
+}
+
+// later queues a result, which is lost if the file is closed meanwhile.
+func (h *strictHost) later(key source.Key, result func(*file)) {
+	f := h.files[key]
+	h.pending = append(h.pending, func() {
+		if h.files[key] == f {
+			result(f)
+		}
+	})
+}
+
+func (h *strictHost) load(key source.Key, state wire.State, proven bool) {
+	h.member.Loaded(key, state, h.files[key].held.Clone(), manifest.Hash{1}, proven)
+}
+
+func (h *strictHost) Open(key source.Key, _ bool) {
+	if h.files[key] != nil {
+		panic(fmt.Sprintf("%s is open already", key))
+	}
+	h.files[key] = &file{held: wiretest.Run(key, 0, 0)}
+	h.later(key, func(f *file) {
+		f.loaded = true
+		h.load(key, wire.Partial, false)
+	})
+}
+
+func (h *strictHost) Close(key source.Key) {
+	if h.files[key] == nil {
+		panic(fmt.Sprintf("%s is not open", key))
+	}
+	delete(h.files, key)
+}
+
+func (h *strictHost) Seal(key source.Key) {
+	h.loaded(key)
+	h.later(key, func(f *file) {
+		switch {
+		case !f.held.All():
+			h.load(key, wire.Partial, true)
+		case h.wrongDigest():
+			h.load(key, wire.Doubted, true)
+		default:
+			h.load(key, wire.Sealed, true)
+			h.member.Vouch(key, func() {})
+		}
+	})
+}
+
+func (h *strictHost) Adopt(key source.Key, layer []manifest.Hash) {
+	h.loaded(key)
+	h.later(key, func(f *file) {
+		f.held.Clear(uint(len(layer) - 1))
+		h.load(key, wire.Partial, false)
+	})
+}
+
+func (h *strictHost) Fetch(l wire.Lease) {
+	h.loaded(l.Key)
+	h.later(l.Key, func(f *file) {
+		for piece := l.First; piece < l.First+min(l.Count, 8); piece++ {
+			f.held.Set(uint(piece))
+			h.member.Fetched(l.Key, piece)
+		}
+	})
+	h.pending = append(h.pending, func() { h.member.Returned(wire.Return{ID: l.ID, Bytes: l.Bytes(), Elapsed: 1e8}) })
+}
+
+func (h *strictHost) Upload(_ wire.Link, _ uint32, key source.Key, _ int) { h.loaded(key) }
+
+func (h *strictHost) Lookup(m *wire.Lookup) {
+	h.pending = append(h.pending, func() { h.member.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
+}
+
+func (*strictHost) Probe() {}
+
+func (h *strictHost) Recall(q wire.Question) {
+	h.pending = append(h.pending, func() { h.member.Send(&wire.Memory{Question: q}) })
+}
+
+func (h *strictHost) SendLayer(_ wire.Link, key source.Key) { h.loaded(key) }
+func (h *strictHost) Recheck(key source.Key, _ int)         { h.loaded(key) }
+func (h *strictHost) CancelUpload(wire.Link, uint32)        {}
+func (h *strictHost) Abort(wire.LeaseID)                    {}
+func (h *strictHost) Answered(*wire.Answer)                 {}
+func (h *strictHost) Failed(source.Key, *errcode.Error)     {}
+func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
+func (h *strictHost) Remember(membership.Record)            {}

@@ -1,0 +1,243 @@
+// Package core is all of one node's decisions in one state machine: its place
+// in the site, its reports and leases, its swarm, and the coordinator's office
+// when that falls to it. A daemon and a simulation drive it in the same way:
+//
+//	m.Wake(now)   // then any number of inputs
+//	next := m.Flush()
+//
+// The package does no I/O and reads no clock.
+package core
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Config is a member's settings, and what it finds on its disk.
+type Config struct {
+	Site    membership.Config
+	Remotes map[string][]wire.Addr
+	WANRate int64
+	// OriginRate applies to the whole site while this node coordinates.
+	OriginRate int64
+	Rand       *rand.Rand
+	// Roster is what Host.Remember last saved.
+	Roster membership.Record
+	// Receipts are what Host.KeepReceipts last saved.
+	Receipts map[source.Key]int64
+	// Kept, if set, is given the answer to each Surplus that was sent.
+	Kept func(*wire.Keep)
+	// Clerk is nil for a member that takes no part in orders and surveys.
+	Clerk Clerk
+}
+
+const (
+	busyTick = 100 * time.Millisecond
+	// stallSlack is how late a wake-up may be before the node counts as having stalled.
+	stallSlack = 100 * time.Millisecond
+)
+
+// Member is one node. It must be used by one goroutine.
+type Member struct {
+	cfg  Config
+	host Host
+
+	now, nextTick time.Time
+
+	election *membership.Election
+	office   *coordinator.Coordinator // nil unless this node coordinates
+	standby  budget.Copy
+	swarm    *swarm.Swarm
+
+	holdings  map[source.Key]*holding
+	open      []*holding
+	leases    []*lease
+	questions []wire.Question
+	reporter  reporter
+	receipts  receipts
+	hush      hush
+}
+
+// New returns a member that has begun to look for its site. Tell it what is on
+// disk, with Stored, before the first Flush.
+func New(now time.Time, cfg Config, host Host) *Member {
+	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
+	m.receipts = newReceipts(cfg.Receipts)
+	m.swarm = swarm.New(swarm.Config{
+		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, Summon: m.Summon, Returned: m.Returned,
+	})
+	m.swarm.Wake(now, 0)
+	m.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)
+	m.reconcile()
+	return m
+}
+
+// Wake sets the time for the inputs that follow.
+func (m *Member) Wake(now time.Time) {
+	var stalled time.Duration
+	if late := now.Sub(m.nextTick); late > stallSlack {
+		stalled, m.nextTick = late, now
+		m.election.Stalled(now, stalled)
+		if m.office != nil {
+			m.office.Stalled(stalled)
+		}
+	}
+	m.now = now
+	m.swarm.Wake(now, stalled)
+	if stalled > 0 {
+		m.reconcile()
+	}
+}
+
+// Flush acts on the inputs since Wake, and returns when to wake again at the latest.
+func (m *Member) Flush() time.Time {
+	if !m.now.Before(m.nextTick) {
+		m.tick()
+	}
+	if roster, changed := m.election.Unsaved(); changed {
+		m.host.Remember(roster)
+	}
+	due := m.swarm.Flush()
+	m.report()
+	m.saveReceipts()
+	if m.office != nil {
+		m.office.Flush(m.now)
+	}
+	if soon := m.now.Add(busyTick); m.nextTick.After(soon) && m.busy() {
+		m.nextTick = soon
+	}
+	if due.IsZero() || due.After(m.nextTick) {
+		return m.nextTick
+	}
+	return due
+}
+
+func (m *Member) tick() {
+	m.nextTick = m.now.Add(m.election.Interval())
+	m.election.Tick(m.now)
+	m.reconcile()
+	if m.office != nil {
+		m.office.Tick(m.now)
+	}
+	m.putOfficeFirst()
+	m.swarm.Tick()
+	m.vouchForOverdue()
+	m.closeIdle()
+}
+
+func (m *Member) busy() bool {
+	return m.office != nil || m.election.Seeking() || m.swarm.Busy()
+}
+
+// Receive takes a message from any link.
+func (m *Member) Receive(link wire.Link, msg wire.Message) {
+	switch purpose := link.Purpose(); {
+	case purpose == wire.ForPieces:
+		m.swarm.Receive(link, msg)
+	case purpose == wire.ForRemote && m.office != nil:
+		m.office.ReceiveRemote(m.now, link, msg)
+	case purpose == wire.ForRemote:
+		link.Send(m.election.Standing())
+		link.Close()
+	case purpose != wire.ForSite || link.Site() != m.cfg.Site.Name:
+		link.Close()
+	case m.election.Receive(m.now, link, msg):
+		m.reconcile()
+	case link == m.reporter.session:
+		m.obey(msg)
+	case m.office != nil:
+		m.office.Receive(m.now, link, msg)
+	}
+}
+
+// Closed takes the end of any link.
+func (m *Member) Closed(link wire.Link, cause wire.Cause) {
+	if cause == wire.Garbled && link.Peer() != m.cfg.Site.Self {
+		m.swarm.Shun(link.Peer())
+	}
+	switch link.Purpose() {
+	case wire.ForPieces:
+		m.swarm.Closed(link)
+	case wire.ForRemote:
+		if m.office != nil {
+			m.office.ClosedRemote(link, cause)
+		}
+	case wire.ForSite:
+		m.election.Closed(m.now, link, cause)
+		m.reconcile()
+	}
+}
+
+// reconcile follows up whatever the election has just decided.
+func (m *Member) reconcile() {
+	roster := m.election.Roster()
+	if m.office != nil && m.office.Roster() != roster {
+		m.standby = m.office.Resign()
+		m.office = nil
+	}
+	if m.office == nil && roster != nil {
+		m.office = coordinator.New(m.now, coordinator.Config{
+			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
+			Dialer: m.host, Rand: m.cfg.Rand, OriginRate: m.cfg.OriginRate,
+		}, roster, m.standby)
+	}
+	if session := m.election.Session(); session != m.reporter.session {
+		m.reporter = reporter{session: session, first: true}
+		if session != nil {
+			if handover := m.standby.Handover(); handover != nil && m.office == nil {
+				session.Send(handover)
+			}
+			m.standby = budget.Copy{}
+		}
+	}
+}
+
+// obey takes a message from the coordinator.
+func (m *Member) obey(msg wire.Message) {
+	switch msg := msg.(type) {
+	case *wire.Lease:
+		m.accept(*msg)
+	case *wire.Revoke:
+		m.revoke(msg.ID)
+	case *wire.Introduce:
+		m.swarm.Meet(msg)
+	case *wire.Prove:
+		m.Summon(msg.Key)
+	case *wire.Notice:
+		m.notice(msg)
+	case *wire.Keep:
+		if m.cfg.Kept != nil {
+			m.cfg.Kept(msg)
+		}
+	case *wire.Standby:
+		if m.standby.Update(msg); msg.Round != 0 {
+			m.reporter.session.Send(&wire.Copied{Round: msg.Round})
+		}
+	case *wire.Lookup:
+		m.host.Lookup(msg)
+	case *wire.Recall:
+		m.host.Recall(msg.Question)
+	case *wire.Probe:
+		m.host.Probe()
+	case *wire.Answer:
+		m.answered(msg)
+	case *wire.Muster:
+		if m.cfg.Clerk != nil {
+			m.Send(m.cfg.Clerk.Card(msg))
+		}
+	case *wire.Turnout, *wire.Summary:
+		if m.cfg.Clerk != nil {
+			m.cfg.Clerk.Heard(msg)
+		}
+	}
+}
+
+// Leave hands back the node's leases and its place in the site. It is the last input.
+func (m *Member) Leave() { m.election.Leave(m.now) }

@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestAMemberThatRefusesIsAwaitedForTheGrace(t *testing.T) {
+	o := running(t, 3)
+	o.kill(2)
+	o.pass(o.cfg.RestartGrace, 0, 1)
+	o.wantAlive("within the grace", 2, true)
+	o.pass(time.Second, 0, 1)
+	o.wantAlive("after it", 2, false)
+}
+
+func TestAMemberThatStopsRefusingMayHaveRestartedBehindACut(t *testing.T) {
+	o := running(t, 2)
+	o.pass(time.Second, 0, 1)
+	o.kill(1)
+	o.pass(o.cfg.RestartGrace-time.Second, 0)
+	o.refusing = nil
+	o.pass(3*time.Second, 0)
+	o.wantAlive("after the grace", 1, true)
+	if o.electorate() != 2 {
+		t.Error("it has not got its vote back")
+	}
+}
+
+func TestAMinorityGivesUpNobodyUntilTheSplitWait(t *testing.T) {
+	o := running(t, 3)
+	o.pass(o.cfg.SplitWait, 0)
+	o.wantAlive("within the wait", 1, true)
+	o.pass(time.Second, 0)
+	o.wantAlive("after it", 1, false)
+}
+
+func TestTheLastToReturnFromASplitAreNotGivenUp(t *testing.T) {
+	o := running(t, 3)
+	o.pass(2*o.cfg.DeadAfter, 0)
+	o.pass(2*time.Second, 0, 1)
+	o.wantAlive("just after the majority is back", 2, true)
+	o.pass(o.cfg.DeadAfter, 0, 1)
+	o.wantAlive("in the end", 2, false)
+}
+
+func TestAFrozenCoordinatorHoldsItsOwnSilenceAgainstNobody(t *testing.T) {
+	o := running(t, 3)
+	o.now = o.now.Add(time.Hour)
+	o.stalled(o.now, time.Hour)
+	o.pass(step)
+	o.wantAlive("on waking", 1, true)
+}
+
+func TestTheDeadAreVisitedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
+	o := running(t, 3)
+	o.Left(o.now, o.Member(everyone[2]))
+	o.join(0, 5)
+	known := o.copyOf(5)
+	if !slices.Equal(known.graves, addrs(2)) {
+		t.Fatalf("the newcomer knows the graves of %v", known.graves)
+	}
+	o.dialer.Links = nil
+	newRoster(o.now, config(5), &o.dialer, known, &session{coordinator: everyone[0]}).tick(o.now)
+	if o.dialer.To(everyone[2]) == nil {
+		t.Error("as a coordinator, it does not visit them")
+	}
+}
+
+func TestTheDeadAreVisitedAfterARestart(t *testing.T) {
+	n := follower(5)
+	n.Receive(n.now, n.Session(), &wire.Beat{Term: lastTerm, Reset: true, Joined: addrs(5), Gone: addrs(7)})
+	saved, _ := n.Unsaved()
+	var dialer wiretest.Dialer
+	if NewElection(n.now, config(5), &dialer, saved).Tick(n.now.Add(step)); dialer.To(everyone[7]) == nil {
+		t.Errorf("with %+v on its disk, it does not visit them", saved)
+	}
+}

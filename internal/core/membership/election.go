@@ -1,0 +1,224 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Election keeps one node attached to its site's coordinator, and makes it the
+// coordinator when its turn comes. It handles every ForSite link.
+//
+// The node is in one of three states: it seeks, it follows or it coordinates.
+type Election struct {
+	cfg     Config
+	dialer  wire.Dialer
+	memory  memory
+	session session
+
+	// At most one of these is set.
+	search *search // while the node has no coordinator that it trusts
+	roster *Roster // while the node coordinates
+
+	askers []wire.Link // those who want to hear of a new standing
+	visits visits      // to missing seeds
+	relays relays
+}
+
+// NewElection starts a node's search for its site, given what it
+// remembers from its last run.
+func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered Record) *Election {
+	e := &Election{cfg: cfg, dialer: dialer, visits: newVisits(cfg, dialer), relays: relays{}}
+	e.memory.line.add(remembered.Members...)
+	for _, addr := range remembered.Dead {
+		e.memory.graves.add(addr)
+	}
+	e.memory.saved, e.memory.sure = e.memory.line.digest, len(remembered.Members) > 0
+	e.seek(now, cfg.Seeds...)
+	return e
+}
+
+// Session returns the link on which to report, or nil. A new link has been
+// enrolled, and expects a full report next.
+func (e *Election) Session() wire.Link { return e.session.link }
+
+// Interval returns how often to report.
+func (e *Election) Interval() time.Duration { return e.session.interval() }
+
+// Roster returns the site's roster while this node coordinates, and else nil.
+func (e *Election) Roster() *Roster { return e.roster }
+
+// Receive takes a message from a ForSite link. It reports whether the message
+// was the election's alone; the rest are for the member or the coordinator.
+func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
+	if e.relays.forward(link, m) {
+		return true
+	}
+	if link == e.session.link {
+		return e.fromCoordinator(now, m)
+	}
+	switch m := m.(type) {
+	case *wire.Standing:
+		e.hearStanding(now, link, m)
+	case *wire.Remind:
+		e.catchUp(now, m.Roster)
+	case *wire.Relay:
+		e.relay(link)
+	case *wire.Enrol:
+		e.enrol(now, link, m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Beat:
+		e.memory.hear(m)
+		e.session.hear(now, m, e.Seeking())
+		e.endSearch()
+	case *wire.Goodbye:
+		e.loseSession(now)
+	case *wire.Standing:
+		e.session.referral = m.Coordinator
+	default:
+		return false
+	}
+	return true
+}
+
+func (e *Election) relay(link wire.Link) {
+	e.askers = without(e.askers, link)
+	if e.search != nil || e.roster != nil || e.session.coordinator == link.Peer() {
+		link.Close()
+		return
+	}
+	e.relays.join(link, e.dialer.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
+}
+
+func (e *Election) enrol(now time.Time, link wire.Link, m *wire.Enrol) {
+	e.askers = without(e.askers, link)
+	if e.roster == nil {
+		link.Send(&wire.Goodbye{})
+		link.Close()
+		return
+	}
+	e.roster.enrol(now, link, m)
+}
+
+// Closed takes the end of a ForSite link.
+func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
+	e.askers = without(e.askers, link)
+	e.visits.finish(link)
+	e.relays.closed(link)
+	switch {
+	case link == e.session.link:
+		e.loseSession(now)
+	case e.roster != nil:
+		e.roster.closed(now, link, cause)
+	case e.search != nil:
+		e.search.closed(now, link, cause)
+		e.advance(now)
+	}
+}
+
+// Tick lets time pass.
+func (e *Election) Tick(now time.Time) {
+	switch {
+	case e.roster != nil:
+		e.roster.tick(now)
+	case e.search != nil || e.session.silent(now):
+		e.seek(now)
+	}
+	e.visitSeeds(now)
+}
+
+// Stalled says that this node itself did not run for a while, so that it does
+// not hold that silence against others.
+func (e *Election) Stalled(now time.Time, d time.Duration) {
+	e.session.stalled(now, d)
+	e.visits.stalled(d)
+	if e.search != nil {
+		e.search.stalled(d)
+	}
+	if e.roster != nil {
+		e.roster.stalled(now, d)
+	} else if e.session.link != nil && d > e.cfg.DeadAfter/2 {
+		// It may have been given up, and the leases waiting in the session given to others.
+		e.loseSession(now)
+	}
+}
+
+// Leave tells the site not to wait for this node. The election is over.
+func (e *Election) Leave(now time.Time) {
+	if e.roster != nil {
+		e.roster.bury(now, e.cfg.Self)
+		e.resign()
+	} else if link := e.session.link; link != nil {
+		link.Send(&wire.Goodbye{})
+		link.Close()
+	}
+}
+
+func (e *Election) loseSession(now time.Time) {
+	e.session.close()
+	e.resign()
+	if e.session.referral == e.session.coordinator {
+		e.session.referral = wire.Addr{}
+	}
+	e.seek(now, e.session.referral)
+}
+
+// seek starts a search, or goes on with the one under way. Hints are nodes that may
+// know of a coordinator.
+func (e *Election) seek(now time.Time, hints ...wire.Addr) {
+	if e.search == nil {
+		e.search = newSearch(now, e.cfg, e.dialer, &e.memory.line, e.eligible())
+		e.search.recall(now, &e.session)
+		for _, addr := range hints {
+			e.search.hint(addr)
+		}
+		e.announce()
+	}
+	e.advance(now)
+}
+
+// advance acts on the search as it now stands.
+func (e *Election) advance(now time.Time) {
+	found, lead := e.search.step(now)
+	switch {
+	case found != nil:
+		link := found.take()
+		if found.standing.Coordinator != found.addr {
+			link.Send(&wire.Relay{})
+		}
+		e.follow(now, link, found.standing)
+	case lead && e.eligible():
+		e.roster = newRoster(now, e.cfg, e.dialer, &e.memory, &e.session)
+		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.standing())
+	}
+}
+
+func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Standing) {
+	e.session.open(now, link, theirs, patience(e.memory.line.size()))
+	link.Send(&wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest, Term: e.memory.term})
+	e.endSearch()
+}
+
+func (e *Election) endSearch() {
+	if e.search != nil {
+		e.search.end()
+		e.search = nil
+		e.announce()
+	}
+}
+
+func (e *Election) resign() {
+	if e.roster == nil {
+		return
+	}
+	e.roster.dissolve()
+	e.session.close()
+	e.memory.line, e.roster, e.session.coordinator = e.roster.line, nil, wire.Addr{}
+}

@@ -1,0 +1,71 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// lone is one node's election, and the other ends of its links.
+type lone struct {
+	*Election
+	now    time.Time
+	dialer wiretest.Dialer
+}
+
+func startNode(cfg Config, remembered ...int) *lone {
+	n := &lone{now: time.Unix(1e9, 0)}
+	n.Election = NewElection(n.now, cfg, &n.dialer, Record{Members: addrs(remembered...)})
+	return n
+}
+
+// follower returns a member of a site of 20, whose seeds are node 0, which
+// coordinates, and node 1.
+func follower(self int, missing ...int) *lone {
+	n := startNode(config(self, 0, 1))
+	n.Receive(n.now, n.dialer.To(everyone[0]), &wire.Standing{Coordinator: everyone[0]})
+	n.Receive(n.now, n.Session(), &wire.Beat{Term: lastTerm, Reset: true, Joined: addrs(first(20)...), Missing: addrs(missing...)})
+	n.dialer.Links = nil
+	return n
+}
+
+// hear gives the node a message on a new link.
+func (n *lone) hear(from int, m wire.Message) *wiretest.Link {
+	link := wiretest.NewLink(everyone[from], "a", wire.ForSite)
+	n.Receive(n.now, link, m)
+	return link
+}
+
+// This is the operator's remedy; see docs/operations.md.
+func TestASeedThatIsNotInItsOwnJoinNeverFounds(t *testing.T) {
+	n := startNode(config(0, 1, 2))
+	for _, link := range slices.Clone(n.dialer.Links) {
+		n.Closed(n.now, link, wire.Refused)
+	}
+	if n.Tick(n.now.Add(time.Hour)); n.Roster() != nil {
+		t.Error("it has founded a site")
+	}
+}
+
+func TestAMemberThatWasFrozenForLongDropsItsSession(t *testing.T) {
+	n := follower(5)
+	if n.Stalled(n.now, time.Second); n.Session() == nil {
+		t.Error("a short stall ended the session")
+	}
+	if n.Stalled(n.now, n.cfg.DeadAfter); n.Session() != nil {
+		t.Error("it would act on leases that have been given to others")
+	}
+}
+
+func TestASessionIsRelayedOnlyOnce(t *testing.T) {
+	n := follower(5)
+	link := n.hear(6, &wire.Relay{})
+	n.Receive(n.now, link, &wire.Relay{})
+	n.Receive(n.now, link, &wire.Report{})
+	if onward := n.dialer.To(everyone[0]); len(onward.Sent) != 1 || len(wiretest.Take[wire.Report](onward)) != 1 {
+		t.Errorf("the coordinator got %v, want the report alone", onward.Sent)
+	}
+}

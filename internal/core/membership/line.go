@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Rank is an address's place in the line of succession: lowest first. A hash
+// scatters the first few over racks, and over the order in which nodes started.
+func Rank(addr wire.Addr) uint64 {
+	sum := sha256.Sum256([]byte(addr.String()))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// ranked is an address with its rank worked out.
+type ranked struct {
+	addr wire.Addr
+	rank uint64
+}
+
+func compareRanks(a, b ranked) int {
+	return cmp.Or(cmp.Compare(a.rank, b.rank), a.addr.Compare(b.addr))
+}
+
+// line is a set of addresses in order of succession.
+type line struct {
+	order  []ranked
+	digest uint64 // the XOR of all ranks
+}
+
+func (l *line) find(addr wire.Addr) (r ranked, at int, found bool) {
+	r = ranked{addr, Rank(addr)}
+	at, found = slices.BinarySearchFunc(l.order, r, compareRanks)
+	return r, at, found
+}
+
+func (l *line) size() int { return len(l.order) }
+
+// place returns how many are ahead of an address, and whether it is in line itself.
+func (l *line) place(addr wire.Addr) (ahead int, listed bool) {
+	_, ahead, listed = l.find(addr)
+	return ahead, listed
+}
+
+func (l *line) add(addrs ...wire.Addr) {
+	for _, addr := range addrs {
+		if r, at, found := l.find(addr); !found {
+			l.order = slices.Insert(l.order, at, r)
+			l.digest ^= r.rank
+		}
+	}
+}
+
+func (l *line) remove(addrs ...wire.Addr) {
+	for _, addr := range addrs {
+		if r, at, found := l.find(addr); found {
+			l.order = slices.Delete(l.order, at, at+1)
+			l.digest ^= r.rank
+		}
+	}
+}
+
+func (l *line) addrs() []wire.Addr {
+	addrs := make([]wire.Addr, len(l.order))
+	for i, r := range l.order {
+		addrs[i] = r.addr
+	}
+	return addrs
+}

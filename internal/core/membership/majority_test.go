@@ -1,0 +1,114 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAMinorityDoesNotLease(t *testing.T) {
+	o := running(t, 5)
+	o.pass(2*time.Second, 0, 1, 2)
+	o.wantLeasing("with three of five", true)
+	o.pass(2*time.Second, 0, 1)
+	o.wantLeasing("with two", false)
+}
+
+func TestExitedMembersHaveNoVote(t *testing.T) {
+	o := running(t, 5)
+	o.kill(2, 3, 4)
+	o.pass(time.Second, 0, 1)
+	o.wantLeasing("with two, and three that refuse", true)
+}
+
+func TestTheMajorityLapsesBeforeItsMembersAreSilent(t *testing.T) {
+	o := running(t, 3)
+	o.pass(silence(o.interval())-2*step, 0)
+	if present, _ := o.Size(); present != 3 {
+		t.Fatalf("%d are present, want all", present)
+	}
+	o.wantLeasing("just before the others fall silent", false)
+}
+
+func TestNewcomersDoNotMakeAMajority(t *testing.T) {
+	o := running(t, 3)
+	o.pass(2*time.Second, 0)
+	o.join(0, 5, 6, 7)
+	o.pass(5*time.Second, 0, 5, 6, 7)
+	o.wantLeasing("with one of three, and three guests", false)
+	if got := o.copyOf(5).line.addrs(); !slices.Equal(got, addrs(0, 1, 2)) {
+		t.Errorf("a guest was passed on: %v", got)
+	}
+}
+
+func TestNovicesDoNotMakeAMajority(t *testing.T) {
+	o := running(t, 3)
+	o.join(0, 5, 6) // Nodes 1 and 2 have just been cut off.
+	o.pass(10*time.Second, 0, 5, 6)
+	o.wantLeasing("with three of five, two of them unknown to the rest", false)
+	o.pass(5*time.Second, 0, 1, 2, 5, 6)
+	o.pass(2*time.Second, 0, 5, 6)
+	o.wantLeasing("once the rest have heard of them", true)
+}
+
+func TestTheOtherSideMayKnowSomeOfTheNovices(t *testing.T) {
+	o := running(t, 1)
+	o.join(0, 1, 2) // These two are then cut off, with a roster of three.
+	o.join(0, 3, 4)
+	o.pass(2*time.Second, 0, 3, 4)
+	o.wantLeasing("with three of five, and all of the first roster", false)
+}
+
+func TestWhoWinsATie(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(o *office)
+		wins   bool
+	}{
+		"the coordinator of the latest term": {func(*office) {}, true},
+		"not one that has heard of a later":  {func(o *office) { o.HearTerm(o.now, 1<<40) }, false},
+		"not one that has lost its majority": {func(o *office) { o.pass(2*time.Second, 0) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := running(t, 4)
+			c.before(o)
+			o.pass(2*time.Second, 0, 1)
+			o.wantLeasing("with two of four", c.wins)
+		})
+	}
+}
+
+func TestWhoWinsATieAtAFirstBoot(t *testing.T) {
+	for name, c := range map[string]struct {
+		self   int
+		guests []int
+		wins   bool
+	}{
+		"the first seed, with a newcomer": {0, []int{5}, true},
+		"not the first seed alone":        {0, nil, false},
+		"not the second":                  {1, []int{5}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := found(t, config(c.self, 0, 1))
+			o.join(0, c.guests...)
+			if o.majority() != c.wins {
+				t.Errorf("a majority: %v", !c.wins)
+			}
+		})
+	}
+}
+
+func TestAFreezeDoesNotAgeANovice(t *testing.T) {
+	o := running(t, 3)
+	o.join(0, 5, 6)
+	o.now = o.now.Add(time.Minute)
+	o.stalled(o.now, time.Minute)
+	o.pass(2*time.Second, 0, 5, 6)
+	o.wantLeasing("with two that the rest never heard of", false)
+}
+
+func TestASuccessorWinsNoTie(t *testing.T) {
+	o := succeed(t, 2)
+	if o.join(0, 5); !o.Member(everyone[5]).guest {
+		t.Error("one of two has listed a newcomer")
+	}
+}

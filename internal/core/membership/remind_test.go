@@ -1,0 +1,92 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestBeatsNameTheMissingSeeds(t *testing.T) {
+	o := found(t, config(0, 0, 1, 2))
+	o.join(0, 1)
+	if got := wiretest.Take[wire.Beat](o.links[1])[0].Missing; !slices.Equal(got, addrs(2)) {
+		t.Errorf("the missing are %v", got)
+	}
+}
+
+func TestWhoVisitsASeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		node   *lone
+		after  time.Duration
+		visits bool
+	}{
+		"a member, if it is missing":         {follower(5, 1), 0, true},
+		"not if it is present":               {follower(5), 0, false},
+		"a member with a silent coordinator": {follower(5), 4 * interval(0), true},
+		"not one far down the line":          {follower(seedVisitors, 1), 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.node.Tick(c.node.now.Add(c.after))
+			if visits := c.node.dialer.To(everyone[1]) != nil; visits != c.visits {
+				t.Errorf("a visit: %v", visits)
+			}
+		})
+	}
+}
+
+func TestASeedThatIsOffIsVisitedSeveralTimesInAFoundingWait(t *testing.T) {
+	o := found(t, config(0, 0, 1))
+	if o.pass(foundingWait, 0); len(o.dialer.Links) < 2 {
+		t.Errorf("%d visits", len(o.dialer.Links))
+	}
+}
+
+func TestWhoIsReminded(t *testing.T) {
+	member, early := follower(5), startNode(config(5, 0))
+	early.memory.hear(&wire.Beat{Joined: addrs(0, 1, 5)})
+	for name, c := range map[string]struct {
+		node     *lone
+		theirs   wire.Standing
+		reminded bool
+	}{
+		"a node that is gathering":     {member, wire.Standing{Gathering: true}, true},
+		"not one with the same roster": {member, wire.Standing{Gathering: true, Roster: member.memory.line.digest}, false},
+		"not one that has gathered":    {member, wire.Standing{}, false},
+		"nobody, of a founder's guess": {early, wire.Standing{Gathering: true}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := wiretest.Take[wire.Remind](c.node.hear(1, &c.theirs)); (len(got) == 1) != c.reminded {
+				t.Errorf("it was sent %v", got)
+			}
+		})
+	}
+}
+
+func TestASeedWithAnEmptyDiskCatchesUpAndSavesWhatItLearns(t *testing.T) {
+	for name, seeds := range map[string][]int{"as a founder": {0}, "while it seeks": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			n := startNode(config(0, seeds...))
+			if !n.Standing().Gathering {
+				t.Error("it does not ask to be reminded")
+			}
+			n.hear(2, &wire.Remind{Roster: addrs(0, 1, 2)})
+			if saved, _ := n.Unsaved(); !slices.Equal(saved.Members, addrs(0, 1, 2)) {
+				t.Errorf("it saves %v", saved)
+			}
+			if _, again := n.Unsaved(); again {
+				t.Error("it saves the same again")
+			}
+		})
+	}
+}
+
+func TestAnOldDiskDoesNotBringBackTheDead(t *testing.T) {
+	n := startNode(config(0, 0))
+	n.roster = running(t, 3).Roster
+	if n.hear(9, &wire.Remind{Roster: addrs(7, 8, 9)}); n.roster.Member(everyone[7]) != nil {
+		t.Error("a coordinator that has gathered its site took the roster in")
+	}
+}

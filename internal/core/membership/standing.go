@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Standing says whom this node follows.
+func (e *Election) Standing() *wire.Standing {
+	switch {
+	case e.roster != nil:
+		return e.roster.standing()
+	case e.search != nil:
+		return &wire.Standing{Eligible: e.eligible(), Members: 1, Gathering: e.blank()}
+	default:
+		return &wire.Standing{Eligible: true, Coordinator: e.session.coordinator, Members: e.session.beat.Members}
+	}
+}
+
+// Seeking reports whether the node has no coordinator that it trusts.
+func (e *Election) Seeking() bool { return e.search != nil }
+
+// Unanswered reports whether the last few reports have had no reply. It is the
+// earliest sign that the node is cut off.
+func (e *Election) Unanswered(now time.Time) bool {
+	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() || (e.roster != nil && !e.roster.majority())
+}
+
+// Successor returns who is next in line, if anyone.
+func (e *Election) Successor() wire.Addr {
+	for _, r := range e.memory.line.order {
+		if r.addr != e.session.coordinator {
+			return r.addr
+		}
+	}
+	return wire.Addr{}
+}
+
+// Warnings says what is wrong with the site, as far as this node can tell.
+func (e *Election) Warnings() []string {
+	if e.search != nil {
+		return []string{e.search.trouble()}
+	}
+	return e.session.beat.Warnings
+}
+
+// Intake says how pieces are entering the site, as last heard.
+func (e *Election) Intake() wire.Intake { return e.session.beat.Intake }
+
+// hearStanding takes another node's standing. A reminder goes before the answer, on
+// which a visitor hangs up.
+func (e *Election) hearStanding(now time.Time, link wire.Link, theirs *wire.Standing) {
+	e.remind(link, theirs)
+	e.visits.finish(link)
+	if theirs.Ask {
+		if !slices.Contains(e.askers, link) {
+			e.askers = append(e.askers, link)
+		}
+		link.Send(e.Standing())
+	}
+	switch {
+	case e.roster != nil:
+		if e.roster.hearStanding(now, link, theirs) {
+			e.roster.refer(theirs.Coordinator)
+			e.resign()
+			e.seek(now, link.Peer())
+		}
+	case e.search != nil:
+		e.search.hear(now, link, theirs)
+		e.advance(now)
+	}
+}
+
+// announce tells those who have asked that this node's standing has changed.
+func (e *Election) announce() {
+	standing := e.Standing()
+	for _, link := range e.askers {
+		link.Send(standing)
+	}
+}

@@ -1,0 +1,41 @@
+package core
+
+import (
+	"maps"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// receipts are the most that this node's leases have said was spent of each file's
+// slack. A release that loses nothing leaves none, and so costs no write.
+type receipts struct {
+	spent   map[source.Key]int64
+	unsaved bool
+}
+
+func newReceipts(saved map[source.Key]int64) receipts {
+	r := receipts{spent: map[source.Key]int64{}}
+	maps.Copy(r.spent, saved)
+	return r
+}
+
+func (r *receipts) raise(key source.Key, spent int64) {
+	if spent > r.spent[key] {
+		r.spent[key], r.unsaved = spent, true
+	}
+}
+
+// drop forgets a file that has left the node, so that a later download starts afresh.
+func (r *receipts) drop(key source.Key) {
+	r.unsaved = r.unsaved || r.spent[key] > 0
+	delete(r.spent, key)
+}
+
+func (m *Member) saveReceipts() {
+	if r := &m.receipts; r.unsaved {
+		// A file may have gone while the node was not running.
+		maps.DeleteFunc(r.spent, func(key source.Key, _ int64) bool { return m.holdings[key] == nil })
+		m.host.KeepReceipts(maps.Clone(r.spent))
+		r.unsaved = false
+	}
+}

@@ -1,0 +1,142 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// pleadPause spaces a file's calls for peers.
+const pleadPause = 450 * time.Millisecond
+
+// reporter is the state of one session's reports.
+type reporter struct {
+	session wire.Link
+	first   bool
+	urgent  bool
+	sent    time.Time
+	term    uint64 // as last reported
+	changed []*holding
+	returns []wire.Return
+}
+
+// touch puts a holding in the next report, which goes at once if urgent is set.
+func (m *Member) touch(h *holding, urgent bool) {
+	r := &m.reporter
+	r.urgent = r.urgent || urgent
+	if !h.changed {
+		h.changed, r.changed = true, append(r.changed, h)
+	}
+}
+
+func (m *Member) report() {
+	r, term := &m.reporter, m.election.Term()
+	r.urgent = r.urgent || term != r.term // Leases may be waiting for a majority to know of it.
+	if r.session == nil || (!r.first && !r.urgent && m.now.Sub(r.sent) < m.election.Interval()-busyTick/2) {
+		return
+	}
+	// A node that cannot hear its coordinator must not look well to it. One that
+	// is merely slow has reports enough to answer.
+	if m.election.Seeking() {
+		return
+	}
+	report := &wire.Report{
+		Returns: r.returns, Neighbours: m.swarm.Neighbours(), Shunned: m.swarm.Shunned(), Behind: m.swarm.Behind(),
+	}
+	if term != r.term {
+		report.Term = term
+	}
+	if r.first {
+		r.changed = nil
+		for _, key := range slices.SortedFunc(maps.Keys(m.holdings), source.Key.Compare) {
+			h := m.holdings[key]
+			h.changed, h.waiting, h.pleaded = false, "", time.Time{}
+			m.touch(h, false)
+		}
+		for _, l := range m.leases {
+			report.Leases = append(report.Leases, l.Lease)
+		}
+	}
+	for _, h := range m.open {
+		if lonely, starved := m.needs(h); lonely || starved {
+			m.touch(h, false)
+		}
+	}
+	for _, h := range r.changed {
+		report.Holdings = append(report.Holdings, m.describe(h))
+		if h.changed = false; h.state == wire.Gone && !h.open {
+			delete(m.holdings, h.key)
+			m.receipts.drop(h.key)
+		}
+	}
+	r.session.Send(report)
+	if r.first {
+		for _, q := range m.questions {
+			r.session.Send(&wire.Lookup{Question: q})
+		}
+	}
+	if r.first && m.cfg.Clerk != nil { // The coordinator needs the labels even if this node falls silent.
+		r.session.Send(m.cfg.Clerk.Card(&wire.Muster{}))
+	}
+	*r = reporter{session: r.session, sent: m.now, term: term}
+}
+
+func (m *Member) needs(h *holding) (lonely, starved bool) {
+	if m.now.Sub(h.pleaded) < pleadPause {
+		return false, false
+	}
+	return m.swarm.Needs(h.key)
+}
+
+func (m *Member) describe(h *holding) wire.Holding {
+	d := wire.Holding{Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited, Spent: m.receipts.spent[h.key]}
+	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial {
+		d.Held = wire.Pack(held)
+	}
+	if h.key.Kind == source.URL {
+		d.ID = h.id
+	}
+	if d.Lonely, d.Starved = m.needs(h); d.Lonely || d.Starved {
+		h.pleaded = m.now
+	}
+	return d
+}
+
+// Ask puts a question to the site. Host.Answered follows, until an answer is final.
+func (m *Member) Ask(q wire.Question) {
+	if !slices.Contains(m.questions, q) {
+		m.questions = append(m.questions, q)
+		m.Send(&wire.Lookup{Question: q})
+	}
+}
+
+// Withdraw takes a question back.
+func (m *Member) Withdraw(q wire.Question) {
+	if i := slices.Index(m.questions, q); i >= 0 {
+		m.questions = slices.Delete(m.questions, i, i+1)
+		m.Send(&wire.Withdraw{Question: q})
+	}
+}
+
+// Send sends the coordinator a message, if there is one to send it to. A new
+// coordinator asks again for whatever it needs.
+func (m *Member) Send(msg wire.Message) {
+	if r := &m.reporter; r.session != nil && !r.first {
+		m.report() // An answer may name a file that this node has just stored.
+		r.session.Send(msg)
+	}
+}
+
+func (m *Member) answered(answer *wire.Answer) {
+	i := slices.Index(m.questions, answer.Question)
+	if i < 0 {
+		return
+	}
+	if answer.Problem == nil || !answer.Problem.Passing() {
+		m.questions = slices.Delete(m.questions, i, i+1)
+	}
+	m.host.Answered(answer)
+}

@@ -1,0 +1,36 @@
+package core
+
+import (
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// View is a member's view of itself.
+type View struct {
+	Coordinator, Successor      wire.Addr
+	Members, Leases, Neighbours int
+	Warnings                    []string
+}
+
+// View describes the member.
+func (m *Member) View() View {
+	standing := m.election.Standing()
+	view := View{
+		Coordinator: standing.Coordinator, Successor: m.election.Successor(), Members: max(standing.Members, 1),
+		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
+	}
+	for _, addr := range m.swarm.Shunned() {
+		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
+	}
+	return view
+}
+
+// CutOff reports whether the node seems to have lost its network.
+func (m *Member) CutOff() bool { return m.election.Unanswered(m.now) }
+
+// Adrift says why the node has no coordinator, or nothing if it has one.
+func (m *Member) Adrift() string {
+	if m.election.Seeking() {
+		return m.election.Warnings()[0]
+	}
+	return ""
+}

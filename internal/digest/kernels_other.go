@@ -1,5 +1,0 @@
-//go:build !amd64 || purego
-
-package digest
-
-func detect() kernels { return kernels{} }

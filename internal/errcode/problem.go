@@ -1,0 +1,70 @@
+// Package errcode classifies the errors that cross a process boundary, so that
+// a peer can decide whether to retry and a command can choose its exit code.
+package errcode
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Kind is the class of a problem.
+type Kind string
+
+// The kinds of problem.
+const (
+	Invalid          Kind = "invalid"            // a malformed request, listing or configuration
+	RepoNotFound     Kind = "repo-not-found"     // the hub has no such repository
+	RevisionNotFound Kind = "revision-not-found" // the repository has no such revision
+	FileNotFound     Kind = "file-not-found"     // no such file, URL or identifier
+	Denied           Kind = "denied"             // the caller has no access
+	Changed          Kind = "changed"            // the origin now serves other content
+	Corrupt          Kind = "corrupt"            // content that cannot be made to match its name
+	NoSpace          Kind = "no-space"           // the disk or the quota is full
+	Disk             Kind = "disk"               // any other failure to read or write
+	Throttled        Kind = "throttled"          // the origin asks for a pause
+	Unavailable      Kind = "unavailable"        // a failure that may pass by itself
+	Unranged         Kind = "unranged"           // the origin ignored a Range header
+)
+
+// Error is a classified error. Its message says what happened and what to do.
+type Error struct {
+	Kind    Kind   `json:"kind"`
+	Message string `json:"message"`
+	// RetryAfter is the pause that the origin asked for, if any.
+	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Gated is set on a denial that accepting the repository's terms would lift.
+	Gated bool `json:"gated,omitempty"`
+}
+
+// New returns a problem with a formatted message.
+func New(kind Kind, format string, args ...any) *Error {
+	return &Error{Kind: kind, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Passing reports whether the same request may succeed later.
+func (e *Error) Passing() bool {
+	return e.Kind == Throttled || e.Kind == Unavailable || e.Kind == Unranged
+}
+
+// From classifies any error, keeping its whole message. An error of no known
+// kind is taken to be passing. From(nil) is nil.
+func From(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	out := Error{Kind: Unavailable}
+	if known, ok := errors.AsType[*Error](err); ok {
+		out = *known
+	}
+	out.Message = err.Error()
+	return &out
+}
+
+// Is reports whether err is a problem of the given kind.
+func Is(err error, kind Kind) bool {
+	known, ok := errors.AsType[*Error](err)
+	return ok && known.Kind == kind
+}

@@ -1,0 +1,93 @@
+// Package cpu keeps a daemon on as few cores as its work needs.
+//
+// Go wakes a spare thread whenever a goroutine becomes runnable and a core is
+// free. A node at a moderate rate does little between two messages, and on a
+// large machine those wake-ups cost more than its hashing does.
+package cpu
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+const (
+	// window is the least time over which use is measured.
+	window = 80 * time.Millisecond
+	// Cores are added when less than a spare one is left or more than busy of them
+	// are in use, and halved when less than quiet of them have been for calm.
+	spare = 0.5
+	busy  = 0.9
+	quiet = 0.15
+	calm  = 2 * time.Second
+	// On an overloaded machine use stays low however much work waits. There, more
+	// than crowd runnable goroutines a core says the same.
+	crowd = 32
+)
+
+// Governor sets GOMAXPROCS, up to what it was at the start.
+type Governor struct {
+	most, now int
+	measured  time.Time
+	used      time.Duration
+	needed    time.Time // when the cores were last more than quiet
+}
+
+// NewGovernor takes charge of the process's GOMAXPROCS and timer slack. Call it
+// before the process does any work.
+func NewGovernor() *Governor {
+	loosenTimers()
+	g := &Governor{most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
+	g.used = used()
+	return g
+}
+
+// Adjust fits the cores to the use since the last call. Call it often under load.
+func (g *Governor) Adjust(now time.Time) {
+	elapsed := now.Sub(g.measured)
+	if elapsed < window || g.most == 1 {
+		return
+	}
+	total := used()
+	share := float64(total-g.used) / float64(elapsed) / float64(g.now)
+	g.measured, g.used = now, total
+	next := g.fit(now, share, queued())
+	if next == g.now {
+		return
+	}
+	g.now = next
+	runtime.GOMAXPROCS(next)
+	if next == 1 { // The rush is over, and an idle process collects no garbage by itself.
+		debug.FreeOSMemory()
+	}
+}
+
+// fit returns how many cores to use, given the share of the present ones in use
+// and the number of goroutines that wait for one.
+func (g *Governor) fit(now time.Time, share float64, waiting int) int {
+	switch {
+	case share > min(busy, 1-spare/float64(g.now)) || waiting > crowd*g.now:
+		g.needed = now
+		return min(4*g.now, g.most)
+	case share > quiet:
+		g.needed = now
+	case now.Sub(g.needed) > calm:
+		g.needed = now
+		return max(g.now/2, 1)
+	}
+	return g.now
+}
+
+func queued() int {
+	sample := [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample[:])
+	return int(sample[0].Value.Uint64())
+}
+
+func used() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,48 @@
+package cpu
+
+import (
+	"testing"
+	"time"
+)
+
+// settle runs a governor under a steady demand, in cores, and returns the counts
+// that it passed through.
+func settle(g *Governor, now *time.Time, demand float64) (counts []int) {
+	for range 300 {
+		*now = now.Add(100 * time.Millisecond)
+		if next := g.fit(*now, min(demand/float64(g.now), 1), 0); next != g.now {
+			g.now, counts = next, append(counts, next)
+		}
+	}
+	return counts
+}
+
+func TestCoresFollowDemandWithoutHunting(t *testing.T) {
+	for _, demand := range []float64{0.1, 0.45, 0.55, 0.6, 1, 2.1, 3, 7, 40} {
+		g, now := &Governor{most: 32, now: 1}, time.Unix(0, 0)
+		settle(g, &now, demand)
+		if float64(g.now) < min(demand, 32) || g.now > 32 {
+			t.Errorf("a demand of %v cores got %d", demand, g.now)
+		}
+		if counts := settle(g, &now, demand); counts != nil {
+			t.Errorf("a steady demand of %v cores went on changing the count: %v", demand, counts)
+		}
+		if settle(g, &now, 0); g.now != 1 {
+			t.Errorf("after a demand of %v cores, an idle process kept %d", demand, g.now)
+		}
+	}
+}
+
+func TestAQueueAddsCoresOnAnOverloadedMachine(t *testing.T) {
+	g := &Governor{most: 2, now: 1}
+	if got := g.fit(time.Unix(0, 0), 0.05, 500); got != 2 {
+		t.Errorf("with 500 goroutines waiting, got %d cores, want the most allowed", got)
+	}
+}
+
+func TestCoresThatSufficeAreNotAddedTo(t *testing.T) {
+	g, now := &Governor{most: 32, now: 1}, time.Unix(0, 0)
+	if settle(g, &now, 3); g.now != 4 {
+		t.Errorf("a demand of 3 cores got %d, want 4", g.now)
+	}
+}

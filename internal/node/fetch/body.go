@@ -1,0 +1,173 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	minPatience = 1500 * time.Millisecond
+	maxPatience = 30 * time.Second
+	// tinyPatience outlasts the time that a node takes to notice that it is cut off. That
+	// is longest for a coordinator that cannot send, since reports keep coming for a while.
+	tinyPatience = 3 * time.Second
+	// maxFruitless is how often in a row a run that has begun is resumed in vain.
+	maxFruitless = 2
+	resumePause  = 50 * time.Millisecond
+	// crawlStalls in one run are no accident.
+	crawlStalls = 3
+)
+
+// patience is how long the origin may send nothing. It doubles with each stall,
+// and settles at a few times the longest silence of responses that did finish.
+type patience struct{ nanos atomic.Int64 }
+
+func (p *patience) get() time.Duration { return max(time.Duration(p.nanos.Load()), minPatience) }
+
+func (p *patience) set(d time.Duration) { p.nanos.Store(int64(min(d, maxPatience))) }
+
+// body reads a range of a file. It resumes a broken response from the very next
+// byte, so that a cut costs the origin nothing.
+type body struct {
+	fetcher *Fetcher
+	job     Job
+	ctx     context.Context // io.Reader has no room for it.
+
+	opened            time.Time
+	cuts              int64         // the fetcher's, when it was opened
+	latency           time.Duration // until the first byte
+	offset, left      int64
+	received          int64
+	abandoned         int64 // what the origin may have sent of responses that were broken off
+	fruitless, stalls int   // since the last byte
+	allStalls         int
+
+	response *response // nil between responses
+}
+
+// response is one request, cancelled if it is silent for longer than limit.
+type response struct {
+	io.ReadCloser
+	cancel   context.CancelFunc
+	watchdog watchdog
+	limit    time.Duration
+	longest  time.Duration
+}
+
+func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
+	return &body{fetcher: f, job: job, ctx: ctx, opened: time.Now(), cuts: f.cuts.Load(), offset: offset, left: length}
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	for {
+		n, err := b.readOnce(p[:min(int64(len(p)), b.left)])
+		if n > 0 {
+			if b.received == 0 {
+				b.latency = time.Since(b.opened)
+			}
+			b.offset, b.left, b.received = b.offset+int64(n), b.left-int64(n), b.received+int64(n)
+			b.fruitless, b.stalls = 0, 0
+			return n, nil
+		}
+		if b.fruitless++; b.ctx.Err() != nil || !errcode.Is(errcode.From(err), errcode.Unavailable) || !b.worthResuming() {
+			return 0, err
+		}
+		time.Sleep(resumePause * time.Duration(b.fruitless-1))
+	}
+}
+
+// limit returns how long the next response may be silent. A node's first takes two
+// round trips, and the site's lookup has shown how long those are.
+func (b *body) limit() time.Duration {
+	limit := max(b.fetcher.patience.get(), min(3*b.job.Location.Delay, maxPatience/2))
+	if b.job.Key.Tiny() {
+		return max(limit, tinyPatience)
+	}
+	return limit
+}
+
+// worthAwaiting reports whether to keep a silent response open. What the origin
+// has sent into a cut link arrives when it heals, unless we have hung up. TCP
+// may take seconds over that, by when the node's peers are long back.
+func (b *body) worthAwaiting() bool {
+	return b.job.Key.Tiny() && (b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts)
+}
+
+// worthResuming reports whether to ask again for the rest of a broken response.
+func (b *body) worthResuming() bool {
+	if key := b.job.Key; key.Tiny() && b.offset%key.Layout().PieceLength > 0 {
+		return b.fruitless <= 2*maxFruitless
+	}
+	// A second stall goes to the coordinator, which may have other sites to turn to.
+	return b.received > 0 && b.stalls <= 1 && b.fruitless <= maxFruitless
+}
+
+// crawled reports whether the origin has kept stalling, and yet has sent something.
+func (b *body) crawled() bool { return b.received > 0 && b.allStalls >= crawlStalls }
+
+// readOnce returns bytes or an error. After an error there is no response.
+func (b *body) readOnce(p []byte) (n int, err error) {
+	if b.left == 0 {
+		return 0, io.EOF
+	}
+	began := time.Now()
+	if b.response == nil {
+		ctx, cancel := context.WithCancel(b.ctx)
+		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel, excuse: b.worthAwaiting}, limit: b.limit()}
+		b.response = r
+		r.watchdog.start(r.limit)
+		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+		if errcode.Is(err, errcode.Unranged) {
+			b.abandoned += min(b.job.Key.Size, wire.MaxData)
+		}
+	}
+	r := b.response
+	if err == nil {
+		r.watchdog.start(r.limit)
+		n, err = io.ReadAtLeast(r, p, 1)
+	}
+	stalled := r.watchdog.stop()
+	r.longest = max(r.longest, time.Since(began))
+	if err == nil {
+		return n, nil
+	}
+	b.hangUp()
+	if stalled {
+		b.allStalls++
+		if b.stalls++; b.stalls > 1 || b.received == 0 {
+			b.fetcher.patience.set(2 * r.limit)
+		}
+	}
+	if stalled || (b.ctx.Err() != nil && (b.stalls > 0 || time.Since(began) > minPatience)) {
+		return 0, errSilent
+	}
+	return 0, err
+}
+
+func (b *body) hangUp() {
+	r := b.response
+	if r.ReadCloser != nil {
+		if b.ctx.Err() != nil {
+			b.abandoned += min(b.left, wire.InFlight)
+		}
+		_ = r.Close()
+	}
+	r.cancel()
+	b.response = nil
+}
+
+// close returns how many bytes the origin may have sent that were never read.
+func (b *body) close() int64 {
+	if r := b.response; r != nil {
+		if b.left == 0 {
+			b.fetcher.patience.set(4 * r.longest)
+		}
+		b.hangUp()
+	}
+	return b.abandoned
+}

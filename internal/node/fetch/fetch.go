@@ -1,0 +1,142 @@
+// Package fetch works leases: it copies runs of pieces from the origin into the
+// store, and audits a file whose pieces do not add up to its digest.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Origin reads ranges of files.
+type Origin interface {
+	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
+}
+
+// Job is a lease with all that it takes to work it.
+type Job struct {
+	wire.Lease
+	Location source.Location
+	Token    string
+	File     *storage.File
+	// Fetched is called for each piece that the job adds to the file.
+	Fetched func(piece int)
+	// Audited is called as an audit finds no difference before a piece.
+	Audited func(before int)
+}
+
+// Fetcher works a node's leases. It is safe for concurrent use.
+type Fetcher struct {
+	origin   Origin
+	patience patience
+	cutOff   atomic.Bool
+	cuts     atomic.Int64 // that have ended
+}
+
+// New returns a fetcher.
+func New(origin Origin) *Fetcher { return &Fetcher{origin: origin} }
+
+// SetCutOff says whether the node's peers have fallen silent. If they have, the
+// origin's silence is probably the network's, and its bytes may yet arrive.
+func (f *Fetcher) SetCutOff(cutOff bool) {
+	if !cutOff && f.cutOff.Load() {
+		f.cuts.Add(1)
+	}
+	f.cutOff.Store(cutOff)
+}
+
+// errSilent says that the origin stalled. It is reported even if the lease was
+// revoked first, since that is why the lease was late.
+var errSilent = errcode.New(errcode.Unavailable, "the origin has stopped sending")
+
+var chunks = sync.Pool{New: func() any { return new([wire.MaxData]byte) }}
+
+// Run works a job until it is done, it fails or ctx ends.
+func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
+	began := time.Now()
+	ret := wire.Return{ID: job.ID}
+	var err error
+	if job.Audit {
+		a := &audit{Fetcher: f, job: job}
+		err = a.run(ctx)
+		ret.Wasted = min(a.read.Load(), source.MaxSize)
+	} else {
+		err = f.copyRun(ctx, job, &ret)
+	}
+	ret.Elapsed = time.Since(began)
+	if ctx.Err() == nil || errors.Is(err, errSilent) {
+		ret.Problem = errcode.From(err)
+	}
+	return ret
+}
+
+func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
+	layout := job.Key.Layout()
+	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
+	var kept int64
+	defer func() {
+		ret.Bytes, ret.Latency, ret.Wasted = body.received, body.latency, body.received-kept+body.close()
+		ret.Crawled = body.crawled()
+	}()
+	for piece := job.First; piece < job.First+job.Count; piece++ {
+		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece))
+		if err != nil {
+			return err
+		}
+		if stored {
+			kept += layout.Length(piece)
+			job.Fetched(piece)
+		}
+	}
+	return nil
+}
+
+// copyPiece reads one piece, and reports whether it was still needed.
+func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, err error) {
+	defer w.Abort()
+	var refused error
+	err = readChunks(body, length, func(chunk []byte) {
+		if refused == nil {
+			_, refused = w.Write(chunk)
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	if refused == nil {
+		_, refused = w.Commit()
+	}
+	switch {
+	case refused == nil:
+		return true, nil
+	case errors.Is(refused, storage.ErrHeld), errors.Is(refused, storage.ErrSuperseded):
+		return false, nil
+	case errcode.Is(refused, errcode.NoSpace):
+		return false, refused
+	default:
+		return false, errcode.New(errcode.Disk, "%v", refused)
+	}
+}
+
+// readChunks passes on whole chunks, which hash twice as fast as scraps.
+func readChunks(body io.Reader, length int64, use func([]byte)) error {
+	buffer := chunks.Get().(*[wire.MaxData]byte)
+	defer chunks.Put(buffer)
+	for length > 0 {
+		chunk := buffer[:min(length, wire.MaxData)]
+		if _, err := io.ReadFull(body, chunk); err != nil {
+			return err
+		}
+		use(chunk)
+		length -= int64(len(chunk))
+	}
+	return nil
+}

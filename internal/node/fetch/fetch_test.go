@@ -1,0 +1,293 @@
+package fetch_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	piece  = manifest.MinPieceLength
+	pieces = 8
+	size   = pieces*piece - 100
+)
+
+var errCut = errcode.New(errcode.Unavailable, "the connection was cut")
+
+// A mishap spoils one response, given its true body.
+type mishap func(ctx context.Context, body []byte) (io.Reader, error)
+
+func cutAfter(n int) mishap {
+	return func(_ context.Context, body []byte) (io.Reader, error) {
+		return io.MultiReader(bytes.NewReader(body[:n]), iotest.ErrReader(errCut)), nil
+	}
+}
+
+// pauseAfter sends n bytes, and the rest after a silence.
+func pauseAfter(n int, silence time.Duration) mishap {
+	return func(ctx context.Context, body []byte) (io.Reader, error) {
+		return io.MultiReader(bytes.NewReader(body[:n]), pause{ctx, silence}, bytes.NewReader(body[n:])), nil
+	}
+}
+
+type pause struct {
+	ctx    context.Context
+	length time.Duration
+}
+
+func (p pause) Read([]byte) (int, error) {
+	select {
+	case <-p.ctx.Done():
+		return 0, p.ctx.Err()
+	case <-time.After(p.length):
+		return 0, io.EOF
+	}
+}
+
+func refuse(why error) mishap {
+	return func(context.Context, []byte) (io.Reader, error) { return nil, why }
+}
+
+func flip(at int) mishap {
+	return func(_ context.Context, body []byte) (io.Reader, error) {
+		body = slices.Clone(body)
+		body[at] ^= 1
+		return bytes.NewReader(body), nil
+	}
+}
+
+// rig is a fetcher with an origin of one file, on virtual time.
+type rig struct {
+	*testing.T
+	fetcher *fetch.Fetcher
+	key     source.Key
+	file    *storage.File
+	fetched []int
+
+	mu      sync.Mutex // guards what follows
+	content []byte
+	mishaps []mishap // for the next responses
+	offsets []int64  // of the requests so far
+}
+
+func test(t *testing.T, name string, body func(*rig)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			r := &rig{T: t, content: make([]byte, size)}
+			rand.NewChaCha8([32]byte{}).Read(r.content)
+			r.fetcher, r.key = fetch.New(r), source.Key{Kind: source.SHA256, Digest: sha256.Sum256(r.content), Size: size}
+			s, err := storage.Open(vfs.OS{}, t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Close()
+			if r.file, err = s.Open(t.Context(), r.key); err != nil {
+				t.Fatal(err)
+			}
+			body(r)
+		})
+	})
+}
+
+func (r *rig) Open(ctx context.Context, _ source.Location, _ string, offset, length int64) (io.ReadCloser, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.offsets = append(r.offsets, offset)
+	body := r.content[offset:][:length]
+	if len(r.mishaps) == 0 {
+		return io.NopCloser(bytes.NewReader(body)), nil
+	}
+	spoilt, err := r.mishaps[0](ctx, body)
+	if r.mishaps = r.mishaps[1:]; err != nil {
+		return nil, err
+	}
+	return io.NopCloser(spoilt), nil
+}
+
+func (r *rig) run(ctx context.Context, l wire.Lease, mishaps ...mishap) wire.Return {
+	l.Key, r.mishaps, r.offsets, r.fetched = r.key, mishaps, nil, nil
+	return r.fetcher.Run(ctx, fetch.Job{
+		Lease: l, File: r.file, Fetched: func(p int) { r.fetched = append(r.fetched, p) }, Audited: func(int) {},
+	})
+}
+
+func (r *rig) wantSealed() {
+	r.Helper()
+	if _, err := r.file.Seal(r.Context()); err != nil {
+		r.Errorf("the file does not seal: %v", err)
+	}
+}
+
+func kind(ret wire.Return) errcode.Kind {
+	if ret.Problem == nil {
+		return ""
+	}
+	return ret.Problem.Kind
+}
+
+var (
+	whole = wire.Lease{Count: pieces}
+	audit = wire.Lease{Count: pieces, Audit: true}
+)
+
+func TestABrokenResponseIsResumedFromTheNextByte(t *testing.T) {
+	for name, c := range map[string]struct {
+		mishaps []mishap
+		offsets []int64
+	}{
+		"unbroken":         {nil, []int64{0}},
+		"cut again":        {[]mishap{cutAfter(100), cutAfter(piece), cutAfter(1)}, []int64{0, 100, piece + 100, piece + 101}},
+		"cut then refused": {[]mishap{cutAfter(100), refuse(errCut)}, []int64{0, 100, 100}},
+		"stalled":          {[]mishap{pauseAfter(piece+7, time.Hour)}, []int64{0, piece + 7}},
+	} {
+		test(t, name, func(r *rig) {
+			ret := r.run(r.Context(), whole, c.mishaps...)
+			if ret.Problem != nil || ret.Bytes != size || ret.Wasted != 0 || len(r.fetched) != pieces {
+				r.Errorf("returned %+v with pieces %v", ret, r.fetched)
+			}
+			if !slices.Equal(r.offsets, c.offsets) || ret.Elapsed > time.Minute {
+				r.Errorf("asked from %v in %s, want %v", r.offsets, ret.Elapsed, c.offsets)
+			}
+			r.wantSealed()
+		})
+	}
+}
+
+func TestAFailedLeaseAccountsForEveryByte(t *testing.T) {
+	throttled := &errcode.Error{Kind: errcode.Throttled, RetryAfter: time.Minute}
+	outage := slices.Repeat([]mishap{refuse(errCut)}, 100)
+	for name, c := range map[string]struct {
+		mishaps      []mishap
+		kind         errcode.Kind
+		bytes, waste int64
+	}{
+		"refused at once":        {outage, errcode.Unavailable, 0, 0},
+		"down in mid-piece":      {append([]mishap{cutAfter(piece + 5)}, outage...), errcode.Unavailable, piece + 5, 5},
+		"throttled on resuming":  {[]mishap{cutAfter(5), refuse(throttled)}, errcode.Throttled, 5, 5},
+		"changed in mid-piece":   {[]mishap{cutAfter(5), refuse(errcode.New(errcode.Changed, "new"))}, errcode.Changed, 5, 5},
+		"silent from the outset": {[]mishap{pauseAfter(0, time.Hour)}, errcode.Unavailable, 0, 0},
+	} {
+		test(t, name, func(r *rig) {
+			ret := r.run(r.Context(), whole, c.mishaps...)
+			if kind(ret) != c.kind || ret.Bytes != c.bytes || ret.Wasted != c.waste {
+				r.Errorf("returned %+v, want %s, %d bytes and %d wasted", ret, c.kind, c.bytes, c.waste)
+			}
+			if held := r.file.Held().Count(); int64(held) != c.bytes/piece || len(r.fetched) != int(held) {
+				r.Errorf("holds %d pieces, and reported %v", held, r.fetched)
+			}
+		})
+	}
+}
+
+func TestWaste(t *testing.T) {
+	test(t, "a piece that a peer sent first", func(r *rig) {
+		r.run(r.Context(), wire.Lease{First: 1, Count: 1})
+		if ret := r.run(r.Context(), wire.Lease{Count: 3}); ret.Wasted != piece || !slices.Equal(r.fetched, []int{0, 2}) {
+			r.Errorf("returned %+v with pieces %v", ret, r.fetched)
+		}
+	})
+	test(t, "what was on its way when the lease was revoked", func(r *rig) {
+		ctx, cancel := context.WithTimeout(r.Context(), time.Millisecond)
+		defer cancel()
+		ret := r.run(ctx, wire.Lease{Count: 3}, pauseAfter(piece+5, time.Hour))
+		if ret.Problem != nil || ret.Wasted != 2*piece {
+			r.Errorf("returned %+v, want no problem and two pieces wasted", ret)
+		}
+	})
+}
+
+func TestPatienceGrowsToFitASlowOrigin(t *testing.T) {
+	test(t, "twenty seconds to the first byte", func(r *rig) {
+		slow, attempts := pauseAfter(0, 20*time.Second), 1
+		for ; r.run(r.Context(), wire.Lease{Count: 1}, slow).Problem != nil; attempts++ {
+			if attempts == 10 {
+				r.Fatal("the fetcher never waits long enough")
+			}
+		}
+		if ret := r.run(r.Context(), wire.Lease{First: 1, Count: 1}, slow); ret.Problem != nil {
+			r.Errorf("it forgot what it had learnt: %v", ret.Problem)
+		}
+	})
+}
+
+func TestAudit(t *testing.T) {
+	const bad = 2
+	doubt := func(r *rig) {
+		r.run(r.Context(), whole, flip(bad*piece+9))
+		if _, err := r.file.Seal(r.Context()); !errors.Is(err, storage.ErrDigest) {
+			r.Fatalf("a flipped bit sealed with %v", err)
+		}
+	}
+	test(t, "stops once the wrong piece is replaced", func(r *rig) {
+		doubt(r)
+		if ret := r.run(r.Context(), audit); ret.Problem != nil || slices.Max(r.offsets) > (bad+1)*piece {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+		r.wantSealed()
+	})
+	test(t, "takes up where a lost one left off", func(r *rig) {
+		doubt(r)
+		rest := audit
+		rest.First, rest.Count, r.offsets = bad, pieces-bad, nil
+		if ret := r.run(r.Context(), rest); ret.Problem != nil || slices.Min(r.offsets) < bad*piece {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+		r.wantSealed()
+	})
+	test(t, "goes round to the pieces before its run", func(r *rig) {
+		doubt(r)
+		rest := audit
+		rest.First, rest.Count = bad+1, pieces-bad-1
+		if ret := r.run(r.Context(), rest); ret.Problem != nil {
+			r.Errorf("returned %+v", ret)
+		}
+		r.wantSealed()
+	})
+	test(t, "survives a second flip, and an outage", func(r *rig) {
+		doubt(r)
+		if ret := r.run(r.Context(), audit, flip(0), flip(1), refuse(errCut), refuse(errCut)); ret.Problem != nil {
+			r.Errorf("returned %+v", ret)
+		}
+		r.wantSealed()
+	})
+	test(t, "gives up on an origin that is always wrong", func(r *rig) {
+		r.content[bad*piece] ^= 1
+		r.run(r.Context(), whole)
+		if ret := r.run(r.Context(), audit); kind(ret) != errcode.Corrupt || len(r.offsets) > pieces {
+			r.Errorf("returned %+v after %d requests", ret, len(r.offsets))
+		}
+	})
+	test(t, "gives up on an origin that is wrong in a new way each time", func(r *rig) {
+		doubt(r)
+		var flips []mishap
+		for i := range 1000 {
+			flips = append(flips, flip(i))
+		}
+		if ret := r.run(r.Context(), audit, flips...); kind(ret) != errcode.Corrupt {
+			r.Errorf("returned %+v", ret)
+		}
+	})
+	test(t, "cannot search without ranges", func(r *rig) {
+		doubt(r)
+		if ret := r.run(r.Context(), audit, refuse(errcode.New(errcode.Unranged, "200"))); kind(ret) != errcode.Corrupt {
+			r.Errorf("returned %+v", ret)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+// Package jobs is a machine's end of orders and surveys: it writes down every
+// pull, answers the coordinator's musters, and runs the errands that they bring.
+package jobs
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// Host is the node that a clerk speaks for.
+type Host interface {
+	// Resolve pins a target to a listing, and tells waiting what holds it up.
+	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
+	) (listing source.Listing, remembered bool, err error)
+	// Fetch gets the wanted files of a listing, and calls sealed as each is proven.
+	Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
+		update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error) error
+	// Reserve keeps files from being evicted until release is called.
+	Reserve(files []source.Entry) (release func())
+	// Received returns the bytes received so far. Only the loop calls it.
+	Received() status.Bytes
+}
+
+// Config is a clerk's settings.
+type Config struct {
+	Labels wire.Labels
+	Key    auth.Key
+	Log    *slog.Logger
+}
+
+// Worker answers musters. The loop owns it, except where mu says otherwise.
+type Worker struct {
+	cfg  Config
+	loop *loop.Loop
+	host Host
+	name string
+
+	errands              map[uint64]*errand
+	origin, site, remote jobs.Meter
+
+	// mu guards the logbook and every job, so that a pull's progress does not have
+	// to wake the loop to be written down.
+	mu      sync.Mutex
+	logbook jobs.Logbook
+}
+
+// NewWorker returns a clerk whose errands are workers of l.
+func NewWorker(cfg Config, l *loop.Loop, host Host) *Worker {
+	name, _ := os.Hostname() // Without one, the address will do.
+	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), errands: map[uint64]*errand{}}
+}
+
+func (c *Worker) locked(f func(now time.Time)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(time.Now())
+}
+
+// Card carries out a muster's orders, and describes the node. Only the loop calls it.
+func (c *Worker) Card(m *wire.Muster) *wire.Card {
+	card := &wire.Card{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
+	c.locked(func(now time.Time) {
+		card.Rates = status.Bytes{
+			Origin: c.origin.Read(now, card.Received.Origin),
+			Site:   c.site.Read(now, card.Received.Site),
+			Remote: c.remote.Read(now, card.Received.Remote),
+		}
+		for _, order := range m.Orders {
+			if job := c.obey(order); job != nil {
+				card.Errands = append(card.Errands, job.Describe(now))
+			}
+		}
+		c.logbook.Fill(now, card, m)
+	})
+	return card
+}

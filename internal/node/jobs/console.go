@@ -1,0 +1,119 @@
+package jobs
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file is the operator's end of orders and surveys: it keeps them
+// standing with the coordinator, and gathers what comes back.
+
+const (
+	// renewPause spaces the renewals of an order or a survey.
+	renewPause = 500 * time.Millisecond
+	// summaryLife is how long a site's summary is shown, and kept, without a newer one.
+	summaryLife = 6 * time.Second
+	// maxTurnouts bounds those that wait for a slow command. Newer ones follow.
+	maxTurnouts = 64
+)
+
+// Console sends a node's orders and surveys. The loop owns its maps.
+type Console struct {
+	loop    *loop.Loop
+	send    func(wire.Message)
+	home    string
+	remotes []string
+
+	turnouts  map[uint64]chan wire.Turnout // by order
+	summaries map[string]*wire.Summary     // by site
+	surveyed  time.Time
+}
+
+// NewConsole returns the console of a node in the site named home. It calls send, on the
+// loop, with each message for the coordinator.
+func NewConsole(l *loop.Loop, send func(wire.Message), home string, remotes []string) *Console {
+	return &Console{
+		loop: l, send: send, home: home, remotes: remotes,
+		turnouts: map[uint64]chan wire.Turnout{}, summaries: map[string]*wire.Summary{},
+	}
+}
+
+// Heard takes a turnout or a summary from the coordinator. Only the loop calls it.
+func (c *Console) Heard(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Turnout:
+		select {
+		case c.turnouts[m.Order] <- *m:
+		default:
+		}
+	case *wire.Summary:
+		if time.Since(c.surveyed) > summaryLife {
+			return
+		}
+		c.summaries[m.Site] = m
+		c.loop.Work(func() {
+			select {
+			case <-time.After(summaryLife):
+				c.loop.Post(func() { maps.DeleteFunc(c.summaries, func(_ string, s *wire.Summary) bool { return s == m }) })
+			case <-c.loop.Context().Done():
+			}
+		})
+	}
+}
+
+// Survey returns the node's site, and the latest summary of every site: nil for one
+// that has sent none lately. It asks for more, so the first call has none at all.
+func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err error) {
+	found := map[string]*wire.Summary{c.home: nil}
+	for _, name := range c.remotes {
+		found[name] = nil
+	}
+	err = c.loop.Call(func() {
+		if time.Since(c.surveyed) >= renewPause {
+			c.surveyed = time.Now()
+			c.send(&wire.Survey{})
+		}
+		maps.Copy(found, c.summaries)
+	})
+	if err != nil {
+		return "", nil, err
+	}
+	return c.home, found, nil
+}
+
+// Order keeps an order standing until ctx ends, and passes on its turnouts with the
+// name of this node's site. An order that is withdrawn is sent once.
+func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.Turnout)) error {
+	if !consoleOrder.Valid() {
+		return errcode.New(errcode.Invalid, "the order is malformed, or has too many or too long patterns")
+	}
+	renew := func() { c.send(&consoleOrder) }
+	if consoleOrder.Withdrawn {
+		return c.loop.Call(renew)
+	}
+	turnouts := make(chan wire.Turnout, maxTurnouts)
+	c.loop.Post(func() {
+		c.turnouts[consoleOrder.ID] = turnouts
+		renew()
+	})
+	defer c.loop.Post(func() {
+		maps.DeleteFunc(c.turnouts, func(_ uint64, other chan wire.Turnout) bool { return other == turnouts })
+	})
+	ticker := time.NewTicker(renewPause)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+			c.loop.Post(renew)
+		case t := <-turnouts:
+			heard(c.home, t)
+		}
+	}
+}

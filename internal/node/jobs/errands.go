@@ -1,0 +1,112 @@
+package jobs
+
+import (
+	"context"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// errandLapse is how long an errand goes on without word of its order. It outlasts
+// a failover, and stops the fleet soon after a command that was killed.
+const errandLapse = time.Minute
+
+// maxErrands allows for those that are lapsing beside those that are ordered.
+const maxErrands = 4 * wire.MaxOrders
+
+// errand is the node's work on one order. The loop owns it, except that the
+// clerk's mutex guards the job.
+type errand struct {
+	job      *jobs.Job
+	watchdog *time.Timer
+	cancel   context.CancelFunc
+}
+
+// obey starts, renews or stops the errand for an order. It returns the errand's
+// job, or nil if it has none.
+func (c *Worker) obey(order wire.Order) *jobs.Job {
+	e := c.errands[order.ID]
+	if order.Withdrawn {
+		if e != nil {
+			e.cancel()
+		}
+		return nil
+	}
+	if e != nil {
+		e.watchdog.Reset(errandLapse)
+		return e.job
+	}
+	if len(c.errands) == maxErrands {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(c.loop.Context())
+	e = &errand{job: jobs.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(errandLapse, cancel), cancel: cancel}
+	c.errands[order.ID] = e
+	c.loop.Work(func() {
+		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
+			c.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
+			c.locked(func(now time.Time) { e.job.Fail(now, err.Error()) })
+		}
+		<-ctx.Done() // The outcome is reported for as long as the order stands.
+		e.watchdog.Stop()
+		c.loop.Post(func() { delete(c.errands, order.ID) })
+	})
+	return e.job
+}
+
+// run carries an order out. If it succeeds, it lasts until ctx ends: the files stay
+// reserved, or the last of them, or another release, could evict the first while the
+// errand is reported as done.
+func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
+	// Without need, tokens stay out of it: the hub is asked once for each that differs.
+	var token string
+	if order.Private {
+		if token = origin.Token(); token == "" {
+			return errcode.New(errcode.Denied, "the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
+		}
+	}
+	listing, want, err := c.list(ctx, order, token, job)
+	if err != nil {
+		return err
+	}
+	release := c.host.Reserve(want)
+	defer release()
+	c.locked(func(now time.Time) { job.Want(now, want) })
+	err = c.host.Fetch(ctx, order.Target, listing, want, token,
+		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
+		func(e source.Entry, _ storage.Record, _ string) error {
+			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
+			return nil
+		})
+	if err == nil {
+		<-ctx.Done()
+	}
+	return err
+}
+
+// list returns an order's listing, and the files that it chooses.
+func (c *Worker) list(ctx context.Context, order wire.Order, token string, job *jobs.Job,
+) (listing source.Listing, want []source.Entry, err error) {
+	listing, _, err = c.host.Resolve(ctx, order.Pinned(), token, func(reason string) {
+		c.locked(func(time.Time) { job.Wait(reason) })
+	})
+	if err != nil {
+		return listing, nil, err
+	}
+	// The listing will be remembered under the branch, for when the hub is down, and
+	// must not pass for newer than the look at the branch was.
+	if !order.Taken.IsZero() {
+		listing.Taken = order.Taken
+	}
+	want = source.Filter{Include: order.Include, Exclude: order.Exclude}.Choose(listing.Files)
+	if len(want) == 0 {
+		err = errcode.New(errcode.FileNotFound, "no file matches; check that this node's --hub has the same repository")
+	}
+	return listing, want, err
+}

@@ -1,0 +1,51 @@
+package jobs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// Note is one pull in the logbook. Any goroutine may use it.
+type Note struct {
+	clerk *Worker
+	entry *jobs.Entry
+}
+
+// Begin writes down a pull of some files of a listing. End must follow.
+func (c *Worker) Begin(target source.Target, listing source.Listing, want []source.Entry) Note {
+	note := Note{clerk: c}
+	c.locked(func(now time.Time) {
+		note.entry = c.logbook.Begin(now, c.releaseNumber(target, listing), listing, want)
+	})
+	return note
+}
+
+// Update takes the progress of one file.
+func (n Note) Update(f status.File) {
+	n.clerk.locked(func(now time.Time) { n.entry.Update(now, f) })
+}
+
+// Sealed says that a file is complete, verified and durable.
+func (n Note) Sealed(path string) {
+	n.clerk.locked(func(now time.Time) { n.entry.Sealed(now, path) })
+}
+
+// End says that the pull is over. Failure is nil if it succeeded or was cancelled.
+func (n Note) End(failure error) {
+	n.clerk.locked(func(now time.Time) { n.clerk.logbook.End(now, n.entry, failure) })
+}
+
+// releaseNumber is the same on every node of the fleet, and means nothing outside it.
+func (c *Worker) releaseNumber(target source.Target, l source.Listing) uint64 {
+	name := fmt.Sprintln("release", l.Repo, l.Commit)
+	if l.Repo == "" && len(l.Files) > 0 {
+		name = fmt.Sprintln("release", target, l.Files[0].Key)
+	}
+	sum := c.cfg.Key.Fingerprint(name)
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}

@@ -1,0 +1,152 @@
+package storage
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+const (
+	// syncInterval bounds what a power cut can take away.
+	syncInterval = time.Second
+	// writebackBytes is how much may gather before the disk is asked to start on
+	// it, which keeps the sync at the seal short.
+	writebackBytes = 8 << 20
+)
+
+// follow moves the frontier over held pieces that have no true link, by reading
+// them back, until the file is closed.
+func (f *File) follow() {
+	for f.Err() == nil {
+		select {
+		case <-f.ctx.Done():
+		case <-f.stalled:
+			if err := f.relink(); err != nil {
+				_ = f.fail(err)
+			}
+		}
+	}
+}
+
+// relink computes the true link of the piece at the frontier.
+func (f *File) relink() error {
+	f.mu.Lock()
+	piece, start, drops := f.table.frontier, f.table.state, f.drops
+	held := f.table.has(piece)
+	f.mu.Unlock()
+	if !held {
+		return nil
+	}
+	l := linker{state: start}
+	err := streamPiece(f.ctx, &l, regrown{f}, f.layout, piece)
+
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.mu.Lock()
+	claim, stale := Claim{f.table.proofs[piece].Hash, start}, f.drops != drops
+	f.mu.Unlock()
+	if stale {
+		signal(f.stalled)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	_ = f.ledger.putClaim(piece, claim) // the Start only speeds up the next Open
+	f.hold(piece, proof{claim, l.end(f.layout, piece)})
+	return nil
+}
+
+// regrown reads a file that was cut short as it will be once it has grown back.
+// The seal finds the loss, and only the pieces concerned are dropped.
+type regrown struct{ *File }
+
+func (r regrown) ReadAt(p []byte, off int64) (int, error) {
+	n, err := r.File.ReadAt(p, off)
+	if errors.Is(err, ErrChanged) {
+		clear(p[n:])
+		return len(p), nil
+	}
+	return n, err
+}
+
+// keepDurable syncs the file while it has unsynced pieces, until it is closed.
+func (f *File) keepDurable() {
+	var due <-chan time.Time
+	var started int64 // held bytes when writeback last began
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-due:
+			due = nil
+			_ = f.Sync() // a failure lasts, and the next write or Seal reports it
+		case <-f.dirty:
+			if due == nil {
+				due = time.After(syncInterval)
+			}
+			if held, _ := f.progress(); held < started || held >= started+writebackBytes {
+				started = held
+				f.swapping.RLock()
+				f.data.StartSync()
+				f.swapping.RUnlock()
+			}
+		}
+	}
+}
+
+func (f *File) progress() (held, durable int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.table.bytes, f.durable
+}
+
+// Sync makes every held piece durable now, instead of within a second or so.
+func (f *File) Sync() error {
+	if err := f.Err(); err != nil {
+		return err
+	}
+	return f.flush()
+}
+
+func (f *File) flush() error {
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if held, durable := f.progress(); held == durable {
+		return nil
+	}
+	return f.syncAll()
+}
+
+// syncAll syncs the data, the ledger and their names. The caller holds syncing.
+func (f *File) syncAll() error {
+	if err := f.Err(); err != nil && !errors.Is(err, ErrClosed) {
+		return err
+	}
+	held, _ := f.progress()
+	err := errors.Join(syncFile(f.data), syncFile(f.ledger))
+	if err == nil && !f.named {
+		err = f.store.fs.SyncDir(f.store.content)
+	}
+	if err != nil {
+		// A second sync would report success without saving what the first lost.
+		_ = f.fail(err)
+		return classify(err)
+	}
+	f.named = true
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.durable = held
+	return nil
+}
+
+// syncFile syncs a file. What a failure leaves only in the cache is evicted, so
+// that the next Open does not find it there and take it to be saved.
+func syncFile(file vfs.File) error {
+	err := file.Sync()
+	if err != nil {
+		file.Evict()
+	}
+	return err
+}

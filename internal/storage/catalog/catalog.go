@@ -1,0 +1,193 @@
+// Package catalog keeps on disk the listings that a node has seen, so that a
+// dead hub does not stop a pull and an identifier can be turned back into files.
+//
+// The catalog holds nothing that cannot be learnt again: a damaged record is
+// removed and counts as never seen.
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Credential is an opaque fingerprint of a hub token, or zero for no token.
+type Credential = [16]byte
+
+// Catalog is a folder of listings. It is safe for concurrent use, by one process.
+type Catalog struct {
+	fs  vfs.FS
+	dir string
+
+	// writing serialises changes. It is taken before mu and, unlike mu, is held
+	// across fsync, so that a busy disk does not hold up Recall.
+	writing sync.Mutex
+
+	// whole is set once every shelf has been read.
+	whole atomic.Bool
+
+	// mu guards shelves, and which file each record's name refers to.
+	mu sync.Mutex
+	// shelves summarises the records of each shelf that has been read so far.
+	shelves map[string]map[address]summary
+}
+
+// Open returns the catalog in dir, creating the folder if need be. It reads
+// nothing until it is asked.
+func Open(dir string) (*Catalog, error) {
+	if err := os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700); err != nil {
+		return nil, vfs.Problem(err)
+	}
+	return openOn(vfs.OS{}, filepath.Clean(dir))
+}
+
+func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
+	c := &Catalog{fs: filesystem, dir: dir, shelves: map[string]map[address]summary{}}
+	if err := c.makeDir(dir); err != nil {
+		return nil, vfs.Problem(err)
+	}
+	return c, nil
+}
+
+// Save durably remembers that target meant l to the holder of credential. It
+// writes nothing if that is no news.
+//
+// With a repository or URL as target, l must be the origin's whole listing. With
+// any other target, the zero one included, l is recalled by identifier only.
+//
+// Call Save again once files are sealed, with their Root set: roots accumulate,
+// and the files sealed in one call can be recalled as a release of their own.
+// ids gives those files' identifiers by path. It may be nil; then only files
+// with SHA256 keys are recalled singly, and every empty file counts as sealed.
+func (c *Catalog) Save(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, credential, l, ids)
+	if err != nil {
+		return err
+	}
+	at := news.address()
+
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	merged, changed := c.merge(at, news)
+	if !changed {
+		return nil
+	}
+	return vfs.Problem(c.write(at, merged))
+}
+
+// merge returns the stored record with news added, and whether it is worth writing.
+func (c *Catalog) merge(at address, news record) (record, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shelf := c.shelf(at.shelf)
+	stored, ok := c.read(at)
+	if !ok {
+		return news, true
+	}
+	known := stored
+	s, summarised := shelf[at]
+	if summarised {
+		known.Listing.Taken, known.Revisions = s.taken, s.revisions
+	}
+	merged := known.merge(news)
+	if !summarised || !same(stored.timeless(), merged.timeless()) {
+		return merged, true
+	}
+	// Only the times moved, as they do with every lookup. They stay in memory
+	// unless the disk would rank another commit first.
+	for revision := range news.Revisions {
+		for other, rival := range shelf {
+			if taken, ok := rival.revisions[revision]; ok && other != at && !taken.Before(stored.Revisions[revision]) {
+				return merged, !same(stored, merged)
+			}
+		}
+	}
+	s.taken, s.revisions = merged.Listing.Taken, merged.Revisions
+	shelf[at] = s
+	return merged, false
+}
+
+func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }
+
+// Recall returns the newest listing of target that credential's holder may see.
+//
+// For an identifier it returns just the release or the file so named. A single
+// file takes its base name as its path, and loses its origin if that moves it.
+func (c *Catalog) Recall(target source.Target, credential Credential) (source.Listing, bool) {
+	if target.Repo == "" && target.URL == "" {
+		return c.recallID(target.ID, credential)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	revision := revisionOf(target)
+	shelf := c.shelf(shelfOf(target.Repo, target.URL))
+	for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.names(revision) }) {
+		if r, ok := c.read(found.at); ok && r.allows(credential) {
+			r.Listing.Taken = found.taken
+			return r.Listing, true
+		}
+	}
+	return source.Listing{}, false
+}
+
+func (c *Catalog) recallID(id manifest.Hash, credential Credential) (best source.Listing, ok bool) {
+	c.readShelves()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, shelf := range c.shelves {
+		for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.taken, s.mayHold(id) }) {
+			r, readable := c.read(found.at)
+			if !readable || !r.allows(credential) {
+				continue
+			}
+			if l, holds := r.identify(id); holds {
+				if !ok || better(l, best) {
+					best, ok = l, true
+				}
+				break
+			}
+		}
+	}
+	return best, ok
+}
+
+// better orders listings of the same content: a public one can be shared, and
+// one with an origin survives the loss of every peer.
+func better(a, b source.Listing) bool {
+	if a.Private != b.Private {
+		return b.Private
+	}
+	if sourced := cmp.Or(a.Repo, a.URL) != ""; sourced != (cmp.Or(b.Repo, b.URL) != "") {
+		return sourced
+	}
+	return a.Taken.After(b.Taken)
+}
+
+// Forget removes an item that All returned. Forgetting one twice is harmless.
+func (c *Catalog) Forget(item Item) error {
+	if item.at == (address{}) {
+		return errcode.New(errcode.Invalid, "only an item from the catalog can be forgotten")
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	err := c.remove(item.at)
+	c.mu.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return vfs.Problem(err)
+	}
+	return vfs.Problem(c.tidy(item.at.shelf))
+}

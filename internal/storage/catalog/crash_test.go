@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+)
+
+func TestPowerCutKeepsEveryConfirmedSave(t *testing.T) {
+	filesystem := vfstest.New()
+	// A cut may show either the last confirmed listing or the one being saved.
+	var confirmed, saving source.Listing
+	cut := func(op vfstest.Op) error {
+		for seed := range uint64(20) {
+			c, err := openOn(filesystem.Crash(seed), "/catalog")
+			must(t, err)
+			if got, _ := c.Recall(branch, nobody); !cmp.Equal(got, confirmed) && !cmp.Equal(got, saving) {
+				t.Fatalf("seed %d, cut before %v: got %+v, want %+v", seed, op, got, confirmed)
+			}
+		}
+		return nil
+	}
+	filesystem.SetHook(cut)
+
+	c, err := openOn(filesystem, "/catalog")
+	must(t, err)
+	sealed, _ := seal(listing(1, 10), 0, 2)
+	for _, saving = range []source.Listing{listing(1, 10), sealed, listing(2, 20)} {
+		must(t, c.Save(branch, nobody, saving, nil))
+		confirmed = saving
+		must(t, cut(vfstest.Op{Verb: "the next save"}))
+	}
+}
+
+func TestFullDiskIsReported(t *testing.T) {
+	filesystem := vfstest.New()
+	c, err := openOn(filesystem, "/catalog")
+	must(t, err)
+	filesystem.SetFree(0)
+	if err := c.Save(branch, nobody, listing(1, 10), nil); !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("got %v", err)
+	}
+}

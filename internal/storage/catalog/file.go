@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// draftName is where the next record is written before it takes its place. There
+// is one writer at a time, so crashes leave one draft a shelf at most.
+const draftName = "draft"
+
+// maxRecordSize is more than the largest listing needs. A longer file is damaged.
+const maxRecordSize = 1 << 30
+
+func (c *Catalog) path(at address) string { return filepath.Join(c.dir, at.shelf, at.name) }
+
+// read returns a stored record, or removes it if it is damaged. c.mu is held.
+func (c *Catalog) read(at address) (record, bool) {
+	file, err := c.readFile(c.path(at))
+	if err != nil {
+		return record{}, false
+	}
+	r, err := decode(file)
+	if err == nil && r.address() == at {
+		return r, true
+	}
+	if !errors.Is(err, errNewerFormat) {
+		_ = c.remove(at) // if it stays, it is refused again
+	}
+	return record{}, false
+}
+
+// remove deletes a record. c.mu is held.
+func (c *Catalog) remove(at address) error {
+	err := c.fs.Remove(c.path(at))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		delete(c.shelves[at.shelf], at)
+	}
+	return err
+}
+
+// write replaces a record, atomically and durably. c.writing is held.
+func (c *Catalog) write(at address, r record) error {
+	folder := filepath.Join(c.dir, at.shelf)
+	draft := filepath.Join(folder, draftName)
+	if err := c.makeDir(folder); err != nil {
+		return err
+	}
+	if err := c.writeDraft(draft, encode(r)); err != nil {
+		return err
+	}
+	if err := c.publish(draft, at, summarise(r)); err != nil {
+		return err
+	}
+	return c.fs.SyncDir(folder)
+}
+
+func (c *Catalog) publish(draft string, at address, s summary) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shelf := c.shelf(at.shelf)
+	if err := c.fs.Rename(draft, c.path(at)); err != nil {
+		return err
+	}
+	if shelf == nil {
+		c.whole.Store(false) // the shelf could not be read: try again when asked
+		return nil
+	}
+	shelf[at] = s
+	return nil
+}
+
+// tidy makes a removal from a shelf durable, and removes the shelf if it is
+// empty. c.writing is held.
+func (c *Catalog) tidy(shelf string) error {
+	folder := filepath.Join(c.dir, shelf)
+	_ = c.fs.Remove(filepath.Join(folder, draftName)) // there is seldom one
+	if err := c.fs.SyncDir(folder); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fs.Remove(folder) == nil {
+		delete(c.shelves, shelf)
+	}
+	return nil
+}
+
+// makeDir durably creates a folder that only its owner can read.
+func (c *Catalog) makeDir(dir string) error {
+	if err := c.fs.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return c.fs.SyncDir(filepath.Dir(dir))
+}
+
+func (c *Catalog) readFile(path string) ([]byte, error) {
+	f, err := c.fs.Open(path, vfs.Read)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.NewSectionReader(f, 0, maxRecordSize))
+}
+
+// writeDraft durably writes a new file. An old draft is removed and not reused:
+// after a power cut it may be a second name for a record.
+func (c *Catalog) writeDraft(path string, data []byte) error {
+	if err := c.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f, err := c.fs.Open(path, vfs.Update)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// The names in the content directory are a source key and one of these suffixes.
+const (
+	partSuffix   = ".part"   // data being written, which has no other name
+	sealedSuffix = ".sealed" // data that was once sealed, and is never written again
+	ledgerSuffix = ".ledger"
+	tempSuffix   = ".temp" // after a number instead of a key; deleted at start
+)
+
+func (s *Store) path(key source.Key, suffix string) string {
+	return filepath.Join(s.content, key.String()+suffix)
+}
+
+func (s *Store) tempPath() string {
+	return filepath.Join(s.content, strconv.FormatInt(s.temps.Add(1), 10)+tempSuffix)
+}
+
+func (s *Store) mount(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	// Other users must reach the daemon's socket in dir, but never the content.
+	if err := s.makeDir(dir, 0o755); err != nil {
+		return err
+	}
+	s.lock, err = s.fs.Lock(filepath.Join(dir, "lock"))
+	if errors.Is(err, vfs.ErrLocked) {
+		return errcode.New(errcode.Disk, "another kettle is using %s; stop it, or choose another --data", dir)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.checkFormat(dir); err != nil {
+		return err
+	}
+	s.content = filepath.Join(dir, "content")
+	if err := s.makeDir(s.content, 0o700); err != nil {
+		return err
+	}
+	return s.takeInventory()
+}
+
+// makeDir makes a directory exist durably. It syncs one that it finds too: the
+// process that made it may have been killed before it could.
+func (s *Store) makeDir(dir string, perm fs.FileMode) error {
+	parent := filepath.Dir(dir)
+	err := s.fs.Mkdir(dir, perm)
+	if errors.Is(err, fs.ErrNotExist) && parent != dir {
+		if err = s.makeDir(parent, perm); err == nil {
+			err = s.fs.Mkdir(dir, perm)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		_ = s.fs.SyncDir(parent) // an operator's parent may be closed to us
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.fs.SyncDir(parent)
+}
+
+// takeInventory reads every ledger's header, and sweeps up after a crash.
+func (s *Store) takeInventory() error {
+	names, err := s.fs.List(s.content)
+	if err != nil {
+		return err
+	}
+	// A killed process may have left a seal's rename in the cache. It must not be
+	// undone after a twin has linked to its data.
+	if len(names) > 0 {
+		if err := s.fs.SyncDir(s.content); err != nil {
+			return err
+		}
+	}
+	present := map[string]bool{}
+	for _, name := range names {
+		present[name] = true
+	}
+	for _, name := range names {
+		suffix := filepath.Ext(name)
+		stem := name[:len(name)-len(suffix)]
+		key, err := source.ParseKey(stem)
+		sealed := present[stem+sealedSuffix]
+		switch {
+		case suffix != tempSuffix && err != nil: // not ours
+		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
+			s.records[key] = s.readRecord(key, sealed)
+		case suffix == tempSuffix, suffix == partSuffix,
+			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
+			_ = s.fs.Remove(filepath.Join(s.content, name))
+		}
+	}
+	return nil
+}
+
+func (s *Store) readRecord(key source.Key, sealed bool) Record {
+	var h header
+	if file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read); err == nil {
+		h, _ = ledger{file}.header()
+		_ = file.Close()
+	}
+	if !sealed {
+		return Record{Key: key, Used: h.used}
+	}
+	record := h.record(key)
+	info, err := s.fs.Stat(s.path(key, sealedSuffix))
+	record.Proven = err == nil && h.vouchesFor(info, key)
+	return record
+}
+
+// erase unlinks everything stored under a key.
+func (s *Store) erase(key source.Key) error {
+	for _, suffix := range []string{partSuffix, sealedSuffix, ledgerSuffix} {
+		if err := s.unlink(s.path(key, suffix)); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.records, key)
+	return nil
+}
+
+// unlink removes a name if it exists.
+func (s *Store) unlink(path string) error {
+	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// publish makes the complete data at path the key's sealed data, leaving path
+// in place. The caller syncs the directory.
+func (s *Store) publish(path string, key source.Key) error {
+	temp := s.tempPath()
+	if err := s.fs.Link(path, temp); err != nil {
+		return err
+	}
+	return errors.Join(s.fs.Rename(temp, s.path(key, sealedSuffix)), s.unlink(temp))
+}

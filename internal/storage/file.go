@@ -1,0 +1,257 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// File is an open file of the store. Held, Durable, Claim, Layer, Record, Path,
+// Err and Write never wait for the disk.
+type File struct {
+	store  *Store
+	key    source.Key
+	layout manifest.Layout
+	ledger ledger
+
+	ctx     context.Context // ends when the file fails or is closed; its cause says why
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	closing func() error
+
+	// One-slot signals, so that a sender never waits.
+	stalled chan struct{} // the frontier needs a piece read back
+	chained chan struct{} // the frontier has crossed the last link
+	dirty   chan struct{} // there is something to sync
+
+	// The locks, in the order in which they are taken.
+	changing sync.Mutex   // serialises sealing, repairing and closing
+	syncing  sync.Mutex   // no piece is dropped during a sync; guards named
+	writing  sync.Mutex   // makes checking a piece's owner and writing to it one step
+	swapping sync.RWMutex // guards data; held for writing together with the three above
+	mu       sync.Mutex   // guards the last group of fields; never held during I/O
+
+	putting atomic.Int32 // writers that hold or await writing for a chunk
+
+	named bool // the file's names are durable
+	data  vfs.File
+
+	// Guarded by writing.
+	written time.Time // the data's change time after our own last write
+	meddled bool      // that time has since moved by itself
+
+	// Guarded by changing.
+	frozen bool      // data has the sealed name, and must not be written
+	stamp  vfs.Info  // data, as it was before it was last proven
+	proven time.Time // when that was; zero if sealed data has yet to be hashed
+	spoilt bool      // the data is in doubt until it is hashed again
+
+	table   *table
+	owners  map[int]*Writer // of pieces that are being written; never of a held piece
+	drops   int             // counts the times that held pieces were given up
+	durable int64           // at most table.bytes
+	record  Record
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Err returns why the file can no longer be written or sealed, or nil: it was
+// closed, or the disk failed in a way that leaves its state in doubt.
+// Closing it and opening it again recovers what is good.
+func (f *File) Err() error { return context.Cause(f.ctx) }
+
+// fail makes err the file's lasting error, unless it has one.
+func (f *File) fail(err error) error {
+	f.stop(classify(err))
+	return f.Err()
+}
+
+// Held returns a copy of the set of verified pieces.
+func (f *File) Held() *bitset.BitSet {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.table.held.Clone()
+}
+
+// Durable returns how many bytes are verified and would survive a power cut.
+func (f *File) Durable() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.durable
+}
+
+// Claim returns the claim of a held piece.
+func (f *File) Claim(piece int) (Claim, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.table.has(piece) {
+		return Claim{}, false
+	}
+	claim := f.table.proofs[piece].Claim
+	claim.Start = f.table.start(piece, claim.Start)
+	return claim, true
+}
+
+// Layer returns the hash of each piece, zero for those that are not held.
+func (f *File) Layer() []manifest.Hash {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.table.layer()
+}
+
+// Record returns the file's record, and whether it is sealed.
+func (f *File) Record() (Record, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.record, f.record.Sealed
+}
+
+// setRecord changes the file's record, here and in the inventory.
+func (f *File) setRecord(r Record) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r.Proven = r.Sealed
+	f.record = r
+	f.store.remember(r)
+}
+
+// Path returns where the data is once the file is sealed.
+func (f *File) Path() string { return f.store.path(f.key, sealedSuffix) }
+
+// ReadAt implements io.ReaderAt. It fails with ErrMissing unless every byte
+// asked for is in a held piece, and with ErrChanged if the data was cut short.
+func (f *File) ReadAt(p []byte, off int64) (int, error) {
+	if off >= f.layout.Size {
+		return 0, io.EOF
+	}
+	want := p[:min(int64(len(p)), f.layout.Size-off)]
+	if !f.holds(off, off+int64(len(want))) {
+		return 0, ErrMissing
+	}
+	f.swapping.RLock()
+	n, err := f.data.ReadAt(want, off)
+	f.swapping.RUnlock()
+	switch {
+	case errors.Is(err, fs.ErrClosed):
+		return n, ErrClosed
+	case n < len(want) && errors.Is(err, io.EOF):
+		return n, ErrChanged
+	case n < len(want):
+		return n, vfs.Problem(err)
+	case n < len(p):
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *File) holds(from, to int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for piece := int(from / f.layout.PieceLength); f.layout.Offset(piece) < to; piece++ {
+		if !f.table.has(piece) {
+			return false
+		}
+	}
+	return from >= 0
+}
+
+// Changed reports whether someone else has removed, replaced or written to the
+// data. It costs a stat or two. Verify puts a changed file right.
+func (f *File) Changed() bool {
+	if !f.changing.TryLock() {
+		return false // our own renames would show; Seal looks for itself
+	}
+	defer f.changing.Unlock()
+	return f.changed()
+}
+
+func (f *File) changed() bool {
+	info, same := f.look()
+	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)
+}
+
+// look reports whether the data's name still leads to our inode, at its size.
+// It sets spoilt if others have written to a part. The caller holds changing.
+func (f *File) look() (info vfs.Info, same bool) {
+	suffix := sealedSuffix
+	if !f.frozen {
+		suffix = partSuffix
+		f.writing.Lock()
+		f.watch()
+		f.spoilt, f.meddled = f.spoilt || f.meddled, false
+		f.writing.Unlock()
+	}
+	info, err := f.store.fs.Stat(f.store.path(f.key, suffix))
+	return info, err == nil && info.Inode == f.stamp.Inode && info.Size == f.layout.Size
+}
+
+// Touch records that the file was used now.
+func (f *File) Touch() error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if err := f.Err(); err != nil {
+		return err
+	}
+	h, _ := f.ledger.header()
+	h.used = now()
+	record, _ := f.Record()
+	record.Used = h.used
+	f.setRecord(record)
+	return vfs.Problem(f.ledger.putHeader(h))
+}
+
+// Close syncs the file and ends every call that is waiting on it. A file that
+// was never sealed and has no pieces leaves nothing on disk.
+func (f *File) Close() error { return f.closing() }
+
+func (f *File) close() error {
+	f.store.retire(f.key)
+	defer f.store.release(f.key, nil)
+	f.stop(ErrClosed)
+	f.workers.Wait()
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	// A commit that passed its check before the stop ends before this lock.
+	f.writing.Lock()
+	empty := !f.frozen && f.table.bytes == 0
+	f.writing.Unlock()
+
+	var err error
+	if empty {
+		err = f.store.erase(f.key)
+	} else if errors.Is(f.Err(), ErrClosed) {
+		err = f.flush()
+	}
+	f.vouch()
+	f.swapping.Lock()
+	defer f.swapping.Unlock()
+	return vfs.Problem(errors.Join(err, f.data.Close(), f.ledger.Close()))
+}
+
+// vouch spares the next Reopen its hashing, if the file is sealed and unchanged.
+// Losing this write costs only time, so it is not synced.
+func (f *File) vouch() {
+	record, sealed := f.Record()
+	if !sealed {
+		return
+	}
+	if record.Proven = errors.Is(f.Err(), ErrClosed) && !f.changed(); record.Proven {
+		_ = f.ledger.putHeader(header{record.SHA256, record.Root, record.Used, markOf(f.stamp)})
+	}
+	f.store.remember(record)
+}

@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+const (
+	formatVersion = "1"
+	formatLabel   = "kettle store format "
+	// formatCopies is how often the marker says its line. Damage to one copy can
+	// then neither invent another version nor hide one.
+	formatCopies = 3
+)
+
+// checkFormat refuses a store of another version. A missing or damaged marker is
+// written again, without a sync: data that is not ours cannot pass verification.
+func (s *Store) checkFormat(dir string) error {
+	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
+	if err != nil {
+		return err
+	}
+	defer marker.Close()
+	buffer := make([]byte, 512)
+	n, _ := marker.ReadAt(buffer, 0)
+	text := string(buffer[:n])
+	if version := agreedVersion(text); version != "" && version != formatVersion {
+		return errcode.New(errcode.Disk,
+			"%s has store format %s, and this kettle reads format %s; run the version that wrote it, or choose another --data",
+			dir, version, formatVersion)
+	}
+	if right := strings.Repeat(formatLabel+formatVersion+"\n", formatCopies); text != right {
+		_, _ = marker.WriteAt([]byte(right), 0)
+		_ = marker.Truncate(int64(len(right)))
+	}
+	return nil
+}
+
+// agreedVersion returns the version that most copies in a marker give, or nothing.
+func agreedVersion(text string) string {
+	votes := map[string]int{}
+	for _, match := range regexp.MustCompile(formatLabel+`(\d+)`).FindAllStringSubmatch(text, -1) {
+		if votes[match[1]]++; votes[match[1]] > formatCopies/2 {
+			return match[1]
+		}
+	}
+	return ""
+}

@@ -1,0 +1,126 @@
+package gc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// survey describes every stored file. Traded are those that only the swarm is using.
+func (j *Janitor) survey() (files []evict.File, traded map[source.Key]bool, err error) {
+	pins, err := j.pins.read()
+	if err != nil {
+		return nil, nil, err
+	}
+	pinned, frees := inventory.Keys(pins), j.cfg.Store.Frees()
+	var keys []source.Key
+	for _, r := range j.cfg.Store.Inventory() {
+		keys = append(keys, r.Key)
+		files = append(files, evict.File{Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key], Pinned: pinned[r.Key]})
+	}
+	uses, err := j.host.Uses(keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	traded = map[source.Key]bool{}
+	for i, use := range uses {
+		files[i].InUse, traded[keys[i]] = use.Wanted || use.Traded, !use.Wanted
+	}
+	return files, traded, nil
+}
+
+var errNoCoordinator = errcode.New(errcode.Unavailable, "no coordinator says which files are the site's last copies; try again")
+
+// choose is evict.Choose, asking the coordinator about as few files as it can.
+// With errNoCoordinator it still returns a choice, made by age alone.
+func (j *Janitor) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
+	order := evict.Order(files, need)
+	for asked := 0; asked < len(order) && err == nil; {
+		batch := order[asked:min(asked+wire.MaxSurplus, len(order))]
+		err = j.markKept(ctx, batch)
+		asked += len(batch)
+		chosen, lacking := evict.Choose(order[:asked], need)
+		if !lacking.Any() && !slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept }) {
+			return chosen, err
+		}
+	}
+	chosen, _ := evict.Choose(order, need)
+	return chosen, err
+}
+
+func (j *Janitor) markKept(ctx context.Context, files []evict.File) error {
+	j.asked++
+	surplus := &wire.Surplus{ID: j.asked}
+	for _, f := range files {
+		surplus.Keys = append(surplus.Keys, f.Key)
+	}
+	for range keepTries {
+		j.host.Ask(surplus)
+		for timeout := time.After(keepPause); timeout != nil; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-timeout:
+				timeout = nil
+			case keep := <-j.keeps:
+				if keep.ID != surplus.ID {
+					continue
+				}
+				for i, f := range files {
+					files[i].Kept = slices.Contains(keep.Keys, f.Key)
+				}
+				return nil
+			}
+		}
+	}
+	return errNoCoordinator
+}
+
+// Kept takes the coordinator's answer, and never blocks. If there is no room, that is
+// for late answers, which the next question clears away.
+func (j *Janitor) Kept(keep *wire.Keep) { offer(j.keeps, keep) }
+
+func (j *Janitor) evict(ctx context.Context, files []evict.File, need evict.Room) error {
+	before, _ := j.cfg.Store.Free()
+	var freed int64
+	var gone []evict.File
+	defer func() { j.count(gone) }()
+	for _, f := range files {
+		removed, err := j.host.Remove(ctx, f.Key)
+		if err != nil {
+			return err
+		}
+		if removed {
+			freed, gone = freed+f.Frees, append(gone, f)
+			j.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
+		}
+	}
+	if need.Disk > 0 {
+		j.awaitFree(ctx, before+min(freed, need.Disk))
+	}
+	return nil
+}
+
+func (j *Janitor) count(evicted []evict.File) {
+	for _, f := range evict.Distinct(evicted) {
+		if j.evicted.Add(f.Key.Size); f.Kept {
+			j.evictedLastCopy.Add(f.Key.Size)
+		}
+	}
+}
+
+// awaitFree waits a little for the disk to show so much free. XFS frees blocks in
+// the background, and going on at once would find it as short as before.
+func (j *Janitor) awaitFree(ctx context.Context, bytes int64) {
+	for deadline := time.Now().Add(freeingTime); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(freeingTime / 200) {
+		if free, err := j.cfg.Store.Free(); err != nil || free >= bytes {
+			return
+		}
+	}
+}

@@ -1,0 +1,237 @@
+// Package gc takes files off a node's disk: to make room for a pull, to stay
+// within the store's limits, and when an operator says so. Package evict chooses
+// the files, and the node says which are in use.
+package gc
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	sweepPause = 30 * time.Second
+	// roomPatience is how long a pull waits for neighbours to finish with the
+	// files that it has to evict.
+	roomPatience = 30 * time.Second
+	roomPause    = 100 * time.Millisecond
+	roomTries    = 10
+	// freeingTime is how long a filesystem gets to count a removed file's blocks as free.
+	freeingTime = 2 * time.Second
+	// A Surplus is sent again after keepPause, keepTries times: enough for a failover.
+	keepPause = 250 * time.Millisecond
+	keepTries = 12
+)
+
+// Config is a janitor's settings.
+type Config struct {
+	// Data is the node's data folder, which holds the pins.
+	Data string
+	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
+	Quota, KeepFree int64
+	Store           *storage.Store
+	Catalog         *catalog.Catalog
+	Log             *slog.Logger
+}
+
+// Janitor takes files off the disk. It is safe for concurrent use.
+type Janitor struct {
+	cfg  Config
+	host Host
+
+	// duty is a lock that a context can give up on. It covers choosing files and
+	// removing them, so that two shortages do not count on the same file.
+	duty  chan struct{}
+	pins  pinFile // guarded by duty
+	asked uint64  // guarded by duty; the last Surplus's ID
+
+	keeps                    chan *wire.Keep
+	nudge                    chan struct{}
+	evicted, evictedLastCopy atomic.Int64 // bytes
+}
+
+// New returns a janitor, and holds its store to the quota.
+func New(cfg Config, host Host) *Janitor {
+	cfg.Store.SetQuota(cfg.Quota)
+	return &Janitor{
+		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
+		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
+	}
+}
+
+// Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
+func (j *Janitor) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedLastCopy.Load() }
+
+func (j *Janitor) onDuty(ctx context.Context, job func() error) error {
+	select {
+	case j.duty <- struct{}{}:
+		defer func() { <-j.duty }()
+		return job()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Patrol keeps the store within its limits until ctx ends.
+func (j *Janitor) Patrol(ctx context.Context) {
+	for ctx.Err() == nil {
+		pause := sweepPause
+		err := j.onDuty(ctx, func() error { return j.sweep(ctx) })
+		if errors.Is(err, errNoCoordinator) {
+			pause = time.Second
+		} else if err != nil && ctx.Err() == nil {
+			j.cfg.Log.Warn("cannot keep the store within its limits", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-j.nudge:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// sweep is in no hurry, so it evicts nothing without the coordinator's word.
+func (j *Janitor) sweep(ctx context.Context) error {
+	need, err := j.excess()
+	if err != nil || !need.Any() {
+		return err
+	}
+	files, _, err := j.survey()
+	if err != nil {
+		return err
+	}
+	chosen, err := j.choose(ctx, files, need)
+	if err != nil {
+		return err
+	}
+	return j.evict(ctx, chosen, need)
+}
+
+// excess returns by how much the store is over its limits.
+func (j *Janitor) excess() (need evict.Room, err error) {
+	need, err = j.shortage()
+	need.Disk += j.cfg.KeepFree
+	return need, err
+}
+
+// Open is store.Open, evicting what it takes. It evicts nothing in vain.
+func (j *Janitor) Open(ctx context.Context, key source.Key) (*storage.File, error) {
+	var file *storage.File
+	err := j.withRoom(ctx, key, func() (err error) {
+		file, err = j.cfg.Store.Open(ctx, key)
+		return err
+	})
+	return file, err
+}
+
+// Admit is the same for a file that is open already.
+func (j *Janitor) Admit(ctx context.Context, key source.Key, file *storage.File) error {
+	return j.withRoom(ctx, key, file.Admit)
+}
+
+// withRoom calls admit, and again after making room for key if it failed for lack of that.
+func (j *Janitor) withRoom(ctx context.Context, key source.Key, admit func() error) error {
+	defer offer(j.nudge, struct{}{})
+	refusal := admit()
+	if !errcode.Is(refusal, errcode.NoSpace) {
+		return refusal
+	}
+	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
+		var again bool
+		err := j.onDuty(ctx, func() (err error) {
+			if again, err = j.makeRoom(ctx, key, refusal); err == nil {
+				err = admit()
+				tries++ // Another pull may have taken the room.
+				again = errcode.Is(err, errcode.NoSpace) && tries < roomTries
+			}
+			return err
+		})
+		if !again || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (j *Janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
+	need.Quota, need.Disk, err = j.cfg.Store.Shortage(keys...)
+	return need, err
+}
+
+// makeRoom evicts enough for key and the files that are being pulled with it, or
+// evicts nothing and returns refusal with the reason. Soon is set if there will be
+// room once neighbours have what they came for.
+func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
+	keys, err := j.host.Companions(key)
+	if err != nil {
+		return false, err
+	}
+	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
+		return false, refusal
+	}
+	if err := j.host.CloseAbandoned(ctx); err != nil {
+		return false, err
+	}
+	need, err := j.shortage(keys...)
+	if err != nil || !need.Any() {
+		return false, err
+	}
+	files, traded, err := j.survey()
+	if err != nil {
+		return false, err
+	}
+	for i, f := range files {
+		if slices.Contains(keys, f.Key) { // It may have been delivered already.
+			files[i].InUse, traded[f.Key] = true, false
+		}
+	}
+	if _, lacking := evict.Choose(files, need); lacking.Any() {
+		why := noRoom(refusal, files, lacking)
+		for i, f := range files {
+			files[i].InUse = f.InUse && !traded[f.Key]
+		}
+		_, lacking = evict.Choose(files, need)
+		return !lacking.Any(), why
+	}
+	chosen, err := j.choose(ctx, files, need)
+	if err != nil && !errors.Is(err, errNoCoordinator) {
+		return false, err
+	}
+	return false, j.evict(ctx, chosen, need)
+}
+
+func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
+	var pinned, inUse, shared uint64
+	for _, f := range evict.Distinct(files) {
+		switch size := uint64(f.Key.Size); {
+		case f.Pinned:
+			pinned += size
+		case f.InUse:
+			inUse += size
+		case f.Frees == 0 && lacking.Disk > 0:
+			shared += size
+		}
+	}
+	return errcode.New(errcode.NoSpace,
+		"%v; eviction would leave this pull %s short, with %s pinned, %s in use and %s shared with delivered copies (see `kettle ls`)",
+		refusal, humanize.IBytes(uint64(max(lacking.Quota, lacking.Disk))), humanize.IBytes(pinned), humanize.IBytes(inUse), humanize.IBytes(shared))
+}
+
+// offer sends a value if there is room for it.
+func offer[T any](c chan<- T, value T) {
+	select {
+	case c <- value:
+	default:
+	}
+}

@@ -1,0 +1,177 @@
+package gc_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func wantProblem(t *testing.T, err error, kind errcode.Kind, text string) {
+	t.Helper()
+	if !errcode.Is(err, kind) || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want a problem of kind %s that says %q", err, kind, text)
+	}
+}
+
+func TestAPullEvictsTheOldestFilesAndNoMore(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 4 * unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b", "c", "d")
+		check(m.pull("x", "y"))
+		m.wantFiles("c", "d")
+		if all, last := m.Evicted(); all != 2*unit || last != 0 {
+			t.Errorf("%d bytes count as evicted, %d of them last copies", all, last)
+		}
+	})
+}
+
+func TestAPullSparesWhatIsPinnedUsedOrItsOwn(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 5 * unit}, func(_ *testing.T, m *machine) {
+		m.store("own", "pinned", "traded", "wanted", "young")
+		m.list("org/pinned", "pinned")
+		m.run(inventory.Pin, "org/pinned")
+		m.use("traded", gc.Use{Traded: true})
+		m.use("wanted", gc.Use{Wanted: true})
+		check(m.pull("x", "own"))
+		m.wantFiles("own", "pinned", "traded", "wanted")
+	})
+}
+
+func TestAPullThatCannotFitEvictsNothing(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		m.use("b", gc.Use{Wanted: true})
+		began := time.Now()
+		wantProblem(t, m.pull("x", "y"), errcode.NoSpace, "1.0 MiB short, with 0 B pinned, 1.0 MiB in use")
+		m.wantFiles("a", "b")
+		if time.Since(began) > 0 {
+			t.Error("it waited for room that cannot come")
+		}
+	})
+}
+
+func TestAPullThatHasFailedAlreadyEvictsNothing(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		_, err := m.Open(t.Context(), m.key("x"))
+		wantProblem(t, err, errcode.NoSpace, "--quota")
+		m.wantFiles("a", "b")
+	})
+}
+
+func TestAnOpenFileGetsRoomToo(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("old", "young")
+		m.begin("x")
+		m.disk.SetFree(0)
+		key := m.key("x")
+		file := must(m.cfg.Store.Reopen(t.Context(), key))
+		wantProblem(t, m.Admit(t.Context(), key, file), errcode.NoSpace, "more is needed") // Its pull has failed.
+		m.wantFiles("old", "x", "young")
+
+		m.pulling = []source.Key{key}
+		check(m.Admit(t.Context(), key, file))
+		m.wantFiles("x", "young")
+		if free := must(m.cfg.Store.Free()); free >= unit || file.Held().Count() != 1 {
+			t.Errorf("%d bytes are left for others, and %d pieces are held", free, file.Held().Count())
+		}
+	})
+}
+
+func TestAFileUnderTwoKeysIsNotEvictedInVain(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.add("a")
+		m.store("b")
+		m.use("b", gc.Use{Wanted: true})
+		wantProblem(t, m.pull("x", "y"), errcode.NoSpace, "1.0 MiB short")
+		m.wantFiles("a", "a", "b")
+	})
+}
+
+func TestAFileUnderTwoKeysGoesWholeAndCountsOnce(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 3 * unit}, func(t *testing.T, m *machine) {
+		m.add("a")
+		m.add("b")
+		m.add("c")
+		check(m.pull("x", "y"))
+		m.wantFiles("c", "c")
+		if all, _ := m.Evicted(); all != 2*unit {
+			t.Errorf("%d bytes count as evicted", all)
+		}
+	})
+}
+
+func TestAPullWaitsForNeighboursButNotForEver(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.use("a", gc.Use{Traded: true})
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "in use")
+		m.wantFiles("a")
+
+		time.AfterFunc(20*time.Second, func() { m.use("a", gc.Use{}) })
+		check(m.pull("x"))
+		m.wantFiles()
+	})
+}
+
+func TestAFileThatIsWantedAtTheLastMomentStays(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(_ *testing.T, m *machine) {
+		m.store("a", "b")
+		m.lastWord = func(string) { m.use("a", gc.Use{Wanted: true}) }
+		check(m.pull("x"))
+		m.wantFiles("a")
+	})
+}
+
+func TestTheLastCopyGoesLast(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("kept", "young")
+		m.keeps, m.unheard = []string{"kept"}, 3                       // The coordinator is changing.
+		m.Kept(&wire.Keep{ID: 99, Keys: []source.Key{m.key("young")}}) // It answers another question.
+		check(m.pull("x"))
+		m.wantFiles("kept")
+
+		m.store("young")
+		check(m.pull("x", "y"))
+		m.wantFiles()
+		if all, last := m.Evicted(); all != 3*unit || last != unit {
+			t.Errorf("%d bytes count as evicted, %d of them last copies", all, last)
+		}
+	})
+}
+
+func TestOnlyAPullEvictsWithoutACoordinator(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b", "c")
+		m.unheard = math.MaxInt
+		m.patrol(time.Minute)
+		_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Collect}, true)
+		wantProblem(t, err, errcode.Unavailable, "no coordinator")
+		m.wantFiles("a", "b", "c")
+
+		check(m.pull("x"))
+		m.wantFiles("c")
+	})
+}
+
+func TestThePatrolKeepsSpaceFreeAndSparesWhatFreesNone(t *testing.T) {
+	onMachine(t, gc.Config{KeepFree: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("delivered", "old", "young")
+		file := must(m.cfg.Store.Reopen(t.Context(), m.key("delivered")))
+		check(m.disk.Link(file.Path(), "/model.bin"))
+		check(file.Close())
+		m.disk.SetFree(3 * unit)
+		m.patrol(time.Minute)
+		m.wantFiles("delivered", "old", "young")
+
+		m.disk.SetFree(3 * unit / 2)
+		m.patrol(time.Minute)
+		m.wantFiles("delivered", "young")
+	})
+}

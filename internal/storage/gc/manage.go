@@ -1,0 +1,268 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+)
+
+// Manage lists, removes, pins or verifies stored files. Only an operator may do
+// more than list them, or see the names of private ones.
+func (j *Janitor) Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error) {
+	if !operator && r.Action != inventory.List {
+		return inventory.Report{}, errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
+	}
+	c := &chore{Janitor: j, request: r, counted: map[fate]bool{}}
+	c.report.Spared = map[inventory.Reason]inventory.Count{}
+	err := j.onDuty(ctx, func() error {
+		if err := c.takeStock(operator); err != nil {
+			return err
+		}
+		return c.act(ctx)
+	})
+	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.
+		err = c.verify(ctx)
+	}
+	if err == nil {
+		c.report.Usage, err = j.Usage()
+	}
+	return c.report, err
+}
+
+// Usage says how full the store is.
+func (j *Janitor) Usage() (u inventory.Usage, err error) {
+	u.Quota = j.cfg.Quota
+	u.Files, u.Bytes = j.cfg.Store.Size()
+	u.Free, err = j.cfg.Store.Free()
+	return u, err
+}
+
+// chore is one call of Manage. It belongs to the caller's goroutine.
+type chore struct {
+	*Janitor
+	request inventory.Request
+	report  inventory.Report
+
+	stock   inventory.Stock
+	pinned  []inventory.Release
+	chosen  []inventory.Release
+	counted map[fate]bool
+}
+
+func (c *chore) takeStock(operator bool) error {
+	// A pull that has just ended may not have saved its listing yet.
+	if err := c.host.AwaitListings(); err != nil {
+		return err
+	}
+	files, _, err := c.survey()
+	if err != nil {
+		return err
+	}
+	c.stock.Files = map[source.Key]inventory.File{}
+	for _, f := range files {
+		c.stock.Files[f.Key] = inventory.File{File: f}
+	}
+	for _, r := range c.cfg.Store.Inventory() {
+		if f, ok := c.stock.Files[r.Key]; ok {
+			f.ID, f.Sealed = r.ID, r.Sealed
+			c.stock.Files[r.Key] = f
+		}
+	}
+	for item := range c.cfg.Catalog.All() {
+		c.stock.Add(inventory.NewRelease(item.Listing, item.Revisions, item.ID))
+	}
+	if c.pinned, err = c.pins.read(); err != nil {
+		return err
+	}
+	for _, pin := range c.pinned {
+		c.stock.Add(pin)
+	}
+	c.stock.FindTwins()
+	c.chosen, err = c.stock.Select(c.request.Names, operator)
+	c.report.Releases = c.stock.Summarise(c.chosen)
+	return err
+}
+
+func (c *chore) act(ctx context.Context) error {
+	switch action := c.request.Action; {
+	case action == inventory.List, action == inventory.Verify:
+		return nil
+	case action == inventory.Collect:
+		return c.collect(ctx)
+	case action == inventory.Remove && len(c.request.Names) > 0:
+		return c.removeChosen(ctx)
+	case (action == inventory.Pin || action == inventory.Unpin) && len(c.request.Names) > 0:
+		return c.pin(action == inventory.Pin)
+	default:
+		return errcode.New(errcode.Invalid, "the daemon does not understand this %q; run the same kettle as the daemon", action)
+	}
+}
+
+func (c *chore) pin(pinned bool) error {
+	for _, r := range c.chosen {
+		c.pinned = slices.DeleteFunc(c.pinned, r.Same)
+		if r.Pinned, r.Revisions = true, nil; pinned {
+			c.pinned = append(c.pinned, r)
+		}
+	}
+	for i := range c.report.Releases {
+		c.report.Releases[i].Pinned = pinned
+	}
+	return c.pins.write(c.pinned)
+}
+
+func (c *chore) removeChosen(ctx context.Context) error {
+	for _, r := range c.chosen {
+		if r.Pinned {
+			return errcode.New(errcode.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)
+		}
+	}
+	shared := c.stock.Others(c.chosen)
+	for _, f := range c.filesOf(c.chosen) {
+		if shared[f.Key] {
+			c.spare(f.File, inventory.Shared)
+		} else if err := c.remove(ctx, f.File); err != nil {
+			return err
+		}
+	}
+	if c.report.Spared[inventory.InUse].Files > 0 { // It keeps its name, for a second try.
+		return nil
+	}
+	return c.forget(func(r inventory.Release) bool { return slices.ContainsFunc(c.chosen, r.Same) })
+}
+
+// collect removes abandoned downloads and old files, then whatever is over the
+// limits, then the listings of which nothing is left.
+func (c *chore) collect(ctx context.Context) error {
+	need, err := c.excess()
+	if err != nil {
+		return err
+	}
+	var rest []evict.File
+	for _, f := range c.filesOf(c.chosen) {
+		old := c.request.UnusedFor > 0 && time.Since(f.Used) > c.request.UnusedFor
+		if f.Sealed && !old {
+			rest = append(rest, f.File)
+		} else if err := c.remove(ctx, f.File); err != nil {
+			return err
+		}
+	}
+	need = evict.Room{Quota: need.Quota - c.report.Done.Bytes, Disk: need.Disk - c.report.Freed}
+	excess, err := c.choose(ctx, rest, need)
+	if err != nil {
+		return err
+	}
+	for _, f := range excess {
+		if err := c.remove(ctx, f); err != nil {
+			return err
+		}
+	}
+	c.report.Releases = nil
+	return c.forget(func(r inventory.Release) bool {
+		i := slices.IndexFunc(c.stock.Releases, r.Same) // A listing saved meanwhile is not there.
+		return i >= 0 && !c.stock.Releases[i].Pinned && !c.stock.Has(r)
+	})
+}
+
+// verify hashes the chosen releases' sealed files again, one at a time.
+func (c *chore) verify(ctx context.Context) error {
+	for _, f := range c.filesOf(c.chosen) {
+		if !f.Sealed {
+			continue
+		}
+		sound, err := c.host.Verify(ctx, f.Key)
+		if err != nil {
+			return err
+		}
+		c.done(f.File)
+		if !sound {
+			name := f.Key.String()
+			if i := slices.IndexFunc(c.chosen, func(r inventory.Release) bool { return r.Paths[f.Key] != "" }); i >= 0 {
+				name = c.chosen[i].Name + ": " + c.chosen[i].Paths[f.Key]
+			}
+			c.report.Damaged = append(c.report.Damaged, name)
+			c.cfg.Log.Warn("a stored file has gone bad", "key", f.Key)
+		}
+	}
+	return nil
+}
+
+// filesOf returns the stored files of some releases, in key order.
+func (c *chore) filesOf(releases []inventory.Release) (files []inventory.File) {
+	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(releases)), source.Key.Compare) {
+		if f, ok := c.stock.Files[key]; ok {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
+	if f.Pinned {
+		c.spare(f, inventory.Pinned)
+		return nil
+	}
+	removed := !f.InUse
+	if !c.request.DryRun {
+		if removed, err = c.host.Remove(ctx, f.Key); err != nil {
+			return err
+		}
+	}
+	if !removed {
+		c.spare(f, inventory.InUse)
+		return nil
+	}
+	if !c.request.DryRun {
+		c.cfg.Log.Info("removed a file", "key", f.Key, "command", c.request.Action)
+	}
+	c.done(f)
+	c.report.Freed += f.Frees
+	delete(c.stock.Files, f.Key)
+	return nil
+}
+
+func (c *chore) done(f evict.File) {
+	if c.first(f, "") {
+		c.report.Done = c.report.Done.Plus(f.Key.Size)
+	}
+}
+
+func (c *chore) spare(f evict.File, why inventory.Reason) {
+	if c.first(f, why) {
+		c.report.Spared[why] = c.report.Spared[why].Plus(f.Key.Size)
+	}
+}
+
+// first reports whether a file is the first of its twins to meet this fate.
+func (c *chore) first(f evict.File, spared inventory.Reason) bool {
+	again := c.counted[fate{f.ID, spared}]
+	c.counted[fate{f.ID, spared}] = !f.ID.IsZero()
+	return !again
+}
+
+// fate is what became of some content: why it was spared, or nothing if it was not.
+type fate struct {
+	id     manifest.Hash
+	spared inventory.Reason
+}
+
+func (c *chore) forget(match func(inventory.Release) bool) error {
+	if c.request.DryRun {
+		return nil
+	}
+	for item := range c.cfg.Catalog.All() {
+		if match(inventory.NewRelease(item.Listing, item.Revisions, item.ID)) {
+			if err := c.cfg.Catalog.Forget(item); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

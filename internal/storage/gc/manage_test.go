@@ -1,0 +1,142 @@
+package gc_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+)
+
+func TestRemovingAReleaseLeavesWhatAnotherLists(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("new", "old")
+		m.add("shared")
+		m.list("org/old", "old", "shared")
+		m.list("org/new", "new", "shared")
+		report := m.run(inventory.Remove, "org/old")
+		if report.Done.Files != 1 || report.Spared[inventory.Shared].Files != 1 {
+			t.Errorf("the report is %+v", report)
+		}
+		m.wantFiles("new", "shared", "shared")
+		m.wantListings("org/new")
+	})
+}
+
+func TestAReleaseInUseKeepsItsNameForASecondTry(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		m.list("org/model", "a", "b")
+		m.use("b", gc.Use{Wanted: true})
+		if report := m.run(inventory.Remove, "org/model"); report.Spared[inventory.InUse].Files != 1 {
+			t.Errorf("the report is %+v", report)
+		}
+		m.wantFiles("b")
+
+		m.use("b", gc.Use{})
+		m.run(inventory.Remove, "org/model")
+		m.wantFiles()
+		m.wantListings()
+	})
+}
+
+func TestRequestsThatRemoveNothing(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		m.list("org/a", "a")
+		m.list("org/b", "b")
+		m.run(inventory.Pin, "org/b")
+		for _, c := range []struct {
+			names    []string
+			operator bool
+			kind     errcode.Kind
+			says     string
+		}{
+			{nil, true, errcode.Invalid, "does not understand"},
+			{[]string{"org/a"}, false, errcode.Denied, "sudo"},
+			{[]string{"org/a", "org/b"}, true, errcode.Invalid, "unpin"},
+			{[]string{"org/a", "org/typo"}, true, errcode.FileNotFound, "org/typo"},
+		} {
+			_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: c.names}, c.operator)
+			wantProblem(t, err, c.kind, c.says)
+			m.wantFiles("a", "b")
+		}
+	})
+}
+
+func TestAPinOutlivesARestartAndItsListing(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/model", "a")
+		m.run(inventory.Pin, "org/model")
+		for item := range m.cfg.Catalog.All() {
+			check(m.cfg.Catalog.Forget(item))
+		}
+		m.restart()
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
+
+		m.run(inventory.Unpin, "org/model")
+		check(m.pull("x"))
+		m.wantFiles()
+	})
+}
+
+func TestDamagedPinsStopAllRemoval(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		m.list("org/model", "a")
+		check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), []byte(`[{"name":`), 0o600))
+		m.patrol(time.Minute)
+		wantProblem(t, m.pull("x"), errcode.Disk, "pin again")
+		for _, action := range []inventory.Action{inventory.Remove, inventory.Collect, inventory.Pin} {
+			_, err := m.Manage(t.Context(), inventory.Request{Action: action, Names: []string{"org/model"}}, true)
+			wantProblem(t, err, errcode.Disk, "pin again")
+		}
+		m.wantFiles("a", "b")
+	})
+}
+
+func TestCollectingDoesWhatItsDryRunSays(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 3 * unit}, func(t *testing.T, m *machine) {
+		m.store("pinned", "stale")
+		time.Sleep(30 * 24 * time.Hour)
+		m.store("excess", "fresh")
+		m.begin("abandoned")
+		m.begin("pulling")
+		m.use("pulling", gc.Use{Wanted: true})
+		for _, name := range []string{"pinned", "stale", "fresh"} {
+			m.list("org/"+name, name)
+		}
+		m.run(inventory.Pin, "org/pinned")
+
+		request := inventory.Request{Action: inventory.Collect, UnusedFor: 7 * 24 * time.Hour, DryRun: true}
+		dry := must(m.Manage(t.Context(), request, true))
+		m.wantFiles("abandoned", "excess", "fresh", "pinned", "pulling", "stale")
+		m.wantListings("org/fresh", "org/pinned", "org/stale")
+
+		request.DryRun = false
+		done := must(m.Manage(t.Context(), request, true))
+		m.wantFiles("fresh", "pinned", "pulling")
+		m.wantListings("org/fresh", "org/pinned")
+		if dry.Usage = done.Usage; !reflect.DeepEqual(dry, done) {
+			t.Errorf("the dry run said\n%+v, and the real one\n%+v", dry, done)
+		}
+	})
+}
+
+func TestVerifyingNamesWhatIsDamaged(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("bad", "good")
+		m.begin("unfinished")
+		m.list("org/model", "bad", "good", "unfinished")
+		m.damaged = []string{"bad", "unfinished"}
+		if report := m.run(inventory.Verify); report.Done.Files != 2 || !slices.Equal(report.Damaged, []string{"org/model: bad"}) {
+			t.Errorf("the report is %+v", report)
+		}
+	})
+}

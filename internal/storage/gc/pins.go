@@ -1,0 +1,44 @@
+package gc
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// pinFile is the path of the pinned releases, in JSON. They are the one thing in
+// the data folder that cannot be learnt again, so damage stops all removal.
+type pinFile string
+
+func newPinFile(data string) pinFile { return pinFile(filepath.Join(data, "pins")) }
+
+func (p pinFile) read() (pins []inventory.Release, _ error) {
+	text, err := os.ReadFile(string(p))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &pins)
+	}
+	if err != nil {
+		return nil, errcode.New(errcode.Disk, "nothing is removed while %s cannot be read: %v; delete it and pin again", p, err)
+	}
+	return pins, nil
+}
+
+func (p pinFile) write(pins []inventory.Release) error {
+	text, err := json.Marshal(pins)
+	if err == nil {
+		err = vfs.Replace(string(p), string(p)+".new", text)
+	}
+	if err == nil {
+		err = vfs.OS{}.SyncDir(filepath.Dir(string(p)))
+	}
+	return vfs.Problem(err)
+}

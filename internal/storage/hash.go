@@ -1,0 +1,209 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha1"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const chunkSize = 256 << 10
+
+var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// stream writes length bytes of src, from offset on, to dst.
+func stream(ctx context.Context, dst io.Writer, src io.ReaderAt, offset, length int64) error {
+	buffer := chunks.Get().(*[chunkSize]byte)
+	defer chunks.Put(buffer)
+	for end := offset + length; offset < end; offset += chunkSize {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		chunk := buffer[:min(chunkSize, end-offset)]
+		if n, err := src.ReadAt(chunk, offset); n < len(chunk) {
+			return fmt.Errorf("reading at byte %d: %w", offset, err)
+		}
+		if _, err := dst.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func streamPiece(ctx context.Context, dst io.Writer, src io.ReaderAt, layout manifest.Layout, piece int) error {
+	return stream(ctx, dst, src, layout.Offset(piece), layout.Length(piece))
+}
+
+// linker computes a piece's link from chunks of any size. From an unknown start
+// it does no work and ends unknown.
+type linker struct {
+	state sha256x.State
+	block [sha256x.BlockSize]byte
+	used  int // of block
+}
+
+func (l *linker) Write(p []byte) (int, error) {
+	total := len(p)
+	if l.state == unknown {
+		return total, nil
+	}
+	if l.used > 0 {
+		n := copy(l.block[l.used:], p)
+		if l.used += n; l.used < len(l.block) {
+			return total, nil
+		}
+		l.state, p = sha256x.Advance(l.state, l.block[:]), p[n:]
+	}
+	whole := len(p) - len(p)%sha256x.BlockSize
+	l.state = sha256x.Advance(l.state, p[:whole])
+	l.used = copy(l.block[:], p[whole:])
+	return total, nil
+}
+
+func (l *linker) end(layout manifest.Layout, piece int) sha256x.State {
+	if l.state == unknown || piece < layout.Pieces()-1 {
+		return l.state
+	}
+	return sha256x.Finish(l.state, l.block[:l.used], layout.Size)
+}
+
+// prover computes a piece's hash and its link in one pass.
+type prover struct {
+	start  sha256x.State
+	tree   *manifest.PieceHasher
+	linker linker
+}
+
+func newProver(layout manifest.Layout, start sha256x.State) *prover {
+	return &prover{start, manifest.NewPieceHasher(layout), linker{state: start}}
+}
+
+func (p *prover) Write(chunk []byte) (int, error) {
+	if l := &p.linker; l.state != unknown && l.used == 0 && len(chunk)%sha256x.BlockSize == 0 {
+		l.state = p.tree.Advance(l.state, chunk)
+		return len(chunk), nil
+	}
+	_, _ = p.tree.Write(chunk)
+	return p.linker.Write(chunk)
+}
+
+func (p *prover) proof(layout manifest.Layout, piece int) proof {
+	return proof{Claim{p.tree.Sum(), p.start}, p.linker.end(layout, piece)}
+}
+
+// eachPiece calls do for every piece, on all cores, until one call fails.
+func eachPiece(ctx context.Context, layout manifest.Layout, do func(piece int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.NumCPU())
+	for piece := 0; piece < layout.Pieces() && running.Err() == nil; piece++ {
+		group.Go(func() error { return do(piece) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// prove hashes every claimed piece of data and returns a table of those that
+// match. A piece that cannot be read does not match.
+func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims []Claim) (*table, error) {
+	t := newTable(layout)
+	var mu sync.Mutex
+	err := eachPiece(ctx, layout, func(piece int) error {
+		if claims[piece].Hash.IsZero() {
+			return nil
+		}
+		p := newProver(layout, claims[piece].Start)
+		if streamPiece(ctx, p, data, layout, piece) != nil {
+			return nil
+		}
+		if found := p.proof(layout, piece); found.Hash == claims[piece].Hash {
+			mu.Lock()
+			defer mu.Unlock()
+			t.set(piece, found)
+		}
+		return nil
+	})
+	return t, err
+}
+
+// survey hashes data that has no claims, and returns a complete table. One core
+// walks the chain while another hashes pieces. That is never the slower job, so
+// more would only hold more buffers.
+func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout) (*table, error) {
+	t, layer := newTable(layout), make([]manifest.Hash, layout.Pieces())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for piece := range layer {
+			l := linker{state: t.state}
+			if err := streamPiece(ctx, &l, data, layout, piece); err != nil {
+				return err
+			}
+			t.set(piece, proof{Claim{Start: t.state}, l.end(layout, piece)})
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for piece := range layer {
+			tree := manifest.NewPieceHasher(layout)
+			if err := streamPiece(ctx, tree, data, layout, piece); err != nil {
+				return err
+			}
+			layer[piece] = tree.Sum()
+		}
+		return nil
+	})
+	err := group.Wait()
+	for piece, hash := range layer {
+		t.proofs[piece].Hash = hash
+	}
+	return t, err
+}
+
+// gitKey returns the key that git's object name gives to data.
+func gitKey(ctx context.Context, data io.ReaderAt, size int64) (source.Key, error) {
+	h := sha1.New()
+	fmt.Fprintf(h, "blob %d\x00", size)
+	err := stream(ctx, h, data, 0, size)
+	key := source.Key{Kind: source.GitBlob, Size: size}
+	copy(key.Digest[:], h.Sum(nil))
+	return key, err
+}
+
+// checkDigest returns ErrDigest unless data, whose SHA-256 is sum, is what key
+// names. A URL key names anything.
+func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum manifest.Hash) (err error) {
+	found := key
+	switch key.Kind {
+	case source.SHA256:
+		found.Digest = sum
+	case source.GitBlob:
+		found, err = gitKey(ctx, data, key.Size)
+	case source.URL:
+	}
+	if err == nil && found != key {
+		return ErrDigest
+	}
+	return err
+}
+
+// comparer fails unless what is written to it continues what is in other.
+type comparer struct{ other io.Reader }
+
+func (c comparer) Write(p []byte) (int, error) {
+	buffer := chunks.Get().(*[chunkSize]byte)
+	defer chunks.Put(buffer)
+	if _, err := io.ReadFull(c.other, buffer[:len(p)]); err != nil || !bytes.Equal(p, buffer[:len(p)]) {
+		return 0, ErrDigest
+	}
+	return len(p), nil
+}

@@ -1,0 +1,185 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// maxGitBlob is the largest import that also gets a GitBlob key. Hubs keep only
+// small files in git itself.
+const maxGitBlob = 64 << 20
+
+// ImportFile takes in a file that came by other means, and never changes it. It
+// returns a sealed record for the file's SHA256 key, then for its GitBlob key if
+// it is small, then for each extra key. They all share one inode.
+//
+// A key that is open is completed and sealed through its File, so whoever has it
+// open should look at Held and Err afterwards.
+func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Key) ([]Record, error) {
+	before, err := src.Stat()
+	if err != nil {
+		return nil, vfs.Problem(err)
+	}
+	if !before.Mode().IsRegular() || before.Size() > source.MaxSize {
+		return nil, errcode.New(errcode.Invalid, "%s is not a regular file of at most 4 TiB", src.Name())
+	}
+	temp := s.tempPath()
+	defer func() { _ = s.unlink(temp) }()
+	if s.fs.Share(src, temp) != nil {
+		_ = s.unlink(temp)
+		if err := s.admit(source.Key{}, before.Size()); err != nil {
+			return nil, classify(err)
+		}
+		if err := s.spool(ctx, temp, io.NewSectionReader(src, 0, before.Size())); err != nil {
+			return nil, err
+		}
+	}
+	records, err := s.ingest(ctx, temp, extra, func() bool {
+		after, err := src.Stat()
+		return err == nil && after.Size() == before.Size() && after.ModTime().Equal(before.ModTime())
+	})
+	return records, classify(err)
+}
+
+// ImportStream takes in a download of unknown size, and returns the sealed record
+// of its SHA256 key. An error from r is returned as it is, and leaves nothing.
+func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
+	temp := s.tempPath()
+	defer func() { _ = s.unlink(temp) }()
+	if err := s.spool(ctx, temp, r); err != nil {
+		return Record{}, err
+	}
+	records, err := s.ingest(ctx, temp, nil, func() bool { return true })
+	if err != nil {
+		return Record{}, classify(err)
+	}
+	return records[0], nil
+}
+
+// spool copies r to a new, frozen file.
+func (s *Store) spool(ctx context.Context, path string, r io.Reader) error {
+	dst, err := s.fs.Open(path, vfs.Update)
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	defer dst.Close()
+	buffer := chunks.Get().(*[chunkSize]byte)
+	defer chunks.Put(buffer)
+	for size := int64(0); ctx.Err() == nil; {
+		n, readErr := r.Read(buffer[:])
+		if _, err := dst.WriteAt(buffer[:n], size); err != nil {
+			return vfs.Problem(err)
+		}
+		if (size+int64(n))/writebackBytes > size/writebackBytes {
+			dst.StartSync()
+		}
+		size += int64(n)
+		if readErr == io.EOF { // only a bare EOF is a clean end
+			return vfs.Problem(errors.Join(dst.Freeze(), dst.Sync()))
+		} else if readErr != nil {
+			return readErr
+		}
+	}
+	return ctx.Err()
+}
+
+// staged is complete, hashed, durable data under a temporary name.
+type staged struct {
+	path   string
+	data   vfs.File
+	table  *table
+	header header
+}
+
+func (in staged) record(key source.Key) Record {
+	record := in.header.record(key)
+	record.Proven = true
+	return record
+}
+
+// ingest hashes the data at path and seals it under all its keys, provided that
+// steady reports that its source has not changed meanwhile.
+func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, steady func() bool) ([]Record, error) {
+	data, err := s.fs.Open(path, vfs.Read)
+	if err != nil {
+		return nil, err
+	}
+	defer data.Close()
+	info, err := data.Stat()
+	if err != nil {
+		return nil, err
+	}
+	t, err := survey(ctx, data, manifest.LayoutOf(info.Size))
+	if err != nil {
+		return nil, err
+	}
+	sum, _ := t.sum()
+	keys, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: sum, Size: info.Size}, extra)
+	if err != nil {
+		return nil, err
+	}
+	if !steady() {
+		return nil, errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
+	}
+	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
+	if twin, mark := s.linkTwin(ctx, sum, data, info.Size); twin != "" {
+		defer func() { _ = s.unlink(twin) }()
+		in.path, in.header.closed = twin, mark
+	} else if err := data.Sync(); err != nil {
+		return nil, err
+	}
+	for _, key := range s.closedFirst(keys) {
+		if err := s.install(ctx, key, in); err != nil {
+			return nil, err
+		}
+	}
+	records := make([]Record, len(keys))
+	for i, key := range keys {
+		records[i] = in.record(key)
+	}
+	return records, nil
+}
+
+// closedFirst puts open keys last, so that their seals find a twin to share.
+func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range keys {
+		if s.open[key] == nil {
+			ordered = slices.Insert(ordered, 0, key)
+		} else {
+			ordered = append(ordered, key)
+		}
+	}
+	return ordered
+}
+
+// importKeys returns every key for the data that own, its SHA256 key, names.
+func importKeys(ctx context.Context, data io.ReaderAt, own source.Key, extra []source.Key) ([]source.Key, error) {
+	keys := []source.Key{own}
+	if own.Size <= maxGitBlob {
+		key, err := gitKey(ctx, data, own.Size)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	for _, key := range extra {
+		if slices.Contains(keys, key) {
+			continue
+		}
+		if !key.Valid() || key.Size != own.Size || checkDigest(ctx, key, data, own.Digest) != nil {
+			return nil, errcode.New(errcode.Corrupt, "the file is not the one that its origin has (%v); download it again", key)
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}

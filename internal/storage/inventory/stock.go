@@ -1,0 +1,221 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Names for what has none that may be shown.
+const (
+	unlistedName = "(unlisted)"
+	privateName  = "(private)"
+)
+
+// minPrefix keeps a slip of the finger from matching a hash.
+const minPrefix = 7
+
+// Release is a named set of files.
+type Release struct {
+	Title
+	// ID is the release's identifier, if it is known.
+	ID    manifest.Hash         `json:"id,omitzero"`
+	Paths map[source.Key]string `json:"paths"`
+	// Twins are further keys under which its files are stored, and that no release lists.
+	Twins []source.Key `json:"twins,omitempty"`
+	// Pinned releases are saved whole, so that a pin outlives a lost listing.
+	Pinned bool `json:"pinned,omitempty"`
+}
+
+// NewRelease names a listing, given its identifier or zero.
+func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release {
+	r := Release{Title: Title{Name: l.Repo, Version: l.Commit, Revisions: revisions, Private: l.Secret()}, ID: id, Paths: map[source.Key]string{}}
+	for _, e := range l.Files {
+		r.Paths[e.Key] = e.Path
+	}
+	if l.Repo == "" && len(l.Files) > 0 {
+		r.Name, r.Version, r.Revisions = cmp.Or(l.URL, l.Files[0].Path), id.String(), nil
+		if l.URL != "" {
+			r.Version = l.Files[0].Key.Digest.String()
+		} else if others := len(l.Files) - 1; others > 0 {
+			r.Name += fmt.Sprintf(" and %d more", others)
+		}
+	}
+	return r
+}
+
+// Same reports whether two values are of one release.
+func (r Release) Same(other Release) bool { return r.Name == other.Name && r.Version == other.Version }
+
+// File is a stored file.
+type File struct {
+	evict.File
+	Sealed bool
+}
+
+// Stock is a node's files and releases at one moment.
+type Stock struct {
+	Files    map[source.Key]File
+	Releases []Release
+}
+
+// Add takes in a release, merging it with an earlier value of the same.
+func (s *Stock) Add(r Release) {
+	i := slices.IndexFunc(s.Releases, r.Same)
+	if i < 0 {
+		i, s.Releases = len(s.Releases), append(s.Releases, Release{Title: r.Title, Paths: map[source.Key]string{}})
+	}
+	known := &s.Releases[i]
+	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
+	if len(known.Revisions) == 0 && !r.Pinned { // A pin's branch may have moved since.
+		known.Revisions = r.Revisions
+	}
+	for key, path := range r.Paths {
+		known.Paths[key] = path
+	}
+}
+
+// FindTwins gives the releases their twins, once they have all been added.
+func (s *Stock) FindTwins() {
+	listed, strays := Keys(s.Releases), map[manifest.Hash][]source.Key{}
+	for key, f := range s.Files {
+		if !listed[key] && !f.ID.IsZero() {
+			strays[f.ID] = append(strays[f.ID], key)
+		}
+	}
+	for i, r := range s.Releases {
+		for key := range r.Paths {
+			s.Releases[i].Twins = append(s.Releases[i].Twins, strays[s.Files[key].ID]...)
+		}
+	}
+}
+
+// Has reports whether any of a release's files is stored.
+func (s *Stock) Has(r Release) bool {
+	for key := range r.Paths {
+		if _, ok := s.Files[key]; ok {
+			return true
+		}
+	}
+	return false
+}
+
+// Select returns the releases that names choose. A name is one of
+//
+//	NAME            every version of a repository or URL
+//	NAME@REVISION   a branch, a tag or the start of a commit
+//	HASH            the start of a version or an identifier
+//
+// No names choose everything, files that no release lists included. Unless
+// private is set, private releases have no name and show only as one sum.
+func (s *Stock) Select(names []string, private bool) ([]Release, error) {
+	hidden := Release{Title: Title{Name: privateName, Private: true}, Paths: map[source.Key]string{}}
+	var visible []Release
+	for _, r := range s.Releases {
+		switch {
+		case r.Private && !private:
+			for key := range r.Paths {
+				if _, stored := s.Files[key]; stored {
+					hidden.Paths[key] = ""
+				}
+			}
+		case r.Pinned || s.Has(r):
+			visible = append(visible, r)
+		}
+	}
+	if len(names) == 0 {
+		return slices.DeleteFunc(append(visible, hidden, s.unlisted()), func(r Release) bool { return len(r.Paths) == 0 }), nil
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(visible, func(r Release) bool { return s.matches(r, name) }) {
+			return nil, errcode.New(errcode.FileNotFound, "this node has nothing of %s; `kettle ls` shows what it has", name)
+		}
+	}
+	return slices.DeleteFunc(visible, func(r Release) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return s.matches(r, name) })
+	}), nil
+}
+
+func (s *Stock) matches(r Release, name string) bool {
+	starts := func(hash, prefix string) bool { return len(prefix) >= minPrefix && strings.HasPrefix(hash, prefix) }
+	if revision, ok := strings.CutPrefix(name, r.Name+"@"); ok {
+		return slices.Contains(r.Revisions, revision) || starts(r.Version, revision)
+	}
+	ids := []manifest.Hash{r.ID}
+	if len(r.Paths) == 1 {
+		for key := range r.Paths {
+			ids = append(ids, s.Files[key].ID)
+		}
+	}
+	return name == r.Name || starts(r.Version, name) ||
+		slices.ContainsFunc(ids, func(id manifest.Hash) bool { return !id.IsZero() && starts(id.String(), name) })
+}
+
+func (s *Stock) unlisted() Release {
+	r, listed := Release{Title: Title{Name: unlistedName}, Paths: map[source.Key]string{}}, Keys(s.Releases)
+	for key := range s.Files {
+		if !listed[key] {
+			r.Paths[key] = key.String()
+		}
+	}
+	return r
+}
+
+// Others returns the keys that releases besides the chosen ones list.
+func (s *Stock) Others(chosen []Release) map[source.Key]bool {
+	return Keys(slices.DeleteFunc(slices.Clone(s.Releases), func(r Release) bool { return slices.ContainsFunc(chosen, r.Same) }))
+}
+
+// Keys returns the keys that any of the releases lists.
+func Keys(releases []Release) map[source.Key]bool {
+	keys := map[source.Key]bool{}
+	for _, r := range releases {
+		for key := range r.Paths {
+			keys[key] = true
+		}
+		for _, key := range r.Twins {
+			keys[key] = true
+		}
+	}
+	return keys
+}
+
+// Summarise describes releases, the most recently used first.
+func (s *Stock) Summarise(releases []Release) []Summary {
+	summaries := make([]Summary, len(releases))
+	for i, r := range releases {
+		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned}
+		for key := range r.Paths {
+			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
+			if f, ok := s.Files[key]; ok {
+				summaries[i].add(f)
+				if len(r.Paths) == 1 && r.Version == r.ID.String() && !f.ID.IsZero() {
+					summaries[i].Version = f.ID.String() // as `kettle add` printed it
+				}
+			}
+		}
+		for _, key := range r.Twins {
+			summaries[i].Frees += s.Files[key].Frees
+		}
+	}
+	slices.SortStableFunc(summaries, func(a, b Summary) int { return b.Used.Compare(a.Used) })
+	return summaries
+}
+
+func (s *Summary) add(f File) {
+	if f.Sealed {
+		s.Sealed = s.Sealed.Plus(f.Key.Size)
+	} else {
+		s.Unfinished++
+	}
+	if f.Used.After(s.Used) {
+		s.Used = f.Used
+	}
+	s.Frees, s.InUse = s.Frees+f.Frees, s.InUse || f.InUse
+}

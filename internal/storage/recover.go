@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// resume takes a sealed file's word for its pieces, if its ledger adds up.
+func (f *File) resume(h header) bool {
+	claims, _ := f.ledger.claims(f.layout.Pieces())
+	if f.table = sealedTable(f.layout, h, claims); f.table == nil {
+		return false
+	}
+	f.durable = f.key.Size
+	f.proven = time.Time{} // so that Seal hashes what this process has not
+	f.setRecord(h.record(f.key))
+	return true
+}
+
+// recover builds the table from what is on disk, and makes it durable.
+func (f *File) recover(ctx context.Context) (err error) {
+	h, headed := f.ledger.header()
+	claims, intact := f.ledger.claims(f.layout.Pieces())
+	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
+	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
+		f.table = f.salvage(ctx, h)
+	}
+	if f.table != nil {
+		err = f.ledger.putClaims(f.table.claims())
+	} else {
+		f.table, err = prove(ctx, f.data, f.layout, claims)
+	}
+	if err != nil {
+		return err
+	}
+	switch {
+	case !f.frozen:
+		err = f.resetHeader()
+	case !f.table.complete() || f.stamp.Size != f.key.Size:
+		err = f.thaw(ctx)
+	default:
+		f.record.Used = h.used
+		f.store.remember(h.record(f.key))
+	}
+	if err != nil {
+		return err
+	}
+	f.announce()
+	return f.flush() // what a killed process wrote may still be only in the cache
+}
+
+// salvage returns a complete table if the data is whole although its claims are
+// lost, and otherwise nil. A URL key has only the seal's digest to go by.
+func (f *File) salvage(ctx context.Context, h header) *table {
+	if f.key.Kind == source.URL && h.sum.IsZero() {
+		return nil
+	}
+	t, err := survey(ctx, f.data, f.layout)
+	sum, _ := t.sum()
+	if err != nil || checkDigest(ctx, f.key, f.data, sum) != nil || f.key.Kind == source.URL && sum != h.sum {
+		return nil
+	}
+	return t
+}

@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// SetQuota makes Open refuse a new file that would take the full sizes of all
+// files beyond quota. Zero means no limit. Imports are not held to it.
+func (s *Store) SetQuota(quota int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quota = quota
+}
+
+// Size returns the number of files and the sum of their full sizes. Twins count
+// once. It does no I/O.
+func (s *Store) Size() (files int, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.size()
+}
+
+func (s *Store) size() (files int, bytes int64) {
+	seen := map[manifest.Hash]bool{}
+	for key, r := range s.records {
+		if !r.Sealed || r.SHA256.IsZero() || !seen[r.SHA256] {
+			seen[r.SHA256], files, bytes = true, files+1, bytes+key.Size
+		}
+	}
+	for key := range s.reserved {
+		if _, counted := s.records[key]; !counted {
+			files, bytes = files+1, bytes+key.Size
+		}
+	}
+	return files, bytes
+}
+
+// overQuota returns by how much new files would pass the quota. The caller holds mu.
+func (s *Store) overQuota(keys ...source.Key) int64 {
+	if s.quota == 0 {
+		return 0
+	}
+	_, bytes := s.size()
+	for i, key := range keys {
+		_, stored := s.records[key]
+		if _, open := s.reserved[key]; !stored && !open && !slices.Contains(keys[:i], key) {
+			bytes += key.Size
+		}
+	}
+	return bytes - s.quota
+}
+
+// checkQuota lets a file that is stored in part be finished. The caller holds mu.
+func (s *Store) checkQuota(key source.Key) error {
+	if _, stored := s.records[key]; stored || !key.Valid() || s.overQuota(key) <= 0 {
+		return nil
+	}
+	return errcode.New(errcode.NoSpace, "%s more would pass the --quota of %s",
+		humanize.IBytes(uint64(key.Size)), humanize.IBytes(uint64(s.quota)))
+}
+
+// Admit sets room aside for the pieces that an open file lacks, as Open does, or
+// fails with NoSpace. Either way the file keeps what it holds.
+func (f *File) Admit() error {
+	f.changing.Lock() // A close gives the room back after this, never before.
+	defer f.changing.Unlock()
+	if err := f.Err(); err != nil {
+		return err
+	}
+	_, info, _ := f.store.statData(f.key)
+	f.mu.Lock()
+	held := f.table.bytes
+	f.mu.Unlock()
+	return classify(f.store.admit(f.key, f.key.Size-max(held, info.Allocated)))
+}
+
+// Room fails with NoSpace if the disk could not take so many bytes right now.
+func (s *Store) Room(bytes int64) error {
+	if free, err := s.fs.Free(s.content); err == nil && free < bytes {
+		return errcode.New(errcode.NoSpace, "the disk that holds %s is full; free some space, or run `kettle gc`", s.content)
+	}
+	return nil
+}
+
+// Free returns the disk's free space, less what open files have yet to write.
+func (s *Store) Free() (int64, error) {
+	free, err := s.fs.Free(s.content)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, bytes := range s.reserved {
+		free -= bytes
+	}
+	return free, vfs.Problem(err)
+}
+
+// Shortage returns by how much the quota and the disk are too small to hold the
+// given files whole, beside the rest. Where there is room the number is not positive.
+func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
+	unwritten := map[source.Key]int64{}
+	for _, key := range keys {
+		_, info, _ := s.statData(key)
+		unwritten[key] = max(key.Size-info.Allocated, 0)
+	}
+	free, err := s.fs.Free(s.content)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(unwritten, s.reserved)
+	for _, bytes := range unwritten {
+		space += bytes
+	}
+	return s.overQuota(keys...), space - free, vfs.Problem(err)
+}
+
+// Frees returns the disk space that removing each stored file would give back.
+// That is none if a delivered copy shares the data. Twins get equal shares,
+// although it takes the removal of them all to free any.
+func (s *Store) Frees() map[source.Key]int64 {
+	infos, names := map[source.Key]vfs.Info{}, map[uint64]int{}
+	for _, r := range s.Inventory() {
+		if path, info, ok := s.statData(r.Key); ok && !s.fs.Cloned(path) {
+			infos[r.Key] = info
+			names[info.Inode]++
+		}
+	}
+	frees := map[source.Key]int64{}
+	for key, info := range infos {
+		if n := names[info.Inode]; info.Links <= n {
+			frees[key] = info.Allocated / int64(n)
+		}
+	}
+	return frees
+}
+
+func (s *Store) statData(key source.Key) (path string, info vfs.Info, ok bool) {
+	for _, suffix := range []string{sealedSuffix, partSuffix} {
+		if info, err := s.fs.Stat(s.path(key, suffix)); err == nil {
+			return s.path(key, suffix), info, true
+		}
+	}
+	return "", info, false
+}

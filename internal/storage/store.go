@@ -1,0 +1,266 @@
+// Package storage keeps one copy of each file on a machine, piece by piece.
+//
+// Nothing on disk is believed: a piece is held only if it was hashed and found to
+// match its claim, and Seal succeeds only on bytes that this process has hashed.
+// docs/storage.md gives the format and derives the order of writes.
+//
+// Everything is safe for concurrent use, except that a Writer serves one
+// goroutine. Failures of the disk are problems of kind NoSpace or Disk.
+package storage
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// The outcomes that a caller is expected to act on.
+var (
+	ErrOpen       = errors.New("the file is in use")
+	ErrClosed     = errors.New("the file or its store is closed")
+	ErrAbsent     = errors.New("the file is not in the store")
+	ErrIncomplete = errors.New("the file lacks pieces")
+	ErrHeld       = errors.New("the piece is already held")
+	ErrMissing    = errors.New("a piece is not held")
+	ErrSuperseded = errors.New("another writer has taken the piece over")
+	ErrClaim      = errors.New("the piece does not match its claim")
+	ErrDigest     = errors.New("the file does not match the origin's digest")
+	ErrChanged    = errors.New("the stored file was changed from outside")
+)
+
+// Claim is what travels with a piece.
+type Claim struct {
+	Hash manifest.Hash
+	// Start is the state of the whole file's SHA-256 at the piece's first byte,
+	// or zero if unknown. It is a hint: a wrong one costs only time.
+	Start sha256x.State
+}
+
+// Record describes a stored file. The hashes are set only if it is sealed.
+type Record struct {
+	Key              source.Key
+	Sealed           bool
+	SHA256, Root, ID manifest.Hash
+	// Proven says that the file was proven by this process, or by one that closed
+	// it cleanly, and showed no outside change when last looked at.
+	Proven bool
+	// Used is when the file was created, last sealed or last touched.
+	Used time.Time
+	// Modified is the data's modification time when it was proven. Only records
+	// from Seal have it. Data with another time is not what was sealed.
+	Modified time.Time
+}
+
+// Store is a directory of files, owned by one process at a time.
+type Store struct {
+	fs      vfs.FS
+	content string // the directory that holds every file
+	lock    io.Closer
+	temps   atomic.Int64 // numbers temporary names
+
+	mu      sync.Mutex // guards the rest; never held during I/O
+	closed  bool
+	quota   int64
+	records map[source.Key]Record
+	open    map[source.Key]*File
+	// busy has the keys whose files are being opened, closed, imported or
+	// removed. The channel is closed when that ends.
+	busy map[source.Key]chan struct{}
+	// reserved has the bytes that each open file has yet to write.
+	reserved map[source.Key]int64
+}
+
+// Open locks the store in dir, creating it if necessary. It hashes nothing, and
+// no damage to the files in it makes it fail.
+func Open(fs vfs.FS, dir string) (*Store, error) {
+	s := &Store{
+		fs:       fs,
+		records:  map[source.Key]Record{},
+		open:     map[source.Key]*File{},
+		busy:     map[source.Key]chan struct{}{},
+		reserved: map[source.Key]int64{},
+	}
+	if err := s.mount(dir); err != nil {
+		if s.lock != nil {
+			_ = s.lock.Close()
+		}
+		return nil, vfs.Problem(err)
+	}
+	return s, nil
+}
+
+// Has reports whether any of a file is stored. It does no I/O.
+func (s *Store) Has(key source.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, stored := s.records[key]
+	return stored
+}
+
+// Inventory returns what the disk says it has, in key order. It does no I/O.
+func (s *Store) Inventory() []Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Values(s.records), func(a, b Record) int { return a.Key.Compare(b.Key) })
+}
+
+// Remove deletes a file that is not open. Delivered copies are not affected.
+func (s *Store) Remove(key source.Key) error {
+	f, err := s.acquire(context.Background(), key)
+	if err != nil {
+		return err
+	}
+	if f != nil {
+		return ErrOpen
+	}
+	defer s.release(key, nil)
+	if err := s.erase(key); err != nil {
+		return vfs.Problem(err)
+	}
+	return vfs.Problem(s.fs.SyncDir(s.content))
+}
+
+// Close closes the open files and unlocks the store. It waits for calls that are
+// opening a file, so cancel those first.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	already := s.closed
+	s.closed = true
+	s.mu.Unlock()
+	if already {
+		return nil
+	}
+	var err error
+	for {
+		s.mu.Lock()
+		open, busy := slices.Collect(maps.Values(s.open)), slices.Collect(maps.Values(s.busy))
+		s.mu.Unlock()
+		if len(open)+len(busy) == 0 {
+			return errors.Join(err, vfs.Problem(s.lock.Close()))
+		}
+		for _, f := range open {
+			err = errors.Join(err, f.Close())
+		}
+		for _, done := range busy {
+			<-done
+		}
+	}
+}
+
+// acquire returns the key's open file if it has one. Otherwise it returns nil,
+// and the caller alone may touch the key's names on disk until it calls release.
+func (s *Store) acquire(ctx context.Context, key source.Key) (*File, error) {
+	for {
+		s.mu.Lock()
+		closed, f, done := s.closed, s.open[key], s.busy[key]
+		if !closed && f == nil && done == nil {
+			s.busy[key] = make(chan struct{})
+		}
+		s.mu.Unlock()
+		if closed {
+			return nil, ErrClosed
+		}
+		if done == nil {
+			return f, nil
+		}
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// retire turns an open key into a busy one, as if by acquire.
+func (s *Store) retire(key source.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, key)
+	s.busy[key] = make(chan struct{})
+}
+
+// release ends acquire or retire, leaving the key open as f unless f is nil.
+func (s *Store) release(key source.Key, f *File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.busy[key])
+	delete(s.busy, key)
+	if f != nil {
+		s.open[key] = f
+	} else {
+		delete(s.reserved, key)
+	}
+}
+
+// admit fails unless need more bytes fit beside what other open files have yet
+// to write. It sets them aside for key, unless that is the zero Key.
+func (s *Store) admit(key source.Key, need int64) error {
+	if need <= 0 {
+		return nil
+	}
+	free, err := s.fs.Free(s.content)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.checkQuota(key); err != nil {
+		return err
+	}
+	for other, bytes := range s.reserved {
+		if other != key {
+			free -= bytes
+		}
+	}
+	if need > free {
+		return errcode.New(errcode.NoSpace,
+			"%s more is needed in %s, which has %s free after downloads under way; free some space, or use a larger disk for --data",
+			humanize.IBytes(uint64(need)), s.content, humanize.IBytes(uint64(max(free, 0))))
+	}
+	if key.Valid() {
+		s.reserved[key] = need
+	}
+	return nil
+}
+
+// reserve records how many bytes an open file has yet to write.
+func (s *Store) reserve(key source.Key, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserved[key] = bytes
+}
+
+// remember puts a record in the inventory.
+func (s *Store) remember(r Record) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.Modified = time.Time{}
+	s.records[r.Key] = r
+}
+
+// classify turns an error of the filesystem into a problem, and lets through
+// the errors that callers compare.
+func classify(err error) error {
+	for _, plain := range []error{
+		context.Canceled, context.DeadlineExceeded, ErrOpen, ErrClosed, ErrAbsent, ErrHeld,
+		ErrMissing, ErrIncomplete, ErrSuperseded, ErrClaim, ErrDigest, ErrChanged,
+	} {
+		if errors.Is(err, plain) {
+			return err
+		}
+	}
+	return vfs.Problem(err)
+}

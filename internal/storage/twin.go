@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"context"
+	"io"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// twins returns the keys that were sealed with the given content. Their data is
+// unproven.
+func (s *Store) twins(sum manifest.Hash, size int64) (keys []source.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key := range s.records {
+		if key.Size == size && s.records[key].Sealed && s.records[key].SHA256 == sum {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// borrow gives a key that has no data the data and claims of a twin, to be proven
+// like any others, and reports whether it did.
+func (s *Store) borrow(key source.Key) bool {
+	if key.Kind != source.SHA256 {
+		return false
+	}
+	for _, twin := range s.twins(key.Digest, key.Size) {
+		from, err := s.fs.Open(s.path(twin, ledgerSuffix), vfs.Read)
+		if err != nil {
+			continue
+		}
+		claims, _ := ledger{from}.claims(key.Layout().Pieces())
+		_ = from.Close()
+		if s.writeLedger(key, header{used: now()}, claims) == nil &&
+			s.fs.Link(s.path(twin, sealedSuffix), s.path(key, sealedSuffix)) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// linkTwin returns a temporary link to sealed data with the very bytes of data,
+// and its mark from before the comparison, or "" if there is none. Keeping the
+// older inode keeps its deliveries shared too.
+func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) (string, mark) {
+	for _, twin := range s.twins(sum, size) {
+		temp := s.tempPath()
+		if s.fs.Link(s.path(twin, sealedSuffix), temp) != nil {
+			continue
+		}
+		if info, err := s.fs.Stat(temp); err == nil && info.Size == size && s.equal(ctx, temp, data, size) {
+			return temp, markOf(info)
+		}
+		_ = s.unlink(temp)
+	}
+	return "", mark{}
+}
+
+// equal reports whether the file at path starts with the bytes of data, durably.
+func (s *Store) equal(ctx context.Context, path string, data io.ReaderAt, size int64) bool {
+	other, err := s.fs.Open(path, vfs.Read)
+	if err != nil {
+		return false
+	}
+	defer other.Close()
+	return syncFile(other) == nil && stream(ctx, comparer{io.NewSectionReader(other, 0, size)}, data, 0, size) == nil
+}
+
+// writeLedger writes and syncs the whole ledger of a key that is not open.
+func (s *Store) writeLedger(key source.Key, h header, claims []Claim) error {
+	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Update)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := (ledger{file}).putClaims(claims); err != nil {
+		return err
+	}
+	if err := (ledger{file}).putHeader(h); err != nil {
+		return err
+	}
+	return syncFile(file)
+}

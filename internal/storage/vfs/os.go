@@ -1,0 +1,155 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// backdate exceeds the coarsest timestamp of any common filesystem.
+const backdate = 3 * time.Second
+
+// OS is the machine's own filesystem.
+type OS struct{}
+
+// Open implements FS.
+func (OS) Open(name string, access Access) (File, error) {
+	flag := os.O_RDONLY
+	if access != Read {
+		flag = os.O_RDWR | os.O_CREATE
+	}
+	f, err := os.OpenFile(name, flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if access == Guard {
+		return osFile{f, guard(f)}, nil
+	}
+	return osFile{File: f}, nil
+}
+
+// Stat implements FS.
+func (OS) Stat(name string) (Info, error) { return describe(os.Stat(name)) }
+
+// List implements FS.
+func (OS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+// Mkdir implements FS.
+func (OS) Mkdir(dir string, perm fs.FileMode) error { return os.Mkdir(dir, perm) }
+
+// Link implements FS.
+func (OS) Link(from, to string) error { return os.Link(from, to) }
+
+// Rename implements FS.
+func (OS) Rename(from, to string) error { return os.Rename(from, to) }
+
+// Remove implements FS.
+func (OS) Remove(name string) error { return os.Remove(name) }
+
+// SyncDir implements FS.
+func (OS) SyncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// Share implements FS by a reflink, or else by a hard link to a file that is
+// read-only and our own. Any other file could be rewritten by accident, or by
+// one user under the feet of another to whom it was delivered.
+func (OS) Share(src *os.File, to string) error {
+	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if errors.Join(Reflink(dst, src), osFile{File: dst}.Freeze(), dst.Close()) == nil {
+		return nil
+	}
+	if err := os.Remove(to); err != nil {
+		return err
+	}
+	info, err := src.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Mode()&0o222 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return errors.ErrUnsupported
+	}
+	return LinkOpen(src, nil, to)
+}
+
+// Free implements FS.
+func (OS) Free(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // its type varies by system
+}
+
+// Lock implements FS.
+func (OS) Lock(name string) (io.Closer, error) {
+	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		_ = f.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, &fs.PathError{Op: "lock", Path: name, Err: err}
+	}
+	return f, nil
+}
+
+type osFile struct {
+	*os.File
+	intruded func() bool // ends the guard; nil if there is none
+}
+
+func (f osFile) Close() error {
+	if f.intruded != nil {
+		f.intruded()
+	}
+	return f.File.Close()
+}
+
+func (f osFile) Stat() (Info, error) { return describe(f.File.Stat()) }
+
+func (f osFile) Freeze() error {
+	past := unix.NsecToTimeval(time.Now().Add(-backdate).UnixNano())
+	if err := unix.Futimes(int(f.Fd()), []unix.Timeval{past, past}); err != nil {
+		return &fs.PathError{Op: "futimes", Path: f.Name(), Err: err}
+	}
+	return f.Chmod(0o444)
+}
+
+func describe(info fs.FileInfo, err error) (Info, error) {
+	if err != nil {
+		return Info{}, err
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	return Info{
+		Inode:     stat.Ino,
+		Size:      info.Size(),
+		Allocated: stat.Blocks * 512,
+		Links:     int(stat.Nlink),
+		ReadOnly:  info.Mode()&0o222 == 0,
+		Modified:  info.ModTime(),
+		Touched:   changeTime(stat),
+	}, nil
+}

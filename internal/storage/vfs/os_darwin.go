@@ -1,0 +1,30 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"time"
+)
+
+// Reflink is not supported on this system.
+func Reflink(_, _ *os.File) error { return errors.ErrUnsupported }
+
+// LinkOpen is not supported on this system.
+func LinkOpen(_, _ *os.File, _ string) error { return errors.ErrUnsupported }
+
+// CreateUnnamed is not supported on this system.
+func CreateUnnamed(*os.File) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+func guard(*os.File) (intruded func() bool) { return nil }
+
+func (osFile) Settle() (undisturbed bool) { return false }
+
+func (osFile) StartSync() {}
+
+func (osFile) Evict() {}
+
+func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespec.Unix()) }
+
+// Cloned implements FS. Nothing here makes clones.
+func (OS) Cloned(string) bool { return false }

@@ -1,0 +1,43 @@
+package vfs
+
+import (
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Reflink makes dst a copy-on-write clone of src, where the filesystem can.
+func Reflink(dst, src *os.File) error {
+	return os.NewSyscallError("reflink", unix.IoctlFileClone(int(dst.Fd()), int(src.Fd())))
+}
+
+// LinkOpen gives an open file a new name in dir, or relative to the working
+// directory if dir is nil. It links that very inode, whatever has become of its
+// old name.
+func LinkOpen(f, dir *os.File, name string) error {
+	at := unix.AT_FDCWD
+	if dir != nil {
+		at = int(dir.Fd())
+	}
+	return os.NewSyscallError("link", unix.Linkat(unix.AT_FDCWD, procPath(f), at, name, unix.AT_SYMLINK_FOLLOW))
+}
+
+// CreateUnnamed creates a file in dir that vanishes unless LinkOpen names it.
+func CreateUnnamed(dir *os.File) (*os.File, error) {
+	if _, err := os.Stat("/proc/self/fd"); err != nil {
+		return nil, err // LinkOpen would fail
+	}
+	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o666)
+	if err != nil {
+		return nil, os.NewSyscallError("open", err)
+	}
+	return os.NewFile(uintptr(fd), dir.Name()), nil
+}
+
+func (f osFile) StartSync() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }
+
+func (f osFile) Evict() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctim.Unix()) }

@@ -1,0 +1,182 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Writer receives one piece, in order. After any error it is finished.
+type Writer struct {
+	file    *File
+	piece   int
+	claim   *Claim
+	prover  *prover // nil until the first chunk
+	written int64
+	err     error
+}
+
+// Write returns a writer for a piece that must match claim. A nil claim means
+// that the bytes come from the origin, and makes the claim from them.
+//
+// A piece may have several writers. Each takes it over with its first chunk,
+// and the one before gets ErrSuperseded.
+func (f *File) Write(piece int, claim *Claim) *Writer {
+	w := &Writer{file: f, piece: piece}
+	if claim != nil {
+		w.claim = new(*claim)
+	}
+	if piece < 0 || piece >= f.layout.Pieces() {
+		w.err = fmt.Errorf("%w: there is no piece %d", ErrClaim, piece)
+	}
+	return w
+}
+
+// Write stores and hashes the next chunk of the piece. It does not keep chunk.
+func (w *Writer) Write(chunk []byte) (int, error) {
+	if w.err != nil || len(chunk) == 0 {
+		return 0, w.err
+	}
+	if w.written+int64(len(chunk)) > w.file.layout.Length(w.piece) {
+		return 0, w.finish(fmt.Errorf("%w: piece %d is too long", ErrClaim, w.piece))
+	}
+	if err := w.put(chunk); err != nil {
+		return 0, w.finish(err)
+	}
+	w.written += int64(len(chunk))
+	return w.prover.Write(chunk)
+}
+
+// put writes a chunk if w owns the piece. The kernel would serialise the writes
+// to one inode anyway, so the lock costs nothing as long as it is never left idle.
+func (w *Writer) put(chunk []byte) error {
+	f := w.file
+	f.putting.Add(1)
+	f.writing.Lock()
+	defer f.passOn()
+	f.watch()
+	if err := w.own(); err != nil {
+		return err
+	}
+	_, err := f.data.WriteAt(chunk, f.layout.Offset(w.piece)+w.written)
+	if info, err := f.data.Stat(); err == nil {
+		// Truncating takes no descriptor, so the guard would not tell of it.
+		f.written, f.meddled = info.Touched, f.meddled || info.Size != f.layout.Size
+	}
+	return vfs.Problem(err)
+}
+
+// passOn ends a put, and gives this core to the next in line. Go queues a woken
+// goroutine behind its waker, who is about to hash for as long as a write takes.
+func (f *File) passOn() {
+	f.writing.Unlock()
+	if f.putting.Add(-1) > 0 {
+		runtime.Gosched()
+	}
+}
+
+// watch notices a write to the data since our own last one. Chunks are hashed on
+// their way in and not read back, so otherwise only the seal would, when a repair
+// costs a copy. The caller holds writing.
+func (f *File) watch() {
+	if info, err := f.data.Stat(); err != nil || !info.Touched.Equal(f.written) {
+		f.written, f.meddled = info.Touched, true
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		clear(f.owners) // their chunks may have been hit
+	}
+}
+
+// own takes the piece over on the first call, and later checks that w still has
+// it. The caller holds writing. A writer never regains a piece, so an owner's
+// bytes on disk are exactly the bytes that it hashed.
+func (w *Writer) own() error {
+	f := w.file
+	if err := f.Err(); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case w.prover != nil && f.owners[w.piece] != w:
+		return ErrSuperseded
+	case f.table.has(w.piece):
+		return ErrHeld
+	case w.prover == nil:
+		hint := unknown
+		if w.claim != nil {
+			hint = w.claim.Start
+		}
+		f.owners[w.piece] = w
+		w.prover = newProver(f.layout, f.table.start(w.piece, hint))
+	}
+	return nil
+}
+
+// Commit verifies the piece, records its claim and holds it. It does not sync:
+// recovery hashes the data again, so the two may reach the disk in any order.
+func (w *Writer) Commit() (Claim, error) {
+	f := w.file
+	if w.err != nil {
+		return Claim{}, w.err
+	}
+	if w.written < f.layout.Length(w.piece) {
+		return Claim{}, w.finish(fmt.Errorf("%w: piece %d is too short", ErrClaim, w.piece))
+	}
+	found := w.prover.proof(f.layout, w.piece)
+	if w.claim != nil && w.claim.Hash != found.Hash {
+		return Claim{}, w.finish(ErrClaim)
+	}
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	err := w.own()
+	if err == nil {
+		err = vfs.Problem(f.ledger.putClaim(w.piece, found.Claim))
+	}
+	if err != nil {
+		return Claim{}, w.finish(err)
+	}
+	_ = w.finish(ErrHeld)
+	f.hold(w.piece, found)
+	f.store.reserve(f.key, f.layout.Size-f.table.bytes)
+	signal(f.dirty)
+	return found.Claim, nil
+}
+
+// Abort gives the piece up. After Commit it does nothing.
+func (w *Writer) Abort() {
+	if w.err == nil {
+		_ = w.finish(context.Canceled)
+	}
+}
+
+func (w *Writer) finish(err error) error {
+	f := w.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.owners[w.piece] == w {
+		delete(f.owners, w.piece)
+	}
+	w.err, w.prover = err, nil
+	return err
+}
+
+// hold enters a proof in the table. The caller holds writing.
+func (f *File) hold(piece int, p proof) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.table.set(piece, p)
+	f.announce()
+}
+
+// announce tells whoever waits on the table that it has changed. The caller
+// holds mu.
+func (f *File) announce() {
+	if _, done := f.table.sum(); done {
+		signal(f.chained)
+	} else if f.table.has(f.table.frontier) {
+		signal(f.stalled)
+	}
+}

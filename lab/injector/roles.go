@@ -1,0 +1,99 @@
+package injector
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/machine"
+	"github.com/kettle-swarm/kettle/lab/scenario"
+)
+
+// choose takes the victims of a fault, from the machines that no other has taken.
+func (in *Injector) choose(ctx context.Context, f scenario.Fault, random *rand.Rand) []*machine.Machine {
+	var pool []*machine.Machine
+	for _, n := range in.Plan.Select(f.Selection) {
+		held := slices.ContainsFunc(in.Plan.Held, func(h scenario.Held) bool { return h.Node == n })
+		if (f.Role != scenario.Holders || held) && (f.Do != scenario.Cancel || in.Machines[n].Pulling()) {
+			pool = append(pool, in.Machines[n])
+		}
+	}
+	count := f.Count
+	switch f.Role {
+	case scenario.Fetchers:
+		pool, count = fetchers(ctx, pool), max(count, 1)
+	case scenario.Coordinator:
+		pool = in.named(ctx, pool, func(s status.Node) string { return s.Coordinator })
+	case scenario.Successor:
+		pool = in.named(ctx, pool, func(s status.Node) string { return s.Successor })
+	case scenario.Joins:
+		pool = slices.DeleteFunc(pool, func(m *machine.Machine) bool { return !slices.Contains(m.Node.Join, m.Node.Listen.String()) })
+	case scenario.Random:
+		random.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
+		count = max(count, 1)
+	default:
+	}
+
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	pool = slices.DeleteFunc(pool, func(m *machine.Machine) bool { return in.taken[m] })
+	if count > 0 {
+		pool = pool[:min(count, len(pool))]
+	}
+	for _, m := range pool {
+		in.taken[m] = true
+	}
+	return pool
+}
+
+// fetchers returns the machines that have used the origin: first those that hold
+// a lease now, and among equals those that have fetched most.
+func fetchers(ctx context.Context, pool []*machine.Machine) []*machine.Machine {
+	of := statuses(ctx, pool)
+	pool = slices.DeleteFunc(pool, func(m *machine.Machine) bool { return of[m].Leases == 0 && of[m].Received.Origin == 0 })
+	slices.SortStableFunc(pool, func(a, b *machine.Machine) int {
+		return cmp.Or(cmp.Compare(min(of[b].Leases, 1), min(of[a].Leases, 1)), cmp.Compare(of[b].Received.Origin, of[a].Received.Origin))
+	})
+	return pool
+}
+
+// named returns the machines that hold an office, by the word of one undisturbed
+// node in each site.
+func (in *Injector) named(ctx context.Context, pool []*machine.Machine, office func(status.Node) string) []*machine.Machine {
+	witnesses := make([]*machine.Machine, len(in.Plan.Sites))
+	in.mu.Lock()
+	for _, m := range in.Machines {
+		if !in.taken[m] {
+			witnesses[m.Host.Site] = m
+		}
+	}
+	in.mu.Unlock()
+	of := statuses(ctx, slices.DeleteFunc(slices.Clone(witnesses), func(m *machine.Machine) bool { return m == nil }))
+	return slices.DeleteFunc(pool, func(m *machine.Machine) bool {
+		return office(of[witnesses[m.Host.Site]]) != m.Node.Listen.String()
+	})
+}
+
+// statuses asks all the machines at once. Those that do not answer are blank.
+func statuses(ctx context.Context, machines []*machine.Machine) map[*machine.Machine]status.Node {
+	answers := make([]status.Node, len(machines))
+	var group errgroup.Group
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for i, m := range machines {
+		group.Go(func() (err error) {
+			answers[i], err = m.Status(ctx)
+			return err
+		})
+	}
+	_ = group.Wait()
+	of := map[*machine.Machine]status.Node{}
+	for i, m := range machines {
+		of[m] = answers[i]
+	}
+	return of
+}

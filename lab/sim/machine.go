@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// turnTime is how long a node's loop takes over one turn. Inputs that come
+// meanwhile are handled together, as a busy daemon handles them.
+const turnTime = 50 * time.Microsecond
+
+// place is a site.
+type place struct {
+	Site
+	index    int
+	name     string
+	machines []*machine
+	seeds    []wire.Addr
+	hub      hub
+	bills    map[source.Key]*bill
+	rifts    []*rift
+	taken    int64 // the bytes of the distinct pieces that have entered the site
+}
+
+func (w *world) newPlace(index int, s Site) *place {
+	p := &place{Site: s, index: index, name: siteName(index), bills: map[source.Key]*bill{}}
+	p.hub = hub{link: pipe{rate: s.Origin}, faults: map[Kind]int{}}
+	for i := range s.Nodes {
+		// The port varies the line of succession from run to run.
+		ip := netip.AddrFrom4([4]byte{10, byte(index), byte(i >> 8), byte(i)})
+		m := &machine{
+			world: w, site: p, name: fmt.Sprint(p.name, i), addr: netip.AddrPortFrom(ip, uint16(1024+w.Seed%60000)),
+			up: pipe{rate: s.Link}, down: pipe{rate: s.Link}, disk: newDisk(),
+		}
+		p.machines, w.machines, w.network.machines[m.addr] = append(p.machines, m), append(w.machines, m), m
+		if i < s.Seeds {
+			p.seeds = append(p.seeds, m.addr)
+		}
+	}
+	return p
+}
+
+// machine is what outlasts a process.
+type machine struct {
+	world    *world
+	site     *place
+	name     string
+	addr     wire.Addr
+	up, down pipe
+	disk     disk
+	pulls    []*pull
+
+	process *process // nil while none runs
+	off     bool     // it has no power
+	downs   int      // the faults that keep its process from starting
+	struck  bool     // a fault has been aimed at it
+	life    life
+}
+
+// process is one run of a node's daemon, and its member's host.
+type process struct {
+	*machine
+	member *core.Member
+
+	inbox     []func()
+	busyUntil time.Duration
+	woken     bool // a turn is planned for busyUntil
+	due       time.Time
+	pauses    int
+	ended     bool
+	unplugged bool // it ended with its kernel, which sends nothing more
+
+	links    []*link
+	slots    map[source.Key]*slot
+	fetches  []*fetch
+	patience time.Duration // with a silent hub
+	follows  wire.Addr     // as last traced
+}
+
+var _ core.Host = (*process)(nil)
+
+func (m *machine) boot() {
+	if m.process != nil || m.downs > 0 {
+		return
+	}
+	w := m.world
+	w.say(m.name, "boots")
+	if m.amnesiac() {
+		r := m.site.openRift(w.now)
+		r.long, r.amnesia = true, true
+	}
+	p := &process{machine: m, slots: map[source.Key]*slot{}, patience: minPatience}
+	m.process, m.off = p, false
+	cfg := core.Config{
+		Site: membership.Config{
+			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
+			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
+		},
+		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
+		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
+		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+	}
+	for _, other := range w.sites {
+		if other != m.site {
+			cfg.Remotes[other.name] = other.seeds
+		}
+	}
+	p.member = core.New(w.date(), cfg, p)
+	p.post(p.takeStock)
+	for _, pull := range m.pulls {
+		pull.resume()
+	}
+}
+
+// stop ends the machine's process, if it has one.
+func (m *machine) stop(how Kind) {
+	p := m.process
+	if how == PowerOff {
+		m.off = true
+		m.loseLastWrites()
+	}
+	if p == nil {
+		return
+	}
+	for _, f := range p.fetches {
+		f.excuseUnstored()
+	}
+	if how == Leave && p.pauses == 0 {
+		p.member.Wake(m.world.date())
+		p.member.Leave()
+		m.die()
+	} else {
+		m.disk.distrust()
+	}
+	m.life.exited = how != PowerOff
+	m.process, p.ended, p.unplugged = nil, true, how == PowerOff
+	for _, l := range slices.Clone(p.links) {
+		l.Close()
+	}
+	for _, pull := range m.pulls {
+		pull.suspend()
+	}
+}
+
+func (p *process) running() bool { return !p.ended && p.pauses == 0 }
+
+// post gives the member an input, on the process's next turn.
+func (p *process) post(input func()) {
+	if p.ended {
+		return
+	}
+	p.inbox = append(p.inbox, input)
+	p.rouse()
+}
+
+// later posts an input after a while.
+func (p *process) later(d time.Duration, input func()) { p.world.after(d, func() { p.post(input) }) }
+
+func (p *process) rouse() {
+	switch w := p.world; {
+	case !p.running() || p.woken:
+	case w.now >= p.busyUntil:
+		p.turn()
+	default:
+		p.woken = true
+		w.at(p.busyUntil, func() {
+			p.woken = false
+			p.rouse()
+		})
+	}
+}
+
+func (p *process) turn() {
+	w, inputs := p.world, p.inbox
+	p.inbox, p.busyUntil = nil, w.now+turnTime
+	p.member.Wake(w.date())
+	for _, input := range inputs {
+		input()
+	}
+	if next := p.member.Flush(); !next.Equal(p.due) {
+		p.due = next
+		w.at(next.Sub(epoch), func() {
+			if p.due.Equal(next) {
+				p.rouse()
+			}
+		})
+	}
+	if w.trace != nil {
+		p.traceCoordinator()
+	}
+}
+
+// resume ends a pause. The timer may be seen before what came in meanwhile.
+func (p *process) resume() {
+	if p.pauses--; !p.running() {
+		return
+	}
+	backlog := p.inbox
+	if p.world.rand.IntN(2) == 0 {
+		p.inbox = nil
+		p.turn()
+		p.inbox = append(backlog, p.inbox...)
+	}
+	p.rouse()
+}
+
+// Remember implements member.Host.
+func (p *process) Remember(r membership.Record) { p.disk.roster, p.disk.dead = r.Members, r.Dead }
+
+// KeepReceipts implements member.Host.
+func (p *process) KeepReceipts(receipts map[source.Key]int64) { p.disk.receipts = receipts }

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// release is a repository on the hub.
+type release struct {
+	question wire.Question
+	listing  *source.Listing
+	want     wire.Want
+	size     int64
+}
+
+func newRelease(index int, sizes []int64) *release {
+	repo := fmt.Sprint("org/r", index)
+	r := &release{
+		question: wire.Question{Target: source.Target{Repo: repo, Revision: source.DefaultRevision}},
+		listing:  &source.Listing{Repo: repo}, want: wire.Want{Release: uint64(index + 1), Origin: true},
+	}
+	for i, size := range sizes {
+		key := source.Key{Kind: source.SHA256, Digest: manifest.Hash{byte(i), byte(index)}, Size: size}
+		r.listing.Files, r.size = append(r.listing.Files, source.Entry{Path: fileName(key), Key: key}), r.size+size
+	}
+	return r
+}
+
+func fileName(key source.Key) string { return fmt.Sprintf("r%d/f%d", key.Digest[1], key.Digest[0]) }
+
+// pull is a caller who waits for a release.
+type pull struct {
+	*release
+	machine *machine
+	began   time.Duration
+	lacks   []source.Key
+	// asking is set until the listing has come, and wishing from then on. Neither
+	// is while no process runs.
+	asking, wishing bool
+}
+
+func (m *machine) pull(spec Pull) {
+	w := m.world
+	p := &pull{release: w.releases[spec.Release], machine: m, began: w.now}
+	for _, e := range p.listing.Files {
+		p.lacks = append(p.lacks, e.Key)
+	}
+	m.pulls = append(m.pulls, p)
+	w.say(m.name, "pulls %s", p.listing.Repo)
+	if m.process != nil {
+		p.resume()
+	}
+	if spec.Cancel > 0 {
+		w.await(spec.Cancel, p.cancel)
+	}
+}
+
+func (p *pull) resume() {
+	host := p.machine.process
+	p.asking = true
+	p.machine.world.waiting++
+	host.post(func() { host.member.Ask(p.question) })
+}
+
+func (p *pull) suspend() {
+	if p.asking || p.wishing {
+		p.asking, p.wishing = false, false
+		p.machine.world.waiting--
+	}
+}
+
+func (p *pull) end() {
+	p.suspend()
+	p.machine.pulls = slices.DeleteFunc(p.machine.pulls, func(other *pull) bool { return other == p })
+}
+
+func (p *pull) cancel() {
+	if len(p.lacks) == 0 {
+		return
+	}
+	p.machine.world.say(p.machine.name, "cancels its pull of %s", p.listing.Repo)
+	p.end()
+	if host := p.machine.process; host != nil {
+		host.post(func() {
+			host.member.Withdraw(p.question)
+			for _, key := range p.lacks {
+				host.member.Want(key, wire.Want{})
+			}
+		})
+	}
+}
+
+// Answered implements member.Host.
+func (p *process) Answered(answer *wire.Answer) {
+	if why := answer.Problem; why != nil {
+		if !why.Passing() {
+			p.world.fail("%s's lookup failed: %v", p.name, why)
+		}
+		return
+	}
+	p.disk.listings[answer.Question] = answer.Listing
+	p.post(func() {
+		for _, pull := range p.pulls {
+			if pull.asking && pull.question == answer.Question {
+				pull.asking, pull.wishing = false, true
+				for _, key := range pull.lacks {
+					p.member.Want(key, pull.want)
+				}
+			}
+		}
+	})
+}
+
+// deliver hands a sealed file to the pull that waits for it.
+func (p *process) deliver(key source.Key) {
+	for _, pull := range slices.Clone(p.pulls) {
+		i := slices.Index(pull.lacks, key)
+		if !pull.wishing || i < 0 {
+			continue
+		}
+		p.post(func() { p.member.Want(key, wire.Want{}) })
+		if pull.lacks = slices.Delete(pull.lacks, i, i+1); len(pull.lacks) > 0 {
+			continue
+		}
+		w := p.world
+		w.say(p.name, "has %s", pull.listing.Repo)
+		w.result.Longest = max(w.result.Longest, w.now-pull.began)
+		if pull.end(); !p.struck {
+			w.result.Waits = append(w.result.Waits, w.now-pull.began)
+		}
+	}
+}
+
+// Failed implements member.Host. No simulated fault is a reason to give up.
+func (p *process) Failed(key source.Key, why *errcode.Error) {
+	p.world.fail("%s's pull of %s failed: %v", p.name, fileName(key), why)
+}
+
+// Lookup implements member.Host.
+func (p *process) Lookup(m *wire.Lookup) {
+	i := slices.IndexFunc(p.pulls, func(pull *pull) bool { return pull.asking && pull.question == m.Question })
+	if i < 0 {
+		return
+	}
+	answer, takes := &wire.Answer{Question: m.Question, Problem: p.world.refusal(&p.site.hub)}, p.site.HubDelay
+	if p.site.hub.faults[HubStalls] > 0 {
+		answer.Problem, takes = stalled(), lookupPatience
+	}
+	if answer.Problem == nil {
+		answer.Listing = p.pulls[i].listing
+	}
+	p.later(takes, func() { p.member.Send(answer) })
+}
+
+// Recall implements member.Host.
+func (p *process) Recall(q wire.Question) {
+	p.later(diskDelay, func() { p.member.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
+}
+
+// Probe implements member.Host.
+func (p *process) Probe() {
+	if faults := p.site.hub.faults; faults[HubStalls] == 0 && faults[HubDown] == 0 {
+		p.later(p.site.HubDelay, func() { p.member.Send(&wire.Probe{}) })
+	}
+}
