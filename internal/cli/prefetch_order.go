@@ -55,14 +55,14 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefetch.Terms) (prefetch.Standing, error) {
 	type news struct {
 		home    string
-		turnout wire.Turnout
+		turnout wire.JobStatus
 	}
 	heard, failed := make(chan news), make(chan error, 1)
 	ctx, stop := context.WithCancel(ctx)
 	var issuer sync.WaitGroup
 	issuer.Go(func() {
 		failed <- p.withDaemon(ctx, func(daemon local.Client) error {
-			return daemon.Order(ctx, order, func(home string, t wire.Turnout) {
+			return daemon.Order(ctx, order, func(home string, t wire.JobStatus) {
 				select {
 				case heard <- news{home, t}:
 				case <-ctx.Done():
@@ -100,7 +100,7 @@ func (p *prefetcher) withdraw(ctx context.Context, order wire.Order) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawPatience)
 	defer cancel()
 	order.Withdrawn = true
-	_ = local.Client{Data: p.settings.Data}.Order(ctx, order, func(string, wire.Turnout) {})
+	_ = local.Client{Data: p.settings.Data}.Order(ctx, order, func(string, wire.JobStatus) {})
 }
 
 // verdict is nil exactly if every selected machine is done.

@@ -76,7 +76,7 @@ func newAdversary(seed uint64, script []byte) *adversary {
 	}
 	a.host.member = core.New(a.now, cfg, a.host)
 	if cfg.Site.Seeds != nil {
-		a.host.member.Receive(a.host.To(addrs[1]), &wire.Standing{Coordinator: addrs[1], Members: 2})
+		a.host.member.Receive(a.host.To(addrs[1]), &wire.CoordinatorInfo{Coordinator: addrs[1], Members: 2})
 	}
 	return a
 }
@@ -146,10 +146,10 @@ func (a *adversary) connect() {
 	link := wiretest.NewLink(pick(a, addrs[1:4]), pick(a, sites), wire.Purpose(1+a.choose(3)))
 	a.host.Links, a.seen = append(a.host.Links, link), a.seen+1
 	if link.Purpose() == wire.ForSite {
-		a.send(link, &wire.Enrol{Member: link.Peer()})
+		a.send(link, &wire.Join{Member: link.Peer()})
 		a.send(link, &wire.Report{})
 	} else {
-		a.send(link, a.arbitrary(&wire.Offer{}))
+		a.send(link, a.arbitrary(&wire.Bitfield{}))
 	}
 }
 
@@ -192,22 +192,22 @@ func (a *adversary) answer() {
 		switch m := m.(type) {
 		case *wire.Request:
 			a.deliver(link, m)
-		case *wire.Offer:
+		case *wire.Bitfield:
 			if m.Ask {
-				a.send(link, &wire.Offer{Key: m.Key, Held: wire.Bits{math.MaxUint64, 0}, Sealed: a.choose(2) == 0, Wants: true})
+				a.send(link, &wire.Bitfield{Key: m.Key, Held: wire.Bits{math.MaxUint64, 0}, Sealed: a.choose(2) == 0, Wants: true})
 			}
 		case *wire.Layer:
 			a.send(link, &wire.Layer{Key: m.Key, Hashes: make([]manifest.Hash, m.Key.Layout().Pieces())})
 		case *wire.Lease:
 			a.send(link, &wire.Report{Returns: []wire.Return{{ID: m.ID, Bytes: pick(a, numbers), Problem: arbitrary[*errcode.Error](a)}}})
-		case *wire.Standby:
-			a.send(link, &wire.Copied{Round: m.Round})
+		case *wire.ReplicateBudget:
+			a.send(link, &wire.ReplicateAck{Round: m.Round})
 		case *wire.Poll:
-			a.send(link, a.arbitrary(&wire.Bulletin{}))
-		case *wire.Beat:
+			a.send(link, a.arbitrary(&wire.SiteStatus{}))
+		case *wire.Heartbeat:
 			a.send(link, &wire.Report{Holdings: arbitrary[[]wire.Holding](a)})
 		case *wire.Report:
-			a.send(link, &wire.Beat{Interval: 1e8})
+			a.send(link, &wire.Heartbeat{Interval: 1e8})
 			lease := pick(a, []wire.Lease{{}, {From: addrs[3], Site: "b"}})
 			lease.ID, lease.Key, lease.Count = wire.LeaseID(a.choose(4)), pick(a, keys), 1+a.choose(3)
 			a.send(link, &lease)

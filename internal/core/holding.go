@@ -79,9 +79,9 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 // Hasten says that somebody waits for the first piece of a wanted file.
 func (m *Member) Hasten(key source.Key) { m.swarm.Hasten(key) }
 
-// Summon opens a file that the node has, or keeps it open a while longer, for
+// EnsureOpen opens a file that the node has, or keeps it open a while longer, for
 // another node or for a verification.
-func (m *Member) Summon(key source.Key) {
+func (m *Member) EnsureOpen(key source.Key) {
 	if h := m.holdings[key]; h != nil && h.state != wire.Gone {
 		m.openFile(h, false)
 	}

@@ -45,7 +45,7 @@ type Host interface {
 // Clerk is the node's end of orders and surveys. Its methods do not call back.
 type Clerk interface {
 	// Card carries out a muster's orders, and describes the node.
-	Card(m *wire.Muster) *wire.Card
-	// Heard passes on a Turnout or a Summary.
+	Card(m *wire.JobPoll) *wire.NodeStatus
+	// Heard passes on a JobStatus or a Summary.
 	Heard(m wire.Message)
 }

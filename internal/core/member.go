@@ -71,7 +71,7 @@ func New(now time.Time, cfg Config, host Host) *Member {
 	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	m.receipts = newReceipts(cfg.Receipts)
 	m.swarm = swarm.New(swarm.Config{
-		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, Summon: m.Summon, Returned: m.Returned,
+		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, EnsureOpen: m.EnsureOpen, Returned: m.Returned,
 	})
 	m.swarm.Wake(now, 0)
 	m.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)
@@ -160,7 +160,7 @@ func (m *Member) Receive(link wire.Link, msg wire.Message) {
 // Closed takes the end of any link.
 func (m *Member) Closed(link wire.Link, cause wire.Cause) {
 	if cause == wire.Garbled && link.Peer() != m.cfg.Site.Self {
-		m.swarm.Shun(link.Peer())
+		m.swarm.Ban(link.Peer())
 	}
 	switch link.Purpose() {
 	case wire.ForPieces:
@@ -209,16 +209,16 @@ func (m *Member) obey(msg wire.Message) {
 	case *wire.Introduce:
 		m.swarm.Meet(msg)
 	case *wire.Prove:
-		m.Summon(msg.Key)
+		m.EnsureOpen(msg.Key)
 	case *wire.Notice:
 		m.notice(msg)
 	case *wire.Keep:
 		if m.cfg.Kept != nil {
 			m.cfg.Kept(msg)
 		}
-	case *wire.Standby:
+	case *wire.ReplicateBudget:
 		if m.standby.Update(msg); msg.Round != 0 {
-			m.reporter.session.Send(&wire.Copied{Round: msg.Round})
+			m.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
 		}
 	case *wire.Lookup:
 		m.host.Lookup(msg)
@@ -228,11 +228,11 @@ func (m *Member) obey(msg wire.Message) {
 		m.host.Probe()
 	case *wire.Answer:
 		m.answered(msg)
-	case *wire.Muster:
+	case *wire.JobPoll:
 		if m.cfg.Clerk != nil {
 			m.Send(m.cfg.Clerk.Card(msg))
 		}
-	case *wire.Turnout, *wire.Summary:
+	case *wire.JobStatus, *wire.Summary:
 		if m.cfg.Clerk != nil {
 			m.cfg.Clerk.Heard(msg)
 		}

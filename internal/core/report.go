@@ -44,7 +44,7 @@ func (m *Member) report() {
 		return
 	}
 	report := &wire.Report{
-		Returns: r.returns, Neighbours: m.swarm.Neighbours(), Shunned: m.swarm.Shunned(), Behind: m.swarm.Behind(),
+		Returns: r.returns, Neighbours: m.swarm.Neighbours(), Banned: m.swarm.Banned(), Behind: m.swarm.Behind(),
 	}
 	if term != r.term {
 		report.Term = term
@@ -79,7 +79,7 @@ func (m *Member) report() {
 		}
 	}
 	if r.first && m.cfg.Clerk != nil { // The coordinator needs the labels even if this node falls silent.
-		r.session.Send(m.cfg.Clerk.Card(&wire.Muster{}))
+		r.session.Send(m.cfg.Clerk.Card(&wire.JobPoll{}))
 	}
 	*r = reporter{session: r.session, sent: m.now, term: term}
 }

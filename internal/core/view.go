@@ -18,7 +18,7 @@ func (m *Member) View() View {
 		Coordinator: standing.Coordinator, Successor: m.election.Successor(), Members: max(standing.Members, 1),
 		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
 	}
-	for _, addr := range m.swarm.Shunned() {
+	for _, addr := range m.swarm.Banned() {
 		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
 	}
 	return view

@@ -53,12 +53,12 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 // open up a private repository.
 func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) error {
 	var credentials []catalog.Credential
-	if credentials, listing.Private = n.librarian.catalog.Readers(listing.Files); !listing.Private {
+	if credentials, listing.Private = n.resolver.catalog.Readers(listing.Files); !listing.Private {
 		credentials = []catalog.Credential{{}}
 	}
 	for _, credential := range credentials {
 		var saved <-chan struct{}
-		if err := n.loop.Call(func() { saved = n.librarian.save(wire.Question{Credential: credential}, listing, ids) }); err != nil {
+		if err := n.loop.Call(func() { saved = n.resolver.save(wire.Question{Credential: credential}, listing, ids) }); err != nil {
 			return err
 		}
 		<-saved
@@ -73,15 +73,15 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 		if err != nil || target.URL == "" {
 			return storage.Record{}, errcode.New(errcode.Invalid, "%q is not an HTTP or HTTPS URL", f.URL)
 		}
-		listing, err := n.librarian.origin.Lookup(ctx, target, "", nil)
+		listing, err := n.resolver.origin.Lookup(ctx, target, "", nil)
 		if err != nil {
 			return storage.Record{}, err
 		}
 		keys = append(keys, listing.Files[0].Key)
 	}
-	records, err := n.shelf.store.ImportFile(ctx, f.File, keys...)
+	records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
 	if err != nil {
 		return storage.Record{}, err
 	}
-	return records[0], n.loop.Call(func() { n.shelf.imported(records) })
+	return records[0], n.loop.Call(func() { n.openFiles.imported(records) })
 }

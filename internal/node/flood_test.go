@@ -62,7 +62,7 @@ func TestGarbageGetsItsSenderShunned(t *testing.T) {
 				eventually(t, fmt.Sprintf("%s on purpose %d is shunned", name, purpose), func() bool { return victim.shuns(r) })
 
 				again := r.dial(victim, wire.ForPieces)
-				again.send(&wire.Offer{Key: key, Wants: true, Ask: true})
+				again.send(&wire.Bitfield{Key: key, Wants: true, Ask: true})
 				wantHangUp(t, again)
 			}
 		}
@@ -84,7 +84,7 @@ func TestStrangersGetNothing(t *testing.T) {
 	for _, certificates := range [][]tls.Certificate{stranger.tls.Certificates, nil} {
 		stranger.tls.Certificates = certificates
 		c := stranger.dial(victim, wire.ForSite)
-		c.send(&wire.Standing{Ask: true})
+		c.send(&wire.CoordinatorInfo{Ask: true})
 		if kinds := heard(c); len(kinds) > 0 {
 			t.Errorf("a stranger was told %v", kinds)
 		}
@@ -93,7 +93,7 @@ func TestStrangersGetNothing(t *testing.T) {
 	future := s.rogue()
 	c, hello := future.connect(victim), future.hello(wire.ForSite)
 	hello.Version++
-	c.send(hello, &wire.Standing{Ask: true})
+	c.send(hello, &wire.CoordinatorInfo{Ask: true})
 	if kinds := heard(c); len(kinds) > 1 {
 		t.Errorf("a node of another version was told %v", kinds)
 	}
@@ -153,25 +153,25 @@ func chatter(i int, held source.Key, from wire.Addr) []wire.Message {
 	for _, key := range []source.Key{held, hugeKey(i)} {
 		lease := wire.Lease{ID: wire.LeaseID(i), Key: key, Count: 1}
 		messages = append(messages,
-			&wire.Offer{Key: key, Wants: true, Ask: true}, &wire.Have{Key: key}, &wire.Request{ID: uint32(i), Key: key},
+			&wire.Bitfield{Key: key, Wants: true, Ask: true}, &wire.Have{Key: key}, &wire.Request{ID: uint32(i), Key: key},
 			&wire.Cancel{ID: uint32(i)}, &wire.Refuse{ID: uint32(i)}, &wire.Complaint{Key: key}, &wire.Layer{Key: key},
 			&wire.Decline{Key: key}, &wire.Poll{Keys: []source.Key{key, key}},
-			&wire.Bulletin{Files: []wire.Stock{{Key: key}}}, &lease, &wire.Revoke{ID: lease.ID}, &wire.Prove{Key: key},
+			&wire.SiteStatus{Files: []wire.Availability{{Key: key}}}, &lease, &wire.Revoke{ID: lease.ID}, &wire.Prove{Key: key},
 			&wire.Introduce{Key: key, Peers: []wire.Addr{from}}, &wire.Notice{Key: key, Waiting: "no"},
-			&wire.Standby{Accounts: []wire.Account{{Key: key, Spent: 1}}},
+			&wire.ReplicateBudget{Accounts: []wire.Account{{Key: key, Spent: 1}}},
 		)
 	}
 	return append(messages,
-		&wire.Hello{From: from}, &wire.Standing{Ask: true}, &wire.Beat{Interval: time.Second},
+		&wire.Hello{From: from}, &wire.CoordinatorInfo{Ask: true}, &wire.Heartbeat{Interval: time.Second},
 		&wire.Report{
 			Holdings: []wire.Holding{{Key: hugeKey(i), State: wire.Partial, Held: wire.Bits{1}}},
 			Returns:  []wire.Return{{ID: wire.LeaseID(i)}},
 		},
 		&wire.Lookup{Question: q}, &wire.Answer{Question: q, Listing: listing}, &wire.Recall{Question: q}, &wire.Probe{},
-		&wire.Memory{Question: q, Listing: listing}, &wire.Withdraw{}, &wire.Copied{Round: uint64(i)},
+		&wire.Memory{Question: q, Listing: listing}, &wire.Withdraw{}, &wire.ReplicateAck{Round: uint64(i)},
 		&wire.Surplus{Keys: []source.Key{held}}, &wire.Keep{}, &wire.Survey{}, &wire.Summary{Site: fmt.Sprint(i)},
-		&wire.Order{ID: uint64(i + 1), Target: q.Target, Withdrawn: true}, &wire.Turnout{Order: uint64(i), Site: fmt.Sprint(i)},
-		&wire.Muster{Survey: true}, &wire.Card{Outlines: []wire.Outline{{ID: uint64(i)}}},
+		&wire.Order{ID: uint64(i + 1), Target: q.Target, Withdrawn: true}, &wire.JobStatus{Order: uint64(i), Site: fmt.Sprint(i)},
+		&wire.JobPoll{Survey: true}, &wire.NodeStatus{Outlines: []wire.Outline{{ID: uint64(i)}}},
 	)
 }
 
@@ -195,7 +195,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 				for _, purpose := range purposes {
 					c := r.dial(n, purpose)
 					if purpose == wire.ForSite && n == victim {
-						c.send(&wire.Enrol{Member: r.addr})
+						c.send(&wire.Join{Member: r.addr})
 					}
 					links.Go(func() { wantHangUp(t, c) })
 					links.Go(func() {
@@ -213,16 +213,16 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 				report.Holdings = append(report.Holdings, wire.Holding{Key: hugeKey(i), State: wire.Partial, Want: wire.Want{Release: 1}})
 			}
 			c := r.dial(victim, wire.ForSite)
-			c.send(&wire.Enrol{Member: r.addr}, report, &wire.Goodbye{})
+			c.send(&wire.Join{Member: r.addr}, report, &wire.Goodbye{})
 			settle(c)
 		},
 		"accounts of huge files": func(r *rogue) {
-			handover := &wire.Standby{Term: 100}
+			handover := &wire.ReplicateBudget{Term: 100}
 			for i := range 30_000 {
 				handover.Accounts = append(handover.Accounts, wire.Account{Key: hugeKey(i), Paid: wire.Bits{1}})
 			}
 			c := r.dial(victim, wire.ForSite)
-			c.send(&wire.Enrol{Member: r.addr}, handover, &wire.Report{}, &wire.Goodbye{})
+			c.send(&wire.Join{Member: r.addr}, handover, &wire.Report{}, &wire.Goodbye{})
 			settle(c)
 		},
 		"one huge file polled over and over": func(r *rogue) {
@@ -234,7 +234,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 		},
 		"asks and never reads": func(r *rogue) {
 			c := r.dial(victim, wire.ForPieces)
-			c.send(&wire.Offer{Key: key, Wants: true})
+			c.send(&wire.Bitfield{Key: key, Wants: true})
 			for i := uint32(0); c.send(&wire.Request{ID: i, Key: key}, &wire.Layer{Key: key}); i++ {
 			}
 		},
@@ -242,7 +242,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 			for _, n := range s.nodes {
 				c := r.dial(n, wire.ForSite)
 				c.send(slices.Repeat([]wire.Message{&wire.Relay{}}, 2000)...)
-				c.send(&wire.Enrol{Member: r.addr}, &wire.Goodbye{})
+				c.send(&wire.Join{Member: r.addr}, &wire.Goodbye{})
 				wantHangUp(t, c)
 			}
 		},
@@ -261,7 +261,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 		},
 		"many links": func(*rogue) {
 			for range 300 {
-				s.rogue().dial(victim, wire.ForPieces).send(&wire.Offer{Key: key, Wants: true})
+				s.rogue().dial(victim, wire.ForPieces).send(&wire.Bitfield{Key: key, Wants: true})
 			}
 		},
 	}

@@ -14,10 +14,10 @@ import (
 // inbox is the transport's handler. It runs on the links' goroutines, so piece
 // bytes go to the store without passing through the loop.
 type inbox struct {
-	loop  *memberLoop
-	shelf *shelf
-	tally *tally
-	site  string
+	loop      *memberLoop
+	openFiles *openFiles
+	tally     *tally
+	site      string
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
@@ -32,7 +32,7 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
 	s := &sink{inbox: in, link: link, piece: piece, err: storage.ErrClosed, began: time.Now()}
-	if s.slot = in.shelf.loadedSlot(piece.Key); s.slot != nil {
+	if s.slot = in.openFiles.loadedSlot(piece.Key); s.slot != nil {
 		s.writer, s.err = s.slot.file.Write(piece.Index, &storage.Claim{Hash: piece.Hash, Start: piece.Start}), nil
 	}
 	return s
@@ -93,7 +93,7 @@ func (s *sink) outcome() swarm.Outcome {
 	case errors.Is(s.err, storage.ErrHeld), errors.Is(s.err, storage.ErrSuperseded), errors.Is(s.err, storage.ErrClosed):
 		return swarm.Unused
 	default:
-		s.shelf.broke(s.slot, s.err)
+		s.openFiles.broke(s.slot, s.err)
 		return swarm.Unused
 	}
 }

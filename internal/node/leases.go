@@ -12,34 +12,34 @@ import (
 
 // leases runs the fetches from the origin.
 type leases struct {
-	loop    *memberLoop
-	fetcher *fetch.Fetcher
-	shelf   *shelf
-	wishes  *wishes
-	tally   *tally
-	log     *slog.Logger
-	running map[wire.LeaseID]context.CancelFunc
+	loop      *memberLoop
+	fetcher   *fetch.Fetcher
+	openFiles *openFiles
+	wants     *wants
+	tally     *tally
+	log       *slog.Logger
+	running   map[wire.LeaseID]context.CancelFunc
 }
 
-func newLeases(l *memberLoop, f *fetch.Fetcher, s *shelf, w *wishes, t *tally, log *slog.Logger) *leases {
-	return &leases{loop: l, fetcher: f, shelf: s, wishes: w, tally: t, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
+func newLeases(l *memberLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *tally, log *slog.Logger) *leases {
+	return &leases{loop: l, fetcher: f, openFiles: s, wants: w, tally: t, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
 }
 
 // Fetch implements member.Host.
 func (l *leases) Fetch(lease wire.Lease) {
-	sl, x := l.shelf.slots[lease.Key], l.wishes.best(lease.Key)
+	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
 	l.loop.Work(func() {
 		ret := wire.Return{ID: lease.ID}
 		// Finding out by writing would cost the origin a piece for every full disk.
-		if err := l.shelf.store.Room(lease.Bytes()); err != nil && !lease.Audit {
+		if err := l.openFiles.store.Room(lease.Bytes()); err != nil && !lease.Audit {
 			ret.Problem = errcode.From(err)
 		} else if x != nil && x.location.HasOrigin() {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
-				Fetched: func(piece int) { l.shelf.conclude(sl, func() { l.fetched(sl, piece) }) },
-				Audited: func(before int) { l.shelf.conclude(sl, func() { l.loop.member.Audited(sl.key, before) }) },
+				Fetched: func(piece int) { l.openFiles.conclude(sl, func() { l.fetched(sl, piece) }) },
+				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.member.Audited(sl.key, before) }) },
 			})
 		}
 		cancel()
@@ -59,11 +59,11 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 		l.tally.counts.FailedLeases++
 		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
 		if why.Kind == errcode.Disk || why.Kind == errcode.NoSpace {
-			l.shelf.broke(sl, why)
+			l.openFiles.broke(sl, why)
 		}
 	}
-	if lease.Audit && l.shelf.slots[sl.key] == sl {
-		l.shelf.Seal(sl.key)
+	if lease.Audit && l.openFiles.slots[sl.key] == sl {
+		l.openFiles.Seal(sl.key)
 	}
 	l.loop.member.Returned(ret)
 }

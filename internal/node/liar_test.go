@@ -32,8 +32,8 @@ func newSeed(key source.Key, data []byte) seed {
 	return s
 }
 
-func (s seed) offer() *wire.Offer {
-	return &wire.Offer{Key: s.key, Held: wire.Pack(bitset.New(uint(len(s.claims))).SetAll()), Sealed: true}
+func (s seed) offer() *wire.Bitfield {
+	return &wire.Bitfield{Key: s.key, Held: wire.Pack(bitset.New(uint(len(s.claims))).SetAll()), Sealed: true}
 }
 
 func (s seed) piece(id uint32, index int) []byte {
@@ -47,7 +47,7 @@ func (s seed) piece(id uint32, index int) []byte {
 
 func (s seed) react(c conn, m wire.Message) {
 	switch m := m.(type) {
-	case *wire.Offer:
+	case *wire.Bitfield:
 		if m.Ask {
 			c.send(s.offer())
 		}
@@ -210,7 +210,7 @@ func TestAFalseAccusationDoesNotStopAPull(t *testing.T) {
 	for _, n := range s.nodes {
 		accused = append(accused, n.cfg.Listen)
 	}
-	s.rogue().enrol(&wire.Report{Shunned: accused}, ignore)
+	s.rogue().enrol(&wire.Report{Banned: accused}, ignore)
 	pullTogether(s.nodes[:2], model, 1)
 	s.nodes[2].pull(model, 1)
 	s.wantOriginBytes(weights.Size)

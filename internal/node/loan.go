@@ -19,7 +19,7 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	ignore := func(status.File) {}
 	return n.Fetch(ctx, target, listing, []source.Entry{entry}, token, ignore, func(_ source.Entry, r storage.Record, path string) error {
 		file := storage.Excerpt{Layout: r.Key.Layout()}
-		if sl := n.shelf.loadedSlot(r.Key); sl != nil {
+		if sl := n.openFiles.loadedSlot(r.Key); sl != nil {
 			file.Layer = sl.file.Layer()
 		}
 		// The hashes may have changed since the seal, but its root has not.
@@ -42,7 +42,7 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 // Head returns the first piece of a file that is being fetched, or has it fetched
 // next. The piece matches its claim, but the claim may yet prove wrong.
 func (n *Node) Head(key source.Key) (storage.Excerpt, bool) {
-	if sl := n.shelf.loadedSlot(key); sl != nil {
+	if sl := n.openFiles.loadedSlot(key); sl != nil {
 		if claim, held := sl.file.Claim(0); held {
 			return storage.Excerpt{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}
@@ -54,8 +54,8 @@ func (n *Node) Head(key source.Key) (storage.Excerpt, bool) {
 // Doubt has a piece of an open file hashed again, before any later fetch of it.
 func (n *Node) Doubt(key source.Key, piece int) {
 	n.loop.Post(func() {
-		if sl := n.shelf.slots[key]; sl != nil && sl.loaded {
-			n.shelf.Recheck(key, piece)
+		if sl := n.openFiles.slots[key]; sl != nil && sl.loaded {
+			n.openFiles.Recheck(key, piece)
 		}
 	})
 }
@@ -63,13 +63,13 @@ func (n *Node) Doubt(key source.Key, piece int) {
 // Public returns the files that an identifier names, if this node remembers them
 // and anyone may see them.
 func (n *Node) Public(id manifest.Hash) (source.Listing, bool) {
-	listing, ok := n.librarian.catalog.Recall(source.Target{ID: id}, n.cfg.Key.Fingerprint(""))
+	listing, ok := n.resolver.catalog.Recall(source.Target{ID: id}, n.cfg.Key.Fingerprint(""))
 	return listing, ok && !listing.Private
 }
 
 // Sealed returns the record of a file that is sealed on this node and matches.
 func (n *Node) Sealed(match func(storage.Record) bool) (storage.Record, bool) {
-	for _, r := range n.shelf.store.Inventory() {
+	for _, r := range n.openFiles.store.Inventory() {
 		if r.Sealed && match(r) {
 			return r, true
 		}

@@ -87,9 +87,9 @@ type Node struct {
 	leases    *leases
 	tally     tally
 
-	shelf     *shelf
-	wishes    *wishes
-	librarian *librarian
+	openFiles *openFiles
+	wants     *wants
+	resolver  *resolver
 	janitor   *gc.Janitor
 	clerk     *jobs.Worker
 	console   *jobs.Console
@@ -105,11 +105,11 @@ type memberLoop struct {
 // host is the member's view of the node.
 type host struct {
 	wire.Dialer
-	*shelf
+	*openFiles
 	uploads
-	*wishes
+	*wants
 	*leases
-	*librarian
+	*resolver
 	*rosterFile
 	*receiptFile
 }
@@ -150,15 +150,15 @@ func Open(cfg Config) (_ *Node, err error) {
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
 	n.clerk = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
 	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.member.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
-	n.wishes = newWishes(n.loop, &n.tally)
-	n.shelf = newShelf(n.loop, files, n.wishes, cfg.Log)
-	n.librarian = newLibrarian(n.loop, client, listings, n.shelf, &n.tally, cfg.Log)
+	n.wants = newWants(n.loop, &n.tally)
+	n.openFiles = newOpenFiles(n.loop, files, n.wants, cfg.Log)
+	n.resolver = newResolver(n.loop, client, listings, n.openFiles, &n.tally, cfg.Log)
 	n.janitor = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
-	}, janitorHost{n.shelf, n.librarian})
-	n.shelf.janitor = n.janitor
+	}, janitorHost{n.openFiles, n.resolver})
+	n.openFiles.janitor = n.janitor
 	n.transport, err = transport.Listen(transport.Config{
-		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, shelf: n.shelf, tally: &n.tally, site: cfg.Site},
+		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, openFiles: n.openFiles, tally: &n.tally, site: cfg.Site},
 		Version: cfg.Version, UploadRate: cfg.UploadRate,
 	})
 	if err != nil {
@@ -166,12 +166,12 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
-	n.leases = newLeases(n.loop, fetch.New(client), n.shelf, n.wishes, &n.tally, cfg.Log)
+	n.leases = newLeases(n.loop, fetch.New(client), n.openFiles, n.wants, &n.tally, cfg.Log)
 	n.member = core.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.shelf, uploads{n.shelf}, n.wishes, n.leases, n.librarian, roster, receipts,
+		n.transport, n.openFiles, uploads{n.openFiles}, n.wants, n.leases, n.resolver, roster, receipts,
 	})
 	n.loop.member = n.member
-	n.shelf.takeStock()
+	n.openFiles.takeStock()
 	return n, nil
 }
 
@@ -199,7 +199,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Run(ctx, n.member, func(now time.Time) {
 		watcher.observe(now, n.member)
 		n.leases.fetcher.SetCutOff(n.member.CutOff())
-		n.tally.gauge.observe(now, n.tally.received.Total(), len(n.wishes.byKey) == 0)
+		n.tally.gauge.observe(now, n.tally.received.Total(), len(n.wants.byKey) == 0)
 		if n.cfg.Pulse != nil {
 			n.cfg.Pulse(now)
 		}
@@ -212,6 +212,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Stop()
 	n.transport.Close()
 	n.loop.Wait()
-	n.librarian.origin.Close()
-	return n.shelf.store.Close()
+	n.resolver.origin.Close()
+	return n.openFiles.store.Close()
 }

@@ -27,7 +27,7 @@ func (n *Node) ResolveOrder(ctx context.Context, target source.Target, token str
 }
 
 // Order is [console.Console.Order].
-func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.Turnout)) error {
+func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error {
 	return n.console.Order(ctx, order, heard)
 }
 
@@ -41,8 +41,8 @@ type clerkHost struct{ *Node }
 
 // Reserve implements clerk.Host.
 func (n clerkHost) Reserve(files []source.Entry) (release func()) {
-	n.loop.Post(func() { n.wishes.reserve(files, 1) })
-	return func() { n.loop.Post(func() { n.wishes.reserve(files, -1) }) }
+	n.loop.Post(func() { n.wants.reserve(files, 1) })
+	return func() { n.loop.Post(func() { n.wants.reserve(files, -1) }) }
 }
 
 // Received implements clerk.Host.

@@ -20,27 +20,27 @@ const (
 	progressPause = 500 * time.Millisecond
 	// maxWishes is how many of a pull's files are under way at once. Every node
 	// takes them in the same order, so they still meet in the same swarms.
-	maxWishes = 128
+	maxWants = 128
 )
 
 // Fetch gets the wanted files of a listing. It calls update as they progress, and
 // sealed for each as soon as it is proven, with a path that is valid during the call.
-func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
+func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
 	p := &pull{
-		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(want), update: update,
-		queue:   slices.SortedStableFunc(slices.Values(want), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
-		granted: make(chan grant, maxWishes), shown: map[*wish]status.File{}, ids: map[string]manifest.Hash{},
-		sealed: sealed, note: n.clerk.Begin(target, listing, want), places: make(map[string]int, len(listing.Files)),
+		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,
+		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
+		granted: make(chan grant, maxWants), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
+		sealed: sealed, note: n.clerk.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
 	}
 	p.listing.Files = slices.Clone(listing.Files)
 	for i, e := range listing.Files {
 		p.places[e.Path] = i
 	}
-	defer func() { p.drop(p.wishes) }()
-	p.wish()
-	n.loop.Post(func() { n.librarian.save(p.question, listing, nil) })
+	defer func() { p.drop(p.wants) }()
+	p.want()
+	n.loop.Post(func() { n.resolver.save(p.question, listing, nil) })
 	err := p.await(ctx)
 	if ctx.Err() != nil { // Nobody waits any more, so nothing has failed.
 		p.note.End(nil)
@@ -54,7 +54,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 func (p *pull) await(ctx context.Context) error {
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
-	for len(p.wishes) > 0 {
+	for len(p.wants) > 0 {
 		var err error
 		select {
 		case <-ctx.Done():
@@ -73,9 +73,9 @@ func (p *pull) await(ctx context.Context) error {
 
 // releaseOf is the same nonzero number on every node that wants the same files. A
 // pull of a few shards is a release of its own, and is not kept waiting by the rest.
-func releaseOf(want []source.Entry) uint64 {
+func releaseOf(entries []source.Entry) uint64 {
 	sum := fnv.New64a()
-	for _, e := range want {
+	for _, e := range entries {
 		_, _ = sum.Write(e.Key.Digest[:])
 	}
 	return sum.Sum64() | 1
@@ -102,22 +102,22 @@ type pull struct {
 	note     jobs.Note
 
 	queue   []source.Entry
-	wishes  []*wish
+	wants   []*want
 	granted chan grant
-	shown   map[*wish]status.File
+	shown   map[*want]status.File
 	ids     map[string]manifest.Hash
 }
 
-// wish starts as many queued files as there is room for.
-func (p *pull) wish() {
-	var added []*wish
-	for ; len(p.queue) > 0 && len(p.wishes) < maxWishes; p.queue = p.queue[1:] {
-		x := &wish{
+// want starts as many queued files as there is room for.
+func (p *pull) want() {
+	var added []*want
+	for ; len(p.queue) > 0 && len(p.wants) < maxWants; p.queue = p.queue[1:] {
+		x := &want{
 			location: p.listing.Locate(p.queue[0]), token: p.token, release: p.release,
 			private: p.listing.Secret(), granted: p.granted,
 		}
 		x.location.Confined = p.question.Target.Confined
-		added, p.wishes = append(added, x), append(p.wishes, x)
+		added, p.wants = append(added, x), append(p.wants, x)
 	}
 	batch := make([]source.Key, len(added))
 	for i, x := range added {
@@ -126,32 +126,32 @@ func (p *pull) wish() {
 	if len(added) > 0 {
 		p.node.loop.Post(func() {
 			for _, x := range added {
-				p.node.shelf.wish(x)
+				p.node.openFiles.want(x)
 			}
 		})
 	}
 }
 
-func (p *pull) drop(wishes []*wish) {
+func (p *pull) drop(wants []*want) {
 	p.node.loop.Post(func() {
-		for _, x := range wishes {
-			p.node.wishes.drop(x)
+		for _, x := range wants {
+			p.node.wants.drop(x)
 		}
 	})
 }
 
 func (p *pull) show() error {
-	files := make([]status.File, len(p.wishes))
+	files := make([]status.File, len(p.wants))
 	err := p.node.loop.Call(func() {
-		for i, x := range p.wishes {
-			files[i] = p.node.shelf.progress(x.location.Key)
+		for i, x := range p.wants {
+			files[i] = p.node.openFiles.progress(x.location.Key)
 			files[i].Received = files[i].Received.Since(x.before)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	for i, x := range p.wishes {
+	for i, x := range p.wants {
 		// Only a grant says that the file is proven for this pull.
 		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
 			p.shown[x] = files[i]
@@ -167,7 +167,7 @@ func (p *pull) tell(f status.File) {
 }
 
 func (p *pull) deliver(g grant) error {
-	entry := g.wish.location.Entry
+	entry := g.want.location.Entry
 	if g.problem != nil {
 		return fmt.Errorf("%s: %w", entry.Path, g.problem)
 	}
@@ -178,19 +178,19 @@ func (p *pull) deliver(g grant) error {
 	if i, listed := p.places[entry.Path]; listed {
 		p.listing.Files[i].Root = g.record.Root
 	}
-	if len(p.wishes)+len(p.queue) == 1 {
-		p.node.loop.Post(func() { p.node.librarian.save(p.question, p.listing, p.ids) })
+	if len(p.wants)+len(p.queue) == 1 {
+		p.node.loop.Post(func() { p.node.resolver.save(p.question, p.listing, p.ids) })
 	}
-	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.wish.before)
+	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.want.before)
 	p.tell(g.progress)
 	p.note.Sealed(entry.Path)
 	if err := p.sealed(entry, g.record, g.path); err != nil {
 		return err
 	}
-	p.drop([]*wish{g.wish})
-	delete(p.shown, g.wish)
-	p.wishes = slices.DeleteFunc(p.wishes, func(x *wish) bool { return x == g.wish })
-	p.wish()
+	p.drop([]*want{g.want})
+	delete(p.shown, g.want)
+	p.wants = slices.DeleteFunc(p.wants, func(x *want) bool { return x == g.want })
+	p.want()
 	return nil
 }
 

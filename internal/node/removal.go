@@ -15,8 +15,8 @@ import (
 // janitorHost is the janitor's view of the node. Its methods block, so the loop
 // must not call them.
 type janitorHost struct {
-	*shelf
-	librarian *librarian
+	*openFiles
+	resolver *resolver
 }
 
 // Uses implements janitor.Host.
@@ -24,7 +24,7 @@ func (h janitorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	uses := make([]gc.Use, len(keys))
 	err := h.loop.Call(func() {
 		for i, key := range keys {
-			uses[i].Wanted, uses[i].Traded = h.wishes.use(key)
+			uses[i].Wanted, uses[i].Traded = h.wants.use(key)
 		}
 	})
 	if err != nil {
@@ -36,7 +36,7 @@ func (h janitorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 // Companions implements janitor.Host.
 func (h janitorHost) Companions(key source.Key) ([]source.Key, error) {
 	var keys []source.Key
-	if err := h.loop.Call(func() { keys = h.wishes.companions(key) }); err != nil {
+	if err := h.loop.Call(func() { keys = h.wants.companions(key) }); err != nil {
 		return nil, err
 	}
 	return keys, nil
@@ -50,7 +50,7 @@ func (h janitorHost) Ask(surplus *wire.Surplus) {
 // AwaitListings implements janitor.Host.
 func (h janitorHost) AwaitListings() error {
 	var saved <-chan struct{}
-	if err := h.loop.Call(func() { saved = h.librarian.turns.Take(h.loop.Loop, func() {}) }); err != nil {
+	if err := h.loop.Call(func() { saved = h.resolver.turns.Take(h.loop.Loop, func() {}) }); err != nil {
 		return err
 	}
 	<-saved
@@ -59,12 +59,12 @@ func (h janitorHost) AwaitListings() error {
 
 // CloseAbandoned closes the unfinished files that nobody is using. They keep
 // their pieces, and give back the space that was set aside for the rest.
-func (s *shelf) CloseAbandoned(ctx context.Context) error {
+func (s *openFiles) CloseAbandoned(ctx context.Context) error {
 	var closing []chan struct{}
 	err := s.loop.Call(func() {
 		for key, sl := range s.slots {
 			wanted, traded := s.loop.member.Use(key)
-			if wanted || traded || s.wishes.heldBack[key] != nil || !sl.loaded || sl.file.Held().All() {
+			if wanted || traded || s.wants.heldBack[key] != nil || !sl.loaded || sl.file.Held().All() {
 				continue
 			}
 			state := wire.Unproven
@@ -93,10 +93,10 @@ func (s *shelf) CloseAbandoned(ctx context.Context) error {
 
 // Remove deletes a file unless it is in use by now. The site hears first, and a
 // pull that comes a moment later takes its turn after the removal.
-func (s *shelf) Remove(ctx context.Context, key source.Key) (removed bool, err error) {
+func (s *openFiles) Remove(ctx context.Context, key source.Key) (removed bool, err error) {
 	done := make(chan error, 1)
 	s.loop.Post(func() {
-		if wanted, traded := s.wishes.use(key); wanted || traded || !s.loop.member.Close(key) {
+		if wanted, traded := s.wants.use(key); wanted || traded || !s.loop.member.Close(key) {
 			done <- storage.ErrOpen
 			return
 		}

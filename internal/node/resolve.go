@@ -30,8 +30,8 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
-	n.loop.Post(func() { n.librarian.ask(q, token, a) })
-	defer n.loop.Post(func() { n.librarian.withdraw(q, a) })
+	n.loop.Post(func() { n.resolver.ask(q, token, a) })
+	defer n.loop.Post(func() { n.resolver.withdraw(q, a) })
 	ticker := time.NewTicker(progressPause)
 	defer ticker.Stop()
 	for said := ""; ; {

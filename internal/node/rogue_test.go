@@ -71,17 +71,17 @@ func (r *rogue) listen(react func(conn, wire.Message)) {
 // enrol joins the site with a first report, and goes on giving signs of life.
 func (r *rogue) enrol(first *wire.Report, react func(conn, wire.Message)) conn {
 	c := r.dial(r.site.nodes[0], wire.ForSite)
-	c.send(&wire.Enrol{Member: r.addr}, first)
+	c.send(&wire.Join{Member: r.addr}, first)
 	r.running.Go(func() {
 		c.hear(func(c conn, m wire.Message) {
-			if standby, ok := m.(*wire.Standby); ok && !r.deaf {
-				c.send(&wire.Copied{Round: standby.Round})
+			if standby, ok := m.(*wire.ReplicateBudget); ok && !r.deaf {
+				c.send(&wire.ReplicateAck{Round: standby.Round})
 			}
 			react(c, m)
 		})
 	})
 	r.running.Go(func() {
-		for c.send(&wire.Report{Shunned: first.Shunned}) {
+		for c.send(&wire.Report{Banned: first.Banned}) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	})

@@ -9,20 +9,20 @@ import (
 // roomSearch is one attempt to make room for an open file.
 type roomSearch struct{ cancel context.CancelFunc }
 
-// wish adds a wish. No piece is asked for until there is room for the whole file: a
+// want adds a wish. No piece is asked for until there is room for the whole file: a
 // closed file gets its room as it opens, and an open one before the member is told.
-func (s *shelf) wish(x *wish) {
+func (s *openFiles) want(x *want) {
 	key := x.location.Key
 	x.before = s.progress(key).Received
-	if s.wishes.best(key) == nil {
+	if s.wants.best(key) == nil {
 		s.seekRoom(key)
 	}
-	s.wishes.add(x)
+	s.wants.add(x)
 }
 
 // seekRoom holds a file's wishes back while room is made for it, if it is open and
 // may lack pieces. It stays open for peers meanwhile, and also if there is no room.
-func (s *shelf) seekRoom(key source.Key) {
+func (s *openFiles) seekRoom(key source.Key) {
 	sl := s.slots[key]
 	if sl == nil || sl.loaded && sl.file.Held().All() {
 		return
@@ -30,24 +30,24 @@ func (s *shelf) seekRoom(key source.Key) {
 	// The search ends with its wishes, so that nothing is evicted for nobody.
 	ctx, cancel := context.WithCancel(sl.ctx)
 	search := &roomSearch{cancel}
-	s.wishes.heldBack[key] = search
+	s.wants.heldBack[key] = search
 	s.turns[key].Take(s.loop.Loop, func() {
 		var err error
 		if sl.file != nil {
 			err = s.janitor.Admit(ctx, key, sl.file)
 		}
 		s.loop.Post(func() {
-			if s.wishes.heldBack[key] != search {
+			if s.wants.heldBack[key] != search {
 				return
 			}
-			s.wishes.endSearch(key)
+			s.wants.endSearch(key)
 			if s.slots[key] != sl { // It has closed, and its room has gone with it.
 				s.seekRoom(key)
 			} else if err != nil {
 				s.broke(sl, err)
 				return
 			}
-			s.wishes.tell(key)
+			s.wants.tell(key)
 		})
 	})
 }

@@ -12,9 +12,9 @@ import (
 )
 
 // Seal implements member.Host.
-func (s *shelf) Seal(key source.Key) { s.operate(key, s.seal) }
+func (s *openFiles) Seal(key source.Key) { s.operate(key, s.seal) }
 
-func (s *shelf) seal(sl *slot) (result func()) {
+func (s *openFiles) seal(sl *slot) (result func()) {
 	_, before := sl.file.Record()
 	record, state, err := prove(sl.ctx, sl.file, s.log.With("key", sl.key))
 	return func() {
@@ -28,7 +28,7 @@ func (s *shelf) seal(sl *slot) (result func()) {
 		sl.doubted = state == wire.Doubted
 		s.load(sl, true)
 		if state == wire.Sealed {
-			s.loop.member.Vouch(sl.key, func() { s.wishes.sealed(record, sl.file.Path(), s.progress(sl.key)) })
+			s.loop.member.Vouch(sl.key, func() { s.wants.sealed(record, sl.file.Path(), s.progress(sl.key)) })
 		}
 	}
 }
@@ -69,7 +69,7 @@ func prove(ctx context.Context, file provable, log *slog.Logger) (storage.Record
 }
 
 // Adopt implements swarm.Host.
-func (s *shelf) Adopt(key source.Key, layer []manifest.Hash) {
+func (s *openFiles) Adopt(key source.Key, layer []manifest.Hash) {
 	s.operate(key, func(sl *slot) func() {
 		dropped, err := sl.file.Adopt(layer)
 		if len(dropped) > 0 {
@@ -80,7 +80,7 @@ func (s *shelf) Adopt(key source.Key, layer []manifest.Hash) {
 }
 
 // Recheck implements swarm.Host. One bad piece puts the whole file under suspicion.
-func (s *shelf) Recheck(key source.Key, piece int) {
+func (s *openFiles) Recheck(key source.Key, piece int) {
 	if s.slots[key].rechecking {
 		return
 	}
@@ -99,7 +99,7 @@ func (s *shelf) Recheck(key source.Key, piece int) {
 	})
 }
 
-func (s *shelf) reload(sl *slot, err error) (result func()) {
+func (s *openFiles) reload(sl *slot, err error) (result func()) {
 	return func() {
 		if err != nil {
 			s.lose(sl, err)

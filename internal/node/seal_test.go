@@ -54,9 +54,9 @@ func TestProvingAFileThatWasChangedFromOutside(t *testing.T) {
 
 func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
 	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan grant, 1)
-	w := newWishes(nil, new(tally))
+	w := newWants(nil, new(tally))
 	w.Failed(key, nil) // It was open only for a neighbour.
-	w.byKey[key] = []*wish{{granted: granted}}
+	w.byKey[key] = []*want{{granted: granted}}
 	w.Failed(key, nil)
 	w.Failed(key, nil) // Each of its leases finds the same full disk.
 	if got := w.tally.counts.FailedFiles; got != 1 || len(granted) != 1 {

@@ -22,8 +22,8 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 		view := n.member.View()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.tally.received
-		for _, key := range slices.SortedFunc(maps.Keys(n.wishes.byKey), source.Key.Compare) {
-			f, x := n.shelf.progress(key), n.wishes.best(key)
+		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
+			f, x := n.openFiles.progress(key), n.wants.best(key)
 			if f.Path = x.location.Path; x.private {
 				f = status.File{Key: source.Key{Kind: source.SHA256, Size: key.Size}, Path: "(private)", Held: f.Held, Received: f.Received}
 			}
@@ -40,7 +40,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 
 // diagnose puts a reason to wait before any bound on speed.
 func (n *Node) diagnose(files []status.File, pace core.Pace) string {
-	if adrift := n.member.Adrift(); adrift != "" && len(files)+len(n.librarian.questions) > 0 {
+	if adrift := n.member.Adrift(); adrift != "" && len(files)+len(n.resolver.questions) > 0 {
 		return "waiting: " + adrift
 	}
 	for _, f := range files {
@@ -48,12 +48,12 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 			return "waiting for " + f.Path + ": " + f.Waiting
 		}
 	}
-	for key := range n.wishes.byKey {
+	for key := range n.wants.byKey {
 		if n.member.Waiting(key) != "" {
 			return "waiting for a private file; the pull itself says why"
 		}
 	}
-	if len(files) == 0 && len(n.librarian.questions) > 0 {
+	if len(files) == 0 && len(n.resolver.questions) > 0 {
 		return "waiting for a listing from the origin or from peers; the pull itself says why"
 	}
 	return n.member.Diagnose(pace)

@@ -8,11 +8,11 @@ import (
 
 // uploads sends neighbours what the shelf has. The swarm asks only for loaded
 // files, and the bytes are read on the links' goroutines.
-type uploads struct{ shelf *shelf }
+type uploads struct{ openFiles *openFiles }
 
 // Upload implements swarm.Host.
 func (u uploads) Upload(to wire.Link, request uint32, key source.Key, piece int) {
-	sl := u.shelf.slots[key]
+	sl := u.openFiles.slots[key]
 	claim, held := sl.file.Claim(piece)
 	if !held {
 		to.Send(&wire.Refuse{ID: request})
@@ -23,7 +23,7 @@ func (u uploads) Upload(to wire.Link, request uint32, key source.Key, piece int)
 		if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
 			return true
 		}
-		u.shelf.conclude(sl, func() { u.shelf.Recheck(key, piece) })
+		u.openFiles.conclude(sl, func() { u.openFiles.Recheck(key, piece) })
 		return false
 	})
 }
@@ -33,5 +33,5 @@ func (uploads) CancelUpload(to wire.Link, request uint32) { transport.Cancel(to,
 
 // SendLayer implements swarm.Host.
 func (u uploads) SendLayer(to wire.Link, key source.Key) {
-	to.Send(&wire.Layer{Key: key, Hashes: u.shelf.slots[key].file.Layer()})
+	to.Send(&wire.Layer{Key: key, Hashes: u.openFiles.slots[key].file.Layer()})
 }

@@ -13,7 +13,7 @@ const verifyPoll = 5 * time.Millisecond
 
 // Verify reports whether a file that was sealed is still whole. Bad pieces are
 // dropped, and the site is told. It blocks, so the loop must not call it.
-func (s *shelf) Verify(ctx context.Context, key source.Key) (sound bool, err error) {
+func (s *openFiles) Verify(ctx context.Context, key source.Key) (sound bool, err error) {
 	verdict := make(chan bool, 1)
 	decide := func(sound bool) {
 		if len(verdict) == 0 { // Only the loop sends.
@@ -22,7 +22,7 @@ func (s *shelf) Verify(ctx context.Context, key source.Key) (sound bool, err err
 	}
 	var started *slot
 	look := func() {
-		s.loop.member.Summon(key)
+		s.loop.member.EnsureOpen(key)
 		switch sl := s.slots[key]; {
 		case sl == nil: // It has vanished from the disk.
 			decide(false)

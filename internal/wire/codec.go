@@ -31,17 +31,17 @@ var ErrGarbled = errors.New("garbled message")
 var frames = [...]Message{
 	1: Hello{},
 
-	10: Standing{}, 11: Relay{}, 12: Enrol{}, 13: Goodbye{}, 14: Beat{}, 15: Report{},
-	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{}, 21: Standby{}, 22: Copied{}, 23: Remind{},
+	10: CoordinatorInfo{}, 11: Relay{}, 12: Join{}, 13: Goodbye{}, 14: Heartbeat{}, 15: Report{},
+	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{}, 21: ReplicateBudget{}, 22: ReplicateAck{}, 23: Remind{},
 
 	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
 
-	40: Offer{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
+	40: Bitfield{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},
 
-	50: Poll{}, 51: Bulletin{},
+	50: Poll{}, 51: SiteStatus{},
 
-	70: Order{}, 71: Turnout{}, 72: Muster{}, 73: Card{}, 74: Survey{}, 75: Summary{},
+	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 
 	80: Surplus{}, 81: Keep{},
 }

@@ -19,10 +19,10 @@ func limit(frame byte) int {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
-	case Hello, Standing, Relay, Enrol, Goodbye, Lease, Revoke, Prove, Introduce, Notice, Copied, Withdraw, Recall, Probe,
-		Offer, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
+	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice, ReplicateAck, Withdraw, Recall, Probe,
+		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
 		return SmallMessage
-	case Remind, Beat, Have, Order, Muster, Card:
+	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
 		return 2 << 20
 	case Layer:
 		return SmallMessage + maxPieces*34

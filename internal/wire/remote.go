@@ -3,22 +3,22 @@ package wire
 import "github.com/kettle-swarm/kettle/internal/source"
 
 // Poll asks another site's coordinator about some files. Any other node of that
-// site replies with its Standing.
+// site replies with its CoordinatorInfo.
 type Poll struct {
 	Keys []source.Key `cbor:"1,keyasint,omitempty"`
 }
 
-// Bulletin replies to a Poll.
-type Bulletin struct {
+// SiteStatus replies to a Poll.
+type SiteStatus struct {
 	// Rate is what the site's origin link achieves, in bytes a second; zero if unknown.
 	Rate int64 `cbor:"1,keyasint,omitzero"`
 	// Successors are where to ask should this coordinator vanish.
-	Successors []Addr  `cbor:"2,keyasint,omitempty"`
-	Files      []Stock `cbor:"3,keyasint,omitempty"`
+	Successors []Addr         `cbor:"2,keyasint,omitempty"`
+	Files      []Availability `cbor:"3,keyasint,omitempty"`
 }
 
-// Stock is what a site has of one file.
-type Stock struct {
+// Availability is what a site has of one file.
+type Availability struct {
 	Key source.Key `cbor:"1,keyasint"`
 	// Suppliers are a few members that between them hold all that the site holds.
 	Suppliers []Supplier `cbor:"2,keyasint,omitempty"`

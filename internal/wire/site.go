@@ -8,8 +8,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Standing says whom the sender follows.
-type Standing struct {
+// CoordinatorInfo says whom the sender follows.
+type CoordinatorInfo struct {
 	// Ask requests the receiver's standing, now and whenever it changes.
 	Ask bool `cbor:"1,keyasint,omitzero"`
 	// Coordinator is unset while the sender seeks one.
@@ -18,8 +18,8 @@ type Standing struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Eligible is set if the sender would coordinate when its turn came.
 	Eligible bool `cbor:"4,keyasint,omitzero"`
-	// Gathering is set while the sender's roster may be old or empty, and it heeds a Remind.
-	Gathering bool `cbor:"5,keyasint,omitzero"`
+	// Syncing is set while the sender's roster may be old or empty, and it heeds a Remind.
+	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
 }
@@ -32,21 +32,21 @@ type Remind struct {
 // Relay asks a follower to join the rest of this link to its coordinator.
 type Relay struct{}
 
-// Enrol starts a member's session. A full Report follows it.
-type Enrol struct {
+// Join starts a member's session. A full Report follows it.
+type Join struct {
 	Member Addr   `cbor:"1,keyasint"`
 	Rack   string `cbor:"2,keyasint,omitzero"`
 	// Digest sums up the member's roster.
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
-	// Term is the latest in any Beat that the member has had.
+	// Term is the latest in any Heartbeat that the member has had.
 	Term uint64 `cbor:"5,keyasint,omitzero"`
 }
 
 // Goodbye says that the member is leaving, so nobody need wait for it.
 type Goodbye struct{}
 
-// Beat is the coordinator's sign of life, with the changes to the roster.
-type Beat struct {
+// Heartbeat is the coordinator's sign of life, with the changes to the roster.
+type Heartbeat struct {
 	Members int `cbor:"1,keyasint"`
 	// Interval is how often the member should report.
 	Interval time.Duration `cbor:"2,keyasint"`
@@ -80,10 +80,10 @@ type Report struct {
 	// Returns take effect after Holdings.
 	Returns    []Return `cbor:"3,keyasint,omitempty"`
 	Neighbours int      `cbor:"4,keyasint,omitzero"`
-	Shunned    []Addr   `cbor:"5,keyasint,omitempty"`
+	Banned     []Addr   `cbor:"5,keyasint,omitempty"`
 	// Behind says that the member's link is full with catching up.
 	Behind bool `cbor:"6,keyasint,omitzero"`
-	// Term is the latest in any Beat, if the session has not reported it before.
+	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 }
 
@@ -212,20 +212,20 @@ type Notice struct {
 	Agreed manifest.Hash `cbor:"4,keyasint,omitzero"`
 }
 
-// Standby updates a successor's copy of what no member can report. A successor
+// ReplicateBudget updates a successor's copy of what no member can report. A successor
 // sends its copy back when it starts a session.
-type Standby struct {
+type ReplicateBudget struct {
 	// Reset discards the copy first.
 	Reset bool `cbor:"1,keyasint,omitzero"`
 	// Term is the last in which the copy covers every member of the roster.
 	Term     uint64    `cbor:"2,keyasint,omitzero"`
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
-	// Round, if set, asks for a Copied. Leases are waiting for it.
+	// Round, if set, asks for a ReplicateAck. Leases are waiting for it.
 	Round uint64 `cbor:"4,keyasint,omitzero"`
 }
 
-// Copied confirms a Standby.
-type Copied struct {
+// ReplicateAck confirms a ReplicateBudget.
+type ReplicateAck struct {
 	Round uint64 `cbor:"1,keyasint"`
 }
 

@@ -5,14 +5,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Offer states all that the sender has of a file, replacing any earlier offer.
-type Offer struct {
+// Bitfield states all that the sender has of a file, replacing any earlier offer.
+type Bitfield struct {
 	Key    source.Key `cbor:"1,keyasint"`
 	Held   Bits       `cbor:"2,keyasint,omitempty"`
 	Sealed bool       `cbor:"3,keyasint,omitzero"`
 	// Wants is set while the sender is downloading the file.
 	Wants bool `cbor:"4,keyasint,omitzero"`
-	// Ask requests an Offer or a Decline in return.
+	// Ask requests an Bitfield or a Decline in return.
 	Ask bool `cbor:"5,keyasint,omitzero"`
 }
 

@@ -21,23 +21,23 @@ func valid(m Message) bool {
 	switch m := m.(type) {
 	case *Hello:
 		return m.From == Addr{} || validAddr(m.From)
-	case *Standing:
+	case *CoordinatorInfo:
 		return m.Coordinator == Addr{} || validAddr(m.Coordinator)
-	case *Enrol:
+	case *Join:
 		return len(m.Rack) <= maxString && (m.Member == Addr{} || validAddr(m.Member))
 	case *Remind:
 		return all(m.Roster, validAddr)
-	case *Beat:
+	case *Heartbeat:
 		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) &&
 			(m.From == Addr{} || validAddr(m.From))
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
-			all(m.Returns, Return.valid) && all(m.Shunned, validAddr)
+			all(m.Returns, Return.valid) && all(m.Banned, validAddr)
 	case *Lease:
 		return m.valid()
 	case *Introduce:
 		return all(m.Peers, validAddr)
-	case *Standby:
+	case *ReplicateBudget:
 		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 })
 	case *Surplus:
 		return len(m.Keys) <= MaxSurplus
@@ -49,8 +49,8 @@ func valid(m Message) bool {
 		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil)
 	case *Memory:
 		return validListing(m.Listing)
-	case *Bulletin:
-		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Stock.valid)
+	case *SiteStatus:
+		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Have:
 		return all(m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
 	case *Request:
@@ -63,11 +63,11 @@ func valid(m Message) bool {
 		return m.Key.Valid() && (len(m.Hashes) == 0 || len(m.Hashes) == m.Key.Layout().Pieces())
 	case *Order:
 		return m.Valid()
-	case *Turnout:
+	case *JobStatus:
 		return m.valid()
-	case *Muster:
+	case *JobPoll:
 		return m.valid()
-	case *Card:
+	case *NodeStatus:
 		return m.valid()
 	case *Summary:
 		return m.valid()
@@ -86,7 +86,7 @@ func (r Return) valid() bool {
 	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Latency >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize && validProblem(r.Problem)
 }
 
-func (s Stock) valid() bool {
+func (s Availability) valid() bool {
 	const maxSuppliers = 32
 	return s.Key.Valid() && len(s.Suppliers) <= maxSuppliers &&
 		all(s.Suppliers, func(s Supplier) bool { return validAddr(s.Addr) })

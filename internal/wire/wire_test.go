@@ -38,23 +38,23 @@ var (
 
 var examples = []Message{
 	&Hello{Version: Version, From: addr, Site: "a", Purpose: ForPieces},
-	&Standing{Ask: true, Coordinator: addr, Members: 3, Roster: 9},
+	&CoordinatorInfo{Ask: true, Coordinator: addr, Members: 3, Roster: 9},
 	&Relay{},
-	&Enrol{Member: addr, Rack: "r1"},
+	&Join{Member: addr, Rack: "r1"},
 	&Remind{Roster: []Addr{addr}},
 	&Goodbye{},
-	&Beat{Members: 2, Interval: time.Second, Joined: []Addr{addr}, Warnings: []string{"hot"}},
+	&Heartbeat{Members: 2, Interval: time.Second, Joined: []Addr{addr}, Warnings: []string{"hot"}},
 	&Report{
 		Holdings: []Holding{{Key: key, State: Partial, Held: Bits{1}, Want: Want{Release: 1, Origin: true}}},
-		Leases:   []Lease{lease}, Returns: []Return{{ID: 1, Bytes: 5, Problem: trouble}}, Shunned: []Addr{addr},
+		Leases:   []Lease{lease}, Returns: []Return{{ID: 1, Bytes: 5, Problem: trouble}}, Banned: []Addr{addr},
 	},
 	&lease,
 	&Revoke{ID: 7},
 	&Prove{Key: key},
 	&Introduce{Key: key, Peers: []Addr{addr}},
 	&Notice{Key: key, Problem: trouble},
-	&Standby{Term: 1, Accounts: []Account{{Key: key, Paid: Bits{3}, Spent: 1}}},
-	&Copied{Round: 1},
+	&ReplicateBudget{Term: 1, Accounts: []Account{{Key: key, Paid: Bits{3}, Spent: 1}}},
+	&ReplicateAck{Round: 1},
 	&Surplus{ID: 1, Keys: []source.Key{key}},
 	&Keep{ID: 1},
 	&Lookup{Question: asked, Known: listing},
@@ -63,7 +63,7 @@ var examples = []Message{
 	&Recall{Question: asked},
 	&Memory{Question: asked, Listing: listing},
 	&Probe{},
-	&Offer{Key: key, Held: Bits{1}, Wants: true},
+	&Bitfield{Key: key, Held: Bits{1}, Wants: true},
 	&Decline{Key: key},
 	&Have{Key: key, Pieces: []int{1, 0}},
 	&Request{ID: 1, Key: key, Index: 1, OrAny: true},
@@ -73,11 +73,11 @@ var examples = []Message{
 	&Complaint{Key: key, Index: 1},
 	&Layer{Key: key, Hashes: []manifest.Hash{{1}, {2}}},
 	&Poll{Keys: []source.Key{key}},
-	&Bulletin{Rate: 1, Files: []Stock{{Key: key, Suppliers: []Supplier{{Addr: addr, Held: Bits{3}}}}}},
+	&SiteStatus{Rate: 1, Files: []Availability{{Key: key, Suppliers: []Supplier{{Addr: addr, Held: Bits{3}}}}}},
 	&order,
-	&Turnout{Order: 1, Site: "a", Others: []string{"b"}, Machines: []Machine{machine}},
-	&Muster{Orders: []Order{order}, Survey: true, Outline: []uint64{1}},
-	&Card{
+	&JobStatus{Order: 1, Site: "a", Others: []string{"b"}, Machines: []Machine{machine}},
+	&JobPoll{Orders: []Order{order}, Survey: true, Outline: []uint64{1}},
+	&NodeStatus{
 		Name: "gpu-1", Labels: []string{"gpu=h100"}, Releases: []Job{{ID: 1, Progress: machine.Progress, Received: status.Bytes{Site: 1}}},
 		Outlines: []Outline{{ID: 1, Files: []OutlinedFile{{Path: "a", Key: key}}}},
 	},
@@ -140,10 +140,10 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 	worstBits := Bits(slices.Repeat([]uint64{1 << 63}, pieces/64))
 	entry := source.Entry{Path: strings.Repeat("p", 100), Key: key, Root: key.Digest, GitOID: strings.Repeat("0", 40)}
 	for _, m := range []Message{
-		&Offer{Key: largest, Held: worstBits},
+		&Bitfield{Key: largest, Held: worstBits},
 		&Have{Key: largest, Pieces: slices.Repeat([]int{pieces - 1}, pieces)},
 		&Layer{Key: largest, Hashes: make([]manifest.Hash, pieces)},
-		&Beat{Interval: 1, Joined: slices.Repeat([]Addr{netip.MustParseAddrPort("[fd00::1]:1")}, members)},
+		&Heartbeat{Interval: 1, Joined: slices.Repeat([]Addr{netip.MustParseAddrPort("[fd00::1]:1")}, members)},
 		&Report{Holdings: slices.Repeat([]Holding{{Key: key, State: Unproven}}, files)},
 		&Report{Holdings: slices.Repeat([]Holding{{Key: largest, Held: make(Bits, pieces/64)}}, 100)},
 		&Report{Returns: slices.Repeat([]Return{{ID: 1}}, MaxLeases)},
@@ -169,9 +169,9 @@ func TestValuesOutOfRangeAreGarbled(t *testing.T) {
 		"negative waste":         &Report{Returns: []Return{{Wasted: -1}}},
 		"short layer":            &Layer{Key: key, Hashes: []manifest.Hash{{1}}},
 		"answer that says none":  &Answer{Question: asked},
-		"beat with no interval":  &Beat{},
+		"beat with no interval":  &Heartbeat{},
 		"peer with no address":   &Introduce{Key: key, Peers: []Addr{{}}},
-		"address with long zone": &Enrol{Member: netip.AddrPortFrom(netip.IPv6Loopback().WithZone(long), 1)},
+		"address with long zone": &Join{Member: netip.AddrPortFrom(netip.IPv6Loopback().WithZone(long), 1)},
 		"long question":          &Lookup{Question: Question{Target: source.Target{URL: long}}},
 		"long problem":           &Report{Returns: []Return{{Problem: &errcode.Error{Message: long}}}},
 	} {
@@ -245,7 +245,7 @@ func TestWeightCountsListsAndText(t *testing.T) {
 	for _, m := range []Message{
 		&Layer{Hashes: make([]manifest.Hash, 1<<15)},
 		&Memory{Listing: &source.Listing{Files: []source.Entry{{Path: text}}}},
-		&Bulletin{Files: []Stock{{Suppliers: []Supplier{{Addr: addr, Held: make(Bits, 1<<17)}}}}},
+		&SiteStatus{Files: []Availability{{Suppliers: []Supplier{{Addr: addr, Held: make(Bits, 1<<17)}}}}},
 	} {
 		if weight := Weight(m); weight < 1<<20 || weight > 1<<20+1<<10 {
 			t.Errorf("%T of a mebibyte weighs %d", m, weight)

@@ -46,7 +46,7 @@ func (w *world) observe(l *link, m wire.Message) {
 		w.say(from, "revokes #%04x from %s", uint16(m.ID), to)
 	case *wire.Notice:
 		w.say(from, "tells %s of %s: %q", to, fileName(m.Key), m.Waiting)
-	case *wire.Beat:
+	case *wire.Heartbeat:
 		for _, addr := range m.Gone {
 			if from == to {
 				w.say(from, "gives up %s", w.nameOf(addr))

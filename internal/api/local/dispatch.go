@@ -14,13 +14,13 @@ type Dispatcher interface {
 	// ResolveOrder is Node.Resolve, falling back on the daemon's own token.
 	ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
 	// Order keeps an order standing until ctx ends, or sends its withdrawal.
-	Order(ctx context.Context, order wire.Order, heard func(home string, t wire.Turnout)) error
+	Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error
 }
 
 // turnout is a site's reply to an order, with the site of the node that got it.
 type turnout struct {
 	Home string `json:"home"`
-	wire.Turnout
+	wire.JobStatus
 }
 
 // ResolveOrder resolves a target for an order. Only root and the daemon's user may.
@@ -44,7 +44,7 @@ func (c Client) ResolveOrder(ctx context.Context, target source.Target, token st
 
 // Order keeps an order standing until ctx ends, and passes on its turnouts. For a
 // withdrawn order it returns once that is sent. Only root and the daemon's user may.
-func (c Client) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.Turnout)) error {
+func (c Client) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error {
 	call, err := c.start(ctx, request{Order: &order})
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (c Client) Order(ctx context.Context, order wire.Order, heard func(home str
 		case err != nil:
 			return err
 		case r.Turnout != nil:
-			heard(r.Turnout.Home, r.Turnout.Turnout)
+			heard(r.Turnout.Home, r.Turnout.JobStatus)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (x *exchange) dispatch(ctx context.Context, r request) error {
 		return errcode.New(errcode.Denied, "only root and the daemon's user may prefetch; try sudo")
 	}
 	if r.Order != nil {
-		return node.Order(ctx, *r.Order, func(home string, t wire.Turnout) { x.tell(reply{Turnout: &turnout{home, t}}) })
+		return node.Order(ctx, *r.Order, func(home string, t wire.JobStatus) { x.tell(reply{Turnout: &turnout{home, t}}) })
 	}
 	target, err := source.ParseTarget(r.ResolveOrder.Target.String())
 	if err != nil {

@@ -72,7 +72,7 @@ func (c *Campaign) include(now time.Time, name string) {
 
 // Hear takes a turnout; home is the issuer's own site. It fails if the order names
 // a site that cannot be reached from there.
-func (c *Campaign) Hear(now time.Time, home string, t wire.Turnout) error {
+func (c *Campaign) Hear(now time.Time, home string, t wire.JobStatus) error {
 	if t.Order != c.order.ID {
 		return nil
 	}
@@ -96,7 +96,7 @@ func (c *Campaign) Hear(now time.Time, home string, t wire.Turnout) error {
 	return nil
 }
 
-func (s *site) hear(now time.Time, t wire.Turnout, selective bool) {
+func (s *site) hear(now time.Time, t wire.JobStatus, selective bool) {
 	if s.heard, s.unsure = now, t.Unsure; t.Unsure == "" {
 		s.counted = true
 	}

@@ -20,9 +20,9 @@ type step struct {
 	unsure               bool
 }
 
-func (s step) turnout() wire.Turnout {
+func (s step) turnout() wire.JobStatus {
 	phases := map[rune]wire.Phase{'w': wire.Working, 'd': wire.Done, 'f': wire.Failed, 's': wire.Silent, '?': wire.Unknown}
-	t := wire.Turnout{Order: 1, Site: s.site, Others: []string{"far"}}
+	t := wire.JobStatus{Order: 1, Site: s.site, Others: []string{"far"}}
 	if s.unsure {
 		t.Unsure = "gathering"
 	}

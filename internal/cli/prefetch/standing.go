@@ -33,7 +33,7 @@ type Count struct {
 	Rate     int64 `json:"rate"`
 }
 
-// Site is one site's part of a Standing.
+// Site is one site's part of a CoordinatorInfo.
 type Site struct {
 	Name string `json:"name"`
 	Count

@@ -15,7 +15,7 @@ type canvassed struct{ *Coordinator }
 
 func (c canvassed) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
 
-func (c canvassed) Canvass(recall *wire.Recall, abroad bool) (asked int, everyone bool) {
+func (c canvassed) Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
 	everyone = present == all && c.roster.Blocked(c.now) == ""
 	for _, m := range c.roster.Present(present) {
@@ -23,9 +23,9 @@ func (c canvassed) Canvass(recall *wire.Recall, abroad bool) (asked int, everyon
 		asked++
 	}
 	for _, s := range c.sites {
-		if abroad && s.Send(recall) {
+		if remote && s.Send(recall) {
 			asked++
-		} else if abroad && s.Unknown() {
+		} else if remote && s.Unknown() {
 			everyone = false
 		}
 	}

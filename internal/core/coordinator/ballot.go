@@ -38,7 +38,7 @@ func (b *ballot) hear(link wire.Link, term uint64) {
 // are waiting: it asks the members at once, where otherwise their next beat would.
 func (b *ballot) passed() bool {
 	b.follow()
-	b.carried = b.carried || b.roster.Carries(func(m *membership.Member) bool { return b.knowers[m.Link] })
+	b.carried = b.carried || b.roster.HasQuorum(func(m *membership.Member) bool { return b.knowers[m.Link] })
 	if !b.carried && !b.announced {
 		b.announced = true
 		b.roster.Announce()

@@ -109,9 +109,9 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Report:
 		c.report(from, m)
-	case *wire.Standby:
+	case *wire.ReplicateBudget:
 		c.sight.inherit(now, m)
-	case *wire.Copied:
+	case *wire.ReplicateAck:
 		c.standby.confirm(now, link, m.Round)
 	case *wire.Goodbye:
 		c.roster.Left(now, from)
@@ -127,7 +127,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.desk.Remembered(now, from.Addr, m)
 	case *wire.Probe:
 		c.hub.Heard()
-	case *wire.Card:
+	case *wire.NodeStatus:
 		c.board.Card(from.Addr, m)
 	case *wire.Order, *wire.Survey:
 		c.board.Receive(now, link, m)
@@ -199,14 +199,14 @@ func (c *Coordinator) dispatch(now time.Time) {
 func (c *Coordinator) plan(now time.Time) {
 	successors := c.standby.line()
 	if c.standby.dismiss(successors) {
-		c.sight.bereft = true
+		c.sight.needsNewTerm = true
 	}
 	situation := lease.Situation{Blocked: c.roster.Blocked(now), Strained: c.Strained, Officers: []wire.Addr{c.cfg.Self}}
 	for _, m := range successors {
 		situation.Officers = append(situation.Officers, m.Addr)
 	}
 	if situation.Blocked == "" {
-		situation.Blind = c.sight.review(now)
+		situation.BudgetUnknown = c.sight.review(now)
 	}
 	situation.Awaiting = c.roster.Awaited() > 0
 	for _, f := range c.census.Wanted() {
@@ -216,5 +216,5 @@ func (c *Coordinator) plan(now time.Time) {
 	c.roster.Intake = c.table.Intake(now)
 
 	_, round := c.table.Drafts()
-	c.standby.update(now, successors, &wire.Standby{Term: c.sight.knows, Accounts: c.table.Changed(), Round: round})
+	c.standby.update(now, successors, &wire.ReplicateBudget{Term: c.sight.knows, Accounts: c.table.Changed(), Round: round})
 }

@@ -76,10 +76,10 @@ func TestTwoIdentifiersForOneURLEndItsPulls(t *testing.T) {
 
 func TestABulletinNamesSuppliersAndSuccessors(t *testing.T) {
 	o := newOffice(5)
-	holder, abroad := o.members[4], wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
+	holder, remote := o.members[4], wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
 	o.report(holder, sealed)
-	o.ReceiveRemote(o.now, abroad, &wire.Poll{Keys: []source.Key{key, key, wiretest.Key(2, 1)}})
-	b := wiretest.Take[wire.Bulletin](abroad)[0]
+	o.ReceiveRemote(o.now, remote, &wire.Poll{Keys: []source.Key{key, key, wiretest.Key(2, 1)}})
+	b := wiretest.Take[wire.SiteStatus](remote)[0]
 	if len(b.Files) != 1 || len(b.Files[0].Suppliers) != 1 || b.Files[0].Suppliers[0].Addr != holder.Peer() {
 		t.Errorf("the stocks are %+v, want one that %s supplies", b.Files, holder.Peer())
 	}

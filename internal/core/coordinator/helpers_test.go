@@ -67,7 +67,7 @@ func gather(members int) *office {
 	}, o.election.Roster(), budget.Copy{})
 	for _, addr := range addrs {
 		m := &member{Link: wiretest.NewLink(addr, "a", wire.ForSite)}
-		o.election.Receive(o.now, m.Link, &wire.Enrol{Member: addr})
+		o.election.Receive(o.now, m.Link, &wire.Join{Member: addr})
 		o.members = append(o.members, m)
 	}
 	return o
@@ -95,12 +95,12 @@ func (o *office) pass(d time.Duration) {
 }
 
 func (o *office) listen(m *member) {
-	for _, beat := range wiretest.Take[wire.Beat](m.Link) {
+	for _, beat := range wiretest.Take[wire.Heartbeat](m.Link) {
 		m.term = max(m.term, beat.Term)
 	}
-	for _, update := range wiretest.Take[wire.Standby](m.Link) {
+	for _, update := range wiretest.Take[wire.ReplicateBudget](m.Link) {
 		if m.copy.Update(update); update.Round != 0 {
-			o.Receive(o.now, m.Link, &wire.Copied{Round: update.Round})
+			o.Receive(o.now, m.Link, &wire.ReplicateAck{Round: update.Round})
 		}
 	}
 	m.leases = append(m.leases, wiretest.Take[wire.Lease](m.Link)...)

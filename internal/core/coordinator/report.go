@@ -18,7 +18,7 @@ func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
 		c.census.Clear(m)
 		c.forgetSession(m)
 	}
-	c.census.Accuse(m, r.Shunned)
+	c.census.Accuse(m, r.Banned)
 	var met []*availability.Member
 	for _, h := range r.Holdings {
 		if f := c.record(m, h); f != nil {

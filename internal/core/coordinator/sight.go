@@ -18,12 +18,12 @@ type sight struct {
 	knows uint64
 	// complete is set while no member is yet to report, so nothing inherited matters.
 	complete bool
-	// bereft is set from the loss of a successor until a new term outdates its copy.
-	bereft bool
+	// needsNewTerm is set from the loss of a successor until a new term outdates its copy.
+	needsNewTerm bool
 }
 
 // inherit takes in a copy from some earlier coordinator, if there is one.
-func (s *sight) inherit(now time.Time, m *wire.Standby) {
+func (s *sight) inherit(now time.Time, m *wire.ReplicateBudget) {
 	if m == nil || (s.complete && m.Term <= s.knows) {
 		return
 	}
@@ -34,12 +34,12 @@ func (s *sight) inherit(now time.Time, m *wire.Standby) {
 
 // review opens a term if one is due, and reports whether a member may be alive that
 // holds who knows what. Only a coordinator that is not blocked may call it.
-func (s *sight) review(now time.Time) (blind bool) {
-	if latest, foreign := s.roster.Terms(); latest == foreign || s.bereft {
+func (s *sight) review(now time.Time) (budgetUnknown bool) {
+	if latest, foreign := s.roster.Terms(); latest == foreign || s.needsNewTerm {
 		s.roster.OpenTerm()
-		s.bereft = false
+		s.needsNewTerm = false
 	}
-	if !s.roster.Abreast(now) {
+	if !s.roster.UpToDate(now) {
 		return true
 	}
 	latest, foreign := s.roster.Terms()

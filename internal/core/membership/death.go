@@ -24,17 +24,17 @@ func (m *Member) mayBeRunning() { m.refusals = refusals{} }
 // It may have come back behind a cut, so an early refusal is not enough.
 func (m *Member) stayedDown(now time.Time, grace time.Duration) bool {
 	run := m.refusals
-	return m.exited() && now.Sub(run.first) > grace && run.last.Sub(run.first) >= grace-visitPause
+	return m.exited() && now.Sub(run.first) > grace && run.last.Sub(run.first) >= grace-probePause
 }
 
 // Left records that a member said goodbye.
-func (r *Roster) Left(now time.Time, m *Member) { r.bury(now, m.Addr) }
+func (r *Roster) Left(now time.Time, m *Member) { r.markDead(now, m.Addr) }
 
 // refused records that a machine has refused a visit. A presumed seed gets no grace,
 // or a first boot would have to wait for every seed that is not started yet.
 func (r *Roster) refused(now time.Time, addr wire.Addr) {
 	if m := r.members[addr]; m != nil && m.presumed {
-		r.bury(now, addr)
+		r.markDead(now, addr)
 	} else if m != nil && m.Link == nil {
 		m.refusals, m.witness = refusals{cmp.Or(m.refusals.first, now), now}, false
 	}
@@ -56,7 +56,7 @@ func (r *Roster) judgeSilences(now time.Time) {
 		}
 	}
 	for _, addr := range dead {
-		r.bury(now, addr)
+		r.markDead(now, addr)
 	}
 }
 
@@ -64,37 +64,37 @@ func (r *Roster) judgeSilences(now time.Time) {
 // while after a split heals, when the first to return make a majority and the rest are
 // on their way.
 func (r *Roster) deadAfter(now time.Time) time.Duration {
-	if now.Sub(r.mandate.lacked) < min(r.cfg.DeadAfter, 10*patience(len(r.members))) {
+	if now.Sub(r.quorum.lacked) < min(r.cfg.DeadAfter, 10*patience(len(r.members))) {
 		return r.cfg.SplitWait
 	}
 	return r.cfg.DeadAfter
 }
 
-func (r *Roster) bury(now time.Time, addr wire.Addr) {
+func (r *Roster) markDead(now time.Time, addr wire.Addr) {
 	m := r.members[addr]
 	if m == nil {
 		return
 	}
 	r.hangUp(m)
 	r.remove(m)
-	r.visits.forget(r.graves.add(addr))
+	r.probes.forget(r.tombstones.add(addr))
 	r.review(now)
 }
 
-// maxGraves is how many of the dead are still visited. Any one of them is
+// maxTombstones is how many of the dead are still visited. Any one of them is
 // enough to join two sides that have given each other up.
-const maxGraves = 16
+const maxTombstones = 16
 
-// graves are the latest of the dead. Every member keeps them, so that a successor
+// tombstones are the latest of the dead. Every member keeps them, so that a successor
 // goes on visiting: they may come back with a roster that names nobody still alive.
-type graves []wire.Addr
+type tombstones []wire.Addr
 
 // add returns the address that it displaces, if any.
-func (g *graves) add(addr wire.Addr) (forgotten wire.Addr) {
+func (g *tombstones) add(addr wire.Addr) (forgotten wire.Addr) {
 	if slices.Contains(*g, addr) {
 		return forgotten
 	}
-	if len(*g) == maxGraves {
+	if len(*g) == maxTombstones {
 		forgotten, *g = (*g)[0], (*g)[1:]
 	}
 	*g = append(*g, addr)

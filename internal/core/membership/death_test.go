@@ -61,8 +61,8 @@ func TestTheDeadAreVisitedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
 	o.Left(o.now, o.Member(everyone[2]))
 	o.join(0, 5)
 	known := o.copyOf(5)
-	if !slices.Equal(known.graves, addrs(2)) {
-		t.Fatalf("the newcomer knows the graves of %v", known.graves)
+	if !slices.Equal(known.tombstones, addrs(2)) {
+		t.Fatalf("the newcomer knows the graves of %v", known.tombstones)
 	}
 	o.dialer.Links = nil
 	newRoster(o.now, config(5), &o.dialer, known, &session{coordinator: everyone[0]}).tick(o.now)
@@ -73,7 +73,7 @@ func TestTheDeadAreVisitedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
 
 func TestTheDeadAreVisitedAfterARestart(t *testing.T) {
 	n := follower(5)
-	n.Receive(n.now, n.Session(), &wire.Beat{Term: lastTerm, Reset: true, Joined: addrs(5), Gone: addrs(7)})
+	n.Receive(n.now, n.Session(), &wire.Heartbeat{Term: lastTerm, Reset: true, Joined: addrs(5), Gone: addrs(7)})
 	saved, _ := n.Unsaved()
 	var dialer wiretest.Dialer
 	if NewElection(n.now, config(5), &dialer, saved).Tick(n.now.Add(step)); dialer.To(everyone[7]) == nil {

@@ -21,17 +21,17 @@ type Election struct {
 	roster *Roster // while the node coordinates
 
 	askers []wire.Link // those who want to hear of a new standing
-	visits visits      // to missing seeds
+	probes probes      // to missing seeds
 	relays relays
 }
 
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered Record) *Election {
-	e := &Election{cfg: cfg, dialer: dialer, visits: newVisits(cfg, dialer), relays: relays{}}
+	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
 	e.memory.line.add(remembered.Members...)
 	for _, addr := range remembered.Dead {
-		e.memory.graves.add(addr)
+		e.memory.tombstones.add(addr)
 	}
 	e.memory.saved, e.memory.sure = e.memory.line.digest, len(remembered.Members) > 0
 	e.seek(now, cfg.Seeds...)
@@ -58,13 +58,13 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 		return e.fromCoordinator(now, m)
 	}
 	switch m := m.(type) {
-	case *wire.Standing:
-		e.hearStanding(now, link, m)
+	case *wire.CoordinatorInfo:
+		e.hearCoordinatorInfo(now, link, m)
 	case *wire.Remind:
 		e.catchUp(now, m.Roster)
 	case *wire.Relay:
 		e.relay(link)
-	case *wire.Enrol:
+	case *wire.Join:
 		e.enrol(now, link, m)
 	default:
 		return false
@@ -74,13 +74,13 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 
 func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Beat:
+	case *wire.Heartbeat:
 		e.memory.hear(m)
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
 	case *wire.Goodbye:
 		e.loseSession(now)
-	case *wire.Standing:
+	case *wire.CoordinatorInfo:
 		e.session.referral = m.Coordinator
 	default:
 		return false
@@ -97,7 +97,7 @@ func (e *Election) relay(link wire.Link) {
 	e.relays.join(link, e.dialer.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
 }
 
-func (e *Election) enrol(now time.Time, link wire.Link, m *wire.Enrol) {
+func (e *Election) enrol(now time.Time, link wire.Link, m *wire.Join) {
 	e.askers = without(e.askers, link)
 	if e.roster == nil {
 		link.Send(&wire.Goodbye{})
@@ -110,7 +110,7 @@ func (e *Election) enrol(now time.Time, link wire.Link, m *wire.Enrol) {
 // Closed takes the end of a ForSite link.
 func (e *Election) Closed(now time.Time, link wire.Link, cause wire.Cause) {
 	e.askers = without(e.askers, link)
-	e.visits.finish(link)
+	e.probes.finish(link)
 	e.relays.closed(link)
 	switch {
 	case link == e.session.link:
@@ -131,14 +131,14 @@ func (e *Election) Tick(now time.Time) {
 	case e.search != nil || e.session.silent(now):
 		e.seek(now)
 	}
-	e.visitSeeds(now)
+	e.probeSeeds(now)
 }
 
 // Stalled says that this node itself did not run for a while, so that it does
 // not hold that silence against others.
 func (e *Election) Stalled(now time.Time, d time.Duration) {
 	e.session.stalled(now, d)
-	e.visits.stalled(d)
+	e.probes.stalled(d)
 	if e.search != nil {
 		e.search.stalled(d)
 	}
@@ -153,7 +153,7 @@ func (e *Election) Stalled(now time.Time, d time.Duration) {
 // Leave tells the site not to wait for this node. The election is over.
 func (e *Election) Leave(now time.Time) {
 	if e.roster != nil {
-		e.roster.bury(now, e.cfg.Self)
+		e.roster.markDead(now, e.cfg.Self)
 		e.resign()
 	} else if link := e.session.link; link != nil {
 		link.Send(&wire.Goodbye{})
@@ -200,9 +200,9 @@ func (e *Election) advance(now time.Time) {
 	}
 }
 
-func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Standing) {
+func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
 	e.session.open(now, link, theirs, patience(e.memory.line.size()))
-	link.Send(&wire.Enrol{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest, Term: e.memory.term})
+	link.Send(&wire.Join{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest, Term: e.memory.term})
 	e.endSearch()
 }
 

@@ -26,8 +26,8 @@ func startNode(cfg Config, remembered ...int) *lone {
 // coordinates, and node 1.
 func follower(self int, missing ...int) *lone {
 	n := startNode(config(self, 0, 1))
-	n.Receive(n.now, n.dialer.To(everyone[0]), &wire.Standing{Coordinator: everyone[0]})
-	n.Receive(n.now, n.Session(), &wire.Beat{Term: lastTerm, Reset: true, Joined: addrs(first(20)...), Missing: addrs(missing...)})
+	n.Receive(n.now, n.dialer.To(everyone[0]), &wire.CoordinatorInfo{Coordinator: everyone[0]})
+	n.Receive(n.now, n.Session(), &wire.Heartbeat{Term: lastTerm, Reset: true, Joined: addrs(first(20)...), Missing: addrs(missing...)})
 	n.dialer.Links = nil
 	return n
 }

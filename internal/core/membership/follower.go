@@ -15,11 +15,11 @@ type session struct {
 	coordinator wire.Addr // it outlasts the link
 	referral    wire.Addr // whom the coordinator last named: itself, or a rival that it yields to
 
-	beat   wire.Beat     // the last one, without its changes to the roster
-	beaten time.Time     // when the last one came that cannot have waited out a freeze
-	thawed time.Time     // until when, after a freeze, what it reads may be from before
-	heard  time.Time     // like beaten, but with allowances for a new coordinator and for stalls
-	jitter time.Duration // the worst that a beat has lately been late by
+	beat   wire.Heartbeat // the last one, without its changes to the roster
+	beaten time.Time      // when the last one came that cannot have waited out a freeze
+	thawed time.Time      // until when, after a freeze, what it reads may be from before
+	heard  time.Time      // like beaten, but with allowances for a new coordinator and for stalls
+	jitter time.Duration  // the worst that a beat has lately been late by
 }
 
 // interval is how often the coordinator wants a report.
@@ -27,7 +27,7 @@ func (s *session) interval() time.Duration { return max(s.beat.Interval, interva
 
 // open moves the session to a new link. A new coordinator gets some grace, since it
 // has the whole site's first reports to read.
-func (s *session) open(now time.Time, link wire.Link, theirs *wire.Standing, grace time.Duration) {
+func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
 	s.close()
 	s.link, s.coordinator, s.referral = link, theirs.Coordinator, wire.Addr{}
 	s.beat.Members, s.jitter, s.heard = theirs.Members, s.jitter/2, now.Add(grace)
@@ -41,7 +41,7 @@ func (s *session) close() {
 }
 
 // hear takes a beat. One that ends a long search tells of a cut, and not of jitter.
-func (s *session) hear(now time.Time, beat *wire.Beat, seeking bool) {
+func (s *session) hear(now time.Time, beat *wire.Heartbeat, seeking bool) {
 	s.beat = *beat
 	s.beat.Joined, s.beat.Gone = nil, nil
 	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silence(s.interval()) {

@@ -14,8 +14,8 @@ import (
 // novice, and until the rest must have heard of it, the coordinator needs a majority
 // both with it and without: the other side may have either roster.
 
-// mandate is the history of a coordinator's majority.
-type mandate struct {
+// quorum is the history of a coordinator's majority.
+type quorum struct {
 	held   bool      // at the last count
 	lacked time.Time // the last count at which it was not
 }
@@ -25,7 +25,7 @@ type mandate struct {
 func (ms *membership) electorate() int {
 	n := 0
 	for _, m := range ms.members {
-		if !m.guest && !m.exited() {
+		if !m.nonVoter && !m.exited() {
 			n++
 		}
 	}
@@ -35,7 +35,7 @@ func (ms *membership) electorate() int {
 // votes counts the electorate's members who are present.
 func (ms *membership) votes() int {
 	n := ms.present
-	for _, m := range ms.guests {
+	for _, m := range ms.nonVoters {
 		if m.Present() {
 			n--
 		}
@@ -52,15 +52,15 @@ func (r *Roster) majority() bool { return r.carried(r.votes(), (*Member).Present
 func (r *Roster) majorityHeardLately(now time.Time) bool {
 	const margin = 100 * time.Millisecond // for the tick that notices a silence
 	since := now.Add(r.interval() + margin - silence(r.interval()))
-	return r.Carries(func(m *Member) bool { return m.heard.After(since) })
+	return r.HasQuorum(func(m *Member) bool { return m.heard.After(since) })
 }
 
 // Deaf reports whether a coordinator that has gathered its site has stopped hearing most of it.
 func (r *Roster) Deaf(now time.Time) bool { return r.start.gathered && !r.majorityHeardLately(now) }
 
-// Carries reports whether the present members that agree to something are a majority.
-func (r *Roster) Carries(agrees func(*Member) bool) bool {
-	voted, votes := func(m *Member) bool { return !m.guest && m.Present() && agrees(m) }, 0
+// HasQuorum reports whether the present members that agree to something are a majority.
+func (r *Roster) HasQuorum(agrees func(*Member) bool) bool {
+	voted, votes := func(m *Member) bool { return !m.nonVoter && m.Present() && agrees(m) }, 0
 	for _, m := range r.members {
 		if voted(m) {
 			votes++
@@ -99,9 +99,9 @@ func (r *Roster) enough(votes, electorate int) bool {
 // stands in; but not without a newcomer, for alone it may only have lost its disk.
 func (r *Roster) winsTies() bool {
 	if r.start.gathered {
-		return r.mandate.held && r.terms.own()
+		return r.quorum.held && r.terms.own()
 	}
-	if !r.start.firstBoot || len(r.guests)+len(r.novices) == 0 {
+	if !r.start.firstBoot || len(r.nonVoters)+len(r.novices) == 0 {
 		return false
 	}
 	for m := range r.all {
@@ -116,18 +116,18 @@ func (r *Roster) winsTies() bool {
 func (r *Roster) recount(now time.Time) {
 	held := r.majority()
 	if !held {
-		r.mandate.lacked = now
+		r.quorum.lacked = now
 	}
-	if r.mandate.held && !held {
+	if r.quorum.held && !held {
 		r.openGap(now)
 	}
-	r.mandate.held = held
+	r.quorum.held = held
 }
 
 // enfranchise makes novices of guests and full members of novices, if there is a
 // majority to do it.
 func (r *Roster) enfranchise(now time.Time) {
-	if len(r.guests)+len(r.novices) == 0 || !r.majority() {
+	if len(r.nonVoters)+len(r.novices) == 0 || !r.majority() {
 		return
 	}
 	// A member that hears no beats stops reporting after one silence, and is missed after another.
@@ -135,9 +135,9 @@ func (r *Roster) enfranchise(now time.Time) {
 	for len(r.novices) > 0 && now.Sub(r.novices[0].listed) > noticed {
 		r.novices = r.novices[1:]
 	}
-	guests := r.guests
-	r.guests, r.novices = nil, append(r.novices, guests...)
-	for _, m := range guests {
+	nonVoters := r.nonVoters
+	r.nonVoters, r.novices = nil, append(r.novices, nonVoters...)
+	for _, m := range nonVoters {
 		m.listed = now
 		r.list(m)
 	}

@@ -79,9 +79,9 @@ func TestWhoWinsATie(t *testing.T) {
 
 func TestWhoWinsATieAtAFirstBoot(t *testing.T) {
 	for name, c := range map[string]struct {
-		self   int
-		guests []int
-		wins   bool
+		self      int
+		nonVoters []int
+		wins      bool
 	}{
 		"the first seed, with a newcomer": {0, []int{5}, true},
 		"not the first seed alone":        {0, nil, false},
@@ -89,7 +89,7 @@ func TestWhoWinsATieAtAFirstBoot(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := found(t, config(c.self, 0, 1))
-			o.join(0, c.guests...)
+			o.join(0, c.nonVoters...)
 			if o.majority() != c.wins {
 				t.Errorf("a majority: %v", !c.wins)
 			}
@@ -108,7 +108,7 @@ func TestAFreezeDoesNotAgeANovice(t *testing.T) {
 
 func TestASuccessorWinsNoTie(t *testing.T) {
 	o := succeed(t, 2)
-	if o.join(0, 5); !o.Member(everyone[5]).guest {
+	if o.join(0, 5); !o.Member(everyone[5]).nonVoter {
 		t.Error("one of two has listed a newcomer")
 	}
 }

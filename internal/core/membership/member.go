@@ -35,8 +35,8 @@ type Member struct {
 	heard    time.Time
 
 	// Its vote; see majority.go.
-	guest  bool
-	listed time.Time // when it became a novice; zero if it came from an earlier roster
+	nonVoter bool
+	listed   time.Time // when it became a novice; zero if it came from an earlier roster
 
 	// What its word is worth; see term.go.
 	current bool      // it has reported since anyone else can have coordinated it
@@ -58,25 +58,25 @@ func (m *Member) Present() bool { return m.presence == Present }
 
 // membership is the nodes that are not dead. Each is either in line or a guest.
 type membership struct {
-	members map[wire.Addr]*Member
-	line    line
-	guests  []*Member
-	novices []*Member // in line, though perhaps not in everyone's copy; oldest first
-	present int
+	members   map[wire.Addr]*Member
+	line      line
+	nonVoters []*Member
+	novices   []*Member // in line, though perhaps not in everyone's copy; oldest first
+	present   int
 
 	log     changelog // of the line, for the members
 	changes []Change  // of presence, for the coordinator
 }
 
 // all visits the members in order of succession, and then the guests.
-func (ms *membership) all(visit func(*Member) bool) {
+func (ms *membership) all(probe func(*Member) bool) {
 	for _, entry := range ms.line.order {
-		if !visit(ms.members[entry.addr]) {
+		if !probe(ms.members[entry.addr]) {
 			return
 		}
 	}
-	for _, m := range ms.guests {
-		if !visit(m) {
+	for _, m := range ms.nonVoters {
+		if !probe(m) {
 			return
 		}
 	}
@@ -94,15 +94,15 @@ func (ms *membership) interval() time.Duration { return interval(ms.present) }
 func (ms *membership) receive(now time.Time, addr wire.Addr) *Member {
 	m := ms.members[addr]
 	if m == nil {
-		m = &Member{Addr: addr, heard: now, guest: true}
-		ms.members[addr], ms.guests = m, append(ms.guests, m)
+		m = &Member{Addr: addr, heard: now, nonVoter: true}
+		ms.members[addr], ms.nonVoters = m, append(ms.nonVoters, m)
 	}
 	return m
 }
 
 // list puts a guest in line.
 func (ms *membership) list(m *Member) {
-	m.guest, ms.guests = false, without(ms.guests, m)
+	m.nonVoter, ms.nonVoters = false, without(ms.nonVoters, m)
 	ms.line.add(m.Addr)
 	ms.log.add(m.Addr)
 }
@@ -110,7 +110,7 @@ func (ms *membership) list(m *Member) {
 func (ms *membership) remove(m *Member) {
 	ms.set(m, Dead)
 	delete(ms.members, m.Addr)
-	ms.guests, ms.novices = without(ms.guests, m), without(ms.novices, m)
+	ms.nonVoters, ms.novices = without(ms.nonVoters, m), without(ms.novices, m)
 	ms.line.remove(m.Addr)
 	ms.log.add(m.Addr)
 }

@@ -16,16 +16,16 @@ type Record struct {
 // memory is what a node knows of its site from one coordinator to the next. Only the
 // line and the graves outlast a restart.
 type memory struct {
-	line   line // the roster, as last heard
-	graves graves
-	term   uint64 // the latest heard of
-	saved  uint64 // the digest of the roster on disk
+	line       line // the roster, as last heard
+	tombstones tombstones
+	term       uint64 // the latest heard of
+	saved      uint64 // the digest of the roster on disk
 	// sure is set once the line is known to be a real site's: it came from the disk, from
 	// a reminder or with a term. Until then it may be a founder's guess.
 	sure bool
 }
 
-func (m *memory) hear(beat *wire.Beat) {
+func (m *memory) hear(beat *wire.Heartbeat) {
 	if beat.Reset {
 		m.line = line{}
 	}
@@ -33,7 +33,7 @@ func (m *memory) hear(beat *wire.Beat) {
 	m.line.add(beat.Joined[:min(len(beat.Joined), room)]...)
 	m.line.remove(beat.Gone...)
 	for _, addr := range beat.Gone {
-		m.graves.add(addr)
+		m.tombstones.add(addr)
 	}
 	m.term = max(m.term, beat.Term)
 	m.sure = m.sure || m.term != 0
@@ -48,9 +48,9 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 		return Record{}, false
 	}
 	e.memory.saved = latest.digest
-	dead := e.memory.graves
+	dead := e.memory.tombstones
 	if e.roster != nil {
-		dead = e.roster.graves
+		dead = e.roster.tombstones
 	}
 	return Record{Members: latest.addrs(), Dead: slices.Clone(dead)}, true
 }

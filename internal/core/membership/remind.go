@@ -12,9 +12,9 @@ import (
 // seeds that are missing, and whoever finds a node that is gathering with another
 // roster reminds it of theirs. From then on it needs that roster's majority.
 
-// seedVisitors is how many members, from the head of the line, visit missing seeds. The
+// seedProbers is how many members, from the head of the line, visit missing seeds. The
 // coordinator alone is not enough: it may be the one that is frozen or cut off.
-const seedVisitors = 16
+const seedProbers = 16
 
 func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	for _, seed := range r.cfg.Seeds {
@@ -25,25 +25,25 @@ func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	return missing
 }
 
-// visitSeeds visits the seeds that the coordinator misses, or all of them while it says nothing.
-func (e *Election) visitSeeds(now time.Time) {
-	e.visits.expire(now)
-	if ahead, listed := e.memory.line.place(e.cfg.Self); !listed || ahead >= seedVisitors || e.roster != nil {
+// probeSeeds visits the seeds that the coordinator misses, or all of them while it says nothing.
+func (e *Election) probeSeeds(now time.Time) {
+	e.probes.expire(now)
+	if ahead, listed := e.memory.line.place(e.cfg.Self); !listed || ahead >= seedProbers || e.roster != nil {
 		return
 	}
 	// Waiting for Unanswered would take longer than a founder waits.
 	late := e.search != nil || now.Sub(e.session.beaten) > 2*e.Interval()
 	for _, seed := range e.cfg.Seeds {
-		if seed != e.cfg.Self && !e.visits.full() && (late || slices.Contains(e.session.beat.Missing, seed)) {
-			e.visits.start(now, seed, visitPause, *e.Standing())
+		if seed != e.cfg.Self && !e.probes.full() && (late || slices.Contains(e.session.beat.Missing, seed)) {
+			e.probes.start(now, seed, probePause, *e.Standing())
 		}
 	}
 }
 
 // remind sends the roster to a node that is gathering with another. A founder's guess is
 // not passed on, or a seed that was never started would be awaited as a member.
-func (e *Election) remind(link wire.Link, theirs *wire.Standing) {
-	if ours := e.latestLine(); e.memory.sure && theirs.Gathering && theirs.Roster != ours.digest {
+func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
+	if ours := e.latestLine(); e.memory.sure && theirs.Syncing && theirs.Roster != ours.digest {
 		link.Send(&wire.Remind{Roster: ours.addrs()})
 	}
 }
@@ -71,7 +71,7 @@ func (e *Election) catchUp(now time.Time, roster []wire.Addr) {
 	case e.blank():
 		e.memory.line.add(roster...)
 		e.memory.sure = true
-	case e.roster != nil && e.roster.gathering():
+	case e.roster != nil && e.roster.syncing():
 		e.roster.catchUp(now, roster)
 		e.memory.sure = true
 	}

@@ -12,7 +12,7 @@ import (
 func TestBeatsNameTheMissingSeeds(t *testing.T) {
 	o := found(t, config(0, 0, 1, 2))
 	o.join(0, 1)
-	if got := wiretest.Take[wire.Beat](o.links[1])[0].Missing; !slices.Equal(got, addrs(2)) {
+	if got := wiretest.Take[wire.Heartbeat](o.links[1])[0].Missing; !slices.Equal(got, addrs(2)) {
 		t.Errorf("the missing are %v", got)
 	}
 }
@@ -21,17 +21,17 @@ func TestWhoVisitsASeed(t *testing.T) {
 	for name, c := range map[string]struct {
 		node   *lone
 		after  time.Duration
-		visits bool
+		probes bool
 	}{
 		"a member, if it is missing":         {follower(5, 1), 0, true},
 		"not if it is present":               {follower(5), 0, false},
 		"a member with a silent coordinator": {follower(5), 4 * interval(0), true},
-		"not one far down the line":          {follower(seedVisitors, 1), 0, false},
+		"not one far down the line":          {follower(seedProbers, 1), 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.node.Tick(c.node.now.Add(c.after))
-			if visits := c.node.dialer.To(everyone[1]) != nil; visits != c.visits {
-				t.Errorf("a visit: %v", visits)
+			if probes := c.node.dialer.To(everyone[1]) != nil; probes != c.probes {
+				t.Errorf("a visit: %v", probes)
 			}
 		})
 	}
@@ -46,16 +46,16 @@ func TestASeedThatIsOffIsVisitedSeveralTimesInAFoundingWait(t *testing.T) {
 
 func TestWhoIsReminded(t *testing.T) {
 	member, early := follower(5), startNode(config(5, 0))
-	early.memory.hear(&wire.Beat{Joined: addrs(0, 1, 5)})
+	early.memory.hear(&wire.Heartbeat{Joined: addrs(0, 1, 5)})
 	for name, c := range map[string]struct {
 		node     *lone
-		theirs   wire.Standing
+		theirs   wire.CoordinatorInfo
 		reminded bool
 	}{
-		"a node that is gathering":     {member, wire.Standing{Gathering: true}, true},
-		"not one with the same roster": {member, wire.Standing{Gathering: true, Roster: member.memory.line.digest}, false},
-		"not one that has gathered":    {member, wire.Standing{}, false},
-		"nobody, of a founder's guess": {early, wire.Standing{Gathering: true}, false},
+		"a node that is gathering":     {member, wire.CoordinatorInfo{Syncing: true}, true},
+		"not one with the same roster": {member, wire.CoordinatorInfo{Syncing: true, Roster: member.memory.line.digest}, false},
+		"not one that has gathered":    {member, wire.CoordinatorInfo{}, false},
+		"nobody, of a founder's guess": {early, wire.CoordinatorInfo{Syncing: true}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := wiretest.Take[wire.Remind](c.node.hear(1, &c.theirs)); (len(got) == 1) != c.reminded {
@@ -69,7 +69,7 @@ func TestASeedWithAnEmptyDiskCatchesUpAndSavesWhatItLearns(t *testing.T) {
 	for name, seeds := range map[string][]int{"as a founder": {0}, "while it seeks": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			n := startNode(config(0, seeds...))
-			if !n.Standing().Gathering {
+			if !n.Standing().Syncing {
 				t.Error("it does not ask to be reminded")
 			}
 			n.hear(2, &wire.Remind{Roster: addrs(0, 1, 2)})

@@ -16,7 +16,7 @@ type rival struct {
 // confirmed notes that a node names a rival, and reports whether the rival must exist.
 // Unless it speaks for itself, that takes time: a follower may be speaking of a
 // coordinator that it has yet to miss.
-func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.Standing) bool {
+func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.CoordinatorInfo) bool {
 	missedAfter := silence(interval(theirs.Members)) + patience(theirs.Members)
 	if rv.addr != theirs.Coordinator || now.Sub(rv.heard) > 2*missedAfter {
 		rv.addr, rv.since = theirs.Coordinator, now
@@ -25,10 +25,10 @@ func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.Standing)
 	return from == rv.addr || now.Sub(rv.since) >= missedAfter
 }
 
-// hearStanding takes another node's standing, and reports whether this coordinator
+// hearCoordinatorInfo takes another node's standing, and reports whether this coordinator
 // should yield to the one it names.
-func (r *Roster) hearStanding(now time.Time, link wire.Link, theirs *wire.Standing) (yield bool) {
-	r.visits.finish(link)
+func (r *Roster) hearCoordinatorInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
+	r.probes.finish(link)
 	if m := r.members[link.Peer()]; m != nil {
 		m.mayBeRunning()
 	}
@@ -36,7 +36,7 @@ func (r *Roster) hearStanding(now time.Time, link wire.Link, theirs *wire.Standi
 		return false
 	}
 	if !r.rival.confirmed(now, link.Peer(), theirs) {
-		r.visit(now, theirs.Coordinator)
+		r.probe(now, theirs.Coordinator)
 		return false
 	}
 	return outranks(theirs, r.standing())
@@ -44,9 +44,9 @@ func (r *Roster) hearStanding(now time.Time, link wire.Link, theirs *wire.Standi
 
 // outranks orders coordinators, the same way for both: by their members, then one
 // that has gathered its site before one that has not, then by the line of succession.
-func outranks(a, b *wire.Standing) bool {
-	if a.Members == b.Members && a.Gathering != b.Gathering {
-		return b.Gathering
+func outranks(a, b *wire.CoordinatorInfo) bool {
+	if a.Members == b.Members && a.Syncing != b.Syncing {
+		return b.Syncing
 	}
 	return cmp.Or(cmp.Compare(a.Members, b.Members), cmp.Compare(Rank(b.Coordinator), Rank(a.Coordinator))) > 0
 }
@@ -56,7 +56,7 @@ func outranks(a, b *wire.Standing) bool {
 func (r *Roster) refer(to wire.Addr) {
 	for m := range r.all {
 		if m.Link != nil {
-			m.Link.Send(&wire.Standing{Coordinator: to})
+			m.Link.Send(&wire.CoordinatorInfo{Coordinator: to})
 		}
 	}
 }

@@ -9,11 +9,11 @@ import (
 )
 
 func TestExactlyOneOfTwoCoordinatorsYields(t *testing.T) {
-	best := []wire.Standing{
-		{Coordinator: everyone[3], Members: 3, Gathering: true},
+	best := []wire.CoordinatorInfo{
+		{Coordinator: everyone[3], Members: 3, Syncing: true},
 		{Coordinator: everyone[1], Members: 2},
 		{Coordinator: everyone[2], Members: 2},
-		{Coordinator: everyone[0], Members: 2, Gathering: true},
+		{Coordinator: everyone[0], Members: 2, Syncing: true},
 	}
 	for i, a := range best {
 		for j, b := range best {
@@ -25,9 +25,9 @@ func TestExactlyOneOfTwoCoordinatorsYields(t *testing.T) {
 }
 
 func TestARivalIsBelievedAtOnceAndItsFollowerInTime(t *testing.T) {
-	theirs := &wire.Standing{Coordinator: everyone[8], Members: 9}
+	theirs := &wire.CoordinatorInfo{Coordinator: everyone[8], Members: 9}
 	told := func(o *office, by int) bool {
-		return o.hearStanding(o.now, wiretest.NewLink(everyone[by], "a", wire.ForSite), theirs)
+		return o.hearCoordinatorInfo(o.now, wiretest.NewLink(everyone[by], "a", wire.ForSite), theirs)
 	}
 	if !told(running(t, 3), 8) {
 		t.Error("it does not yield to the rival itself")
@@ -43,10 +43,10 @@ func TestARivalIsBelievedAtOnceAndItsFollowerInTime(t *testing.T) {
 
 func TestACoordinatorThatYieldsKeepsItsRosterAndRefersItsMembers(t *testing.T) {
 	n := startNode(config(0, 0))
-	member := n.hear(1, &wire.Enrol{Member: everyone[1]})
+	member := n.hear(1, &wire.Join{Member: everyone[1]})
 	n.Tick(n.now)
-	n.hear(8, &wire.Standing{Coordinator: everyone[8], Members: 9})
-	if told := wiretest.Take[wire.Standing](member); len(told) != 1 || told[0].Coordinator != everyone[8] || !member.Closed {
+	n.hear(8, &wire.CoordinatorInfo{Coordinator: everyone[8], Members: 9})
+	if told := wiretest.Take[wire.CoordinatorInfo](member); len(told) != 1 || told[0].Coordinator != everyone[8] || !member.Closed {
 		t.Errorf("its member was told %v", told)
 	}
 	if _, listed := n.memory.line.place(everyone[0]); !listed {
@@ -58,7 +58,7 @@ func TestAMemberThatAnswersHasNotExited(t *testing.T) {
 	o := running(t, 3)
 	o.kill(2)
 	o.pass(time.Second, 0, 1)
-	o.hearStanding(o.now, wiretest.NewLink(everyone[2], "a", wire.ForSite), &wire.Standing{})
+	o.hearCoordinatorInfo(o.now, wiretest.NewLink(everyone[2], "a", wire.ForSite), &wire.CoordinatorInfo{})
 	if o.electorate() != 3 {
 		t.Error("it has no vote, though it may be about to follow a rival")
 	}

@@ -19,34 +19,34 @@ type Roster struct {
 	membership
 	sessions map[wire.Link]*Member
 
-	start   start
-	mandate mandate
-	terms   terms
-	gap     *gap      // nil while no term can have been missed
-	thawed  time.Time // until when, after a freeze, what it reads may be from before
+	start  start
+	quorum quorum
+	terms  terms
+	gap    *gap      // nil while no term can have been missed
+	thawed time.Time // until when, after a freeze, what it reads may be from before
 
-	visits visits
-	graves graves
-	rival  rival
+	probes     probes
+	tombstones tombstones
+	rival      rival
 }
 
 // newRoster takes office, with what the node remembers and the session that it has lost.
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
 		cfg: cfg, membership: membership{members: map[wire.Addr]*Member{}}, sessions: map[wire.Link]*Member{},
-		start: newStart(now, cfg, known.line.size(), last), visits: newVisits(cfg, dialer),
+		start: newStart(now, cfg, known.line.size(), last), probes: newProbes(cfg, dialer),
 	}
 	for _, addr := range known.line.addrs() {
 		r.admit(now, addr)
 	}
 	r.openGap(last.vacantSince(now))
-	if r.start.founder {
+	if r.start.bootstrapping {
 		r.presumeSeeds(now)
 	}
 	r.receive(now, cfg.Self)
 	r.enfranchise(now)
-	r.scout(now)
-	r.graves = slices.Clone(known.graves)
+	r.probeMissing(now)
+	r.tombstones = slices.Clone(known.tombstones)
 	return r
 }
 
@@ -71,7 +71,7 @@ func (r *Roster) Present(limit int) []*Member {
 func (r *Roster) All() iter.Seq2[*Member, bool] {
 	return func(yield func(*Member, bool) bool) {
 		for m := range r.all {
-			if m.guest || !yield(m, m.Present()) {
+			if m.nonVoter || !yield(m, m.Present()) {
 				return
 			}
 		}
@@ -101,10 +101,10 @@ func (r *Roster) Blocked(now time.Time) string {
 	}
 }
 
-func (r *Roster) standing() *wire.Standing {
-	return &wire.Standing{
+func (r *Roster) standing() *wire.CoordinatorInfo {
+	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Gathering: r.gathering(), Roster: r.awaitedDigest(),
+		Syncing: r.syncing(), Roster: r.awaitedDigest(),
 	}
 }
 
@@ -112,14 +112,14 @@ func (r *Roster) tick(now time.Time) {
 	r.recount(now)
 	r.judgeSilences(now)
 	r.review(now)
-	r.scout(now)
+	r.probeMissing(now)
 }
 
 // review draws the consequences of a change in who is present, or alive.
 func (r *Roster) review(now time.Time) {
 	r.recount(now)
 	r.enfranchise(now)
-	r.start.gathered = r.start.gathered || r.mayEndGathering(now)
+	r.start.gathered = r.start.gathered || r.mayEndSyncing(now)
 }
 
 // stalled keeps a time in which this node did not run from counting against others.
@@ -130,7 +130,7 @@ func (r *Roster) stalled(now time.Time, d time.Duration) {
 	for _, m := range r.novices {
 		m.listed = m.listed.Add(d)
 	}
-	r.visits.stalled(d)
+	r.probes.stalled(d)
 	// The site may have moved on. If so, its sessions are about to close.
 	if d > silence(r.interval())/2 {
 		r.thawed = now.Add(retryPause)

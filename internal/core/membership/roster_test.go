@@ -99,7 +99,7 @@ func running(t *testing.T, size int) *office {
 func (o *office) join(term uint64, nodes ...int) {
 	for _, n := range nodes {
 		o.links[n] = wiretest.NewLink(everyone[n], "a", wire.ForSite)
-		o.enrol(o.now, o.links[n], &wire.Enrol{Member: everyone[n], Term: term})
+		o.enrol(o.now, o.links[n], &wire.Join{Member: everyone[n], Term: term})
 		o.report(n)
 	}
 }
@@ -141,7 +141,7 @@ func (o *office) wantLeasing(when string, want bool) {
 
 func (o *office) wantAbreast(when string, want bool) {
 	o.t.Helper()
-	if o.Abreast(o.now) != want {
+	if o.UpToDate(o.now) != want {
 		o.t.Fatalf("%s: abreast is %v", when, !want)
 	}
 }
@@ -157,7 +157,7 @@ func (o *office) wantAlive(when string, node int, want bool) {
 func (o *office) copyOf(node int) *memory {
 	var known memory
 	for _, m := range o.links[node].Sent {
-		if beat, ok := m.(*wire.Beat); ok {
+		if beat, ok := m.(*wire.Heartbeat); ok {
 			known.hear(beat)
 		}
 	}

@@ -28,20 +28,20 @@ type search struct {
 	last    wire.Addr
 	lastDue time.Time
 
-	probes []*probe
-	byAddr map[wire.Addr]*probe
+	candidates []*candidate
+	byAddr     map[wire.Addr]*candidate
 }
 
-// probe is a standing question to one node.
-type probe struct {
+// candidate is a standing question to one node.
+type candidate struct {
 	addr     wire.Addr
 	link     wire.Link // nil between attempts
 	asked    time.Time
-	pending  bool           // the last question is unanswered
-	failed   bool           // since the last answer, an attempt has failed or run out of time
-	cause    wire.Cause     // of that failure
-	standing *wire.Standing // nil until answered, and once failed
-	since    time.Time      // when standing first named its coordinator
+	pending  bool                  // the last question is unanswered
+	failed   bool                  // since the last answer, an attempt has failed or run out of time
+	cause    wire.Cause            // of that failure
+	standing *wire.CoordinatorInfo // nil until answered, and once failed
+	since    time.Time             // when standing first named its coordinator
 }
 
 // newSearch lines up the roster and the seeds. A node that is not eligible comes last.
@@ -54,7 +54,7 @@ func newSearch(now time.Time, cfg Config, dialer wire.Dialer, roster *line, elig
 	}
 	return &search{
 		cfg: cfg, dialer: dialer, began: now, patience: patience(roster.size()),
-		ahead: ahead, byAddr: map[wire.Addr]*probe{},
+		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
 	}
 }
 
@@ -76,20 +76,20 @@ func (s *search) hint(addr wire.Addr) {
 }
 
 // step returns a probe to follow through, or whether it is this node's turn to lead.
-func (s *search) step(now time.Time) (found *probe, lead bool) {
-	for _, p := range s.probes {
+func (s *search) step(now time.Time) (found *candidate, lead bool) {
+	for _, p := range s.candidates {
 		s.maintain(now, p)
 	}
 	if s.last.IsValid() && !now.Before(s.lastDue) {
-		s.probe(now, s.last)
+		s.candidate(now, s.last)
 	}
 	lead = true
 	for _, addr := range s.hints {
-		if p := s.probe(now, addr); p.standing == nil && !p.failed {
+		if p := s.candidate(now, addr); p.standing == nil && !p.failed {
 			lead = false
 		}
 	}
-	for _, p := range s.probes {
+	for _, p := range s.candidates {
 		if p.standing == nil || !p.standing.Coordinator.IsValid() || p.standing.Coordinator == s.cfg.Self {
 			continue
 		}
@@ -103,8 +103,8 @@ func (s *search) step(now time.Time) (found *probe, lead bool) {
 
 // onlyRoute reports whether p goes on following a coordinator that this node
 // cannot reach, for longer than it would follow a lost one.
-func (s *search) onlyRoute(now time.Time, p *probe) bool {
-	direct := s.probe(now, p.standing.Coordinator)
+func (s *search) onlyRoute(now time.Time, p *candidate) bool {
+	direct := s.candidate(now, p.standing.Coordinator)
 	return direct.failed && now.Sub(p.since) > s.patience+silence(interval(p.standing.Members))
 }
 
@@ -114,7 +114,7 @@ func (s *search) walk(now time.Time) bool {
 	width := 1 << min(now.Sub(s.began)/retryPause, maxDoublings)
 	waiting := 0
 	for _, addr := range s.ahead {
-		switch p := s.probe(now, addr); {
+		switch p := s.candidate(now, addr); {
 		case p.standing != nil && p.standing.Eligible:
 			return false
 		case p.standing == nil && !p.failed:
@@ -126,20 +126,20 @@ func (s *search) walk(now time.Time) bool {
 	return waiting == 0
 }
 
-func (s *search) probe(now time.Time, addr wire.Addr) *probe {
+func (s *search) candidate(now time.Time, addr wire.Addr) *candidate {
 	p := s.byAddr[addr]
 	if p == nil {
-		p = &probe{addr: addr}
-		s.byAddr[addr], s.probes = p, append(s.probes, p)
+		p = &candidate{addr: addr}
+		s.byAddr[addr], s.candidates = p, append(s.candidates, p)
 		s.ask(now, p)
 	}
 	return p
 }
 
-func (s *search) maintain(now time.Time, p *probe) {
+func (s *search) maintain(now time.Time, p *candidate) {
 	waited := now.Sub(p.asked)
 	switch {
-	case !p.pending && waited > retryPause*time.Duration(1+len(s.probes)/16):
+	case !p.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, p)
 	case p.pending && waited > 4*s.patience:
 		// TCP backs off for longer than a healed network should have to wait.
@@ -150,15 +150,15 @@ func (s *search) maintain(now time.Time, p *probe) {
 	}
 }
 
-func (s *search) ask(now time.Time, p *probe) {
+func (s *search) ask(now time.Time, p *candidate) {
 	if p.link == nil {
 		p.link = s.dialer.Dial(p.addr, s.cfg.Name, wire.ForSite)
 	}
-	p.link.Send(&wire.Standing{Ask: true})
+	p.link.Send(&wire.CoordinatorInfo{Ask: true})
 	p.asked, p.pending = now, true
 }
 
-func (s *search) hear(now time.Time, link wire.Link, m *wire.Standing) {
+func (s *search) hear(now time.Time, link wire.Link, m *wire.CoordinatorInfo) {
 	p := s.byAddr[link.Peer()]
 	if p == nil || p.link != link {
 		s.hint(m.Coordinator) // A coordinator has come looking for this node.
@@ -172,25 +172,25 @@ func (s *search) hear(now time.Time, link wire.Link, m *wire.Standing) {
 
 func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if p := s.byAddr[link.Peer()]; p != nil && p.link == link {
-		*p = probe{addr: p.addr, asked: now, failed: true, cause: cause}
+		*p = candidate{addr: p.addr, asked: now, failed: true, cause: cause}
 	}
 }
 
 func (s *search) stalled(d time.Duration) {
-	for _, p := range s.probes {
+	for _, p := range s.candidates {
 		p.asked, p.since = p.asked.Add(d), p.since.Add(d)
 	}
 }
 
 // take hands the probe's link over, so that ending the search leaves it open.
-func (p *probe) take() wire.Link {
+func (p *candidate) take() wire.Link {
 	link := p.link
 	p.link = nil
 	return link
 }
 
 func (s *search) end() {
-	for _, p := range s.probes {
+	for _, p := range s.candidates {
 		if p.link != nil {
 			p.link.Close()
 		}
@@ -199,8 +199,8 @@ func (s *search) end() {
 
 // trouble explains the search by its most telling failure.
 func (s *search) trouble() string {
-	var worst *probe
-	for _, p := range s.probes {
+	var worst *candidate
+	for _, p := range s.candidates {
 		if p.failed && (worst == nil || p.cause > worst.cause) {
 			worst = p
 		}

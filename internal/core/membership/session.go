@@ -9,7 +9,7 @@ import (
 // This is the coordinator's end of the sessions; follower.go has the member's.
 
 // enrol starts a member's session, ending any earlier one.
-func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Enrol) {
+func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Join) {
 	if r.sessions[link] != nil || len(r.members) > maxMembers || enrol.Member.IsValid() != r.cfg.Self.IsValid() {
 		link.Close()
 		r.closed(now, link, wire.Garbled)
@@ -45,14 +45,14 @@ func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 		r.review(now)
 	}
 	if now.Sub(m.beaten) >= r.interval()/2 {
-		r.sendBeat(m)
+		r.sendHeartbeat(m)
 		m.beaten = now
 	}
 	return first
 }
 
-func (r *Roster) sendBeat(m *Member) {
-	beat := &wire.Beat{
+func (r *Roster) sendHeartbeat(m *Member) {
+	beat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.terms.latest, Members: r.present, Interval: r.interval(),
 		Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
 	}
@@ -63,14 +63,14 @@ func (r *Roster) sendBeat(m *Member) {
 }
 
 // update puts in a beat what the member's copy of the roster lacks.
-func (r *Roster) update(m *Member, beat *wire.Beat) {
+func (r *Roster) update(m *Member, beat *wire.Heartbeat) {
 	changed, complete := r.log.since(m.cursor)
 	m.cursor = r.log.end()
 	if !complete {
 		beat.Reset, beat.Joined = true, r.line.addrs()
 	}
 	for _, addr := range changed {
-		if other := r.members[addr]; other != nil && !other.guest {
+		if other := r.members[addr]; other != nil && !other.nonVoter {
 			beat.Joined = append(beat.Joined, addr)
 		} else {
 			beat.Gone = append(beat.Gone, addr)
@@ -78,7 +78,7 @@ func (r *Roster) update(m *Member, beat *wire.Beat) {
 	}
 	// A newcomer may be the next coordinator, and must go on visiting the dead.
 	if m.beaten.IsZero() && m.Addr != r.cfg.Self {
-		for _, addr := range r.graves {
+		for _, addr := range r.tombstones {
 			if r.members[addr] == nil {
 				beat.Gone = append(beat.Gone, addr)
 			}
@@ -91,11 +91,11 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if m := r.sessions[link]; m != nil {
 		r.hangUp(m)
 		r.recount(now)
-	} else if r.visits.finish(link) {
+	} else if r.probes.finish(link) {
 		if cause == wire.Refused {
 			r.refused(now, link.Peer())
 		}
-		r.scout(now)
+		r.probeMissing(now)
 	}
 }
 
@@ -112,9 +112,9 @@ func (r *Roster) hangUp(m *Member) {
 func (r *Roster) dissolve() {
 	for m := range r.all {
 		if m.Link != nil {
-			r.sendBeat(m)
+			r.sendHeartbeat(m)
 			m.Link.Close()
 		}
 	}
-	r.visits.end()
+	r.probes.end()
 }

@@ -84,7 +84,7 @@ func (net *network) pass(d time.Duration) {
 				if latest, foreign := r.Terms(); latest == foreign {
 					r.OpenTerm()
 				}
-				r.Abreast(net.now)
+				r.UpToDate(net.now)
 			}
 		}
 	}

@@ -8,14 +8,14 @@ import (
 )
 
 // Standing says whom this node follows.
-func (e *Election) Standing() *wire.Standing {
+func (e *Election) Standing() *wire.CoordinatorInfo {
 	switch {
 	case e.roster != nil:
 		return e.roster.standing()
 	case e.search != nil:
-		return &wire.Standing{Eligible: e.eligible(), Members: 1, Gathering: e.blank()}
+		return &wire.CoordinatorInfo{Eligible: e.eligible(), Members: 1, Syncing: e.blank()}
 	default:
-		return &wire.Standing{Eligible: true, Coordinator: e.session.coordinator, Members: e.session.beat.Members}
+		return &wire.CoordinatorInfo{Eligible: true, Coordinator: e.session.coordinator, Members: e.session.beat.Members}
 	}
 }
 
@@ -49,11 +49,11 @@ func (e *Election) Warnings() []string {
 // Intake says how pieces are entering the site, as last heard.
 func (e *Election) Intake() wire.Intake { return e.session.beat.Intake }
 
-// hearStanding takes another node's standing. A reminder goes before the answer, on
+// hearCoordinatorInfo takes another node's standing. A reminder goes before the answer, on
 // which a visitor hangs up.
-func (e *Election) hearStanding(now time.Time, link wire.Link, theirs *wire.Standing) {
+func (e *Election) hearCoordinatorInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
 	e.remind(link, theirs)
-	e.visits.finish(link)
+	e.probes.finish(link)
 	if theirs.Ask {
 		if !slices.Contains(e.askers, link) {
 			e.askers = append(e.askers, link)
@@ -62,7 +62,7 @@ func (e *Election) hearStanding(now time.Time, link wire.Link, theirs *wire.Stan
 	}
 	switch {
 	case e.roster != nil:
-		if e.roster.hearStanding(now, link, theirs) {
+		if e.roster.hearCoordinatorInfo(now, link, theirs) {
 			e.roster.refer(theirs.Coordinator)
 			e.resign()
 			e.seek(now, link.Peer())

@@ -34,7 +34,7 @@ func (r *Roster) OpenTerm() {
 func (r *Roster) Announce() {
 	for m := range r.all {
 		if m.Present() {
-			r.sendBeat(m)
+			r.sendHeartbeat(m)
 		}
 	}
 }
@@ -65,7 +65,7 @@ type gap struct {
 // openGap opens a gap, or widens the one that is open. Reports from before it no longer count.
 func (r *Roster) openGap(since time.Time) {
 	for _, m := range r.members {
-		m.current, m.witness = false, (m.witness || r.gap == nil) && !m.guest && !m.exited()
+		m.current, m.witness = false, (m.witness || r.gap == nil) && !m.nonVoter && !m.exited()
 	}
 	if r.gap == nil {
 		r.gap = &gap{since: since, members: r.line.size()}
@@ -94,9 +94,9 @@ func (r *Roster) Awaited() int {
 	return n
 }
 
-// Abreast reports whether this coordinator can have missed no term, or has heard
+// UpToDate reports whether this coordinator can have missed no term, or has heard
 // from everyone who could have fetched in one. Only one that is not blocked may ask.
-func (r *Roster) Abreast(now time.Time) bool {
+func (r *Roster) UpToDate(now time.Time) bool {
 	if r.gap != nil && (r.witnessed(now) || r.Awaited() == 0) {
 		r.gap, r.start.firstBoot = nil, false
 	}

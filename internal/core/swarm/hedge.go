@@ -7,9 +7,9 @@ import (
 
 const (
 	// A request is overdue after lateFactor times the usual wait, and minOverdue at least.
-	lateFactor = 4
-	minOverdue = 300 * time.Millisecond
-	benchTime  = 3 * time.Second
+	lateFactor       = 4
+	minOverdue       = 300 * time.Millisecond
+	deprioritiseTime = 3 * time.Second
 )
 
 // hedge lets others be asked for the pieces that a neighbour is late with.
@@ -23,7 +23,7 @@ func (s *Swarm) hedge(n *neighbour) {
 		if !r.overdue && (s.stuck(n) || (late && !n.foreign)) && s.idleHolder(r) && !s.patient(n) {
 			r.overdue = true
 			r.file.asked.Clear(uint(r.piece))
-			s.bench(n)
+			s.deprioritise(n)
 		}
 	}
 }
@@ -37,7 +37,7 @@ func (s *Swarm) idleHolder(r *request) bool {
 	})
 }
 
-func (s *Swarm) bench(n *neighbour) {
-	n.benched = s.now.Add(benchTime)
+func (s *Swarm) deprioritise(n *neighbour) {
+	n.deprioritised = s.now.Add(deprioritiseTime)
 	n.moisten()
 }

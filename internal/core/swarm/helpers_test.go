@@ -27,7 +27,7 @@ func newRig(pieces, held int, seed uint64) *rig {
 	r := &rig{key: wiretest.Key(1, pieces)}
 	r.Swarm = New(Config{
 		Site: "a", DeadAfter: deadAfter, Host: r, Rand: rand.New(rand.NewPCG(seed, 0)),
-		Summon: func(source.Key) {}, Returned: func(wire.Return) {},
+		EnsureOpen: func(source.Key) {}, Returned: func(wire.Return) {},
 	})
 	r.Wake(time.Unix(1e9, 0), 0)
 	r.Add(r.key)
@@ -54,7 +54,7 @@ func (r *rig) meet(n int, has *bitset.BitSet) *wiretest.Link {
 }
 
 func (r *rig) offerOn(link wire.Link, has *bitset.BitSet) {
-	r.Receive(link, &wire.Offer{Key: r.key, Held: wire.Pack(has), Sealed: has.All(), Wants: !has.All()})
+	r.Receive(link, &wire.Bitfield{Key: r.key, Held: wire.Pack(has), Sealed: has.All(), Wants: !has.All()})
 }
 
 // pass lets time go by as a member would, and calls each, if set, at every tick.

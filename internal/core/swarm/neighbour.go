@@ -43,13 +43,13 @@ type neighbour struct {
 	started  time.Time // when it could start on its oldest request
 	progress int64     // link.Progress, as of moved
 	moved    time.Time
-	// benched is until when it is asked only for what nobody else has.
-	benched time.Time
+	// deprioritised is until when it is asked only for what nobody else has.
+	deprioritised time.Time
 }
 
 // sound reports whether the neighbour can be expected to deliver promptly.
 func (s *Swarm) sound(n *neighbour) bool {
-	return !n.foreign && !s.now.Before(n.benched) && !s.stuck(n)
+	return !n.foreign && !s.now.Before(n.deprioritised) && !s.stuck(n)
 }
 
 func (s *Swarm) stuck(n *neighbour) bool {
@@ -80,7 +80,7 @@ func (s *Swarm) neighbourAt(addr wire.Addr, site string) *neighbour {
 // link takes a link on, and offers on it every file that the node wants. It
 // returns nil if the peer is not welcome.
 func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
-	if s.shuns(link.Peer()) || !s.makeRoom() {
+	if s.bans(link.Peer()) || !s.makeRoom() {
 		link.Close()
 		return nil
 	}
@@ -109,7 +109,7 @@ func (s *Swarm) makeRoom() bool {
 }
 
 func (s *Swarm) dial(addr wire.Addr, site string) *neighbour {
-	if s.shuns(addr) {
+	if s.bans(addr) {
 		return nil
 	}
 	return s.link(s.Host.Dial(addr, site, wire.ForPieces), true)
@@ -118,7 +118,7 @@ func (s *Swarm) dial(addr wire.Addr, site string) *neighbour {
 // Receive takes a message from a ForPieces link.
 func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	n := s.neighbourOn(link)
-	if _, opens := m.(*wire.Offer); n == nil && opens {
+	if _, opens := m.(*wire.Bitfield); n == nil && opens {
 		n = s.link(link, false)
 	}
 	if n == nil {
@@ -127,8 +127,8 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	}
 	n.heard, n.prodded = true, time.Time{}
 	switch m := m.(type) {
-	case *wire.Offer:
-		s.hearOffer(n, m)
+	case *wire.Bitfield:
+		s.hearBitfield(n, m)
 	case *wire.Decline:
 		if v := n.view(m.Key); v != nil {
 			s.dropView(v)
@@ -182,8 +182,8 @@ func (s *Swarm) watch(n *neighbour) {
 		s.drop(n)
 		return
 	}
-	if !n.benched.IsZero() && !s.now.Before(n.benched) {
-		n.benched = time.Time{}
+	if !n.deprioritised.IsZero() && !s.now.Before(n.deprioritised) {
+		n.deprioritised = time.Time{}
 		n.moisten()
 	}
 	s.hedge(n)

@@ -14,7 +14,7 @@ const (
 	// counted by file, so that an honest node has time to find out about each rotten one.
 	maxStrikes   = 3
 	strikePause  = 2 * time.Second
-	shunTime     = 5 * time.Minute
+	banTime      = 5 * time.Minute
 	maxOffenders = 128
 	// maxSpoiled is how many files a peer may have strikes over.
 	maxSpoiled = 16
@@ -25,7 +25,7 @@ type offender struct {
 	strikes map[source.Key]int
 	last    time.Time
 	// A shunned peer is refused. A suspect is still asked; see await.
-	shunned, suspect bool
+	banned, suspect bool
 }
 
 func (s *Swarm) strike(addr wire.Addr, key source.Key) {
@@ -34,7 +34,7 @@ func (s *Swarm) strike(addr wire.Addr, key source.Key) {
 	}
 	o := s.record(addr)
 	if o.strikes[key]++; o.strikes[key] == maxStrikes || len(o.strikes) > maxSpoiled {
-		s.Shun(addr)
+		s.Ban(addr)
 	}
 }
 
@@ -56,9 +56,9 @@ func (s *Swarm) offendersInOrder() []wire.Addr {
 	return slices.SortedFunc(maps.Keys(s.offenders), wire.Addr.Compare)
 }
 
-// Shun drops a peer's links, and refuses it new ones for a while.
-func (s *Swarm) Shun(addr wire.Addr) {
-	s.record(addr).shunned = true
+// Ban drops a peer's links, and refuses it new ones for a while.
+func (s *Swarm) Ban(addr wire.Addr) {
+	s.record(addr).banned = true
 	for _, n := range slices.Clone(s.neighbours) {
 		if n.link.Peer() == addr {
 			s.drop(n)
@@ -66,19 +66,19 @@ func (s *Swarm) Shun(addr wire.Addr) {
 	}
 }
 
-func (s *Swarm) shuns(addr wire.Addr) bool {
-	return s.offenders[addr] != nil && s.offenders[addr].shunned
+func (s *Swarm) bans(addr wire.Addr) bool {
+	return s.offenders[addr] != nil && s.offenders[addr].banned
 }
 
-// Shunned returns the peers that the site should not count on for this node: those
+// Banned returns the peers that the site should not count on for this node: those
 // that it refuses, and the suspects.
-func (s *Swarm) Shunned() []wire.Addr {
+func (s *Swarm) Banned() []wire.Addr {
 	if len(s.offenders) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool { return !s.shuns(addr) && !s.offenders[addr].suspect })
+	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool { return !s.bans(addr) && !s.offenders[addr].suspect })
 }
 
 func (s *Swarm) forgive() {
-	maps.DeleteFunc(s.offenders, func(_ wire.Addr, o *offender) bool { return s.now.Sub(o.last) > shunTime })
+	maps.DeleteFunc(s.offenders, func(_ wire.Addr, o *offender) bool { return s.now.Sub(o.last) > banTime })
 }

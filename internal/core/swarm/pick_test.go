@@ -45,13 +45,13 @@ func TestPickAgreesWithCountingOneByOne(t *testing.T) {
 		n := r.neighbourOn(r.meet(0, has))
 		sound := rapid.Bool().Draw(t, "sound")
 		if !sound {
-			r.bench(n)
+			r.deprioritise(n)
 		}
 		var others []*bitset.BitSet
 		for i := range rapid.IntRange(0, 12).Draw(t, "others") {
 			theirs := set("theirs")
 			if other := r.neighbourOn(r.meet(1+i, theirs)); rapid.Bool().Draw(t, "benched") {
-				r.bench(other)
+				r.deprioritise(other)
 			} else {
 				others = append(others, theirs)
 			}

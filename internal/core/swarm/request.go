@@ -154,7 +154,7 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 		v.sealed = false
 		link.Send(&wire.Complaint{Key: piece.Key, Index: piece.Index})
 	}
-	s.bench(n)
+	s.deprioritise(n)
 	s.strike(link.Peer(), piece.Key)
 }
 

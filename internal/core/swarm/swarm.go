@@ -42,9 +42,9 @@ type Config struct {
 	DeadAfter time.Duration
 	Host      Host
 	Rand      *rand.Rand
-	// Summon is told of a file that a peer asks for and the swarm lacks. It adds
+	// EnsureOpen is told of a file that a peer asks for and the swarm lacks. It adds
 	// the file, if the node has it.
-	Summon func(source.Key)
+	EnsureOpen func(source.Key)
 	// Returned is told how a lease from another site ended.
 	Returned func(wire.Return)
 }

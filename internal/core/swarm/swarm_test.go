@@ -44,7 +44,7 @@ func TestASlowNeighbourIsKeptWhileBytesArrive(t *testing.T) {
 	if r.pass(10*deadAfter, func() { slow.Bytes++ }); slow.Closed || r.starved() {
 		t.Error("a neighbour that makes progress was given up")
 	}
-	if r.pass(deadAfter, nil); !slow.Closed || !r.starved() || len(r.Shunned()) > 0 {
+	if r.pass(deadAfter, nil); !slow.Closed || !r.starved() || len(r.Banned()) > 0 {
 		t.Error("a neighbour that has stopped must be dropped, and not shunned")
 	}
 }
@@ -95,7 +95,7 @@ func TestWrongPieces(t *testing.T) {
 		t.Error("with nothing left to ask for, the node does not call for help")
 	}
 	r.pass(time.Minute, func() { r.offerOn(link, r.run(0, 3)); spoil() })
-	if !link.Closed || !r.meet(1, r.run(0, 3)).Closed || !slices.Contains(r.Shunned(), link.Peer()) {
+	if !link.Closed || !r.meet(1, r.run(0, 3)).Closed || !slices.Contains(r.Banned(), link.Peer()) {
 		t.Error("a sender that goes on is not shunned")
 	}
 	if r.pass(time.Hour, nil); r.meet(1, r.run(0, 3)).Closed {
@@ -110,10 +110,10 @@ func TestAHolderThatGivesNothingIsAliveUntilDeadAfter(t *testing.T) {
 	r.Fetched(r.key, 0) // The file moves, so the count starts again.
 	r.pass(deadAfter*3/4, rescue)
 	r.pass(10*deadAfter, nil) // Nobody says that it is there.
-	if rescue(); len(r.Shunned()) > 0 {
+	if rescue(); len(r.Banned()) > 0 {
 		t.Fatal("shunned too soon")
 	}
-	if r.pass(deadAfter/2, rescue); len(r.Shunned()) != 1 {
+	if r.pass(deadAfter/2, rescue); len(r.Banned()) != 1 {
 		t.Error("never shunned")
 	}
 }
@@ -121,19 +121,19 @@ func TestAHolderThatGivesNothingIsAliveUntilDeadAfter(t *testing.T) {
 func TestAHolderThatWasCutOffIsCountedOnAgain(t *testing.T) {
 	r, holder := newRig(4, 0, 1), wiretest.Addr(1)
 	r.pass(2*deadAfter, func() {
-		if len(r.Shunned()) == 0 { // The coordinator introduces nobody who is accused.
+		if len(r.Banned()) == 0 { // The coordinator introduces nobody who is accused.
 			r.Meet(&wire.Introduce{Key: r.key, Peers: []wire.Addr{holder}, Rescue: true})
 		}
 	})
 	link := r.To(holder)
-	if len(r.Shunned()) != 1 || link.Closed {
+	if len(r.Banned()) != 1 || link.Closed {
 		t.Fatal("the holder must be accused, and still be dialled")
 	}
 	r.offerOn(link, r.run(0, 4))
-	if r.Flush(); len(r.Shunned()) != 1 {
+	if r.Flush(); len(r.Banned()) != 1 {
 		t.Error("an offer alone cleared it")
 	}
-	if r.answer(link, Stored); len(r.Shunned()) != 0 {
+	if r.answer(link, Stored); len(r.Banned()) != 0 {
 		t.Error("a piece did not clear it")
 	}
 }
@@ -178,8 +178,8 @@ func TestALinkThatOwesALayerIsDroppedBeforeItsPeerIsSuspected(t *testing.T) {
 			r.Receive(guide, &wire.Layer{Key: r.key, Hashes: make([]manifest.Hash, 4)})
 		}
 		r.pass(2*deadAfter, nil)
-		if guide.Closed == answers || r.starved() == answers || len(r.Shunned()) > 0 {
-			t.Errorf("answers %v: closed %v, starved %v, shunned %v", answers, guide.Closed, r.starved(), r.Shunned())
+		if guide.Closed == answers || r.starved() == answers || len(r.Banned()) > 0 {
+			t.Errorf("answers %v: closed %v, starved %v, shunned %v", answers, guide.Closed, r.starved(), r.Banned())
 		}
 	}
 }
@@ -197,7 +197,7 @@ func TestSquattersCannotLockANeighbourOut(t *testing.T) {
 func TestAnotherSiteIsNotAskedWithoutALease(t *testing.T) {
 	r := newRig(8, 0, 1)
 	visitor := wiretest.NewLink(wiretest.Addr(1), "b", wire.ForPieces)
-	r.Receive(visitor, &wire.Offer{Key: r.key, Held: wire.Pack(r.run(0, 7)), Wants: true})
+	r.Receive(visitor, &wire.Bitfield{Key: r.key, Held: wire.Pack(r.run(0, 7)), Wants: true})
 	r.Import(wire.Lease{ID: 1, Key: r.key, First: 2, Count: 3, From: wiretest.Addr(2), Site: "b"})
 	supplier := r.To(wiretest.Addr(2))
 	r.offerOn(supplier, r.run(0, 8))

@@ -71,7 +71,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 		return
 	}
 	v.untold, v.weighed, v.dry = nil, 0, false
-	v.neighbour.link.Send(&wire.Offer{
+	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
 	})
 	if !v.wanted() && !v.wants {
@@ -95,9 +95,9 @@ func (s *Swarm) announce(f *file) {
 	}
 }
 
-func (s *Swarm) hearOffer(n *neighbour, m *wire.Offer) {
+func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	if s.files[m.Key] == nil && m.Wants && m.Key.Valid() {
-		s.Summon(m.Key)
+		s.EnsureOpen(m.Key)
 	}
 	f := s.files[m.Key]
 	if f == nil {

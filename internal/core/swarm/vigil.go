@@ -33,7 +33,7 @@ func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 		if site == s.Site {
 			s.record(addr).suspect = true
 		} else {
-			s.Shun(addr)
+			s.Ban(addr)
 		}
 	case known || len(f.vigils) < maxOffenders:
 		f.vigils[addr] = v

@@ -29,8 +29,8 @@ type Console struct {
 	home    string
 	remotes []string
 
-	turnouts  map[uint64]chan wire.Turnout // by order
-	summaries map[string]*wire.Summary     // by site
+	turnouts  map[uint64]chan wire.JobStatus // by order
+	summaries map[string]*wire.Summary       // by site
 	surveyed  time.Time
 }
 
@@ -39,14 +39,14 @@ type Console struct {
 func NewConsole(l *loop.Loop, send func(wire.Message), home string, remotes []string) *Console {
 	return &Console{
 		loop: l, send: send, home: home, remotes: remotes,
-		turnouts: map[uint64]chan wire.Turnout{}, summaries: map[string]*wire.Summary{},
+		turnouts: map[uint64]chan wire.JobStatus{}, summaries: map[string]*wire.Summary{},
 	}
 }
 
 // Heard takes a turnout or a summary from the coordinator. Only the loop calls it.
 func (c *Console) Heard(m wire.Message) {
 	switch m := m.(type) {
-	case *wire.Turnout:
+	case *wire.JobStatus:
 		select {
 		case c.turnouts[m.Order] <- *m:
 		default:
@@ -88,7 +88,7 @@ func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err err
 
 // Order keeps an order standing until ctx ends, and passes on its turnouts with the
 // name of this node's site. An order that is withdrawn is sent once.
-func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.Turnout)) error {
+func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.JobStatus)) error {
 	if !consoleOrder.Valid() {
 		return errcode.New(errcode.Invalid, "the order is malformed, or has too many or too long patterns")
 	}
@@ -96,13 +96,13 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 	if consoleOrder.Withdrawn {
 		return c.loop.Call(renew)
 	}
-	turnouts := make(chan wire.Turnout, maxTurnouts)
+	turnouts := make(chan wire.JobStatus, maxTurnouts)
 	c.loop.Post(func() {
 		c.turnouts[consoleOrder.ID] = turnouts
 		renew()
 	})
 	defer c.loop.Post(func() {
-		maps.DeleteFunc(c.turnouts, func(_ uint64, other chan wire.Turnout) bool { return other == turnouts })
+		maps.DeleteFunc(c.turnouts, func(_ uint64, other chan wire.JobStatus) bool { return other == turnouts })
 	})
 	ticker := time.NewTicker(renewPause)
 	defer ticker.Stop()

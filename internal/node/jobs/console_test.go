@@ -34,10 +34,10 @@ func (d *desk) hear(m wire.Message) {
 }
 
 // consoleOrder keeps an order standing until stop is called.
-func (d *desk) consoleOrder(t *testing.T, id uint64, heard chan<- wire.Turnout) (stop func()) {
+func (d *desk) consoleOrder(t *testing.T, id uint64, heard chan<- wire.JobStatus) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
-		err := d.Order(ctx, consoleOrder(id), func(_ string, turnout wire.Turnout) {
+		err := d.Order(ctx, consoleOrder(id), func(_ string, turnout wire.JobStatus) {
 			select {
 			case heard <- turnout:
 			case <-ctx.Done():
@@ -88,13 +88,13 @@ func TestAWithdrawalIsSentOnceAndAMalformedOrderNever(t *testing.T) {
 func TestTurnoutsReachTheLatestCommandOfTheirOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := startConsole(t)
-		other, resumed := make(chan wire.Turnout, 2), make(chan wire.Turnout, 2)
+		other, resumed := make(chan wire.JobStatus, 2), make(chan wire.JobStatus, 2)
 		d.consoleOrder(t, 2, other)
 		stopBroken := d.consoleOrder(t, 1, nil)
 		d.consoleOrder(t, 1, resumed) // The command is back before its old connection is seen to have ended.
 		stopBroken()
-		d.hear(&wire.Turnout{Order: 1})
-		d.hear(&wire.Turnout{Order: 3})
+		d.hear(&wire.JobStatus{Order: 1})
+		d.hear(&wire.JobStatus{Order: 3})
 		if len(resumed) != 1 || len(other) != 0 {
 			t.Errorf("the command heard %d turnouts, and another order's %d", len(resumed), len(other))
 		}
@@ -106,7 +106,7 @@ func TestACommandThatStopsReadingDoesNotHoldUpTheNode(t *testing.T) {
 		d := startConsole(t)
 		d.consoleOrder(t, 1, nil)
 		for range 1000 {
-			d.hear(&wire.Turnout{Order: 1})
+			d.hear(&wire.JobStatus{Order: 1})
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

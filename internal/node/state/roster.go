@@ -18,7 +18,7 @@ import (
 
 const (
 	rosterFile = "roster"
-	dead = "dead "
+	dead       = "dead "
 )
 
 func rosterHeading(siteName string) string { return fmt.Sprintf("kettle roster 1 %q", siteName) }

@@ -76,7 +76,7 @@ func TestAPieceStaysPaidUntilThoseWhoMayHaveItHaveReported(t *testing.T) {
 }
 
 func TestABlindCoordinatorMayFetchOnlyTheLastPieces(t *testing.T) {
-	b := newSite(half()).budget(budget.Blind)
+	b := newSite(half()).budget(budget.BudgetUnknown)
 	permitted := b.Permitted(wiretest.Run(key, 0, pieces))
 	if !b.Paid.All() || left(b) != 4 || !permitted.Equal(wiretest.Run(key, 96, pieces)) {
 		t.Errorf("%d pieces are paid, and it may fetch %d of %v", b.Paid.Count(), left(b), permitted)
@@ -106,7 +106,7 @@ func TestACopyFollowsItsBookUntilTheFileIsGone(t *testing.T) {
 	s, next := newSite(half()), newSite(wire.Holding{})
 	s.budget(budget.Clear).Charge(wiretest.Run(key, 0, 10))
 	var kept budget.Copy
-	kept.Update(&wire.Standby{Term: 1, Accounts: s.Changed()})
+	kept.Update(&wire.ReplicateBudget{Term: 1, Accounts: s.Changed()})
 	next.Inherit(kept.Handover().Accounts)
 	if b := next.budget(budget.Clear); left(b) != 15 || !slices.Equal(wire.Pack(b.Paid), half().Held) {
 		t.Errorf("the successor has %d pieces of slack, and %v paid", left(b), b.Paid)
@@ -114,7 +114,7 @@ func TestACopyFollowsItsBookUntilTheFileIsGone(t *testing.T) {
 
 	s.census.Bury(s.holder)
 	s.census.Bury(s.wanter)
-	if kept.Update(&wire.Standby{Term: 1, Accounts: s.Changed()}); len(kept.List()) > 0 {
+	if kept.Update(&wire.ReplicateBudget{Term: 1, Accounts: s.Changed()}); len(kept.List()) > 0 {
 		t.Errorf("a file that has left the site still has the account %+v", kept.List())
 	}
 }

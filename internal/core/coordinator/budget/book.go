@@ -122,7 +122,7 @@ func (b *Book) Reconstruct() {
 	for _, key := range b.census.Keys() {
 		f, lost := b.census.File(key), int64(0)
 		if tally := f.Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
-			lost = Slack(key.Size) - blindSlack(key.Size)
+			lost = Slack(key.Size) - unknownBudgetSlack(key.Size)
 		}
 		for _, h := range f.Holdings {
 			lost = max(lost, min(h.Spent, key.Size))

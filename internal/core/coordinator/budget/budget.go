@@ -12,9 +12,9 @@ import (
 // 0.3, because the origin also counts bytes that nobody sees arrive.
 func Slack(size int64) int64 { return size / 4 }
 
-// blindSlack is what a blind coordinator may add to the charges that it knows of.
+// unknownBudgetSlack is what a blind coordinator may add to the charges that it knows of.
 // Its predecessor may have spent all of the slack, so this has to fit on top.
-func blindSlack(size int64) int64 { return size / 25 }
+func unknownBudgetSlack(size int64) int64 { return size / 25 }
 
 // promised is the most that a file may cost beyond its size.
 func promised(size int64) int64 { return size / 10 * 3 }
@@ -26,9 +26,9 @@ type Sight uint8
 const (
 	// Clear means that the book and the census cover every member.
 	Clear Sight = iota
-	// Blind means that a member may be running whose holdings nobody knows. Every
+	// BudgetUnknown means that a member may be running whose holdings nobody knows. Every
 	// piece then counts as paid.
-	Blind
+	BudgetUnknown
 	// Untested means that the coordinator may not lease, and so cannot tell.
 	Untested
 )
@@ -38,10 +38,10 @@ type Budget struct {
 	// Paid are the pieces that would cost slack, as the round began. The caller must not change them.
 	Paid *bitset.BitSet
 
-	file    *availability.File
-	account *account
-	blind   bool
-	limit   int64 // the most that may have been spent
+	file          *availability.File
+	account       *account
+	budgetUnknown bool
+	limit         int64 // the most that may have been spent
 }
 
 // Budget brings a file's account up to date, and returns it for planning.
@@ -54,9 +54,9 @@ func (b *Book) Budget(now time.Time, f *availability.File, sight Sight) Budget {
 	switch sight {
 	case Clear:
 		a.certain = a.spent
-	case Blind:
-		budget.Paid, budget.blind = f.All(), true
-		budget.limit = min(budget.limit, a.certain+blindSlack(f.Key.Size))
+	case BudgetUnknown:
+		budget.Paid, budget.budgetUnknown = f.All(), true
+		budget.limit = min(budget.limit, a.certain+unknownBudgetSlack(f.Key.Size))
 	case Untested:
 	}
 	return budget
@@ -78,9 +78,9 @@ func (b Budget) Charge(pieces *bitset.BitSet) int64 {
 // Affords reports whether the slack covers so many more bytes.
 func (b Budget) Affords(bytes int64) bool { return b.account.spent+bytes <= b.limit }
 
-// AffordsLuxury is Affords for spending that only saves time. It leaves half the
+// AffordsOptional is Affords for spending that only saves time. It leaves half the
 // slack for pieces that cannot be had in any other way.
-func (b Budget) AffordsLuxury(bytes int64) bool {
+func (b Budget) AffordsOptional(bytes int64) bool {
 	return b.Affords(bytes) && b.account.spent+bytes <= Slack(b.file.Key.Size)/2
 }
 
@@ -92,10 +92,10 @@ func (b Budget) Survives(loss int64) bool { return b.account.spent+loss <= promi
 // For a blind coordinator that is only the file's last, up to the blind slack. As they
 // are the same for all, any number that know nothing of each other spend it once.
 func (b Budget) Permitted(pieces *bitset.BitSet) *bitset.BitSet {
-	if !b.blind {
+	if !b.budgetUnknown {
 		return pieces
 	}
 	size, layout := b.file.Key.Size, b.file.Layout
-	first := int((size - blindSlack(size) + layout.PieceLength - 1) / layout.PieceLength)
+	first := int((size - unknownBudgetSlack(size) + layout.PieceLength - 1) / layout.PieceLength)
 	return pieces.Intersection(b.file.Run(first, layout.Pieces()-first))
 }

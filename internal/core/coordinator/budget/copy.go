@@ -22,7 +22,7 @@ type Copy struct {
 }
 
 // Update applies the coordinator's latest changes.
-func (c *Copy) Update(m *wire.Standby) {
+func (c *Copy) Update(m *wire.ReplicateBudget) {
 	if m.Reset || c.accounts == nil {
 		c.accounts, c.words = map[source.Key]wire.Account{}, 0
 	}
@@ -37,11 +37,11 @@ func (c *Copy) Update(m *wire.Standby) {
 }
 
 // Handover returns the copy as a message for a new coordinator, or nil if there is none.
-func (c *Copy) Handover() *wire.Standby {
+func (c *Copy) Handover() *wire.ReplicateBudget {
 	if c.term == 0 && len(c.accounts) == 0 {
 		return nil
 	}
-	return &wire.Standby{Term: c.term, Accounts: c.List()}
+	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List()}
 }
 
 // Term returns the last term in which the copy covers every member.

@@ -146,7 +146,7 @@ func (sites Sites) On(link wire.Link) *Site {
 }
 
 // Redirect takes the reply of a node that does not coordinate the site.
-func (s *Site) Redirect(now time.Time, standing *wire.Standing) {
+func (s *Site) Redirect(now time.Time, standing *wire.CoordinatorInfo) {
 	if s.reachable {
 		s.lose(wire.Broken)
 	}
@@ -159,12 +159,12 @@ func (s *Site) Redirect(now time.Time, standing *wire.Standing) {
 }
 
 // Read takes the site's reply to a poll.
-func (s *Site) Read(b *wire.Bulletin) {
+func (s *Site) Read(b *wire.SiteStatus) {
 	s.pending, s.reachable, s.trouble, s.attempts = false, true, "", 0
 	s.Rate, s.learnt = b.Rate, b.Successors
 	s.stocks = make(map[source.Key]*Stock, len(s.polled))
 	for _, key := range s.polled {
-		s.stocks[key] = readStock(wire.Stock{Key: key})
+		s.stocks[key] = readStock(wire.Availability{Key: key})
 	}
 	for _, stock := range b.Files {
 		if s.stocks[stock.Key] != nil {
@@ -173,7 +173,7 @@ func (s *Site) Read(b *wire.Bulletin) {
 	}
 }
 
-func readStock(w wire.Stock) *Stock {
+func readStock(w wire.Availability) *Stock {
 	pieces := w.Key.Layout().Pieces()
 	stock := &Stock{
 		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,

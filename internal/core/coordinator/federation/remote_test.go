@@ -30,11 +30,11 @@ func TestASiteIsFollowedThroughAChangeOfCoordinator(t *testing.T) {
 	}
 
 	awaitPoll(seed)
-	b.Redirect(now, &wire.Standing{Coordinator: coordinator})
+	b.Redirect(now, &wire.CoordinatorInfo{Coordinator: coordinator})
 	awaitPoll(coordinator)
-	unasked := wire.Stock{Key: wiretest.Key(2, 1)}
-	stock := wire.Stock{Key: key, Suppliers: []wire.Supplier{{Addr: seed, Held: wire.Pack(wiretest.Run(key, 0, 5))}}}
-	b.Read(&wire.Bulletin{Successors: []wire.Addr{successor}, Files: []wire.Stock{stock, unasked}})
+	unasked := wire.Availability{Key: wiretest.Key(2, 1)}
+	stock := wire.Availability{Key: key, Suppliers: []wire.Supplier{{Addr: seed, Held: wire.Pack(wiretest.Run(key, 0, 5))}}}
+	b.Read(&wire.SiteStatus{Successors: []wire.Addr{successor}, Files: []wire.Availability{stock, unasked}})
 	if !b.Reachable() || b.Stock(key).Held.Count() != 5 || b.Stock(unasked.Key) != nil {
 		t.Fatalf("after a bulletin, the stock is %+v", b.Stock(key))
 	}
@@ -43,7 +43,7 @@ func TestASiteIsFollowedThroughAChangeOfCoordinator(t *testing.T) {
 	if warnings := sites.Warnings(); b.Reachable() || b.Stock(key) != nil || !strings.Contains(warnings[0], `"b"`) {
 		t.Errorf("a silent site is still counted on, with warnings %q", warnings)
 	}
-	if b.Read(&wire.Bulletin{}); !b.Reachable() || len(sites.Warnings()) > 0 {
+	if b.Read(&wire.SiteStatus{}); !b.Reachable() || len(sites.Warnings()) > 0 {
 		t.Error("the site is not taken back")
 	}
 }

@@ -66,7 +66,7 @@ type Config struct {
 // Board is the coordinator's side of orders and surveys.
 type Board struct {
 	cfg      Config
-	cards    map[wire.Addr]*wire.Card
+	cards    map[wire.Addr]*wire.NodeStatus
 	outlines map[uint64]wire.Outline
 	orders   []*order
 	viewers  []*subscription
@@ -95,7 +95,7 @@ func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Co
 
 // NewBoard returns an empty board.
 func NewBoard(cfg Config) *Board {
-	return &Board{cfg: cfg, cards: map[wire.Addr]*wire.Card{}, outlines: map[uint64]wire.Outline{}}
+	return &Board{cfg: cfg, cards: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{}}
 }
 
 // Receive takes a message from a member or from another site. It ignores those
@@ -106,7 +106,7 @@ func (b *Board) Receive(now time.Time, link wire.Link, m wire.Message) {
 		b.post(&order{*m, subscription{link, now}})
 	case *wire.Survey:
 		b.view(&subscription{link, now})
-	case *wire.Turnout:
+	case *wire.JobStatus:
 		if i := b.find(m.Order); i >= 0 && b.orders[i].local() && m.Site == link.Site() {
 			b.orders[i].link.Send(m)
 		}
@@ -125,7 +125,7 @@ func (b *Board) find(id uint64) int {
 
 func (b *Board) post(o *order) {
 	if len(b.orders) == wire.MaxOrders && b.find(o.ID) < 0 {
-		o.link.Send(&wire.Turnout{
+		o.link.Send(&wire.JobStatus{
 			Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: "the site is busy with too many other prefetches",
 		})
 		return
@@ -151,7 +151,7 @@ func (b *Board) view(s *subscription) {
 }
 
 // Card takes a member's card.
-func (b *Board) Card(from wire.Addr, card *wire.Card) {
+func (b *Board) Card(from wire.Addr, card *wire.NodeStatus) {
 	kept := *card
 	kept.Outlines = nil
 	b.cards[from] = &kept
@@ -201,7 +201,7 @@ func (b *Board) muster(roll []Member) {
 		if m.Link == nil || card == nil {
 			continue
 		}
-		muster := &wire.Muster{Survey: len(b.viewers) > 0, Outline: b.lacking(card, asked)}
+		muster := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(card, asked)}
 		for _, o := range b.orders {
 			if o.covers(b.cfg.Name) && o.Selector.Match(card.Labels) {
 				muster.Orders = append(muster.Orders, o.Order)
@@ -217,7 +217,7 @@ func (b *Board) muster(roll []Member) {
 
 // lacking returns the releases that a member should outline: those of which it is
 // the first in this round to be seen, and that nobody has outlined yet.
-func (b *Board) lacking(card *wire.Card, seen map[uint64]bool) (ids []uint64) {
+func (b *Board) lacking(card *wire.NodeStatus, seen map[uint64]bool) (ids []uint64) {
 	for _, job := range card.Releases {
 		if !seen[job.ID] && b.outlines[job.ID].ID == 0 {
 			b.outlines[job.ID] = wire.Outline{}
@@ -242,8 +242,8 @@ func (b *Board) publish(roll []Member) {
 	}
 }
 
-func (b *Board) turnout(o *order, roll []Member) *wire.Turnout {
-	t := &wire.Turnout{Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure())}
+func (b *Board) turnout(o *order, roll []Member) *wire.JobStatus {
+	t := &wire.JobStatus{Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure())}
 	if !o.covers(b.cfg.Name) {
 		return t
 	}
@@ -262,7 +262,7 @@ func (b *Board) turnout(o *order, roll []Member) *wire.Turnout {
 	return t
 }
 
-func (m Member) machine(card *wire.Card, job wire.Job) wire.Machine {
+func (m Member) machine(card *wire.NodeStatus, job wire.Job) wire.Machine {
 	if m.Link == nil && job.Phase == wire.Working {
 		job.Phase, job.Rate, job.Why = wire.Silent, 0, ""
 	}

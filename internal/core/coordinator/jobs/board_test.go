@@ -41,7 +41,7 @@ type member struct {
 	link
 	jobs.Logbook
 	addr   wire.Addr
-	card   wire.Card
+	card   wire.NodeStatus
 	silent bool
 	orders []wire.Order // of the last muster
 }
@@ -52,7 +52,7 @@ type site struct {
 	now      time.Time
 	census   *availability.Census
 	members  []*member
-	abroad   []wire.Message
+	remote   []wire.Message
 	fetching *bitset.BitSet
 	musters  int
 }
@@ -62,7 +62,7 @@ func newSite(members int) *site {
 	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Others: []string{"far"}, Census: s.census, Site: s})
 	for i := range members {
 		m := &member{addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)}
-		m.card = wire.Card{Name: fmt.Sprintf("gpu-%04d", i), Labels: []string{fmt.Sprint("half=", i%2)}}
+		m.card = wire.NodeStatus{Name: fmt.Sprintf("gpu-%04d", i), Labels: []string{fmt.Sprint("half=", i%2)}}
 		s.members = append(s.members, m)
 		s.census.SetPresent(s.census.Member(m.addr), true)
 		s.Card(m.addr, &m.card)
@@ -82,7 +82,7 @@ func (s *site) Roll() (roll []jobs.Member) {
 func (*site) Unsure() string                               { return "" }
 func (*site) Warnings() []string                           { return nil }
 func (s *site) Fetching(*availability.File) *bitset.BitSet { return s.fetching }
-func (s *site) Forward(_ string, m wire.Message)           { s.abroad = append(s.abroad, m) }
+func (s *site) Forward(_ string, m wire.Message)           { s.remote = append(s.remote, m) }
 
 func (s *site) run(d time.Duration) {
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
@@ -90,8 +90,8 @@ func (s *site) run(d time.Duration) {
 		for _, m := range s.members {
 			for _, sent := range m.take() {
 				card := m.card
-				m.Fill(s.now, &card, sent.(*wire.Muster))
-				m.orders = sent.(*wire.Muster).Orders
+				m.Fill(s.now, &card, sent.(*wire.JobPoll))
+				m.orders = sent.(*wire.JobPoll).Orders
 				s.Card(m.addr, &card)
 				s.musters++
 			}
@@ -145,7 +145,7 @@ func TestOrdersReachOnlyWhomTheySelect(t *testing.T) {
 			t.Errorf("member %d has orders %v", i, m.orders)
 		}
 	}
-	machines := issuer.sent[0].(*wire.Turnout).Machines
+	machines := issuer.sent[0].(*wire.JobStatus).Machines
 	if len(machines) != 2 || machines[0].Phase != wire.Working || machines[1].Phase != wire.Silent {
 		t.Errorf("the turnout has %+v", machines)
 	}
@@ -156,10 +156,10 @@ func TestOrdersCrossOneBorder(t *testing.T) {
 	far := &link{purpose: wire.ForRemote}
 	s.Receive(s.now, issuer, &wire.Order{ID: 1, Sites: []string{"far"}})
 	s.Receive(s.now, far, &wire.Order{ID: 2})
-	s.Receive(s.now, far, &wire.Turnout{Order: 1, Site: "far"})
-	s.Receive(s.now, far, &wire.Turnout{Order: 1, Site: "home"})
-	if len(s.abroad) != 1 || len(issuer.sent) != 1 {
-		t.Errorf("forwarded %v, and passed on %v", s.abroad, issuer.sent)
+	s.Receive(s.now, far, &wire.JobStatus{Order: 1, Site: "far"})
+	s.Receive(s.now, far, &wire.JobStatus{Order: 1, Site: "home"})
+	if len(s.remote) != 1 || len(issuer.sent) != 1 {
+		t.Errorf("forwarded %v, and passed on %v", s.remote, issuer.sent)
 	}
 	if s.run(time.Second); len(s.members[0].orders) != 1 || s.members[0].orders[0].ID != 2 {
 		t.Errorf("the member has %+v", s.members[0].orders)
@@ -180,9 +180,9 @@ func TestAnUnwatchedSiteIsLeftAlone(t *testing.T) {
 	s.Receive(s.now, issuer, &wire.Order{ID: 1})
 	s.Receive(s.now, issuer, &wire.Survey{})
 	s.run(10 * time.Second)
-	s.musters, s.abroad, issuer.sent = 0, nil, nil
-	if s.run(time.Minute); s.musters+len(s.abroad)+len(issuer.sent) > 0 {
-		t.Errorf("sent %d musters, %v and %v", s.musters, s.abroad, issuer.sent)
+	s.musters, s.remote, issuer.sent = 0, nil, nil
+	if s.run(time.Minute); s.musters+len(s.remote)+len(issuer.sent) > 0 {
+		t.Errorf("sent %d musters, %v and %v", s.musters, s.remote, issuer.sent)
 	}
 }
 

@@ -82,7 +82,7 @@ func (l *Logbook) prune(now time.Time) {
 }
 
 // Fill adds to a card the releases and outlines that a muster asks for.
-func (l *Logbook) Fill(now time.Time, card *wire.Card, m *wire.Muster) {
+func (l *Logbook) Fill(now time.Time, card *wire.NodeStatus, m *wire.JobPoll) {
 	if !m.Survey {
 		return
 	}

@@ -27,7 +27,7 @@ func (b *Board) summary(roll []Member) *wire.Summary {
 	}
 	crowds := map[uint64]*crowd{}
 	for place, m := range roll {
-		card := cmp.Or(b.cards[m.Addr], &wire.Card{})
+		card := cmp.Or(b.cards[m.Addr], &wire.NodeStatus{})
 		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: card.Name})))
 		if s.Received = s.Received.Plus(card.Received); m.Link == nil {
 			s.Silent = append(s.Silent, place)

@@ -49,17 +49,17 @@ func (p *plan) arrangeAudit(n *need) {
 		a.next = min(max(a.next, h.Audited), n.Layout.Pieces()-1)
 	}
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
-	w.From, w.Site = p.sealedAbroad(n)
-	abroad := w.Site != ""
+	w.From, w.Site = p.sealedRemotely(n)
+	remote := w.Site != ""
 	// Another site is asked even while the origin is, which may never answer.
-	running := p.leases.running(func(l *lease) bool { return l.Audit && l.Key == n.Key && (!abroad || l.imports()) })
+	running := p.leases.running(func(l *lease) bool { return l.Audit && l.Key == n.Key && (!remote || l.imports()) })
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
-	if !abroad && (p.mayBeRight(n) || p.maySeal(n)) {
+	if !remote && (p.mayBeRight(n) || p.maySeal(n)) {
 		return
 	}
-	if to := p.choose(n, n.tally.Doubted, func(h *availability.Holding) bool { return h.Wants() && (h.Want.Origin || abroad) }); to != nil {
+	if to := p.choose(n, n.tally.Doubted, func(h *availability.Holding) bool { return h.Wants() && (h.Want.Origin || remote) }); to != nil {
 		p.grant(n, w, to)
 	}
 }
@@ -87,8 +87,8 @@ func (p *plan) mayBeRight(n *need) bool {
 		p.leases.pieces(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
 }
 
-// sealedAbroad returns a node of another site that has sealed the file, and that site.
-func (p *plan) sealedAbroad(n *need) (wire.Addr, string) {
+// sealedRemotely returns a node of another site that has sealed the file, and that site.
+func (p *plan) sealedRemotely(n *need) (wire.Addr, string) {
 	for _, site := range p.cfg.Sites {
 		stock := site.Stock(n.Key)
 		if stock == nil || p.now.Sub(n.watch.audit.asked[site.Name]) < askAgain {

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	restTime      = 10 * time.Second
-	minBench      = time.Minute
-	maxBench      = time.Hour
-	initialSpread = 500 * time.Millisecond
+	restTime        = 10 * time.Second
+	minDeprioritise = time.Minute
+	maxDeprioritise = time.Hour
+	initialSpread   = 500 * time.Millisecond
 )
 
 // fetchers are the members that have had a lease.
@@ -24,10 +24,10 @@ type fetchers struct {
 
 // fetcher is a member's record with leases.
 type fetcher struct {
-	// benched is until when others are preferred: it failed, was slow, or sat on pieces.
-	benched time.Time
-	spell   time.Duration // its last time on the bench
-	denials int
+	// deprioritised is until when others are preferred: it failed, was slow, or sat on pieces.
+	deprioritised time.Time
+	spell         time.Duration // its last time on the bench
+	denials       int
 }
 
 func newFetchers() fetchers {
@@ -42,24 +42,24 @@ func (fs *fetchers) of(m *availability.Member) *fetcher {
 	return fs.records[m]
 }
 
-func (fs *fetchers) benched(now time.Time, m *availability.Member) bool {
+func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
 	record := fs.records[m]
-	return record != nil && now.Before(record.benched)
+	return record != nil && now.Before(record.deprioritised)
 }
 
-// bench sets a fetcher aside, for longer each time: a slow machine stays slow, and
+// deprioritise sets a fetcher aside, for longer each time: a slow machine stays slow, and
 // one more try near the end of a download would be everyone's tail.
-func (f *fetcher) bench(now time.Time) {
-	if !now.Before(f.benched) {
-		f.spell = min(max(4*f.spell, minBench), maxBench)
+func (f *fetcher) deprioritise(now time.Time) {
+	if !now.Before(f.deprioritised) {
+		f.spell = min(max(4*f.spell, minDeprioritise), maxDeprioritise)
 	}
-	f.benched = now.Add(f.spell)
+	f.deprioritised = now.Add(f.spell)
 }
 
 // rest gives others a turn after a failure that may be no fault of the fetcher's.
 func (f *fetcher) rest(now time.Time) {
-	if until := now.Add(restTime); until.After(f.benched) {
-		f.benched = until
+	if until := now.Add(restTime); until.After(f.deprioritised) {
+		f.deprioritised = until
 	}
 }
 
@@ -75,7 +75,7 @@ func (f *fetcher) denied() bool {
 // each new fetcher costs the hub a request.
 func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool) *availability.Member {
 	load := p.loads(n)
-	unfit := func(m *availability.Member) int { return flag(m.Behind || p.fetchers.benched(p.now, m)) }
+	unfit := func(m *availability.Member) int { return flag(m.Behind || p.fetchers.deprioritised(p.now, m)) }
 	unfitCount := 0
 	for _, h := range candidates {
 		unfitCount += unfit(h.Member)

@@ -114,8 +114,8 @@ func TestTheOriginBoundHoldsUntilTheHolderIsDead(t *testing.T) {
 			return s.Book().Disinherit
 		},
 		"one that has yet to report": func(s *site) func() {
-			s.Blind = true
-			return func() { s.Blind = false }
+			s.BudgetUnknown = true
+			return func() { s.BudgetUnknown = false }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -137,7 +137,7 @@ func TestBlindCoordinatorsShareOneAllowance(t *testing.T) {
 	sent, held := 0, newSite(2).members[1].held
 	for range 5 {
 		s := newSite(2)
-		s.Blind = true
+		s.BudgetUnknown = true
 		s.want(key, s.members[1])
 		if sent > 0 {
 			s.members[1].held = held

@@ -11,9 +11,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// luxuryWait is how long a saving of time is a luxury. After that the pieces might
+// optionalWait is how long a saving of time is a luxury. After that the pieces might
 // as well be out of reach, and all of the slack may be spent on them.
-const luxuryWait = 5 * time.Second
+const optionalWait = 5 * time.Second
 
 // need is a wanted file as one round sees it.
 type need struct {
@@ -30,9 +30,9 @@ type need struct {
 
 	// lacking are the pieces that no usable member holds, and no lease is bringing.
 	lacking *bitset.BitSet
-	// hoarded are the pieces that sit with a fetcher who is not passing them on, and
+	// unreplicatedPieces are the pieces that sit with a fetcher who is not passing them on, and
 	// that no lease is bringing. Each grant takes its pieces out of both sets.
-	hoarded *bitset.BitSet
+	unreplicatedPieces *bitset.BitSet
 	// contested are the pieces that only the origin is bringing, if the sites pool their
 	// links. Another site may have them sooner, and asking it costs no origin bytes.
 	contested *bitset.BitSet
@@ -54,8 +54,8 @@ func (p *plan) assess(f *availability.File) *need {
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
-	n.hoarded = n.budget.Permitted(n.watch.hoard.review(p.now, f, &p.fetchers))
-	n.hoarded.InPlaceDifference(coming)
+	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers))
+	n.unreplicatedPieces.InPlaceDifference(coming)
 	if n.lacking.IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now
 	}
@@ -81,7 +81,7 @@ func (n *need) doubted() bool { return len(n.tally.Doubted) > 0 && len(n.tally.S
 
 // affordsAfter reports whether so many bytes may be spent to end a wait that has lasted so long.
 func (n *need) affordsAfter(waited time.Duration, bytes int64) bool {
-	return n.budget.AffordsLuxury(bytes) || (waited > luxuryWait && n.budget.Affords(bytes))
+	return n.budget.AffordsOptional(bytes) || (waited > optionalWait && n.budget.Affords(bytes))
 }
 
 // firstRun returns a lease on up to limit consecutive pieces of a set, from the

@@ -78,7 +78,7 @@ func (p *plan) obstacle(n *need) string {
 		return ""
 	}
 	importing := p.leases.running(func(l *lease) bool { return l.Key == n.Key && l.imports() }) > 0
-	abroad := slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool {
+	remote := slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool {
 		return s.Stock(n.Key) != nil && s.Stock(n.Key).Held.IntersectionCardinality(absent) > 0
 	})
 	var why string
@@ -87,7 +87,7 @@ func (p *plan) obstacle(n *need) string {
 		why = p.Blocked
 	case n.proving():
 		why = fmt.Sprintf("%s is checking its copy", n.tally.Unproven[0].Member.Addr)
-	case importing || (abroad && p.mayImport(n)):
+	case importing || (remote && p.mayImport(n)):
 		return ""
 	case n.origin == nil:
 		why = "no node that answers has them, and there is no origin to ask"

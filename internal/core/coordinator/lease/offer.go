@@ -27,11 +27,11 @@ type offer struct {
 type urgency int
 
 const (
-	ownShare     urgency = iota
-	othersShare          // pooled, and no site has started on it
-	heldAbroad           // it would come from another site, given time
-	comingAbroad         // another site is fetching it
-	secondCopy           // the site has it, on one slow member
+	ownShare       urgency = iota
+	othersShare            // pooled, and no site has started on it
+	heldRemotely           // it would come from another site, given time
+	comingRemotely         // another site is fetching it
+	secondCopy             // the site has it, on one slow member
 )
 
 // offer returns the file's most urgent run that its slack covers, or nil.
@@ -55,8 +55,8 @@ func (p *plan) offer(n *need) *offer {
 	}
 	affords := n.budget.Affords
 	if pieces.None() {
-		pieces, o.urgency = n.hoarded, secondCopy
-		affords = func(bytes int64) bool { return n.affordsAfter(p.now.Sub(n.watch.hoard.since), bytes) }
+		pieces, o.urgency = n.unreplicatedPieces, secondCopy
+		affords = func(bytes int64) bool { return n.affordsAfter(p.now.Sub(n.watch.unreplicated.since), bytes) }
 	}
 	if pieces.None() {
 		return nil

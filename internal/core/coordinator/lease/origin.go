@@ -26,7 +26,7 @@ func (p *plan) grantOrigin() {
 		room := p.HasRoom()
 		to := p.choose(o.need, o.tally.Wanters, func(h *availability.Holding) bool {
 			return h.Want.Origin && h.State == wire.Partial && (room || !laggards[h.Member]) &&
-				(o.urgency != secondCopy || !p.fetchers.benched(p.now, h.Member))
+				(o.urgency != secondCopy || !p.fetchers.deprioritised(p.now, h.Member))
 		})
 		if to == nil {
 			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
@@ -77,7 +77,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost [5]int64
 	for _, n := range needs {
-		if n.origin == nil || n.proving() || (n.lacking.None() && n.hoarded.None()) || p.mending(n) {
+		if n.origin == nil || n.proving() || (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
@@ -90,10 +90,10 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		}
 		exposed := n.Bytes(p.leases.pieces(n.File, (*lease).fetches))
 		cost := [...]int64{
-			int64(flag(o.urgency >= heldAbroad)) * int64(o.urgency),
+			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
 			p.backlog.rank(n.release, running),
 			int64(o.urgency),
-			int64(flag(!n.budget.AffordsLuxury(exposed+n.Layout.PieceLength))) * 1000 * exposed / n.Key.Size,
+			int64(flag(!n.budget.AffordsOptional(exposed+n.Layout.PieceLength))) * 1000 * exposed / n.Key.Size,
 			n.Bytes(n.lacking),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

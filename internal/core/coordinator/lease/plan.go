@@ -16,8 +16,8 @@ import (
 type Situation struct {
 	// Blocked, if not empty, is why nothing may be leased.
 	Blocked string
-	// Blind is set while a member may be running whose holdings nobody knows.
-	Blind bool
+	// BudgetUnknown is set while a member may be running whose holdings nobody knows.
+	BudgetUnknown bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
 	// Strained is set while the coordinator's own link may be choked.
@@ -28,8 +28,8 @@ type Situation struct {
 
 func (s Situation) sight() budget.Sight {
 	switch {
-	case s.Blind:
-		return budget.Blind
+	case s.BudgetUnknown:
+		return budget.BudgetUnknown
 	case s.Blocked != "":
 		return budget.Untested
 	default:
@@ -49,7 +49,7 @@ type plan struct {
 }
 
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
-func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
+func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	p := &plan{Table: t, Situation: s, now: now, backlog: backlogOf(t.cfg.Census.Wanted())}
 	if s.Blocked != "" {
 		// By the time they could be sent, another coordinator may have leased the same pieces.
@@ -72,13 +72,13 @@ func (t *Table) Plan(now time.Time, s Situation) (abroad []source.Key) {
 		p.arrangeAudit(n)
 		p.explain(n)
 		if len(n.tally.Doubted) > 0 || (p.mayImport(n) && !n.tally.Once.All()) {
-			abroad = append(abroad, n.Key)
+			remote = append(remote, n.Key)
 		}
 	}
 	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool {
 		return !slices.ContainsFunc(p.needs, func(n *need) bool { return n.release == release })
 	})
-	return abroad
+	return remote
 }
 
 // runLength returns how many pieces a route's next lease should have. Runs
@@ -104,7 +104,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) {
 	pieces := n.Run(w.First, w.Count)
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)
-	n.hoarded.InPlaceDifference(pieces)
+	n.unreplicatedPieces.InPlaceDifference(pieces)
 	n.contested.InPlaceDifference(pieces)
 	if l.fetches() {
 		l.charged = n.budget.Charge(pieces)

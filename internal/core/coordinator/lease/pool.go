@@ -75,7 +75,7 @@ func (pl *pool) narrow(pieces *bitset.BitSet) (*bitset.BitSet, urgency) {
 		return untouched, othersShare
 	}
 	if held := pieces.Intersection(pl.held); held.Any() {
-		return held, heldAbroad
+		return held, heldRemotely
 	}
-	return pieces, comingAbroad
+	return pieces, comingRemotely
 }

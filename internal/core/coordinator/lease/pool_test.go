@@ -30,11 +30,11 @@ func (p pair) pass(d time.Duration) {
 		for i, s := range p {
 			other := p[1-i]
 			s.Sites.Poll(s.now, s.Census.Keys())
-			bulletin := &wire.Bulletin{Rate: other.Throughput()}
+			bulletin := &wire.SiteStatus{Rate: other.Throughput()}
 			for _, key := range other.Census.Keys() {
 				f := other.Census.File(key)
 				fetching, pooling := other.Fetching(f), other.Pooling(other.now, f)
-				bulletin.Files = append(bulletin.Files, wire.Stock{Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling})
+				bulletin.Files = append(bulletin.Files, wire.Availability{Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling})
 			}
 			s.Sites[0].Read(bulletin)
 			s.pass(tick)

@@ -72,7 +72,7 @@ func (p *plan) takeBack(n *need) {
 			helps := !l.Whole() && (n.origin == nil || !n.origin.Failing())
 			if risked += l.abandonCost(); late > hungAfter || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
-				p.fetchers.of(l.to).bench(p.now)
+				p.fetchers.of(l.to).deprioritise(p.now)
 			}
 		}
 	}

@@ -60,10 +60,10 @@ type watch struct {
 	// strandedSince is when the site last lacked no piece that is paid.
 	strandedSince time.Time
 	// auditedAt is when the last audit at the origin came back.
-	auditedAt time.Time
-	hoard     hoard
-	audit     audit
-	notice    notice
+	auditedAt    time.Time
+	unreplicated unreplicated
+	audit        audit
+	notice       notice
 }
 
 // New returns an empty table.
@@ -196,7 +196,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
 		if slow := t.route(l.Lease).Observe(now, uplink.Sample{Return: ret, Epoch: l.epoch, Scrap: scrap}); slow {
-			t.fetchers.of(l.to).bench(now)
+			t.fetchers.of(l.to).deprioritise(now)
 		}
 	}
 	if l.imports() {
@@ -211,7 +211,7 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	t.origin.bucket.Refund(l.Bytes() - ret.Bytes)
 	t.book.Settle(l.Key, l.charged, ret)
 	if ret.Bytes > 0 && l.charged == 0 {
-		t.watch(l.Key).hoard.follow(now, l)
+		t.watch(l.Key).unreplicated.follow(now, l)
 	}
 	var kind errcode.Kind
 	if ret.Problem != nil {

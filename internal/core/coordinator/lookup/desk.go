@@ -43,7 +43,7 @@ type Site interface {
 	Send(to wire.Addr, m wire.Message)
 	// Canvass sends a recall to every member present and, if abroad is set, to
 	// the other sites. It returns how many will reply, and whether that is everyone.
-	Canvass(recall *wire.Recall, abroad bool) (asked int, everyone bool)
+	Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool)
 }
 
 // Desk is the coordinator's open questions.

@@ -33,12 +33,12 @@ func (d *Desk) Recall(now time.Time, q wire.Question, reply func(*wire.Memory)) 
 	}
 }
 
-func (d *Desk) recall(now time.Time, q wire.Question, abroad bool, done func(time.Time, *source.Listing, bool)) {
+func (d *Desk) recall(now time.Time, q wire.Question, remote bool, done func(time.Time, *source.Listing, bool)) {
 	r := &recall{question: q, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
-	if abroad {
+	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
-	r.pending, r.everyone = d.site.Canvass(&wire.Recall{Question: q}, abroad)
+	r.pending, r.everyone = d.site.Canvass(&wire.Recall{Question: q}, remote)
 	d.recalls = append(d.recalls, r)
 }
 

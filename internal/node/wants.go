@@ -10,19 +10,19 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// wishes are the files that local callers are waiting for.
-type wishes struct {
+// wants are the files that local callers are waiting for.
+type wants struct {
 	loop  *memberLoop
 	tally *tally
-	byKey map[source.Key][]*wish
+	byKey map[source.Key][]*want
 	// heldBack are the files whose wishes the member will hear of once there is room.
 	heldBack map[source.Key]*roomSearch
 	// reserved counts the errands that answer for a file's being on the disk.
 	reserved map[source.Key]int
 }
 
-// wish is one caller's claim on one file. The file stays open until it is dropped.
-type wish struct {
+// want is one caller's claim on one file. The file stays open until it is dropped.
+type want struct {
 	location source.Location
 	token    string
 	release  uint64
@@ -38,21 +38,21 @@ type wish struct {
 
 // grant is how a wish ended: with a sealed file, or with a problem.
 type grant struct {
-	wish     *wish
+	want     *want
 	record   storage.Record
 	path     string
 	progress status.File
 	problem  *errcode.Error
 }
 
-func newWishes(l *memberLoop, t *tally) *wishes {
-	return &wishes{
-		loop: l, tally: t, byKey: map[source.Key][]*wish{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
+func newWants(l *memberLoop, t *tally) *wants {
+	return &wants{
+		loop: l, tally: t, byKey: map[source.Key][]*want{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
 	}
 }
 
 // reserve changes the count of each file's reservations.
-func (w *wishes) reserve(files []source.Entry, change int) {
+func (w *wants) reserve(files []source.Entry, change int) {
 	for _, e := range files {
 		if w.reserved[e.Key] += change; w.reserved[e.Key] == 0 {
 			delete(w.reserved, e.Key)
@@ -61,44 +61,44 @@ func (w *wishes) reserve(files []source.Entry, change int) {
 }
 
 // use is member.Use, with reserved and held back files counted as wanted.
-func (w *wishes) use(key source.Key) (wanted, traded bool) {
+func (w *wants) use(key source.Key) (wanted, traded bool) {
 	wanted, traded = w.loop.member.Use(key)
 	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil, traded
 }
 
-func (w *wishes) add(x *wish) {
+func (w *wants) add(x *want) {
 	key := x.location.Key
 	w.byKey[key] = append(w.byKey[key], x)
 	w.tell(key)
 }
 
 // tell passes a file's best wish on to the member, unless it is held back.
-func (w *wishes) tell(key source.Key) {
+func (w *wants) tell(key source.Key) {
 	if w.heldBack[key] == nil {
 		w.loop.member.Want(key, w.best(key).want())
 	}
 }
 
 // forget leaves a file with no wishes.
-func (w *wishes) forget(key source.Key) {
+func (w *wants) forget(key source.Key) {
 	delete(w.byKey, key)
 	w.endSearch(key)
 	w.loop.member.Want(key, wire.Want{})
 }
 
-func (w *wishes) endSearch(key source.Key) {
+func (w *wants) endSearch(key source.Key) {
 	if search := w.heldBack[key]; search != nil {
 		search.cancel()
 		delete(w.heldBack, key)
 	}
 }
 
-func (w *wishes) drop(x *wish) {
+func (w *wants) drop(x *want) {
 	key := x.location.Key
 	if !slices.Contains(w.byKey[key], x) {
 		return
 	}
-	w.byKey[key] = slices.DeleteFunc(w.byKey[key], func(other *wish) bool { return other == x })
+	w.byKey[key] = slices.DeleteFunc(w.byKey[key], func(other *want) bool { return other == x })
 	switch {
 	case len(w.byKey[key]) == 0:
 		w.forget(key)
@@ -109,8 +109,8 @@ func (w *wishes) drop(x *wish) {
 
 // best returns the wish on whose behalf a file is fetched, or nil: the latest
 // with an origin, whose token and link are the least likely to have lapsed.
-func (w *wishes) best(key source.Key) *wish {
-	var best *wish
+func (w *wants) best(key source.Key) *want {
+	var best *want
 	for _, x := range w.byKey[key] {
 		if best == nil || x.location.HasOrigin() {
 			best = x
@@ -121,7 +121,7 @@ func (w *wishes) best(key source.Key) *wish {
 
 // companions returns a key, and those that its pull asked for at the same time, or
 // nothing if no pull wants it any more.
-func (w *wishes) companions(key source.Key) []source.Key {
+func (w *wants) companions(key source.Key) []source.Key {
 	switch x := w.best(key); {
 	case x == nil:
 		return nil
@@ -132,15 +132,15 @@ func (w *wishes) companions(key source.Key) []source.Key {
 	}
 }
 
-func (x *wish) want() wire.Want {
+func (x *want) want() wire.Want {
 	return wire.Want{Release: x.release, Origin: x.location.HasOrigin(), Unranged: x.location.Unranged}
 }
 
 // grant ends a file's wishes, and reports whether any was still waiting.
-func (w *wishes) grant(key source.Key, g grant) (waited bool) {
+func (w *wants) grant(key source.Key, g grant) (waited bool) {
 	for _, x := range w.byKey[key] {
 		if !x.done {
-			x.done, g.wish, waited = true, x, true
+			x.done, g.want, waited = true, x, true
 			x.granted <- g
 		}
 	}
@@ -148,7 +148,7 @@ func (w *wishes) grant(key source.Key, g grant) (waited bool) {
 }
 
 // sealed grants a file's wishes. Those that are held back will get a seal of their own.
-func (w *wishes) sealed(record storage.Record, path string, progress status.File) {
+func (w *wants) sealed(record storage.Record, path string, progress status.File) {
 	if w.heldBack[record.Key] == nil {
 		w.grant(record.Key, grant{record: record, path: path, progress: progress})
 	}
@@ -156,7 +156,7 @@ func (w *wishes) sealed(record storage.Record, path string, progress status.File
 
 // Failed implements member.Host. The member hears that the file is no longer
 // wanted when the callers drop their wishes.
-func (w *wishes) Failed(key source.Key, why *errcode.Error) {
+func (w *wants) Failed(key source.Key, why *errcode.Error) {
 	if w.grant(key, grant{problem: why}) {
 		w.tally.counts.FailedFiles++
 	}
@@ -164,7 +164,7 @@ func (w *wishes) Failed(key source.Key, why *errcode.Error) {
 
 // abandon fails a file's wishes and tells the member at once, so that it does
 // not try the same disk again.
-func (w *wishes) abandon(key source.Key, why *errcode.Error) {
+func (w *wants) abandon(key source.Key, why *errcode.Error) {
 	w.Failed(key, why)
 	w.forget(key)
 }

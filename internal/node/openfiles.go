@@ -15,12 +15,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// shelf is the node's open files. It does the member's disk operations.
-type shelf struct {
-	loop   *memberLoop
-	store  *storage.Store
-	wishes *wishes
-	log    *slog.Logger
+// openFiles is the node's open files. It does the member's disk operations.
+type openFiles struct {
+	loop  *memberLoop
+	store *storage.Store
+	wants *wants
+	log   *slog.Logger
 	// janitor makes room for wanted files. It is set last, since it needs the shelf.
 	janitor *gc.Janitor
 
@@ -44,12 +44,12 @@ type slot struct {
 	received   status.Bytes
 }
 
-func newShelf(l *memberLoop, s *storage.Store, w *wishes, log *slog.Logger) *shelf {
-	return &shelf{loop: l, store: s, wishes: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{}}
+func newOpenFiles(l *memberLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
+	return &openFiles{loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{}}
 }
 
 // takeStock tells the member what is on disk.
-func (s *shelf) takeStock() {
+func (s *openFiles) takeStock() {
 	for _, r := range s.store.Inventory() {
 		state := wire.Unproven
 		if r.Sealed && r.Proven {
@@ -60,7 +60,7 @@ func (s *shelf) takeStock() {
 }
 
 // imported tells the member of files that the store has sealed by itself.
-func (s *shelf) imported(records []storage.Record) {
+func (s *openFiles) imported(records []storage.Record) {
 	for _, r := range records {
 		if s.slots[r.Key] != nil {
 			s.Seal(r.Key)
@@ -70,7 +70,7 @@ func (s *shelf) imported(records []storage.Record) {
 }
 
 // loadedSlot returns a loaded file, or nil. Any goroutine may call it.
-func (s *shelf) loadedSlot(key source.Key) *slot {
+func (s *openFiles) loadedSlot(key source.Key) *slot {
 	loaded, _ := s.loaded.Load(key)
 	sl, _ := loaded.(*slot)
 	return sl
@@ -78,7 +78,7 @@ func (s *shelf) loadedSlot(key source.Key) *slot {
 
 // operate runs an operation on an open file, and then its result on the loop,
 // unless the file has been closed meanwhile.
-func (s *shelf) operate(key source.Key, op func(sl *slot) (result func())) {
+func (s *openFiles) operate(key source.Key, op func(sl *slot) (result func())) {
 	sl := s.slots[key]
 	s.turns[key].Take(s.loop.Loop, func() {
 		if sl.file != nil && sl.ctx.Err() == nil {
@@ -87,7 +87,7 @@ func (s *shelf) operate(key source.Key, op func(sl *slot) (result func())) {
 	})
 }
 
-func (s *shelf) conclude(sl *slot, result func()) {
+func (s *openFiles) conclude(sl *slot, result func()) {
 	s.loop.Post(func() {
 		if s.slots[sl.key] == sl {
 			result()
@@ -96,7 +96,7 @@ func (s *shelf) conclude(sl *slot, result func()) {
 }
 
 // Open implements member.Host.
-func (s *shelf) Open(key source.Key, create bool) {
+func (s *openFiles) Open(key source.Key, create bool) {
 	sl := &slot{key: key}
 	sl.ctx, sl.cancel = context.WithCancel(s.loop.Context())
 	s.slots[key] = sl
@@ -127,8 +127,8 @@ func (s *shelf) Open(key source.Key, create bool) {
 
 // refuse ends the wishes for a file that could not be opened for writing. What the store
 // has of it stays on offer, or the site would fetch that again.
-func (s *shelf) refuse(sl *slot, why *errcode.Error) {
-	s.wishes.abandon(sl.key, why)
+func (s *openFiles) refuse(sl *slot, why *errcode.Error) {
+	s.wants.abandon(sl.key, why)
 	s.discard(sl)
 	if s.store.Has(sl.key) {
 		s.loop.member.Stored(sl.key, wire.Unproven, manifest.Hash{})
@@ -136,7 +136,7 @@ func (s *shelf) refuse(sl *slot, why *errcode.Error) {
 }
 
 // Close implements member.Host.
-func (s *shelf) Close(key source.Key) {
+func (s *openFiles) Close(key source.Key) {
 	sl := s.slots[key]
 	sl.cancel()
 	delete(s.slots, key)
@@ -152,7 +152,7 @@ func (s *shelf) Close(key source.Key) {
 }
 
 // inTurn runs a job on a closed file, before any later opening.
-func (s *shelf) inTurn(key source.Key, job func()) {
+func (s *openFiles) inTurn(key source.Key, job func()) {
 	t := s.turns[key]
 	if t == nil {
 		t = &loop.Turns{}
@@ -170,7 +170,7 @@ func (s *shelf) inTurn(key source.Key, job func()) {
 }
 
 // load tells the member what a file holds now.
-func (s *shelf) load(sl *slot, proven bool) {
+func (s *openFiles) load(sl *slot, proven bool) {
 	held := sl.file.Held()
 	record, sealed := sl.file.Record()
 	state := wire.Partial
@@ -184,24 +184,24 @@ func (s *shelf) load(sl *slot, proven bool) {
 
 // broke ends the pulls of a file that cannot be written. What it holds is still
 // served, if that can be trusted.
-func (s *shelf) broke(sl *slot, err error) {
+func (s *openFiles) broke(sl *slot, err error) {
 	if s.slots[sl.key] != sl {
 		return
 	}
-	s.wishes.abandon(sl.key, diskProblem(err))
+	s.wants.abandon(sl.key, diskProblem(err))
 	if sl.file.Err() != nil {
 		s.discard(sl)
 	}
 }
 
 // lose ends the pulls of a file that cannot be read, and closes it.
-func (s *shelf) lose(sl *slot, err error) {
-	s.wishes.abandon(sl.key, diskProblem(err))
+func (s *openFiles) lose(sl *slot, err error) {
+	s.wants.abandon(sl.key, diskProblem(err))
 	s.discard(sl)
 }
 
 // discard closes a file whose state is no longer known.
-func (s *shelf) discard(sl *slot) {
+func (s *openFiles) discard(sl *slot) {
 	s.loop.member.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
 }
 
@@ -214,9 +214,9 @@ func diskProblem(err error) *errcode.Error {
 }
 
 // progress describes a file.
-func (s *shelf) progress(key source.Key) status.File {
+func (s *openFiles) progress(key source.Key) status.File {
 	f := status.File{Key: key, Waiting: s.loop.member.Waiting(key)}
-	if s.wishes.heldBack[key] != nil {
+	if s.wants.heldBack[key] != nil {
 		f.Waiting = "checking the copy on this machine's disk, and making room for the rest"
 	}
 	if sl := s.slots[key]; sl != nil && sl.loaded {

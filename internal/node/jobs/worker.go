@@ -46,7 +46,7 @@ type Worker struct {
 	host Host
 	name string
 
-	errands              map[uint64]*errand
+	jobs                 map[uint64]*job
 	origin, site, remote jobs.Meter
 
 	// mu guards the logbook and every job, so that a pull's progress does not have
@@ -58,7 +58,7 @@ type Worker struct {
 // NewWorker returns a clerk whose errands are workers of l.
 func NewWorker(cfg Config, l *loop.Loop, host Host) *Worker {
 	name, _ := os.Hostname() // Without one, the address will do.
-	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), errands: map[uint64]*errand{}}
+	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), jobs: map[uint64]*job{}}
 }
 
 func (c *Worker) locked(f func(now time.Time)) {
@@ -68,8 +68,8 @@ func (c *Worker) locked(f func(now time.Time)) {
 }
 
 // Card carries out a muster's orders, and describes the node. Only the loop calls it.
-func (c *Worker) Card(m *wire.Muster) *wire.Card {
-	card := &wire.Card{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
+func (c *Worker) Card(m *wire.JobPoll) *wire.NodeStatus {
+	card := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
 	c.locked(func(now time.Time) {
 		card.Rates = status.Bytes{
 			Origin: c.origin.Read(now, card.Received.Origin),

@@ -28,15 +28,15 @@ const (
 	maxProbes  = 16
 )
 
-// librarian deals in listings: it asks for them, looks them up for the site, and
+// resolver deals in listings: it asks for them, looks them up for the site, and
 // remembers them.
-type librarian struct {
-	loop    *memberLoop
-	origin  *origin.Client
-	catalog *catalog.Catalog
-	shelf   *shelf
-	tally   *tally
-	log     *slog.Logger
+type resolver struct {
+	loop      *memberLoop
+	origin    *origin.Client
+	catalog   *catalog.Catalog
+	openFiles *openFiles
+	tally     *tally
+	log       *slog.Logger
 
 	questions map[wire.Question]*question
 	// turns makes a recall see every listing saved before it.
@@ -59,11 +59,11 @@ type asker struct {
 	waiting string
 }
 
-func newLibrarian(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *shelf, t *tally, log *slog.Logger) *librarian {
-	return &librarian{loop: l, origin: o, catalog: c, shelf: s, tally: t, log: log, questions: map[wire.Question]*question{}}
+func newResolver(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *openFiles, t *tally, log *slog.Logger) *resolver {
+	return &resolver{loop: l, origin: o, catalog: c, openFiles: s, tally: t, log: log, questions: map[wire.Question]*question{}}
 }
 
-func (l *librarian) ask(q wire.Question, token string, a *asker) {
+func (l *resolver) ask(q wire.Question, token string, a *asker) {
 	if l.questions[q] == nil {
 		ctx, cancel := context.WithCancel(l.loop.Context())
 		l.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
@@ -72,7 +72,7 @@ func (l *librarian) ask(q wire.Question, token string, a *asker) {
 	l.loop.member.Ask(q)
 }
 
-func (l *librarian) withdraw(q wire.Question, a *asker) {
+func (l *resolver) withdraw(q wire.Question, a *asker) {
 	open := l.questions[q]
 	if open == nil {
 		return
@@ -85,7 +85,7 @@ func (l *librarian) withdraw(q wire.Question, a *asker) {
 }
 
 // Answered implements member.Host.
-func (l *librarian) Answered(answer *wire.Answer) {
+func (l *resolver) Answered(answer *wire.Answer) {
 	open := l.questions[answer.Question]
 	if open == nil {
 		return
@@ -104,7 +104,7 @@ func (l *librarian) Answered(answer *wire.Answer) {
 }
 
 // Lookup implements member.Host. A node looks up only what its own callers ask.
-func (l *librarian) Lookup(m *wire.Lookup) {
+func (l *resolver) Lookup(m *wire.Lookup) {
 	open := l.questions[m.Question]
 	if open == nil || open.busy {
 		return
@@ -130,7 +130,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 			for _, record := range downloaded {
 				l.tally.received.Origin += record.Key.Size
 			}
-			if l.shelf.imported(downloaded); open.ctx.Err() == nil {
+			if l.openFiles.imported(downloaded); open.ctx.Err() == nil {
 				l.loop.member.Send(answer)
 			}
 		})
@@ -138,7 +138,7 @@ func (l *librarian) Lookup(m *wire.Lookup) {
 }
 
 // download takes a file that has no name until it has been read.
-func (l *librarian) download(ctx context.Context, target source.Target) (storage.Record, error) {
+func (l *resolver) download(ctx context.Context, target source.Target) (storage.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
@@ -148,7 +148,7 @@ func (l *librarian) download(ctx context.Context, target source.Target) (storage
 		return storage.Record{}, err
 	}
 	defer func() { _ = body.Close() }()
-	return l.shelf.store.ImportStream(ctx, watched{body, watchdog})
+	return l.openFiles.store.ImportStream(ctx, watched{body, watchdog})
 }
 
 type watched struct {
@@ -162,7 +162,7 @@ func (w watched) Read(p []byte) (int, error) {
 }
 
 // Recall implements member.Host.
-func (l *librarian) Recall(q wire.Question) {
+func (l *resolver) Recall(q wire.Question) {
 	if l.recalls == maxRecalls {
 		return // The coordinator does not wait long for a reply.
 	}
@@ -180,7 +180,7 @@ func (l *librarian) Recall(q wire.Question) {
 }
 
 // Probe implements member.Host.
-func (l *librarian) Probe() {
+func (l *resolver) Probe() {
 	if l.probes == maxProbes {
 		return
 	}
@@ -196,7 +196,7 @@ func (l *librarian) Probe() {
 }
 
 // save remembers a listing, and closes done when it has.
-func (l *librarian) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
+func (l *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
 	return l.turns.Take(l.loop.Loop, func() {
 		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
 			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.

@@ -13,16 +13,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// errandLapse is how long an errand goes on without word of its order. It outlasts
+// jobLapse is how long an errand goes on without word of its order. It outlasts
 // a failover, and stops the fleet soon after a command that was killed.
-const errandLapse = time.Minute
+const jobLapse = time.Minute
 
-// maxErrands allows for those that are lapsing beside those that are ordered.
-const maxErrands = 4 * wire.MaxOrders
+// maxJobs allows for those that are lapsing beside those that are ordered.
+const maxJobs = 4 * wire.MaxOrders
 
-// errand is the node's work on one order. The loop owns it, except that the
+// job is the node's work on one order. The loop owns it, except that the
 // clerk's mutex guards the job.
-type errand struct {
+type job struct {
 	job      *jobs.Job
 	watchdog *time.Timer
 	cancel   context.CancelFunc
@@ -31,7 +31,7 @@ type errand struct {
 // obey starts, renews or stops the errand for an order. It returns the errand's
 // job, or nil if it has none.
 func (c *Worker) obey(order wire.Order) *jobs.Job {
-	e := c.errands[order.ID]
+	e := c.jobs[order.ID]
 	if order.Withdrawn {
 		if e != nil {
 			e.cancel()
@@ -39,15 +39,15 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 		return nil
 	}
 	if e != nil {
-		e.watchdog.Reset(errandLapse)
+		e.watchdog.Reset(jobLapse)
 		return e.job
 	}
-	if len(c.errands) == maxErrands {
+	if len(c.jobs) == maxJobs {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(c.loop.Context())
-	e = &errand{job: jobs.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(errandLapse, cancel), cancel: cancel}
-	c.errands[order.ID] = e
+	e = &job{job: jobs.NewJob(time.Now(), order.ID), watchdog: time.AfterFunc(jobLapse, cancel), cancel: cancel}
+	c.jobs[order.ID] = e
 	c.loop.Work(func() {
 		if err := c.run(ctx, order, e.job); err != nil && ctx.Err() == nil {
 			c.cfg.Log.Warn("a prefetch failed", "target", order.Pinned(), "error", err)
@@ -55,7 +55,7 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 		}
 		<-ctx.Done() // The outcome is reported for as long as the order stands.
 		e.watchdog.Stop()
-		c.loop.Post(func() { delete(c.errands, order.ID) })
+		c.loop.Post(func() { delete(c.jobs, order.ID) })
 	})
 	return e.job
 }

@@ -72,13 +72,13 @@ func TestNothingIsLeasedInATermThatAMajorityHasNotHeardOf(t *testing.T) {
 }
 
 func TestWhatASuccessorSpends(t *testing.T) {
-	const slack, blindSlack = pieces / 4, pieces / 25
+	const slack, unknownBudgetSlack = pieces / 4, pieces / 25
 	length := key.Layout().PieceLength
 	for name, c := range map[string]struct {
 		spent, receipt int64 // in pieces: in its copy, and on a member's disk
 		least, most    int
 	}{
-		"with nothing spent":                     {0, 0, blindSlack + 1, slack},
+		"with nothing spent":                     {0, 0, unknownBudgetSlack + 1, slack},
 		"with a copy that says all is spent":     {slack, 0, 0, 0},
 		"with no copy, and a member's receipt":   {0, slack, 0, 0},
 		"with no copy, and a receipt for a part": {0, slack - 5, 1, 5},
@@ -87,7 +87,7 @@ func TestWhatASuccessorSpends(t *testing.T) {
 			o := gather(3)
 			holder, fetcher, wish := o.members[1], o.members[2], wanting
 			if c.spent > 0 {
-				o.Receive(o.now, fetcher.Link, &wire.Standby{Term: 1, Accounts: []wire.Account{{Key: key, Spent: c.spent * length}}})
+				o.Receive(o.now, fetcher.Link, &wire.ReplicateBudget{Term: 1, Accounts: []wire.Account{{Key: key, Spent: c.spent * length}}})
 			}
 			wish.Spent = c.receipt * length
 			o.report(holder, sealed)

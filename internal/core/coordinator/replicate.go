@@ -56,7 +56,7 @@ func (s *standby) dismiss(line []*membership.Member) bool {
 		}
 		// One that has fallen silent keeps its copy, and may be about to lead by it.
 		if m := s.roster.Sender(k.link); m != nil && m.Present() {
-			k.link.Send(&wire.Standby{Reset: true})
+			k.link.Send(&wire.ReplicateBudget{Reset: true})
 		}
 		return true
 	})
@@ -65,7 +65,7 @@ func (s *standby) dismiss(line []*membership.Member) bool {
 
 // update sends the successors what is new in an update, and everything to those of
 // the line that have no copy yet.
-func (s *standby) update(now time.Time, line []*membership.Member, update *wire.Standby) {
+func (s *standby) update(now time.Time, line []*membership.Member, update *wire.ReplicateBudget) {
 	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !s.sent.Lacks(a) })
 	news := len(update.Accounts) > 0 || update.Term != s.sent.Term() || update.Round > s.asked
 	s.sent.Update(update)
@@ -73,7 +73,7 @@ func (s *standby) update(now time.Time, line []*membership.Member, update *wire.
 	for _, m := range line {
 		if !slices.ContainsFunc(s.successors, func(k successor) bool { return k.link == m.Link }) {
 			s.successors = append(s.successors, successor{link: m.Link, current: now})
-			m.Link.Send(&wire.Standby{Reset: true, Term: update.Term, Accounts: s.sent.List(), Round: update.Round})
+			m.Link.Send(&wire.ReplicateBudget{Reset: true, Term: update.Term, Accounts: s.sent.List(), Round: update.Round})
 		} else if news {
 			m.Link.Send(update)
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 )
 
-// hoard finds the pieces of a file that are in the site, and are not spreading.
-type hoard struct {
+// unreplicated finds the pieces of a file that are in the site, and are not spreading.
+type unreplicated struct {
 	lone []loneRun
 	// lingering are the pieces that only benched members have held since a time.
 	lingering *bitset.BitSet
@@ -36,13 +36,13 @@ func (r loneRun) awaited(f *availability.File) bool {
 }
 
 // follow starts to watch the run of a lease that has just ended.
-func (h *hoard) follow(now time.Time, l *lease) {
+func (h *unreplicated) follow(now time.Time, l *lease) {
 	h.lone = append(h.lone, loneRun{first: l.First, count: l.Count, by: l.to, since: now})
 }
 
 // review returns a new set of the hoarded pieces, and benches the fetchers that sit on them.
-func (h *hoard) review(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
-	hoarded, tally := f.None(), f.Tally()
+func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+	unreplicatedPieces, tally := f.None(), f.Tally()
 	patience := max(time.Second, 4*fs.spread)
 	h.lone = slices.DeleteFunc(h.lone, func(r loneRun) bool {
 		own := r.by.Holding(f.Key)
@@ -60,21 +60,21 @@ func (h *hoard) review(now time.Time, f *availability.File, fs *fetchers) *bitse
 			if !r.awaited(f) {
 				return true
 			}
-			fs.of(r.by).bench(now)
-			hoarded.InPlaceUnion(lone)
+			fs.of(r.by).deprioritise(now)
+			unreplicatedPieces.InPlaceUnion(lone)
 		}
 		return false
 	})
 	// A second copy is no help if it is on a member as slow as the first.
-	if h.linger(now, withBenchedOnly(now, f, fs)); now.Sub(h.since) > patience {
-		hoarded.InPlaceUnion(h.lingering)
+	if h.linger(now, withDeprioritisedOnly(now, f, fs)); now.Sub(h.since) > patience {
+		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
-	return hoarded
+	return unreplicatedPieces
 }
 
 // linger keeps those of the lingering pieces that still do. When none is left, it
 // starts again with the present ones.
-func (h *hoard) linger(now time.Time, pieces *bitset.BitSet) {
+func (h *unreplicated) linger(now time.Time, pieces *bitset.BitSet) {
 	if h.lingering != nil {
 		h.lingering.InPlaceIntersection(pieces)
 	}
@@ -83,11 +83,11 @@ func (h *hoard) linger(now time.Time, pieces *bitset.BitSet) {
 	}
 }
 
-// withBenchedOnly returns the pieces whose usable holders are all benched.
-func withBenchedOnly(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+// withDeprioritisedOnly returns the pieces whose usable holders are all benched.
+func withDeprioritisedOnly(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
 	pieces := f.None()
 	for m := range fs.records {
-		if h := m.Holding(f.Key); h != nil && fs.benched(now, m) && h.Usable() {
+		if h := m.Holding(f.Key); h != nil && fs.deprioritised(now, m) && h.Usable() {
 			pieces.InPlaceUnion(h.Held())
 		}
 	}
@@ -95,7 +95,7 @@ func withBenchedOnly(now time.Time, f *availability.File, fs *fetchers) *bitset.
 		if pieces.None() {
 			break
 		}
-		if h.Usable() && !fs.benched(now, h.Member) {
+		if h.Usable() && !fs.deprioritised(now, h.Member) {
 			pieces.InPlaceDifference(h.Held())
 		}
 	}

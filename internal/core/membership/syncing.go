@@ -18,9 +18,9 @@ const foundingWait = 600 * time.Millisecond
 
 // start is how a coordinator came to its office, and whether it has gathered its site.
 type start struct {
-	at          time.Time
-	predecessor wire.Addr
-	founder     bool
+	at            time.Time
+	predecessor   wire.Addr
+	bootstrapping bool
 	// stranger is set for a founder that remembered no more nodes than there are seeds.
 	stranger bool
 	// firstBoot is set for one that remembered none, until it hears of an earlier
@@ -32,21 +32,21 @@ type start struct {
 }
 
 func newStart(now time.Time, cfg Config, remembered int, last *session) start {
-	founder := cfg.Self.IsValid() && (!last.coordinator.IsValid() || remembered == 0)
+	bootstrapping := cfg.Self.IsValid() && (!last.coordinator.IsValid() || remembered == 0)
 	return start{
-		at: now, predecessor: last.coordinator, founder: founder, outdated: now.Sub(last.vacantSince(now)) > cfg.DeadAfter,
-		stranger: founder && remembered <= len(cfg.Seeds), firstBoot: founder && remembered == 0,
+		at: now, predecessor: last.coordinator, bootstrapping: bootstrapping, outdated: now.Sub(last.vacantSince(now)) > cfg.DeadAfter,
+		stranger: bootstrapping && remembered <= len(cfg.Seeds), firstBoot: bootstrapping && remembered == 0,
 	}
 }
 
-// gathering reports whether the roster may still lack members that others know of.
-func (r *Roster) gathering() bool { return !r.start.gathered || r.start.firstBoot }
+// syncing reports whether the roster may still lack members that others know of.
+func (r *Roster) syncing() bool { return !r.start.gathered || r.start.firstBoot }
 
 // admit takes in a member of some earlier roster. Unlike a newcomer it counts at
 // once: it may be on the other side of a split.
 func (r *Roster) admit(now time.Time, addr wire.Addr) *Member {
 	m := r.receive(now, addr)
-	if m.presumed = false; m.guest {
+	if m.presumed = false; m.nonVoter {
 		r.list(m)
 	}
 	if r.gap != nil {
@@ -64,8 +64,8 @@ func (r *Roster) presumeSeeds(now time.Time) {
 	}
 }
 
-// mayEndGathering reports whether everyone who can be expected has reported, or has had time to.
-func (r *Roster) mayEndGathering(now time.Time) bool {
+// mayEndSyncing reports whether everyone who can be expected has reported, or has had time to.
+func (r *Roster) mayEndSyncing(now time.Time) bool {
 	if now.Before(r.thawed) || !r.majority() || r.mayBeSought(now) {
 		return false
 	}
@@ -74,7 +74,7 @@ func (r *Roster) mayEndGathering(now time.Time) bool {
 		expected--
 	}
 	// A majority that came late may mean a split that is healing, with a rival behind it.
-	waited := min(now.Sub(r.start.at), now.Sub(r.mandate.lacked))
+	waited := min(now.Sub(r.start.at), now.Sub(r.quorum.lacked))
 	return r.votes() >= expected || waited > patience(len(r.members))
 }
 
@@ -88,7 +88,7 @@ func (r *Roster) mayBeSought(now time.Time) bool {
 		return false
 	case r.start.outdated: // The seeds may have been away with it.
 		return true
-	case !r.start.founder:
+	case !r.start.bootstrapping:
 		return false
 	}
 	others := without(slices.Clone(r.cfg.Seeds), r.cfg.Self)

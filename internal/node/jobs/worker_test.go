@@ -86,7 +86,7 @@ func (n *node) Reserve(files []source.Entry) func() {
 func (*node) Received() status.Bytes { return status.Bytes{} }
 
 // card answers a muster, once everything has come to rest.
-func (n *node) card(m wire.Muster) (card *wire.Card) {
+func (n *node) card(m wire.JobPoll) (card *wire.NodeStatus) {
 	synctest.Wait()
 	if err := n.loop.Call(func() { card = n.Card(&m) }); err != nil {
 		n.t.Fatal(err)
@@ -97,7 +97,7 @@ func (n *node) card(m wire.Muster) (card *wire.Card) {
 
 // obey gives an order, then repeats it to learn how it stands.
 func (n *node) obey(order wire.Order) wire.Progress {
-	m := wire.Muster{Orders: []wire.Order{order}}
+	m := wire.JobPoll{Orders: []wire.Order{order}}
 	n.card(m)
 	return n.card(m).Errands[0].Progress
 }
@@ -133,7 +133,7 @@ func TestAnErrandKeepsItsFilesForAsLongAsItsOrderStands(t *testing.T) {
 		}
 
 		o.Withdrawn = true
-		if card := n.card(wire.Muster{Orders: []wire.Order{o}}); len(card.Errands) > 0 {
+		if card := n.card(wire.JobPoll{Orders: []wire.Order{o}}); len(card.Errands) > 0 {
 			t.Errorf("it still reports %+v", card.Errands)
 		}
 		n.wantReserved(0)
@@ -200,7 +200,7 @@ func TestOrdersCannotStartErrandsWithoutBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := start(t)
 		for o := order(); o.ID <= 100; o.ID++ {
-			n.card(wire.Muster{Orders: []wire.Order{o}})
+			n.card(wire.JobPoll{Orders: []wire.Order{o}})
 		}
 		if len(n.pulls) != 4*wire.MaxOrders {
 			t.Errorf("%d errands run", len(n.pulls))
@@ -217,11 +217,11 @@ func TestPullsOfOneCommitAreOneReleaseWhoseNumberDependsOnTheKey(t *testing.T) {
 		n.Begin(order().Pinned(), listing, listing.Files[1:]).Update(status.File{Path: "model.bin", Held: 100})
 		stranger.Begin(model, listing, listing.Files)
 
-		releases := n.card(wire.Muster{Survey: true}).Releases
+		releases := n.card(wire.JobPoll{Survey: true}).Releases
 		if len(releases) != 1 || releases[0].Held != 110 || releases[0].Size != 1010 {
 			t.Fatalf("the card has %+v", releases)
 		}
-		if releases[0].ID == stranger.card(wire.Muster{Survey: true}).Releases[0].ID {
+		if releases[0].ID == stranger.card(wire.JobPoll{Survey: true}).Releases[0].ID {
 			t.Error("another fleet has the same number, so it would confirm a guess at a private name")
 		}
 	})

@@ -19,13 +19,13 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
 		c.desk.Remembered(now, link.Peer(), m)
-	case *wire.Order, *wire.Turnout, *wire.Survey, *wire.Summary:
+	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary:
 		c.board.Receive(now, link, m)
-	case *wire.Standing:
+	case *wire.CoordinatorInfo:
 		if polled != nil {
 			polled.Redirect(now, m)
 		}
-	case *wire.Bulletin:
+	case *wire.SiteStatus:
 		if polled != nil {
 			polled.Read(m)
 			c.urgent = c.urgent || len(m.Files) > 0
@@ -41,9 +41,9 @@ func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
 }
 
 // bulletin answers another site's poll.
-func (c *Coordinator) bulletin(poll *wire.Poll) *wire.Bulletin {
+func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 	c.absorb()
-	b := &wire.Bulletin{Rate: c.table.Throughput()}
+	b := &wire.SiteStatus{Rate: c.table.Throughput()}
 	for _, m := range c.standby.line() {
 		b.Successors = append(b.Successors, m.Addr)
 	}
@@ -56,7 +56,7 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.Bulletin {
 		}
 		answered[f] = true
 		c.prover.ask(c.now, f)
-		b.Files = append(b.Files, wire.Stock{
+		b.Files = append(b.Files, wire.Availability{
 			Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
 			Pooling: !blocked && c.table.Pooling(c.now, f), Proving: len(f.Tally().Unproven) > 0,
 		})

@@ -45,8 +45,8 @@ type Order struct {
 	Withdrawn bool `cbor:"10,keyasint,omitzero" json:"withdrawn,omitempty"`
 }
 
-// Turnout is how far one site's machines have come with an order.
-type Turnout struct {
+// JobStatus is how far one site's machines have come with an order.
+type JobStatus struct {
 	Order uint64 `cbor:"1,keyasint" json:"order"`
 	Site  string `cbor:"2,keyasint" json:"site"`
 	// Others are the sites that this one's coordinator can pass orders to.
@@ -91,9 +91,9 @@ type Progress struct {
 	Why string `cbor:"6,keyasint,omitzero" json:"why,omitempty"`
 }
 
-// Muster asks a member for its Card. It is sent only while an order stands or
+// JobPoll asks a member for its NodeStatus. It is sent only while an order stands or
 // someone is looking.
-type Muster struct {
+type JobPoll struct {
 	// Orders are those that select the member.
 	Orders []Order `cbor:"1,keyasint,omitempty"`
 	// Survey asks for the member's releases too, and Outline for the files of some.
@@ -101,8 +101,8 @@ type Muster struct {
 	Outline []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// Card is what a member says about itself: as a session starts, and to each Muster.
-type Card struct {
+// NodeStatus is what a member says about itself: as a session starts, and to each JobPoll.
+type NodeStatus struct {
 	Name   string `cbor:"1,keyasint,omitzero"`
 	Labels Labels `cbor:"2,keyasint,omitempty"`
 	// Received counts since the daemon started. Rates are recent, in bytes a second.
@@ -152,7 +152,7 @@ func (o Order) Pinned() source.Target {
 	return source.Target{Repo: o.Target.Repo, Revision: o.Commit, ID: o.Target.ID}
 }
 
-func (t *Turnout) valid() bool {
+func (t *JobStatus) valid() bool {
 	return short(t.Site) && short(t.Unsure) && upTo(maxSites, t.Others, short) && upTo(maxMachines, t.Machines, Machine.valid)
 }
 
@@ -164,11 +164,11 @@ func (p Progress) valid() bool {
 		p.Rate >= 0 && p.Rate <= maxBytes && p.Elapsed >= 0 && short(p.Why)
 }
 
-func (m *Muster) valid() bool {
+func (m *JobPoll) valid() bool {
 	return upTo(MaxOrders, m.Orders, Order.Valid) && len(m.Outline) <= MaxReleases
 }
 
-func (c *Card) valid() bool {
+func (c *NodeStatus) valid() bool {
 	return short(c.Name) && c.Labels.Check() == nil && validBytes(c.Received) && validBytes(c.Rates) &&
 		upTo(MaxOrders, c.Errands, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)

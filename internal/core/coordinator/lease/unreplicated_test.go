@@ -21,11 +21,11 @@ func TestARunIsHoardedOnlyOnceSomebodyHasGotAsFar(t *testing.T) {
 			return m
 		}
 		fetcher, _ := join(0, first+count), join(1, reached)
-		var h hoard
+		var h unreplicated
 		h.follow(began, &lease{Lease: wire.Lease{Key: key, First: first, Count: count}, to: fetcher})
 		now, fs := began.Add(time.Minute), newFetchers()
-		if hoarded := h.review(now, c.File(key), &fs); hoarded.Any() != want || fs.benched(now, fetcher) != want {
-			t.Errorf("with the other member at piece %d, %v are hoarded", reached, hoarded)
+		if unreplicatedPieces := h.review(now, c.File(key), &fs); unreplicatedPieces.Any() != want || fs.deprioritised(now, fetcher) != want {
+			t.Errorf("with the other member at piece %d, %v are hoarded", reached, unreplicatedPieces)
 		}
 	}
 }

@@ -69,10 +69,10 @@ func TestSilentSeedsMayHaveFoundedTheSite(t *testing.T) {
 func TestAFounderGathersUntilItHasHeardOfEverySeedOrOfARoster(t *testing.T) {
 	o := found(t, config(0, 0, 1, 2))
 	o.join(0, 1)
-	if o.pass(time.Second, 0, 1); !o.gathering() {
+	if o.pass(time.Second, 0, 1); !o.syncing() {
 		t.Error("it has stopped, with a seed silent")
 	}
-	if o.catchUp(o.now, addrs(0, 1, 2)); o.gathering() {
+	if o.catchUp(o.now, addrs(0, 1, 2)); o.syncing() {
 		t.Error("it goes on, after a reminder")
 	}
 }
@@ -88,7 +88,7 @@ func TestAFreezeDoesNotEndTheGathering(t *testing.T) {
 	o.join(lastTerm, 1, 2)
 	o.now = o.now.Add(time.Minute)
 	o.stalled(o.now, time.Minute)
-	if o.pass(step, 0, 1, 2); !o.gathering() {
+	if o.pass(step, 0, 1, 2); !o.syncing() {
 		t.Error("it would ignore the reminders that came meanwhile")
 	}
 }

@@ -22,12 +22,12 @@ func TestOrdersAndSummariesAreChecked(t *testing.T) {
 		"a commit that escapes":    changed(func(o *Order) { o.Commit = "../../x" }),
 		"a repository that does":   changed(func(o *Order) { o.Target.Repo = "../x" }),
 		"a misspelt selector":      changed(func(o *Order) { o.Selector = []string{"a=="} }),
-		"a muster of a bad order":  &Muster{Orders: []Order{*changed(func(o *Order) { o.ID = 0 })}},
-		"too many orders":          &Muster{Orders: slices.Repeat([]Order{order}, MaxOrders+1)},
-		"more held than wanted":    &Card{Errands: []Job{{Progress: Progress{Held: 1}}}},
-		"a card that is silent":    &Card{Errands: []Job{{Progress: Progress{Phase: Silent}}}},
-		"a long name":              &Card{Name: strings.Repeat("n", MaxText+1)},
-		"a machine without a name": &Turnout{Machines: []Machine{{}}},
+		"a muster of a bad order":  &JobPoll{Orders: []Order{*changed(func(o *Order) { o.ID = 0 })}},
+		"too many orders":          &JobPoll{Orders: slices.Repeat([]Order{order}, MaxOrders+1)},
+		"more held than wanted":    &NodeStatus{Errands: []Job{{Progress: Progress{Held: 1}}}},
+		"a card that is silent":    &NodeStatus{Errands: []Job{{Progress: Progress{Phase: Silent}}}},
+		"a long name":              &NodeStatus{Name: strings.Repeat("n", MaxText+1)},
+		"a machine without a name": &JobStatus{Machines: []Machine{{}}},
 		"levels of nobody":         &Summary{Releases: []Release{{Levels: []byte{1}}}},
 		"nobody silent":            &Summary{Machines: []string{"a"}, Silent: []int{1}},
 	} {
@@ -38,7 +38,7 @@ func TestOrdersAndSummariesAreChecked(t *testing.T) {
 }
 
 func TestTheSparsestTurnoutFits(t *testing.T) {
-	if _, err := roundTrip(&Turnout{Machines: slices.Repeat([]Machine{{Addr: addr}}, maxMachines)}); err != nil {
+	if _, err := roundTrip(&JobStatus{Machines: slices.Repeat([]Machine{{Addr: addr}}, maxMachines)}); err != nil {
 		t.Error(err)
 	}
 }
