@@ -38,18 +38,15 @@ type Config struct {
 	Clerk Clerk
 }
 
-const (
-	busyTick = 100 * time.Millisecond
-	// stallSlack is how late a wake-up may be before the node counts as having stalled.
-	stallSlack = 100 * time.Millisecond
-)
+const busyTick = 100 * time.Millisecond
 
 // Member is one node. It must be used by one goroutine.
 type Member struct {
 	cfg  Config
 	host Host
 
-	now, nextTick time.Time
+	clock         clock
+	now, nextTick time.Time // by the clock
 
 	election *membership.Election
 	office   *coordinator.Coordinator // nil unless this node coordinates
@@ -73,7 +70,7 @@ func New(now time.Time, cfg Config, host Host) *Member {
 	m.swarm = swarm.New(swarm.Config{
 		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, EnsureOpen: m.EnsureOpen, Returned: m.Returned,
 	})
-	m.swarm.Wake(now, 0)
+	m.swarm.Wake(now)
 	m.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)
 	m.reconcile()
 	return m
@@ -81,18 +78,16 @@ func New(now time.Time, cfg Config, host Host) *Member {
 
 // Wake sets the time for the inputs that follow.
 func (m *Member) Wake(now time.Time) {
-	var stalled time.Duration
-	if late := now.Sub(m.nextTick); late > stallSlack {
-		stalled, m.nextTick = late, now
-		m.election.Stalled(now, stalled)
-		if m.office != nil {
-			m.office.Stalled(stalled)
-		}
+	var pause time.Duration
+	m.now, pause = m.clock.read(now, m.nextTick)
+	m.swarm.Wake(m.now)
+	if pause == 0 {
+		return
 	}
-	m.now = now
-	m.swarm.Wake(now, stalled)
-	if stalled > 0 {
-		m.reconcile()
+	m.election.Woke(m.now, pause)
+	m.reconcile()
+	if m.office != nil {
+		m.office.Woke(pause)
 	}
 }
 
@@ -114,9 +109,9 @@ func (m *Member) Flush() time.Time {
 		m.nextTick = soon
 	}
 	if due.IsZero() || due.After(m.nextTick) {
-		return m.nextTick
+		due = m.nextTick
 	}
-	return due
+	return m.clock.host(due)
 }
 
 func (m *Member) tick() {

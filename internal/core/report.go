@@ -17,8 +17,8 @@ type reporter struct {
 	session wire.Link
 	first   bool
 	urgent  bool
-	sent    time.Time
-	term    uint64 // as last reported
+	sent    time.Time // by the host's time, because the coordinator goes on counting while this node is paused
+	term    uint64    // as last reported
 	changed []*holding
 	returns []wire.Return
 }
@@ -35,7 +35,8 @@ func (m *Member) touch(h *holding, urgent bool) {
 func (m *Member) report() {
 	r, term := &m.reporter, m.election.Term()
 	r.urgent = r.urgent || term != r.term // Leases may be waiting for a majority to know of it.
-	if r.session == nil || (!r.first && !r.urgent && m.now.Sub(r.sent) < m.election.Interval()-busyTick/2) {
+	now := m.clock.host(m.now)
+	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < m.election.Interval()-busyTick/2) {
 		return
 	}
 	// A node that cannot hear its coordinator must not look well to it. One that
@@ -81,7 +82,7 @@ func (m *Member) report() {
 	if r.first && m.cfg.Clerk != nil { // The coordinator needs the labels even if this node falls silent.
 		r.session.Send(m.cfg.Clerk.Card(&wire.JobPoll{}))
 	}
-	*r = reporter{session: r.session, sent: m.now, term: term}
+	*r = reporter{session: r.session, sent: now, term: term}
 }
 
 func (m *Member) needs(h *holding) (lonely, starved bool) {

@@ -164,12 +164,8 @@ func (c *Coordinator) probe(now time.Time) {
 	}
 }
 
-// Stalled says that this node itself did not run for a while.
-func (c *Coordinator) Stalled(d time.Duration) {
-	c.sites.Stalled(d)
-	c.hub.Stalled(d)
-	c.table.Stalled(d)
-}
+// Woke says that the process was paused, and its clock with it.
+func (c *Coordinator) Woke(pause time.Duration) { c.desk.Woke(pause) }
 
 // Flush acts on the inputs since the last call.
 func (c *Coordinator) Flush(now time.Time) {

@@ -48,14 +48,6 @@ func TestTheLastToReturnFromASplitAreNotGivenUp(t *testing.T) {
 	o.wantAlive("in the end", 2, false)
 }
 
-func TestAFrozenCoordinatorHoldsItsOwnSilenceAgainstNobody(t *testing.T) {
-	o := running(t, 3)
-	o.now = o.now.Add(time.Hour)
-	o.stalled(o.now, time.Hour)
-	o.pass(step)
-	o.wantAlive("on waking", 1, true)
-}
-
 func TestTheDeadAreVisitedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
 	o := running(t, 3)
 	o.Left(o.now, o.Member(everyone[2]))

@@ -134,18 +134,13 @@ func (e *Election) Tick(now time.Time) {
 	e.probeSeeds(now)
 }
 
-// Stalled says that this node itself did not run for a while, so that it does
-// not hold that silence against others.
-func (e *Election) Stalled(now time.Time, d time.Duration) {
-	e.session.stalled(now, d)
-	e.probes.stalled(d)
-	if e.search != nil {
-		e.search.stalled(d)
-	}
+// Woke says that the process was paused, and its clock with it. The rest of the site went on meanwhile.
+func (e *Election) Woke(now time.Time, pause time.Duration) {
+	e.session.woke(now, pause)
 	if e.roster != nil {
-		e.roster.stalled(now, d)
-	} else if e.session.link != nil && d > e.cfg.DeadAfter/2 {
-		// It may have been given up, and the leases waiting in the session given to others.
+		e.roster.woke(now, pause)
+	} else if e.session.link != nil && pause > e.cfg.DeadAfter/2 {
+		// This node may have been declared dead, and the leases that wait in its session given to others.
 		e.loseSession(now)
 	}
 }

@@ -52,10 +52,10 @@ func TestASeedThatIsNotInItsOwnJoinNeverFounds(t *testing.T) {
 
 func TestAMemberThatWasFrozenForLongDropsItsSession(t *testing.T) {
 	n := follower(5)
-	if n.Stalled(n.now, time.Second); n.Session() == nil {
+	if n.Woke(n.now, time.Second); n.Session() == nil {
 		t.Error("a short stall ended the session")
 	}
-	if n.Stalled(n.now, n.cfg.DeadAfter); n.Session() != nil {
+	if n.Woke(n.now, n.cfg.DeadAfter); n.Session() != nil {
 		t.Error("it would act on leases that have been given to others")
 	}
 }

@@ -53,10 +53,13 @@ func (s *session) hear(now time.Time, beat *wire.Heartbeat, seeking bool) {
 	}
 }
 
-// stalled keeps a time in which this node did not run from counting against its
-// coordinator, and from passing for a time in which it heard from it.
-func (s *session) stalled(now time.Time, d time.Duration) {
-	if s.heard = s.heard.Add(d); d > silence(s.interval())/2 {
+// woke takes a pause of this node's. Another coordinator may have taken over during it, so it adds to the age of
+// the last heartbeat.
+func (s *session) woke(now time.Time, pause time.Duration) {
+	if !s.beaten.IsZero() {
+		s.beaten = s.beaten.Add(-pause)
+	}
+	if pause > silence(s.interval())/2 {
 		s.thawed = now.Add(retryPause)
 	}
 }

@@ -100,8 +100,7 @@ func TestWhoWinsATieAtAFirstBoot(t *testing.T) {
 func TestAFreezeDoesNotAgeANovice(t *testing.T) {
 	o := running(t, 3)
 	o.join(0, 5, 6)
-	o.now = o.now.Add(time.Minute)
-	o.stalled(o.now, time.Minute)
+	o.woke(o.now, time.Minute)
 	o.pass(2*time.Second, 0, 5, 6)
 	o.wantLeasing("with two that the rest never heard of", false)
 }

@@ -49,8 +49,8 @@ type Member struct {
 
 	// Its session; see session.go.
 	reported bool
-	beaten   time.Time
-	cursor   int // its place in the changelog
+	nextBeat time.Time // the earliest time for its next heartbeat; zero before the first
+	cursor   int       // its place in the changelog
 }
 
 // Present reports whether the member can be reached.

@@ -80,12 +80,6 @@ func (vs *probes) finish(link wire.Link) bool {
 	return at >= 0
 }
 
-func (vs *probes) stalled(d time.Duration) {
-	for i := range vs.open {
-		vs.open[i].began = vs.open[i].began.Add(d)
-	}
-}
-
 func (vs *probes) end() {
 	for _, v := range vs.open {
 		v.link.Close()

@@ -122,22 +122,23 @@ func (r *Roster) review(now time.Time) {
 	r.start.gathered = r.start.gathered || r.mayEndSyncing(now)
 }
 
-// stalled keeps a time in which this node did not run from counting against others.
-func (r *Roster) stalled(now time.Time, d time.Duration) {
-	for _, m := range r.members {
-		m.heard = m.heard.Add(d)
-	}
-	for _, m := range r.novices {
-		m.listed = m.listed.Add(d)
-	}
-	r.probes.stalled(d)
-	// The site may have moved on. If so, its sessions are about to close.
-	if d > silence(r.interval())/2 {
+// woke takes a pause of the coordinator's, during which its members may have turned to another.
+func (r *Roster) woke(now time.Time, pause time.Duration) {
+	if pause > silence(r.interval())/2 {
 		r.thawed = now.Add(retryPause)
-		r.openGap(now.Add(-d))
+		r.openGap(now)
 	}
-	// Seeds that it had given up may have come back since, and given it up in turn.
-	if d > r.cfg.DeadAfter {
+	if r.gap != nil {
+		r.gap.since = r.gap.since.Add(-pause)
+	}
+	// Seeds that were dead before the pause may have come back, and declared this node dead in turn.
+	if pause > r.cfg.DeadAfter {
 		r.presumeSeeds(now)
+	}
+	// The members have gone without heartbeats, so the next report of each is answered.
+	for _, m := range r.members {
+		if m.nextBeat.After(now) {
+			m.nextBeat = now
+		}
 	}
 }

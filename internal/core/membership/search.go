@@ -176,12 +176,6 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	}
 }
 
-func (s *search) stalled(d time.Duration) {
-	for _, p := range s.candidates {
-		p.asked, p.since = p.asked.Add(d), p.since.Add(d)
-	}
-}
-
 // take hands the probe's link over, so that ending the search leaves it open.
 func (p *candidate) take() wire.Link {
 	link := p.link

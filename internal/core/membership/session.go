@@ -23,7 +23,7 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Join) {
 	m.mayBeRunning()
 	m.heard, m.presumed = now, false
 	m.witness = m.witness && enrol.Term != 0 // Without a term, it has restarted.
-	m.Link, m.Rack, m.reported, m.beaten, m.cursor = link, enrol.Rack, false, time.Time{}, noCursor
+	m.Link, m.Rack, m.reported, m.nextBeat, m.cursor = link, enrol.Rack, false, time.Time{}, noCursor
 	if enrol.Digest == r.line.digest {
 		m.cursor = r.log.end()
 	}
@@ -44,9 +44,9 @@ func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 	if first {
 		r.review(now)
 	}
-	if now.Sub(m.beaten) >= r.interval()/2 {
+	if !now.Before(m.nextBeat) {
 		r.sendHeartbeat(m)
-		m.beaten = now
+		m.nextBeat = now.Add(r.interval() / 2)
 	}
 	return first
 }
@@ -77,7 +77,7 @@ func (r *Roster) update(m *Member, beat *wire.Heartbeat) {
 		}
 	}
 	// A newcomer may be the next coordinator, and must go on visiting the dead.
-	if m.beaten.IsZero() && m.Addr != r.cfg.Self {
+	if m.nextBeat.IsZero() && m.Addr != r.cfg.Self {
 		for _, addr := range r.tombstones {
 			if r.members[addr] == nil {
 				beat.Gone = append(beat.Gone, addr)

@@ -86,8 +86,7 @@ func TestASeedThatNoRosterListsIsNotAwaited(t *testing.T) {
 func TestAFreezeDoesNotEndTheGathering(t *testing.T) {
 	o := succeed(t, 5)
 	o.join(lastTerm, 1, 2)
-	o.now = o.now.Add(time.Minute)
-	o.stalled(o.now, time.Minute)
+	o.woke(o.now, time.Minute)
 	if o.pass(step, 0, 1, 2); !o.syncing() {
 		t.Error("it would ignore the reminders that came meanwhile")
 	}

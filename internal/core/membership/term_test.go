@@ -80,8 +80,7 @@ func TestReportsHeldUpByACutCloseNoGap(t *testing.T) {
 
 func TestACoordinatorThatWasFrozenDoubtsWhatItReads(t *testing.T) {
 	o := running(t, 3)
-	o.now = o.now.Add(5 * time.Second)
-	o.stalled(o.now, 5*time.Second)
+	o.woke(o.now, 5*time.Second)
 	o.report(0, 1, 2)
 	o.wantLeasing("on waking", false)
 	o.wantAbreast("on waking", false)

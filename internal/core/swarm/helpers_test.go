@@ -29,7 +29,7 @@ func newRig(pieces, held int, seed uint64) *rig {
 		Site: "a", DeadAfter: deadAfter, Host: r, Rand: rand.New(rand.NewPCG(seed, 0)),
 		EnsureOpen: func(source.Key) {}, Returned: func(wire.Return) {},
 	})
-	r.Wake(time.Unix(1e9, 0), 0)
+	r.Wake(time.Unix(1e9, 0))
 	r.Add(r.key)
 	r.Want(r.key, wire.Want{Release: 1})
 	r.Load(r.key, wire.Partial, r.run(0, held))
@@ -60,7 +60,7 @@ func (r *rig) offerOn(link wire.Link, has *bitset.BitSet) {
 // pass lets time go by as a member would, and calls each, if set, at every tick.
 func (r *rig) pass(d time.Duration, each func()) {
 	for end := r.now.Add(d); r.now.Before(end); {
-		r.Wake(r.now.Add(100*time.Millisecond), 0)
+		r.Wake(r.now.Add(100 * time.Millisecond))
 		r.Tick()
 		r.Flush()
 		if each != nil {

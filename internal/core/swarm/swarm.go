@@ -106,20 +106,8 @@ func New(cfg Config) *Swarm {
 	return &Swarm{Config: cfg, files: map[source.Key]*file{}, offenders: map[wire.Addr]*offender{}}
 }
 
-// Wake sets the time for the inputs that follow. Stalled is how much of the time
-// since the last call the node itself did not run.
-func (s *Swarm) Wake(now time.Time, stalled time.Duration) {
-	s.now = now
-	if stalled == 0 {
-		return
-	}
-	for _, n := range s.neighbours {
-		n.moved = n.moved.Add(stalled)
-		for _, r := range n.requests {
-			r.sent = r.sent.Add(stalled)
-		}
-	}
-}
+// Wake sets the time for the inputs that follow. That time stands still while the process is paused.
+func (s *Swarm) Wake(now time.Time) { s.now = now }
 
 // Add makes a file known. Nothing is traded until it is loaded.
 func (s *Swarm) Add(key source.Key) {

@@ -49,16 +49,6 @@ func TestASlowNeighbourIsKeptWhileBytesArrive(t *testing.T) {
 	}
 }
 
-func TestOurOwnPauseIsNotHeldAgainstANeighbour(t *testing.T) {
-	r := newRig(4, 0, 1)
-	link := r.meet(1, r.run(0, 4))
-	r.Flush()
-	r.Wake(r.now.Add(time.Hour), time.Hour)
-	if r.Tick(); link.Closed || r.starved() {
-		t.Error("the neighbour was given up")
-	}
-}
-
 func TestALoneHolderSendsEachPieceBeforeItRepeatsAny(t *testing.T) {
 	const pieces = 8
 	r := newRig(pieces, pieces, 1)

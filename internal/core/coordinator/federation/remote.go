@@ -192,13 +192,6 @@ func (s *Site) Closed(cause wire.Cause) {
 	s.link, s.pending = nil, false
 }
 
-// Stalled says that this node itself did not run for a while.
-func (sites Sites) Stalled(d time.Duration) {
-	for _, s := range sites {
-		s.asked = s.asked.Add(d)
-	}
-}
-
 // Warnings explains each site that does not answer.
 func (sites Sites) Warnings() []string {
 	var warnings []string

@@ -156,16 +156,6 @@ func (t *Table) Bury(m *availability.Member) {
 	delete(t.fetchers.records, m)
 }
 
-// Stalled says that the coordinator did not run for a while, so that leases
-// whose returns are waiting to be read do not look overdue.
-func (t *Table) Stalled(d time.Duration) {
-	for _, l := range t.leases {
-		if l.granted = l.granted.Add(d); l.askedBack() {
-			l.revoked = l.revoked.Add(d)
-		}
-	}
-}
-
 // Return ends a lease, and learns from how it went.
 func (t *Table) Return(now time.Time, m *availability.Member, ret wire.Return) {
 	if l := t.leases.find(m, ret.ID); l != nil {

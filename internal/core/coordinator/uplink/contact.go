@@ -40,10 +40,3 @@ func (c *Contact) Probe(now time.Time) bool {
 	c.probed = now
 	return true
 }
-
-// Stalled says that the coordinator did not run for a while, and so sent no probes.
-func (c *Contact) Stalled(d time.Duration) {
-	if !c.missed.IsZero() {
-		c.missed = c.missed.Add(d)
-	}
-}

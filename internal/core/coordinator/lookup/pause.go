@@ -1,0 +1,11 @@
+package lookup
+
+import "time"
+
+// Woke says that the coordinator's process was paused. Its clock stood still meanwhile, but the hub went on, so
+// every answer that the desk keeps has grown older by the length of the pause.
+func (d *Desk) Woke(pause time.Duration) {
+	for _, in := range d.inquiries {
+		in.answered = in.answered.Add(-pause)
+	}
+}
