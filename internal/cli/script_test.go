@@ -22,6 +22,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/lab/process"
 )
 
 func TestMain(m *testing.M) {
@@ -182,12 +183,12 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 	})
 }
 
-// signal NAME SIGNAL signals a started process.
+// signal NAME SIGNAL signals a started process. After STOP it waits until the process has stopped.
 func sendSignal(ts *testscript.TestScript, _ bool, args []string) {
-	signals := map[string]os.Signal{
+	signals := map[string]syscall.Signal{
 		"INT": syscall.SIGINT, "TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP, "CONT": syscall.SIGCONT,
 	}
-	ts.Check(worldOf(ts).processes[args[0]].Process.Signal(signals[args[1]]))
+	ts.Check(process.Send(worldOf(ts).processes[args[0]].Process, signals[args[1]]))
 }
 
 // reap NAME CODE waits for a started process, which must exit with that code.

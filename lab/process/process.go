@@ -3,6 +3,7 @@
 package process
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -75,10 +76,26 @@ func (p *Process) Wait() (code int, ended time.Time) {
 	return p.cmd.ProcessState.ExitCode(), p.ended
 }
 
-// Signal sends a signal to the process, if it is running.
+// Signal sends a signal to the process, if it is running. See [Send].
 func (p *Process) Signal(signal syscall.Signal) {
 	if p.Running() {
-		_ = p.cmd.Process.Signal(signal) // it fails only if the process has just ended
+		_ = Send(p.cmd.Process, signal) // it fails only if the process has just ended
+	}
+}
+
+// Send sends a signal to a child. After SIGSTOP it waits until the child has stopped or ended. The kernel gives that
+// signal to one thread, and the others go on running until that thread has had its turn on a CPU and left any system
+// call that cannot be interrupted.
+func Send(child *os.Process, signal syscall.Signal) error {
+	if err := child.Signal(signal); err != nil || signal != syscall.SIGSTOP {
+		return err
+	}
+	for {
+		// A stop is reported once every thread has stopped. WNOWAIT leaves an exit for Wait to collect.
+		err := unix.Waitid(unix.P_PID, child.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return err
+		}
 	}
 }
 

@@ -1,7 +1,11 @@
 package process
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -21,6 +25,22 @@ func TestMeasuresAChildAliveAndDead(t *testing.T) {
 	p.Kill()
 	if code, _ := p.Wait(); code != -1 || p.Running() || p.CPU() < 40*time.Millisecond {
 		t.Errorf("after Kill: code %d, running %v, CPU %v", code, p.Running(), p.CPU())
+	}
+}
+
+func TestAStoppedChildHasStoppedWhenSignalReturns(t *testing.T) {
+	p, err := Start(exec.Command("sh", "-c", "while :; do :; done"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Kill()
+	for range 200 {
+		p.Signal(syscall.SIGSTOP)
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.cmd.Process.Pid))
+		if err != nil || !strings.Contains(string(stat), ") T ") {
+			t.Fatalf("the child's state is %.20q (%v)", stat, err)
+		}
+		p.Signal(syscall.SIGCONT)
 	}
 }
 

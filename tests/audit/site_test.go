@@ -18,6 +18,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/lab/process"
 )
 
 var (
@@ -192,7 +194,7 @@ func (n *node) end(signal syscall.Signal) {
 
 func (n *node) kill()   { n.end(syscall.SIGKILL) }
 func (n *node) stop()   { n.end(syscall.SIGTERM) }
-func (n *node) pause()  { n.site.must(n.process.Process.Signal(syscall.SIGSTOP)) }
+func (n *node) pause()  { n.site.must(process.Send(n.process.Process, syscall.SIGSTOP)) }
 func (n *node) resume() { n.site.must(n.process.Process.Signal(syscall.SIGCONT)) }
 func (n *node) wipe()   { n.kill(); n.site.must(os.RemoveAll(n.data)) }
 
