@@ -1,12 +1,12 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -22,72 +22,110 @@ const (
 	maxBatch   = 8
 	batchShare = 32
 	retryPause = time.Second
+	// auditPatience is how long one piece may keep failing before the audit goes back to the
+	// coordinator. The trouble may be this machine's or this token's, and another can go on from there.
+	auditPatience = 10 * time.Second
+	// An origin that ignores Range this many times in a row is read from the start of the file. An
+	// audit that has confirmed pieces waits longer, about 30 s, since it would have to read those again.
+	rangeTries, rangeTriesOnceBegun = 3, 6
 )
 
-// audit is a job that doubts its file.
+// errFinished ends an audit that has nothing more to do: the file has sealed, or it has lost
+// a piece to its own disk, which is no matter for the origin.
+var errFinished = errors.New("the audit is finished")
+
+// audit is a job that looks for the wrong pieces in a file that does not match its digest.
 type audit struct {
 	*Fetcher
 	job Job
 	// read counts what the origin may have sent. None of it adds a piece to the site.
 	read atomic.Int64
+	// begun is set once this audit, or one before it, has compared a piece.
+	begun bool
+	// differed is set once a piece has been replaced in this pass.
+	differed bool
 }
 
-// run compares the file with the origin piece by piece, replaces the pieces
-// that differ, and stops as soon as the file seals.
+// run compares the file with the origin piece by piece, replaces the pieces that differ, and
+// stops as soon as the file seals. It returns a Corrupt error, which fails the file for the
+// whole site, only for what the origin's bytes say, and never for how a request was answered.
 func (a *audit) run(ctx context.Context) error {
-	job := a.job
-	pieces := job.Key.Layout().Pieces()
-	batch := min(max(pieces/batchShare, 1), maxBatch)
+	a.begun = a.job.First > 0
+	ranged := !a.job.Location.Unranged
 	for pass := range maxPasses {
-		differed := false
-		for done := 0; done < pieces; {
-			first := (job.First + done) % pieces
-			count := min(batch, pieces-first, pieces-done)
-			done += count
-			replaced, err := a.compare(ctx, first, count)
-			if err != nil {
-				return err
-			}
-			if !replaced {
-				if pass == 0 && !differed && first >= job.First {
-					job.Audited(first + count)
-				}
-				continue
-			}
-			differed = true
-			if _, err := job.File.Seal(ctx); !errors.Is(err, storage.ErrDigest) {
-				return err
-			}
+		a.differed = false
+		var err error
+		if ranged {
+			err = a.compareByRanges(ctx, pass == 0)
+			ranged = !errcode.Is(err, errcode.Unranged)
 		}
-		if !differed {
+		if !ranged {
+			err = a.compareInOneResponse(ctx)
+		}
+		if errors.Is(err, errFinished) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if !a.differed {
 			break
 		}
 	}
 	return errcode.New(errcode.Corrupt,
 		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+
-			"tell whoever runs it, or the proxy in front of it", job.Location.Path)
+			"tell whoever runs it, or the proxy in front of it", a.job.Location.Path)
 }
 
-func (a *audit) compare(ctx context.Context, first, count int) (replaced bool, err error) {
+// compareByRanges makes one pass over the file, starting where the lease does.
+func (a *audit) compareByRanges(ctx context.Context, reportProgress bool) error {
+	job := a.job
+	pieces := job.Key.Layout().Pieces()
+	batch := min(max(pieces/batchShare, 1), maxBatch)
+	for done := 0; done < pieces; {
+		first := (job.First + done) % pieces
+		count := min(batch, pieces-first, pieces-done)
+		done += count
+		replaced, err := a.compareBatch(ctx, first, count)
+		if err != nil {
+			return err
+		}
+		a.begun = true
+		if replaced {
+			if err := a.trySeal(ctx); err != nil {
+				return err
+			}
+		} else if reportProgress && !a.differed && first >= job.First {
+			job.Audited(first + count)
+		}
+	}
+	return nil
+}
+
+func (a *audit) compareBatch(ctx context.Context, first, count int) (replaced bool, err error) {
 	if a.job.Key.Tiny() {
 		// A third reading would be much of the file, so the second is kept at once.
 		return a.replace(ctx, first)
 	}
 	hashes := make([]manifest.Hash, count)
-	group, groupCtx := errgroup.WithContext(ctx)
+	failures := make([]error, count)
+	var readers sync.WaitGroup
 	for i := range hashes {
-		group.Go(func() error {
-			return persist(groupCtx, func() (err error) {
-				hashes[i], err = a.hashPiece(groupCtx, first+i)
-				return err
-			})
-		})
+		readers.Go(func() { hashes[i], failures[i] = a.hashPiece(ctx, first+i) })
 	}
-	if err := group.Wait(); err != nil {
-		return false, err
+	readers.Wait()
+	// Pieces that failed are tried again one at a time, to spare an origin that is in trouble.
+	for i, failure := range failures {
+		err := a.retry(ctx, failure, func() (err error) {
+			hashes[i], err = a.hashPiece(ctx, first+i)
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
 	}
 	for i, hash := range hashes {
-		if claim, held := a.job.File.Claim(first + i); held && claim.Hash == hash {
+		if a.holds(first+i, hash) {
 			continue
 		}
 		// Either reading may be the wrong one. A third takes their place.
@@ -99,6 +137,62 @@ func (a *audit) compare(ctx context.Context, first, count int) (replaced bool, e
 	return replaced, nil
 }
 
+// compareInOneResponse makes one pass over the file without ranges. No piece can be asked for a
+// third time, so each is kept in memory until it is known whether it must replace the stored one.
+func (a *audit) compareInOneResponse(ctx context.Context) error {
+	layout := a.job.Key.Layout()
+	body := a.open(ctx, a.job, 0, layout.Size)
+	defer func() { a.read.Add(body.received + body.close()) }()
+	content := bytes.NewBuffer(make([]byte, 0, layout.Length(0)))
+	for piece := range layout.Pieces() {
+		content.Reset()
+		hasher := manifest.NewPieceHasher(layout)
+		err := readChunks(body, layout.Length(piece), func(chunk []byte) {
+			_, _ = hasher.Write(chunk)
+			content.Write(chunk)
+		})
+		if err != nil {
+			return err
+		}
+		if a.holds(piece, hasher.Sum()) {
+			continue
+		}
+		if err := a.job.File.Drop(piece); err != nil {
+			return err
+		}
+		if _, err := copyPiece(a.job.File.Write(piece, nil), content, layout.Length(piece)); err != nil {
+			return err
+		}
+		if err := a.trySeal(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *audit) holds(piece int, hash manifest.Hash) bool {
+	claim, held := a.job.File.Claim(piece)
+	return held && claim.Hash == hash
+}
+
+// trySeal is called after a piece is replaced. It returns nil if the audit has to go on.
+func (a *audit) trySeal(ctx context.Context) error {
+	a.differed = true
+	_, err := a.job.File.Seal(ctx)
+	if errors.Is(err, storage.ErrDigest) || errors.Is(err, storage.ErrChanged) {
+		// An audit compares claims, so it would never find a piece that has gone bad on this
+		// machine's disk, and would end by blaming the origin.
+		var sound bool
+		if sound, err = a.job.File.Verify(ctx); sound {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errFinished
+}
+
 // replace fetches a piece again, and reports whether it came out differently.
 func (a *audit) replace(ctx context.Context, piece int) (differs bool, err error) {
 	job := a.job
@@ -106,13 +200,16 @@ func (a *audit) replace(ctx context.Context, piece int) (differs bool, err error
 	if err := job.File.Drop(piece); err != nil {
 		return false, err
 	}
-	job.First, job.Count, job.Fetched = piece, 1, func(int) {}
-	err = persist(ctx, func() error {
+	job.First = piece
+	job.Count = 1
+	job.Fetched = func(int) {}
+	fetch := func() error {
 		var ret wire.Return
 		err := a.copyRun(ctx, job, &ret)
 		a.read.Add(max(ret.Bytes, ret.Wasted))
 		return err
-	})
+	}
+	err = a.retry(ctx, fetch(), fetch)
 	after, _ := job.File.Claim(piece)
 	return after.Hash != before.Hash, err
 }
@@ -126,24 +223,32 @@ func (a *audit) hashPiece(ctx context.Context, piece int) (manifest.Hash, error)
 	return hasher.Sum(), err
 }
 
-// persist waits out the origin's passing failures: to give the lease back would
-// be to start the comparison again.
-func persist(ctx context.Context, try func() error) error {
-	for {
-		why := errcode.From(try())
+// retry takes the result of a request, and repeats the request while it fails in a way that may soon pass.
+func (a *audit) retry(ctx context.Context, err error, again func() error) error {
+	deadline := time.Now().Add(auditPatience)
+	tries := rangeTries
+	if a.begun {
+		tries = rangeTriesOnceBegun
+	}
+	for ignored := 0; err != nil; err = again() {
+		why := errcode.From(err)
+		pause := max(why.RetryAfter, retryPause)
 		switch {
-		case why == nil:
-			return nil
 		case why.Kind == errcode.Unranged:
-			return errcode.New(errcode.Corrupt, "the file does not match its digest, and the origin ignores Range, "+
-				"so the wrong piece cannot be found; remove the file with `kettle rm` and pull it again")
-		case !why.Passing():
+			// Each such answer costs the origin what it sends before we hang up, so the pauses double.
+			pause <<= ignored
+			ignored++
+			if ignored == tries {
+				return why
+			}
+		case !why.Passing() || time.Until(deadline) < pause:
 			return why
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(max(why.RetryAfter, retryPause)):
+		case <-time.After(pause):
 		}
 	}
+	return nil
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/iotest"
@@ -29,10 +31,15 @@ const (
 	size   = pieces*piece - 100
 )
 
-var errCut = errcode.New(errcode.Unavailable, "the connection was cut")
+var (
+	errCut      = errcode.New(errcode.Unavailable, "the connection was cut")
+	errUnranged = errcode.New(errcode.Unranged, "the origin ignores Range")
+)
 
 // A mishap spoils one response, given its true body.
 type mishap func(ctx context.Context, body []byte) (io.Reader, error)
+
+func intact(_ context.Context, body []byte) (io.Reader, error) { return bytes.NewReader(body), nil }
 
 func cutAfter(n int) mishap {
 	return func(_ context.Context, body []byte) (io.Reader, error) {
@@ -80,6 +87,8 @@ type rig struct {
 	key     source.Key
 	file    *storage.File
 	fetched []int
+	// unranged has the origin serve nothing but the whole file.
+	unranged bool
 
 	mu      sync.Mutex // guards what follows
 	content []byte
@@ -110,6 +119,9 @@ func (r *rig) Open(ctx context.Context, _ source.Location, _ string, offset, len
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.offsets = append(r.offsets, offset)
+	if r.unranged && length < size {
+		return nil, errUnranged
+	}
 	body := r.content[offset:][:length]
 	if len(r.mishaps) == 0 {
 		return io.NopCloser(bytes.NewReader(body)), nil
@@ -126,6 +138,18 @@ func (r *rig) run(ctx context.Context, l wire.Lease, mishaps ...mishap) wire.Ret
 	return r.fetcher.Run(ctx, fetch.Job{
 		Lease: l, File: r.file, Fetched: func(p int) { r.fetched = append(r.fetched, p) }, Audited: func(int) {},
 	})
+}
+
+// rot changes a stored piece behind the store's back.
+func (r *rig) rot(index int64) {
+	data, err := os.OpenFile(strings.TrimSuffix(r.file.Path(), ".sealed")+".part", os.O_WRONLY, 0)
+	if err != nil {
+		r.Fatal(err)
+	}
+	defer data.Close()
+	if _, err := data.WriteAt([]byte{^r.content[index*piece]}, index*piece); err != nil {
+		r.Fatal(err)
+	}
 }
 
 func (r *rig) wantSealed() {
@@ -284,10 +308,60 @@ func TestAudit(t *testing.T) {
 			r.Errorf("returned %+v", ret)
 		}
 	})
-	test(t, "cannot search without ranges", func(r *rig) {
+	test(t, "goes on by ranges after one is ignored", func(r *rig) {
 		doubt(r)
-		if ret := r.run(r.Context(), audit, refuse(errcode.New(errcode.Unranged, "200"))); kind(ret) != errcode.Corrupt {
+		ret := r.run(r.Context(), audit, intact, refuse(errUnranged))
+		if want := []int64{0, piece, piece, bad * piece, bad * piece}; ret.Problem != nil || !slices.Equal(r.offsets, want) {
+			r.Errorf("returned %+v after asking from %v, want %v", ret, r.offsets, want)
+		}
+		r.wantSealed()
+	})
+	test(t, "reads the file in one response if ranges are always ignored", func(r *rig) {
+		doubt(r)
+		r.unranged = true
+		if ret := r.run(r.Context(), audit); ret.Problem != nil || len(r.offsets) > 4 {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+		r.wantSealed()
+	})
+	test(t, "survives a second flip without ranges", func(r *rig) {
+		doubt(r)
+		r.unranged = true
+		if ret := r.run(r.Context(), audit, flip(0)); ret.Problem != nil {
+			r.Errorf("returned %+v", ret)
+		}
+		r.wantSealed()
+	})
+	test(t, "gives up on an origin that is always wrong, and ignores ranges", func(r *rig) {
+		r.content[bad*piece] ^= 1
+		r.run(r.Context(), whole)
+		r.unranged = true
+		if ret := r.run(r.Context(), audit); kind(ret) != errcode.Corrupt {
 			r.Errorf("returned %+v", ret)
 		}
 	})
+	test(t, "does not blame the origin for its own disk", func(r *rig) {
+		doubt(r)
+		if sound, err := r.file.Verify(r.Context()); !sound { // A node checks its disk before it doubts a file.
+			r.Fatalf("the disk is not sound yet: %v", err)
+		}
+		r.rot(pieces - 1)
+		if ret := r.run(r.Context(), audit); ret.Problem != nil || r.file.Held().Test(pieces-1) {
+			r.Errorf("returned %+v, and holds %v", ret, r.file.Held())
+		}
+		r.run(r.Context(), wire.Lease{First: pieces - 1, Count: 1})
+		r.wantSealed()
+	})
+	for name, why := range map[string]*errcode.Error{
+		"its token is throttled":  {Kind: errcode.Throttled, RetryAfter: time.Hour},
+		"it cannot reach the hub": errCut,
+	} {
+		test(t, "lets another member try if "+name, func(r *rig) {
+			doubt(r)
+			ret := r.run(r.Context(), audit, slices.Repeat([]mishap{refuse(why)}, 100)...)
+			if kind(ret) != why.Kind || ret.Elapsed > 15*time.Second {
+				r.Errorf("returned %+v", ret)
+			}
+		})
+	}
 }
