@@ -41,6 +41,9 @@ func (l *leases) Fetch(lease wire.Lease) {
 				Fetched: func(piece int) { l.openFiles.conclude(sl, func() { l.fetched(sl, piece) }) },
 				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.member.Audited(sl.key, before) }) },
 			})
+			if throttled(ret) {
+				ret.Credential = x.credential
+			}
 		}
 		cancel()
 		l.loop.Post(func() { l.end(sl, lease, ret) })
@@ -62,10 +65,17 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 			l.openFiles.broke(sl, why)
 		}
 	}
+	if throttled(ret) {
+		l.wants.throttled(ret.Credential, ret.Problem.RetryAfter)
+	}
 	if lease.Audit && l.openFiles.slots[sl.key] == sl {
 		l.openFiles.Seal(sl.key)
 	}
 	l.loop.member.Returned(ret)
+}
+
+func throttled(ret wire.Return) bool {
+	return ret.Problem != nil && ret.Problem.Kind == errcode.Throttled
 }
 
 // Abort implements member.Host.

@@ -113,8 +113,8 @@ func (p *pull) want() {
 	var added []*want
 	for ; len(p.queue) > 0 && len(p.wants) < maxWants; p.queue = p.queue[1:] {
 		x := &want{
-			location: p.listing.Locate(p.queue[0]), token: p.token, release: p.release,
-			private: p.listing.Secret(), granted: p.granted,
+			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
+			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)

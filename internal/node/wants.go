@@ -1,7 +1,10 @@
 package node
 
 import (
+	"encoding/binary"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -19,14 +22,18 @@ type wants struct {
 	heldBack map[source.Key]*roomSearch
 	// reserved counts the errands that answer for a file's being on the disk.
 	reserved map[source.Key]int
+	// throttledUntil says, by credential, when the origin's last pause for a token ends.
+	throttledUntil map[uint64]time.Time
 }
 
 // want is one caller's claim on one file. The file stays open until it is dropped.
 type want struct {
 	location source.Location
 	token    string
-	release  uint64
-	private  bool
+	// credential stands for the token in messages; see [wire.Want].
+	credential uint64
+	release    uint64
+	private    bool
 	// before is what had been received of the file when the wish was made.
 	before status.Bytes
 	// batch are the keys that were wished for together. It is shared, and never changed.
@@ -48,6 +55,7 @@ type grant struct {
 func newWants(l *memberLoop, t *tally) *wants {
 	return &wants{
 		loop: l, tally: t, byKey: map[source.Key][]*want{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
+		throttledUntil: map[uint64]time.Time{},
 	}
 }
 
@@ -107,17 +115,42 @@ func (w *wants) drop(x *want) {
 	}
 }
 
-// best returns the wish on whose behalf a file is fetched, or nil: the latest
-// with an origin, whose token and link are the least likely to have lapsed.
+// best returns the want on whose behalf a file is fetched, or nil. Of those with an origin, it is
+// the one whose token the origin will serve soonest, and then the latest, whose token and link are
+// the least likely to have lapsed.
 func (w *wants) best(key source.Key) *want {
 	var best *want
 	for _, x := range w.byKey[key] {
-		if best == nil || x.location.HasOrigin() {
+		switch {
+		case best == nil:
+			best = x
+		case !x.location.HasOrigin():
+		case !best.location.HasOrigin() || !w.throttledUntil[x.credential].After(w.throttledUntil[best.credential]):
 			best = x
 		}
 	}
 	return best
 }
+
+// throttled notes that the origin has asked a token to pause. Files that another caller on
+// this machine wants too are fetched with that caller's token from now on.
+func (w *wants) throttled(credential uint64, pause time.Duration) {
+	before := map[source.Key]*want{}
+	for key := range w.byKey {
+		before[key] = w.best(key)
+	}
+	now := time.Now()
+	maps.DeleteFunc(w.throttledUntil, func(_ uint64, until time.Time) bool { return until.Before(now) })
+	w.throttledUntil[credential] = now.Add(pause)
+	for key, old := range before {
+		if best := w.best(key); best != old && !best.done {
+			w.tell(key)
+		}
+	}
+}
+
+// credentialOf shortens a token's fingerprint to the number that wants and returns carry.
+func credentialOf(q wire.Question) uint64 { return binary.BigEndian.Uint64(q.Credential[:]) | 1 }
 
 // companions returns a key, and those that its pull asked for at the same time, or
 // nothing if no pull wants it any more.
@@ -133,7 +166,9 @@ func (w *wants) companions(key source.Key) []source.Key {
 }
 
 func (x *want) want() wire.Want {
-	return wire.Want{Release: x.release, Origin: x.location.HasOrigin(), Unranged: x.location.Unranged}
+	return wire.Want{
+		Release: x.release, Origin: x.location.HasOrigin(), Unranged: x.location.Unranged, Credential: x.credential,
+	}
 }
 
 // grant ends a file's wishes, and reports whether any was still waiting.

@@ -132,6 +132,9 @@ type Want struct {
 	Origin bool `cbor:"2,keyasint,omitzero"`
 	// Unranged is set if that origin sends only whole files.
 	Unranged bool `cbor:"3,keyasint,omitzero"`
+	// Credential is the same nonzero number wherever the file would be fetched with the
+	// same token, or with none. Older members leave it zero.
+	Credential uint64 `cbor:"4,keyasint,omitzero"`
 }
 
 // Any reports whether the file is wanted.
@@ -181,6 +184,8 @@ type Return struct {
 	Latency time.Duration `cbor:"6,keyasint,omitzero"`
 	// Crawled says that the origin stalled again and again, though bytes came in between.
 	Crawled bool `cbor:"7,keyasint,omitzero"`
+	// Credential says, if the origin throttled the lease, which token was used. See [Want].
+	Credential uint64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Revoke asks for a lease back.

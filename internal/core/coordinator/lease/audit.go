@@ -23,6 +23,7 @@ type audit struct {
 	retryAt time.Time
 	next    int                  // where an audit should start, so that a lost one is not repeated
 	asked   map[string]time.Time // when each other site last failed to help
+	problem *errcode.Error       // why the origin last ended an audit, if it did
 }
 
 // arrangeAudit starts the search for a doubted file's wrong claim, and ends it.
@@ -59,7 +60,8 @@ func (p *plan) arrangeAudit(n *need) {
 	if !remote && (p.mayBeRight(n) || p.maySeal(n)) {
 		return
 	}
-	if to := p.choose(n, n.tally.Doubted, func(h *availability.Holding) bool { return h.Wants() && (h.Want.Origin || remote) }); to != nil {
+	able := func(h *availability.Holding) bool { return h.Wants() && (remote || p.origin.pauses.mayFetch(h)) }
+	if to := p.choose(n, n.tally.Doubted, able); to != nil {
 		p.grant(n, w, to)
 	}
 }
@@ -103,22 +105,41 @@ func (p *plan) sealedRemotely(n *need) (wire.Addr, string) {
 	return wire.Addr{}, ""
 }
 
-// audited takes the end of an audit's lease.
-func (t *Table) audited(now time.Time, l *lease, why *errcode.Error) {
+// audited takes the end of an audit's lease. Only what the origin's bytes say can fail the file
+// for the whole site. After any other failure the audit is given out again, to another member if there is one.
+func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	w := t.watch(l.Key)
-	if !l.imports() {
-		w.auditedAt = now
-	}
 	a := &w.audit
 	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
-	switch {
-	case l.imports():
+	if l.imports() {
 		if a.asked != nil {
 			a.asked[l.Site] = now
 		}
-	case why != nil && !why.Passing():
+		return
+	}
+	w.auditedAt = now
+	a.problem = nil
+	switch why := ret.Problem; {
+	case why == nil:
+	case why.Kind == errcode.Corrupt || why.Kind == errcode.Changed:
 		t.fail(l.Key, why)
-	case why != nil:
-		a.retryAt = a.retryAt.Add(why.RetryAfter)
+	default:
+		a.problem = t.blame(now, l, ret)
+		if a.problem != nil {
+			a.retryAt = a.retryAt.Add(a.problem.RetryAfter)
+		}
+	}
+}
+
+// auditStatus tells those who wait for a doubted file what is being done.
+func (n *need) auditStatus() string {
+	const looking = "the pieces do not add up to the origin's digest; the site is looking for the wrong one"
+	switch problem := n.watch.audit.problem; {
+	case n.pause != nil:
+		return looking + ", but " + n.pause.String()
+	case problem != nil:
+		return looking + "; its last try ended with: " + problem.Message
+	default:
+		return looking
 	}
 }

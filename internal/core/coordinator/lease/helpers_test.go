@@ -33,6 +33,8 @@ type site struct {
 	imported int
 	// failure is how the origin fails, if it does.
 	failure *errcode.Error
+	// refused is how it answers some tokens, by credential.
+	refused map[uint64]*errcode.Error
 	// crawls says that it stalls all through what it does send.
 	crawls bool
 }
@@ -43,6 +45,10 @@ type member struct {
 	wants  map[source.Key]wire.Want
 	leases []*wire.Lease
 	notice wire.Notice
+	// credential is its token, for the files that it comes to want.
+	credential uint64
+	// wrong says that the file it has put together does not match its digest.
+	wrong bool
 	// receipt is kept for all files together.
 	receipt int64
 	// A hung member works no leases, and a cut-off one trades no pieces.
@@ -78,7 +84,7 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 // want has members wish for a file, which is a release of its own.
 func (s *site) want(key source.Key, members ...*member) {
 	for _, m := range members {
-		m.wants[key] = wire.Want{Release: uint64(key.Digest[0]), Origin: true}
+		m.wants[key] = wire.Want{Release: uint64(key.Digest[0]), Origin: true, Credential: m.credential}
 		s.hold(m, key, 0, 0)
 	}
 }
@@ -91,6 +97,9 @@ func (s *site) hold(m *member, key source.Key, first, end int) {
 	h := wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(m.held[key]), Want: m.wants[key], Spent: m.receipt}
 	if m.held[key].All() {
 		h.State = wire.Sealed
+		if m.wrong {
+			h.State = wire.Doubted
+		}
 	}
 	s.Census.Update(m.Member, h)
 }
@@ -136,6 +145,10 @@ func (s *site) work(m *member, l *wire.Lease) {
 		s.imported += l.Count
 	case s.failure != nil:
 		ret.Problem = s.failure
+	case s.refused[m.credential] != nil:
+		ret.Problem = s.refused[m.credential]
+	case l.Audit:
+		m.wrong = false
 	default:
 		s.sent[l.Key] += l.Count
 		ret.Crawled = s.crawls
@@ -144,6 +157,7 @@ func (s *site) work(m *member, l *wire.Lease) {
 		ret.Bytes = l.Bytes()
 		s.hold(m, l.Key, l.First, l.First+l.Count)
 	}
+	ret.Credential = m.credential
 	s.Return(s.now, m.Member, ret)
 }
 

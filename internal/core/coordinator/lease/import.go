@@ -12,7 +12,7 @@ import (
 
 // mayImport reports whether pieces of the file may cross between sites.
 func (p *plan) mayImport(n *need) bool {
-	return p.cfg.WANRate > 0 || n.origin == nil || n.origin.Crawling() || n.origin.Down(p.now)
+	return p.cfg.WANRate > 0 || n.origin == nil || n.origin.Crawling() || n.origin.Down(p.now) || n.pause.long(p.now)
 }
 
 func (p *plan) reachable(name string) bool {

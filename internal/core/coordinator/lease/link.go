@@ -23,10 +23,13 @@ type originLink struct {
 	throttled time.Time
 	// releases has a health for each that is wanted, since they may come from different servers.
 	releases map[uint64]*uplink.Health
+	pauses   pauses
 }
 
 func newOriginLink(rate int64) originLink {
-	return originLink{Route: uplink.New(), bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}}
+	return originLink{
+		Route: uplink.New(), bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}, pauses: pauses{},
+	}
 }
 
 func (o *originLink) health(release uint64) *uplink.Health {
@@ -85,6 +88,6 @@ func (t *Table) Fetching(f *availability.File) *bitset.BitSet {
 func (t *Table) Pooling(now time.Time, f *availability.File) bool {
 	return t.cfg.WANRate > 0 && slices.ContainsFunc(f.Tally().Wanters, func(h *availability.Holding) bool {
 		health := t.origin.releases[h.Want.Release]
-		return h.Want.Origin && (health == nil || !health.Down(now))
+		return h.Want.Origin && (health == nil || !health.Down(now)) && !t.origin.pauses[quotaOf(h.Want)].long(now)
 	})
 }

@@ -27,6 +27,8 @@ type need struct {
 	release  uint64
 	origin   *uplink.Health
 	unranged bool
+	// pause is set if the origin has throttled the token of everyone who could fetch the file.
+	pause *pause
 
 	// lacking are the pieces that no usable member holds, and no lease is bringing.
 	lacking *bitset.BitSet
@@ -49,6 +51,7 @@ func (p *plan) assess(f *availability.File) *need {
 			n.origin.Silence()
 		}
 	}
+	n.pause = p.origin.pauses.blocking(n.tally.Wanters)
 	// While the origin is down, the one lease that tests it holds nothing back.
 	down := n.origin != nil && n.origin.Down(p.now)
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })

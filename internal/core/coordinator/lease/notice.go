@@ -71,7 +71,7 @@ func (p *plan) hopeless(n *need) bool {
 // obstacle returns why a file is not moving, or nothing.
 func (p *plan) obstacle(n *need) string {
 	if n.doubted() {
-		return "the pieces do not add up to the origin's digest; the site is looking for the wrong one"
+		return n.auditStatus()
 	}
 	absent := n.All().Difference(n.tally.Once)
 	if absent.None() {
@@ -91,6 +91,8 @@ func (p *plan) obstacle(n *need) string {
 		return ""
 	case n.origin == nil:
 		why = "no node that answers has them, and there is no origin to ask"
+	case n.pause != nil:
+		why = "no node that answers has them, and " + n.pause.String()
 	case n.origin.Obstacle(p.now) != nil:
 		why = "no node that answers has them, and " + n.origin.Obstacle(p.now).Message
 	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n):

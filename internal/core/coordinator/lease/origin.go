@@ -25,7 +25,7 @@ func (p *plan) grantOrigin() {
 		}
 		room := p.HasRoom()
 		to := p.choose(o.need, o.tally.Wanters, func(h *availability.Holding) bool {
-			return h.Want.Origin && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+			return p.origin.pauses.mayFetch(h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
 				(o.urgency != secondCopy || !p.fetchers.deprioritised(p.now, h.Member))
 		})
 		if to == nil {
@@ -77,7 +77,10 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost [5]int64
 	for _, n := range needs {
-		if n.origin == nil || n.proving() || (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) {
+		if n.origin == nil || n.pause != nil || n.proving() {
+			continue
+		}
+		if (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })

@@ -55,6 +55,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		// By the time they could be sent, another coordinator may have leased the same pieces.
 		t.retract(now, (*lease).draft)
 	}
+	t.origin.pauses.expire(now, p.backlog)
 	p.revive()
 	p.noteSilence()
 	for _, f := range t.cfg.Census.Wanted() {

@@ -174,7 +174,7 @@ func (t *Table) retract(now time.Time, match func(*lease) bool) {
 func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	t.book.Touch(l.Key)
 	if l.Audit {
-		t.audited(now, l, ret.Problem)
+		t.audited(now, l, ret)
 		return
 	}
 	// A lease may be taken back before its holder has run out of patience. If that
@@ -203,26 +203,44 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	if ret.Bytes > 0 && l.charged == 0 {
 		t.watch(l.Key).unreplicated.follow(now, l)
 	}
-	var kind errcode.Kind
-	if ret.Problem != nil {
-		kind = ret.Problem.Kind
-		t.fetchers.of(l.to).rest(now)
-	}
 	switch {
 	case !fromHub(l.Key):
 	case ret.Bytes > 0:
 		t.cfg.Hub.Heard()
-	case kind == errcode.Unavailable:
+	case ret.Problem != nil && ret.Problem.Kind == errcode.Unavailable:
 		t.cfg.Hub.Expect(now)
 	}
-	switch kind {
+	if ret.Problem != nil {
+		ret.Problem = t.blame(now, l, ret)
+		if ret.Problem == nil {
+			return
+		}
+	}
+	t.origin.health(l.release).Record(now, l.granted, l.Lease, ret)
+}
+
+// blame acts on the part of a failure at the origin that concerns only one member, or one token.
+// It returns what counts against the origin itself, and so against every member, or nil.
+func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
+	t.fetchers.of(l.to).rest(now)
+	switch why := *ret.Problem; why.Kind {
 	case errcode.Denied: // Others may have better tokens, so only this member's pull can end.
 		if t.fetchers.of(l.to).denied() {
 			t.cfg.Send(l.to.Addr, &wire.Notice{Key: l.Key, Problem: ret.Problem})
 		}
+		return nil
 	case errcode.Disk, errcode.NoSpace: // The member's own trouble, which has ended its pull.
+		return nil
+	case errcode.Throttled:
+		if !t.origin.pauses.start(now, l.to.Holding(l.Key), ret) {
+			return nil
+		}
+		// Each pause counts as one failure, so that an origin which throttles every
+		// token is tried by one at a time, and not by hundreds at once.
+		why.RetryAfter = 0
+		return &why
 	default:
-		t.origin.health(l.release).Record(now, l.granted, l.Lease, ret)
+		return ret.Problem
 	}
 }
 

@@ -11,7 +11,9 @@ const (
 	// FailingAfter failures in a row leave a source one lease at a time.
 	FailingAfter = 3
 	// DownAfter is how long it may fail before other sites are asked instead.
-	DownAfter  = 2 * time.Second
+	DownAfter = 2 * time.Second
+	// LongPause is the longest pause that is sat out before other sites are asked instead.
+	LongPause  = 5 * DownAfter
 	maxBackoff = 2 * time.Second
 	// unrangedWait is how long a source that has begun to ignore Range is given to recover.
 	unrangedWait = 30 * time.Second
@@ -79,7 +81,7 @@ func (h *Health) Failing() bool { return h.failures >= FailingAfter }
 
 // Down reports whether the source cannot be counted on for some time to come.
 func (h *Health) Down(now time.Time) bool {
-	return h.silent || h.until.Sub(now) > 5*DownAfter || (h.Failing() && now.Sub(h.since) > DownAfter)
+	return h.silent || h.until.Sub(now) > LongPause || (h.Failing() && now.Sub(h.since) > DownAfter)
 }
 
 // Crawling reports whether the source delivers, but keeps stalling.
