@@ -39,8 +39,9 @@ delivered by hard link or reflink frees nothing until that copy is deleted too.
 Only root and the daemon's own user see the names of private releases.`+nameHelp)
 	rm, rmOpts := newManageCommand(inventory.Remove, "NAME...", "Remove releases from this machine's store", `.
 
-Delivered copies stay, and so do files that are in use or part of another
-release. Unlike eviction, this does not spare the site's last copy.`+nameHelp+operatorHelp)
+Delivered copies stay, and so do files that a pull on this machine is using or
+that are part of another release. Unlike eviction, this neither waits for
+neighbours that are reading a file nor spares the site's last copy.`+nameHelp+operatorHelp)
 	pin, _ := newManageCommand(inventory.Pin, "NAME...", "Keep releases from being evicted", `.
 
 A pin holds the commits that NAME means now. It does not follow a branch, and
@@ -104,7 +105,7 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	case len(report.Damaged) > 0:
 		return errcode.New(errcode.Corrupt, "%s gone bad; pull again to repair, which also replaces delivered copies", count(len(report.Damaged), "file has", "files have"))
 	case inUse.Files > 0 && opts.request.Action == inventory.Remove:
-		return errcode.New(errcode.Unavailable, "%s in use by a pull, here or on a neighbour; try again when it ends", count(inUse.Files, "file is", "files are"))
+		return errcode.New(errcode.Unavailable, "%s in use by a pull on this machine; try again when it ends", count(inUse.Files, "file is", "files are"))
 	}
 	return err
 }

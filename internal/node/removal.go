@@ -91,12 +91,12 @@ func (s *openFiles) CloseAbandoned(ctx context.Context) error {
 	return nil
 }
 
-// Remove deletes a file unless it is in use by now. The site hears first, and a
-// pull that comes a moment later takes its turn after the removal.
-func (s *openFiles) Remove(ctx context.Context, key source.Key) (removed bool, err error) {
+// Remove implements gc.Host. Closing the file ends its uploads and tells the neighbours to ask elsewhere.
+// The site hears before the file is deleted, and a pull that comes a moment later waits for the removal.
+func (s *openFiles) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
 	done := make(chan error, 1)
 	s.loop.Post(func() {
-		if wanted, traded := s.wants.use(key); wanted || traded || !s.loop.member.Close(key) {
+		if wanted, traded := s.wants.use(key); wanted || traded && !force || !s.loop.member.Close(key) {
 			done <- storage.ErrOpen
 			return
 		}

@@ -140,6 +140,22 @@ func TestAFileInUseIsNeverRemoved(t *testing.T) {
 	finish()
 }
 
+func TestARemovalDoesNotWaitForNeighbours(t *testing.T) {
+	// At this rate the neighbour would read for over two minutes.
+	s := newSite(t, 2, []string{"--upload-rate", "256KiB"}, repo("org/model", 1, 40<<20))
+	holder, neighbour := s.nodes[0], s.nodes[1]
+	holder.pull("org/model")()
+	finish := neighbour.pull("org/model")
+	s.await("the neighbour is reading", func() bool { return holder.status().Sent > 0 })
+	s.contains(holder.run(0, "gc", "--unused-for", "1ms"), "Removed 0 files")
+	s.contains(holder.run(0, "rm", "org/model", "--dry-run"), "40 MiB")
+	s.contains(holder.run(0, "rm", "org/model"), "Removed 1 file")
+	finish()
+	if listed := holder.run(0, "ls"); strings.Contains(listed, "org/model") {
+		t.Errorf("the holder still has it: %s", listed)
+	}
+}
+
 func TestOtherUsersMayOnlyListWhatIsPublic(t *testing.T) {
 	if os.Geteuid() != 0 {
 		cluster.Missing(t, "root, to run a command as another user")

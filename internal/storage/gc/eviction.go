@@ -92,7 +92,7 @@ func (j *Janitor) evict(ctx context.Context, files []evict.File, need evict.Room
 	var gone []evict.File
 	defer func() { j.count(gone) }()
 	for _, f := range files {
-		removed, err := j.host.Remove(ctx, f.Key)
+		removed, err := j.host.Remove(ctx, f.Key, false)
 		if err != nil {
 			return err
 		}

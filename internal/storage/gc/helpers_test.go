@@ -185,9 +185,9 @@ func (m *machine) Ask(surplus *wire.Surplus) {
 	}
 }
 
-func (m *machine) Remove(_ context.Context, key source.Key) (bool, error) {
+func (m *machine) Remove(_ context.Context, key source.Key, force bool) (bool, error) {
 	m.lastWord(m.names[key])
-	if must(m.Uses([]source.Key{key}))[0] != (gc.Use{}) {
+	if use := must(m.Uses([]source.Key{key}))[0]; use.Wanted || use.Traded && !force {
 		return false, nil
 	}
 	return true, m.cfg.Store.Remove(key)

@@ -20,8 +20,9 @@ type Host interface {
 	AwaitListings() error
 	// CloseAbandoned closes the unfinished files that nobody is using.
 	CloseAbandoned(ctx context.Context) error
-	// Remove deletes a file unless it is in use by now.
-	Remove(ctx context.Context, key source.Key) (removed bool, err error)
+	// Remove deletes a file unless a caller on this machine needs it by now. A file
+	// that neighbours are reading stays too, unless force is set.
+	Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error)
 	// Verify reports whether a file that was sealed is still whole.
 	Verify(ctx context.Context, key source.Key) (sound bool, err error)
 }

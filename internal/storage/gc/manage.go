@@ -56,17 +56,24 @@ type chore struct {
 	counted map[fate]bool
 }
 
+// forced reports whether the operator has named the files to remove. Neighbours cannot keep those on
+// the disk: they can get the pieces elsewhere, and in a busy site one of them is always reading.
+func (c *chore) forced() bool { return c.request.Action == inventory.Remove }
+
 func (c *chore) takeStock(operator bool) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := c.host.AwaitListings(); err != nil {
 		return err
 	}
-	files, _, err := c.survey()
+	files, traded, err := c.survey()
 	if err != nil {
 		return err
 	}
 	c.stock.Files = map[source.Key]inventory.File{}
 	for _, f := range files {
+		if c.forced() && traded[f.Key] {
+			f.InUse = false
+		}
 		c.stock.Files[f.Key] = inventory.File{File: f}
 	}
 	for _, r := range c.cfg.Store.Inventory() {
@@ -211,7 +218,7 @@ func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
 	}
 	removed := !f.InUse
 	if !c.request.DryRun {
-		if removed, err = c.host.Remove(ctx, f.Key); err != nil {
+		if removed, err = c.host.Remove(ctx, f.Key, c.forced()); err != nil {
 			return err
 		}
 	}
