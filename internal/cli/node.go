@@ -75,6 +75,7 @@ type controlled struct{ *node.Node }
 var (
 	_ local.Manager    = controlled{}
 	_ local.Dispatcher = controlled{}
+	_ local.HubUser    = controlled{}
 )
 
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,

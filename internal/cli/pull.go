@@ -13,7 +13,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -27,10 +26,13 @@ type pullOptions struct {
 func newPullCommand() *cobra.Command {
 	var opts pullOptions
 	cmd := &cobra.Command{
-		Use:   "pull ORG/NAME[@REV] | URL | ID",
+		Use:   "pull [datasets/]ORG/NAME[@REV] | URL | ID",
 		Short: "Get a verified copy of a repository or a file",
 		Long: `Get a repository from the hub, a file from any HTTP server, or a file or release
 from peers by its identifier. Print the resulting path.
+
+A URL of the hub, or hf://ORG/NAME[@REV][/PATH], names a repository or a part of
+one. Any other URL is checked only if it ends in sha256:HEX or #sha256=HEX.
 
 Without --to, a repository goes into the Hugging Face cache, where
 from_pretrained finds it, and anything else into the current folder.
@@ -62,7 +64,7 @@ from HF_TOKEN or from "hf auth login".
 }
 
 func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
-	target, err := source.ParseTarget(argument)
+	given, err := source.ParseAddress(argument)
 	if err != nil {
 		return err
 	}
@@ -75,10 +77,6 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 		return err
 	}
 	defer cancel()
-	request := pull.Request{Target: target, Filter: opts.filter, To: opts.to}
-	if target.URL == "" { // the hub's token is not for other servers
-		request.Token = origin.Token()
-	}
 
 	var display *progress.Display
 	if opts.json {
@@ -86,9 +84,20 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 	} else {
 		display = progress.ForPeople(cmd.ErrOrStderr())
 	}
-	p := pull.New(request, display)
+	var p *pull.Pull
 	var result pull.Result
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
+		if p == nil {
+			address, err := locate(ctx, node, settings, given, display.Waiting)
+			if err != nil {
+				return err
+			}
+			request := pull.Request{Target: address.Target, Filter: opts.filter, To: opts.to}
+			request.Path = address.Path
+			request.SHA256 = address.SHA256
+			request.Token = tokenFor(address.Target)
+			p = pull.New(request, display)
+		}
 		result, err = p.Run(ctx, node)
 		return err
 	})

@@ -16,6 +16,9 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (
 	return n.janitor.Manage(ctx, r, operator)
 }
 
+// Hub returns the URL of the hub that the node uses.
+func (n *Node) Hub() string { return cmp.Or(n.cfg.Hub, origin.DefaultHub) }
+
 // Usage says how full the store is.
 func (n *Node) Usage() (inventory.Usage, error) { return n.janitor.Usage() }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // fallbackName is the name of a file whose URL offers no usable one.
@@ -63,7 +64,8 @@ func (c *Client) hubURL(segments ...[]string) (*url.URL, error) {
 
 // apiURL returns the address of a repository's "revision" or "tree".
 func (c *Client) apiURL(repo, what, revision string) (*url.URL, error) {
-	return c.hubURL([]string{"api", "models"}, strings.Split(repo, "/"), []string{what, revision})
+	kind, name := source.SplitRepo(repo)
+	return c.hubURL([]string{"api", kind}, strings.Split(name, "/"), []string{what, revision})
 }
 
 // resolveURL returns the address at which the hub serves or redirects to a file.

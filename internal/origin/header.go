@@ -2,7 +2,6 @@ package origin
 
 import (
 	"net/http"
-	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -121,10 +120,5 @@ func isHTML(h http.Header) bool {
 // cannot be one: a login form or a maintenance notice. Names of other kinds get
 // the benefit of the doubt, since servers guess text/html for many texts.
 func isErrorPage(resp *http.Response, name string) bool {
-	switch strings.ToLower(path.Ext(name)) {
-	case ".safetensors", ".gguf", ".bin", ".pt", ".pth", ".ckpt", ".onnx", ".h5", ".npz", ".npy",
-		".parquet", ".json", ".tar", ".tgz", ".gz", ".xz", ".zst", ".zip":
-		return resp.StatusCode == http.StatusOK && isHTML(resp.Header)
-	}
-	return false
+	return source.IsDataFile(name) && resp.StatusCode == http.StatusOK && isHTML(resp.Header)
 }

@@ -9,10 +9,15 @@ import (
 // ignore_patterns do. The zero Filter chooses everything.
 type Filter struct {
 	Include, Exclude []string
+	// Folder, if set, leaves out every file that is not under it. It is never sent to other nodes.
+	Folder string `cbor:"-" json:"-"`
 }
 
 // Match reports whether the path is chosen.
 func (f Filter) Match(path string) bool {
+	if f.Folder != "" && !strings.HasPrefix(path, f.Folder+"/") {
+		return false
+	}
 	matches := func(pattern string) bool {
 		if strings.HasSuffix(pattern, "/") {
 			pattern += "*"

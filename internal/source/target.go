@@ -2,6 +2,7 @@ package source
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -26,9 +27,8 @@ type Target struct {
 	Confined bool `json:"confined,omitempty"`
 }
 
-// ParseTarget reads ORG/NAME[@REV], NAME[@REV], an HTTP or HTTPS URL, or an
-// identifier. Spellings of one target give equal values. Its errors are of kind
-// problem.Invalid.
+// ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, or an identifier. Spellings of one target give
+// equal values. Its errors are of kind errcode.Invalid.
 func ParseTarget(text string) (Target, error) {
 	if strings.Contains(text, "://") {
 		url, err := NormalizeURL(text)
@@ -43,7 +43,7 @@ func ParseTarget(text string) (Target, error) {
 	repo, revision, pinned := strings.Cut(text, "@")
 	if !validRepo(repo) {
 		return Target{}, errcode.New(errcode.Invalid,
-			"%q is not a target: give ORG/NAME[@REV], an http(s) URL or a 64-digit identifier", text)
+			"%q is not a target: give [datasets/]ORG/NAME[@REV], an http(s) URL or a 64-digit identifier", text)
 	}
 	if !pinned {
 		revision = DefaultRevision
@@ -66,8 +66,23 @@ func (t Target) String() string {
 	}
 }
 
+// A repository's name starts with its kind, as its URL on the hub does, unless it is a model.
+const modelKind = "models"
+
+var repoKinds = []string{"datasets", "spaces"}
+
+// SplitRepo returns a repository's kind as the hub's API spells it, such as "models" or "datasets", and the rest of
+// its name.
+func SplitRepo(repo string) (kind, name string) {
+	if kind, name, ok := strings.Cut(repo, "/"); ok && slices.Contains(repoKinds, kind) {
+		return kind, name
+	}
+	return modelKind, repo
+}
+
 // validRepo also keeps a name from escaping the URL or folder it is put in.
 func validRepo(repo string) bool {
+	_, repo = SplitRepo(repo)
 	org, name, hasOrg := strings.Cut(repo, "/")
 	return validName(org) && (!hasOrg || validName(name))
 }

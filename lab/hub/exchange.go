@@ -41,6 +41,9 @@ func (x *exchange) route() handler {
 	if rest, ok := cutPrefix(parts, "api", "models"); ok {
 		return handler{history.API, func() { x.serveAPI(rest) }}
 	}
+	if _, ok := cutPrefix(parts, "api", "datasets"); ok {
+		return handler{history.API, func() { x.serveAPI(parts[1:]) }}
+	}
 	if rest, ok := cutPrefix(parts, "api", "resolve-cache", "models"); ok {
 		if name, rest := x.cutRepo(rest); len(rest) > 1 {
 			x.path = strings.Join(rest[1:], "/")
@@ -152,6 +155,9 @@ func (x *exchange) fail(status int, code, message string) {
 // cutRepo takes a repository's name, of one element or two, off a path.
 func (x *exchange) cutRepo(parts []string) (name string, rest []string) {
 	n := min(2, len(parts))
+	if len(parts) > 2 && parts[0] == "datasets" {
+		n = 3
+	}
 	if n == 2 && x.hub.repos[parts[0]+"/"+parts[1]] == nil &&
 		(x.hub.repos[parts[0]] != nil || slices.Contains([]string{"resolve", "revision", "tree", "paths-info"}, parts[1])) {
 		n = 1

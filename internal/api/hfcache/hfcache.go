@@ -55,7 +55,8 @@ func NewSnapshot(root, repo, commit string) (Snapshot, error) {
 	if b, err := hex.DecodeString(commit); err != nil || len(b) != gitHashSize {
 		return Snapshot{}, errcode.New(errcode.Invalid, "the hub gave %q as the commit of %s", commit, repo)
 	}
-	return Snapshot{root, "models--" + strings.ReplaceAll(repo, "/", "--"), commit}, nil
+	kind, name := source.SplitRepo(repo)
+	return Snapshot{root, kind + "--" + strings.ReplaceAll(name, "/", "--"), commit}, nil
 }
 
 // Dir returns the folder that holds the snapshot's files under their own paths.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -67,6 +68,10 @@ type Pull struct {
 	Resolved
 	call *call
 	data string
+	// first is the index in the node's listing of the first file in Listing, and baseNames is set once Only has
+	// shortened its path.
+	first     int
+	baseNames bool
 }
 
 // Resolve pins a target to a listing. The Pull lasts until ctx ends or it is closed.
@@ -75,7 +80,7 @@ func (c Client) Resolve(ctx context.Context, target source.Target, token string,
 	for err == nil {
 		var r reply
 		if r, _, err = call.next(); r.Resolved != nil {
-			return &Pull{*r.Resolved, call, c.Data}, nil
+			return &Pull{Resolved: *r.Resolved, call: call, data: c.Data}, nil
 		} else if r.Waiting != "" {
 			waiting(r.Waiting)
 		}
@@ -86,10 +91,23 @@ func (c Client) Resolve(ctx context.Context, target source.Target, token string,
 	return nil, err
 }
 
+// Only reduces the listing to the file at an index, which from then on goes by its base name.
+func (p *Pull) Only(index int) {
+	file := p.Listing.Files[index]
+	file.Path = path.Base(file.Path)
+	p.Listing.Files = []source.Entry{file}
+	p.first += index
+	p.baseNames = true
+}
+
 // Fetch gets the files at the given indexes of the listing, which must ascend.
 // It calls sealed once for each, with a read-only file that sealed must close.
 func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
-	p.call.tell(request{Want: want}, nil)
+	indexes := make([]int, len(want))
+	for i, index := range want {
+		indexes[i] = p.first + index
+	}
+	p.call.tell(request{Want: indexes}, nil)
 	for left := len(want); left > 0; {
 		r, file, err := p.call.next()
 		switch {
@@ -98,6 +116,9 @@ func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *
 		case r.Progress != nil:
 			update(*r.Progress)
 		case r.Sealed != nil:
+			if p.baseNames {
+				r.Sealed.Entry.Path = path.Base(r.Sealed.Entry.Path)
+			}
 			if r.Sealed.Handoff != "" {
 				r.Sealed.Handoff = filepath.Join(p.data, r.Sealed.Handoff)
 			}

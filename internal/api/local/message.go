@@ -9,6 +9,7 @@
 // A connection carries one exchange, and hanging up cancels it:
 //
 //	status                → status
+//	hub                   → hub
 //	add, then each file   → id
 //	manage                → report
 //	yield                 → (the end of the connection)
@@ -40,6 +41,7 @@ const version = 1
 type request struct {
 	Version      int                `json:"version"`
 	Status       bool               `json:"status,omitempty"`
+	Hub          bool               `json:"hub,omitempty"`
 	Yield        bool               `json:"yield,omitempty"`
 	Resolve      *resolveRequest    `json:"resolve,omitempty"`
 	Want         []int              `json:"want,omitempty"` // indexes into the listing
@@ -64,6 +66,7 @@ type addRequest struct {
 type reply struct {
 	Problem  *errcode.Error    `json:"problem,omitempty"`
 	Status   *status.Node      `json:"status,omitempty"`
+	Hub      string            `json:"hub,omitempty"`
 	Report   *inventory.Report `json:"report,omitempty"`
 	Waiting  string            `json:"waiting,omitempty"`
 	Resolved *Resolved         `json:"resolved,omitempty"`

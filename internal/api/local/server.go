@@ -145,6 +145,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:
 		return x.dispatch(ctx, r.request)
+	case r.Hub:
+		return x.hub()
 	case r.Status:
 		return x.status(ctx)
 	case r.Yield && x.embedded:

@@ -88,8 +88,12 @@ func plannedLine(plan pull.Plan, size int64) string {
 
 func doneLine(r pull.Result, f frame, took time.Duration) string {
 	sources := cmp.Or(Sources(f.Received), "nothing to download")
-	return fmt.Sprintf("Verified %s, %s in %s (%s): %s",
-		files(f.Placed), Size(f.Size), took.Round(10*time.Millisecond), sources, list(commit(r.Commit), "id "+r.ID.String()))
+	summary := fmt.Sprintf("%s, %s in %s (%s)", files(f.Placed), Size(f.Size), took.Round(10*time.Millisecond), sources)
+	names := list(commit(r.Commit), "id "+r.ID.String())
+	if !r.Verified {
+		return fmt.Sprintf("Downloaded %s, with no digest to check it against: %s", summary, names)
+	}
+	return fmt.Sprintf("Verified %s: %s", summary, names)
 }
 
 // lacking says what an unfinished pull still needs, and why.

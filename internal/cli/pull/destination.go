@@ -30,7 +30,7 @@ type destination interface {
 
 // openDestination fails now if the files could not be delivered later.
 func openDestination(r Request, listing source.Listing, files []source.Entry, data string) (destination, error) {
-	if r.To != "" || r.Target.Repo == "" {
+	if r.To != "" || r.Target.Repo == "" || r.namesFile() {
 		dir, err := filepath.Abs(cmp.Or(r.To, "."))
 		if err != nil {
 			return nil, vfs.Problem(err)

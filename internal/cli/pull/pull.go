@@ -32,6 +32,9 @@ const (
 // Request is what a user asked for.
 type Request struct {
 	Target source.Target
+	// Path and SHA256 are as in [source.Address].
+	Path   string
+	SHA256 manifest.Hash
 	Token  string
 	Filter source.Filter
 	// To is the folder for the files. If it is empty, a repository goes to the
@@ -93,6 +96,9 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	}
 	defer remote.Close()
 	p.observer.Waiting("")
+	if err := p.narrow(remote); err != nil {
+		return err
+	}
 	if err := p.adopt(remote.Resolved, node.Data); err != nil {
 		return err
 	}
@@ -179,6 +185,9 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File) error {
 	if !slices.ContainsFunc(p.plan.Files, func(e source.Entry) bool { return e.Path == s.Entry.Path && e.Key == s.Entry.Key }) {
 		return errcode.New(errcode.Corrupt, "the node sent %q, which was not asked for", s.Entry.Path)
 	}
+	if err := p.request.checkDigest(s); err != nil {
+		return err
+	}
 	placed, err := deliverTo(ctx, p.destination, s, file)
 	if err != nil {
 		return err
@@ -205,7 +214,9 @@ func (p *Pull) finish() (Result, error) {
 	if oneFile {
 		path = filepath.Join(path, p.plan.Files[0].Path)
 	}
-	return Result{Path: path, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}, p.destination.finish()
+	result := Result{Path: path, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}
+	result.Verified = p.request.hasDigest()
+	return result, p.destination.finish()
 }
 
 // identify returns the identifier of what was delivered, and whether the target
@@ -218,7 +229,7 @@ func (p *Pull) identify() (id manifest.Hash, oneFile bool, err error) {
 		if !ok {
 			return id, false, errcode.New(errcode.Corrupt, "the node finished without %q", e.Path)
 		}
-		if p.listed == 1 && (target.URL != "" || target.ID == s.ID) {
+		if p.listed == 1 && (p.request.namesFile() || target.ID == s.ID) {
 			return s.ID, true, nil
 		}
 		release = append(release, manifest.ReleaseEntry{Path: e.Path, Size: e.Key.Size, Root: s.Root})

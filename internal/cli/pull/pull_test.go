@@ -97,7 +97,7 @@ func TestIdentifierIsThatOfWhatWasPulled(t *testing.T) {
 	}
 	wantFiles(t, to, map[string]string{"empty": "", "sub/b": "second"})
 	release, err := scan.Release(t.Context(), to, scan.Options{})
-	if want := (pull.Result{Path: to, Commit: commit, ID: release.ID()}); err != nil || r != want {
+	if want := (pull.Result{Path: to, Commit: commit, ID: release.ID(), Verified: true}); err != nil || r != want {
 		t.Errorf("got %v, want %v (%v)", r, want, err)
 	}
 }

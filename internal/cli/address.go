@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// locate turns a URL of the node's hub into a repository, a revision and a path. It returns any other address as it is.
+func locate(ctx context.Context, node local.Client, settings config.Settings, given source.Address,
+	waiting func(reason string),
+) (source.Address, error) {
+	if given.URL == "" {
+		return given, nil
+	}
+	hub, err := node.Hub(ctx)
+	if err != nil {
+		return given, err
+	}
+	found := given.OnHub(cmp.Or(hub, settings.Hub))
+	if !found.Ambiguous {
+		return found, nil
+	}
+	// The URL is a plain file's only if the hub shows no such repository.
+	err = tryResolve(ctx, node, found.Target, waiting)
+	problem, refused := errors.AsType[*errcode.Error](err)
+	if !refused || problem.Gated || problem.Kind != errcode.RepoNotFound && problem.Kind != errcode.Denied {
+		return found, err
+	}
+	if err := tryResolve(ctx, node, given.Target, waiting); err != nil {
+		return given, fmt.Errorf("%w\nRead as a repository's page, the URL fails too: %s", err, problem.Message)
+	}
+	return given, nil
+}
+
+func tryResolve(ctx context.Context, node local.Client, target source.Target, waiting func(reason string)) error {
+	remote, err := node.Resolve(ctx, target, tokenFor(target), waiting)
+	if err == nil {
+		remote.Close()
+	}
+	return err
+}
+
+// tokenFor returns the user's token for the hub, or nothing if the target is on another server.
+func tokenFor(target source.Target) string {
+	if target.URL != "" {
+		return ""
+	}
+	return origin.Token()
+}

@@ -1,0 +1,51 @@
+package pull
+
+import (
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// This file has what a URL can say beyond its target: a path in the repository, and a digest.
+
+// narrow limits the pull to the request's path. Only the listing shows whether that is a file or a folder. A file is
+// delivered alone under its base name, as from any other URL. A folder's files keep their paths in the repository.
+func (p *Pull) narrow(remote *local.Pull) error {
+	path := p.request.Path
+	if path == "" {
+		return nil
+	}
+	for i, e := range remote.Listing.Files {
+		if e.Path == path {
+			remote.Only(i)
+			return nil
+		}
+		if strings.HasPrefix(e.Path, path+"/") {
+			p.request.Filter.Folder = path
+			return nil
+		}
+	}
+	return errcode.New(errcode.FileNotFound, "%s has no file or folder %q; check the path", p.request.Target, path)
+}
+
+// namesFile reports whether the request is for one file by its address. It is valid after narrow.
+func (r Request) namesFile() bool {
+	return r.Target.URL != "" || r.Path != "" && r.Filter.Folder == ""
+}
+
+// checkDigest refuses a file that does not have the digest that its URL states. A file's identifier is a hash of its
+// size, its SHA-256 and its root, so the file need not be read again.
+func (r Request) checkDigest(s local.Sealed) error {
+	if r.SHA256.IsZero() || manifest.FileID(s.Entry.Key.Size, r.SHA256, s.Root) == s.ID {
+		return nil
+	}
+	return errcode.New(errcode.Corrupt, "%s does not have the SHA-256 that its URL states, and was not delivered; "+
+		"check the URL and its server, then use `kettle ls` and `kettle rm` to drop the copies that nodes keep",
+		s.Entry.Path)
+}
+
+// hasDigest reports whether there is a digest to check the files against: the hub's, an identifier, or one in the
+// URL. Without one, the bytes rest on the server's word.
+func (r Request) hasDigest() bool { return r.Target.URL == "" || !r.SHA256.IsZero() }
