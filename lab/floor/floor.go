@@ -1,6 +1,4 @@
-// Package floor computes the least time in which the links allow a pull to
-// finish. A floor never assumes that a pull shares a link with another release,
-// so overlapping releases can only make a wait look worse than it is.
+// Package floor computes the least time in which the links allow a pull to finish.
 package floor
 
 import "time"
@@ -18,11 +16,8 @@ func (f flow) time() time.Duration {
 	return time.Duration(float64(f.Bytes) / float64(f.Rate) * float64(time.Second))
 }
 
-// Pull is what stands between a machine and its files at the moment it asks.
+// Pull is what stands between a pooling site and its files at the moment that a machine asks.
 type Pull struct {
-	// MachineLacks must pass both the machine's link and its disk.
-	MachineLacks int64
-	Link, Disk   int64
 	// SiteLacks must enter the site: by its origin link or, when sites pool, by
 	// its links to other sites too.
 	SiteLacks int64
@@ -34,20 +29,11 @@ type Pull struct {
 	Origins    []int64
 }
 
-// Site returns the floor when the site fetches for itself.
-func (p Pull) Site() time.Duration {
-	return max(p.machine(), flow{p.SiteLacks, p.Origin}.time())
-}
-
-// Pooled returns the floor when the sites share the origin's work.
+// Pooled returns the least time in which the files can enter the site, when the sites share the origin's work.
 func (p Pull) Pooled() time.Duration {
-	return max(p.machine(),
+	return max(
 		flow{p.SiteLacks, together(append([]int64{p.Origin}, p.Between...))}.time(),
 		flow{p.FleetLacks, together(p.Origins)}.time())
-}
-
-func (p Pull) machine() time.Duration {
-	return max(flow{p.MachineLacks, p.Link}.time(), flow{p.MachineLacks, p.Disk}.time())
 }
 
 // together returns the rate of links used side by side.

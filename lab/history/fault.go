@@ -15,6 +15,8 @@ type Fault struct {
 	Site string `json:"site,omitempty"`
 	// Bytes is the length of the one run of data that a Rot damaged in each file, if known.
 	Bytes int64 `json:"bytes,omitempty"`
+	// Up is the rate at which each victim of a Throttle could send, if the fault set one.
+	Up int64 `json:"up,omitempty"`
 	// Detail is for people to read, such as "coordinator at 50%".
 	Detail string `json:"detail,omitempty"`
 }
@@ -24,19 +26,20 @@ type FaultKind string
 
 // Faults of nodes, which have victims.
 const (
-	Kill      FaultKind = "kill"       // the daemon dies without warning, and may be restarted
-	Stop      FaultKind = "stop"       // the daemon leaves in good order, and may be restarted
-	PowerLoss FaultKind = "power-loss" // a kill that also loses unsynced writes
-	Pause     FaultKind = "pause"      // the daemon is frozen
-	Throttle  FaultKind = "throttle"   // the node's link is slowed
-	Cut       FaultKind = "cut"        // the node is cut off, in one direction or both
-	Split     FaultKind = "split"      // the victims reach each other but not the rest of their site
-	ClockStep FaultKind = "clock-step" // the node's clock jumps
-	Cancel    FaultKind = "cancel"     // the node's pulls are interrupted
-	Wipe      FaultKind = "wipe"       // the disk is emptied, or put back to an older state
-	Rot       FaultKind = "rot"        // stored data or bookkeeping is damaged
-	FillDisk  FaultKind = "fill-disk"  // the disk has no room left
-	Tamper    FaultKind = "tamper"     // a user changes a delivered file
+	Kill       FaultKind = "kill"        // the daemon dies without warning, and may be restarted
+	Stop       FaultKind = "stop"        // the daemon leaves in good order, and may be restarted
+	PowerLoss  FaultKind = "power-loss"  // a kill that also loses unsynced writes
+	Pause      FaultKind = "pause"       // the daemon is frozen
+	Throttle   FaultKind = "throttle"    // the node's link is slowed
+	Cut        FaultKind = "cut"         // the node is cut off, in one direction or both
+	Split      FaultKind = "split"       // the victims reach each other but not the rest of their site
+	ClockStep  FaultKind = "clock-step"  // the node's clock jumps
+	Cancel     FaultKind = "cancel"      // the node's pulls are interrupted
+	Wipe       FaultKind = "wipe"        // the disk is emptied, or put back to an older state
+	Rot        FaultKind = "rot"         // stored data or bookkeeping is damaged
+	FillDisk   FaultKind = "fill-disk"   // the disk has no room left
+	FreezeDisk FaultKind = "freeze-disk" // writes to the disk block
+	Tamper     FaultKind = "tamper"      // a user changes a delivered file
 )
 
 // Faults of sites, which have no victims.

@@ -22,6 +22,7 @@ type History struct {
 	End         time.Duration `json:"end"`
 	// Notes are caveats for the reader, such as links that were not shaped.
 	Notes []string `json:"notes,omitempty"`
+	Load  HostLoad `json:"load"`
 
 	// WANRate is the bytes a second that each pair of sites may trade, or zero
 	// when the sites do not pool their origin links.
@@ -57,8 +58,20 @@ type Node struct {
 	Listen string `json:"listen"`
 	// IP is the address that the hub sees. It is set only if no other node has it.
 	IP string `json:"ip,omitempty"`
-	// Rate is the node's own link in bytes a second. Zero means uncapped.
-	Rate int64 `json:"rate,omitempty"`
+	// Up and Down are the rates of the node's own link, in bytes a second. Zero means uncapped.
+	Up   int64 `json:"up,omitempty"`
+	Down int64 `json:"down,omitempty"`
+	// Received and Sent are the payload that crossed that link while the clock ran, by the kernel's count. They are
+	// zero for a node with no link of its own.
+	Received int64 `json:"received,omitempty"`
+	Sent     int64 `json:"sent,omitempty"`
+}
+
+// HostLoad is the share of the lab's own machine that was busy while the clock ran, with any work at all: on average, and
+// in the busiest second. Near 1, the run measured that machine and not the links.
+type HostLoad struct {
+	Mean float64 `json:"mean"`
+	Peak float64 `json:"peak"`
 }
 
 // File is one content that the origin served, under however many paths.

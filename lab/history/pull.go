@@ -8,6 +8,8 @@ type Pull struct {
 	Target string        `json:"target"`
 	Start  time.Duration `json:"start"` // just before the process started
 	End    time.Duration `json:"end"`
+	// Request numbers the scenario's requests. A pull that repeats a killed one has the same number.
+	Request int `json:"request"`
 	// Earlier is how long the user had waited by Start, if this pull repeats one
 	// that a fault killed.
 	Earlier time.Duration `json:"earlier,omitempty"`
@@ -38,6 +40,8 @@ type Pull struct {
 	// least with every site's origin link. Zero means that nothing bounds it.
 	Floor       time.Duration `json:"floor"`
 	PooledFloor time.Duration `json:"pooled_floor,omitempty"`
+	// FloorBy names the limit that sets Floor.
+	FloorBy string `json:"floor_by,omitempty"`
 
 	Usage Usage `json:"usage"`
 }

@@ -50,6 +50,7 @@ var actions = map[scenario.Action]action{
 	scenario.Rot:           {kind: history.Rot, do: each(rot), sampled: true, passing: true},
 	scenario.DamageRecords: {kind: history.Rot, do: each(damageRecords), sampled: true, passing: true},
 	scenario.FillDisk:      {kind: history.FillDisk, do: each(fillDisk)},
+	scenario.FreezeDisk:    {kind: history.FreezeDisk, do: each(freezeDisk)},
 	scenario.Edit:          {kind: history.Tamper, do: each(edit)},
 
 	scenario.HubThrottle:    onHub(hub.Throttle),
@@ -121,13 +122,17 @@ func cancel(h hit) (lift, error) {
 }
 
 func throttle(h hit) (lift, error) {
-	usual := int64(h.Plan.Nodes[slices.Index(h.Machines, h.Machine)].Rate)
-	receive := int64(h.Rate)
-	if h.Do == scenario.SlowUpload {
-		receive = usual
+	usual := h.Plan.Nodes[slices.Index(h.Machines, h.Machine)].Link
+	restore := func() error { return h.Network.Limit(h.Host, network.Link(usual)) }
+	return restore, h.Network.Limit(h.Host, network.Link(h.shape().Apply(usual)))
+}
+
+// shape returns what a throttle or a slow upload does to a link.
+func (b *blow) shape() scenario.Shape {
+	if b.Do == scenario.SlowUpload {
+		return scenario.Shape{Up: b.Rate}
 	}
-	restore := func() error { return h.Network.Limit(h.Host, usual, usual) }
-	return restore, h.Network.Limit(h.Host, int64(h.Rate), receive)
+	return b.Shape
 }
 
 func cut(b *blow) (lift, error) {

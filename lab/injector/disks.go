@@ -51,6 +51,8 @@ func fillDisk(h hit) (lift, error) {
 	return h.Disk.Fill()
 }
 
+func freezeDisk(h hit) (lift, error) { return h.Disk.Freeze() }
+
 func edit(h hit) (lift, error) {
 	h.Inspect()
 	files := h.UserFiles()

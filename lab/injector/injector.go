@@ -141,7 +141,11 @@ func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.R
 	case f.For == 0:
 		for _, m := range b.victims {
 			m.Excuse()
-			m.Abandon()
+			if f.Do == scenario.FreezeDisk {
+				m.Ignore() // its user cannot tell, and goes on asking
+			} else {
+				m.Abandon()
+			}
 		}
 	default:
 		in.running.Go(func() {
@@ -170,6 +174,9 @@ func (b *blow) open(kind history.FaultKind) {
 	b.record = &history.Fault{Kind: kind, At: b.Now(), Until: forever, Detail: detail}
 	if b.Do == scenario.Rot {
 		b.record.Bytes = 1
+	}
+	if kind == history.Throttle {
+		b.record.Up = b.shape().Apply(scenario.NodeLink{}).Up
 	}
 	if b.Do.OnSites() {
 		b.record.Site = b.Site

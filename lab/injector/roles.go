@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/machine"
+	"github.com/kettle-swarm/kettle/lab/network"
 	"github.com/kettle-swarm/kettle/lab/scenario"
 )
 
@@ -27,6 +30,9 @@ func (in *Injector) choose(ctx context.Context, f scenario.Fault, random *rand.R
 	switch f.Role {
 	case scenario.Fetchers:
 		pool, count = fetchers(ctx, pool), max(count, 1)
+	case scenario.Takers:
+		pool = in.takers(pool)
+		count = max(count, 1)
 	case scenario.Coordinator:
 		pool = in.named(ctx, pool, func(s status.Node) string { return s.Coordinator })
 	case scenario.Successor:
@@ -58,6 +64,37 @@ func fetchers(ctx context.Context, pool []*machine.Machine) []*machine.Machine {
 	pool = slices.DeleteFunc(pool, func(m *machine.Machine) bool { return of[m].Leases == 0 && of[m].Received.Origin == 0 })
 	slices.SortStableFunc(pool, func(a, b *machine.Machine) int {
 		return cmp.Or(cmp.Compare(min(of[b].Leases, 1), min(of[a].Leases, 1)), cmp.Compare(of[b].Received.Origin, of[a].Received.Origin))
+	})
+	return pool
+}
+
+// takers returns the machines to which the hub or a holder has sent anything: first those that they are sending to now,
+// and among equals those that have taken most. It asks the kernel and not the nodes, so it is quick at any size.
+func (in *Injector) takers(pool []*machine.Machine) []*machine.Machine {
+	const lately = 500 * time.Millisecond
+	active := map[netip.Addr]int64{}
+	taken := map[netip.Addr]int64{}
+	count := func() error {
+		flows, err := network.Flows()
+		for _, flow := range flows {
+			taken[flow.To] += flow.Sent
+			if flow.Idle < lately {
+				active[flow.To] += flow.Sent
+			}
+		}
+		return err
+	}
+	// A list that changed as it was read is still good, and a fault that finds nobody looks again.
+	_ = in.Network.OnHub(count)
+	for _, held := range in.Plan.Held {
+		holder := in.Machines[held.Node]
+		_ = in.Network.OnNode(holder.Host, count)
+		pool = slices.DeleteFunc(pool, func(m *machine.Machine) bool { return m == holder })
+	}
+	pool = slices.DeleteFunc(pool, func(m *machine.Machine) bool { return taken[m.Node.Listen.Addr()] == 0 })
+	slices.SortStableFunc(pool, func(a, b *machine.Machine) int {
+		x, y := a.Node.Listen.Addr(), b.Node.Listen.Addr()
+		return cmp.Or(cmp.Compare(active[y], active[x]), cmp.Compare(taken[y], taken[x]))
 	})
 	return pool
 }

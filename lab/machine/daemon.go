@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/lab/network"
 	"github.com/kettle-swarm/kettle/lab/process"
 )
 
@@ -17,8 +18,8 @@ type life struct {
 	history.Life
 	process *process.Process
 	// setupCPU and the link's counts are readings that are not charged to the life.
-	setupCPU                  time.Duration
-	linkBefore, packetsBefore int64
+	setupCPU   time.Duration
+	linkBefore network.Count
 }
 
 // daemon returns the latest life, or an empty one. The caller holds the lock.
@@ -46,7 +47,7 @@ func (m *Machine) Boot() error {
 	cmd := m.command(args)
 	cmd.Stdout, cmd.Stderr = log, log
 	l := &life{Life: history.Life{Node: m.Name, Start: m.lab.Now()}}
-	l.linkBefore, l.packetsBefore = m.lab.Network.Received(m.Host)
+	l.linkBefore, _ = m.lab.Network.Traffic(m.Host)
 	if l.process, err = m.start(cmd); err != nil {
 		return err
 	}
@@ -71,14 +72,23 @@ func (m *Machine) Up() bool {
 	return closed(m.usable) && m.daemon().process.Running()
 }
 
-// StartClock notes the idle daemon's memory, and charges its CPU from now on.
+// StartClock notes the idle daemon's memory, and charges its CPU and its traffic from now on.
 func (m *Machine) StartClock() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.inBefore, m.outBefore = m.lab.Network.Traffic(m.Host)
 	for _, l := range m.lives {
 		l.setupCPU, l.Usage.CPU = l.process.CPU(), 0
 		l.IdleRSS, _ = l.process.Memory()
 	}
+}
+
+// Traffic returns the payload that the machine has received and sent over its link since [Machine.StartClock].
+func (m *Machine) Traffic() (received, sent int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	in, out := m.lab.Network.Traffic(m.Host)
+	return in.Payload() - m.inBefore.Payload(), out.Payload() - m.outBefore.Payload()
 }
 
 // KillDaemon kills the daemon and leaves its pulls running.
@@ -135,8 +145,10 @@ func (m *Machine) endDaemon(ending history.Ending) {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	bytes, packets := m.lab.Network.Received(m.Host)
-	l.End, l.LinkIn, l.LinkPackets = ended.Sub(m.lab.Epoch), bytes-l.linkBefore, packets-l.packetsBefore
+	in, _ := m.lab.Network.Traffic(m.Host)
+	l.End = ended.Sub(m.lab.Epoch)
+	l.LinkIn = in.Bytes - l.linkBefore.Bytes
+	l.LinkPackets = in.Packets - l.linkBefore.Packets
 }
 
 // Pause freezes the daemon and the pulls.

@@ -56,6 +56,9 @@ type Machine struct {
 	// gone is closed when the machine will do no more work.
 	gone    chan struct{}
 	abandon func()
+	// ignored is closed when the run should no longer wait for the machine.
+	ignored chan struct{}
+	ignore  func()
 
 	mu sync.Mutex // guards what follows, and the lives and pulls themselves
 	// usable is closed, except while the machine is off or frozen.
@@ -63,20 +66,30 @@ type Machine struct {
 	lives   []*life
 	pulls   []*pull
 	samples []history.Sample
+	// inBefore and outBefore are the link's counts when the clock started.
+	inBefore, outBefore network.Count
 }
 
 // New returns a machine whose daemon has not started.
 func New(lab *Lab, cfg Config) *Machine {
 	m := &Machine{Config: cfg, lab: lab, gone: make(chan struct{}), usable: make(chan struct{})}
+	m.ignored = make(chan struct{})
+	m.ignore = sync.OnceFunc(func() { close(m.ignored) })
 	m.abandon = sync.OnceFunc(func() { close(m.gone) })
 	return m
 }
 
-// Abandon declares that the run should no longer wait for the machine.
-func (m *Machine) Abandon() { m.abandon() }
+// Ignore declares that the run should no longer wait for the machine. It still starts its pulls.
+func (m *Machine) Ignore() { m.ignore() }
 
-// Gone is closed by [Machine.Abandon].
-func (m *Machine) Gone() <-chan struct{} { return m.gone }
+// Abandon is like [Machine.Ignore], but the machine starts no more pulls.
+func (m *Machine) Abandon() {
+	m.ignore()
+	m.abandon()
+}
+
+// Ignored is closed when the run should no longer wait for the machine.
+func (m *Machine) Ignored() <-chan struct{} { return m.ignored }
 
 func (m *Machine) command(args []string) *exec.Cmd {
 	cmd := exec.Command(args[0], args[1:]...)

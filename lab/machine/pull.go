@@ -23,8 +23,10 @@ var launches = make(chan struct{}, runtime.GOMAXPROCS(0))
 type Ask struct {
 	client.Request
 	Expect history.Expect
-	// Floors is called as the first pull starts.
-	Floors func() (site, pooled time.Duration)
+	// Number tells the request from all others of the run.
+	Number int
+	// Starting is called as the first pull starts.
+	Starting func()
 	// Wanted returns every right answer so far.
 	Wanted func() []history.Release
 }
@@ -77,7 +79,7 @@ func (m *Machine) awaitUsable(ctx context.Context) bool {
 // launch starts a pull, unless a fault has just made the machine unusable.
 func (m *Machine) launch(ask Ask, first *pull) (_ *pull, err error) {
 	p := &pull{
-		Pull:     history.Pull{Node: m.Name, Target: ask.Target, Expect: ask.Expect},
+		Pull:     history.Pull{Node: m.Name, Target: ask.Target, Request: ask.Number, Expect: ask.Expect},
 		paths:    watchPaths(ask.To, ask.Files),
 		recorded: make(chan struct{}),
 	}
@@ -94,9 +96,9 @@ func (m *Machine) launch(ask Ask, first *pull) (_ *pull, err error) {
 	}
 	p.Start = m.lab.Now()
 	if first == nil {
-		p.Floor, p.PooledFloor = ask.Floors()
+		ask.Starting()
 	} else {
-		p.Floor, p.PooledFloor, p.Earlier = first.Floor, first.PooledFloor, p.Start-first.Start
+		p.Earlier = p.Start - first.Start
 	}
 	if p.process, err = m.start(cmd); err != nil {
 		return nil, err

@@ -32,8 +32,8 @@ func Loopback() (Network, error) {
 func (l *loopback) Addresses() Addresses                { return l.addresses }
 func (l *loopback) OnNode(_ Host, f func() error) error { return f() }
 func (l *loopback) OnHub(f func() error) error          { return f() }
-func (l *loopback) Limit(Host, int64, int64) error      { return ErrUnshaped }
-func (l *loopback) Received(Host) (int64, int64)        { return 0, 0 }
+func (l *loopback) Limit(Host, Link) error              { return ErrUnshaped }
+func (l *loopback) Traffic(Host) (in, out Count)        { return Count{}, Count{} }
 func (l *loopback) Close() error                        { return l.lock.Close() }
 
 func (l *loopback) Drop(_, _ []netip.Prefix) (func() error, error) { return nil, ErrUnshaped }

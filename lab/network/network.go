@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 )
 
 // ErrUnshaped is what a loopback network answers to a limit or a cut.
@@ -15,14 +16,28 @@ var ErrUnshaped = errors.New("loopback links cannot be limited or cut")
 // Host names one node by the index of its site and its index there.
 type Host struct{ Site, Index int }
 
-// Layout describes the links of a network. Rates are bytes a second each way,
-// and zero means unlimited.
-type Layout struct {
-	// Nodes holds, for each site, the rate of each node's link.
-	Nodes [][]int64
-	// Between holds the rate between two sites, the lower index first.
-	Between map[[2]int]int64
+// Link is a node's link. Rates are bytes of TCP payload a second, and zero means unlimited.
+type Link struct {
+	Up, Down int64
+	// Queue is how much traffic each direction holds before it drops any. Zero means [DefaultQueue].
+	Queue time.Duration
 }
+
+// Layout describes the links of a network.
+type Layout struct {
+	// Nodes holds, for each site, each node's link.
+	Nodes [][]Link
+	// Between holds the rate each way between two sites, the lower index first.
+	Between map[[2]int]int64
+	// Congestion names TCP's congestion control. Empty means the machine's own.
+	Congestion string
+}
+
+// Count is the kernel's count of one direction of a link.
+type Count struct{ Bytes, Packets int64 }
+
+// Payload returns the bytes without the headers of Ethernet, IP and TCP.
+func (c Count) Payload() int64 { return c.Bytes - headerSize*c.Packets }
 
 // Network connects nodes to each other and to the hub.
 type Network interface {
@@ -32,13 +47,13 @@ type Network interface {
 	OnNode(h Host, f func() error) error
 	// OnHub is like OnNode, for the hub.
 	OnHub(f func() error) error
-	// Limit changes the rates at which a node sends and receives.
-	Limit(h Host, send, receive int64) error
+	// Limit changes a node's link. Calls for one node must not overlap.
+	Limit(h Host, link Link) error
 	// Drop silently discards every packet from one set of addresses to another,
 	// until heal is called.
 	Drop(from, to []netip.Prefix) (heal func() error, err error)
-	// Received counts what has entered a node's link, if it has one.
-	Received(h Host) (bytes, packets int64)
+	// Traffic counts what a node has received and sent over its link, if it has one.
+	Traffic(h Host) (in, out Count)
 	// Close releases the network.
 	Close() error
 }

@@ -2,11 +2,15 @@ package network
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func build(t *testing.T, layout Layout) Network {
@@ -53,7 +57,7 @@ func arrives(t *testing.T, n Network, from, to Host) bool {
 }
 
 func TestDropIsSilentOneWayAndHeals(t *testing.T) {
-	n := build(t, Layout{Nodes: [][]int64{{0, 0}, {0}}})
+	n := build(t, Layout{Nodes: [][]Link{{{}, {}}, {{}}}})
 	a, b, remote := Host{0, 0}, Host{0, 1}, Host{1, 0}
 	heal, err := n.Drop([]netip.Prefix{Only(n.Addresses().Node(a))}, []netip.Prefix{n.Addresses().All()})
 	if err != nil {
@@ -76,14 +80,17 @@ func TestDropIsSilentOneWayAndHeals(t *testing.T) {
 // Only upper bounds are checked: a busy machine may always be slower.
 func TestLinksHoldTheirLimits(t *testing.T) {
 	const rate = 8 << 20
-	n := build(t, Layout{Nodes: [][]int64{{0, rate}, {0}, {0, 0}, {0}}, Between: map[[2]int]int64{{1, 3}: rate}})
-	if err := n.Limit(Host{2, 0}, rate, 0); err != nil {
+	nodes := [][]Link{{{}, {Down: rate}}, {{}}, {{}, {}}, {{}}, {{Up: rate}, {}}, {{Up: 100 * rate}, {}}}
+	n := build(t, Layout{Nodes: nodes, Between: map[[2]int]int64{{1, 3}: rate}})
+	if err := errors.Join(n.Limit(Host{2, 0}, Link{Up: rate}), n.Limit(Host{5, 0}, Link{Up: rate})); err != nil {
 		t.Fatal(err)
 	}
 	for name, path := range map[string][2]Host{
-		"into a node":   {{0, 0}, {0, 1}},
-		"between sites": {{3, 0}, {1, 0}},
-		"throttled":     {{2, 0}, {2, 1}},
+		"into a node":    {{0, 0}, {0, 1}},
+		"between sites":  {{3, 0}, {1, 0}},
+		"out of a node":  {{4, 0}, {4, 1}},
+		"slowed further": {{5, 0}, {5, 1}},
+		"throttled":      {{2, 0}, {2, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -93,6 +100,72 @@ func TestLinksHoldTheirLimits(t *testing.T) {
 				t.Errorf("Calibrate = %d, %v; the limit is %d", got, err, rate)
 			}
 		})
+	}
+}
+
+// connection returns both ends of a connection between the first two nodes, closed when the test ends.
+func connection(t *testing.T, n Network) (sender, receiver net.Conn) {
+	t.Helper()
+	sender, receiver, err := dial(n, Host{0, 0}, Host{0, 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = errors.Join(sender.Close(), receiver.Close()) })
+	return sender, receiver
+}
+
+func TestBothEndsUseTheCongestionControl(t *testing.T) {
+	available, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_available_congestion_control")
+	for _, name := range strings.Fields(string(available)) {
+		sender, receiver := connection(t, build(t, Layout{Nodes: [][]Link{{{}, {}}}, Congestion: name}))
+		for _, conn := range []net.Conn{sender, receiver} {
+			raw, _ := conn.(*net.TCPConn).SyscallConn()
+			raw.Control(func(fd uintptr) {
+				if got, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); got != name {
+					t.Errorf("the socket uses %q (%v), want %q", got, err, name)
+				}
+			})
+		}
+	}
+}
+
+// At 100 bytes a second, the acknowledgements of this download would take minutes.
+func TestAThinUplinkDoesNotCapTheDownloadAndThinLinksCarryFrames(t *testing.T) {
+	const size = 1 << 20
+	n := build(t, Layout{Nodes: [][]Link{{{}, {Up: 100, Down: 1 << 20}}}})
+	sender, receiver := connection(t, n)
+	go sender.Write(make([]byte, size))
+	receiver.SetReadDeadline(time.Now().Add(30 * time.Second))
+	if _, err := io.CopyN(io.Discard, receiver, size); err != nil {
+		t.Fatal(err)
+	}
+	in, _ := n.Traffic(Host{0, 1})
+	if in.Payload() < size || in.Bytes/in.Packets > bytesIn(2*burstTime, 1<<20) {
+		t.Errorf("the link carried %+v", in)
+	}
+}
+
+func TestAQueueHoldsItsTimeOfTraffic(t *testing.T) {
+	const rate, datagram, sent = 100_000, 1000, 200
+	for queue, want := range map[time.Duration]int64{200 * time.Millisecond: 20, time.Second: 100} {
+		n := build(t, Layout{Nodes: [][]Link{{{}, {Down: rate, Queue: queue}}}})
+		start := time.Now()
+		n.OnNode(Host{0, 0}, func() error {
+			conn, _ := net.ListenUDP("udp", nil)
+			for range sent {
+				conn.WriteToUDPAddrPort(make([]byte, datagram), netip.AddrPortFrom(n.Addresses().Node(Host{0, 1}), 9))
+			}
+			return conn.Close()
+		})
+		drained := bytesIn(time.Since(start), rate) / datagram
+		var in Count
+		for before := int64(-1); in.Packets != before; in, _ = n.Traffic(Host{0, 1}) {
+			before = in.Packets
+			time.Sleep(queue)
+		}
+		if in.Packets < want || in.Packets > want+drained+10 {
+			t.Errorf("a queue of %v passed %d datagrams, want about %d", queue, in.Packets, want)
+		}
 	}
 }
 
@@ -108,19 +181,19 @@ func TestLoopbackRangesDoNotCollide(t *testing.T) {
 			t.Fatalf("%v was handed out twice", n.Addresses().All())
 		}
 		seen[n.Addresses()] = true
-		if err := n.Limit(Host{}, 1, 1); !errors.Is(err, ErrUnshaped) {
+		if err := n.Limit(Host{}, Link{Up: 1}); !errors.Is(err, ErrUnshaped) {
 			t.Fatalf("Limit = %v", err)
 		}
 	}
 }
 
 func BenchmarkThousandNodes(b *testing.B) {
-	rates := make([]int64, 1000)
+	rates := make([]Link, 1000)
 	for i := range rates {
-		rates[i] = 50 << 20
+		rates[i] = Link{Up: 50 << 20, Down: 50 << 20}
 	}
 	for b.Loop() {
-		n, err := Namespaces(Layout{Nodes: [][]int64{rates}})
+		n, err := Namespaces(Layout{Nodes: [][]Link{rates}})
 		if err != nil {
 			b.Skip(err)
 		}

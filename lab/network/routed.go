@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
@@ -19,6 +20,9 @@ type routed struct {
 	hub       *namespace
 	routers   []*namespace
 	nodes     [][]*namespace
+	// links holds each node's link as it is now.
+	links      [][]Link
+	congestion string
 	// drops numbers the routing tables that Drop creates.
 	drops atomic.Int32
 }
@@ -29,7 +33,7 @@ const firstDropTable = 1000
 // Namespaces builds a network with the given links. It needs root, and touches
 // nothing in the machine's own network.
 func Namespaces(layout Layout) (Network, error) {
-	r := &routed{addresses: Addresses{10, 0}}
+	r := &routed{addresses: Addresses{10, 0}, congestion: layout.Congestion}
 	if err := errors.Join(layout.Check(), r.build(layout)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -40,17 +44,18 @@ func (r *routed) build(layout Layout) (err error) {
 	if r.hub, err = newNamespace(); err != nil {
 		return err
 	}
-	for site, rates := range layout.Nodes {
-		r.nodes = append(r.nodes, make([]*namespace, len(rates)))
+	for site, links := range layout.Nodes {
+		r.nodes = append(r.nodes, make([]*namespace, len(links)))
+		r.links = append(r.links, slices.Clone(links))
 		if err := r.addRouter(site, layout.Between); err != nil {
 			return err
 		}
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for site, rates := range layout.Nodes {
-		for index, rate := range rates {
-			group.Go(func() error { return r.addNode(Host{site, index}, rate) })
+	for site, links := range layout.Nodes {
+		for index, link := range links {
+			group.Go(func() error { return r.addNode(Host{site, index}, link) })
 		}
 	}
 	return group.Wait()
@@ -63,14 +68,15 @@ func (r *routed) addRouter(site int, between map[[2]int]int64) error {
 	}
 	r.routers = append(r.routers, router)
 	for other := range site {
-		if err := connect(r.towards(site, other), r.towards(other, site), between[[2]int{other, site}]); err != nil {
+		rate := between[[2]int{other, site}]
+		if err := r.connect(r.towards(site, other), r.towards(other, site), Link{Up: rate, Down: rate}); err != nil {
 			return err
 		}
 	}
 	a := r.addresses
-	return connect(
+	return r.connect(
 		end{router, "hub", a.router(site), Only(a.Hub(site))},
-		end{r.hub, fmt.Sprint("site", site), a.Hub(site), a.Site(site)}, 0)
+		end{r.hub, fmt.Sprint("site", site), a.Hub(site), a.Site(site)}, Link{})
 }
 
 // towards returns a router's end of its link to another site.
@@ -78,12 +84,12 @@ func (r *routed) towards(site, other int) end {
 	return end{r.routers[site], fmt.Sprint("site", other), r.addresses.router(site), r.addresses.Site(other)}
 }
 
-func (r *routed) addNode(h Host, rate int64) (err error) {
+func (r *routed) addNode(h Host, link Link) (err error) {
 	if r.nodes[h.Site][h.Index], err = newNamespace(); err != nil {
 		return err
 	}
 	node, router := r.ends(h)
-	return connect(node, router, rate)
+	return r.connect(node, router, link)
 }
 
 // ends returns the two ends of a node's link.
@@ -97,19 +103,22 @@ func (r *routed) Addresses() Addresses                { return r.addresses }
 func (r *routed) OnNode(h Host, f func() error) error { return r.nodes[h.Site][h.Index].do(f) }
 func (r *routed) OnHub(f func() error) error          { return r.hub.do(f) }
 
-func (r *routed) Limit(h Host, send, receive int64) error {
+func (r *routed) Limit(h Host, link Link) error {
 	node, router := r.ends(h)
-	return errors.Join(node.limit(send), router.limit(receive))
+	was := r.links[h.Site][h.Index]
+	r.links[h.Site][h.Index] = link
+	return reshape(node, router, was, link)
 }
 
-func (r *routed) Received(h Host) (bytes, packets int64) {
+func (r *routed) Traffic(h Host) (in, out Count) {
 	node, _ := r.ends(h)
 	_ = node.with(func(link netlink.Link) error { // a link that is gone has no count
 		counts := link.Attrs().Statistics
-		bytes, packets = int64(counts.RxBytes), int64(counts.RxPackets)
+		in = Count{int64(counts.RxBytes), int64(counts.RxPackets)}
+		out = Count{int64(counts.TxBytes), int64(counts.TxPackets)}
 		return nil
 	})
-	return bytes, packets
+	return in, out
 }
 
 // Drop gives the routers a table in which the destinations lead nowhere, and

@@ -46,10 +46,10 @@ func (r *Report) progressChart() *plot {
 		}
 	}
 	slices.SortStableFunc(healthy, func(a, b *history.Pull) int {
-		return cmp.Or(cmp.Compare(overFloor(a), overFloor(b)), cmp.Compare(a.Wait(), b.Wait()))
+		return cmp.Or(cmp.Compare(r.wait(a).OverFloor(), r.wait(b).OverFloor()), cmp.Compare(a.Wait(), b.Wait()))
 	})
 	title := func(p *history.Pull) string {
-		return fmt.Sprintf("%s: %s, %s of its floor", p.Node, formatSeconds(p.Wait().Seconds()), formatRatio(overFloor(p)))
+		return fmt.Sprintf("%s: %s, %s of its floor", p.Node, formatSeconds(p.Wait().Seconds()), formatRatio(r.wait(p).OverFloor()))
 	}
 	for _, p := range thin(hit, maxLines/4) {
 		chart.add("pull hit", title(p), r.progress(p)...)
@@ -162,8 +162,8 @@ func (r *Report) waitChart() *plot {
 		if r.headlines(p) {
 			group = r.x.Node(p.Node).Site
 		}
-		ratios[group] = append(ratios[group], overFloor(p))
-		low, high = min(low, overFloor(p)), max(high, overFloor(p))
+		ratios[group] = append(ratios[group], r.wait(p).OverFloor())
+		low, high = min(low, r.wait(p).OverFloor()), max(high, r.wait(p).OverFloor())
 	}
 	if len(ratios) == 0 {
 		return nil

@@ -11,9 +11,9 @@ import (
 
 // Waits describes how long a set of pulls took.
 //
-// The spreads cover the pulls that succeeded, and healthy ones that hung, at the
-// time they had waited so far. A pull that no link bounds has no floor, and is
-// left out of the ratios.
+// The spreads cover the pulls that succeeded, and healthy ones that hung or failed late, at the time they had waited
+// so far. A pull that no link bounds has no floor, and is left out of the ratios. So is the time that promise 3 forced
+// a pull to wait.
 type Waits struct {
 	Pulls      int `json:"pulls"`
 	Unfinished int `json:"unfinished"`
@@ -21,6 +21,8 @@ type Waits struct {
 	Seconds    Spread `json:"seconds"`
 	OverFloor  Spread `json:"over_floor"`
 	OverPooled Spread `json:"over_pooled_floor,omitzero"`
+	// Forced is the most seconds that promise 3 forced any of the pulls to wait.
+	Forced float64 `json:"forced_seconds"`
 	// Worst is the pull with the highest wait over floor.
 	Worst Wait `json:"worst,omitzero"`
 }
@@ -38,45 +40,67 @@ type Wait struct {
 	Seconds     float64 `json:"seconds"`
 	Floor       float64 `json:"floor"`
 	PooledFloor float64 `json:"pooled_floor,omitempty"`
+	// FloorBy names the limit that sets Floor.
+	FloorBy string `json:"floor_by,omitempty"`
+	// Forced is the part of the wait that promise 3 forced.
+	Forced float64 `json:"forced_seconds,omitempty"`
+	// Asked is when the request was made, in seconds since the first.
+	Asked      float64 `json:"asked"`
+	Unfinished bool    `json:"unfinished,omitempty"`
+	// Up and Down are the rates of the node's link.
+	Up   int64 `json:"up,omitempty"`
+	Down int64 `json:"down,omitempty"`
+}
+
+// OverFloor returns the wait, less its forced part, over the floor.
+func (w Wait) OverFloor() float64 { return divide(w.Seconds-w.Forced, w.Floor) }
+
+func (r *Report) wait(p *history.Pull) Wait {
+	node := r.x.Node(p.Node)
+	return Wait{
+		Node: p.Node, Up: node.Up, Down: node.Down,
+		Asked: r.x.Clock(p.Start - p.Earlier), Seconds: p.Wait().Seconds(), Forced: r.forced[p].Seconds(),
+		Floor: p.Floor.Seconds(), FloorBy: p.FloorBy, PooledFloor: p.PooledFloor.Seconds(),
+		Unfinished: !p.Complete(),
+	}
 }
 
 // timed reports whether a pull's wait belongs in the spreads.
 func timed(x *history.Index, p *history.Pull) bool {
-	return p.Complete() || (p.Ending == history.Outlived && p.Expect == history.Success && x.Healthy(p))
+	late := p.Ending == history.Outlived || p.Wait() > p.Floor
+	return p.Complete() || (late && p.Expect == history.Success && x.Healthy(p))
 }
 
-func overFloor(p *history.Pull) float64 { return divide(p.Wait().Seconds(), p.Floor.Seconds()) }
-
-func measureWaits(x *history.Index, include func(*history.Pull) bool) (w Waits) {
+func (r *Report) measureWaits(include func(*history.Pull) bool) (w Waits) {
 	var seconds, ratios, pooled []float64
-	var worst *history.Pull
-	for i := range x.Pulls {
-		p := &x.Pulls[i]
-		if !include(p) || x.Repeated(p) {
+	for i := range r.x.Pulls {
+		p := &r.x.Pulls[i]
+		if !include(p) || r.x.Repeated(p) {
 			continue
 		}
 		w.Pulls++
 		if !p.Complete() {
 			w.Unfinished++
 		}
-		if !timed(x, p) {
+		if !timed(r.x, p) {
 			continue
 		}
-		seconds = append(seconds, p.Wait().Seconds())
-		if p.Floor > 0 {
-			ratios = append(ratios, overFloor(p))
+		wait := r.wait(p)
+		seconds = append(seconds, wait.Seconds)
+		if wait.Floor > 0 {
+			ratios = append(ratios, wait.OverFloor())
 		}
-		if p.PooledFloor > 0 {
-			pooled = append(pooled, p.Wait().Seconds()/p.PooledFloor.Seconds())
+		if wait.PooledFloor > 0 {
+			pooled = append(pooled, (wait.Seconds-wait.Forced)/wait.PooledFloor)
 		}
-		if worst == nil || overFloor(p) > overFloor(worst) || (overFloor(p) == overFloor(worst) && p.Wait() > worst.Wait()) {
-			worst = p
+		w.Forced = max(w.Forced, wait.Forced)
+		if compareWaits(wait, w.Worst) > 0 {
+			w.Worst = wait
 		}
 	}
-	w.Seconds, w.OverFloor, w.OverPooled = spread(seconds), spread(ratios), spread(pooled)
-	if worst != nil {
-		w.Worst = Wait{worst.Node, worst.Wait().Seconds(), worst.Floor.Seconds(), worst.PooledFloor.Seconds()}
-	}
+	w.Seconds = spread(seconds)
+	w.OverFloor = spread(ratios)
+	w.OverPooled = spread(pooled)
 	return w
 }
 

@@ -23,9 +23,9 @@ type page struct {
 	Summary string
 	Faults  []history.Fault
 
-	Progress, Links, Ranks        *plot
-	Waits, BySite, Traffic, Files table
-	Use                           []table
+	Progress, Links, Ranks              *plot
+	Waits, Slow, BySite, Traffic, Files table
+	Use                                 []table
 }
 
 // WriteHTML writes the report as one page, which loads nothing and runs no script.
@@ -52,6 +52,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		Links:    r.linkChart(),
 		Ranks:    r.waitChart(),
 		Waits:    r.waitTable(),
+		Slow:     r.slowestTable(),
 		BySite:   r.siteTable(),
 		Traffic:  r.trafficTable(),
 		Files:    r.fileTable(files),

@@ -26,6 +26,10 @@ type Report struct {
 	// Healthy covers the pulls whose nodes no fault touched, and All every pull.
 	Healthy Waits `json:"healthy"`
 	All     Waits `json:"all"`
+	// Slowest lists the worst few of the pulls that the run is judged by.
+	Slowest []Wait           `json:"slowest"`
+	Copies  Copies           `json:"copies"`
+	Load    history.HostLoad `json:"load"`
 
 	// WorstOrigin is the highest ratio of origin bytes to wanted bytes in any
 	// site, and WorstFile the highest for any one file in any site.
@@ -40,7 +44,8 @@ type Report struct {
 	OK     bool           `json:"ok"`
 	Checks checker.Result `json:"checks"`
 
-	x *history.Index
+	x      *history.Index
+	forced map[*history.Pull]time.Duration
 }
 
 // Site is one site's part of a report.
@@ -80,19 +85,23 @@ func New(h *history.History) *Report {
 	x := history.NewIndex(h)
 	r := &Report{
 		Scenario: h.Scenario, Description: h.Description, Seed: h.Seed, Start: h.Start, Notes: h.Notes,
-		Nodes:   len(h.Nodes),
-		Pooled:  h.WANRate > 0,
-		Healthy: measureWaits(x, x.Healthy),
-		All:     measureWaits(x, func(*history.Pull) bool { return true }),
-		Total:   measureTraffic(x, h.Sites...),
-		Costs:   measureCosts(x),
-		Checks:  checker.Check(h),
-		x:       x,
+		Nodes:  len(h.Nodes),
+		Pooled: h.WANRate > 0,
+		Copies: measureCopies(x),
+		Load:   h.Load,
+		Total:  measureTraffic(x, h.Sites...),
+		Costs:  measureCosts(x),
+		Checks: checker.Check(h),
+		x:      x,
+		forced: checker.ForcedWaits(x),
 	}
+	r.Healthy = r.measureWaits(x.Healthy)
+	r.All = r.measureWaits(func(*history.Pull) bool { return true })
+	r.Slowest = r.slowest()
 	r.OK = r.Checks.OK()
 	for _, s := range h.Sites {
 		site := Site{Name: s.Name, OriginRate: s.OriginRate, Traffic: measureTraffic(x, s)}
-		site.Waits = measureWaits(x, func(p *history.Pull) bool { return x.Node(p.Node).Site == s.Name && r.headlines(p) })
+		site.Waits = r.measureWaits(func(p *history.Pull) bool { return x.Node(p.Node).Site == s.Name && r.headlines(p) })
 		for _, n := range h.Nodes {
 			if n.Site == s.Name {
 				site.Nodes++

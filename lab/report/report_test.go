@@ -70,6 +70,40 @@ func TestAHungPullIsTheWorstWait(t *testing.T) {
 	}
 }
 
+func TestAPullThatTimedOutIsTheWorstWait(t *testing.T) {
+	h := historytest.Flawless(1, 3)
+	h.Pulls[1].Exit = 1
+	h.Pulls[1].End = 4 * historytest.Floor
+	h.Nodes[1].Up = 1 << 10
+	r := report.New(h)
+	if r.Healthy.OverFloor.Worst != 4 || r.Slowest[0].Node != "a1" {
+		t.Errorf("the waits are %+v", r.Healthy)
+	}
+	render(t, r.WriteTable, "a1 (unfinished)", "1.0 KiB/s")
+}
+
+func TestAForcedWaitIsReportedAndLeftOut(t *testing.T) {
+	h := historytest.Flawless(1, 2)
+	h.Adds = []history.Add{{Node: "a0", File: historytest.Entry.SHA256}}
+	h.Faults = []history.Fault{{Kind: history.Pause, At: time.Second, Until: 21 * time.Second, Victims: []string{"a0"}}}
+	h.Pulls[1].End = 32 * time.Second
+	if w := report.New(h).Healthy; w.Forced != 20 || w.Seconds.Worst != 32 || w.OverFloor.Worst != 1.2 {
+		t.Errorf("the waits are %+v", w)
+	}
+}
+
+func TestCopies(t *testing.T) {
+	h := historytest.Flawless(1, 4)
+	h.Adds = []history.Add{{Node: "a0", File: historytest.Entry.SHA256}}
+	for i := range h.Nodes {
+		h.Nodes[i].Received = int64(1+i) * historytest.Size
+		h.Nodes[i].Sent = int64(2+i) * historytest.Size
+	}
+	if c := report.New(h).Copies; c.Intake.P50 != 3 || c.Intake.Worst != 4 || c.HolderSent != 2 || c.Holder != "a0" {
+		t.Errorf("the copies are %+v", c)
+	}
+}
+
 func render(t *testing.T, write func(io.Writer) error, wants ...string) string {
 	t.Helper()
 	var out strings.Builder

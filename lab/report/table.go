@@ -54,7 +54,7 @@ func (r *Report) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.x.Clock(f.At), r.describeFault(f))
 	}
-	for _, t := range []table{r.waitTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles)} {
+	for _, t := range []table{r.waitTable(), r.slowestTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles)} {
 		if len(t.Rows) > 0 {
 			fmt.Fprintf(&text, "\n%s", t)
 		}
@@ -88,6 +88,9 @@ func (r *Report) waitTable() table {
 		}
 		row(name, fmt.Sprintf("%d of %d", w.Pulls-w.Unfinished, w.Pulls), w.Seconds, formatSeconds)
 		row("  over floor", "", w.OverFloor, formatRatio)
+		if w.Forced > 0 {
+			t.add("  forced by promise 3, and left out", "", "", "", formatSeconds(w.Forced))
+		}
 		if r.Pooled {
 			row("  over pooled floor", "", w.OverPooled, formatRatio)
 		}
@@ -149,7 +152,7 @@ func (r *Report) fileTable(limit int) table {
 
 func (r *Report) costTables() []table {
 	c := r.Costs
-	return []table{{
+	return []table{r.copiesTable(), {
 		Head: []string{"CPU", "per GiB delivered", "median daemon", "coordinator"},
 		Rows: [][]string{{"", formatSeconds(c.CPUPerGiB), formatSeconds(c.MedianCPU), formatSeconds(c.CoordinatorCPU)}},
 	}, {
@@ -158,7 +161,7 @@ func (r *Report) costTables() []table {
 	}, {
 		Head: []string{"Network", "control traffic", "most sockets", "at a coordinator"},
 		Rows: [][]string{{"", formatPercent(c.ControlShare), formatCount(c.Sockets), formatCount(c.CoordinatorSockets)}},
-	}}
+	}, r.loadTable()}
 }
 
 // inline writes a table of one row on one line.

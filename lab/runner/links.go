@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/lab/network"
@@ -11,14 +10,13 @@ import (
 )
 
 // ErrNeedsRoot is the refusal of a plan whose faults only root can cause.
-var ErrNeedsRoot = errors.New("the scenario cuts links or fills disks, which needs root")
+var ErrNeedsRoot = errors.New("the scenario has faults of links or of whole disks, which needs root")
 
-// rates are the limits in force, in bytes a second. Once calibrated, they are
-// what TCP really carries.
+// rates are the limits in force, in bytes a second.
 type rates struct {
 	// shaped is set when the nodes have links of their own.
 	shaped  bool
-	node    []int64
+	node    []network.Link
 	between map[[2]int]int64
 	disk    int64
 }
@@ -29,10 +27,11 @@ func (r *run) openNetwork(context.Context) (err error) {
 	if err := layout.Check(); err != nil {
 		return err
 	}
-	r.rates.node = make([]int64, len(r.plan.Nodes))
-	cuts := r.plan.Uses(scenario.Action.OnLinks)
+	r.rates.node = make([]network.Link, len(r.plan.Nodes))
+	cuts := r.plan.Uses(scenario.Action.OnLinks) ||
+		slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool { return f.Role == scenario.Takers })
 	switch {
-	case (cuts || r.fillsDisks()) && !network.Privileged():
+	case (cuts || r.uses(scenario.FillDisk) || r.uses(scenario.FreezeDisk)) && !network.Privileged():
 		return ErrNeedsRoot
 	case cuts || r.plan.Shaped() && network.Privileged():
 		r.rates = rates{shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between}
@@ -45,14 +44,15 @@ func (r *run) openNetwork(context.Context) (err error) {
 	return err
 }
 
-func (r *run) fillsDisks() bool {
-	return r.plan.Uses(func(a scenario.Action) bool { return a == scenario.FillDisk })
+func (r *run) uses(action scenario.Action) bool {
+	return r.plan.Uses(func(a scenario.Action) bool { return a == action })
 }
 
 func (r *run) layout() network.Layout {
-	layout := network.Layout{Nodes: make([][]int64, len(r.plan.Sites)), Between: map[[2]int]int64{}}
+	layout := network.Layout{Nodes: make([][]network.Link, len(r.plan.Sites)), Between: map[[2]int]int64{}}
+	layout.Congestion = r.plan.Links.Congestion
 	for _, n := range r.plan.Nodes {
-		layout.Nodes[n.Site] = append(layout.Nodes[n.Site], int64(n.Rate))
+		layout.Nodes[n.Site] = append(layout.Nodes[n.Site], network.Link(n.Link))
 	}
 	for b := range r.plan.Sites {
 		for a := range b {
@@ -62,36 +62,8 @@ func (r *run) layout() network.Layout {
 	return layout
 }
 
-// calibrate measures the disk, and a link of each nominal rate. It does so on a
-// network of its own, where no other limit is in the way.
+// calibrate measures the disk. Links need no measuring: they are shaped to carry their rates in payload.
 func (r *run) calibrate(context.Context) (err error) {
-	if r.rates.disk, err = r.scratch.WriteRate(); err != nil {
-		return err
-	}
-	measured := map[int64]int64{0: 0}
-	carries := func(nominal int64) int64 {
-		if _, known := measured[nominal]; !known && err == nil {
-			if measured[nominal], err = measureLink(nominal); err == nil {
-				r.note("a link of %v/s carries %.1f%% of that over TCP, which is what floors use",
-					scenario.Bytes(nominal), 100*float64(measured[nominal])/float64(nominal))
-			}
-		}
-		return measured[nominal]
-	}
-	for i, nominal := range r.rates.node {
-		r.rates.node[i] = carries(nominal)
-	}
-	for pair, nominal := range r.rates.between {
-		r.rates.between[pair] = carries(nominal)
-	}
+	r.rates.disk, err = r.scratch.WriteRate()
 	return err
-}
-
-func measureLink(nominal int64) (int64, error) {
-	pair, err := network.Namespaces(network.Layout{Nodes: [][]int64{{nominal, nominal}}})
-	if err != nil {
-		return 0, fmt.Errorf("calibrate a link: %w", err)
-	}
-	rate, err := network.Calibrate(pair, network.Host{Index: 0}, network.Host{Index: 1})
-	return min(rate, nominal), errors.Join(err, pair.Close())
 }

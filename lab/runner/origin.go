@@ -104,7 +104,9 @@ func (r *run) askFor(i int) machine.Ask {
 	ask.First = !r.stock.siteHolds(pull.Node, ask.Files) && !slices.ContainsFunc(r.plan.Pulls[:i], func(earlier scenario.Pull) bool {
 		return earlier.Repo == pull.Repo && r.plan.Nodes[earlier.Node].Site == r.plan.Nodes[pull.Node].Site
 	})
-	ask.Floors = r.stock.want(pull.Node, ask.Files)
+	ask.Number = i
+	r.stock.want(pull.Node, ask.Files)
+	ask.Starting = func() { r.stock.noteStart(i, ask.Files) }
 	if pull.Fails {
 		ask.Expect = history.Failure
 	}

@@ -104,10 +104,14 @@ func (r *run) play(ctx context.Context) error {
 	}
 	work.Go(func() error { r.observe(during); return nil })
 	work.Go(func() error { r.sample(during); return nil })
+	work.Go(func() error { return r.measureLoad(during) })
 	var showing sync.WaitGroup
 	showing.Go(func() { r.show(during) })
 	answered := r.ask(during, &work)
 	faults.Start(during)
+	if r.plan.Deadline > 0 {
+		defer time.AfterFunc(r.plan.Deadline, stop).Stop()
+	}
 	answered()
 	stop()
 	showing.Wait()
@@ -148,7 +152,7 @@ func (r *run) ask(ctx context.Context, work *errgroup.Group) (wait func()) {
 		for i, pull := range r.plan.Pulls {
 			select {
 			case <-answers[i]:
-			case <-r.machines[pull.Node].Gone():
+			case <-r.machines[pull.Node].Ignored():
 			case <-ctx.Done():
 			}
 		}
@@ -168,13 +172,17 @@ func (r *run) record() *history.History {
 		h.Sites = append(h.Sites, history.Site{Name: site.Name, OriginRate: int64(r.plan.OriginRate(i))})
 	}
 	for i, m := range r.machines {
-		node := history.Node{Name: m.Name, Site: m.Node.Site, Listen: m.Node.Listen.String(), Rate: r.rates.node[i]}
+		node := history.Node{Name: m.Name, Site: m.Node.Site, Listen: m.Node.Listen.String()}
+		node.Up = r.rates.node[i].Up
+		node.Down = r.rates.node[i].Down
+		node.Received, node.Sent = m.Traffic()
 		if r.rates.shaped { // on loopback, a node's calls may come from any address
 			node.IP = m.Node.Listen.Addr().String()
 		}
 		h.Nodes = append(h.Nodes, node)
 		m.Record(h)
 	}
+	r.stock.setFloors(h.Pulls)
 	for i := range h.Faults {
 		h.Faults[i].Until = min(h.Faults[i].Until, h.End)
 	}
@@ -186,6 +194,9 @@ func (r *run) record() *history.History {
 func (r *run) shutdown() {
 	for _, m := range r.machines {
 		m.Pause()
+	}
+	if r.scratch != nil {
+		r.scratch.Thaw()
 	}
 	_ = r.each(func(m *machine.Machine) error { m.Shutdown(); return nil })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/lab/machine"
 	"github.com/kettle-swarm/kettle/lab/network"
 	"github.com/kettle-swarm/kettle/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/scratch"
 )
 
 const (
@@ -48,9 +49,9 @@ func (r *run) addMachines(context.Context) (err error) {
 	for _, n := range r.plan.Nodes {
 		peers[n.Site] = append(peers[n.Site], r.listen(n).String())
 	}
-	for _, n := range r.plan.Nodes {
+	for i, n := range r.plan.Nodes {
 		cfg := machine.Config{Name: n.Name, Host: host(n), Node: r.node(n, peers), Log: filepath.Join(r.Logs, n.Name+".log")}
-		if cfg.Disk, err = r.scratch.Disk(n.Name, r.fillsDisks()); err != nil {
+		if cfg.Disk, err = r.disk(i); err != nil {
 			return err
 		}
 		cfg.Node.Data = cfg.Disk.Data()
@@ -58,6 +59,17 @@ func (r *run) addMachines(context.Context) (err error) {
 	}
 	r.stock = newStock(r)
 	return nil
+}
+
+// disk makes a node's disk, of a kind that can suffer the faults that may strike it.
+func (r *run) disk(node int) (scratch.Disk, error) {
+	name := r.plan.Nodes[node].Name
+	for _, f := range r.plan.Faults {
+		if slices.Contains(f.Choices(), scenario.FreezeDisk) && slices.Contains(r.plan.Select(f.Selection), node) {
+			return r.scratch.FreezableDisk(name)
+		}
+	}
+	return r.scratch.Disk(name, r.uses(scenario.FillDisk))
 }
 
 func host(n scenario.Node) network.Host { return network.Host{Site: n.Site, Index: n.Index} }

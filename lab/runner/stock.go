@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +17,8 @@ type stock struct {
 
 	mu    sync.Mutex // guards what follows, and the items
 	items map[string]*item
+	// started holds the requests that have been made, by their numbers in the plan.
+	started map[int]start
 	// wanted is the sum of all pulls' sizes.
 	wanted int64
 	// sentBefore and sentDue are the hub's bytes before the clock started, and
@@ -22,21 +26,39 @@ type stock struct {
 	sentBefore, sentDue int64
 }
 
-// An item is one content, with the indexes of the nodes and sites that have it
-// whole, and of the sites that the plan has want it.
+// An item is one content. Nodes and sites are indexes.
 type item struct {
-	size                int64
-	nodes, sites, wants map[int]bool
+	// index numbers the items from zero.
+	index int
+	size  int64
+	// nodes holds when each node came to have it whole.
+	nodes map[int]time.Duration
+	// sites are those that have it whole, and wants those that the plan has want it.
+	sites, wants map[int]bool
 	// asked holds when each site first asked for it.
 	asked map[int]time.Time
 }
 
-func newStock(r *run) *stock { return &stock{run: r, items: map[string]*item{}} }
+// A start is how things stood when a request was made.
+type start struct {
+	// files holds the indexes of the items that it wants, and siteLacks what its site lacked of every item.
+	files     []int
+	siteLacks []int64
+	// pooled is the time that what the site lacked needs, through the links of all sites.
+	pooled time.Duration
+}
+
+func newStock(r *run) *stock {
+	return &stock{run: r, items: map[string]*item{}, started: map[int]start{}}
+}
 
 // item returns a file's entry. The caller holds the lock.
 func (s *stock) item(f client.File) *item {
 	if s.items[f.SHA256] == nil {
-		s.items[f.SHA256] = &item{f.Content.Size(), map[int]bool{}, map[int]bool{}, map[int]bool{}, map[int]time.Time{}}
+		s.items[f.SHA256] = &item{
+			index: len(s.items), size: f.Content.Size(),
+			nodes: map[int]time.Duration{}, sites: map[int]bool{}, wants: map[int]bool{}, asked: map[int]time.Time{},
+		}
 	}
 	return s.items[f.SHA256]
 }
@@ -45,8 +67,11 @@ func (s *stock) item(f client.File) *item {
 func (s *stock) add(node int, files []client.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := s.lab.Now()
 	for _, f := range files {
-		s.item(f).nodes[node], s.item(f).sites[s.plan.Nodes[node].Site] = true, true
+		it := s.item(f)
+		it.nodes[node] = cmp.Or(it.nodes[node], now)
+		it.sites[s.plan.Nodes[node].Site] = true
 	}
 }
 
@@ -62,8 +87,8 @@ func (s *stock) siteHolds(node int, files []client.File) bool {
 	return true
 }
 
-// want notes a pull of the plan, and returns what computes its floors as it starts.
-func (s *stock) want(node int, files []client.File) func() (site, pooled time.Duration) {
+// want notes a pull of the plan.
+func (s *stock) want(node int, files []client.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	site := s.plan.Nodes[node].Site
@@ -76,15 +101,14 @@ func (s *stock) want(node int, files []client.File) func() (site, pooled time.Du
 		it.wants[site] = true
 		s.wanted += it.size
 	}
-	return func() (time.Duration, time.Duration) { return s.floors(node, files) }
 }
 
 func (s *stock) pooled() bool { return s.plan.WANRate > 0 }
 
-// floors takes stock of what a node, its site and the fleet lack right now.
-func (s *stock) floors(node int, files []client.File) (site, pooled time.Duration) {
-	here := s.plan.Nodes[node].Site
-	pull := floor.Pull{Link: s.rates.node[node], Disk: s.rates.disk, Origin: int64(s.plan.OriginRate(here))}
+// noteStart records what a site and the fleet lack right now, as one of the plan's requests is made.
+func (s *stock) noteStart(number int, files []client.File) {
+	here := s.plan.Nodes[s.plan.Pulls[number].Node].Site
+	pull := floor.Pull{Origin: int64(s.plan.OriginRate(here))}
 	sent := make([]map[string]int64, len(s.plan.Sites))
 	for i, site := range s.plan.Sites {
 		sent[i] = s.hub.Counters(site.Name).Files
@@ -92,17 +116,23 @@ func (s *stock) floors(node int, files []client.File) (site, pooled time.Duratio
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := start{siteLacks: make([]int64, len(s.items))}
+	for sha256, it := range s.items {
+		if !it.sites[here] {
+			now.siteLacks[it.index] = max(0, it.size-sent[here][sha256])
+		}
+	}
 	var head time.Duration // how long ago the site first asked
 	for _, f := range files {
 		it := s.item(f)
 		if it.asked[here].IsZero() {
 			it.asked[here] = time.Now()
 		}
-		if !it.nodes[node] {
-			pull.MachineLacks += it.size
+		if !slices.Contains(now.files, it.index) { // two paths may have one content
+			now.files = append(now.files, it.index)
 		}
 		if !it.sites[here] {
-			pull.SiteLacks += max(0, it.size-sent[here][f.SHA256])
+			pull.SiteLacks += now.siteLacks[it.index]
 			head = max(head, time.Since(it.asked[here]))
 		}
 		if lacks := it.size; len(it.sites) == 0 {
@@ -112,11 +142,16 @@ func (s *stock) floors(node int, files []client.File) (site, pooled time.Duratio
 			pull.FleetLacks += max(0, lacks)
 		}
 	}
-	if !s.pooled() {
-		return pull.Site(), 0
+	if s.pooled() {
+		s.pool(&pull, here, s.item(files[0]), head)
+		now.pooled = pull.Pooled()
 	}
-	s.pool(&pull, here, s.item(files[0]), head)
-	return pull.Site(), pull.Pooled()
+	s.started[number] = now
+}
+
+// rateBetween returns how fast one pooling site may send to another.
+func (s *stock) rateBetween(a, b int) int64 {
+	return floor.Slower(int64(s.plan.WANRate), s.rates.between[[2]int{min(a, b), max(a, b)}])
 }
 
 // pool adds the other sites to a pull's routes. The hub cannot see what they have
@@ -127,7 +162,7 @@ func (s *stock) pool(pull *floor.Pull, here int, it *item, head time.Duration) {
 			pull.Origins = append(pull.Origins, int64(s.plan.OriginRate(other)))
 		}
 		if other != here && (it.wants[other] || it.sites[other]) {
-			rate := floor.Slower(int64(s.plan.WANRate), s.rates.between[[2]int{min(here, other), max(here, other)}])
+			rate := s.rateBetween(here, other)
 			pull.Between = append(pull.Between, rate)
 			pull.SiteLacks = max(pull.FleetLacks, pull.SiteLacks-int64(head.Seconds()*float64(rate)))
 		}

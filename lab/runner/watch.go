@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/machine"
+	"github.com/kettle-swarm/kettle/lab/process"
 )
 
 const (
@@ -48,6 +49,19 @@ func (r *run) sample(ctx context.Context) {
 		_, _ = r.machines[i%len(r.machines)].Status(ctx)
 		cancel()
 	}
+}
+
+// measureLoad records how busy the lab's own machine is, until the context ends.
+func (r *run) measureLoad(ctx context.Context) error {
+	first, err := process.MachineTicks()
+	for last := first; err == nil && sleep(ctx, time.Second); {
+		var now process.Ticks
+		now, err = process.MachineTicks()
+		r.history.Load.Mean = now.BusySince(first)
+		r.history.Load.Peak = max(r.history.Load.Peak, now.BusySince(last))
+		last = now
+	}
+	return err
 }
 
 // Snapshot is a run at one moment.

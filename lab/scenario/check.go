@@ -17,13 +17,20 @@ func (s *Scenario) check() error {
 	if len(s.Sites) == 0 || len(s.Repos) == 0 || len(s.Asks) == 0 {
 		missing = errors.New("a scenario needs at least one [[site]], one [[repo]] and one [[ask]]")
 	}
-	return errors.Join(missing,
+	return errors.Join(missing, s.checkLinks(),
 		checkEach("site", s.Sites, s.checkSite),
 		checkEach("link", s.Overrides, s.checkLink),
 		checkEach("repo", s.Repos, s.checkRepo),
 		checkEach("hold", s.Holds, s.checkHold),
 		checkEach("ask", s.Asks, s.checkAsk),
 		checkEach("fault", s.Faults, s.checkFault))
+}
+
+func (s *Scenario) checkLinks() error {
+	if !slices.Contains([]string{"", "cubic", "bbr"}, s.Links.Congestion) {
+		return errors.New(`links.congestion must be "cubic" or "bbr", or be left out`)
+	}
+	return nil
 }
 
 func checkEach[T any](list string, entries []T, check func(int, T) error) error {
@@ -54,6 +61,9 @@ func (s *Scenario) checkLink(_ int, link Link) error {
 	}
 	if len(link.Between) != 2 || link.Between[0] == link.Between[1] || s.site(link.Between[0]) < 0 || s.site(link.Between[1]) < 0 {
 		return fmt.Errorf("between = %q must name two sites", link.Between)
+	}
+	if link.Shape != (Shape{Rate: link.Rate}) {
+		return errors.New("up, down and queue are for the links of nodes, not for one between sites")
 	}
 	return nil
 }
@@ -97,6 +107,9 @@ func (s *Scenario) checkRepoName(name string) error {
 func (s *Scenario) checkSelection(sel Selection) error {
 	if sel.Site != "" && s.site(sel.Site) < 0 {
 		return fmt.Errorf("there is no site %q", sel.Site)
+	}
+	if sel.Group != "" && !slices.ContainsFunc(s.Overrides, func(link Link) bool { return link.Name == sel.Group }) {
+		return fmt.Errorf("there is no group %q: give that name to a [[link]]", sel.Group)
 	}
 	if sel.Count < 0 {
 		return errors.New("count cannot be negative")

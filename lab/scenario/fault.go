@@ -29,8 +29,8 @@ type Fault struct {
 	Role Role `toml:"role"`
 	Selection
 
-	// Rate is the limit that a throttle or a slow origin sets.
-	Rate Bytes `toml:"rate"`
+	// Shape is what a throttle does to the link. A slow upload and a slow origin take only its Rate.
+	Shape
 	// Times limits a fault of the hub to that many responses.
 	Times int `toml:"times"`
 	// Repo is the repository that changes. The default is the first.
@@ -38,12 +38,13 @@ type Fault struct {
 }
 
 // Role names nodes by what they are doing when a fault strikes. Without a count,
-// fetchers and random mean one node, and the others mean all that qualify.
+// fetchers, takers and random mean one node, and the others mean all that qualify.
 type Role string
 
 // The roles.
 const (
 	Fetchers    Role = "fetchers"    // those busiest with the origin
+	Takers      Role = "takers"      // those to which the hub and the holders are sending most
 	Coordinator Role = "coordinator" // of each selected site
 	Successor   Role = "successor"   // of each selected site
 	Joins       Role = "joins"       // those named in --join
@@ -52,7 +53,7 @@ const (
 	All         Role = "all"
 )
 
-var roles = []Role{Fetchers, Coordinator, Successor, Joins, Holders, Random, All}
+var roles = []Role{Fetchers, Takers, Coordinator, Successor, Joins, Holders, Random, All}
 
 // Action is what a fault does.
 type Action string
@@ -69,8 +70,8 @@ const (
 
 // Actions on links.
 const (
-	Throttle   Action = "throttle"    // the node's link slows to Rate
-	SlowUpload Action = "slow-upload" // only what it sends does
+	Throttle   Action = "throttle"    // the node's link changes as Shape says
+	SlowUpload Action = "slow-upload" // what it sends slows to Rate
 	Cut        Action = "cut"         // nothing reaches or leaves it
 	CutIn      Action = "cut-in"      // nothing reaches it
 	CutOut     Action = "cut-out"     // nothing leaves it
@@ -87,6 +88,7 @@ const (
 	Rot           Action = "rot"            // bits flip in stored data
 	DamageRecords Action = "damage-records" // the small files beside the data are garbled
 	FillDisk      Action = "fill-disk"      // no space is left
+	FreezeDisk    Action = "freeze-disk"    // every write blocks
 	Edit          Action = "edit"           // the user overwrites part of a delivered file
 )
 
@@ -109,7 +111,7 @@ const (
 var (
 	processActions = []Action{Kill, Restart, Reboot, Stop, Pause, Cancel}
 	linkActions    = []Action{Throttle, SlowUpload, Cut, CutIn, CutOut, Split, CutSite, CutOrigin}
-	diskActions    = []Action{Wipe, OldDisk, Rot, DamageRecords, FillDisk, Edit}
+	diskActions    = []Action{Wipe, OldDisk, Rot, DamageRecords, FillDisk, FreezeDisk, Edit}
 	hubActions     = []Action{
 		HubThrottle, HubError, HubStall, HubCutBody, HubIgnoreRange, HubErrorPage,
 		HubExpireLinks, HubFlipBit, HubRemoveFile, HubOutage, HubSlow, HubChange,
@@ -148,6 +150,8 @@ func (s *Scenario) checkFault(_ int, f Fault) error {
 		return errors.New("progress is a fraction, from 0 to 1")
 	case f.Before && (f.At > 0 || f.Progress > 0 || f.Every > 0):
 		return errors.New("before cannot be combined with at, progress or every")
+	case slices.Contains(f.Choices(), FreezeDisk) && s.Uses(func(a Action) bool { return a == FillDisk }):
+		return errors.New("freeze-disk and fill-disk need different kinds of disk, so a scenario cannot have both")
 	case f.Role != "" && !slices.Contains(roles, f.Role):
 		return fmt.Errorf("there is no role %q: choose from %v", f.Role, roles)
 	}
@@ -165,7 +169,9 @@ func (f Fault) checkAction(a Action) error {
 		return fmt.Errorf("there is no action %q: choose from %v", a, Actions)
 	case !a.OnSites() && f.Role == "" && len(f.Nodes) == 0:
 		return fmt.Errorf("%s needs a role or nodes", a)
-	case (a == Throttle || a == SlowUpload || a == HubSlow) && f.Rate == 0:
+	case a == Throttle && f.Shape == Shape{}:
+		return fmt.Errorf("%s needs a rate, up, down or queue", a)
+	case (a == SlowUpload || a == HubSlow) && f.Rate == 0:
 		return fmt.Errorf("%s needs a rate", a)
 	case a == CutSite && f.Site == "":
 		return fmt.Errorf("%s needs a site", a)

@@ -28,8 +28,15 @@ type Plan struct {
 type Node struct {
 	Name        string
 	Site, Index int
-	// Rate is the limit on its link.
-	Rate Bytes
+	Link        NodeLink
+	// Groups holds the names of the [[link]] entries that selected it.
+	Groups []string
+}
+
+// NodeLink is a node's link. Rates are bytes a second, and zero is unlimited or the default.
+type NodeLink struct {
+	Up, Down int64
+	Queue    time.Duration
 }
 
 // File is one file of a repository.
@@ -58,9 +65,10 @@ type Pull struct {
 func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	p := &Plan{Scenario: s, Seed: seed}
 	random := rand.New(rand.NewPCG(seed, 0))
+	link := Shape{s.Links.Node, s.Links.Up, s.Links.Down, s.Links.Queue}.Apply(NodeLink{})
 	for i, site := range s.Sites {
 		for index := range site.Nodes {
-			p.Nodes = append(p.Nodes, Node{nodeName(site.Name, index), i, index, s.Links.Node})
+			p.Nodes = append(p.Nodes, Node{Name: nodeName(site.Name, index), Site: i, Index: index, Link: link})
 		}
 	}
 	for _, repo := range s.Repos {
@@ -105,7 +113,8 @@ func (p *Plan) addLink(link Link, random *rand.Rand) error {
 	}
 	nodes, err := draw(p.Select(link.Selection), link.Count, random)
 	for _, n := range nodes {
-		p.Nodes[n].Rate = link.Rate
+		p.Nodes[n].Link = link.Apply(p.Nodes[n].Link)
+		p.Nodes[n].Groups = append(p.Nodes[n].Groups, link.Name)
 	}
 	return err
 }
@@ -184,7 +193,9 @@ func matches(globs []string, name string) bool {
 func (p *Plan) Select(sel Selection) []int {
 	var nodes []int
 	for i, n := range p.Nodes {
-		if (len(sel.Nodes) == 0 || slices.Contains(sel.Nodes, n.Name)) && (sel.Site == "" || sel.Site == p.Sites[n.Site].Name) {
+		named := len(sel.Nodes) == 0 || slices.Contains(sel.Nodes, n.Name)
+		inSite := sel.Site == "" || sel.Site == p.Sites[n.Site].Name
+		if named && inSite && (sel.Group == "" || slices.Contains(n.Groups, sel.Group)) {
 			nodes = append(nodes, i)
 		}
 	}
@@ -214,9 +225,9 @@ func (s *Scenario) RateBetween(a, b int) Bytes {
 	return rate
 }
 
-// Shaped reports whether any link but the origin's has a limit.
+// Shaped reports whether the scenario says anything of links but the origin's rate.
 func (s *Scenario) Shaped() bool {
-	return s.Links.Node > 0 || s.Links.Between > 0 || len(s.Overrides) > 0
+	return s.Links != Links{Origin: s.Links.Origin} || len(s.Overrides) > 0
 }
 
 // Footprint returns the bytes that the nodes will store, at one copy of each

@@ -3,7 +3,10 @@
 // chance. docs/lab.md describes the format.
 package scenario
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Scenario is a scenario file. Rates are bytes a second, and zero is unlimited.
 type Scenario struct {
@@ -15,6 +18,8 @@ type Scenario struct {
 	Seed uint64 `toml:"seed"`
 	// Timeout is the --timeout of every pull.
 	Timeout time.Duration `toml:"timeout"`
+	// Deadline, if set, ends the run that long after the clock started, whatever pulls are still running.
+	Deadline time.Duration `toml:"deadline"`
 	// AskAtBoot starts the clock with the daemons, rather than once every node
 	// sees its whole site.
 	AskAtBoot bool `toml:"ask_at_boot"`
@@ -45,13 +50,40 @@ type Links struct {
 	Origin  Bytes `toml:"origin"`  // from the hub to each site
 	Node    Bytes `toml:"node"`    // each node's own link, each way
 	Between Bytes `toml:"between"` // each pair of sites, each way
+	// Up and Down override one direction of Node.
+	Up   Bytes `toml:"up"`
+	Down Bytes `toml:"down"`
+	// Queue is how much traffic a node's link holds before it drops any.
+	Queue time.Duration `toml:"queue"`
+	// Congestion is TCP's congestion control. The default is the machine's own.
+	Congestion string `toml:"congestion"`
 }
 
-// Link overrides the rate between two sites, or else that of some nodes.
+// Shape is a change to a node's link. What is zero stays as it was.
+type Shape struct {
+	// Rate sets both directions, unless Up or Down overrides one.
+	Rate  Bytes         `toml:"rate"`
+	Up    Bytes         `toml:"up"`
+	Down  Bytes         `toml:"down"`
+	Queue time.Duration `toml:"queue"`
+}
+
+// Apply returns a link with the change made.
+func (s Shape) Apply(link NodeLink) NodeLink {
+	return NodeLink{
+		Up:    cmp.Or(int64(s.Up), int64(s.Rate), link.Up),
+		Down:  cmp.Or(int64(s.Down), int64(s.Rate), link.Down),
+		Queue: cmp.Or(s.Queue, link.Queue),
+	}
+}
+
+// Link overrides the rate between two sites, or else the links of some nodes.
 type Link struct {
 	Selection
+	// Name lets holds, asks and faults select the same nodes, as a group.
+	Name    string   `toml:"name"`
 	Between []string `toml:"between"`
-	Rate    Bytes    `toml:"rate"`
+	Shape
 }
 
 // Selection picks nodes: those named, or else those of a site, or else all. If
@@ -60,6 +92,8 @@ type Selection struct {
 	Nodes []string `toml:"nodes"`
 	Site  string   `toml:"site"`
 	Count int      `toml:"count"`
+	// Group, if set, narrows the selection to the nodes of the [[link]] with that name.
+	Group string `toml:"group"`
 }
 
 // Hub says how the stand-in hub behaves.

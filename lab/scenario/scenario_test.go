@@ -124,6 +124,24 @@ func TestOverrides(t *testing.T) {
 	}
 }
 
+func TestLinksOfAGroup(t *testing.T) {
+	p := plan(t, `
+[[link]]
+name = "weak"
+count = 7
+up = "1kB"
+[[ask]]
+group = "weak"`, "links.node=5MB", "links.down=9MB", "links.queue=2s")
+	for _, pull := range p.Pulls {
+		if link := p.Nodes[pull.Node].Link; link != (NodeLink{Up: 1e3, Down: 9e6, Queue: 2 * time.Second}) {
+			t.Errorf("a weak node's link is %+v", link)
+		}
+	}
+	if len(p.Pulls) != 7 {
+		t.Errorf("%d nodes ask, want 7", len(p.Pulls))
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	for more, want := range map[string]string{
 		"":                                  "at least one",

@@ -21,6 +21,7 @@ import (
 // then removes the folder. Dying nodes may still be writing, so it insists.
 const sweep = `read -r _
 for mounted in "$1"/*.mount; do
+	[ -e "${mounted%.mount}.image" ] && mountpoint -q "${mounted%.mount}" && fsfreeze --unfreeze "${mounted%.mount}"
 	[ -e "$mounted" ] && umount -l "${mounted%.mount}"
 done
 rm -rf "$1" || { sleep 1; rm -rf "$1"; }`
@@ -33,6 +34,8 @@ type Dir struct {
 	// disks is where disks go, and volume serves that folder, if anything does.
 	disks  string
 	volume *process.Process
+	// freezable lists the disks that can be frozen.
+	freezable []Disk
 }
 
 // DefaultParent returns the machine's memory-backed folder if that has room for

@@ -15,9 +15,7 @@ const (
 	calibrationWindows = 6
 )
 
-// Calibrate measures the bytes a second that TCP carries from one node to
-// another. Headers and the shaper take their cut of a link's nominal rate, and
-// a floor should not charge that to the nodes.
+// Calibrate measures the bytes a second that TCP carries from one node to another.
 func Calibrate(n Network, from, to Host) (int64, error) {
 	sender, receiver, err := dial(n, from, to)
 	if err != nil {
@@ -41,7 +39,7 @@ func Calibrate(n Network, from, to Host) (int64, error) {
 		}
 	}
 	// The first window holds the shaper's burst. Noise mostly slows the others,
-	// which would flatter the nodes, so take the second best of them.
+	// so take the second best of them.
 	rates = rates[1:]
 	slices.Sort(rates)
 	return rates[len(rates)-2], nil
