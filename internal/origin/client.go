@@ -35,8 +35,9 @@ const (
 type Config struct {
 	// Hub is the hub's base URL. Empty means DefaultHub.
 	Hub string
-	// LocalIP, if set, is the source address of connections that it can carry:
-	// a loopback address for loopback destinations, any other for the rest.
+	// LocalIP is the node's own address. It is the source of a connection only if both ends are on loopback, so that a
+	// local hub can tell the nodes of one machine apart. Otherwise the routing table chooses: the address that peers
+	// use may be on a data network, to which the origin has no route.
 	LocalIP netip.Addr
 	// Origins are the servers that confined targets and locations may lead to.
 	Origins source.Origins
@@ -71,6 +72,7 @@ func New(config Config) (*Client, error) {
 		transport: &http.Transport{
 			Protocols:              &protocols,
 			Proxy:                  http.ProxyFromEnvironment,
+			OnProxyConnectResponse: checkTunnel,
 			DialContext:            dialer.DialContext,
 			TLSHandshakeTimeout:    answerTimeout,
 			ResponseHeaderTimeout:  answerTimeout,
@@ -87,9 +89,8 @@ func New(config Config) (*Client, error) {
 // Close drops the connections that were kept for reuse.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-// bindSource returns a dialer hook that gives connections the source address
-// ip. Unlike Dialer.LocalAddr it sees the resolved destination, so that a node
-// listening on loopback can still reach the Internet.
+// bindSource returns a dialer hook that applies Config.LocalIP. Unlike Dialer.LocalAddr, a hook sees the resolved
+// destination.
 func bindSource(ip netip.Addr) func(string, string, syscall.RawConn) error {
 	return func(_, address string, conn syscall.RawConn) error {
 		to, err := netip.ParseAddrPort(address)
@@ -106,8 +107,7 @@ func bindSource(ip netip.Addr) func(string, string, syscall.RawConn) error {
 	}
 }
 
-// carries reports whether from can be the source of a connection to to.
+// carries reports whether from is to be the source of a connection to to.
 func carries(from, to netip.Addr) bool {
-	return from.IsValid() && !from.IsUnspecified() && from.Zone() == "" &&
-		from.Is4() == to.Is4() && from.IsLoopback() == to.IsLoopback()
+	return from.IsLoopback() && to.IsLoopback() && from.Is4() == to.Is4()
 }

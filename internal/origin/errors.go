@@ -32,6 +32,9 @@ func (r request) unreachable(ctx context.Context, at *url.URL, err error) error 
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	if tunnel, ok := errors.AsType[tunnelError](err); ok && tunnel.refusal() {
+		return r.proxyRefused(at, tunnel)
+	}
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	_, misnamed := errors.AsType[x509.HostnameError](err)
 	if unknown || misnamed {
@@ -87,7 +90,7 @@ func (r request) refused(resp *http.Response) *errcode.Error {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return r.denied(host, status)
 	case http.StatusProxyAuthRequired:
-		return r.fail(errcode.Denied, "the proxy wants credentials; add them to HTTP_PROXY and HTTPS_PROXY")
+		return r.fail(errcode.Invalid, "the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
 	return r.fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
 		host, status, http.StatusText(status))

@@ -134,3 +134,22 @@ func FuzzTreePage(f *testing.F) {
 		}
 	})
 }
+
+func TestPagesAreAskedOfTheMirrorWhateverItsLinksName(t *testing.T) {
+	elsewhere := serve(t, func(http.ResponseWriter, *http.Request) { t.Error("a link to another host was followed") })
+	// A mirror under a path also leaves that path out when it rewrites only the host.
+	for _, base := range []string{elsewhere, "", "/mirror"} {
+		tree := func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Get("cursor") == "a+b" {
+				answer(200, page(plainFile("b", 1)))(w, r)
+				return
+			}
+			next := base + "/api/models/org/model/tree/" + commit + "?recursive=true&cursor=a%2Bb"
+			answer(200, page(plainFile("a", 1)), "Link", "<"+next+`>; rel="next"`)(w, r)
+		}
+		listing, err := scriptedHub(t, tree, serveContent).Lookup(t.Context(), repo, token, nil)
+		if err != nil || len(listing.Files) != 2 {
+			t.Errorf("with links under %q, the listing has %d files (%v)", base, len(listing.Files), err)
+		}
+	}
+}

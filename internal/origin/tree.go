@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -61,11 +62,28 @@ func (c *Client) tree(ctx context.Context, r request, repo, commit string) (_ []
 		if !more {
 			return list.finish(r)
 		}
-		if r.url, err = r.url.Parse(target); err != nil || !c.onHub(r.url) {
-			return nil, r.hostile("its next page is on another host, and a mirror must rewrite Link headers")
+		if r.url = c.nextPage(r.url, target); r.url == nil {
+			return nil, r.hostile("its link to the next page leads elsewhere, and names no page of the hub's own")
 		}
 	}
 	return nil, r.hostile("it has over %d pages", maxPages)
+}
+
+// nextPage returns the address of the page that a Link header names, or nil. Many mirrors pass on the header of the
+// hub behind them. Such a link is never followed: its query, which says where the page starts, is asked of the mirror.
+func (c *Client) nextPage(current *url.URL, link string) *url.URL {
+	next, err := current.Parse(link)
+	switch {
+	case err != nil:
+		return nil
+	case c.onHub(next) && strings.HasPrefix(next.Path, c.hub.Path+"/"):
+		return next
+	case next.RawQuery == "" || next.RawQuery == current.RawQuery:
+		return nil
+	}
+	page := *current
+	page.RawQuery = next.RawQuery
+	return &page
 }
 
 // hostile reports a listing that no honest hub would send.
