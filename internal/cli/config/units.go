@@ -2,7 +2,9 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -10,14 +12,31 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// Rate is a flag value in bytes a second, such as 100MiB or 250MB/s.
+// Rate is a flag value in bytes a second. It is written in bytes, as in 100MiB or 250MB/s, or in bits, as in 2Gbit or
+// 800Mbps.
 type Rate int64
 
-// Set implements pflag.Value.
+// Set implements pflag.Value. It refuses the spellings that some programs read as bits and others as bytes.
 func (r *Rate) Set(text string) error {
-	n, err := humanize.ParseBytes(strings.TrimSuffix(text, "/s"))
-	if err != nil || n > math.MaxInt64 {
-		return errors.New("want bytes a second, such as 100MiB")
+	const examples = "bytes a second, such as 100MiB or 250MB, or bits a second, such as 2Gbit"
+	pattern := regexp.MustCompile(`^([0-9.]+) ?((?i:[kmgt]i?)?)(B|Bps|(?i:bits?)|bps|b|)(?:/s)?$`)
+	match := pattern.FindStringSubmatch(strings.TrimSpace(text))
+	if match == nil {
+		return errors.New("want " + examples)
+	}
+	number, prefix, unit := match[1], match[2], match[3]
+	// To tc, "mbps" is bytes. To iperf a bare "M" is bits, and to curl it is bytes.
+	if unit == "b" || unit == "bps" && prefix == strings.ToLower(prefix) || unit == "" && len(prefix) == 1 {
+		return fmt.Errorf("that could mean bits or bytes; write %s%sbit for bits a second, or %[1]s%[2]sB for bytes",
+			number, prefix)
+	}
+	n, err := humanize.ParseBytes(number + prefix)
+	if unit == "bps" || strings.HasPrefix(strings.ToLower(unit), "bit") {
+		n /= 8
+	}
+	// Zero means no limit, so a tiny rate must not round down to it.
+	if err != nil || n > math.MaxInt64 || n == 0 && strings.Trim(number, "0.") != "" {
+		return errors.New("want " + examples)
 	}
 	*r = Rate(n)
 	return nil
