@@ -32,6 +32,7 @@ spec:
   selector:
     matchLabels: { app.kubernetes.io/name: kettle }
   updateStrategy:
+    # Keep this well under half. Nodes with a wrong key that made up a majority would be ready.
     rollingUpdate: { maxUnavailable: 10% }
   template:
     metadata:
@@ -80,7 +81,7 @@ spec:
             httpGet: { path: /healthz, port: metrics }
             timeoutSeconds: 3
             failureThreshold: 6
-          # A rollout stops at nodes that cannot rejoin their site.
+          # A rollout stops at nodes that cannot rejoin a majority of their site, or cannot write to their disk.
           readinessProbe:
             httpGet: { path: /readyz, port: metrics }
             timeoutSeconds: 3

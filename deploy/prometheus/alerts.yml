@@ -11,11 +11,11 @@ groups:
           summary: "{{ $labels.instance }} does not answer, so pulls there wait. Run kettle doctor on it."
 
       - alert: KettleNodeAdrift
-        expr: kettle_has_coordinator == 0
+        expr: kettle_has_coordinator == 0 or kettle_has_quorum == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} cannot find its site. Run kettle doctor on it."
+          summary: "{{ $labels.instance }} cannot reach a majority of its site. Run kettle doctor on it."
 
       - alert: KettleSiteSplit
         expr: sum by (site) (kettle_is_coordinator) > 1

@@ -27,6 +27,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -93,6 +95,8 @@ type Node struct {
 	janitor   *gc.Janitor
 	clerk     *jobs.Worker
 	console   *jobs.Console
+
+	diskProbe singleflight.Group // It is safe for concurrent use.
 }
 
 // memberLoop is the loop with the member that it owns. The member is set last,

@@ -62,6 +62,8 @@ type Heartbeat struct {
 	Intake Intake `cbor:"10,keyasint,omitzero"`
 	// Missing are the seeds that are not present, and may start again with an empty disk.
 	Missing []Addr `cbor:"11,keyasint,omitempty"`
+	// NoQuorum is set while the coordinator does not have a majority of its site.
+	NoQuorum bool `cbor:"20,keyasint,omitzero"`
 }
 
 // Intake says how pieces are entering the site, so that a member can explain its pace.

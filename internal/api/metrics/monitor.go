@@ -21,6 +21,8 @@ const patience = 2 * time.Second
 // Node is what is monitored.
 type Node interface {
 	Status(ctx context.Context) (status.Node, error)
+	// Ready says why the node could not take part in a release, or returns nil.
+	Ready(ctx context.Context) error
 	Usage() (inventory.Usage, error)
 }
 
@@ -33,14 +35,15 @@ type Mux interface {
 //
 //	/metrics   in Prometheus's text format
 //	/healthz   200 while the node's loop answers: if not, restart it
-//	/readyz    200 while it also has a coordinator: if not, restarting will not help
+//	/readyz    200 while it is also with a majority of its site, and its address and disk work: if not, the body says why
 func Mount(mux Mux, node Node) {
 	mux.Handle("GET /healthz", handler(node, func(http.ResponseWriter, status.Node) error { return nil }))
-	mux.Handle("GET /readyz", handler(node, func(_ http.ResponseWriter, s status.Node) error {
-		if s.Coordinator == "" {
-			return fmt.Errorf("this node has not found the coordinator of site %s", s.Site)
+	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		defer cancel()
+		if err := node.Ready(ctx); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
-		return nil
 	}))
 	mux.Handle("GET /metrics", handler(node, func(w http.ResponseWriter, s status.Node) error {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
@@ -79,6 +82,7 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	family(w, "gauge", "info", "The node's site and version.")(fmt.Sprintf("{site=%q,version=%q}", s.Site, s.Version), 1)
 	gauge("members", "Live nodes of the site, as this node sees it.", int64(s.Members))
 	gauge("has_coordinator", "Whether the node follows a coordinator, or is one.", one(s.Coordinator != ""))
+	gauge("has_quorum", "Whether the node is in touch with a majority of its site.", one(s.Quorum))
 	gauge("is_coordinator", "Whether the node coordinates its site.", one(s.Coordinator == s.Listen))
 	gauge("warnings", "Warnings in kettle status.", int64(len(s.Warnings)))
 	gauge("leases", "Leases that the node is working on.", int64(s.Leases))

@@ -18,6 +18,8 @@ type node struct{ status status.Node }
 
 func (n node) Status(context.Context) (status.Node, error) { return n.status, nil }
 
+func (node) Ready(context.Context) error { return nil }
+
 func (node) Usage() (inventory.Usage, error) { return inventory.Usage{}, nil }
 
 func TestEveryCountInStatusIsAMetricOfTheSameName(t *testing.T) {

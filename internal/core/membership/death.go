@@ -41,6 +41,23 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 	r.review(now)
 }
 
+// rejected records that a member answered with another fleet key or site name. A majority gives that member up as if
+// it were silent. A minority must not: it is most likely the one with the wrong settings, and the rest of the site is
+// plainly alive. If it gave them up, it would become a site of its own and fetch its own copy of every release.
+func (r *Roster) rejected(now time.Time, addr wire.Addr, cause wire.Cause) {
+	if m := r.members[addr]; m != nil && m.Link == nil && !r.majority() {
+		m.heard = now
+		r.rejection = rejection{at: now, by: addr, cause: cause}
+	}
+}
+
+// rejection is the last time that a member would not talk to a coordinator without a majority.
+type rejection struct {
+	at    time.Time
+	by    wire.Addr
+	cause wire.Cause
+}
+
 // judgeSilences makes members silent, and then dead.
 func (r *Roster) judgeSilences(now time.Time) {
 	deadAfter, silentAfter := r.deadAfter(now), silence(r.interval())

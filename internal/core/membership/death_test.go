@@ -72,3 +72,25 @@ func TestTheDeadAreVisitedAfterARestart(t *testing.T) {
 		t.Errorf("with %+v on its disk, it does not visit them", saved)
 	}
 }
+
+func TestOnlyAMajorityGivesUpMembersThatHaveAnotherKey(t *testing.T) {
+	for _, cause := range []wire.Cause{wire.Stranger, wire.OtherSite} {
+		for _, side := range [][]int{{0}, {0, 1}} {
+			o := running(t, 3)
+			for _, n := range first(3)[len(side):] {
+				o.closed(o.now, o.links[n], wire.Broken)
+			}
+			for range 2 * o.cfg.SplitWait / step {
+				o.pass(step, side...)
+				for _, n := range first(3)[len(side):] {
+					if link := o.dialer.To(everyone[n]); link != nil && !link.Closed {
+						o.closed(o.now, link, cause)
+					}
+				}
+			}
+			majority := len(side) == 2
+			o.wantAlive("long after the split wait", 2, !majority)
+			o.wantLeasing("long after the split wait", majority)
+		}
+	}
+}

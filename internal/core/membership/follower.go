@@ -30,6 +30,7 @@ func (s *session) interval() time.Duration { return max(s.beat.Interval, interva
 func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
 	s.close()
 	s.link, s.coordinator, s.referral = link, theirs.Coordinator, wire.Addr{}
+	s.beat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
 	s.beat.Members, s.jitter, s.heard = theirs.Members, s.jitter/2, now.Add(grace)
 }
 

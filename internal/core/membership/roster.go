@@ -28,6 +28,7 @@ type Roster struct {
 	probes     probes
 	tombstones tombstones
 	rival      rival
+	rejection  rejection
 }
 
 // newRoster takes office, with what the node remembers and the session that it has lost.
@@ -91,6 +92,9 @@ func (r *Roster) Changes() []Change {
 // Blocked says why this coordinator may not use the origin, or nothing if it may.
 func (r *Roster) Blocked(now time.Time) string {
 	switch {
+	case !r.majority() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
+		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s",
+			r.votes(), r.electorate(), r.rejection.by, r.rejection.cause)
 	case !r.majority():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
 			"this side waits for them, or for --split-wait to pass", r.votes(), r.electorate())

@@ -54,7 +54,7 @@ func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
 func (r *Roster) sendHeartbeat(m *Member) {
 	beat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.terms.latest, Members: r.present, Interval: r.interval(),
-		Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
+		Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake, NoQuorum: !r.quorum.held,
 	}
 	if r.cfg.Self.IsValid() {
 		r.update(m, beat)
@@ -94,6 +94,9 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	} else if r.probes.finish(link) {
 		if cause == wire.Refused {
 			r.refused(now, link.Peer())
+		}
+		if cause == wire.Stranger || cause == wire.OtherSite {
+			r.rejected(now, link.Peer(), cause)
 		}
 		r.probeMissing(now)
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,18 @@ func (e *Election) Standing() *wire.CoordinatorInfo {
 
 // Seeking reports whether the node has no coordinator that it trusts.
 func (e *Election) Seeking() bool { return e.search != nil }
+
+// Isolated says why the node is not part of a majority of its site, or nothing if it is. Having a coordinator is not
+// enough, since a node that can reach nobody coordinates itself.
+func (e *Election) Isolated() string {
+	switch {
+	case e.search != nil:
+		return e.search.trouble()
+	case e.session.beat.NoQuorum:
+		return fmt.Sprintf("this node is not in touch with a majority of site %q; run kettle doctor on it", e.cfg.Name)
+	}
+	return ""
+}
 
 // Unanswered reports whether the last few reports have had no reply. It is the
 // earliest sign that the node is cut off.

@@ -17,6 +17,8 @@ type Node struct {
 	Members int `json:"members"`
 	// Coordinator is the coordinator's listen address, or empty while there is none.
 	Coordinator string `json:"coordinator"`
+	// Quorum is set while the node follows a coordinator that has a majority of the site.
+	Quorum bool `json:"quorum"`
 	// Successor is next in line to coordinate.
 	Successor string `json:"successor,omitempty"`
 	// Leases counts the leases that this node is working on.

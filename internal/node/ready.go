@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// probeFile is written and removed again to see whether the disk works.
+const probeFile = "probe"
+
+// Ready says why the node could not do its part in a release now, or returns nil. A rolling restart goes on to the
+// next machine once this one is ready, so nothing that a restart can break may pass. The hub is left out: it fails for
+// all machines at once, and they can still serve each other. The answer may be shown to anyone.
+func (n *Node) Ready(ctx context.Context) error {
+	var isolated string
+	if err := n.loop.CallWithin(ctx, func() { isolated = n.member.View().Isolated }); err != nil {
+		return err
+	}
+	if err := checkAddress(n.cfg.Listen.Addr()); err != nil {
+		return err
+	}
+	if isolated != "" {
+		return errors.New(isolated)
+	}
+	// A write to a frozen disk cannot be interrupted. All callers share one, so only one goroutine is ever stuck.
+	probe := n.diskProbe.DoChan("", func() (any, error) { return nil, probeDisk(n.cfg.Data) })
+	select {
+	case result := <-probe:
+		return result.Err
+	case <-ctx.Done():
+		return errors.New("the disk of the data folder does not answer; check that it is not frozen or overloaded")
+	}
+}
+
+// checkAddress fails if the machine no longer has the address that the node listens on. The socket reports nothing
+// when that happens, and the node's links to itself do not use the network.
+func checkAddress(ip netip.Addr) error {
+	if !ip.IsValid() {
+		return nil
+	}
+	// Finding a route from the address to itself sends nothing, and fails if the address is not the machine's.
+	local := net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0))
+	const discardPort = 9
+	conn, err := net.DialUDP("udp", local, net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, discardPort)))
+	if err != nil {
+		return fmt.Errorf("the --listen address %s cannot be used (%w); if the machine has a new one, restart with that",
+			ip, rootCause(err))
+	}
+	return conn.Close()
+}
+
+// probeDisk writes to the data folder and to the store, which may be on a disk of its own. A full disk passes: the
+// node still serves from it, and evicts files when a pull needs the room.
+func probeDisk(data string) error {
+	for _, dir := range []string{data, filepath.Join(data, "store")} {
+		err := writeAndRemove(filepath.Join(dir, probeFile))
+		if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return fmt.Errorf("the data folder cannot be written (%w); check its disk", rootCause(err))
+		}
+	}
+	return nil
+}
+
+func writeAndRemove(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString("ready\n")
+	return errors.Join(err, f.Sync(), f.Close(), os.Remove(path))
+}
+
+// rootCause returns the system's error without the paths and addresses around it.
+func rootCause(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	return err
+}
