@@ -101,6 +101,10 @@ func validProblem(p *errcode.Error) bool {
 	return p == nil || len(p.Kind)+len(p.Message) <= 2*maxString
 }
 
+// ValidAddr reports whether peers accept an address in a message. One that they do not must be refused where it is
+// read from settings or from disk, since peers hang up on a message that holds it.
+func ValidAddr(a Addr) bool { return validAddr(a) }
+
 // validAddr also bounds the zone, which is otherwise any string.
 func validAddr(a Addr) bool {
 	const maxZone = 32

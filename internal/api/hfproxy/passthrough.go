@@ -5,12 +5,16 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 )
 
 // isOutsideSwarm reports whether a path is about datasets, spaces or the account.
 // HF_ENDPOINT moves those too, and a training script must not break for it.
 func isOutsideSwarm(parts []string) bool {
-	if slices.Contains(parts, "..") {
+	// Some servers unescape a path before they resolve its dots, and some take a backslash for a slash. A relayed path
+	// must not lead out of the hub on any of them.
+	isSeparator := func(r rune) bool { return r == '/' || r == '\\' }
+	if slices.Contains(strings.FieldsFunc(strings.Join(parts, "/"), isSeparator), "..") {
 		return false
 	}
 	for _, prefix := range []string{"api", "resolve-cache"} {

@@ -20,6 +20,9 @@ import (
 // minUploadRate catches a forgotten unit.
 const minUploadRate = 256 << 10
 
+// maxRack keeps a rack's name well within what peers accept.
+const maxRack = 255
+
 // Addresses are the daemon's addresses, checked and resolved.
 type Addresses struct {
 	Listen, Endpoint netip.AddrPort
@@ -65,6 +68,9 @@ func (s Settings) checkPlain() error {
 	if s.KeyFile == "" {
 		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
 	}
+	if len(s.Rack) > maxRack {
+		errs = append(errs, fmt.Errorf("--rack needs a name of up to %d bytes", maxRack))
+	}
 	if s.UploadRate > 0 && s.UploadRate < minUploadRate {
 		errs = append(errs, errors.New("--upload-rate is in bytes a second, and must be 256KiB or more"))
 	}
@@ -87,7 +93,7 @@ func (a *Addresses) bind(s Settings) (err error) {
 	}
 	// The listen address is also the node's name among its peers.
 	a.Listen, err = netip.ParseAddrPort(s.Listen)
-	if err != nil || a.Listen.Port() == 0 {
+	if err != nil || a.Listen.Port() == 0 || !wire.ValidAddr(a.Listen) {
 		return fmt.Errorf("--listen needs the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400, not %q", s.Listen)
 	}
 	if a.Listen.Addr().IsUnspecified() {
@@ -166,6 +172,9 @@ func (a *Addresses) resolve(ctx context.Context, dns Resolver, seeds []string) (
 			return nil, fmt.Errorf("%q is not HOST:PORT", seed)
 		}
 		ip, err := netip.ParseAddr(host)
+		if err == nil && !wire.ValidAddr(netip.AddrPortFrom(ip, uint16(port))) {
+			return nil, fmt.Errorf("%q names no possible network interface after its %%", seed)
+		}
 		ips := []netip.Addr{ip}
 		if err != nil {
 			if ips, err = dns.LookupNetIP(ctx, network, host); err != nil {

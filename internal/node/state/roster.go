@@ -14,6 +14,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
@@ -33,7 +34,7 @@ func ReadRoster(data, siteName string) (record membership.Record) {
 	for _, line := range lines[1:] {
 		line, isDead := strings.CutPrefix(line, dead)
 		switch addr, err := netip.ParseAddrPort(line); {
-		case err != nil:
+		case err != nil || !wire.ValidAddr(addr):
 		case isDead:
 			record.Dead = append(record.Dead, addr)
 		default:
