@@ -16,6 +16,9 @@ import (
 // roomy is the size of a disk that is not full.
 const roomy = "size=100%"
 
+// UserFolder is the folder of a disk in which its user keeps repositories.
+const UserFolder = "models"
+
 // Disk is the folder of one node. The damage done to it assumes nothing about
 // how the node lays out its data.
 type Disk string
