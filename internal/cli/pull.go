@@ -19,6 +19,8 @@ import (
 type pullOptions struct {
 	filter  source.Filter
 	to      string
+	copy    bool
+	prune   bool
 	timeout time.Duration
 	json    bool
 }
@@ -36,6 +38,10 @@ one. Any other URL is checked only if it ends in sha256:HEX or #sha256=HEX.
 
 Without --to, a repository goes into the Hugging Face cache, where
 from_pretrained finds it, and anything else into the current folder.
+
+Weights share the node's copy where that is safe, and are then read-only. Root
+can write to them all the same, so use --copy if anything will save over them.
+Files that an earlier revision left are named, and removed only with --prune.
 
 Exit 0 means complete, verified and durable. Each file appears whole or not at
 all, and an interrupted pull resumes where it stopped. The hub's token comes
@@ -57,6 +63,8 @@ from HF_TOKEN or from "hf auth login".
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "pull only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
 	f.StringVar(&opts.to, "to", "", "put the files directly under `DIR`")
+	f.BoolVar(&opts.copy, "copy", false, "make every file your own and writable, weights included")
+	f.BoolVar(&opts.prune, "prune", false, "remove the unmodified files that earlier revisions left")
 	f.DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
 	f.BoolVar(&opts.json, "json", false, "print one JSON event a line instead of progress and the path")
 	config.AddClientFlags(f)
@@ -93,6 +101,8 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 				return err
 			}
 			request := pull.Request{Target: address.Target, Filter: opts.filter, To: opts.to}
+			request.Copy = opts.copy
+			request.Prune = opts.prune
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
 			request.Token = tokenFor(address.Target)

@@ -39,6 +39,11 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	})
 }
 
+// Share is [storage.Store.Share].
+func (n *Node) Share(key source.Key, data *os.File, to storage.Recipient, link func() error) error {
+	return n.openFiles.store.Share(key, data, to, link)
+}
+
 // Head returns the first piece of a file that is being fetched, or has it fetched
 // next. The piece matches its claim, but the claim may yet prove wrong.
 func (n *Node) Head(key source.Key) (storage.Excerpt, bool) {

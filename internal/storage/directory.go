@@ -13,10 +13,11 @@ import (
 
 // The names in the content directory are a source key and one of these suffixes.
 const (
-	partSuffix   = ".part"   // data being written, which has no other name
-	sealedSuffix = ".sealed" // data that was once sealed, and is never written again
-	ledgerSuffix = ".ledger"
-	tempSuffix   = ".temp" // after a number instead of a key; deleted at start
+	partSuffix     = ".part"   // data being written, which has no other name
+	sealedSuffix   = ".sealed" // data that was once sealed, and is never written again
+	ledgerSuffix   = ".ledger"
+	audienceSuffix = ".audience" // who has hard links to the sealed data; see share.go
+	tempSuffix     = ".temp"     // after a number instead of a key; deleted at start
 )
 
 func (s *Store) path(key source.Key, suffix string) string {
@@ -99,7 +100,7 @@ func (s *Store) takeInventory() error {
 		case suffix != tempSuffix && err != nil: // not ours
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			s.records[key] = s.readRecord(key, sealed)
-		case suffix == tempSuffix, suffix == partSuffix,
+		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
 			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
@@ -124,7 +125,7 @@ func (s *Store) readRecord(key source.Key, sealed bool) Record {
 
 // erase unlinks everything stored under a key.
 func (s *Store) erase(key source.Key) error {
-	for _, suffix := range []string{partSuffix, sealedSuffix, ledgerSuffix} {
+	for _, suffix := range []string{partSuffix, sealedSuffix, ledgerSuffix, audienceSuffix} {
 		if err := s.unlink(s.path(key, suffix)); err != nil {
 			return err
 		}

@@ -46,6 +46,9 @@ func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Ke
 		after, err := src.Stat()
 		return err == nil && after.Size() == before.Size() && after.ModTime().Equal(before.ModTime())
 	})
+	if err == nil {
+		err = s.protectOriginal(records[0].Key, src)
+	}
 	return records, classify(err)
 }
 

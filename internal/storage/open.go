@@ -75,6 +75,9 @@ func (s *Store) openFile(ctx context.Context, key source.Key, serving bool) (*Fi
 // load finds the key's data, or makes it, and builds the table.
 func (f *File) load(ctx context.Context, serving bool) error {
 	s := f.store
+	if err := f.dropIfUnreadable(); err != nil {
+		return err
+	}
 	_, noSealed := s.fs.Stat(f.Path())
 	_, noPart := s.fs.Stat(s.path(f.key, partSuffix))
 	switch {
@@ -110,6 +113,20 @@ func (f *File) load(ctx context.Context, serving bool) error {
 		return err
 	}
 	return s.admit(f.key, f.key.Size-max(f.table.bytes, f.stamp.Allocated))
+}
+
+// dropIfUnreadable gives up sealed data that the node may no longer read, so that it can be fetched again.
+// That happens when root gives its hard link to another user, and closes it to the rest.
+func (f *File) dropIfUnreadable() error {
+	data, err := f.store.fs.Open(f.Path(), vfs.Read)
+	switch {
+	case err == nil:
+		return data.Close()
+	case errors.Is(err, fs.ErrPermission):
+		return f.store.erase(f.key)
+	default:
+		return nil
+	}
 }
 
 func (f *File) openFiles() (err error) {

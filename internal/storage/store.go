@@ -71,6 +71,8 @@ type Store struct {
 	lock    io.Closer
 	temps   atomic.Int64 // numbers temporary names
 
+	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
+
 	mu      sync.Mutex // guards the rest; never held during I/O
 	closed  bool
 	quota   int64

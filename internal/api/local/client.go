@@ -66,6 +66,9 @@ func (c Client) Yield(ctx context.Context) error {
 // Pull is a resolved target whose files can be fetched.
 type Pull struct {
 	Resolved
+	// NoLinks, if set before Fetch, asks for no hard links. An unused one would keep other users from sharing the file.
+	NoLinks bool
+
 	call *call
 	data string
 	// first is the index in the node's listing of the first file in Listing, and baseNames is set once Only has
@@ -107,7 +110,7 @@ func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *
 	for i, index := range want {
 		indexes[i] = p.first + index
 	}
-	p.call.tell(request{Want: indexes}, nil)
+	p.call.tell(request{Want: indexes, NoLinks: p.NoLinks}, nil)
 	for left := len(want); left > 0; {
 		r, file, err := p.call.next()
 		switch {

@@ -2,10 +2,11 @@ package local
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync"
+	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -13,46 +14,39 @@ import (
 // handoffName is the folder in the data folder that holds each call's handoff.
 const handoffName = "handoff"
 
-// handoff gives a caller of another user hard links to sealed files.
+// handoff gives a caller hard links to sealed files.
 //
-// Linux lets only a file's owner link it, and the node must not write where a
-// caller says. So the node links the file into a folder that the caller may
-// write, and the caller renames it into place. The folder's name is a secret
-// between the two: its parent cannot be listed.
+// The node makes every link, because it alone knows who else has one, and Linux
+// lets only a file's owner link it. But the node must not write where a caller
+// says. So it links the file into a folder that the caller may write, and the
+// caller renames it into place. The folder's name is a secret between the two:
+// its parent cannot be listed.
 type handoff struct {
-	data string
-
-	mu    sync.Mutex
-	name  string // in the data folder, once it has been made
-	links int
+	data  string
+	name  string // in the data folder
+	links atomic.Int64
 }
 
-// link returns a new name for an open file, relative to the data folder, or
-// nothing if that fails. The caller then makes a copy.
-func (h *handoff) link(file *os.File) string {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.name == "" {
-		name := filepath.Join(handoffName, rand.Text())
-		if makeFolder(filepath.Join(h.data, handoffName), 0o711) != nil || makeFolder(filepath.Join(h.data, name), 0o733) != nil {
-			return ""
-		}
-		h.name = name
+// newHandoff makes the folder for one call. If it cannot, every link fails, and the caller makes copies.
+func newHandoff(data string) *handoff {
+	h := &handoff{data: data, name: filepath.Join(handoffName, rand.Text())}
+	if makeFolder(filepath.Join(data, handoffName), 0o711) == nil {
+		_ = makeFolder(filepath.Join(data, h.name), 0o733)
 	}
-	h.links++
-	name := filepath.Join(h.name, strconv.Itoa(h.links))
-	if vfs.LinkOpen(file, nil, filepath.Join(h.data, name)) != nil {
-		return ""
+	return h
+}
+
+// link returns a new name for an open file, relative to the data folder.
+func (h *handoff) link(file *os.File) (string, error) {
+	name := filepath.Join(h.name, strconv.FormatInt(h.links.Add(1), 10))
+	if err := vfs.LinkOpen(file, nil, filepath.Join(h.data, name)); err != nil {
+		return "", fmt.Errorf("the node cannot make a hard link (%w)", err)
 	}
-	return name
+	return name, nil
 }
 
 // close removes the links that the caller did not take.
-func (h *handoff) close() {
-	if h.name != "" {
-		removeHandoff(filepath.Join(h.data, h.name))
-	}
-}
+func (h *handoff) close() { removeHandoff(filepath.Join(h.data, h.name)) }
 
 // makeFolder sets the mode apart, so that the umask has no say.
 func makeFolder(path string, mode os.FileMode) error {

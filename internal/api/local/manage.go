@@ -39,15 +39,19 @@ func (x *exchange) manage(ctx context.Context, r inventory.Request) error {
 }
 
 // fromOperator reports whether the other end is root or this process's user.
-func (c *conn) fromOperator() bool { return c.from(0) || c.from(os.Geteuid()) }
+func (c *conn) fromOperator() bool {
+	uid, err := c.user()
+	return err == nil && (uid == 0 || uid == os.Geteuid())
+}
 
-// from reports whether the kernel says that the other end is the given user.
-func (c *conn) from(user int) (ok bool) {
-	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			uid, err := peerUser(int(fd))
-			ok = err == nil && uid == user
-		})
+// user asks the kernel who is at the other end.
+func (c *conn) user() (uid int, err error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
 	}
-	return ok
+	if failed := raw.Control(func(fd uintptr) { uid, err = peerUser(int(fd)) }); failed != nil {
+		return 0, failed
+	}
+	return uid, err
 }

@@ -37,14 +37,15 @@ import (
 // fields do not need that.
 const version = 1
 
-// request is a message from a command. One field besides Version is set.
+// request is a message from a command. One field besides Version and NoLinks is set.
 type request struct {
 	Version      int                `json:"version"`
 	Status       bool               `json:"status,omitempty"`
 	Hub          bool               `json:"hub,omitempty"`
 	Yield        bool               `json:"yield,omitempty"`
 	Resolve      *resolveRequest    `json:"resolve,omitempty"`
-	Want         []int              `json:"want,omitempty"` // indexes into the listing
+	Want         []int              `json:"want,omitempty"`     // indexes into the listing
+	NoLinks      bool               `json:"no_links,omitempty"` // comes with Want: the caller has no use for hard links
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
 	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
@@ -93,7 +94,10 @@ type Sealed struct {
 	Modified time.Time `json:"modified"`
 	// Handoff, if set, is a hard link to the file that the caller may rename into
 	// place until it hangs up. The node sends it relative to the data folder.
+	// The caller must make no other hard link to the file.
 	Handoff string `json:"handoff,omitempty"`
+	// NoHandoff says why weights that could have had a Handoff have none.
+	NoHandoff string `json:"no_handoff,omitempty"`
 }
 
 // Addition is one file that a user offers to the swarm.

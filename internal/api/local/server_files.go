@@ -22,14 +22,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	if err != nil {
 		return err
 	}
-	var links *handoff
 	target.Confined = target.Repo == "" && !x.fromOperator()
-	// Root needs a handoff too: a descriptor from a sandboxed daemon belongs to
-	// another mount, and Linux links only within one.
-	if !x.from(os.Geteuid()) {
-		links = &handoff{data: x.data}
-		defer links.close()
-	}
 	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {
 		if reason != "" {
 			x.tell(reply{Waiting: reason})
@@ -39,18 +32,27 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 		return err
 	}
 	x.tell(reply{Resolved: &Resolved{listing, remembered}})
-	want, err := x.wanted(ctx, listing)
+	r, err := x.next(ctx)
+	closeIfAny(r.file)
 	if err != nil {
 		return err
+	}
+	want, err := wanted(r.request, listing)
+	if err != nil {
+		return err
+	}
+	var links *handoff
+	if !r.NoLinks {
+		links = newHandoff(x.data)
+		defer links.close()
 	}
 	var sent atomic.Int64
 	update := func(f status.File) { x.tell(reply{Progress: &f}) }
 	return x.node.Fetch(ctx, target, listing, want, token, update, func(s Sealed, path string) error {
-		if err := x.sendSealed(s, path, links); err != nil {
+		if err := x.sendSealed(s, path, links, listing.Private); err != nil {
 			return err
 		}
-		// A file that has lost its last name can be copied but not linked, so the
-		// node's hold on the last file lasts until the caller leaves.
+		// Returning would remove the handoff, so the last call lasts until the caller leaves.
 		if sent.Add(1) == int64(len(want)) {
 			<-ctx.Done()
 		}
@@ -59,12 +61,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 }
 
 // wanted reads the caller's choice from the listing.
-func (x *exchange) wanted(ctx context.Context, listing source.Listing) ([]source.Entry, error) {
-	r, err := x.next(ctx)
-	closeIfAny(r.file)
-	if err != nil {
-		return nil, err
-	}
+func wanted(r request, listing source.Listing) ([]source.Entry, error) {
 	var want []source.Entry
 	for i, index := range r.Want {
 		if index < 0 || index >= len(listing.Files) || i > 0 && index <= r.Want[i-1] {
@@ -78,14 +75,14 @@ func (x *exchange) wanted(ctx context.Context, listing source.Listing) ([]source
 	return want, nil
 }
 
-func (x *exchange) sendSealed(s Sealed, path string, links *handoff) error {
+func (x *exchange) sendSealed(s Sealed, path string, links *handoff, private bool) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %v", s.Entry.Path, err)
 	}
 	defer closeIfAny(file)
-	if links != nil {
-		s.Handoff = links.link(file)
+	if links != nil && IsWeights(s.Entry) {
+		x.offerLink(&s, file, links, private)
 	}
 	return x.send(reply{Sealed: &s}, file)
 }

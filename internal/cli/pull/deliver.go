@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +35,12 @@ const (
 	Copy     Method = "copy" // the only one that takes space
 )
 
+// The modes of a delivery's own inode, before the umask.
+const (
+	ordinaryMode fs.FileMode = 0o666
+	privateMode  fs.FileMode = 0o600
+)
+
 // ErrChanged reports that the source is no longer what was sealed. Asking the
 // node again repairs it.
 var ErrChanged = errors.New("the stored file was changed from outside during its delivery; pull it again")
@@ -42,8 +50,28 @@ type Source struct {
 	File     *os.File
 	Size     int64
 	Modified time.Time
-	// Handoff, if set, is a hard link to the file that Place may use up.
+	// Handoff, if set, is a hard link to the file that Place may use up. Place makes no other.
 	Handoff string
+	// Linkable allows the delivery to be a hard link. Otherwise it gets an inode of its own.
+	Linkable bool
+	// Private closes the delivery to other users, whatever the umask.
+	Private bool
+}
+
+// mayLink reports whether the delivery may have the file's own permissions. The node sees to
+// them, but one of an older version offers links with any.
+func (s Source) mayLink(info fs.FileInfo) bool {
+	allowed := fs.FileMode(0o444)
+	if s.Private {
+		allowed = 0o440 // the group's bit stands for an ACL
+	}
+	return s.Linkable && info.Mode()&^allowed == 0
+}
+
+// mayKeepLink reports whether a path that already is a hard link to the file may stay one: if the node
+// would make that link again, or if the node's own is the only other.
+func (s Source) mayKeepLink(info fs.FileInfo) bool {
+	return s.mayLink(info) && (s.Handoff != "" || info.Sys().(*syscall.Stat_t).Nlink == 2)
 }
 
 // check fails unless the file still fits its description.
@@ -90,8 +118,10 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	}
 	method := Present
 	if existing != nil && existing.IsDir() {
-		return "", errcode.New(errcode.Disk, "a folder is in the way; move it, or choose another target")
-	} else if existing == nil || !os.SameFile(existing, info) {
+		return "", errcode.New(errcode.Disk,
+			"a folder is in the way; move it, use --prune if an earlier revision left it, or choose another target")
+	}
+	if existing == nil || !os.SameFile(existing, info) || !src.mayKeepLink(info) {
 		if method, err = parent.put(ctx, src, name, info); err != nil {
 			return "", err
 		}
@@ -99,10 +129,13 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	return method, parent.file.Sync()
 }
 
-// put gives src's content a name. Only a read-only inode is shared, so that an
-// ordinary edit cannot reach the store and everyone else's copies.
+// put gives src's content a name.
 func (f parent) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
-	draft, draftName, err := f.draft()
+	mode := ordinaryMode
+	if src.Private {
+		mode = privateMode
+	}
+	draft, draftName, err := f.draft(mode)
 	if err != nil {
 		return "", err
 	}
@@ -110,11 +143,11 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 
 	method := Reflink
 	if vfs.Reflink(draft, src.File) != nil {
-		if info.Mode()&0o222 == 0 && (f.link(src.File, name) == nil || f.take(src.Handoff, info, name)) {
-			return HardLink, src.File.Sync() // for its link count
+		if src.mayLink(info) && f.take(src.Handoff, info, name) {
+			return HardLink, src.File.Sync() // for its link count and permissions
 		}
 		method = Copy
-		if err := copyAll(ctx, draft, src); err != nil {
+		if err := copyAll(ctx, draft, src.File, src.Size); err != nil {
 			return "", err
 		}
 	}
@@ -135,12 +168,12 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 
 // draft creates a file that has no name, so that a kill leaves nothing behind.
 // Where the filesystem cannot do that, the file has the name returned.
-func (f parent) draft() (file *os.File, name string, err error) {
-	if file, err = vfs.CreateUnnamed(f.file); err == nil {
+func (f parent) draft(mode fs.FileMode) (file *os.File, name string, err error) {
+	if file, err = vfs.CreateUnnamed(f.file, mode); err == nil {
 		return file, "", nil
 	}
 	name = tempName()
-	file, err = f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err = f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	return file, name, err
 }
 
@@ -174,7 +207,11 @@ func (f parent) take(link string, file fs.FileInfo, name string) bool {
 		return false
 	}
 	var dir unix.Stat_t
-	if unix.Fstat(int(f.file.Fd()), &dir) != nil || dir.Mode&unix.S_ISVTX != 0 && int(dir.Uid) != os.Geteuid() {
+	if unix.Fstat(int(f.file.Fd()), &dir) != nil {
+		return false
+	}
+	mayRemove := []uint32{0, dir.Uid, file.Sys().(*syscall.Stat_t).Uid}
+	if dir.Mode&unix.S_ISVTX != 0 && !slices.Contains(mayRemove, uint32(os.Geteuid())) {
 		return false
 	}
 	return unix.Renameat(unix.AT_FDCWD, link, int(f.file.Fd()), name) == nil
@@ -183,14 +220,14 @@ func (f parent) take(link string, file fs.FileInfo, name string) bool {
 func tempName() string { return ".kettle-" + rand.Text() }
 
 // copyAll reads by position, because other processes may share src's offset.
-func copyAll(ctx context.Context, dst *os.File, src Source) error {
-	buffer := make([]byte, min(src.Size, 1<<20))
-	for offset := int64(0); offset < src.Size; offset += int64(len(buffer)) {
+func copyAll(ctx context.Context, dst io.Writer, src io.ReaderAt, size int64) error {
+	buffer := make([]byte, min(size, 1<<20))
+	for offset := int64(0); offset < size; offset += int64(len(buffer)) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		chunk := buffer[:min(int64(len(buffer)), src.Size-offset)]
-		if _, err := src.File.ReadAt(chunk, offset); errors.Is(err, io.EOF) {
+		chunk := buffer[:min(int64(len(buffer)), size-offset)]
+		if _, err := src.ReadAt(chunk, offset); errors.Is(err, io.EOF) {
 			return ErrChanged
 		} else if err != nil {
 			return err

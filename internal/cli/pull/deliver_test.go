@@ -22,7 +22,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// newSource makes a file. One that is writable cannot be hard-linked.
+// newSource makes a file that comes with no handoff.
 func newSource(t *testing.T, text string, mode fs.FileMode) Source {
 	path := filepath.Join(t.TempDir(), "sealed")
 	check(t, os.WriteFile(path, []byte(text), mode))
@@ -55,6 +55,11 @@ func TestPlaceCreatesAndReplaces(t *testing.T) {
 		for _, text := range []string{"first", "", strings.Repeat("long", 300_000)} {
 			src := newSource(t, text, mode)
 			for _, want := range methods {
+				if want != Copy {
+					src.Linkable = true
+					src.Handoff = filepath.Join(t.TempDir(), "link")
+					check(t, os.Link(src.File.Name(), src.Handoff))
+				}
 				got, err := Place(t.Context(), src, dir, "a/b/weights")
 				if check(t, err); got != want && got != Reflink {
 					t.Errorf("placed by %q, want %q", got, want)

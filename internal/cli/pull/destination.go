@@ -24,18 +24,26 @@ type destination interface {
 	place(ctx context.Context, e source.Entry, src Source) (Method, error)
 	// dir is the folder in which the files are found under their paths.
 	dir() string
+	// contentDir is the folder that holds the files' bytes.
+	contentDir() string
 	// finish follows the last place.
-	finish() error
+	finish(ctx context.Context) error
 }
 
 // openDestination fails now if the files could not be delivered later.
-func openDestination(r Request, listing source.Listing, files []source.Entry, data string) (destination, error) {
+func openDestination(ctx context.Context, r Request, listing source.Listing, files []source.Entry, data string,
+	o Observer,
+) (destination, error) {
 	if r.To != "" || r.Target.Repo == "" || r.namesFile() {
 		dir, err := filepath.Abs(cmp.Or(r.To, "."))
 		if err != nil {
 			return nil, vfs.Problem(err)
 		}
-		return folder(dir), checkFolder(dir, files, func(e source.Entry) string { return e.Path }, data)
+		if err := checkFolder(dir, files, func(e source.Entry) string { return e.Path }, data); err != nil {
+			return nil, err
+		}
+		f := newFolder(dir, r, listing, files, o)
+		return f, f.clearWay(ctx)
 	}
 	root, err := hfcache.Root()
 	if err != nil {
@@ -48,43 +56,31 @@ func openDestination(r Request, listing source.Listing, files []source.Entry, da
 	if err := checkFolder(snapshot.BlobDir(), files, hfcache.BlobName, data); err != nil {
 		return nil, err
 	}
-	return cache{snapshot, r.Target.Revision}, snapshot.WriteTree(listing.Files)
+	c := &cache{snapshot: snapshot, revision: r.Target.Revision, prune: r.Prune, observer: o}
+	return c, c.begin(ctx, listing)
 }
-
-type folder string
-
-func (f folder) place(ctx context.Context, e source.Entry, src Source) (Method, error) {
-	return Place(ctx, src, f.dir(), e.Path)
-}
-
-func (f folder) dir() string { return string(f) }
-
-func (folder) finish() error { return nil }
-
-type cache struct {
-	snapshot hfcache.Snapshot
-	revision string
-}
-
-func (c cache) place(ctx context.Context, e source.Entry, src Source) (Method, error) {
-	method, err := Place(ctx, src, c.snapshot.BlobDir(), hfcache.BlobName(e))
-	if err != nil {
-		return "", err
-	}
-	return method, c.snapshot.Link(e)
-}
-
-func (c cache) dir() string { return c.snapshot.Dir() }
-
-func (c cache) finish() error { return c.snapshot.WriteRef(c.revision) }
 
 // deliverTo places a file that the node has sealed.
-func deliverTo(ctx context.Context, d destination, s local.Sealed, file *os.File) (File, error) {
-	method, err := d.place(ctx, s.Entry, Source{File: file, Size: s.Entry.Key.Size, Modified: s.Modified, Handoff: s.Handoff})
+func deliverTo(ctx context.Context, d destination, s local.Sealed, src Source) (File, error) {
+	method, err := d.place(ctx, s.Entry, src)
 	if errors.Is(err, ErrChanged) {
 		err = errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", s.Entry.Path)
 	}
 	return File{s.Entry.Path, filepath.Join(d.dir(), s.Entry.Path), s.Entry.Key.Size, s.ID, method}, err
+}
+
+// nearestExisting returns dir, or its nearest ancestor that exists.
+func nearestExisting(dir string) string {
+	if _, err := os.Stat(dir); err != nil && dir != filepath.Dir(dir) {
+		return nearestExisting(filepath.Dir(dir))
+	}
+	return dir
+}
+
+// sameFilesystem reports whether dir, which need not exist yet, is on the filesystem of the node's data.
+func sameFilesystem(dir, data string) bool {
+	var ours, nodes unix.Stat_t
+	return unix.Stat(nearestExisting(dir), &ours) == nil && unix.Stat(data, &nodes) == nil && ours.Dev == nodes.Dev
 }
 
 // checkFolder fails if dir cannot be written, or has no room for the copies
@@ -93,12 +89,7 @@ func checkFolder(dir string, files []source.Entry, name func(source.Entry) strin
 	if err := CheckPaths(dir); err != nil {
 		return err
 	}
-	var ours, nodes unix.Stat_t
-	existing := dir
-	for unix.Stat(existing, &ours) != nil && existing != filepath.Dir(existing) {
-		existing = filepath.Dir(existing)
-	}
-	if unix.Stat(data, &nodes) == nil && nodes.Dev == ours.Dev {
+	if sameFilesystem(dir, data) {
 		return nil
 	}
 	var need int64
@@ -107,7 +98,7 @@ func checkFolder(dir string, files []source.Entry, name func(source.Entry) strin
 			need += e.Key.Size
 		}
 	}
-	if free, err := (vfs.OS{}).Free(existing); err == nil && free < need {
+	if free, err := (vfs.OS{}).Free(nearestExisting(dir)); err == nil && free < need {
 		return errcode.New(errcode.NoSpace, "the files need %s in %s, which has %s free; free some space, or choose another folder with --to",
 			humanize.IBytes(uint64(need)), dir, humanize.IBytes(uint64(free)))
 	}

@@ -33,7 +33,7 @@ func probe(dir string) error {
 		return err
 	}
 	defer f.close()
-	draft, name, err := f.draft()
+	draft, name, err := f.draft(privateMode)
 	if err == nil {
 		f.discard(draft, name)
 	}
@@ -64,12 +64,27 @@ func descend(dir, rel string) (parent, error) {
 	if err := makeAll(filepath.Clean(dir)); err != nil {
 		return parent{}, err
 	}
+	return walk(dir, rel, parent.enter)
+}
+
+// openExisting opens rel under dir. A symbolic link on the way counts as nothing.
+func openExisting(dir, rel string) (parent, error) {
+	return walk(dir, rel, func(f parent, name string) (parent, error) {
+		if info, err := f.root.Lstat(name); err == nil && !info.IsDir() {
+			return parent{}, fs.ErrNotExist
+		}
+		return openParent(f.root.OpenRoot(name))
+	})
+}
+
+// walk opens rel under dir, one step at a time.
+func walk(dir, rel string, step func(f parent, name string) (parent, error)) (parent, error) {
 	f, err := openParent(os.OpenRoot(dir))
 	if err != nil || rel == "." {
 		return f, err
 	}
 	for name := range strings.SplitSeq(rel, "/") {
-		child, err := f.enter(name)
+		child, err := step(f, name)
 		f.close()
 		if err != nil {
 			return parent{}, err
@@ -107,7 +122,8 @@ func (f parent) enter(name string) (parent, error) {
 		return parent{}, err
 	}
 	if info == nil || !info.IsDir() {
-		return parent{}, errcode.New(errcode.Disk, "%q is a file or a link where a folder is needed; move it, or choose another target", name)
+		return parent{}, errcode.New(errcode.Disk, "%q is a file or a link where a folder is needed; "+
+			"move it, use --prune if an earlier revision left it, or choose another target", name)
 	}
 	if err := f.file.Sync(); err != nil {
 		return parent{}, err

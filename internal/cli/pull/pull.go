@@ -4,6 +4,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -25,8 +26,6 @@ const (
 	// maxPlacing is how many files are delivered at once, so that their waits
 	// for the disk overlap.
 	maxPlacing = 8
-	// noticeableCopy is the size from which a second copy is worth a note.
-	noticeableCopy = 1 << 20
 )
 
 // Request is what a user asked for.
@@ -40,6 +39,10 @@ type Request struct {
 	// To is the folder for the files. If it is empty, a repository goes to the
 	// Hugging Face cache, and anything else to the current folder.
 	To string
+	// Copy gives every file an inode of its own, weights included.
+	Copy bool
+	// Prune removes the unmodified files that earlier revisions left behind.
+	Prune bool
 }
 
 // Pull is one request being carried out.
@@ -69,7 +72,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	for {
 		err := p.attempt(ctx, node)
 		if err == nil {
-			return p.finish()
+			return p.finish(ctx)
 		}
 		if !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts {
 			return Result{}, err
@@ -99,7 +102,7 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	if err := p.narrow(remote); err != nil {
 		return err
 	}
-	if err := p.adopt(remote.Resolved, node.Data); err != nil {
+	if err := p.adopt(ctx, remote.Resolved, node.Data); err != nil {
 		return err
 	}
 	var want []int
@@ -111,11 +114,12 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	if len(want) == 0 {
 		return nil
 	}
+	remote.NoLinks = p.request.Copy || !sameFilesystem(p.destination.contentDir(), node.Data)
 	return p.fetch(ctx, remote, want)
 }
 
 // adopt plans the pull from a listing, unless it matches the plan under way.
-func (p *Pull) adopt(resolved local.Resolved, data string) error {
+func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) error {
 	files, err := p.choose(resolved.Listing)
 	if err != nil {
 		return err
@@ -132,7 +136,7 @@ func (p *Pull) adopt(resolved local.Resolved, data string) error {
 	}
 	p.plan = Plan{Target: p.request.Target, Commit: resolved.Listing.Commit, Remembered: resolved.Remembered, Files: files}
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
-	if p.destination, err = openDestination(p.request, resolved.Listing, files, data); err != nil {
+	if p.destination, err = openDestination(ctx, p.request, resolved.Listing, files, data, p.observer); err != nil {
 		return err
 	}
 	p.observer.Planned(p.plan)
@@ -171,7 +175,7 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 	fetchErr := remote.Fetch(want, p.observer.Progress, func(s local.Sealed, file *os.File) {
 		placing.Go(func() error {
 			defer func() { _ = file.Close() }()
-			return p.place(ctx, s, file)
+			return p.place(ctx, s, file, remote.Listing.Private)
 		})
 	})
 	// A failed delivery hangs up, and so is the cause of any other error.
@@ -181,31 +185,34 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 	return fetchErr
 }
 
-func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File) error {
+func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private bool) error {
 	if !slices.ContainsFunc(p.plan.Files, func(e source.Entry) bool { return e.Path == s.Entry.Path && e.Key == s.Entry.Key }) {
 		return errcode.New(errcode.Corrupt, "the node sent %q, which was not asked for", s.Entry.Path)
 	}
 	if err := p.request.checkDigest(s); err != nil {
 		return err
 	}
-	placed, err := deliverTo(ctx, p.destination, s, file)
+	weights := local.IsWeights(s.Entry)
+	src := Source{
+		File: file, Size: s.Entry.Key.Size, Modified: s.Modified, Handoff: s.Handoff,
+		Linkable: weights && !p.request.Copy, Private: weights && private,
+	}
+	placed, err := deliverTo(ctx, p.destination, s, src)
 	if err != nil {
 		return err
 	}
 	p.mu.Lock()
 	p.placed[s.Entry.Path] = s
 	p.mu.Unlock()
-	if placed.Method == Copy && placed.Size >= noticeableCopy {
-		p.copyNote.Do(func() {
-			p.observer.Note("Copying the files, which takes their space twice: this folder cannot share them with the node's. " +
-				"Sharing needs both on one filesystem, under one mount.")
-		})
+	if placed.Method == Copy && src.Linkable {
+		reason := cmp.Or(s.NoHandoff, "sharing needs this folder and the node's on one filesystem, under one mount")
+		p.copyNote.Do(func() { p.observer.Note("Copying the files, which takes their space twice: " + reason + ".") })
 	}
 	p.observer.Placed(placed)
 	return nil
 }
 
-func (p *Pull) finish() (Result, error) {
+func (p *Pull) finish(ctx context.Context) (Result, error) {
 	id, oneFile, err := p.identify()
 	if err != nil {
 		return Result{}, err
@@ -216,7 +223,7 @@ func (p *Pull) finish() (Result, error) {
 	}
 	result := Result{Path: path, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}
 	result.Verified = p.request.hasDigest()
-	return result, p.destination.finish()
+	return result, p.destination.finish(ctx)
 }
 
 // identify returns the identifier of what was delivered, and whether the target

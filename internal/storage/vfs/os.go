@@ -68,8 +68,8 @@ func (OS) SyncDir(dir string) error {
 }
 
 // Share implements FS by a reflink, or else by a hard link to a file that is
-// read-only and our own. Any other file could be rewritten by accident, or by
-// one user under the feet of another to whom it was delivered.
+// read-only and our own. Any other file could be rewritten by accident. A setuid
+// or setgid file is not linked either, since the link would outlive its removal.
 func (OS) Share(src *os.File, to string) error {
 	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -85,7 +85,7 @@ func (OS) Share(src *os.File, to string) error {
 	if err != nil {
 		return err
 	}
-	if info.Mode()&0o222 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+	if info.Mode()&^0o555 != 0 || !isOurs(info) {
 		return errors.ErrUnsupported
 	}
 	return LinkOpen(src, nil, to)
@@ -137,6 +137,9 @@ func (f osFile) Freeze() error {
 	}
 	return f.Chmod(0o444)
 }
+
+// Describe describes an open file of the machine's own filesystem.
+func Describe(f *os.File) (Info, error) { return describe(f.Stat()) }
 
 func describe(info fs.FileInfo, err error) (Info, error) {
 	if err != nil {

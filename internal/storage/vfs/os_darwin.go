@@ -14,7 +14,7 @@ func Reflink(_, _ *os.File) error { return errors.ErrUnsupported }
 func LinkOpen(_, _ *os.File, _ string) error { return errors.ErrUnsupported }
 
 // CreateUnnamed is not supported on this system.
-func CreateUnnamed(*os.File) (*os.File, error) { return nil, errors.ErrUnsupported }
+func CreateUnnamed(*os.File, os.FileMode) (*os.File, error) { return nil, errors.ErrUnsupported }
 
 func guard(*os.File) (intruded func() bool) { return nil }
 
@@ -28,3 +28,7 @@ func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespe
 
 // Cloned implements FS. Nothing here makes clones.
 func (OS) Cloned(string) bool { return false }
+
+func removeACL(*os.File) error { return nil }
+
+func addToACL(*os.File, ...int) error { return errors.ErrUnsupported }

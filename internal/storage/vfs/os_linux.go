@@ -25,11 +25,11 @@ func LinkOpen(f, dir *os.File, name string) error {
 }
 
 // CreateUnnamed creates a file in dir that vanishes unless LinkOpen names it.
-func CreateUnnamed(dir *os.File) (*os.File, error) {
+func CreateUnnamed(dir *os.File, mode os.FileMode) (*os.File, error) {
 	if _, err := os.Stat("/proc/self/fd"); err != nil {
 		return nil, err // LinkOpen would fail
 	}
-	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o666)
+	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, uint32(mode))
 	if err != nil {
 		return nil, os.NewSyscallError("open", err)
 	}

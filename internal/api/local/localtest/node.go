@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -109,6 +110,11 @@ func (n *Node) seal(e source.Entry) (local.Sealed, string, error) {
 	}
 	root := manifest.HashPiece(e.Key.Layout(), content)
 	return local.Sealed{Entry: e, ID: manifest.FileID(e.Key.Size, e.Key.Digest, root), Root: root, Modified: info.ModTime()}, path, nil
+}
+
+// Share implements local.Node. It allows every link.
+func (*Node) Share(_ source.Key, _ *os.File, _ storage.Recipient, link func() error) error {
+	return link()
 }
 
 // Add implements control.Node. It returns the SHA-256 of all paths and contents.

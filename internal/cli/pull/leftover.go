@@ -1,0 +1,158 @@
+package pull
+
+import (
+	"context"
+	"crypto/sha1"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file removes what earlier revisions left behind. A file is removed only if its bytes, hashed just
+// before, are those that a pull delivered. Times and sizes are not enough to delete someone's work on.
+
+// maxNamed is how many paths a note spells out.
+const maxNamed = 20
+
+// leftover is a file that may still be as an earlier pull delivered it.
+type leftover struct {
+	path string
+	// keys are the contents that it may have been given. Interrupted pulls leave more than one.
+	keys []source.Key
+}
+
+// prune removes the leftovers under dir that are unmodified, and the folders that this empties.
+func prune(ctx context.Context, dir string, leftovers []leftover) (removed, modified []string, err error) {
+	gone := make([]bool, len(leftovers))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, l := range leftovers {
+		group.Go(func() (err error) {
+			gone[i], err = l.removeIfUnmodified(ctx, dir)
+			if err != nil && ctx.Err() == nil {
+				err = vfs.Problem(fmt.Errorf("pruning %q from %s: %w", l.path, dir, err))
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for i, l := range leftovers {
+		if gone[i] {
+			removed = append(removed, l.path)
+			removeEmptyFolders(dir, path.Dir(l.path))
+		} else {
+			modified = append(modified, l.path)
+		}
+	}
+	return removed, modified, nil
+}
+
+func (l leftover) removeIfUnmodified(ctx context.Context, dir string) (removed bool, err error) {
+	parent, err := openExisting(dir, path.Dir(l.path))
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist), ignoreAbsent(err)
+	}
+	defer parent.close()
+	name := path.Base(l.path)
+	before, err := parent.root.Lstat(name)
+	if err != nil || !before.Mode().IsRegular() {
+		return errors.Is(err, fs.ErrNotExist), ignoreAbsent(err)
+	}
+	file, err := parent.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = file.Close() }()
+	if same, err := hasContent(ctx, file, before.Size(), l.keys); err != nil || !same {
+		return false, err
+	}
+	after, err := parent.root.Lstat(name)
+	if err != nil || !os.SameFile(before, after) || !after.ModTime().Equal(before.ModTime()) {
+		return errors.Is(err, fs.ErrNotExist), ignoreAbsent(err)
+	}
+	if err := ignoreAbsent(parent.root.Remove(name)); err != nil {
+		return false, err
+	}
+	return true, parent.file.Sync()
+}
+
+// ignoreAbsent lets another pull be the first to remove a file.
+func ignoreAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// hasContent reports whether one of the keys names the bytes of a file. It reads the file once for each kind of key.
+func hasContent(ctx context.Context, file io.ReaderAt, size int64, keys []source.Key) (bool, error) {
+	for _, kind := range []source.Kind{source.SHA256, source.GitBlob} {
+		if !slices.ContainsFunc(keys, func(k source.Key) bool { return k.Kind == kind && k.Size == size }) {
+			continue
+		}
+		h := sha256.New()
+		if kind == source.GitBlob {
+			h = sha1.New()
+			_, _ = fmt.Fprintf(h, "blob %d\x00", size)
+		}
+		if err := copyAll(ctx, h, file, size); errors.Is(err, ErrChanged) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		found := source.Key{Kind: kind, Size: size}
+		copy(found.Digest[:], h.Sum(nil))
+		if slices.Contains(keys, found) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// removeEmptyFolders removes rel and its parents under dir, as far as they are empty.
+func removeEmptyFolders(dir, rel string) {
+	for ; rel != "."; rel = path.Dir(rel) {
+		parent, err := openExisting(dir, path.Dir(rel))
+		if err != nil {
+			return
+		}
+		info, err := parent.root.Lstat(path.Base(rel))
+		removed := err == nil && info.IsDir() && parent.root.Remove(path.Base(rel)) == nil
+		parent.close()
+		if !removed {
+			return
+		}
+	}
+}
+
+// noteAbout tells the user a sentence about some paths, unless there are none.
+func noteAbout(o Observer, paths []string, sentence string) {
+	if len(paths) == 0 {
+		return
+	}
+	var named []string
+	for _, p := range slices.Sorted(slices.Values(paths))[:min(len(paths), maxNamed)] {
+		named = append(named, strconv.Quote(p))
+	}
+	list := strings.Join(named, ", ")
+	if more := len(paths) - len(named); more > 0 {
+		list += fmt.Sprintf(" and %d more", more)
+	}
+	o.Note(sentence + ": " + list + ".")
+}

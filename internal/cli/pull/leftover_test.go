@@ -1,0 +1,136 @@
+package pull_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+var nextCommit = strings.Repeat("c1", 20)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// pullNotes runs a pull that must succeed, and checks that it has one note for each of the given endings.
+func pullNotes(t *testing.T, r pull.Request, commit string, files map[string]string, endings ...string) pull.Result {
+	t.Helper()
+	heard := new(notes)
+	result, err := run(t, pull.New(r, heard), &localtest.Node{Commit: commit, Files: files})
+	must(t, err)
+	if strings.Count(heard.text, "\n") != len(endings) {
+		t.Errorf("the notes are %q, want %q", heard.text, endings)
+	}
+	for _, ending := range endings {
+		if !strings.Contains(heard.text, ending+".\n") {
+			t.Errorf("no %q in %q", ending, heard.text)
+		}
+	}
+	return result
+}
+
+func TestPruneRemovesOnlyUnmodifiedLeftovers(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir()}
+	pullNotes(t, r, commit, map[string]string{"config": "1", "sub/old": "old", "edited": "before"})
+	edited := filepath.Join(r.To, "edited")
+	info, err := os.Stat(edited)
+	must(t, err)
+	must(t, os.WriteFile(edited, []byte("after!"), 0))
+	must(t, os.Chtimes(edited, info.ModTime(), info.ModTime()))
+	must(t, os.WriteFile(filepath.Join(r.To, "mine"), []byte("old"), 0o644))
+
+	next := map[string]string{"config": "2"}
+	for range 2 {
+		pullNotes(t, r, nextCommit, next, `would remove: "edited", "sub/old"`)
+	}
+	r.Prune = true
+	pullNotes(t, r, nextCommit, next, `earlier revision: "sub/old"`, `modified: "edited"`)
+	wantFiles(t, r.To, map[string]string{"config": "2", "edited": "after!", "mine": "old"})
+	must(t, os.Remove(edited))
+	pullNotes(t, r, nextCommit, next)
+}
+
+func TestAFileThatWasNotChosenIsALeftoverOnlyIfItChanged(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	pullNotes(t, r, commit, map[string]string{"config": "1", "changed": "1", "same": "1"})
+	r.Filter.Include = []string{"config"}
+	next := map[string]string{"config": "2", "changed": "2", "same": "1"}
+	pullNotes(t, r, nextCommit, next, `earlier revision: "changed"`)
+	r.Filter.Include = []string{"changed"}
+	pullNotes(t, r, nextCommit, next)
+	wantFiles(t, r.To, next)
+}
+
+func TestPruneLeavesWhatItCannotTraceToThisRepository(t *testing.T) {
+	r := pull.Request{Target: source.Target{Repo: "org/tokenizer", Revision: "main"}, To: t.TempDir(), Prune: true}
+	must(t, os.WriteFile(filepath.Join(r.To, "vocab"), []byte("0"), 0o644))
+	must(t, os.WriteFile(filepath.Join(r.To, "unknown"), []byte("0"), 0o644))
+	pullNotes(t, r, commit, map[string]string{"vocab": "1"}, `so --prune leaves them: "unknown"`)
+	r.Target = repo
+	pullNotes(t, r, commit, map[string]string{"weights": "1"}, `another repository, which --prune leaves: "vocab"`)
+	wantFiles(t, r.To, map[string]string{"unknown": "0", "vocab": "1", "weights": "1"})
+}
+
+func TestPruneClearsTheWayAndFollowsNoLink(t *testing.T) {
+	r, outside := pull.Request{Target: repo, To: t.TempDir(), Prune: true}, t.TempDir()
+	pullNotes(t, r, commit, map[string]string{"a": "1", "b/x": "1", "moved/x": "1"})
+	must(t, os.Rename(filepath.Join(r.To, "moved"), filepath.Join(outside, "moved")))
+	must(t, os.Symlink(filepath.Join(outside, "moved"), filepath.Join(r.To, "moved")))
+	pullNotes(t, r, nextCommit, map[string]string{"a/x": "2", "b": "2"}, `in the way: "a", "b/x"`)
+	wantFiles(t, outside, map[string]string{"moved/x": "1"})
+}
+
+// The record of so many files fits in no extended attribute.
+func TestALargeRecordGoesToTheStateFolder(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	many := map[string]string{}
+	for i := range 150 {
+		many[fmt.Sprintf("file-%03d", i)] = fmt.Sprint(i)
+	}
+	pullNotes(t, r, commit, many)
+	pullNotes(t, r, nextCommit, map[string]string{"one": "1"}, `"file-019" and 130 more`)
+	wantFiles(t, r.To, map[string]string{"one": "1"})
+	wantFiles(t, os.Getenv("XDG_STATE_HOME"), map[string]string{})
+}
+
+func TestPruningTheCache(t *testing.T) {
+	t.Setenv("HF_HUB_CACHE", t.TempDir())
+	tag, tagged := source.Target{Repo: repo.Repo, Revision: "v0"}, map[string]string{"a": "tagged"}
+	kept := pullNotes(t, pull.Request{Target: tag}, strings.Repeat("00", 20), tagged)
+	first := map[string]string{"a": "tagged", "b": "both", "sub/c": "old", "d": "before"}
+	old := pullNotes(t, pull.Request{Target: repo}, commit, first)
+	must(t, os.WriteFile(filepath.Join(old.Path, "d"), []byte("after!"), 0))
+
+	next := map[string]string{"b": "both"}
+	pullNotes(t, pull.Request{Target: repo}, nextCommit, next, `would remove: "`+commit+`"`)
+	prune := pull.Request{Target: repo, Prune: true}
+	current := pullNotes(t, prune, nextCommit, next, `modified: "snapshots/`+commit+`/d"`)
+	wantFiles(t, old.Path, map[string]string{"d": "after!"})
+	must(t, os.WriteFile(filepath.Join(old.Path, "d"), []byte("before"), 0))
+	pullNotes(t, prune, nextCommit, next, `from the cache: "`+commit+`"`)
+	wantFiles(t, kept.Path, tagged)
+	wantFiles(t, current.Path, next)
+	if blobs, _ := os.ReadDir(filepath.Join(current.Path, "../../blobs")); len(blobs) != 2 {
+		t.Errorf("the blobs are %v", blobs)
+	}
+}
+
+func TestTheCacheIsNotPrunedUnderAnotherPull(t *testing.T) {
+	t.Setenv("HF_HUB_CACHE", t.TempDir())
+	unfinished := pull.New(pull.Request{Target: source.Target{Repo: repo.Repo, Revision: commit}}, new(notes))
+	runUntil(t, unfinished, &localtest.Node{Commit: commit, Files: files}, "sub/b")
+	pullNotes(t, pull.Request{Target: repo, Prune: true}, nextCommit, map[string]string{"x": "x"}, "is using the cache")
+	r, err := run(t, unfinished, &localtest.Node{Commit: commit, Files: files})
+	must(t, err)
+	wantFiles(t, r.Path, files)
+}

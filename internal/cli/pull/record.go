@@ -1,0 +1,202 @@
+package pull
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file remembers what pulls have put in a folder, without adding a file to it.
+//
+// A record is an extended attribute of the folder, so it follows the folder to other users, containers and
+// machines. If the filesystem has no room for that, it is a file in the user's state folder. Each choice of
+// files has a record of its own, named for its content, so concurrent pulls need no lock.
+
+const (
+	attributePrefix = "user.kettle.pull."
+	// maxAttribute is Linux's limit on an attribute's value, and on the list of a file's attributes.
+	maxAttribute = 64 << 10
+	// maxRecord bounds a record after decompression.
+	maxRecord = 64 << 20
+)
+
+// record lists the files that one pull set out to deliver. It is written before the first of them, so it
+// covers a pull that was killed. It says what to compare a file with, never that the file is right.
+type record struct {
+	// Repo is a hash of the repository's name, which may be private. All pulls by identifier have the same.
+	Repo  string         `json:"repo"`
+	Files []recordedFile `json:"files"`
+
+	name  string
+	store recordStore
+}
+
+type recordedFile struct {
+	Path string     `json:"path"`
+	Key  source.Key `json:"key"`
+}
+
+func newRecord(repo string, files []source.Entry) record {
+	r := record{Repo: shortHash([]byte(repo))}
+	for _, e := range files {
+		r.Files = append(r.Files, recordedFile{e.Path, e.Key})
+	}
+	r.name = shortHash(r.encode())
+	return r
+}
+
+func shortHash(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:12])
+}
+
+// encode compresses the record, because ext4 has 4 KiB for all of a folder's attributes.
+func (r record) encode() []byte {
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // none of this can fail in memory
+	_ = json.NewEncoder(w).Encode(r)
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+// decodeRecord believes nothing: anyone who can write to a folder can write its records.
+func decodeRecord(packed []byte) (r record, ok bool) {
+	if json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxRecord)).Decode(&r) != nil {
+		return record{}, false
+	}
+	r.Files = slices.DeleteFunc(r.Files, func(f recordedFile) bool { return manifest.CheckPath(f.Path) != nil })
+	return r, true
+}
+
+// saveIn records a pull into dir, which exists.
+func (r record) saveIn(dir string) (err error) {
+	packed := r.encode()
+	for _, store := range recordStores(dir) {
+		if err = store.put(r.name, packed); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// shrink drops some files from a record that was loaded. If that fails, the next pull looks at them again.
+func (r record) shrink(drop func(recordedFile) bool) {
+	before := len(r.Files)
+	r.Files = slices.DeleteFunc(slices.Clone(r.Files), drop)
+	if len(r.Files) == 0 {
+		_ = r.store.remove(r.name)
+	} else if len(r.Files) < before {
+		_ = r.store.put(r.name, r.encode())
+	}
+}
+
+// loadRecords returns those of a folder's records that can be read.
+func loadRecords(dir string) (records []record) {
+	for _, store := range recordStores(dir) {
+		for name, packed := range store.all() {
+			if r, ok := decodeRecord(packed); ok {
+				r.name = name
+				r.store = store
+				records = append(records, r)
+			}
+		}
+	}
+	return records
+}
+
+// recordStore keeps one folder's records by name. A put is atomic.
+type recordStore interface {
+	all() map[string][]byte
+	put(name string, packed []byte) error
+	remove(name string) error
+}
+
+// recordStores returns the places for a folder's records, the best first.
+func recordStores(dir string) []recordStore {
+	stores := []recordStore{attributes(dir)}
+	state := os.Getenv("XDG_STATE_HOME")
+	if home, err := os.UserHomeDir(); err == nil {
+		state = cmp.Or(state, filepath.Join(home, ".local", "state"))
+	}
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil && filepath.IsAbs(state) {
+		stores = append(stores, stateFolder(filepath.Join(state, "kettle", "folders", shortHash([]byte(resolved)))))
+	}
+	return stores
+}
+
+// attributes are the extended attributes of the folder at this path. Placing a file syncs the folder, and them with it.
+type attributes string
+
+func (a attributes) all() map[string][]byte {
+	buffer := make([]byte, maxAttribute)
+	size, err := unix.Listxattr(string(a), buffer)
+	if err != nil {
+		return nil
+	}
+	found := map[string][]byte{}
+	for attribute := range strings.SplitSeq(string(buffer[:size]), "\x00") {
+		if name, ours := strings.CutPrefix(attribute, attributePrefix); ours {
+			if size, err := unix.Getxattr(string(a), attribute, buffer); err == nil {
+				found[name] = bytes.Clone(buffer[:size])
+			}
+		}
+	}
+	return found
+}
+
+func (a attributes) put(name string, packed []byte) error {
+	return unix.Setxattr(string(a), attributePrefix+name, packed, 0)
+}
+
+func (a attributes) remove(name string) error {
+	return unix.Removexattr(string(a), attributePrefix+name)
+}
+
+// stateFolder is the path of a folder with one file for each record.
+type stateFolder string
+
+func (s stateFolder) all() map[string][]byte {
+	found := map[string][]byte{}
+	entries, _ := os.ReadDir(string(s))
+	for _, e := range entries {
+		if packed, err := os.ReadFile(filepath.Join(string(s), e.Name())); err == nil {
+			found[e.Name()] = packed
+		}
+	}
+	return found
+}
+
+func (s stateFolder) put(name string, packed []byte) error {
+	if err := os.MkdirAll(string(s), 0o700); err != nil {
+		return err
+	}
+	draft := filepath.Join(string(s), tempName())
+	if err := vfs.Replace(filepath.Join(string(s), name), draft, packed); err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	return vfs.OS{}.SyncDir(string(s))
+}
+
+func (s stateFolder) remove(name string) error {
+	if err := os.Remove(filepath.Join(string(s), name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package pull
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// lockPause is how often a pull looks whether another has finished pruning.
+const lockPause = 50 * time.Millisecond
+
+// cache is a destination that is one snapshot in the Hugging Face cache. Revisions never mix there, but
+// earlier ones stay and take space.
+type cache struct {
+	snapshot hfcache.Snapshot
+	revision string
+	prune    bool
+	observer Observer
+	// lock is the open folder of blobs. Every pull holds a shared lock on it, and pruning takes an exclusive
+	// one, because a snapshot that is still being filled has no ref and would pass for an earlier revision.
+	lock *os.File
+}
+
+// begin takes the lock and writes the snapshot's tree.
+func (c *cache) begin(ctx context.Context, listing source.Listing) (err error) {
+	if err := makeAll(c.contentDir()); err != nil {
+		return vfs.Problem(err)
+	}
+	if c.lock, err = os.Open(c.contentDir()); err != nil {
+		return vfs.Problem(err)
+	}
+	for !c.tryLock(unix.LOCK_SH) {
+		c.observer.Waiting("another pull is pruning this repository's cache")
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lockPause):
+			c.observer.Waiting("")
+		}
+	}
+	return c.snapshot.WriteTree(listing.Files)
+}
+
+// tryLock reports false if another pull is in the way. A filesystem without locks never is.
+func (c *cache) tryLock(how int) bool {
+	return !errors.Is(unix.Flock(int(c.lock.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
+}
+
+func (c *cache) place(ctx context.Context, e source.Entry, src Source) (Method, error) {
+	method, err := Place(ctx, src, c.contentDir(), hfcache.BlobName(e))
+	if err != nil {
+		return "", err
+	}
+	return method, c.snapshot.Link(e)
+}
+
+func (c *cache) dir() string { return c.snapshot.Dir() }
+
+func (c *cache) contentDir() string { return c.snapshot.BlobDir() }
+
+// finish writes the ref, and then names or prunes the snapshots that no ref points to.
+func (c *cache) finish(ctx context.Context) error {
+	defer func() { _ = c.lock.Close() }()
+	if err := c.snapshot.WriteRef(c.revision); err != nil {
+		return err
+	}
+	if !c.prune {
+		detached, _ := c.snapshot.Detached() // the pull is complete without this note
+		noteAbout(c.observer, detached,
+			"The cache still has revisions that no branch or tag names, which --prune would remove")
+		return nil
+	}
+	if !c.tryLock(unix.LOCK_EX) {
+		c.observer.Note("Pruned nothing, because another pull of this repository is using the cache.")
+		return nil
+	}
+	detached, err := c.snapshot.Detached()
+	if err != nil || len(detached) == 0 {
+		return err
+	}
+	removed, modified, err := c.snapshot.Remove(detached, func(blobs map[string]source.Key) ([]string, error) {
+		var leftovers []leftover
+		for name, key := range blobs {
+			leftovers = append(leftovers, leftover{name, []source.Key{key}})
+		}
+		_, modified, err := prune(ctx, c.contentDir(), leftovers)
+		return modified, err
+	})
+	noteAbout(c.observer, removed, "Removed earlier revisions from the cache")
+	noteAbout(c.observer, modified, "Kept files of earlier revisions, because they have been modified")
+	return err
+}

@@ -1,0 +1,198 @@
+package pull
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// folder is a destination that has the files directly under it. Earlier pulls may have left others there.
+type folder struct {
+	path     string
+	prune    bool
+	observer Observer
+
+	listed map[string]source.Key // every file of the revision, by path
+	chosen map[string]bool
+	own    record
+	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
+	inherited bool
+	saving    sync.Once
+	// single is set for a pull of one file by URL or identifier. That is no revision of anything.
+	single bool
+}
+
+func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
+	f := &folder{
+		path: dir, prune: r.Prune, observer: o, own: newRecord(r.Target.Repo, files),
+		listed: map[string]source.Key{}, chosen: map[string]bool{},
+	}
+	f.single = r.namesFile() || r.Target.Repo == "" && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
+	for _, e := range listing.Files {
+		f.listed[e.Path] = e.Key
+	}
+	for _, e := range files {
+		f.chosen[e.Path] = true
+	}
+	f.inherited = len(loadRecords(dir)) == 0 &&
+		slices.ContainsFunc(files, func(e source.Entry) bool { return f.has(e.Path) })
+	return f
+}
+
+func isRelease(listing source.Listing, id manifest.Hash) bool {
+	listed, err := listing.ReleaseID()
+	return err == nil && listed == id
+}
+
+func (f *folder) dir() string { return f.path }
+
+func (f *folder) contentDir() string { return f.path }
+
+// has reports whether anything but a folder is at a path. It follows no symbolic link.
+func (f *folder) has(rel string) bool {
+	parent, err := openExisting(f.path, path.Dir(rel))
+	if err != nil {
+		return false
+	}
+	defer parent.close()
+	info, err := parent.root.Lstat(path.Base(rel))
+	return err == nil && !info.IsDir()
+}
+
+// clearWay prunes now the leftovers that would stop the pull: a file where a folder is needed, or the reverse.
+func (f *folder) clearWay(ctx context.Context) error {
+	if !f.prune || f.single {
+		return nil
+	}
+	needed := map[string]bool{}
+	for p := range f.chosen {
+		for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
+			needed[dir] = true
+		}
+	}
+	earlier, _ := f.leftovers(loadRecords(f.path))
+	blocking := slices.DeleteFunc(earlier, func(l leftover) bool {
+		for dir := path.Dir(l.path); dir != "."; dir = path.Dir(dir) {
+			if f.chosen[dir] {
+				return false
+			}
+		}
+		return !needed[l.path]
+	})
+	removed, _, err := prune(ctx, f.path, blocking)
+	noteAbout(f.observer, removed, "Removed files of an earlier revision that were in the way")
+	return err
+}
+
+func (f *folder) place(ctx context.Context, e source.Entry, src Source) (Method, error) {
+	f.saving.Do(f.saveRecord)
+	return Place(ctx, src, f.path, e.Path)
+}
+
+// saveRecord cannot fail the pull, whose files are right without it.
+func (f *folder) saveRecord() {
+	if f.single || makeAll(f.path) != nil { // Place will report that
+		return
+	}
+	if err := f.own.saveIn(f.path); err != nil {
+		f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
+	}
+}
+
+// finish names the files that are no part of this revision, and prunes them if that was asked for.
+func (f *folder) finish(ctx context.Context) error {
+	if f.single {
+		return nil
+	}
+	records := loadRecords(f.path)
+	earlier, foreign := f.leftovers(records)
+	if f.prune {
+		removed, modified, err := prune(ctx, f.path, earlier)
+		if err != nil {
+			return err
+		}
+		noteAbout(f.observer, removed, "Removed files left by an earlier revision")
+		noteAbout(f.observer, modified, "Kept files left by an earlier revision, because they have been modified")
+	} else {
+		var paths []string
+		for _, l := range earlier {
+			paths = append(paths, l.path)
+		}
+		noteAbout(f.observer, paths, "An earlier revision left files in this folder, which --prune would remove")
+	}
+	noteAbout(f.observer, foreign, "This folder also has files from another repository, which --prune leaves")
+	noteAbout(f.observer, f.unrecorded(),
+		"This folder also has files that are not in this revision. No pull recorded them, so --prune leaves them")
+	f.tidy(records)
+	return nil
+}
+
+// leftovers returns the recorded files that are still there, and that this revision lacks or has with other
+// content. Those that were pulled from another repository are foreign: people put those together on purpose.
+func (f *folder) leftovers(records []record) (earlier []leftover, foreign []string) {
+	ours := map[string][]source.Key{}
+	others := map[string]bool{}
+	for _, r := range records {
+		for _, file := range r.Files {
+			switch {
+			case f.chosen[file.Path] || f.listed[file.Path] == file.Key || !f.has(file.Path):
+			case r.Repo == f.own.Repo:
+				ours[file.Path] = append(ours[file.Path], file.Key)
+			default:
+				others[file.Path] = true
+			}
+		}
+	}
+	for p, keys := range ours {
+		if !others[p] {
+			earlier = append(earlier, leftover{p, keys})
+		}
+	}
+	return earlier, slices.Collect(maps.Keys(others))
+}
+
+// unrecorded returns the files beside the chosen ones in a folder that was filled by something that left no
+// record, such as another tool or an older version. Any of them may be of an earlier revision.
+func (f *folder) unrecorded() (paths []string) {
+	if !f.inherited {
+		return nil
+	}
+	dirs := map[string]bool{".": true}
+	for p := range f.chosen {
+		dirs[path.Dir(p)] = true
+	}
+	for dir := range dirs {
+		entries, _ := os.ReadDir(filepath.Join(f.path, dir))
+		for _, e := range entries {
+			p := path.Join(dir, e.Name())
+			if _, listed := f.listed[p]; !listed && !e.IsDir() && !strings.HasPrefix(e.Name(), ".") {
+				paths = append(paths, p)
+			}
+		}
+	}
+	return paths
+}
+
+// tidy drops from other records the paths that this pull has replaced, and the leftovers that are gone. Any
+// other missing file may belong to a pull that is still running.
+func (f *folder) tidy(records []record) {
+	for _, r := range records {
+		if r.name == f.own.name {
+			continue
+		}
+		r.shrink(func(file recordedFile) bool {
+			if f.chosen[file.Path] {
+				return true
+			}
+			return r.Repo == f.own.Repo && f.listed[file.Path] != file.Key && !f.has(file.Path)
+		})
+	}
+}

@@ -1,0 +1,156 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file decides which deliveries may be hard links to a sealed file.
+//
+// Links share both content and permissions, so all the links to an inode outside the store must belong to
+// one audience: users who cannot write to it, or else a single user who can; and either public or private.
+// The first delivery chooses the audience, and KEY.audience records it. Once the last outside link is
+// deleted, the next delivery chooses again.
+//
+// An outside link that no record explains may be an added original, or a delivery by an older version.
+// Nobody joins it. So a record that is lost or damaged costs a copy, and never safety.
+
+// ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.
+var ErrShared = errors.New("the node's copy is linked to an added file, or to a delivery with other rights")
+
+// Recipient is the user to whom a file is delivered.
+type Recipient struct {
+	UID int
+	// Private is set if the file is only for users whom its origin has let in.
+	Private bool
+}
+
+// audience names the recipients with whom r may share an inode.
+func (r Recipient) audience() string {
+	who, access := "readers", "public"
+	// Root ignores a file's mode, and the node's own user can change it.
+	if r.UID == 0 || r.UID == os.Geteuid() {
+		who = fmt.Sprintf("user-%d", r.UID)
+	}
+	if r.Private {
+		access = "private"
+	}
+	return who + " " + access
+}
+
+// Share gives data, which is open on the sealed file of key, the permissions that a recipient needs, and then
+// calls link to make the recipient's hard link. If it fails, the recipient must get a reflink or a copy.
+func (s *Store) Share(key source.Key, data *os.File, to Recipient, link func() error) error {
+	// The new link must exist before the next caller counts the links.
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	info, err := vfs.Describe(data)
+	if err != nil {
+		return err
+	}
+	names := s.namesOf(key, info)
+	// A name that came or went during the count could hide an outside link.
+	if after, err := vfs.Describe(data); err != nil || after.Links != info.Links || len(names) == 0 {
+		return ErrChanged
+	}
+	record := fmt.Sprintf("%d %d %s\n", info.Inode, info.Modified.UnixNano(), to.audience())
+	switch {
+	case info.Links <= len(names):
+		err = s.chooseAudience(names, record, data, to)
+	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):
+		err = ErrShared
+	}
+	if err == nil && to.Private {
+		err = vfs.AddReader(data, to.UID)
+	}
+	if err != nil {
+		return err
+	}
+	return link()
+}
+
+// namesOf returns the keys whose sealed data is the given inode, which is that of key.
+func (s *Store) namesOf(key source.Key, inode vfs.Info) (names []source.Key) {
+	candidates := []source.Key{key}
+	if inode.Links > 1 {
+		s.mu.Lock()
+		sum := s.records[key].SHA256
+		s.mu.Unlock()
+		candidates = s.twins(sum, key.Size)
+	}
+	for _, twin := range candidates {
+		if info, err := s.fs.Stat(s.path(twin, sealedSuffix)); err == nil && info.Inode == inode.Inode {
+			names = append(names, twin)
+		}
+	}
+	return names
+}
+
+// chooseAudience prepares an inode that has no outside links for a new audience.
+func (s *Store) chooseAudience(names []source.Key, record string, data *os.File, to Recipient) error {
+	if err := vfs.ResetAccess(data, to.Private); err != nil {
+		return err
+	}
+	if s.hasAudience(names, record) {
+		return nil
+	}
+	if err := s.forgetAudience(names); err != nil {
+		return err
+	}
+	file, err := s.fs.Open(s.path(names[0], audienceSuffix), vfs.Update)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte(record), 0)
+	return errors.Join(err, file.Close())
+}
+
+func (s *Store) hasAudience(names []source.Key, record string) bool {
+	text := make([]byte, len(record)+1)
+	for _, key := range names {
+		file, err := s.fs.Open(s.path(key, audienceSuffix), vfs.Read)
+		if err != nil {
+			continue
+		}
+		n, _ := file.ReadAt(text, 0)
+		_ = file.Close()
+		if string(text[:n]) == record {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetAudience deletes the records durably: one that came back after a power cut would be wrong.
+func (s *Store) forgetAudience(names []source.Key) error {
+	found := false
+	for _, key := range names {
+		path := s.path(key, audienceSuffix)
+		if _, err := s.fs.Stat(path); err == nil {
+			found = true
+		}
+		if err := s.unlink(path); err != nil {
+			return err
+		}
+	}
+	if !found {
+		return nil
+	}
+	return s.fs.SyncDir(s.content)
+}
+
+// protectOriginal stops further deliveries from linking to an added file. That needs doing only when the file
+// is itself a delivery, since no record explains any other original's link.
+func (s *Store) protectOriginal(key source.Key, original *os.File) error {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	info, err := vfs.Describe(original)
+	if err != nil {
+		return err
+	}
+	return s.forgetAudience(s.namesOf(key, info))
+}

@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+const alice, bob = 60002, 60003
+
+// share links a key's data to a path, if the store allows it.
+func share(t *testing.T, s *Store, key source.Key, to Recipient, path string) error {
+	data, err := os.Open(s.path(key, sealedSuffix))
+	check(t, err)
+	defer data.Close()
+	return s.Share(key, data, to, func() error { return os.Link(data.Name(), path) })
+}
+
+func TestKeysWithOneInodeHaveOneAudience(t *testing.T) {
+	dir := t.TempDir()
+	store := openStore(t, vfs.OS{}, dir)
+	_, err := store.ImportFile(t.Context(), userFile(t, dir, small.data, 0o600))
+	check(t, err)
+	owner := Recipient{UID: os.Geteuid()}
+	check(t, share(t, store, small.key, owner, filepath.Join(dir, "own")))
+	wantError(t, share(t, store, small.gitKey(), Recipient{UID: alice}, filepath.Join(dir, "hers")), ErrShared)
+
+	check(t, os.Remove(filepath.Join(dir, "own")))
+	check(t, share(t, store, small.gitKey(), Recipient{UID: alice}, filepath.Join(dir, "hers")))
+	check(t, share(t, store, small.key, Recipient{UID: bob}, filepath.Join(dir, "his")))
+	wantError(t, share(t, store, small.key, owner, filepath.Join(dir, "own")), ErrShared)
+}
+
+func TestWithoutACLsOnlyTheOwnerLinksPrivateFiles(t *testing.T) {
+	dir := t.TempDir()
+	if err := unix.Mount("ramfs", dir, "ramfs", 0, ""); errors.Is(err, unix.EPERM) && os.Getenv("CI") != "true" {
+		t.Skip("this test needs root, to mount a filesystem without ACLs")
+	} else {
+		check(t, err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
+	store := openStore(t, vfs.OS{}, dir)
+	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
+	check(t, err)
+	link := filepath.Join(dir, "link")
+	wantError(t, share(t, store, small.key, Recipient{alice, true}, link), errors.ErrUnsupported)
+	check(t, share(t, store, small.key, Recipient{os.Geteuid(), true}, link))
+	if info, err := os.Stat(link); err != nil || info.Mode() != 0o400 {
+		t.Errorf("the owner's link: %v, %v", info, err)
+	}
+}

@@ -1,0 +1,65 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+)
+
+// The modes of a file that is delivered by hard link. Once a private file has an ACL, the group's read bit
+// is set too. It then stands for the ACL's mask, and gives the group nothing.
+const (
+	publicMode  fs.FileMode = 0o444
+	privateMode fs.FileMode = 0o400
+	maskBit     fs.FileMode = 0o040
+)
+
+var errNotOurs = errors.New("the node's copy has been given to another owner")
+
+// ResetAccess makes a file read-only, for everyone or for its owner alone, and clears every other
+// permission. It fails unless the file belongs to this process's user, since an owner can undo all that.
+func ResetAccess(f *os.File, private bool) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if !isOurs(info) {
+		return errNotOurs
+	}
+	if err := removeACL(f); err != nil {
+		return err
+	}
+	if private {
+		return f.Chmod(privateMode)
+	}
+	return f.Chmod(publicMode)
+}
+
+// HasAccess reports whether a file's owner and mode are still as ResetAccess and AddReader left them.
+func HasAccess(f *os.File, private bool) bool {
+	info, err := f.Stat()
+	switch {
+	case err != nil || !isOurs(info):
+		return false
+	case private:
+		return info.Mode()&^maskBit == privateMode
+	default:
+		return info.Mode() == publicMode
+	}
+}
+
+// AddReader lets one more user read a private file, by a POSIX ACL. The owner and root need none.
+func AddReader(f *os.File, uid int) error {
+	if uid == os.Geteuid() {
+		return nil
+	}
+	// Naming the owner too keeps the file readable by the node if root gives its link to another user.
+	err := addToACL(f, os.Geteuid(), uid)
+	if uid == 0 {
+		return nil
+	}
+	return err
+}
+
+func isOurs(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }

@@ -1,0 +1,83 @@
+package vfs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Linux keeps a file's ACL in an extended attribute: a version, then entries sorted by tag and ID.
+// See linux/posix_acl_xattr.h.
+const (
+	aclAttribute = "system.posix_acl_access"
+	aclVersion   = 2
+	aclMaxSize   = 64 << 10
+
+	aclOwner     = 0x01
+	aclNamedUser = 0x02
+	aclGroup     = 0x04
+	aclMask      = 0x10
+	aclOthers    = 0x20
+
+	aclRead = 4
+	aclNoID = math.MaxUint32
+)
+
+type aclEntry struct {
+	Tag, Permissions uint16
+	ID               uint32
+}
+
+func removeACL(f *os.File) error {
+	err := unix.Fremovexattr(int(f.Fd()), aclAttribute)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("fremovexattr", err)
+}
+
+// addToACL makes a file readable by its owner, the users that its ACL names and the given users, and nobody else.
+func addToACL(f *os.File, uids ...int) error {
+	readers := aclReaders(f)
+	for _, uid := range uids {
+		readers = append(readers, uint32(uid))
+	}
+	slices.Sort(readers)
+	entries := []aclEntry{{aclOwner, aclRead, aclNoID}}
+	for _, uid := range slices.Compact(readers) {
+		entries = append(entries, aclEntry{aclNamedUser, aclRead, uid})
+	}
+	entries = append(entries,
+		aclEntry{aclGroup, 0, aclNoID}, aclEntry{aclMask, aclRead, aclNoID}, aclEntry{aclOthers, 0, aclNoID})
+	value, err := binary.Append(binary.LittleEndian.AppendUint32(nil, aclVersion), binary.LittleEndian, entries)
+	if err == nil {
+		err = unix.Fsetxattr(int(f.Fd()), aclAttribute, value, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("private files need a POSIX ACL, which the node's filesystem refused (%w)", err)
+	}
+	return nil
+}
+
+// aclReaders returns the users whom a file's ACL lets read it.
+func aclReaders(f *os.File) (uids []uint32) {
+	const header = 4
+	value := make([]byte, aclMaxSize)
+	size, err := unix.Fgetxattr(int(f.Fd()), aclAttribute, value)
+	if err != nil || size < header {
+		return nil
+	}
+	entries := make([]aclEntry, (size-header)/binary.Size(aclEntry{}))
+	_, _ = binary.Decode(value[header:size], binary.LittleEndian, entries) // entries was sized to fit
+	for _, e := range entries {
+		if e.Tag == aclNamedUser && e.Permissions&aclRead != 0 {
+			uids = append(uids, e.ID)
+		}
+	}
+	return uids
+}
