@@ -13,8 +13,10 @@ import (
 func TestAKilledPullsFilesAreNamedAndPruned(t *testing.T) {
 	config := hub.File{Path: "config.json", Size: 100, Plain: true}
 	old := []hub.File{
-		config, {Path: "old.py", Size: 10, Plain: true},
-		{Path: "old/weights.bin", Size: 2 << 20}, {Path: "slow.bin", Size: 2 << 20},
+		config,
+		{Path: "old.py", Size: 10, Plain: true},
+		{Path: "old/weights.bin", Size: 2 << 20},
+		{Path: "slow.bin", Size: 2 << 20},
 	}
 	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: old})
 	n, me := c.Serve(1)[0], c.Me()
