@@ -34,6 +34,8 @@ type Config struct {
 	Receipts map[source.Key]int64
 	// Kept, if set, is given the answer to each Surplus that was sent.
 	Kept func(*wire.Keep)
+	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
+	ProofReplied func(*wire.ProofReply)
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
 }
@@ -210,6 +212,10 @@ func (m *Member) obey(msg wire.Message) {
 	case *wire.Keep:
 		if m.cfg.Kept != nil {
 			m.cfg.Kept(msg)
+		}
+	case *wire.ProofReply:
+		if m.cfg.ProofReplied != nil {
+			m.cfg.ProofReplied(msg)
 		}
 	case *wire.ReplicateBudget:
 		if m.standby.Update(msg); msg.Round != 0 {

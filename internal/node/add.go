@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -52,8 +53,10 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 // publish lets added files be pulled by identifier: by anyone, unless that would
 // open up a private repository.
 func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) error {
-	var credentials []catalog.Credential
-	if credentials, listing.Private = n.resolver.catalog.Readers(listing.Files); !listing.Private {
+	credentials, commits := n.resolver.catalog.Readers(listing.Files)
+	listing.Requires = commits
+	listing.Private = len(commits) > 0
+	if !listing.Private {
 		credentials = []catalog.Credential{{}}
 	}
 	for _, credential := range credentials {
@@ -82,6 +85,13 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 	records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
 	if err != nil {
 		return storage.Record{}, err
+	}
+	if f.Private {
+		for _, record := range records {
+			if err := n.gate.ledger.MarkPrivate([]source.Key{record.Key}, access.Added); err != nil {
+				return storage.Record{}, err
+			}
+		}
 	}
 	return records[0], n.loop.Call(func() { n.openFiles.imported(records) })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -32,9 +33,18 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
 	s := &sink{inbox: in, link: link, piece: piece, err: storage.ErrClosed, began: time.Now()}
-	if s.slot = in.openFiles.loadedSlot(piece.Key); s.slot != nil {
-		s.writer, s.err = s.slot.file.Write(piece.Index, &storage.Claim{Hash: piece.Hash, Start: piece.Start}), nil
+	s.slot = in.openFiles.loadedSlot(piece.Key)
+	if s.slot == nil {
+		return s
 	}
+	if len(piece.Owners) > 0 { // No byte of a private file is stored before the fact that it is private.
+		if err := in.openFiles.private.MarkPrivate([]source.Key{piece.Key}, piece.Owners...); err != nil {
+			s.err = err
+			return s
+		}
+	}
+	s.writer = s.slot.file.Write(piece.Index, &storage.Claim{Hash: piece.Hash, Start: piece.Start})
+	s.err = nil
 	return s
 }
 

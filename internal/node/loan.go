@@ -46,9 +46,12 @@ func (n *Node) Share(key source.Key, data *os.File, to storage.Recipient, link f
 
 // Head returns the first piece of a file that is being fetched, or has it fetched
 // next. The piece matches its claim, but the claim may yet prove wrong.
-func (n *Node) Head(key source.Key) (storage.Excerpt, bool) {
+//
+// A file that is private elsewhere has no early piece: it has to be sealed before its source can be tested.
+func (n *Node) Head(loc source.Location) (storage.Excerpt, bool) {
+	key := loc.Key
 	if sl := n.openFiles.loadedSlot(key); sl != nil {
-		if claim, held := sl.file.Claim(0); held {
+		if claim, held := sl.file.Claim(0); held && !n.gate.ledger.PrivateElsewhere(key, ownerOf(loc)) {
 			return storage.Excerpt{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}
 	}
@@ -66,10 +69,13 @@ func (n *Node) Doubt(key source.Key, piece int) {
 }
 
 // Public returns the files that an identifier names, if this node remembers them
-// and anyone may see them.
+// as public. Only Resolve can say whether they still are.
 func (n *Node) Public(id manifest.Hash) (source.Listing, bool) {
 	listing, ok := n.resolver.catalog.Recall(source.Target{ID: id}, n.cfg.Key.Fingerprint(""))
-	return listing, ok && !listing.Private
+	if ok && !listing.Private {
+		return listing, true
+	}
+	return n.gate.pinned(source.Target{ID: id})
 }
 
 // Sealed returns the record of a file that is sealed on this node and matches.

@@ -92,11 +92,14 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	resolver  *resolver
+	gate      *gate
 	janitor   *gc.Janitor
 	clerk     *jobs.Worker
 	console   *jobs.Console
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
+
+	proofReplies proofReplies
 }
 
 // memberLoop is the loop with the member that it owns. The member is set last,
@@ -152,6 +155,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
+	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
+		return nil, err
+	}
 	n.clerk = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
 	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.member.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wants = newWants(n.loop, &n.tally)
@@ -161,6 +167,9 @@ func Open(cfg Config) (_ *Node, err error) {
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 	}, janitorHost{n.openFiles, n.resolver})
 	n.openFiles.janitor = n.janitor
+	n.openFiles.private = n.gate.ledger
+	n.gate.pins = n.janitor.Pins
+	n.resolver.gate = n.gate
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, openFiles: n.openFiles, tally: &n.tally, site: cfg.Site},
 		Version: cfg.Version, UploadRate: cfg.UploadRate,
@@ -189,7 +198,8 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace),
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
-		Clerk: musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
+		ProofReplied: n.proofReplies.deliver,
+		Clerk:        musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -23,6 +24,8 @@ type openFiles struct {
 	log   *slog.Logger
 	// janitor makes room for wanted files. It is set last, since it needs the shelf.
 	janitor *gc.Janitor
+	// private says which files are private. That goes with each piece that is sent or received.
+	private *access.Ledger
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.

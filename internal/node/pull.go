@@ -28,6 +28,14 @@ const (
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
+	allowed, stop := n.keepAccess(ctx, listing, token)
+	defer stop()
+	if allowed.Err() != nil {
+		return context.Cause(allowed)
+	}
+	if listing.Private && listing.Repo != "" {
+		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(entries), repoOwner(listing.Repo)))
+	}
 	p := &pull{
 		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,
 		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
@@ -41,7 +49,10 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	defer func() { p.drop(p.wants) }()
 	p.want()
 	n.loop.Post(func() { n.resolver.save(p.question, listing, nil) })
-	err := p.await(ctx)
+	err := p.await(allowed)
+	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
+		err = context.Cause(allowed)
+	}
 	if ctx.Err() != nil { // Nobody waits any more, so nothing has failed.
 		p.note.End(nil)
 	} else {
@@ -62,7 +73,7 @@ func (p *pull) await(ctx context.Context) error {
 		case <-ticker.C:
 			err = p.show()
 		case g := <-p.granted:
-			err = p.deliver(g)
+			err = p.deliver(ctx, g)
 		}
 		if err != nil {
 			return err
@@ -166,13 +177,16 @@ func (p *pull) tell(f status.File) {
 	p.update(f)
 }
 
-func (p *pull) deliver(g grant) error {
+func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
 	if g.problem != nil {
 		return fmt.Errorf("%s: %w", entry.Path, g.problem)
 	}
 	if err := p.checkIdentifier(entry, g.record); err != nil {
 		return err
+	}
+	if err := p.checkAccess(ctx, g); err != nil {
+		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
 	p.ids[entry.Path] = g.record.ID
 	if i, listed := p.places[entry.Path]; listed {
@@ -192,6 +206,20 @@ func (p *pull) deliver(g grant) error {
 	p.wants = slices.DeleteFunc(p.wants, func(x *want) bool { return x == g.want })
 	p.want()
 	return nil
+}
+
+// checkAccess returns nil if the caller may have a sealed file now. The context ends when the hub takes access away.
+func (p *pull) checkAccess(ctx context.Context, g grant) error {
+	loc := g.want.location
+	if p.node.needsProof(loc, g.record) {
+		waiting := func(reason string) {
+			p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
+		}
+		if err := p.node.awaitProof(ctx, loc, p.token, g.path, waiting); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // checkIdentifier holds a pull by identifier to it: the listing came from a peer.

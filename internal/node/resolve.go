@@ -17,12 +17,11 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 	return wire.Question{Target: target, Credential: n.cfg.Key.Fingerprint(token)}
 }
 
-// Resolve pins a target to a listing that the token may see. Remembered is set if
-// the origin could not say and an earlier listing stands in. It waits out passing
-// failures, and tells waiting what they are.
-func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
+// lookUp puts one question to the site, and waits for the final answer. Only Resolve decides what a caller may have.
+func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	q, a := n.question(target, token), &asker{answer: make(chan *wire.Answer, 1)}
+	target := q.Target
+	a := &asker{answer: make(chan *wire.Answer, 1)}
 	if target.Confined && target.URL != "" && !n.cfg.Origins.Allows(target.URL) {
 		// Asking the site could find an answer that another node's rules let through.
 		return listing, false, origin.Forbidden(target.URL)

@@ -34,6 +34,7 @@ type resolver struct {
 	loop      *memberLoop
 	origin    *origin.Client
 	catalog   *catalog.Catalog
+	gate      *gate
 	openFiles *openFiles
 	tally     *tally
 	log       *slog.Logger
@@ -169,7 +170,7 @@ func (l *resolver) Recall(q wire.Question) {
 	l.recalls++
 	l.turns.Take(l.loop.Loop, func() {
 		memory := &wire.Memory{Question: q}
-		if listing, ok := l.catalog.Recall(q.Target, q.Credential); ok {
+		if listing, ok := l.gate.recall(q); ok {
 			memory.Listing = &listing
 		}
 		l.loop.Post(func() {

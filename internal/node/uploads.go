@@ -19,6 +19,7 @@ func (u uploads) Upload(to wire.Link, request uint32, key source.Key, piece int)
 		return
 	}
 	header := &wire.Piece{ID: request, Key: key, Index: piece, Hash: claim.Hash, Start: claim.Start}
+	header.Owners = u.openFiles.private.Owners(key)
 	transport.Upload(to, header, func(chunk []byte, offset int64) bool {
 		if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
 			return true

@@ -16,6 +16,9 @@ type Listing struct {
 	URL string `json:"url,omitempty"`
 	// Private listings are only for callers whose token the hub has accepted.
 	Private bool `json:"private,omitempty"`
+	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,
+	// and for private files that were added by hand.
+	Requires []Target `json:"requires,omitempty"`
 	// Taken is when the origin gave the listing, by the asking node's clock. It
 	// only ranks remembered listings while the origin is down.
 	Taken time.Time `json:"taken,omitzero"`

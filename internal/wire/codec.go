@@ -44,6 +44,8 @@ var frames = [...]Message{
 	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 
 	80: Surplus{}, 81: Keep{},
+
+	90: ProofQuery{}, 91: ProofReply{},
 }
 
 // The options are constants that the library accepts, so neither call can fail.

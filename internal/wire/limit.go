@@ -22,6 +22,8 @@ func limit(frame byte) int {
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice, ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
 		return SmallMessage
+	case ProofQuery, ProofReply:
+		return SmallMessage
 	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
 		return 2 << 20
 	case Layer:

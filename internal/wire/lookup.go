@@ -10,7 +10,13 @@ type Question struct {
 	Target source.Target `cbor:"1,keyasint"`
 	// Credential is a keyed fingerprint of the token, or zero for none.
 	Credential [16]byte `cbor:"2,keyasint,omitzero"`
+	// Refusal is set once the hub has refused this question. Every node takes note of that, and only a release that
+	// an operator has pinned can be the answer.
+	Refusal Refusal `cbor:"20,keyasint,omitzero"`
 }
+
+// OfMemory reports whether the question is for the nodes' memories alone, and is never put to the origin.
+func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal != 0 }
 
 // Lookup asks the coordinator what a target means. Sent the other way, it tells
 // one of the members that asked to put the question to the origin.

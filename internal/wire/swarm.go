@@ -54,6 +54,8 @@ type Piece struct {
 	Hash  manifest.Hash `cbor:"4,keyasint"`
 	// Start is the whole-file hash's chaining state where the piece starts, if known.
 	Start [32]byte `cbor:"5,keyasint,omitzero"`
+	// Owners stand for the repositories that the sender knows to keep the file private.
+	Owners [][16]byte `cbor:"20,keyasint,omitempty"`
 }
 
 // Complaint says that a piece did not match its claim, so that an honest sender

@@ -56,7 +56,7 @@ func valid(m Message) bool {
 	case *Request:
 		return inFile(m.Key, m.Index)
 	case *Piece:
-		return inFile(m.Key, m.Index)
+		return inFile(m.Key, m.Index) && len(m.Owners) <= MaxOwners
 	case *Complaint:
 		return inFile(m.Key, m.Index)
 	case *Layer:

@@ -57,6 +57,8 @@ var examples = []Message{
 	&ReplicateAck{Round: 1},
 	&Surplus{ID: 1, Keys: []source.Key{key}},
 	&Keep{ID: 1},
+	&ProofQuery{ID: 1, Owner: [16]byte{1}, Key: key, Outcome: ProofPassed},
+	&ProofReply{ID: 1, Proven: true},
 	&Lookup{Question: asked, Known: listing},
 	&Answer{Question: asked, Listing: listing},
 	&Withdraw{Question: asked},

@@ -8,14 +8,8 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
-)
-
-const (
-	// A commit never changes, but who may read it can. These say how long the
-	// hub's word on that stands.
-	publicLife  = 10 * time.Minute
-	privateLife = time.Minute
 )
 
 // question is a target as one token sees it.
@@ -37,13 +31,18 @@ func (x *exchange) lookUp(repo []string, revision string) (source.Target, source
 	if err != nil {
 		return target, source.Listing{}, err
 	}
-	q := question{target, x.token()}
+	listing, err := x.ask(question{target, x.token()})
+	return target, listing, err
+}
+
+// ask returns the node's answer to a question, which requests share for as long as it may be relied on.
+func (x *exchange) ask(q question) (source.Listing, error) {
 	sh, leave := x.listings.join(q, x.resolve(q))
-	defer leave(publicLife) // The work ends by itself.
+	defer leave(node.AccessLife) // The work ends by itself.
 	if err := x.await(sh.ready, nil, nil); err != nil {
-		return target, source.Listing{}, err
+		return source.Listing{}, err
 	}
-	return target, sh.value.listing, errors.Join(sh.err, sh.value.err)
+	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }
 
 func parseTarget(repo []string, revision string) (source.Target, error) {
@@ -72,11 +71,11 @@ func (m *Mirror) resolve(q question) work[answer] {
 		} else if err != nil && errcode.From(err).Passing() {
 			return err
 		}
-		if err == nil && listing.Commit != q.target.Revision {
+		if err == nil && q.target.Repo != "" && listing.Commit != q.target.Revision {
 			// The client's next requests will name the commit.
 			q.target.Revision = listing.Commit
 			_, leave := m.listings.join(q, m.keep(answer{listing: listing}))
-			leave(publicLife)
+			leave(node.AccessLife)
 			return hold(ctx, offer, answer{listing: listing}, m.timing.branch)
 		}
 		return m.keep(answer{listing, err})(ctx, offer)
@@ -85,11 +84,9 @@ func (m *Mirror) resolve(q question) work[answer] {
 
 // keep returns the work of remembering a commit's listing, or a refusal.
 func (m *Mirror) keep(a answer) work[answer] {
-	life := publicLife
+	life := node.AccessLife // A commit never changes, but who may read it can.
 	if a.err != nil {
 		life = m.timing.branch
-	} else if a.listing.Private {
-		life = privateLife
 	}
 	return func(ctx context.Context, offer func(answer)) error { return hold(ctx, offer, a, life) }
 }

@@ -117,7 +117,8 @@ func (t *transfer) obtain(loan *share[storage.Excerpt], deadline <-chan time.Tim
 	if t.readsHead() {
 		var head storage.Excerpt
 		var held bool
-		if err := t.await(loan.ready, func() bool { head, held = t.node.Head(t.entry.Key); return held }, deadline); err != nil {
+		loc := t.listing.Locate(t.entry)
+		if err := t.await(loan.ready, func() bool { head, held = t.node.Head(loc); return held }, deadline); err != nil {
 			return head, err
 		}
 		if held { // If the ledger cannot say yes, the seal is still to come.

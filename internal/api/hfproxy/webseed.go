@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -44,7 +45,23 @@ func (x *exchange) serveWebseed(name string, rest []string) error {
 	if _, ok := x.node.Sealed(func(r storage.Record) bool { return r.Key == entry.Key }); !ok {
 		return errNotSeeded
 	}
+	if err := x.confirmPublic(id, listing); err != nil {
+		return err
+	}
 	t := x.newTransfer(source.Target{ID: id}, listing, entry)
 	t.careful = true
 	return t.run()
+}
+
+// confirmPublic checks that an anonymous caller could still pull an identifier. Files that did not come from the hub
+// depend on nobody's permission, so they are served even while the site cannot be reached.
+func (x *exchange) confirmPublic(id manifest.Hash, listing source.Listing) error {
+	if len(listing.Commits()) == 0 {
+		return nil
+	}
+	_, err := x.ask(question{target: source.Target{ID: id}})
+	if err != nil && !errcode.From(err).Passing() {
+		return errNotSeeded
+	}
+	return err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lookup"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/possession"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -57,6 +58,7 @@ type Coordinator struct {
 	mesh    mesh
 	prover  prover
 	desk    *lookup.Desk
+	proofs  possession.Table
 	board   *jobs.Board
 	alarms  []string // of source keys with two identifiers
 
@@ -119,6 +121,10 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.desk.Ask(now, from.Addr, m.Question)
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
+	case *wire.ProofQuery:
+		if reply := c.proofs.Query(now, m); reply != nil {
+			link.Send(reply)
+		}
 	case *wire.Withdraw:
 		c.desk.Withdraw(from.Addr, m.Question)
 	case *wire.Answer:

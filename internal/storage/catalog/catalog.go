@@ -125,15 +125,21 @@ func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }
 // For an identifier it returns just the release or the file so named. A single
 // file takes its base name as its path, and loses its origin if that moves it.
 func (c *Catalog) Recall(target source.Target, credential Credential) (source.Listing, bool) {
+	return c.Search(target, func(item Item) bool { return item.Allows(credential) })
+}
+
+// Search is Recall among the items that accept chooses, private or not. The items have no Revisions or ID, and accept
+// must not call the catalog.
+func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.Listing, bool) {
 	if target.Repo == "" && target.URL == "" {
-		return c.recallID(target.ID, credential)
+		return c.recallID(target.ID, accept)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	revision := revisionOf(target)
 	shelf := c.shelf(shelfOf(target.Repo, target.URL))
 	for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.names(revision) }) {
-		if r, ok := c.read(found.at); ok && r.allows(credential) {
+		if r, ok := c.read(found.at); ok && accept(r.item()) {
 			r.Listing.Taken = found.taken
 			return r.Listing, true
 		}
@@ -141,14 +147,14 @@ func (c *Catalog) Recall(target source.Target, credential Credential) (source.Li
 	return source.Listing{}, false
 }
 
-func (c *Catalog) recallID(id manifest.Hash, credential Credential) (best source.Listing, ok bool) {
+func (c *Catalog) recallID(id manifest.Hash, accept func(Item) bool) (best source.Listing, ok bool) {
 	c.readShelves()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, shelf := range c.shelves {
 		for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.taken, s.mayHold(id) }) {
 			r, readable := c.read(found.at)
-			if !readable || !r.allows(credential) {
+			if !readable || !accept(r.item()) {
 				continue
 			}
 			if l, holds := r.identify(id); holds {

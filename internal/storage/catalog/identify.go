@@ -56,6 +56,7 @@ func (r record) single(file source.Entry) source.Listing {
 	l := r.Listing
 	if name := path.Base(file.Path); name != file.Path {
 		// At the hub that name is another file, or none.
+		l.Requires = l.Commits()
 		file.Path, l.Repo, l.Commit = name, "", ""
 	}
 	l.Files = []source.Entry{file}

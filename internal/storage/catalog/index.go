@@ -38,6 +38,9 @@ func (r record) address() address {
 		// A private and a public source of the same files must both stay true.
 		shelf, identity = unnamedShelf, fmt.Append(identity, l.Private)
 	}
+	for _, commit := range l.Requires {
+		identity = fmt.Appendf(identity, " %q", commit)
+	}
 	if len(r.Revisions) == 0 || l.Repo == "" {
 		for _, file := range l.Files {
 			identity = fmt.Appendf(identity, " %q %s", file.Path, file.Key)

@@ -42,6 +42,20 @@ func (c *Catalog) All() iter.Seq[Item] {
 	}
 }
 
+// OfRepo yields the listings that can be recalled by a repository's name. It reads no others.
+func (c *Catalog) OfRepo(repo string) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		c.mu.Lock()
+		addresses := slices.Collect(maps.Keys(c.shelf(shelfOf(repo, ""))))
+		c.mu.Unlock()
+		for _, at := range addresses {
+			if item, ok := c.item(at); ok && !yield(item) {
+				return
+			}
+		}
+	}
+}
+
 func (c *Catalog) everything() []match {
 	c.readShelves()
 	c.mu.Lock()

@@ -84,9 +84,7 @@ func (r record) find(path string) (int, bool) {
 	return slices.BinarySearchFunc(r.Listing.Files, source.Entry{Path: path}, byPath)
 }
 
-func (r record) allows(credential Credential) bool {
-	return !r.Listing.Private || slices.Contains(r.Credentials, credential)
-}
+func (r record) item() Item { return Item{Listing: r.Listing, credentials: r.Credentials} }
 
 // merge returns r with news of the same address added. It changes neither.
 func (r record) merge(news record) record {

@@ -114,6 +114,9 @@ func (c *chore) act(ctx context.Context) error {
 
 func (c *chore) pin(pinned bool) error {
 	for _, r := range c.chosen {
+		if i := slices.IndexFunc(c.pinned, r.Same); i >= 0 {
+			r.Private = c.pinned[i].Private // A release that was pinned while it was public stays so.
+		}
 		c.pinned = slices.DeleteFunc(c.pinned, r.Same)
 		if r.Pinned, r.Revisions = true, nil; pinned {
 			c.pinned = append(c.pinned, r)

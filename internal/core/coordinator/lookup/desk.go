@@ -182,7 +182,7 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 	if len(in.waiting) == 0 {
 		return
 	}
-	byID := !in.Target.ID.IsZero()
+	byID := in.OfMemory()
 	// A URL's lookup may be its whole download, so it is neither hedged nor timed.
 	slow := in.ofHub() && now.Sub(in.began) > d.patience(now)
 	failed := in.problem != nil && (now.Sub(in.began) > recallAfter || in.wasRemembered())
@@ -252,7 +252,7 @@ func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 			}
 		}
 		in.problem = why
-	case why.Kind == errcode.RepoNotFound || why.Kind == errcode.FileNotFound:
+	case !in.ofHub() && why.Kind == errcode.FileNotFound:
 		in.nextTry = now.Add(2 * recallTimeout)
 		d.recallFor(now, in, why)
 	default:
@@ -260,9 +260,8 @@ func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	}
 }
 
-// recallFor has memory stand in for the origin. If the origin has said that the
-// target is gone, that is the answer unless a public listing turns up: the hub
-// says the same of a private repository to a token that it has revoked.
+// recallFor has memory stand in for the origin. If a bare server has said that the
+// URL is gone, that is the answer unless a listing turns up.
 func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
 	if len(d.recalls) >= 2*maxQuestions {
 		return
@@ -271,7 +270,7 @@ func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
 	d.recall(now, in.Question, true, func(now time.Time, l *source.Listing, everyone bool) {
 		in.recalling, in.nextRecall = false, now.Add(recallTimeout)
 		answer := &wire.Answer{Question: in.Question}
-		byID := !in.Target.ID.IsZero()
+		byID := in.OfMemory()
 		switch {
 		case len(in.waiting) == 0:
 			return

@@ -1,0 +1,62 @@
+// Package possession lets a site check once, instead of once for each machine, that a repository really has a file that is
+// private elsewhere. The members that need the proof take turns to ask the origin for it.
+//
+// Only a success is shared. A failure may be due to one caller's token, so the next member gets its turn.
+//
+// The package does no I/O and reads no clock.
+package possession
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// turnLength is how long one member may try before another tries too.
+	turnLength = 5 * time.Second
+	// maxEntries bounds what members can make the coordinator remember. Forgetting costs one more proof of each file.
+	maxEntries = 1 << 16
+)
+
+// Table is the proofs that a coordinator knows of. The zero value is empty.
+type Table struct {
+	entries map[subject]entry
+}
+
+type subject struct {
+	owner [16]byte
+	key   source.Key
+}
+
+type entry struct {
+	proven bool
+	// turn is the query that is being proven, until turnEnds.
+	turn     uint64
+	turnEnds time.Time
+}
+
+// Query takes a member's message, and returns the reply to it or nil.
+func (t *Table) Query(now time.Time, q *wire.ProofQuery) *wire.ProofReply {
+	if t.entries == nil || len(t.entries) >= maxEntries {
+		t.entries = map[subject]entry{}
+	}
+	s := subject{q.Owner, q.Key}
+	e := t.entries[s]
+	switch {
+	case q.Outcome == wire.ProofPassed:
+		t.entries[s] = entry{proven: true}
+		return nil
+	case q.Outcome != 0:
+		if !e.proven && e.turn == q.ID {
+			delete(t.entries, s)
+		}
+		return nil
+	case e.proven || now.Before(e.turnEnds):
+		return &wire.ProofReply{ID: q.ID, Proven: e.proven}
+	default:
+		t.entries[s] = entry{turn: q.ID, turnEnds: now.Add(turnLength)}
+		return &wire.ProofReply{ID: q.ID, YourTurn: true}
+	}
+}

@@ -1,0 +1,179 @@
+package node
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// passOverTime is how long a search for an identifier leaves out a repository that has just refused the caller. It
+// covers the retries of one pull.
+const passOverTime = 10 * time.Second
+
+// gate is what this node remembers of the hub's permissions and refusals. It decides which remembered listings the node
+// may offer to whom. It is safe for concurrent use, and its methods may wait for the disk.
+type gate struct {
+	ledger  *access.Ledger
+	catalog *catalog.Catalog
+	// pins returns the pinned releases. It is set last, since the garbage collector keeps them.
+	pins func() ([]inventory.Release, error)
+	log  *slog.Logger
+
+	// permissions and refusals have the recent answers to each caller, by commit.
+	permissions, refusals recent
+}
+
+func openGate(data string, store *storage.Store, listings *catalog.Catalog, log *slog.Logger) (*gate, error) {
+	ledger, isNew, err := access.Open(data, store.Has)
+	if err != nil {
+		return nil, err
+	}
+	g := &gate{ledger: ledger, catalog: listings, log: log}
+	if isNew { // An older version kept the fact that a file is private in the catalog alone.
+		private := map[access.Owner][]source.Key{}
+		for item := range listings.All() {
+			if item.Private && item.Repo != "" {
+				owner := repoOwner(item.Repo)
+				private[owner] = append(private[owner], source.Keys(item.Files)...)
+			}
+		}
+		if len(private) > 0 {
+			g.warn(ledger.Create(private))
+		}
+	}
+	return g, nil
+}
+
+// repoOwner ignores case, as the hub does.
+func repoOwner(repo string) access.Owner { return access.OwnerOf(strings.ToLower(repo)) }
+
+func (g *gate) warn(err error) {
+	if err != nil {
+		g.log.Warn("cannot save who has access to what; it is kept in memory until the disk takes it", "error", err)
+	}
+}
+
+// allowed notes that a caller has been given a repository's listing.
+func (g *gate) allowed(l source.Listing, credential catalog.Credential, remembered bool) {
+	g.asked(wire.Question{Target: source.Target{Repo: l.Repo, Revision: l.Commit}, Credential: credential})
+	if remembered {
+		return
+	}
+	g.warn(g.ledger.SetRefused(access.Caller{Repo: repoOwner(l.Repo), Credential: credential}, false))
+	if !l.Private {
+		g.warn(g.ledger.SetRefused(access.Caller{Repo: repoOwner(l.Repo)}, false))
+	}
+}
+
+// asked notes that a question about a commit has just been answered, and took no access away.
+func (g *gate) asked(q wire.Question) { g.permissions.add(q.Target, q.Credential) }
+
+func (g *gate) askedWithin(q wire.Question, age time.Duration) bool {
+	return g.permissions.has(q.Target, q.Credential, age)
+}
+
+// recall returns the listing that this node remembers for a question, if the caller may have it.
+func (g *gate) recall(q wire.Question) (source.Listing, bool) {
+	if q.Refusal != 0 {
+		g.refused(q)
+		return g.pinned(q.Target)
+	}
+	if listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) }); ok {
+		return listing, true
+	}
+	return g.pinned(q.Target)
+}
+
+// offers reports whether a remembered listing may answer a question.
+func (g *gate) offers(item catalog.Item, q wire.Question) bool {
+	if !item.Allows(q.Credential) {
+		return false
+	}
+	if q.Target.ID.IsZero() {
+		return !g.ledger.Refused(callerOf(item, q.Credential))
+	}
+	// The asker will put the commits to the hub, so an old refusal need not hide them. A recent one must, or the
+	// asker would never hear of another repository with the same files.
+	commits := item.Commits()
+	if item.Private && len(commits) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(commits, func(c source.Target) bool { return g.refusals.has(c, q.Credential, passOverTime) })
+}
+
+// callerOf returns the caller on whose access a listing depends. A public listing is open to all only as long as it is
+// open to an anonymous caller.
+func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
+	if !item.Private {
+		credential = catalog.Credential{}
+	}
+	return access.Caller{Repo: repoOwner(item.Repo), Credential: credential}
+}
+
+// refused takes the news that the hub has refused some node's question. It is saved only if this node has a listing
+// that it would otherwise offer, so questions about names that never existed leave nothing on the disk.
+func (g *gate) refused(q wire.Question) {
+	g.refusals.add(q.Target, q.Credential)
+	if q.Refusal == wire.RevisionRefused {
+		return
+	}
+	for item := range g.catalog.OfRepo(q.Target.Repo) {
+		if !item.Allows(q.Credential) || (!item.Private && q.Refusal != wire.RepoRefused) {
+			continue
+		}
+		g.warn(g.ledger.SetRefused(callerOf(item, q.Credential), true))
+		g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), repoOwner(item.Repo)))
+	}
+}
+
+// pinned returns the listing of a target if it belongs to a release that an operator pinned here while it was public.
+func (g *gate) pinned(target source.Target) (source.Listing, bool) {
+	pins, _ := g.pins() // A file of pins that cannot be read opens nothing, and `kettle ls` reports it.
+	if len(pins) == 0 {
+		return source.Listing{}, false
+	}
+	listing, ok := g.catalog.Search(target, func(item catalog.Item) bool {
+		return item.Repo != "" && slices.ContainsFunc(pins, func(pin inventory.Release) bool {
+			return !pin.Private && pin.Name == item.Repo && pin.Version == item.Commit
+		})
+	})
+	listing.Private = false
+	return listing, ok
+}
+
+// recent remembers for a short while when something last happened to a caller and a commit. The zero value is empty.
+type recent struct {
+	mu    sync.Mutex
+	times map[wire.Question]time.Time
+	swept time.Time
+}
+
+func (r *recent) add(commit source.Target, credential catalog.Credential) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.times == nil {
+		r.times = map[wire.Question]time.Time{}
+	}
+	if time.Since(r.swept) > accessLimit {
+		maps.DeleteFunc(r.times, func(_ wire.Question, at time.Time) bool { return time.Since(at) > accessLimit })
+		r.swept = time.Now()
+	}
+	r.times[wire.Question{Target: commit, Credential: credential}] = time.Now()
+}
+
+func (r *recent) has(commit source.Target, credential catalog.Credential, within time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at, ok := r.times[wire.Question{Target: commit, Credential: credential}]
+	return ok && time.Since(at) < within
+}

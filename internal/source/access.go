@@ -1,0 +1,21 @@
+package source
+
+import "slices"
+
+// Commits returns the commits that the hub must let a caller read before it gets any of the listing's files. There are
+// none for a URL, or for files that were added and are not known as private.
+func (l Listing) Commits() []Target {
+	if l.Repo == "" {
+		return l.Requires
+	}
+	return append(slices.Clone(l.Requires), Target{Repo: l.Repo, Revision: l.Commit})
+}
+
+// Keys returns the source keys of some files.
+func Keys(files []Entry) []Key {
+	keys := make([]Key, len(files))
+	for i, e := range files {
+		keys[i] = e.Key
+	}
+	return keys
+}

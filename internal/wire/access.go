@@ -1,0 +1,46 @@
+package wire
+
+import "github.com/kettle-swarm/kettle/internal/source"
+
+// Refusal says how much the hub took away when it refused a question.
+type Refusal uint8
+
+// The kinds of refusal.
+const (
+	// RevisionRefused means that the caller may still read the repository, but the revision is gone.
+	RevisionRefused Refusal = 1 + iota
+	// TokenRefused means that the hub no longer accepts the token. It says nothing about other callers.
+	TokenRefused
+	// RepoRefused means that the repository is closed to this caller, and therefore is not public.
+	RepoRefused
+)
+
+// MaxOwners bounds Piece.Owners.
+const MaxOwners = 8
+
+// ProofQuery asks the coordinator whether a repository has shown that it really has a file that is private elsewhere.
+// With an Outcome, it reports the member's own attempt instead, and gets no reply.
+type ProofQuery struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// Owner stands for the repository.
+	Owner   [16]byte     `cbor:"2,keyasint"`
+	Key     source.Key   `cbor:"3,keyasint"`
+	Outcome ProofOutcome `cbor:"4,keyasint,omitzero"`
+}
+
+// ProofOutcome is how a member's attempt at a proof ended.
+type ProofOutcome uint8
+
+// The outcomes.
+const (
+	ProofPassed ProofOutcome = 1 + iota
+	ProofFailed
+)
+
+// ProofReply answers a ProofQuery. With neither flag set, another member is at work and this one asks again shortly.
+type ProofReply struct {
+	ID     uint64 `cbor:"1,keyasint"`
+	Proven bool   `cbor:"2,keyasint,omitzero"`
+	// YourTurn tells the member to ask the origin for the proof.
+	YourTurn bool `cbor:"3,keyasint,omitzero"`
+}
