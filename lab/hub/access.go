@@ -10,10 +10,21 @@ import (
 	"github.com/kettle-swarm/kettle/lab/history"
 )
 
+// policy says who may read a repository.
+type policy struct {
+	access Access
+	tokens []string
+}
+
+// SetAccess changes who may read a repository, which must exist. One that is private to nobody looks deleted.
+func (l *library) SetAccess(repo string, access Access, tokens ...string) {
+	l.repos[repo].policy.Store(&policy{access, tokens})
+}
+
 // lookUp finds a revision that the caller may see, or answers why not.
 func (x *exchange) lookUp(name, revision string) (*repo, *commit, bool) {
 	r := x.hub.repos[name]
-	if r == nil || (r.access == Private && !x.mayRead(r)) {
+	if r == nil || (r.policy.Load().access == Private && !x.mayRead(r)) {
 		status := http.StatusNotFound
 		if x.token() == "" {
 			status = http.StatusUnauthorized
@@ -53,7 +64,8 @@ func (x *exchange) lookUpFile(name, revision string) (*commit, entry, bool) {
 }
 
 func (x *exchange) mayRead(r *repo) bool {
-	return r.access == Public || (x.token() != "" && slices.Contains(r.tokens, x.token()))
+	p := r.policy.Load()
+	return p.access == Public || (x.token() != "" && slices.Contains(p.tokens, x.token()))
 }
 
 // bucket returns the hub's name for the quota of a class, and its limit. A

@@ -59,12 +59,12 @@ func (x *exchange) serveRevision(r *repo, c *commit) {
 		siblings = append(siblings, map[string]string{"rfilename": e.Path})
 	}
 	var gated any = false
-	if r.access == Gated {
+	if r.policy.Load().access == Gated {
 		gated = "manual"
 	}
 	x.replyJSON(http.StatusOK, map[string]any{
 		"id": r.name, "modelId": r.name, "sha": c.sha,
-		"private": r.access == Private, "gated": gated, "siblings": siblings,
+		"private": r.policy.Load().access == Private, "gated": gated, "siblings": siblings,
 	})
 }
 

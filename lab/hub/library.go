@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,8 +40,7 @@ type recipe struct {
 
 type repo struct {
 	name   string
-	access Access
-	tokens []string
+	policy atomic.Pointer[policy]
 	// revisions holds, for each branch and each commit, what it has meant, oldest first.
 	revisions map[string][]*commit
 }
@@ -73,7 +73,8 @@ func newLibrary(cfg Config) (*library, error) {
 		if l.repos[r.Name] != nil {
 			return nil, fmt.Errorf("repository %s is defined twice", r.Name)
 		}
-		l.repos[r.Name] = &repo{name: r.Name, access: r.Access, tokens: r.Tokens, revisions: map[string][]*commit{}}
+		l.repos[r.Name] = &repo{name: r.Name, revisions: map[string][]*commit{}}
+		l.SetAccess(r.Name, r.Access, r.Tokens...)
 		for _, f := range r.Files {
 			recipes = append(recipes, f.recipe(r.Name))
 		}

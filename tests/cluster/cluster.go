@@ -91,6 +91,9 @@ func New(t *testing.T, rate int64, repos ...hub.Repo) *Cluster {
 	return c
 }
 
+// NewSite returns a second site of the same fleet, with no nodes. Start them with the flag --site.
+func (c *Cluster) NewSite() *Cluster { return &Cluster{T: c.T, Hub: c.Hub, Key: c.Key, dir: c.dir} }
+
 // Must ends the test on an error.
 func (c *Cluster) Must(err error) {
 	c.Helper()

@@ -206,6 +206,7 @@ func TestFileIsRecalledUnderItsBaseName(t *testing.T) {
 
 	// The repository's own model.bin is another file.
 	nested, _ := part(t, l, 3)
+	nested.Requires = []source.Target{{Repo: l.Repo, Revision: l.Commit}}
 	nested.Repo, nested.Commit, nested.Files[0].Path = "", "", "model.bin"
 	recalls(t, c, source.Target{ID: ids["onnx/model.bin"]}, nobody, nested)
 
