@@ -57,8 +57,8 @@ func (n *Node) needsProof(loc source.Location, record storage.Record) bool {
 // awaitProof returns once some member of the site has seen the location serve a piece of the sealed file at path. It
 // waits out passing failures, and tells waiting what they are.
 func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path string, waiting func(string)) error {
+	query := wire.ProofQuery{ID: rand.Uint64(), Owner: ownerOf(loc), Key: loc.Key}
 	for mismatches := 0; ; {
-		query := wire.ProofQuery{ID: rand.Uint64(), Owner: ownerOf(loc), Key: loc.Key}
 		if proven, err := n.awaitTurn(ctx, query); proven || err != nil {
 			return err
 		}
@@ -70,6 +70,9 @@ func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path 
 		why := errcode.From(err)
 		if errors.Is(err, errOtherBytes) {
 			mismatches++
+			if mismatches < proofTries {
+				continue
+			}
 		}
 		if why.Kind == errcode.Disk {
 			return err

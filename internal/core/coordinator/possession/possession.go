@@ -54,7 +54,7 @@ func (t *Table) Query(now time.Time, q *wire.ProofQuery) *wire.ProofReply {
 		}
 		return nil
 	case e.proven || now.Before(e.turnEnds):
-		return &wire.ProofReply{ID: q.ID, Proven: e.proven}
+		return &wire.ProofReply{ID: q.ID, Proven: e.proven, YourTurn: !e.proven && e.turn == q.ID}
 	default:
 		t.entries[s] = entry{turn: q.ID, turnEnds: now.Add(turnLength)}
 		return &wire.ProofReply{ID: q.ID, YourTurn: true}
