@@ -53,10 +53,9 @@ func TestNothingCrossesOnceTheOriginIsBack(t *testing.T) {
 func TestOnlyAnotherSiteHasIt(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*response){
-		"outage":    outage,
-		"repo-gone": func(r *response) { r.status = http.StatusNotFound },
-		"stall":     func(r *response) { r.stall = true },
-		"crawl":     func(r *response) { r.cutAfter, r.stall = 1, true },
+		"outage": outage,
+		"stall":  func(r *response) { r.stall = true },
+		"crawl":  func(r *response) { r.cutAfter, r.stall = 1, true },
 		"files-gone": func(r *response) {
 			if r.file != "" {
 				r.status = http.StatusNotFound
@@ -75,6 +74,22 @@ func TestOnlyAnotherSiteHasIt(t *testing.T) {
 				t.Errorf("%d bytes crossed", n)
 			}
 		})
+	}
+}
+
+// The hub says the same of a deleted repository as of a private one, so only a pin keeps it available.
+func TestOnlyAnotherSiteHasItPinned(t *testing.T) {
+	oslo, lima := pair(t)
+	lima.boot()
+	oslo.boot().finish(oslo.pull(oslo.nodes[2]))
+	lima.spoil(func(r *response) { r.status = http.StatusNotFound })
+	lima.end(3, lima.pull(lima.nodes[0]))
+	if out, err := oslo.command("pin", "--data", oslo.nodes[2].data, repo).CombinedOutput(); err != nil {
+		t.Fatalf("pin: %v: %s", err, out)
+	}
+	lima.succeed(lima.pull(lima.nodes...))
+	if n := lima.imported(); n > lima.files.size()*13/10 {
+		t.Errorf("%d bytes crossed", n)
 	}
 }
 
