@@ -296,6 +296,9 @@ func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
 
 func (d *Desk) conclude(now time.Time, in *inquiry, answer *wire.Answer) {
 	in.fresh = min(max(2*in.fresh, minFresh), maxFresh)
+	if in.Refusal != 0 && answer.Listing == nil {
+		in.fresh = 0 // An operator who reads the refusal may pin the release at once.
+	}
 	in.answer, in.answered, in.told = answer, now, map[wire.Addr]bool{}
 	for _, addr := range in.waiting {
 		d.tell(in, addr)
