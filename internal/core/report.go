@@ -124,7 +124,15 @@ func (m *Member) Withdraw(q wire.Question) {
 
 // Send sends the coordinator a message, if there is one to send it to. A new
 // coordinator asks again for whatever it needs.
+//
+// A lookup that failed because of this node's own settings is not passed on, since it is no answer for anyone else. The
+// node takes its question back, and the coordinator turns to the next asker.
 func (m *Member) Send(msg wire.Message) {
+	if answer, ok := msg.(*wire.Answer); ok && answer.Problem != nil && answer.Problem.Local {
+		m.Withdraw(answer.Question)
+		m.host.Answered(answer)
+		return
+	}
 	if r := &m.reporter; r.session != nil && !r.first {
 		m.report() // An answer may name a file that this node has just stored.
 		r.session.Send(msg)

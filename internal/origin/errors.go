@@ -17,6 +17,14 @@ func (r request) fail(kind errcode.Kind, format string, args ...any) *errcode.Er
 	return errcode.New(kind, "%s: %s", r.subject, fmt.Sprintf(format, args...))
 }
 
+// misconfigured reports a problem with this machine's own way to the origin. Waiting would not help, so it is not an
+// outage. Nor is it errcode.Denied, which would be taken for the hub's word on what the caller may read.
+func (r request) misconfigured(format string, args ...any) *errcode.Error {
+	err := r.fail(errcode.Invalid, format, args...)
+	err.Local = true
+	return err
+}
+
 // garbled reports an answer that cannot be what was asked for.
 func (r request) garbled(format string, args ...any) *errcode.Error {
 	return r.fail(errcode.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",
@@ -38,7 +46,7 @@ func (r request) unreachable(ctx context.Context, at *url.URL, err error) error 
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	_, misnamed := errors.AsType[x509.HostnameError](err)
 	if unknown || misnamed {
-		return r.fail(errcode.Invalid,
+		return r.misconfigured(
 			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
 			at.Host, r.scrub(at, err))
 	}
@@ -90,7 +98,7 @@ func (r request) refused(resp *http.Response) *errcode.Error {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return r.denied(host, status)
 	case http.StatusProxyAuthRequired:
-		return r.fail(errcode.Invalid, "the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
+		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
 	return r.fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
 		host, status, http.StatusText(status))

@@ -39,12 +39,11 @@ func (e tunnelError) refusal() bool {
 	return e.status >= 300 && e.status < 500
 }
 
-// proxyRefused reports a proxy's refusal as a wrong setting. Waiting would not help, so it is not an outage. Nor is it
-// errcode.Denied, which would be taken for the hub's word on what the caller may read.
+// proxyRefused explains a proxy's refusal.
 func (r request) proxyRefused(at *url.URL, e tunnelError) *errcode.Error {
 	advice := "have it allow " + at.Host + ", or change the daemon's HTTPS_PROXY or NO_PROXY"
 	if e.status == http.StatusProxyAuthRequired {
 		advice = "put the proxy's user name and password in the daemon's HTTPS_PROXY"
 	}
-	return r.fail(errcode.Invalid, "cannot reach %s: %v; %s", at.Host, e, advice)
+	return r.misconfigured("cannot reach %s: %v; %s", at.Host, e, advice)
 }

@@ -223,6 +223,10 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 // It returns what counts against the origin itself, and so against every member, or nil.
 func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 	t.fetchers.of(l.to).rest(now)
+	if ret.Problem.Local {
+		t.cfg.Send(l.to.Addr, &wire.Notice{Key: l.Key, Problem: ret.Problem})
+		return nil
+	}
 	switch why := *ret.Problem; why.Kind {
 	case errcode.Denied: // Others may have better tokens, so only this member's pull can end.
 		if t.fetchers.of(l.to).denied() {
