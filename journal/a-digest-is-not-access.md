@@ -31,6 +31,8 @@ from a first piece is the one other way out, and is not given for such files.
 - *The first private listing names the owner.* A thief can make the bait private too, and pull it first. So a mark only
   says "this repository claims to keep the file private", and a repository needs a proof whenever another has a mark.
   Two marks for a file are then as good as any number.
+- *A listing that failed its proof is harmless.* It stayed in the catalog, where `kettle add` took it as a sign that the
+  file was public, so the owner's own addition opened it up. Only a listing under which the file was delivered counts now.
 - *A fresh random piece each time is safest.* A thief who knows one piece, say of zeros, can retry until it comes up.
   The piece is now drawn from the fleet key and the digest: unpredictable from outside, and the same every time.
 - *A retry can be a new query.* It then waited for its own turn to run out, 5 s each time. The test with a hub that

@@ -53,9 +53,13 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 // publish lets added files be pulled by identifier: by anyone, unless that would
 // open up a private repository.
 func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) error {
-	credentials, commits := n.resolver.catalog.Readers(listing.Files)
+	// A pull that has just ended may not have saved its listing yet.
+	if err := (janitorHost{n.openFiles, n.resolver}).AwaitListings(); err != nil {
+		return err
+	}
+	credentials, commits, restricted := n.resolver.catalog.Readers(listing.Files)
 	listing.Requires = commits
-	listing.Private = len(commits) > 0
+	listing.Private = restricted
 	if !listing.Private {
 		credentials = []catalog.Credential{{}}
 	}

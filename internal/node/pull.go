@@ -34,7 +34,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		return context.Cause(allowed)
 	}
 	if listing.Private && listing.Repo != "" {
-		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(entries), repoOwner(listing.Repo)))
+		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), repoOwner(listing.Repo)))
 	}
 	p := &pull{
 		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,

@@ -343,3 +343,18 @@ func TestAPrivateAdditionIsNotGivenForItsDigest(t *testing.T) {
 		}
 	}
 }
+
+func TestABaitDoesNotMakeAnAdditionPublic(t *testing.T) {
+	bait := listsShardOf(private, "thief/bait", "loot")
+	c := cluster.New(t, 0, private, bait)
+	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})
+	n, owner := c.Serve(1)[0], c.Me().With("HF_TOKEN="+token)
+	owner.Run(0, "kettle", "pull", "--data", n.Data, private.Name, "--to", "got")
+	c.Me().Run(denied, "kettle", "pull", "--data", n.Data, bait.Name) // It leaves a public listing of the digest.
+	n.Run(0, "kettle", "ls", "--data", n.Data)
+	id := owner.Run(0, "kettle", "add", "--data", n.Data, "got/"+shard).Stdout
+	c.Me().Run(notFound, "kettle", "pull", "--data", n.Data, id)
+	if status, _ := get(c, n.URL+"/webseed/"+digestOf(c, private)); status != 404 {
+		t.Errorf("the webseed answered %d", status)
+	}
+}

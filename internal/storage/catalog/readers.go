@@ -7,40 +7,55 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Readers finds the files of a set that this node knows only from private repositories. It returns a commit for each of
-// them, and who has been shown to have access to them all. If there are no commits, anyone may read the set.
+// restriction is what the catalog knows about who may read one file.
+type restriction struct {
+	public, private bool
+	// commits and credentials are from the private listings under which the file has been delivered.
+	commits     []source.Target
+	credentials []Credential
+}
+
+// Readers reports whether a set of files has one that this node knows only from private repositories. If so, it returns
+// who has been shown to have access to all such files, and the commits on which that access depends.
 //
-// Additions have SHA256 keys, so the small files that the hub keeps in git do not
-// count. Unrelated repositories share those by chance, as they do a licence.
-func (c *Catalog) Readers(files []source.Entry) (credentials []Credential, commits []source.Target) {
-	sources := map[source.Key][]source.Target{}
-	secret, public := map[source.Key][]Credential{}, map[source.Key]bool{}
+// Anyone can list any digest, so a listing gives access only to files that were delivered under it. Those have a root.
+//
+// Additions have SHA256 keys, so the small files that the hub keeps in git do not count. Unrelated repositories share
+// those by chance, as they do a licence.
+func (c *Catalog) Readers(files []source.Entry) (credentials []Credential, commits []source.Target, restricted bool) {
+	known := map[source.Key]*restriction{}
 	for _, e := range files {
-		public[e.Key] = e.Key.Size == 0
+		known[e.Key] = &restriction{public: e.Key.Size == 0}
 	}
 	for item := range c.All() {
 		for _, e := range item.Files {
-			if _, ours := public[e.Key]; !ours || len(item.Commits()) == 0 {
-				continue
-			}
-			if item.Private {
-				secret[e.Key] = append(secret[e.Key], item.Credentials()...)
-				sources[e.Key] = item.Commits()
-			} else {
-				public[e.Key] = true
+			if r := known[e.Key]; r != nil && len(item.Commits()) > 0 {
+				r.add(item, !e.Root.IsZero())
 			}
 		}
 	}
-	for key, allowed := range secret {
-		if public[key] {
+	for _, r := range known {
+		if r.public || !r.private {
 			continue
 		}
-		if commits == nil {
-			credentials = allowed
+		if !restricted {
+			credentials = slices.Clone(r.credentials)
+			restricted = true
 		}
-		commits = append(commits, sources[key]...)
-		credentials = slices.DeleteFunc(slices.Clone(credentials), func(who Credential) bool { return !slices.Contains(allowed, who) })
+		credentials = slices.DeleteFunc(credentials, func(who Credential) bool { return !slices.Contains(r.credentials, who) })
+		commits = append(commits, r.commits...)
 	}
 	slices.SortFunc(commits, func(a, b source.Target) int { return strings.Compare(a.String(), b.String()) })
-	return credentials, slices.Compact(commits)
+	return credentials, slices.Compact(commits), restricted
+}
+
+func (r *restriction) add(item Item, delivered bool) {
+	r.private = r.private || item.Private
+	r.public = r.public || (delivered && !item.Private)
+	if delivered && item.Private {
+		r.credentials = append(r.credentials, item.Credentials()...)
+		if r.commits == nil { // The newest listing comes first.
+			r.commits = item.Commits()
+		}
+	}
 }
