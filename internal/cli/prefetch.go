@@ -168,9 +168,9 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 	for ctx.Err() == nil {
 		current, supersede := context.WithCancel(ctx)
 		next := make(chan local.Resolved, 1)
-		commit := resolved.Listing.Commit
+		deployed := resolved.Listing
 		watcher.Go(func() {
-			next <- p.awaitCommit(ctx, commit)
+			next <- p.awaitCommit(ctx, deployed)
 			supersede()
 		})
 		switch err := p.deploy(current, resolved); {
@@ -187,17 +187,30 @@ func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) 
 	return errInterrupted
 }
 
-// awaitCommit returns when the branch has moved from a commit, or ctx ends.
-func (p *prefetcher) awaitCommit(ctx context.Context, commit string) local.Resolved {
+// awaitCommit returns when the branch has moved on from the deployed listing, or ctx ends.
+func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) local.Resolved {
 	for sleep(ctx, p.interval) == nil {
 		resolved, err := p.pin(ctx)
 		if err != nil && ctx.Err() == nil {
 			p.view.Waiting(err.Error())
 		}
-		// A remembered listing could take the fleet back to an older commit.
-		if err == nil && !resolved.Remembered && resolved.Listing.Commit != commit {
+		if err != nil {
+			continue
+		}
+		listing := resolved.Listing
+		if resolved.Remembered {
+			p.view.Waiting("the hub is failing, and the newest commit that any node remembers is " + listing.Commit)
+			// Memory may be ahead, if a slow lookup ended after the last look. It must never take the fleet back.
+			if !listing.Taken.After(deployed.Taken) || listing.Taken.After(time.Now()) {
+				continue
+			}
+		} else {
+			p.view.Waiting("")
+		}
+		if listing.Commit != deployed.Commit {
 			return resolved
 		}
+		deployed.Taken = listing.Taken
 	}
 	return local.Resolved{}
 }

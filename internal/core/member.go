@@ -36,6 +36,10 @@ type Config struct {
 	Kept func(*wire.Keep)
 	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
 	ProofReplied func(*wire.ProofReply)
+	// Hub is the address of the hub that this node asks.
+	Hub string
+	// Correct, if set, is told what that hub has just said of a revision to another member.
+	Correct func(*wire.Correction)
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
 }
@@ -183,6 +187,7 @@ func (m *Member) reconcile() {
 		m.office = coordinator.New(m.now, coordinator.Config{
 			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
 			Dialer: m.host, Rand: m.cfg.Rand, OriginRate: m.cfg.OriginRate,
+			WallTime: func(t time.Time) time.Time { return m.clock.host(t) },
 		}, roster, m.standby)
 	}
 	if session := m.election.Session(); session != m.reporter.session {
@@ -225,6 +230,10 @@ func (m *Member) obey(msg wire.Message) {
 		m.host.Lookup(msg)
 	case *wire.Recall:
 		m.host.Recall(msg.Question)
+	case *wire.Correction:
+		if m.cfg.Correct != nil {
+			m.cfg.Correct(msg)
+		}
 	case *wire.Probe:
 		m.host.Probe()
 	case *wire.Answer:

@@ -75,6 +75,7 @@ func (m *Member) report() {
 	}
 	r.session.Send(report)
 	if r.first {
+		r.session.Send(&wire.UsesHub{Address: m.cfg.Hub})
 		for _, q := range m.questions {
 			r.session.Send(&wire.Lookup{Question: q})
 		}

@@ -41,6 +41,9 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 			if answer.Problem != nil {
 				return listing, false, answer.Problem
 			}
+			if answer.Remembered && a.waiting != "" && a.waiting != said {
+				waiting(a.waiting) // The user should know why memory stood in.
+			}
 			return n.confine(target, *answer.Listing), answer.Remembered, checkListing(target, *answer.Listing)
 		case <-ticker.C:
 			var reason string
@@ -64,6 +67,10 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 func checkListing(target source.Target, l source.Listing) error {
 	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
 		return errcode.New(errcode.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)
+	}
+	if !l.Answers(target) {
+		return errcode.New(errcode.Corrupt,
+			"the coordinator gave a listing of another repository, commit or URL; look for a faulty node")
 	}
 	if err := source.CheckPaths(l.Files); err != nil && len(l.Files) > 0 {
 		return errcode.New(errcode.Invalid, "the listing is unsafe: %v", err)

@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -44,6 +42,10 @@ type resolver struct {
 	turns   loop.Turns
 	recalls int // waiting their turn
 	probes  int // under way
+	// lookups counts this node's own lookups that are under way, and read has what the latest ones read from the hub.
+	lookups     int
+	read        []readListing
+	corrections int // waiting their turn
 }
 
 // question is the local callers who wait for one answer.
@@ -51,7 +53,7 @@ type question struct {
 	token  string
 	askers []*asker
 	busy   bool            // this node is asking the origin
-	ctx    context.Context // It ends this node's lookups with its last asker.
+	ctx    context.Context // It ends when nobody waits any more.
 	cancel context.CancelFunc
 }
 
@@ -102,40 +104,6 @@ func (l *resolver) Answered(answer *wire.Answer) {
 	}
 	open.cancel()
 	delete(l.questions, answer.Question)
-}
-
-// Lookup implements member.Host. A node looks up only what its own callers ask.
-func (l *resolver) Lookup(m *wire.Lookup) {
-	open := l.questions[m.Question]
-	if open == nil || open.busy {
-		return
-	}
-	open.busy = true
-	l.loop.Work(func() {
-		var downloaded []storage.Record
-		began := time.Now()
-		listing, err := l.origin.Lookup(open.ctx, m.Question.Target, open.token, m.Known)
-		listing.Delay = time.Since(began)
-		if errors.Is(err, origin.ErrUnversioned) {
-			var record storage.Record
-			if record, err = l.download(open.ctx, m.Question.Target); err == nil {
-				listing.Files[0].Key, downloaded = record.Key, []storage.Record{record}
-			}
-		}
-		answer := &wire.Answer{Question: m.Question, Problem: errcode.From(err)}
-		if err == nil {
-			answer.Listing = &listing
-		}
-		l.loop.Post(func() {
-			open.busy = false
-			for _, record := range downloaded {
-				l.tally.received.Origin += record.Key.Size
-			}
-			if l.openFiles.imported(downloaded); open.ctx.Err() == nil {
-				l.loop.member.Send(answer)
-			}
-		})
-	})
 }
 
 // download takes a file that has no name until it has been read.

@@ -86,6 +86,15 @@ func New(config Config) (*Client, error) {
 	}, nil
 }
 
+// HubAddress returns the hub's URL, with the proxy that leads to it, if any. Nodes with the same address are taken to
+// ask the same hub. It holds no password.
+func (c *Client) HubAddress() string {
+	if proxy, err := c.transport.Proxy(&http.Request{URL: c.hub}); err == nil && proxy != nil {
+		return c.hub.String() + " through " + proxy.Host
+	}
+	return c.hub.String()
+}
+
 // Close drops the connections that were kept for reuse.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

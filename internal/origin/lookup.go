@@ -21,23 +21,49 @@ const (
 	apiTimeout    = 30 * time.Second
 )
 
+const (
+	// A branch is looked at again if listing its commit took longer than repinAfter, because callers who have joined
+	// the lookup meanwhile must not get a commit that was replaced before they asked.
+	repinAfter = 5 * time.Second
+	// maxListings keeps a branch that moves faster than it can be listed from holding a lookup up for good.
+	maxListings = 3
+)
+
 // Lookup asks the origin what a repository's revision, or a URL, holds now.
 // Success proves that token, which may be empty, gives access to the files.
 //
-// known, if not nil, is a whole earlier listing. Its files are reused when the
-// revision still names the same commit.
+// known, if not nil, is an earlier result of this client's Lookup. Its files are reused when the revision still names
+// the same commit. Only their names can be checked, so it must never be a listing that came from a peer.
 //
 // For a URL whose content cannot be named, Lookup returns ErrUnversioned along
 // with a listing whose one entry has only a path.
 func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error) {
 	switch {
 	case target.Repo != "":
-		return c.lookupRepo(ctx, target.Repo, cmp.Or(target.Revision, source.DefaultRevision), token, known)
+		return c.lookupLatest(ctx, target, token, known)
 	case target.URL != "":
 		return c.lookupURL(ctx, target, token)
 	}
 	return source.Listing{}, errcode.New(errcode.Invalid,
 		"only peers can look up an identifier; name a repository or a URL to use the origin")
+}
+
+// lookupLatest looks a repository up until the result is recent.
+func (c *Client) lookupLatest(ctx context.Context, target source.Target, token string, known *source.Listing,
+) (source.Listing, error) {
+	name := cmp.Or(target.Revision, source.DefaultRevision)
+	for listings := 1; ; listings++ {
+		began := time.Now()
+		listing, err := c.lookupRepo(ctx, target.Repo, name, token, known)
+		if err != nil && listings > 1 && errcode.From(err).Passing() {
+			return *known, nil // It is still newer than anything that memory has.
+		}
+		if err != nil || target.NamesCommit() || time.Since(began) < repinAfter || listings == maxListings ||
+			(listings > 1 && known.Commit == listing.Commit) {
+			return listing, err
+		}
+		known = &listing
+	}
 }
 
 // revision is the hub's description of a repository at one commit.
@@ -48,6 +74,8 @@ type revision struct {
 	Siblings []struct {
 		Path string `json:"rfilename"`
 	} `json:"siblings"`
+
+	taken time.Time
 }
 
 func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known *source.Listing) (source.Listing, error) {
@@ -67,7 +95,7 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 		return source.Listing{}, err
 	}
 
-	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: time.Now()}
+	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: rev.taken}
 	switch {
 	case rev.listedBy(known, repo):
 		listing.Files = slices.Clone(known.Files)
@@ -93,9 +121,11 @@ func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev rev
 	if r.url, err = c.apiURL(repo, "revision", name); err != nil {
 		return rev, err
 	}
-	if _, err = c.getJSON(ctx, r, &rev); err != nil {
+	header, err := c.getJSON(ctx, r, &rev)
+	if err != nil {
 		return rev, err
 	}
+	rev.taken = hubTime(header, time.Now())
 	if !isObjectName(rev.Commit) {
 		return rev, r.garbled("an answer that names no commit")
 	}
@@ -103,6 +133,17 @@ func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev rev
 		return rev, r.garbled("commit %s instead", rev.Commit)
 	}
 	return rev, nil
+}
+
+// hubTime returns the time of a response by the hub's clock, which is the one clock that all nodes share. The Date
+// header has whole seconds only, so the local time stands if the two are close.
+func hubTime(header http.Header, local time.Time) time.Time {
+	const tolerance = 2 * time.Second
+	date, err := http.ParseTime(header.Get("Date"))
+	if err != nil || local.Sub(date).Abs() < tolerance {
+		return local
+	}
+	return date
 }
 
 // listedBy reports whether known, which may be nil, lists this very commit.
@@ -188,6 +229,7 @@ func (c *Client) getAll(ctx context.Context, r request) (http.Header, []byte, er
 		return nil, nil, r.refused(resp)
 	}
 	defer resp.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(newBody(r, resp, unknownLength), maxAnswerSize+1))
+	body := reportProgress(ctx, newBody(r, resp, unknownLength))
+	text, err := io.ReadAll(io.LimitReader(body, maxAnswerSize+1))
 	return resp.Header, text, err
 }

@@ -1,6 +1,9 @@
 package source
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +22,8 @@ type Listing struct {
 	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,
 	// and for private files that were added by hand.
 	Requires []Target `json:"requires,omitempty"`
-	// Taken is when the origin gave the listing, by the asking node's clock. It
-	// only ranks remembered listings while the origin is down.
+	// Taken is when the origin gave the listing, by the hub's clock if it states its time, and else by the asking
+	// node's. It only ranks remembered listings while the origin is down.
 	Taken time.Time `json:"taken,omitzero"`
 	// Delay is how long the origin took over it, which tells every fetcher how
 	// patient to be. It is passed on, but not remembered.
@@ -57,6 +60,25 @@ func (l Listing) Signed() bool { return strings.Contains(l.URL, "?") }
 
 // Secret reports whether the names in a listing must be kept from other users.
 func (l Listing) Secret() bool { return l.Private || l.Signed() }
+
+// Answers reports whether the listing is of the repository or URL that a target names, and of the very commit if the
+// target names one. For an identifier, see Match.
+func (l Listing) Answers(t Target) bool {
+	if t.Repo == "" {
+		return t.URL == "" || (l.URL == t.URL && l.Repo == "")
+	}
+	return l.Repo == t.Repo && l.URL == "" && l.Commit != "" && (!t.NamesCommit() || l.Commit == t.Revision)
+}
+
+// Sum is a digest of the files' paths and source keys. All true listings of one commit have the same sum.
+func (l Listing) Sum() manifest.Hash {
+	sum := sha256.New()
+	byPath := func(a, b Entry) int { return strings.Compare(a.Path, b.Path) }
+	for _, e := range slices.SortedFunc(slices.Values(l.Files), byPath) {
+		_, _ = fmt.Fprintf(sum, "%s\x00%s\n", e.Path, e.Key)
+	}
+	return manifest.Hash(sum.Sum(nil))
+}
 
 // Locate returns where the origin keeps one of the listing's files.
 func (l Listing) Locate(e Entry) Location {

@@ -35,6 +35,7 @@ var frames = [...]Message{
 	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{}, 21: ReplicateBudget{}, 22: ReplicateAck{}, 23: Remind{},
 
 	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
+	36: UsesHub{}, 37: LookupProgress{}, 38: Correction{},
 
 	40: Bitfield{}, 41: Decline{}, 42: Have{}, 43: Request{}, 44: Cancel{},
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},

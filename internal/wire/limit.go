@@ -22,7 +22,7 @@ func limit(frame byte) int {
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice, ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
 		return SmallMessage
-	case ProofQuery, ProofReply:
+	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction:
 		return SmallMessage
 	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
 		return 2 << 20

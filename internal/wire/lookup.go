@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -22,7 +25,8 @@ func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal !=
 // one of the members that asked to put the question to the origin.
 type Lookup struct {
 	Question Question `cbor:"1,keyasint"`
-	// Known is an earlier answer, which spares listing the same commit again.
+	// Known is an earlier answer, which older coordinators send. It is ignored, because a file list from a peer
+	// proves nothing.
 	Known *source.Listing `cbor:"2,keyasint,omitzero"`
 }
 
@@ -50,8 +54,36 @@ type Recall struct {
 type Memory struct {
 	Question Question        `cbor:"1,keyasint"`
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
+	// Members is set in a reply to another site. It is how many members use the hub that the listing came from.
+	Members int `cbor:"3,keyasint,omitzero"`
 }
 
 // Probe asks a member to see whether the hub answers at all. The member sends it
 // back if the hub does, and otherwise says nothing.
 type Probe struct{}
+
+// UsesHub tells the coordinator which hub a member asks. It comes before the session's first Lookup.
+type UsesHub struct {
+	// Address is the hub's URL, with the proxy through which the member reaches it, if any.
+	Address string `cbor:"1,keyasint"`
+}
+
+// LookupProgress says that the hub has just sent a member more of the answer to a question.
+type LookupProgress struct {
+	Question Question `cbor:"1,keyasint"`
+}
+
+// Correction tells a member what its hub has just said of a revision, so that the member can forget a false file list
+// and stop taking an older commit for the newest.
+type Correction struct {
+	Target source.Target `cbor:"1,keyasint"`
+	Commit string        `cbor:"2,keyasint"`
+	// Sum is the listing's source.Listing.Sum.
+	Sum   manifest.Hash `cbor:"3,keyasint"`
+	Taken time.Time     `cbor:"4,keyasint"`
+}
+
+// NewCorrection describes the hub's listing of a target.
+func NewCorrection(target source.Target, l *source.Listing) *Correction {
+	return &Correction{Target: target, Commit: l.Commit, Sum: l.Sum(), Taken: l.Taken}
+}

@@ -45,6 +45,10 @@ func valid(m Message) bool {
 		return m.Question.Valid() && validListing(m.Known)
 	case *Recall:
 		return m.Question.Valid()
+	case *UsesHub:
+		return len(m.Address) <= maxString
+	case *Correction:
+		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:
 		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil)
 	case *Memory:

@@ -12,6 +12,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
+const (
+	// rememberedLife is how long a remembered listing is kept. It is short, since the hub may be back at any moment.
+	rememberedLife = time.Second
+
+	// rememberedHeader marks a response that rests on a remembered listing, because the hub is failing.
+	rememberedHeader = "X-Kettle-Remembered"
+	// rememberedParameter carries that mark over the redirect from a branch to its commit.
+	rememberedParameter = "remembered"
+)
+
 // question is a target as one token sees it.
 type question struct {
 	target source.Target
@@ -21,8 +31,9 @@ type question struct {
 // answer is a listing, or the hub's refusal. Both are kept for a while: a client
 // asks about every file, present or not, and none of that should reach the hub.
 type answer struct {
-	listing source.Listing
-	err     error
+	listing    source.Listing
+	remembered bool
+	err        error
 }
 
 // lookUp pins a revision to the listing that the caller's token may see.
@@ -41,6 +52,9 @@ func (x *exchange) ask(q question) (source.Listing, error) {
 	defer leave(node.AccessLife) // The work ends by itself.
 	if err := x.await(sh.ready, nil, nil); err != nil {
 		return source.Listing{}, err
+	}
+	if sh.value.remembered || x.r.URL.Query().Has(rememberedParameter) {
+		x.set(rememberedHeader, "true")
 	}
 	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }
@@ -65,20 +79,21 @@ func (m *Mirror) resolve(q question) work[answer] {
 		timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
 		defer cancel()
 		reason := "the hub has not answered"
-		listing, _, err := m.node.Resolve(timed, q.target, q.token, func(why string) { reason = why })
+		listing, remembered, err := m.node.Resolve(timed, q.target, q.token, func(why string) { reason = why })
 		if errors.Is(err, context.DeadlineExceeded) {
 			return refusal{status: http.StatusServiceUnavailable, message: "no node remembers " + q.target.String() + ", and " + reason}
 		} else if err != nil && errcode.From(err).Passing() {
 			return err
 		}
+		a := answer{listing: listing, remembered: remembered, err: err}
 		if err == nil && q.target.Repo != "" && listing.Commit != q.target.Revision {
 			// The client's next requests will name the commit.
 			q.target.Revision = listing.Commit
-			_, leave := m.listings.join(q, m.keep(answer{listing: listing}))
+			_, leave := m.listings.join(q, m.keep(a))
 			leave(node.AccessLife)
-			return hold(ctx, offer, answer{listing: listing}, m.timing.branch)
+			return hold(ctx, offer, a, m.timing.branch)
 		}
-		return m.keep(answer{listing, err})(ctx, offer)
+		return m.keep(a)(ctx, offer)
 	}
 }
 
@@ -92,6 +107,9 @@ func (m *Mirror) keep(a answer) work[answer] {
 }
 
 func hold(ctx context.Context, offer func(answer), a answer, life time.Duration) error {
+	if a.remembered {
+		life = min(life, rememberedLife)
+	}
 	offer(a)
 	select {
 	case <-time.After(life):

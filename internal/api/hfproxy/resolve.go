@@ -43,6 +43,7 @@ func (x *exchange) serveFile(parts []string) error {
 // pin sends a request for a branch to its commit. The hub's own clients then
 // resume there. Others come back to the branch, which may have moved.
 func (t *transfer) pin(location string) error {
+	var query []string
 	if t.r.Method == http.MethodGet {
 		name, part := t.target.String()+" "+t.entry.Path, t.span.part()
 		if t.r.Header.Get("If-Range") != "" {
@@ -61,8 +62,14 @@ func (t *transfer) pin(location string) error {
 					"download it afresh, whole or from %s", location)}
 		}
 		if !t.span.ranged && t.r.Header.Get("Range") != "" {
-			location += "?" + wholeParameter
+			query = append(query, wholeParameter)
 		}
+	}
+	if t.w.Header().Get(rememberedHeader) != "" {
+		query = append(query, rememberedParameter)
+	}
+	if len(query) > 0 {
+		location += "?" + strings.Join(query, "&")
 	}
 	t.describe()
 	t.redirect(location)

@@ -93,7 +93,11 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 		reason += "; if the server gives no strong ETag, that takes one node's download of the whole file"
 	}
 	p.observer.Waiting(reason)
-	remote, err := node.Resolve(ctx, target, p.request.Token, p.observer.Waiting)
+	var trouble string
+	remote, err := node.Resolve(ctx, target, p.request.Token, func(reason string) {
+		trouble = reason
+		p.observer.Waiting(reason)
+	})
 	if err != nil {
 		return err
 	}
@@ -104,6 +108,9 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	}
 	if err := p.adopt(ctx, remote.Resolved, node.Data); err != nil {
 		return err
+	}
+	if remote.Remembered && trouble != "" {
+		p.observer.Note("The lookup failed: " + trouble)
 	}
 	var want []int
 	for i, e := range remote.Listing.Files {

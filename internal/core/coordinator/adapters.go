@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -14,6 +15,13 @@ import (
 type canvassed struct{ *Coordinator }
 
 func (c canvassed) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
+
+func (c canvassed) WallTime(now time.Time) time.Time {
+	if c.cfg.WallTime == nil {
+		return now
+	}
+	return c.cfg.WallTime(now)
+}
 
 func (c canvassed) Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()

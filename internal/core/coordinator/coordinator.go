@@ -35,6 +35,8 @@ type Config struct {
 
 	Dialer wire.Dialer
 	Rand   *rand.Rand
+	// WallTime, if set, converts the coordinator's time to the time of day.
+	WallTime func(time.Time) time.Time
 }
 
 // Coordinator lives for as long as its node leads one roster. It passes each input
@@ -117,6 +119,10 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.standby.confirm(now, link, m.Round)
 	case *wire.Goodbye:
 		c.roster.Left(now, from)
+	case *wire.UsesHub:
+		c.desk.UsesHub(from.Addr, m.Address)
+	case *wire.LookupProgress:
+		c.desk.Progressed(now, from.Addr, m.Question)
 	case *wire.Lookup:
 		c.desk.Ask(now, from.Addr, m.Question)
 	case *wire.Surplus:
@@ -151,7 +157,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	}
 	first, _ := c.table.Drafts()
 	c.standby.passOverDeaf(now, first != 0)
-	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.alarms)
+	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.desk.Warnings(now), c.alarms)
 	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > gatherNotice {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
 	}

@@ -18,7 +18,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Recall:
 		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
-		c.desk.Remembered(now, link.Peer(), m)
+		c.desk.RememberedRemotely(now, link.Peer(), m)
 	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary:
 		c.board.Receive(now, link, m)
 	case *wire.CoordinatorInfo:

@@ -29,6 +29,7 @@ type Credential = [16]byte
 type Catalog struct {
 	fs  vfs.FS
 	dir string
+	hub string // see UseHub
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held
 	// across fsync, so that a busy disk does not hold up Recall.
@@ -75,6 +76,9 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 	if err != nil {
 		return err
 	}
+	if target.Repo != "" {
+		news.Hub = c.hub
+	}
 	at := news.address()
 
 	c.writing.Lock()
@@ -92,7 +96,7 @@ func (c *Catalog) merge(at address, news record) (record, bool) {
 	defer c.mu.Unlock()
 	shelf := c.shelf(at.shelf)
 	stored, ok := c.read(at)
-	if !ok {
+	if !ok || news.replaces(stored) {
 		return news, true
 	}
 	known := stored
@@ -139,7 +143,7 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 	revision := revisionOf(target)
 	shelf := c.shelf(shelfOf(target.Repo, target.URL))
 	for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.names(revision) }) {
-		if r, ok := c.read(found.at); ok && accept(r.item()) {
+		if r, ok := c.read(found.at); ok && r.isFrom(c.hub) && accept(r.item()) {
 			r.Listing.Taken = found.taken
 			return r.Listing, true
 		}

@@ -53,13 +53,14 @@ func (r record) address() address {
 // records to read, at four bytes a file.
 type summary struct {
 	commit    string
+	sum       manifest.Hash // of the file list
 	taken     time.Time
 	revisions map[string]time.Time
 	prefixes  []uint32 // of every identifier within the record
 }
 
 func summarise(r record) summary {
-	s := summary{commit: r.Listing.Commit, taken: r.Listing.Taken, revisions: r.Revisions}
+	s := summary{commit: r.Listing.Commit, sum: r.Listing.Sum(), taken: r.Listing.Taken, revisions: r.Revisions}
 	for id := range r.identified() {
 		s.prefixes = append(s.prefixes, prefix(id))
 	}

@@ -23,6 +23,8 @@ type record struct {
 	Format int `json:"format"`
 	// Listing has its files in manifest.ComparePaths order.
 	Listing source.Listing `json:"listing"`
+	// Hub is the address of the hub that the node used when it saved a repository's listing. Older releases left it out.
+	Hub string `json:"hub,omitempty"`
 	// Revisions says when each revision last named the listing. A URL has one,
 	// the empty string. A record without any is recalled by identifier only.
 	Revisions map[string]time.Time `json:"revisions,omitempty"`
@@ -89,6 +91,7 @@ func (r record) item() Item { return Item{Listing: r.Listing, credentials: r.Cre
 // merge returns r with news of the same address added. It changes neither.
 func (r record) merge(news record) record {
 	out := r
+	out.Hub = news.Hub
 	out.Listing.Files = slices.Clone(r.Listing.Files)
 	out.IDs, out.Revisions = map[string]manifest.Hash{}, map[string]time.Time{}
 	maps.Copy(out.IDs, r.IDs)

@@ -1,6 +1,8 @@
 // Package lookup lets a site ask the origin each question once. One of the
 // members that ask puts the question, with its own token, and all get the answer.
-// When the origin cannot answer, the listings that nodes remember stand in.
+//
+// A listing is one hub's word, so only members that use the same hub share an answer. While that hub is failing, the
+// listings that nodes remember stand in. The real lookup goes on meanwhile, and its answer corrects those memories.
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -31,6 +33,8 @@ const (
 	// lastChance is how long a hub that is out of reach has, in case it has just come back.
 	lastChance = 250 * time.Millisecond
 	maxBackoff = 2 * time.Second
+	// maxLate is how many members may go on with a lookup after its askers have had an answer.
+	maxLate = 8
 	// These bound what members can make the coordinator remember: questions in
 	// all, those that one member waits on, and the memory of the answers kept.
 	maxQuestions = 1 << 12
@@ -44,28 +48,40 @@ type Site interface {
 	// Canvass sends a recall to every member present and, if abroad is set, to
 	// the other sites. It returns how many will reply, and whether that is everyone.
 	Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool)
+	// WallTime converts the desk's time, which stops while the process is paused, to the time of day.
+	WallTime(now time.Time) time.Time
 }
 
 // Desk is the coordinator's open questions.
 type Desk struct {
 	site      Site
 	hub       *uplink.Contact
+	hubs      hubs
+	history   history
 	inquiries []*inquiry
 	recalls   []*recall
 }
 
-// inquiry is one question, and the members that wait for its answer.
+// inquiry is one question to one hub, and the members that wait for its answer.
 type inquiry struct {
 	wire.Question
+	hub     string // the address that the askers use, if the question is about a repository
 	waiting []wire.Addr
-	began   time.Time // when waiting last became non-empty
 	touched time.Time
+	// moved is when waiting last became non-empty, or an agent last got further.
+	moved time.Time
 
-	agents  []wire.Addr // those who are asking the origin
+	agents  []wire.Addr // those who are asking the origin for the members that wait
+	late    []wire.Addr // those who are still asking it, although memory has stood in
 	turn    int
-	nextTry time.Time
-	backoff time.Duration
-	problem *errcode.Error // the origin's last, until it answers
+	hedgeAt time.Time // when another agent joins those that are asking
+
+	// problem is why the origin is failing now. It is nil from when the origin shows life, and for a new wait that gets
+	// an attempt of its own: an old failure says nothing about the present.
+	problem      *errcode.Error
+	failingSince time.Time
+	retryAt      time.Time
+	backoff      time.Duration
 
 	recalling  bool
 	nextRecall time.Time
@@ -78,11 +94,30 @@ type inquiry struct {
 }
 
 // New returns an empty desk, which shares what it learns of the hub.
-func New(site Site, hub *uplink.Contact) *Desk { return &Desk{site: site, hub: hub} }
+func New(site Site, hub *uplink.Contact) *Desk {
+	return &Desk{site: site, hub: hub, hubs: newHubs()}
+}
 
-func (d *Desk) find(q wire.Question) *inquiry {
+// UsesHub takes the address of a member's hub.
+func (d *Desk) UsesHub(member wire.Addr, address string) { d.hubs.set(member, address) }
+
+// Warnings names the members whose hub may say something else than the others' does.
+func (d *Desk) Warnings(now time.Time) []string {
+	return slices.Concat(d.hubs.warnings(), d.history.warnings(now))
+}
+
+// hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
+func (d *Desk) hubFor(member wire.Addr, q wire.Question) string {
+	if q.Target.Repo == "" {
+		return ""
+	}
+	return d.hubs.of[member].address
+}
+
+func (d *Desk) find(member wire.Addr, q wire.Question) *inquiry {
+	hub := d.hubFor(member, q)
 	for _, in := range d.inquiries {
-		if in.Question == q {
+		if in.Question == q && in.hub == hub {
 			return in
 		}
 	}
@@ -91,24 +126,30 @@ func (d *Desk) find(q wire.Question) *inquiry {
 
 // Ask takes a member's question.
 func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
-	in := d.find(q)
+	in := d.find(from, q)
 	if in == nil {
 		if !d.makeRoom(from) {
 			d.site.Send(from, &wire.Answer{Question: q, Problem: errcode.New(errcode.Invalid,
 				"the site has too many different lookups under way; try again in a minute")})
 			return
 		}
-		in = &inquiry{Question: q}
+		in = &inquiry{Question: q, hub: d.hubFor(from, q)}
 		d.inquiries = append(d.inquiries, in)
 	}
 	in.touched = now
-	// A member that asks again wants to know whether the branch has moved.
-	if in.answer != nil && now.Sub(in.answered) < in.fresh && !in.told[from] {
+	if in.reusable(now, from) {
+		if in.answer.Remembered && in.problem != nil {
+			d.site.Send(from, &wire.Answer{Question: q, Problem: in.problem}) // It says why memory stands in.
+		}
 		d.tell(in, from)
 		return
 	}
 	if len(in.waiting) == 0 {
-		in.began = now
+		in.moved = now
+		if !now.Before(in.retryAt) {
+			in.problem = nil
+			in.failingSince = time.Time{}
+		}
 	}
 	if !slices.Contains(in.waiting, from) {
 		in.waiting = append(in.waiting, from)
@@ -117,6 +158,15 @@ func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
 		d.site.Send(from, &wire.Answer{Question: q, Problem: in.problem})
 	}
 	d.pursue(now, in)
+}
+
+// reusable reports whether the last answer will do for a member. One that asks again wants to know whether the branch
+// has moved. A remembered answer lasts only until the origin may be tried again.
+func (in *inquiry) reusable(now time.Time, member wire.Addr) bool {
+	if in.answer == nil || in.told[member] || now.Sub(in.answered) >= in.fresh {
+		return false
+	}
+	return !in.answer.Remembered || now.Before(in.retryAt) || now.Sub(in.answered) < minFresh
 }
 
 // makeRoom reports whether a member may open another question, and if need be
@@ -138,7 +188,7 @@ func (d *Desk) makeRoom(from wire.Addr) bool {
 
 // Withdraw takes a member off one question.
 func (d *Desk) Withdraw(from wire.Addr, q wire.Question) {
-	if in := d.find(q); in != nil {
+	if in := d.find(from, q); in != nil {
 		in.drop(from)
 	}
 }
@@ -148,6 +198,7 @@ func (d *Desk) Forget(addr wire.Addr) {
 	for _, in := range d.inquiries {
 		in.drop(addr)
 	}
+	d.hubs.set(addr, "")
 }
 
 // Silent stops counting on a member to put questions to the origin.
@@ -157,15 +208,38 @@ func (d *Desk) Silent(addr wire.Addr) {
 	}
 }
 
+// drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
 func (in *inquiry) drop(addr wire.Addr) {
-	in.waiting = slices.DeleteFunc(in.waiting, func(a wire.Addr) bool { return a == addr })
-	in.dismiss(addr)
+	in.waiting = without(in.waiting, addr)
+	if slices.Contains(in.agents, addr) {
+		in.dismiss(addr)
+		in.makeLate(addr)
+	}
 }
 
 func (in *inquiry) dismiss(addr wire.Addr) {
-	if i := slices.Index(in.agents, addr); i >= 0 {
-		in.agents, in.nextTry = slices.Delete(in.agents, i, i+1), time.Time{}
+	if slices.Contains(in.agents, addr) {
+		in.agents = without(in.agents, addr)
+		in.hedgeAt = time.Time{}
 	}
+}
+
+func (in *inquiry) makeLate(agents ...wire.Addr) {
+	in.late = append(in.late, agents...)
+	in.late = in.late[max(len(in.late)-maxLate, 0):]
+}
+
+// sent reports whether a member was sent to ask the origin, and has not answered yet.
+func (in *inquiry) sent(addr wire.Addr) bool {
+	return slices.Contains(in.agents, addr) || slices.Contains(in.late, addr)
+}
+
+// without removes the first occurrence of an address.
+func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
+	if i := slices.Index(addrs, addr); i >= 0 {
+		return slices.Delete(addrs, i, i+1)
+	}
+	return addrs
 }
 
 // Tick lets time pass.
@@ -184,12 +258,13 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 	}
 	byID := in.OfMemory()
 	// A URL's lookup may be its whole download, so it is neither hedged nor timed.
-	slow := in.ofHub() && now.Sub(in.began) > d.patience(now)
-	failed := in.problem != nil && (now.Sub(in.began) > recallAfter || in.wasRemembered())
+	slow := in.ofHub() && now.Sub(in.moved) > d.patience(now)
+	failed := in.problem != nil && (now.Sub(in.failingSince) > recallAfter || in.wasRemembered())
 	if (byID || slow || failed) && !in.recalling && !now.Before(in.nextRecall) && !in.throttledBriefly(now) {
 		d.recallFor(now, in, nil)
 	}
-	if byID || len(in.waiting) == 0 || now.Before(in.nextTry) || (len(in.agents) > 0 && in.Target.URL != "") {
+	if byID || len(in.waiting) == 0 || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
+		(len(in.agents) > 0 && in.Target.URL != "") {
 		return
 	}
 	in.turn++
@@ -198,18 +273,14 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 		return
 	}
 	in.agents = append(in.agents, agent)
-	in.nextTry = now.Add(hedgeAfter << min(len(in.agents)-1, 5))
-	request := &wire.Lookup{Question: in.Question}
-	if in.answer != nil && !in.answer.Remembered {
-		request.Known = in.answer.Listing
-	}
-	d.site.Send(agent, request)
+	in.hedgeAt = now.Add(hedgeAfter << min(len(in.agents)-1, 5))
+	d.site.Send(agent, &wire.Lookup{Question: in.Question})
 	if in.ofHub() {
 		d.hub.Expect(now)
 	}
 }
 
-// patience is how long the hub may take over a question before memory stands in.
+// patience is how long a lookup may get no further before memory stands in.
 func (d *Desk) patience(now time.Time) time.Duration {
 	if d.hub.Lost(now) {
 		return lastChance
@@ -224,40 +295,93 @@ func (in *inquiry) wasRemembered() bool { return in.answer != nil && in.answer.R
 // throttledBriefly reports whether the origin has promised a real answer soon.
 func (in *inquiry) throttledBriefly(now time.Time) bool {
 	const brief = 10 * time.Second
-	return in.problem != nil && in.problem.Kind == errcode.Throttled && in.nextTry.Sub(in.began) < brief &&
-		now.Sub(in.began) < brief
+	return in.problem != nil && in.problem.Kind == errcode.Throttled && in.retryAt.Sub(in.failingSince) < brief &&
+		now.Sub(in.failingSince) < brief
+}
+
+// Progressed says that the hub has just sent a member more of an answer. Such a lookup is not failing, however long it
+// takes, so it needs neither memory nor a second agent.
+func (d *Desk) Progressed(now time.Time, from wire.Addr, q wire.Question) {
+	in := d.find(from, q)
+	if in == nil || !in.sent(from) {
+		return
+	}
+	d.hub.Heard()
+	in.problem = nil
+	in.moved = now
+	in.touched = now
+	in.hedgeAt = now.Add(hedgeAfter)
 }
 
 // Answered takes what the origin told a member.
 func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
-	in := d.find(answer.Question)
-	if in == nil || !slices.Contains(in.agents, from) {
+	in := d.find(from, answer.Question)
+	if in == nil || !in.sent(from) {
 		return
 	}
-	in.dismiss(from)
+	if slices.Contains(in.agents, from) {
+		in.dismiss(from)
+	} else {
+		in.late = without(in.late, from)
+	}
+	if answer.Listing != nil && !answer.Listing.Answers(in.Target) {
+		answer = &wire.Answer{Question: in.Question, Problem: errcode.New(errcode.Unavailable,
+			"%s answered with a listing of something else; check that node", from)}
+	}
 	why := answer.Problem
 	if in.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
 		d.hub.Heard()
 	}
 	switch {
 	case why == nil:
-		in.problem, in.backoff = nil, 0
-		d.conclude(now, in, answer)
+		d.heed(now, in, from, answer)
 	case why.Passing():
-		in.backoff = min(max(2*in.backoff, 100*time.Millisecond), maxBackoff)
-		in.nextTry = now.Add(max(in.backoff, why.RetryAfter))
-		if in.problem == nil || in.problem.Kind != why.Kind {
-			for _, addr := range in.waiting {
-				d.site.Send(addr, answer)
-			}
-		}
-		in.problem = why
+		d.retry(now, in, answer)
 	case !in.ofHub() && why.Kind == errcode.FileNotFound:
-		in.nextTry = now.Add(2 * recallTimeout)
+		in.hedgeAt = now.Add(2 * recallTimeout)
 		d.recallFor(now, in, why)
 	default:
-		d.conclude(now, in, answer)
+		d.heed(now, in, from, answer)
 	}
+}
+
+// heed passes on the origin's answer, which may be a refusal, and corrects what the members remember by it.
+func (d *Desk) heed(now time.Time, in *inquiry, agent wire.Addr, answer *wire.Answer) {
+	in.problem = nil
+	in.failingSince = time.Time{}
+	in.retryAt = time.Time{}
+	in.backoff = 0
+	if in.ofHub() && answer.Listing != nil {
+		correction := wire.NewCorrection(in.Target, answer.Listing)
+		informed := d.history.record(now, in.hub, agent, correction, d.hubs.arrivals)
+		for _, member := range d.hubs.users(in.hub, informed) {
+			d.site.Send(member, correction)
+		}
+	}
+	d.conclude(now, in, answer)
+	// The other agents' lookups may have begun earlier, so their answers could take the branch back.
+	in.late = nil
+}
+
+// retry takes a failure that may pass. Only a rate limit can put the next attempt off for long: otherwise memory would
+// go on standing in for a hub that has recovered.
+func (d *Desk) retry(now time.Time, in *inquiry, answer *wire.Answer) {
+	why := answer.Problem
+	pause := why.RetryAfter
+	if why.Kind != errcode.Throttled {
+		pause = min(pause, maxFresh)
+	}
+	in.backoff = min(max(2*in.backoff, 100*time.Millisecond), maxBackoff)
+	in.retryAt = now.Add(max(in.backoff, pause))
+	if in.failingSince.IsZero() {
+		in.failingSince = now
+	}
+	if in.problem == nil || in.problem.Kind != why.Kind {
+		for _, addr := range in.waiting {
+			d.site.Send(addr, answer)
+		}
+	}
+	in.problem = why
 }
 
 // recallFor has memory stand in for the origin. If a bare server has said that the
@@ -267,13 +391,16 @@ func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
 		return
 	}
 	in.recalling = true
-	d.recall(now, in.Question, true, func(now time.Time, l *source.Listing, everyone bool) {
+	began := now
+	d.recall(now, in.Question, in.hub, true, func(now time.Time, l *source.Listing, everyone bool) {
 		in.recalling, in.nextRecall = false, now.Add(recallTimeout)
 		answer := &wire.Answer{Question: in.Question}
 		byID := in.OfMemory()
 		switch {
 		case len(in.waiting) == 0:
 			return
+		case gone == nil && !byID && in.moved.After(began) && in.problem == nil:
+			return // The origin has shown life since the search began.
 		case l != nil && (gone == nil || !l.Private):
 			answer.Listing, answer.Remembered = l, !byID
 		case gone != nil:
@@ -303,10 +430,11 @@ func (d *Desk) conclude(now time.Time, in *inquiry, answer *wire.Answer) {
 	for _, addr := range in.waiting {
 		d.tell(in, addr)
 	}
-	in.waiting, in.agents, in.nextRecall = nil, nil, time.Time{}
-	if in.problem == nil {
-		in.nextTry = time.Time{}
-	}
+	in.makeLate(in.agents...)
+	in.waiting = nil
+	in.agents = nil
+	in.hedgeAt = time.Time{}
+	in.nextRecall = time.Time{}
 	d.keep(in)
 }
 

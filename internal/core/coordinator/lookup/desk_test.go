@@ -41,6 +41,8 @@ func newSite() *site {
 
 func (s *site) Send(to wire.Addr, m wire.Message) { s.links[to].Send(m) }
 
+func (s *site) WallTime(now time.Time) time.Time { return now }
+
 func (s *site) Canvass(*wire.Recall, bool) (int, bool) {
 	s.recalls++
 	return members, s.everyone
@@ -95,7 +97,7 @@ func (s *site) remember(q wire.Question, listings ...*source.Listing) {
 }
 
 func commit(name string, taken int64) *source.Listing {
-	return &source.Listing{Commit: name, Taken: time.Unix(taken, 0)}
+	return &source.Listing{Repo: branch.Target.Repo, Commit: name, Taken: time.Unix(taken, 0)}
 }
 
 func wantCommit(t *testing.T, a *wire.Answer, name string, remembered bool) {
@@ -219,7 +221,7 @@ func TestMemoryDoesNotOverruleTheHubOnAccess(t *testing.T) {
 		s := newSite()
 		s.ask(branch, 0)
 		s.origin(branch, nil, errcode.New(why, "no"))
-		s.remember(branch, &source.Listing{Private: true}, nil, nil, nil)
+		s.remember(branch, &source.Listing{Repo: branch.Target.Repo, Commit: "one", Private: true}, nil, nil, nil)
 		if a := s.answer(0); a.Problem == nil || a.Problem.Kind != why {
 			t.Errorf("after %s, got %+v", why, a)
 		}

@@ -7,5 +7,6 @@ import "time"
 func (d *Desk) Woke(pause time.Duration) {
 	for _, in := range d.inquiries {
 		in.answered = in.answered.Add(-pause)
+		in.retryAt = in.retryAt.Add(-pause)
 	}
 }

@@ -12,29 +12,34 @@ import (
 // own members in turn, get twice that.
 const recallTimeout = time.Second
 
-// recall is a search of the nodes' memories for the newest listing.
+// recall is a search of the nodes' memories for the best listing.
 type recall struct {
 	question wire.Question
+	hub      string // whose word is wanted
 	pending  int
 	replied  map[wire.Addr]bool
 	everyone bool
 	deadline time.Time
-	newest   *source.Listing
-	match    source.Match // of newest, if the question is an identifier
+	best     memory
+	match    source.Match // of best, if the question is an identifier
 	done     func(now time.Time, l *source.Listing, everyone bool)
 }
 
-// Recall searches this site's memory on behalf of another site.
+// Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
+// addresses are not compared. Each site answers for the hub that most of its members use.
 func (d *Desk) Recall(now time.Time, q wire.Question, reply func(*wire.Memory)) {
 	if len(d.recalls) < maxQuestions {
-		d.recall(now, q, false, func(_ time.Time, l *source.Listing, _ bool) {
-			reply(&wire.Memory{Question: q, Listing: l})
+		hub := d.hubs.usual()
+		d.recall(now, q, hub, false, func(_ time.Time, l *source.Listing, _ bool) {
+			reply(&wire.Memory{Question: q, Listing: l, Members: d.hubs.count[hub]})
 		})
 	}
 }
 
-func (d *Desk) recall(now time.Time, q wire.Question, remote bool, done func(time.Time, *source.Listing, bool)) {
-	r := &recall{question: q, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
+func (d *Desk) recall(now time.Time, q wire.Question, hub string, remote bool,
+	done func(time.Time, *source.Listing, bool),
+) {
+	r := &recall{question: q, hub: hub, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
@@ -42,31 +47,37 @@ func (d *Desk) recall(now time.Time, q wire.Question, remote bool, done func(tim
 	d.recalls = append(d.recalls, r)
 }
 
-// Remembered takes one reply to a recall.
+// Remembered takes a member's reply to a recall.
 func (d *Desk) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
+	d.replied(now, from, m, false)
+}
+
+// RememberedRemotely takes another site's reply to a recall.
+func (d *Desk) RememberedRemotely(now time.Time, from wire.Addr, m *wire.Memory) {
+	d.replied(now, from, m, true)
+}
+
+func (d *Desk) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
 	counted := false
 	for _, r := range d.recalls {
 		if r.question != m.Question || r.replied[from] {
 			continue
 		}
-		if m.Listing != nil {
-			r.consider(m.Listing)
+		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
+			if match := m.Listing.Match(id); match > r.match {
+				r.best = memory{listing: m.Listing}
+				r.match = match
+			}
+		} else if offered, ok := d.judge(now, r, from, m, remote); ok && offered.outranks(r.best) {
+			r.best = offered
 		}
 		if !counted && r.pending > 0 {
-			r.pending, r.replied[from], counted = r.pending-1, true, true
+			r.pending--
+			r.replied[from] = true
+			counted = true
 		}
 	}
 	d.tickRecalls(now)
-}
-
-func (r *recall) consider(l *source.Listing) {
-	if id := r.question.Target.ID; !id.IsZero() {
-		if match := l.Match(id); match > r.match {
-			r.newest, r.match = l, match
-		}
-	} else if r.newest == nil || l.Taken.After(r.newest.Taken) {
-		r.newest = l
-	}
 }
 
 func (d *Desk) tickRecalls(now time.Time) {
@@ -80,6 +91,6 @@ func (d *Desk) tickRecalls(now time.Time) {
 		return false
 	})
 	for _, r := range over {
-		r.done(now, r.newest, r.everyone && r.pending == 0)
+		r.done(now, r.best.listing, r.everyone && r.pending == 0)
 	}
 }

@@ -1,0 +1,80 @@
+package lookup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// repeatAfter is how soon an unchanged answer is announced again, in case a false listing has been saved since.
+	repeatAfter = time.Minute
+	// warnFor is how long a contradiction is reported.
+	warnFor = time.Hour
+)
+
+// history is the last thing that each hub said of each revision, in the order in which the coordinator heard it. That
+// order owes nothing to any node's wall clock.
+type history struct {
+	sayings []*saying
+
+	contradiction string
+	contradicted  time.Time
+}
+
+// saying is one hub's answer about one revision, without the file list.
+type saying struct {
+	wire.Correction
+	hub       string
+	agent     wire.Addr
+	announced time.Time
+	informed  int // how many arrivals have been told
+}
+
+// last returns what a hub last said of a target, or nil.
+func (h *history) last(hub string, target source.Target) *saying {
+	for _, s := range h.sayings {
+		if s.hub == hub && s.Target == target {
+			return s
+		}
+	}
+	return nil
+}
+
+// heardFrom reports whether a hub has given any listing.
+func (h *history) heardFrom(hub string) bool {
+	return slices.ContainsFunc(h.sayings, func(s *saying) bool { return s.hub == hub })
+}
+
+// record notes what a hub told an agent. It returns how many of the hubs' arrivals know that already, and counts the
+// rest as told.
+func (h *history) record(now time.Time, hub string, agent wire.Addr, said *wire.Correction, arrivals int) int {
+	news := &saying{Correction: *said, hub: hub, agent: agent, announced: now, informed: arrivals}
+	old := h.last(hub, said.Target)
+	if old == nil {
+		h.sayings = append(h.sayings[max(len(h.sayings)+1-maxQuestions, 0):], news)
+		return 0
+	}
+	if old.Commit == said.Commit && old.Sum != said.Sum {
+		h.contradicted = now
+		h.contradiction = fmt.Sprintf("the hub gave %s and then %s different files for one commit; "+
+			"check the hub, and where its name leads on those machines", old.agent, agent)
+	}
+	informed := 0
+	if old.Commit == said.Commit && old.Sum == said.Sum && now.Sub(old.announced) < repeatAfter {
+		informed = old.informed
+		news.announced = old.announced
+	}
+	*old = *news
+	return informed
+}
+
+func (h *history) warnings(now time.Time) []string {
+	if h.contradiction == "" || now.Sub(h.contradicted) > warnFor {
+		return nil
+	}
+	return []string{h.contradiction}
+}

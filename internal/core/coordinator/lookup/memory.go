@@ -1,0 +1,78 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// clockSlack is how far ahead of the coordinator's clock a listing's time may be and still be believed.
+const clockSlack = time.Hour
+
+// memory is a remembered listing, with the reasons to prefer it to another.
+type memory struct {
+	listing *source.Listing
+	remote  bool
+	// trusted is set if a single member with a wrong hub cannot be behind the listing.
+	trusted bool
+	// taken is when the origin gave the listing. It is zero if that is in the future, and so unknown.
+	taken time.Time
+}
+
+// judge says whether a reply may stand in for the origin's answer to a recall's question, and how it ranks.
+func (d *Desk) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) (memory, bool) {
+	target := r.question.Target
+	if m.Listing == nil || !m.Listing.Answers(target) {
+		return memory{}, false
+	}
+	offered := memory{listing: m.Listing, remote: remote}
+	if m.Listing.Taken.Before(d.site.WallTime(now).Add(clockSlack)) {
+		offered.taken = m.Listing.Taken
+	}
+	if target.Repo == "" {
+		offered.trusted = true // A URL means the same to every node.
+		return offered, true
+	}
+
+	hub, usual := d.hubs.of[from].address, d.hubs.usual()
+	switch {
+	case !remote && hub == r.hub:
+		offered.trusted = true
+	case !remote && hub != "" && hub != usual:
+		return memory{}, false // Nobody else takes an odd member's word.
+	case r.hub != "" && r.hub != usual && d.history.heardFrom(r.hub):
+		return memory{}, false // The askers have a working hub that is not the site's.
+	case remote:
+		offered.trusted = m.Members > 1
+	}
+
+	if last := d.history.last(r.hub, target); last != nil {
+		switch {
+		case m.Listing.Commit != last.Commit && !offered.remote && offered.taken.After(last.Taken):
+			offered.taken = last.Taken.Add(-1) // This member has missed the correction.
+		case m.Listing.Commit == last.Commit && m.Listing.Sum() != last.Sum:
+			return memory{}, false
+		case m.Listing.Commit == last.Commit:
+			offered.trusted = true
+			offered.taken = last.Taken
+		}
+	}
+	return offered, true
+}
+
+// outranks reports whether m is a better stand-in than other, which may be empty.
+func (m memory) outranks(other memory) bool {
+	switch {
+	case other.listing == nil:
+		return true
+	case m.trusted != other.trusted:
+		return m.trusted
+	case m.remote != other.remote && m.listing.Commit != "" && m.listing.Commit == other.listing.Commit:
+		return other.remote // About one commit, this site's own hub is the better witness.
+	case m.taken.Equal(other.taken):
+		return m.listing.Taken.After(other.listing.Taken)
+	default:
+		return m.taken.After(other.taken)
+	}
+}

@@ -1,0 +1,218 @@
+package lookup_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// use gives each member in turn a hub. The empty address stands for a member of an older release.
+func (s *site) use(hubs ...string) {
+	for n, hub := range hubs {
+		s.UsesHub(wiretest.Addr(n), hub)
+	}
+}
+
+// outage has member 0 ask while the hub fails, until the desk starts a recall.
+func (s *site) outage(t *testing.T) {
+	t.Helper()
+	s.now = s.now.Add(10 * time.Second)
+	s.recalls = 0
+	s.ask(branch, 0)
+	if !s.passUntil(time.Minute, func() bool { s.origin(branch, nil, down); return s.recalls > 0 }) {
+		t.Fatal("nobody was asked what it remembers")
+	}
+}
+
+// withFile returns a listing with one file, so that two listings of a commit can differ.
+func withFile(l *source.Listing, path string) *source.Listing {
+	l.Files = []source.Entry{{Path: path, Key: wiretest.Key(1, 2)}}
+	return l
+}
+
+func TestAnOldFailureSaysNothingAboutThePresent(t *testing.T) {
+	s := newSite()
+	s.outage(t)
+	s.remember(branch, commit("old", 1), nil, nil, nil)
+	wantCommit(t, s.answer(0), "old", true)
+
+	s.now = s.now.Add(3 * time.Second)
+	s.hub.Heard() // A probe has been answered.
+	s.recalls = 0
+	s.ask(branch, 1)
+	if s.passUntil(time.Second, func() bool { return s.recalls > 0 }) {
+		t.Error("memory was searched before the hub had failed again")
+	}
+	s.origin(branch, commit("new", 2), nil)
+	wantCommit(t, s.answer(1), "new", false)
+}
+
+func TestOnlyARateLimitPutsTheHubOffForLong(t *testing.T) {
+	s := newSite()
+	s.ask(branch, 0)
+	s.origin(branch, nil, &errcode.Error{Kind: errcode.Unavailable, RetryAfter: time.Hour})
+	if !s.passUntil(10*time.Second, func() bool { return len(s.agents()) > 0 }) {
+		t.Error("one 503 keeps the site from the hub")
+	}
+}
+
+func TestALookupThatMakesProgressIsNotFailing(t *testing.T) {
+	s := newSite()
+	s.ask(branch, 0, 1)
+	agent := s.agents()[0]
+	for range 60 {
+		s.passUntil(time.Second, func() bool { return false })
+		s.Progressed(s.now, agent, branch)
+	}
+	if others := s.agents(); s.recalls > 0 || len(others) > 0 {
+		t.Errorf("%d recalls, and %v were sent to ask too", s.recalls, others)
+	}
+	if !s.passUntil(10*time.Second, func() bool { return s.recalls > 0 }) {
+		t.Error("a lookup that has stalled is still waited for")
+	}
+}
+
+func TestALateAnswerReplacesMemory(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "other")
+	s.ask(branch, 0)
+	agent := s.agents()[0]
+	s.passUntil(time.Minute, func() bool { return s.recalls > 0 })
+	s.remember(branch, commit("old", 1), nil, nil, nil)
+	wantCommit(t, s.answer(0), "old", true)
+
+	s.Answered(s.now, agent, &wire.Answer{Question: branch, Listing: commit("new", 2)})
+	for n, want := range []int{1, 1, 1, 0} {
+		if got := wiretest.Take[wire.Correction](s.links[wiretest.Addr(n)]); len(got) != want {
+			t.Errorf("member %d got %d corrections, want %d", n, len(got), want)
+		}
+	}
+	s.ask(branch, 1)
+	wantCommit(t, s.answer(1), "new", false)
+}
+
+func TestOnlyTheUsersOfAHubShareItsAnswers(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "other", "hub")
+	s.ask(branch, 2)
+	s.origin(branch, commit("odd", 1), nil)
+	s.ask(branch, 0, 1, 3)
+	if lookups := s.origin(branch, commit("true", 1), nil); lookups != 1 {
+		t.Errorf("three members with one hub made %d lookups", lookups)
+	}
+	for n, want := range []string{"true", "true", "odd", "true"} {
+		wantCommit(t, s.answer(n), want, false)
+	}
+	if w := s.Warnings(s.now); len(w) != 1 || !strings.Contains(w[0], wiretest.Addr(2).String()) {
+		t.Errorf("the warnings are %q", w)
+	}
+	s.Forget(wiretest.Addr(2))
+	if w := s.Warnings(s.now); len(w) != 0 {
+		t.Errorf("after the odd member has left, the warnings are %q", w)
+	}
+}
+
+func TestAnAnswerToAnotherQuestionIsNotPassedOn(t *testing.T) {
+	pinned := branch
+	pinned.Target.Revision = strings.Repeat("a", 40)
+	for _, l := range []*source.Listing{
+		commit(strings.Repeat("b", 40), 1),
+		{Repo: "org/other", Commit: pinned.Target.Revision},
+	} {
+		s := newSite()
+		s.ask(pinned, 0, 1)
+		s.origin(pinned, l, nil)
+		s.passUntil(time.Minute, func() bool { return s.recalls > 0 })
+		s.remember(pinned, l, l, l, l)
+		if a := s.answer(0); a.Listing != nil {
+			t.Errorf("asked for %s, and got %s@%s", pinned.Target, l.Repo, l.Commit)
+		}
+	}
+}
+
+func TestWhoseMemoryStandsIn(t *testing.T) {
+	const future = 2e9
+	type listings = []*source.Listing
+	usual := []string{"hub", "hub", "hub", "other"}
+	for name, c := range map[string]struct {
+		hubs    []string
+		earlier *source.Listing // what the hub said before it failed
+		local   listings
+		remote  wire.Memory
+		want    *source.Listing
+	}{
+		"not an odd member's": {
+			local: listings{nil, commit("true", 1), nil, commit("odd", 2)}, want: commit("true", 1),
+		},
+		"not even if it is the only one": {local: listings{nil, nil, nil, commit("odd", 2)}},
+		"not the only other member's":    {hubs: []string{"hub", "other"}, local: listings{nil, commit("odd", 2)}},
+		"the site's, for a member whose hub never answers": {
+			hubs: []string{"dead", "hub", "hub"}, local: listings{nil, commit("true", 1)}, want: commit("true", 1),
+		},
+		"not the site's, for a member whose hub works": {
+			hubs: []string{"other", "hub", "hub"}, earlier: commit("own", 1), local: listings{nil, commit("theirs", 2)},
+		},
+		"an older release's, for want of better": {
+			hubs: []string{"hub", ""}, local: listings{nil, commit("true", 1)}, want: commit("true", 1),
+		},
+		"another site's, if it is newer": {
+			local: listings{commit("old", 1)}, remote: wire.Memory{Listing: commit("new", 2), Members: 2},
+			want: commit("new", 2),
+		},
+		"not a lone remote member's over this site's": {
+			local: listings{commit("true", 1)}, remote: wire.Memory{Listing: commit("odd", 2), Members: 1},
+			want: commit("true", 1),
+		},
+		"this site's files for a commit that both know": {
+			local:  listings{withFile(commit("one", 1), "true")},
+			remote: wire.Memory{Listing: withFile(commit("one", 2), "false"), Members: 9},
+			want:   withFile(commit("one", 1), "true"),
+		},
+		"not files that the hub has contradicted": {
+			earlier: withFile(commit("one", 1), "true"), local: listings{nil, withFile(commit("one", 2), "false")},
+		},
+		"not one from the future": {
+			local: listings{commit("old", future), commit("new", 2)}, want: commit("new", 2),
+		},
+		"the hub's last word, whatever the clocks said": {
+			earlier: commit("new", 1), local: listings{commit("old", 9), commit("new", 1)}, want: commit("new", 1),
+		},
+	} {
+		s := newSite()
+		if c.hubs == nil {
+			c.hubs = usual
+		}
+		s.use(c.hubs...)
+		if c.earlier != nil {
+			s.ask(branch, 0)
+			s.origin(branch, c.earlier, nil)
+		}
+		s.outage(t)
+		if c.remote.Listing != nil {
+			c.remote.Question = branch
+			s.RememberedRemotely(s.now, wiretest.Addr(9), &c.remote)
+		}
+		s.remember(branch, c.local...)
+		s.passUntil(3*time.Second, func() bool { return false })
+		got := s.answer(0).Listing
+		if (got == nil) != (c.want == nil) || got != nil && (got.Commit != c.want.Commit || got.Sum() != c.want.Sum()) {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestAnotherSiteHearsOnlyTheUsualHub(t *testing.T) {
+	s := newSite()
+	s.use("other", "hub", "hub", "hub")
+	var reply *wire.Memory
+	s.Recall(s.now, branch, func(m *wire.Memory) { reply = m })
+	s.remember(branch, commit("odd", 2), commit("true", 1), nil, nil)
+	if reply == nil || reply.Listing == nil || reply.Listing.Commit != "true" || reply.Members != 3 {
+		t.Errorf("the other site was told %+v", reply)
+	}
+}

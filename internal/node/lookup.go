@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// maxDetached bounds the lookups that may outlive their askers.
+	maxDetached = 64
+	// maxCorrections bounds the corrections that wait for the disk. The coordinator repeats one that is dropped.
+	maxCorrections = 1 << 10
+	// lookupProgressPause spaces the reports that a lookup is getting further.
+	lookupProgressPause = 250 * time.Millisecond
+
+	// A node reuses a file list that it read from the hub itself, for as long as the revision names the same commit and
+	// for reuseFor at most. It keeps maxRead of them.
+	reuseFor = time.Minute
+	maxRead  = 8
+)
+
+// readListing is a listing whose files this node read from the hub.
+type readListing struct {
+	credential [16]byte
+	listing    *source.Listing
+	sum        manifest.Hash
+	at         time.Time
+}
+
+// Lookup implements core.Host. A node looks up only what its own callers ask. The lookup of a repository goes on when
+// they have been given a remembered listing or have left, so that even a very slow hub gets to correct the memory.
+func (l *resolver) Lookup(m *wire.Lookup) {
+	q := m.Question
+	open := l.questions[q]
+	if open == nil || open.busy {
+		return
+	}
+	open.busy = true
+	ctx := open.ctx
+	if q.Target.Repo != "" && l.lookups < maxDetached {
+		ctx = l.loop.Context()
+	}
+	l.lookups++
+	known := l.known(q)
+	l.loop.Work(func() {
+		answer, downloaded := l.askOrigin(ctx, q, open.token, known)
+		var correction *wire.Correction
+		if q.Target.Repo != "" && answer.Listing != nil {
+			correction = wire.NewCorrection(q.Target, answer.Listing)
+		}
+		l.loop.Post(func() {
+			open.busy = false
+			l.lookups--
+			for _, record := range downloaded {
+				l.tally.received.Origin += record.Key.Size
+			}
+			l.openFiles.imported(downloaded)
+			if correction != nil {
+				l.correct(correction)
+				if known == nil || known.Commit != correction.Commit {
+					l.keepRead(q, answer.Listing, correction.Sum)
+				}
+				if open.ctx.Err() != nil { // No pull will save it.
+					l.save(q, *answer.Listing, nil)
+				}
+			}
+			if ctx.Err() == nil {
+				l.loop.member.Send(answer)
+			}
+		})
+	})
+}
+
+// askOrigin puts a question to the origin. It also returns the file, if that had to be downloaded to be named.
+func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string, known *source.Listing,
+) (answer *wire.Answer, downloaded []storage.Record) {
+	began := time.Now()
+	var reported atomic.Int64 // as a time since began
+	ctx = origin.WithProgress(ctx, func() {
+		if now := time.Since(began); now-time.Duration(reported.Load()) >= lookupProgressPause {
+			reported.Store(int64(now))
+			l.loop.Post(func() { l.loop.member.Send(&wire.LookupProgress{Question: q}) })
+		}
+	})
+	listing, err := l.origin.Lookup(ctx, q.Target, token, known)
+	listing.Delay = time.Since(began)
+	if errors.Is(err, origin.ErrUnversioned) {
+		var record storage.Record
+		record, err = l.download(ctx, q.Target)
+		if err == nil {
+			listing.Files[0].Key = record.Key
+			downloaded = []storage.Record{record}
+		}
+	}
+	answer = &wire.Answer{Question: q, Problem: errcode.From(err)}
+	if err == nil {
+		answer.Listing = &listing
+	}
+	return answer, downloaded
+}
+
+// known returns the latest listing that this node has read of a question's repository with its token, or nil.
+func (l *resolver) known(q wire.Question) *source.Listing {
+	l.read = slices.DeleteFunc(l.read, func(r readListing) bool { return time.Since(r.at) > reuseFor })
+	for _, r := range slices.Backward(l.read) {
+		if r.listing.Repo == q.Target.Repo && r.credential == q.Credential {
+			return r.listing
+		}
+	}
+	return nil
+}
+
+// keepRead keeps a listing for reuse.
+func (l *resolver) keepRead(q wire.Question, listing *source.Listing, sum manifest.Hash) {
+	l.read = append(l.read, readListing{credential: q.Credential, listing: listing, sum: sum, at: time.Now()})
+	l.read = slices.Delete(l.read, 0, max(len(l.read)-maxRead, 0))
+}
+
+// correct brings what this node remembers into line with what its hub has just said.
+func (l *resolver) correct(c *wire.Correction) {
+	l.read = slices.DeleteFunc(l.read, func(r readListing) bool {
+		return r.listing.Repo == c.Target.Repo && (r.listing.Commit != c.Commit || r.sum != c.Sum)
+	})
+	if l.corrections == maxCorrections {
+		return
+	}
+	l.corrections++
+	l.turns.Take(l.loop.Loop, func() {
+		if err := l.catalog.Correct(c.Target, c.Commit, c.Sum, c.Taken); err != nil {
+			l.log.Warn("cannot correct a remembered listing; check the disk", "target", c.Target, "error", err)
+		}
+		l.loop.Post(func() { l.corrections-- })
+	})
+}

@@ -1,0 +1,29 @@
+package origin
+
+import (
+	"context"
+	"io"
+)
+
+type progressKey struct{}
+
+// WithProgress returns a context under which Lookup calls progress whenever the hub sends more of a listing. The calls
+// may come from several goroutines.
+func WithProgress(ctx context.Context, progress func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, progress)
+}
+
+// reportProgress makes a response's body call the context's progress function, if it has one.
+func reportProgress(ctx context.Context, body io.Reader) io.Reader {
+	if progress, ok := ctx.Value(progressKey{}).(func()); ok {
+		return io.TeeReader(body, progressWriter(progress))
+	}
+	return body
+}
+
+type progressWriter func()
+
+func (progress progressWriter) Write(p []byte) (int, error) {
+	progress()
+	return len(p), nil
+}
