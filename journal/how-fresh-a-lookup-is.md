@@ -15,3 +15,5 @@ a branch can be 5 s behind on a node that joins a crowd.
 
 When the hub has failed for 3 s, the newest listing that any node remembers stands in, and the pull says so. A shorter
 wait would let one 503 hand out an old commit. That wait is the whole of a pull from peers with the hub down: 3.15 s.
+
+The old listing no longer goes along with a lookup; [whose-word-a-listing-is.md](whose-word-a-listing-is.md) says why.
