@@ -39,3 +39,6 @@ the hub that most of its members use, which keeps one odd member's memory at hom
 would be safer still. But a site that has lost its link to the hub would then never learn of a release that the other sites
 have, and that is what the recall between sites is for. So another site's newer commit wins if at least two members there
 use its hub, and a site of one member is believed only when nobody here remembers anything.
+
+That left a site whose only member has the wrong hub unnamed and, at times, believed. So coordinators also exchange the sums
+of their hubs' answers. Two sums for one commit are proof that the hubs differ, whatever their addresses.

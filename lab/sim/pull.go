@@ -23,7 +23,8 @@ func newRelease(index int, sizes []int64) *release {
 	repo := fmt.Sprint("org/r", index)
 	r := &release{
 		question: wire.Question{Target: source.Target{Repo: repo, Revision: source.DefaultRevision}},
-		listing:  &source.Listing{Repo: repo, Commit: "c0ffee"}, want: wire.Want{Release: uint64(index + 1), Origin: true},
+		listing:  &source.Listing{Repo: repo, Commit: "c0ffee"},
+		want:     wire.Want{Release: uint64(index + 1), Origin: true},
 	}
 	for i, size := range sizes {
 		key := source.Key{Kind: source.SHA256, Digest: manifest.Hash{byte(i), byte(index)}, Size: size}

@@ -157,8 +157,11 @@ func TestAMemberWithAnotherHubChangesNothingForTheRest(t *testing.T) {
 				}
 				s.delivers(honest, target, false)
 			}
-			s.Await("status names the odd member", func() bool { return strings.Contains(honest.Status(), "hub of "+odd.Listen) })
-			if r := honest.Start("kettle", "doctor", "--data", honest.Data, "--hub", s.front.URL)(); !strings.Contains(r.Stdout, odd.Listen) {
+			s.Await("status names the odd member", func() bool {
+				return strings.Contains(honest.Status(), "hub of "+odd.Listen)
+			})
+			r := honest.Start("kettle", "doctor", "--data", honest.Data, "--hub", s.front.URL)()
+			if !strings.Contains(r.Stdout, odd.Listen) {
 				t.Errorf("doctor does not name the odd member:\n%s", r.Stdout)
 			}
 
@@ -168,6 +171,38 @@ func TestAMemberWithAnotherHubChangesNothingForTheRest(t *testing.T) {
 			honest.Boot()
 			s.Settle()
 			s.delivers(honest, repo, true)
+		})
+	}
+}
+
+func TestAnotherSitesMemoryIsUsedUnlessItsHubDiffers(t *testing.T) {
+	for name, differs := range map[string]bool{"the same hub by another URL": false, "another hub": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			commit, _ := s.head()
+			address := s.Hub.URL(cluster.Site)
+			if differs {
+				address = s.otherHub(commit)
+			}
+			far := s.Me().Serve("--site", "far", "--hub", address)
+			s.Nodes = nil // The next node founds a site of its own.
+			near := s.Me().Serve("--hub", s.front.URL, "--remote", "far="+far.Listen)
+			s.pull(far, repo)
+			if differs {
+				s.Await("status names the other site", func() bool {
+					s.pull(near, repo+"@"+commit)
+					return strings.Contains(near.Status(), "hub of site far ("+far.Listen)
+				})
+			}
+			s.fail()
+			if !differs {
+				s.delivers(near, repo, true)
+				return
+			}
+			r := near.Start("kettle", "pull", "--data", near.Data, "--to", "to", "--timeout", "8s", repo)()
+			if r.Code == 0 {
+				t.Errorf("the other site's listing was used:\n%s", r.Stderr)
+			}
 		})
 	}
 }
@@ -236,7 +271,8 @@ func TestOneTokensRateLimitHoldsUpNoOtherLookup(t *testing.T) {
 	})
 	n := s.Nodes[1]
 	spent := func() cluster.Result {
-		return n.With("HF_TOKEN=spent").Start("kettle", "pull", "--data", n.Data, "--to", "spent", "--timeout", "5s", repo)()
+		user := n.With("HF_TOKEN=spent")
+		return user.Start("kettle", "pull", "--data", n.Data, "--to", "spent", "--timeout", "5s", repo)()
 	}
 	if r := spent(); r.Code == 0 || !strings.Contains(r.Stderr, "limiting requests") {
 		t.Errorf("with nothing remembered, the spent token's pull ended with %+v", r)

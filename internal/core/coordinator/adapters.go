@@ -16,6 +16,12 @@ type canvassed struct{ *Coordinator }
 
 func (c canvassed) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
 
+func (c canvassed) SendToSites(m wire.Message) {
+	for _, s := range c.sites {
+		s.Send(m)
+	}
+}
+
 func (c canvassed) WallTime(now time.Time) time.Time {
 	if c.cfg.WallTime == nil {
 		return now

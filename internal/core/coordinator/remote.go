@@ -18,7 +18,12 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Recall:
 		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
-		c.desk.RememberedRemotely(now, link.Peer(), m)
+		c.desk.RememberedRemotely(now, link.Site(), link.Peer(), m)
+	case *wire.Correction:
+		// On a link that this site opened, the message is itself a reply.
+		if ours := c.desk.Compare(now, link.Site(), link.Peer(), m); ours != nil && polled == nil {
+			link.Send(ours)
+		}
 	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary:
 		c.board.Receive(now, link, m)
 	case *wire.CoordinatorInfo:

@@ -48,6 +48,8 @@ type Site interface {
 	// Canvass sends a recall to every member present and, if abroad is set, to
 	// the other sites. It returns how many will reply, and whether that is everyone.
 	Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool)
+	// SendToSites sends a message to the other sites that can be reached.
+	SendToSites(m wire.Message)
 	// WallTime converts the desk's time, which stops while the process is paused, to the time of day.
 	WallTime(now time.Time) time.Time
 }
@@ -58,6 +60,7 @@ type Desk struct {
 	hub       *uplink.Contact
 	hubs      hubs
 	history   history
+	disputes  disputes
 	inquiries []*inquiry
 	recalls   []*recall
 }
@@ -95,15 +98,15 @@ type inquiry struct {
 
 // New returns an empty desk, which shares what it learns of the hub.
 func New(site Site, hub *uplink.Contact) *Desk {
-	return &Desk{site: site, hub: hub, hubs: newHubs()}
+	return &Desk{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
 }
 
 // UsesHub takes the address of a member's hub.
 func (d *Desk) UsesHub(member wire.Addr, address string) { d.hubs.set(member, address) }
 
-// Warnings names the members whose hub may say something else than the others' does.
+// Warnings names the members and sites whose hub may say something else than the others' does.
 func (d *Desk) Warnings(now time.Time) []string {
-	return slices.Concat(d.hubs.warnings(), d.history.warnings(now))
+	return slices.Concat(d.hubs.warnings(), d.history.warnings(now), d.disputes.warnings())
 }
 
 // hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
@@ -245,6 +248,7 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 // Tick lets time pass.
 func (d *Desk) Tick(now time.Time) {
 	d.tickRecalls(now)
+	d.disputes.expire(now)
 	d.inquiries = slices.DeleteFunc(d.inquiries, func(in *inquiry) bool {
 		d.pursue(now, in)
 		return len(in.waiting) == 0 && now.Sub(in.touched) > forgetAfter
@@ -356,6 +360,9 @@ func (d *Desk) heed(now time.Time, in *inquiry, agent wire.Addr, answer *wire.An
 		informed := d.history.record(now, in.hub, agent, correction, d.hubs.arrivals)
 		for _, member := range d.hubs.users(in.hub, informed) {
 			d.site.Send(member, correction)
+		}
+		if informed == 0 && in.hub != "" && in.hub == d.hubs.usual() {
+			d.site.SendToSites(correction)
 		}
 	}
 	d.conclude(now, in, answer)

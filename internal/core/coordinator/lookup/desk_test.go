@@ -41,6 +41,8 @@ func newSite() *site {
 
 func (s *site) Send(to wire.Addr, m wire.Message) { s.links[to].Send(m) }
 
+func (s *site) SendToSites(wire.Message) {}
+
 func (s *site) WallTime(now time.Time) time.Time { return now }
 
 func (s *site) Canvass(*wire.Recall, bool) (int, bool) {

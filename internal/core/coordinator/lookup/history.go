@@ -44,6 +44,16 @@ func (h *history) last(hub string, target source.Target) *saying {
 	return nil
 }
 
+// ofCommit returns something that a hub has said of a commit, or nil.
+func (h *history) ofCommit(hub, repo, commit string) *saying {
+	for _, s := range slices.Backward(h.sayings) {
+		if s.hub == hub && s.Target.Repo == repo && s.Commit == commit {
+			return s
+		}
+	}
+	return nil
+}
+
 // heardFrom reports whether a hub has given any listing.
 func (h *history) heardFrom(hub string) bool {
 	return slices.ContainsFunc(h.sayings, func(s *saying) bool { return s.hub == hub })

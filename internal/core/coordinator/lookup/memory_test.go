@@ -195,7 +195,7 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 		s.outage(t)
 		if c.remote.Listing != nil {
 			c.remote.Question = branch
-			s.RememberedRemotely(s.now, wiretest.Addr(9), &c.remote)
+			s.RememberedRemotely(s.now, "far", wiretest.Addr(9), &c.remote)
 		}
 		s.remember(branch, c.local...)
 		s.passUntil(3*time.Second, func() bool { return false })

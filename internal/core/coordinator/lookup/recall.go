@@ -53,7 +53,10 @@ func (d *Desk) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
 }
 
 // RememberedRemotely takes another site's reply to a recall.
-func (d *Desk) RememberedRemotely(now time.Time, from wire.Addr, m *wire.Memory) {
+func (d *Desk) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
+	if _, disputed := d.disputes[site]; disputed && m.Question.Target.Repo != "" {
+		m = &wire.Memory{Question: m.Question}
+	}
 	d.replied(now, from, m, true)
 }
 
