@@ -16,7 +16,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Poll:
 		link.Send(c.bulletin(m))
 	case *wire.Recall:
-		c.desk.Recall(now, m.Question, func(memory *wire.Memory) { link.Send(memory) })
+		c.desk.Recall(now, link.Site(), m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
 		c.desk.RememberedRemotely(now, link.Site(), link.Peer(), m)
 	case *wire.Correction:

@@ -210,9 +210,23 @@ func TestAnotherSiteHearsOnlyTheUsualHub(t *testing.T) {
 	s := newSite()
 	s.use("other", "hub", "hub", "hub")
 	var reply *wire.Memory
-	s.Recall(s.now, branch, func(m *wire.Memory) { reply = m })
+	s.Recall(s.now, "far", branch, func(m *wire.Memory) { reply = m })
 	s.remember(branch, commit("odd", 2), commit("true", 1), nil, nil)
 	if reply == nil || reply.Listing == nil || reply.Listing.Commit != "true" || reply.Members != 3 {
 		t.Errorf("the other site was told %+v", reply)
+	}
+}
+
+func TestARefusalByAnOddHubReachesOnlyItsUsers(t *testing.T) {
+	s, refused := newSite(), branch
+	refused.Refusal = wire.RepoRefused
+	s.use("hub", "hub", "hub", "other")
+	s.ask(refused, 3)
+	if own := wiretest.Take[wire.Recall](s.links[wiretest.Addr(3)]); s.recalls != 0 || len(own) != 1 {
+		t.Errorf("the whole site was told %d times, and the odd member %d", s.recalls, len(own))
+	}
+	s.ask(refused, 0)
+	if s.recalls != 1 {
+		t.Error("a refusal by the site's own hub was not passed on")
 	}
 }

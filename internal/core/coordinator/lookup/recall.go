@@ -27,8 +27,10 @@ type recall struct {
 
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
 // addresses are not compared. Each site answers for the hub that most of its members use.
-func (d *Desk) Recall(now time.Time, q wire.Question, reply func(*wire.Memory)) {
-	if len(d.recalls) < maxQuestions {
+func (d *Desk) Recall(now time.Time, site string, q wire.Question, reply func(*wire.Memory)) {
+	if _, disputed := d.disputes[site]; disputed && q.Target.Repo != "" {
+		reply(&wire.Memory{Question: q})
+	} else if len(d.recalls) < maxQuestions {
 		hub := d.hubs.usual()
 		d.recall(now, q, hub, false, func(_ time.Time, l *source.Listing, _ bool) {
 			reply(&wire.Memory{Question: q, Listing: l, Members: d.hubs.count[hub]})
@@ -43,8 +45,18 @@ func (d *Desk) recall(now time.Time, q wire.Question, hub string, remote bool,
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
-	r.pending, r.everyone = d.site.Canvass(&wire.Recall{Question: q}, remote)
 	d.recalls = append(d.recalls, r)
+	request := &wire.Recall{Question: q}
+	if q.Refusal == 0 || hub == "" || hub == d.hubs.usual() {
+		r.pending, r.everyone = d.site.Canvass(request, remote)
+		return
+	}
+	// Nodes stop offering what the hub has refused, so the refusal of an odd member's hub must not reach the others.
+	r.everyone = true
+	for _, member := range d.hubs.users(hub, 0) {
+		d.site.Send(member, request)
+		r.pending++
+	}
 }
 
 // Remembered takes a member's reply to a recall.
