@@ -16,6 +16,9 @@ const auditWait = 2 * time.Second
 // askAgain spaces the audits against one other site.
 const askAgain = 30 * time.Second
 
+// maxHandovers is how often a slow auditor is replaced. If the next ones are slow too, it is the origin that is.
+const maxHandovers = 2
+
 // audit is the search for the wrong claim in a doubted file. One member does it
 // for the site: once it has sealed, the others compare their hashes with its own.
 type audit struct {
@@ -23,7 +26,10 @@ type audit struct {
 	retryAt time.Time
 	next    int                  // where an audit should start, so that a lost one is not repeated
 	asked   map[string]time.Time // when each other site last failed to help
-	problem *errcode.Error       // why the origin last ended an audit, if it did
+	// advanced is when next last grew, and handovers how often the audit has been taken from a slow member.
+	advanced  time.Time
+	handovers int
+	problem   *errcode.Error // why the origin last ended an audit, if it did
 }
 
 // arrangeAudit starts the search for a doubted file's wrong claim, and ends it.
@@ -46,9 +52,7 @@ func (p *plan) arrangeAudit(n *need) {
 	if a.since.IsZero() {
 		a.since, a.asked = p.now, map[string]time.Time{}
 	}
-	for _, h := range n.tally.Doubted {
-		a.next = min(max(a.next, h.Audited), n.Layout.Pieces()-1)
-	}
+	p.followAudit(n)
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
 	w.From, w.Site = p.sealedRemotely(n)
 	remote := w.Site != ""
@@ -64,6 +68,33 @@ func (p *plan) arrangeAudit(n *need) {
 	if to := p.choose(n, n.tally.Doubted, able); to != nil {
 		p.grant(n, w, to)
 	}
+}
+
+// followAudit notes how far the audit has come, and takes it from a member that is much slower than
+// the site's leases are. It judges only steps that were reported: an auditor reports none once it has
+// replaced a piece, and taking the audit away then would lose that repair.
+func (p *plan) followAudit(n *need) {
+	a := &n.watch.audit
+	before := a.next
+	for _, h := range n.tally.Doubted {
+		a.next = min(max(a.next, h.Audited), n.Layout.Pieces()-1)
+	}
+	if a.next == before {
+		return
+	}
+	step := int64(a.next-before) * n.Layout.PieceLength
+	for _, l := range p.leases {
+		if !l.Audit || l.Key != n.Key || l.imports() || l.draft() || l.askedBack() {
+			continue
+		}
+		took := min(p.now.Sub(a.advanced), p.now.Sub(l.granted))
+		if p.origin.Lateness(step, took) > 0 && len(n.tally.Doubted) > 1 && a.handovers < maxHandovers {
+			a.handovers++
+			p.revoke(p.now, l)
+			p.fetchers.of(l.to).deprioritise(p.now)
+		}
+	}
+	a.advanced = p.now
 }
 
 // mending reports whether an audit at the origin will bring what the file lacks: it drops

@@ -23,7 +23,7 @@ func (p *plan) grantOrigin() {
 			}
 			return
 		}
-		room := p.HasRoom()
+		room := p.HasRoom() && !o.origin.Failing()
 		to := p.choose(o.need, o.tally.Wanters, func(h *availability.Holding) bool {
 			return p.origin.pauses.mayFetch(h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
 				(o.urgency != secondCopy || !p.fetchers.deprioritised(p.now, h.Member))
@@ -56,6 +56,14 @@ func (p *plan) originLoad() (load float64, laggards map[*availability.Member]boo
 	return load + margin + float64(len(laggards)), laggards
 }
 
+// testing returns how many of a release's leases can be expected to show whether a failing origin
+// has recovered. One that drags on cannot, since the fault may be its fetcher's own.
+func (p *plan) testing(release uint64) int {
+	return p.leases.running(func(l *lease) bool {
+		return l.fetches() && l.release == release && !p.origin.Drags(l.Bytes(), p.now.Sub(l.granted))
+	})
+}
+
 // throttle reports whether the origin rate allows a lease now, and shortens the
 // offer to what is allowed unless the file must come whole.
 func (p *plan) throttle(o *offer) bool {
@@ -84,7 +92,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
-		if (full && running > 0) || !n.origin.Allows(p.now, running) {
+		if (full && running > 0) || !n.origin.Allows(p.now, p.testing(n.release)) {
 			continue
 		}
 		o := p.offer(n)

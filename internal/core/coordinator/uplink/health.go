@@ -36,6 +36,8 @@ type Health struct {
 	// unranged is when it was last seen to ignore Range persistently. A whole file
 	// that arrives says nothing against that.
 	unranged time.Time
+	// unrangedSince is when it first ignored Range after the last range that it served.
+	unrangedSince time.Time
 }
 
 // Record learns from how a lease ended.
@@ -44,7 +46,7 @@ func (h *Health) Record(now, granted time.Time, l wire.Lease, ret wire.Return) {
 	case ret.Problem != nil:
 		h.failed(now, granted, ret)
 	case ret.Bytes > 0 && l.Whole():
-		*h = Health{until: h.until, crawling: ret.Crawled, unranged: h.unranged}
+		*h = Health{until: h.until, crawling: ret.Crawled, unranged: h.unranged, unrangedSince: h.unrangedSince}
 	case ret.Bytes > 0:
 		*h = Health{until: h.until, crawling: ret.Crawled}
 	}
@@ -55,6 +57,9 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 		h.since = granted
 	}
 	h.failures, h.problem, h.crawling = h.failures+1, ret.Problem, h.crawling || ret.Crawled
+	if ret.Problem.Kind == errcode.Unranged && h.unrangedSince.IsZero() {
+		h.unrangedSince = now
+	}
 	if ret.Problem.Kind == errcode.Unranged && h.Failing() {
 		h.unranged = now
 	}
@@ -104,8 +109,8 @@ func (h *Health) Obstacle(now time.Time) *errcode.Error {
 // slower and cost more to lose.
 func (h *Health) IgnoresRange(now time.Time) bool { return now.Sub(h.unranged) < unrangedWait }
 
-// Unrecovered reports whether the source has failed for so long that ranges are
-// not worth waiting for.
+// Unrecovered reports whether the source has served no range for so long that they are not worth
+// waiting for. The wait is the source's and not a file's, so a release of many files sits it out once.
 func (h *Health) Unrecovered(now time.Time) bool {
-	return h.Failing() && now.Sub(h.since) > unrangedWait
+	return !h.unrangedSince.IsZero() && now.Sub(h.unrangedSince) > unrangedWait
 }
