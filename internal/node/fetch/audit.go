@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,13 +22,15 @@ const (
 	// batchShare, since it learns only after each batch that it could have stopped.
 	maxBatch   = 8
 	batchShare = 32
-	retryPause = time.Second
+	// The pause before a request is repeated doubles from the one to the other.
+	minRetryPause, maxRetryPause = 100 * time.Millisecond, 2 * time.Second
 	// auditPatience is how long one piece may keep failing before the audit goes back to the
 	// coordinator. The trouble may be this machine's or this token's, and another can go on from there.
 	auditPatience = 10 * time.Second
-	// An origin that ignores Range this many times in a row is read from the start of the file. An
-	// audit that has confirmed pieces waits longer, about 30 s, since it would have to read those again.
-	rangeTries, rangeTriesOnceBegun = 3, 6
+	// An origin that ignores Range rangeTries times in a row is read from the start of the file. An audit
+	// that has confirmed pieces first waits for rangePatience, since it would have to read those again.
+	rangeTries    = 3
+	rangePatience = 30 * time.Second
 )
 
 // errFinished ends an audit that has nothing more to do: the file has sealed, or it has lost
@@ -109,20 +112,25 @@ func (a *audit) compareBatch(ctx context.Context, first, count int) (replaced bo
 	}
 	hashes := make([]manifest.Hash, count)
 	failures := make([]error, count)
+	began := time.Now()
 	var readers sync.WaitGroup
 	for i := range hashes {
 		readers.Go(func() { hashes[i], failures[i] = a.hashPiece(ctx, first+i) })
 	}
 	readers.Wait()
+	if slices.Contains(failures, nil) {
+		began = time.Now() // The origin has just delivered, however long that took.
+	}
 	// Pieces that failed are tried again one at a time, to spare an origin that is in trouble.
 	for i, failure := range failures {
-		err := a.retry(ctx, failure, func() (err error) {
+		err := a.retry(ctx, began, failure, func() (err error) {
 			hashes[i], err = a.hashPiece(ctx, first+i)
 			return err
 		})
 		if err != nil {
 			return false, err
 		}
+		began = time.Now()
 	}
 	for i, hash := range hashes {
 		if a.holds(first+i, hash) {
@@ -209,7 +217,7 @@ func (a *audit) replace(ctx context.Context, piece int) (differs bool, err error
 		a.read.Add(max(ret.Bytes, ret.Wasted))
 		return err
 	}
-	err = a.retry(ctx, fetch(), fetch)
+	err = a.retry(ctx, time.Now(), fetch(), fetch)
 	after, _ := job.File.Claim(piece)
 	return after.Hash != before.Hash, err
 }
@@ -223,25 +231,21 @@ func (a *audit) hashPiece(ctx context.Context, piece int) (manifest.Hash, error)
 	return hasher.Sum(), err
 }
 
-// retry takes the result of a request, and repeats the request while it fails in a way that may soon pass.
-func (a *audit) retry(ctx context.Context, err error, again func() error) error {
-	deadline := time.Now().Add(auditPatience)
-	tries := rangeTries
-	if a.begun {
-		tries = rangeTriesOnceBegun
-	}
+// retry takes the result of a request, and repeats the request while it fails in a way that may soon
+// pass. Its patience counts from began, so that the time for which a request hung is part of it.
+func (a *audit) retry(ctx context.Context, began time.Time, err error, again func() error) error {
+	backoff := minRetryPause
 	for ignored := 0; err != nil; err = again() {
 		why := errcode.From(err)
-		pause := max(why.RetryAfter, retryPause)
+		pause := max(why.RetryAfter, backoff)
+		backoff = min(2*backoff, maxRetryPause)
 		switch {
 		case why.Kind == errcode.Unranged:
-			// Each such answer costs the origin what it sends before we hang up, so the pauses double.
-			pause <<= ignored
 			ignored++
-			if ignored == tries {
+			if ignored >= rangeTries && (!a.begun || time.Since(began) > rangePatience) {
 				return why
 			}
-		case !why.Passing() || time.Until(deadline) < pause:
+		case !why.Passing() || time.Since(began)+pause > auditPatience:
 			return why
 		}
 		select {
