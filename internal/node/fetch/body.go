@@ -44,6 +44,7 @@ type body struct {
 	offset, left      int64
 	received          int64
 	abandoned         int64 // what the origin may have sent of responses that were broken off
+	stranded          int64 // what it may have sent into a link that went down, if no byte has come since
 	fruitless, stalls int   // since the last byte
 	allStalls         int
 
@@ -57,6 +58,7 @@ type response struct {
 	watchdog watchdog
 	limit    time.Duration
 	longest  time.Duration
+	answered atomic.Bool // its headers have come
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
@@ -72,6 +74,8 @@ func (b *body) Read(p []byte) (int, error) {
 			}
 			b.offset, b.left, b.received = b.offset+int64(n), b.left-int64(n), b.received+int64(n)
 			b.fruitless, b.stalls = 0, 0
+			b.stranded = 0
+			b.fetcher.heard.Store(new(time.Now()))
 			return n, nil
 		}
 		if b.fruitless++; b.ctx.Err() != nil || !errcode.Is(errcode.From(err), errcode.Unavailable) || !b.worthResuming() {
@@ -91,11 +95,22 @@ func (b *body) limit() time.Duration {
 	return limit
 }
 
-// worthAwaiting reports whether to keep a silent response open. What the origin
-// has sent into a cut link arrives when it heals, unless we have hung up. TCP
-// may take seconds over that, by when the node's peers are long back.
-func (b *body) worthAwaiting() bool {
-	return b.job.Key.Tiny() && (b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts)
+// worthAwaiting reports whether to keep a silent response open. What the origin has sent into a
+// link that is down arrives once it is up again, unless we have hung up, and a tiny file has no
+// slack to send it twice. The link counts as down if the node's peers have been silent too, or
+// if the hub had begun to answer and now ignores a probe as well.
+func (b *body) worthAwaiting(answered bool) bool {
+	switch {
+	case !b.job.Key.Tiny():
+		return false
+	case b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts:
+		return true
+	case !answered || b.job.Location.URL != "":
+		return false
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, minPatience)
+	defer cancel()
+	return !b.fetcher.origin.Probe(ctx)
 }
 
 // worthResuming reports whether to ask again for the rest of a broken response.
@@ -118,10 +133,12 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	began := time.Now()
 	if b.response == nil {
 		ctx, cancel := context.WithCancel(b.ctx)
-		r := &response{cancel: cancel, watchdog: watchdog{bark: cancel, excuse: b.worthAwaiting}, limit: b.limit()}
+		r := &response{cancel: cancel, limit: b.limit()}
+		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
 		b.response = r
 		r.watchdog.start(r.limit)
 		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+		r.answered.Store(err == nil)
 		if errcode.Is(err, errcode.Unranged) {
 			b.abandoned += min(b.job.Key.Size, wire.MaxData)
 		}
@@ -138,6 +155,11 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	}
 	b.hangUp()
 	if stalled {
+		// A link that was working a moment ago may have gone down with bytes on their way. The
+		// origin counts those, so the file's slack must too. A link that was down already carried none.
+		if heard := b.fetcher.heard.Load(); heard != nil && began.Sub(*heard) < minPatience {
+			b.stranded = min(b.left, wire.MaxData)
+		}
 		b.allStalls++
 		if b.stalls++; b.stalls > 1 || b.received == 0 {
 			b.fetcher.patience.set(2 * r.limit)
@@ -169,5 +191,5 @@ func (b *body) close() int64 {
 		}
 		b.hangUp()
 	}
-	return b.abandoned
+	return b.abandoned + b.stranded
 }

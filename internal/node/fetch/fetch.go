@@ -19,6 +19,8 @@ import (
 // Origin reads ranges of files.
 type Origin interface {
 	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
+	// Probe reports whether the hub answers at all.
+	Probe(ctx context.Context) bool
 }
 
 // Job is a lease with all that it takes to work it.
@@ -39,6 +41,8 @@ type Fetcher struct {
 	patience patience
 	cutOff   atomic.Bool
 	cuts     atomic.Int64 // that have ended
+	// heard is when the origin last sent this node a byte.
+	heard atomic.Pointer[time.Time]
 }
 
 // New returns a fetcher.

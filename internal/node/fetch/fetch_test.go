@@ -89,6 +89,8 @@ type rig struct {
 	fetched []int
 	// unranged has the origin serve nothing but the whole file.
 	unranged bool
+	// linkDown has it ignore probes.
+	linkDown bool
 
 	mu      sync.Mutex // guards what follows
 	content []byte
@@ -132,6 +134,8 @@ func (r *rig) Open(ctx context.Context, _ source.Location, _ string, offset, len
 	}
 	return io.NopCloser(spoilt), nil
 }
+
+func (r *rig) Probe(context.Context) bool { return !r.linkDown }
 
 func (r *rig) run(ctx context.Context, l wire.Lease, mishaps ...mishap) wire.Return {
 	l.Key, r.mishaps, r.offsets, r.fetched = r.key, mishaps, nil, nil
@@ -225,6 +229,15 @@ func TestWaste(t *testing.T) {
 		r.run(r.Context(), wire.Lease{First: 1, Count: 1})
 		if ret := r.run(r.Context(), wire.Lease{Count: 3}); ret.Wasted != piece || !slices.Equal(r.fetched, []int{0, 2}) {
 			r.Errorf("returned %+v with pieces %v", ret, r.fetched)
+		}
+	})
+	test(t, "what was on its way when the link went down, but nothing while it stays down", func(r *rig) {
+		silent := pauseAfter(0, time.Hour)
+		if ret := r.run(r.Context(), whole, pauseAfter(piece, time.Hour), silent); ret.Wasted != wire.MaxData {
+			r.Errorf("returned %+v as the link went down", ret)
+		}
+		if ret := r.run(r.Context(), wire.Lease{First: 1, Count: 1}, silent); ret.Wasted != 0 {
+			r.Errorf("returned %+v afterwards", ret)
 		}
 	})
 	test(t, "what was on its way when the lease was revoked", func(r *rig) {

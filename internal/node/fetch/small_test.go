@@ -42,6 +42,17 @@ func TestASmallFileIsNotSentTwice(t *testing.T) {
 			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
 		}
 	})
+	test(t, "so does one that has lost only the hub", func(r *rig) {
+		r.linkDown = true
+		if ret := r.run(r.Context(), r.shrink(), pauseAfter(100, 12*time.Second)); ret.Problem != nil || len(r.offsets) != 1 {
+			r.Errorf("returned %+v after asking from %v", ret, r.offsets)
+		}
+	})
+	test(t, "but a response that hangs by itself is given up", func(r *rig) {
+		if ret := r.run(r.Context(), r.shrink(), pauseAfter(100, time.Hour)); ret.Problem != nil || ret.Elapsed > 5*time.Second {
+			r.Errorf("returned %+v", ret)
+		}
+	})
 	test(t, "a piece that has begun outlasts several failures", func(r *rig) {
 		mishaps := append([]mishap{cutAfter(100)}, slices.Repeat([]mishap{refuse(errCut)}, 3)...)
 		if ret := r.run(r.Context(), r.shrink(), mishaps...); ret.Problem != nil || ret.Wasted != 0 {

@@ -13,7 +13,8 @@ const lastChance = 200 * time.Millisecond
 // waiting for in its socket. Hanging up then would make the origin send them twice.
 type watchdog struct {
 	bark func()
-	// excuse says whether an expired wait may go on, once, for up to maxPatience.
+	// excuse says whether an expired wait may go on, once, for up to maxPatience. It may take a
+	// moment to find out, and a wait that ends meanwhile is held up until it has.
 	excuse func() bool
 
 	mu                      sync.Mutex
