@@ -29,11 +29,17 @@ func newSimCommand() *cobra.Command {
 // drawFlag adds the flag that chooses what a seed stands for, and returns the choice.
 func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
+	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "pairs")
 	return func(seed uint64) sim.Scenario {
-		if *amnesia {
+		switch {
+		case *amnesia:
 			return sim.DrawAmnesia(seed)
+		case *pairs:
+			return sim.DrawPair(seed)
+		default:
+			return sim.Draw(seed)
 		}
-		return sim.Draw(seed)
 	}
 }
 

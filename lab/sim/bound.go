@@ -77,7 +77,7 @@ func (f *fetch) unavoidable() bool {
 	if !f.Audit && !(whole && f.site.hub.unranged) {
 		return false
 	}
-	held := bitset.New(uint(f.Count))
+	held := bitset.New(uint(f.Key.Layout().Pieces()))
 	for _, m := range f.site.machines {
 		own := m.disk.file(f.Key)
 		if own == nil || (m != f.machine && (m.life.dead || f.site.estranged())) {

@@ -40,10 +40,6 @@ func Draw(seed uint64) Scenario {
 	if sites > 1 && d.oneIn(4) {
 		s.killOriginLink(d)
 	}
-	// A wrong piece cannot be found without ranges, and the pull rightly fails.
-	if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == FlipBit }) {
-		s.Faults = slices.DeleteFunc(s.Faults, func(f Fault) bool { return f.Kind == IgnoreRange })
-	}
 	return s
 }
 

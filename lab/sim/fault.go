@@ -44,8 +44,15 @@ func (w *world) size() (total int64) {
 }
 
 func (w *world) trigger(s *place, progress float64) {
+	w.start(s, func(f Fault) bool { return !f.InRepair && f.Progress <= progress })
+}
+
+func (w *world) triggerRepair(s *place) { w.start(s, func(f Fault) bool { return f.InRepair }) }
+
+// start sets off those of a site's pending faults that are ready.
+func (w *world) start(s *place, ready func(Fault) bool) {
 	w.faults.pending = slices.DeleteFunc(w.faults.pending, func(f Fault) bool {
-		due := f.Site == s.index && f.Progress <= progress
+		due := f.Site == s.index && ready(f)
 		if due {
 			w.await(f.Delay, func() { w.strike(s, f) })
 		}
@@ -89,6 +96,12 @@ func (w *world) harm(m *machine, f Fault) {
 	switch p := m.process; f.Kind {
 	case Rot:
 		m.rot()
+	case ThrottleToken:
+		m.site.hub.throttled[m.credential] = max(m.site.hub.throttled[m.credential], w.now+f.For)
+		w.mend(f, m.name, func() {})
+	case CutFromHub:
+		m.hubCuts++
+		w.mend(f, m.name, func() { m.hubCuts-- })
 	case Throttle, Hoard:
 		pipes := []*pipe{&m.up, &m.down}
 		if f.Kind == Hoard {

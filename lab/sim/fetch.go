@@ -8,9 +8,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// auditPause spaces an audit's attempts at a failing hub.
-const auditPause = time.Second
-
 // fetch is a lease from the origin, worked as package fetch works it.
 type fetch struct {
 	*process
@@ -32,7 +29,7 @@ func (p *process) Fetch(lease wire.Lease) {
 	f := &fetch{process: p, Lease: lease, file: p.slots[lease.Key].file, began: p.world.now}
 	p.fetches, f.excused = append(p.fetches, f), f.unavoidable()
 	if lease.Audit {
-		f.compare(0)
+		f.audit()
 		return
 	}
 	f.request(lease.First, lease.Count, f.keep, func(why *errcode.Error) {
@@ -68,6 +65,9 @@ func (f *fetch) finish(why *errcode.Error) {
 	f.returned = true
 	f.fetches = slices.DeleteFunc(f.fetches, func(other *fetch) bool { return other == f })
 	ret := wire.Return{ID: f.ID, Elapsed: f.world.now - f.began, Latency: f.latency, Problem: why}
+	if why != nil && why.Kind == errcode.Throttled {
+		ret.Credential = f.credential
+	}
 	if !f.Audit {
 		ret.Bytes, ret.Wasted = f.sent, f.sent-f.kept+f.abandoned
 	}
@@ -81,39 +81,3 @@ func (f *fetch) finish(why *errcode.Error) {
 
 // excuseUnstored writes off what was on its way when a crash or the hub broke the response.
 func (f *fetch) excuseUnstored() { f.site.bill(f.Key).excused += f.sent - f.received }
-
-// compare audits the file from a piece on, and stops as soon as it is right.
-func (f *fetch) compare(piece int) {
-	piece %= f.Count
-	f.persist(piece, func(c content) {
-		if f.file.held.Test(uint(piece)) && f.file.contents[piece].flaw == c.flaw {
-			f.auditOn(piece)
-			return
-		}
-		f.file.drop(func(other int, _ content) bool { return other == piece })
-		f.persist(piece, func(c content) {
-			f.store(f.file, piece, c)
-			f.auditOn(piece)
-		})
-	})
-}
-
-func (f *fetch) auditOn(piece int) {
-	if f.file.verify(); f.file.right() {
-		f.finish(nil)
-	} else {
-		f.compare(piece + 1)
-	}
-}
-
-// persist reads one piece, however long the hub fails.
-func (f *fetch) persist(piece int, then func(content)) {
-	var read content
-	f.request(piece, 1, func(_ int, c content) { read = c }, func(why *errcode.Error) {
-		if why == nil {
-			then(read)
-			return
-		}
-		f.later(auditPause, func() { f.persist(piece, then) })
-	})
-}

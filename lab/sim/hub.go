@@ -21,7 +21,12 @@ type hub struct {
 	faults   map[Kind]int // how many of each kind are in force
 	flaws    uint8        // the wrong pieces that it has sent
 	unranged bool         // it has ignored a range
+	// throttled says until when downloads are refused, by credential.
+	throttled map[uint64]time.Duration
 }
+
+// hubSilent reports whether nothing from the hub reaches the machine.
+func (m *machine) hubSilent() bool { return m.site.hub.faults[HubStalls] > 0 || m.hubCuts > 0 }
 
 // refusal returns the hub's answer to a request, if that is an error.
 func (w *world) refusal(h *hub) *errcode.Error {
@@ -64,6 +69,9 @@ func (r *response) begin() {
 	switch why := w.refusal(h); {
 	case why != nil:
 		r.finish(why)
+	case w.now < h.throttled[r.credential]:
+		wait := h.throttled[r.credential] - w.now
+		r.finish(&errcode.Error{Kind: errcode.Throttled, Message: "the hub asks this token for a pause", RetryAfter: wait})
 	case h.faults[IgnoreRange] > 0 && r.end-r.piece < r.Key.Layout().Pieces():
 		h.unranged = true
 		r.abandoned += min(r.Key.Size, wire.MaxData)
@@ -78,7 +86,7 @@ func (r *response) begin() {
 // stalls reports whether the hub is silent, and if so tries again or gives up.
 func (r *response) stalls(again func()) bool {
 	switch w := r.world; {
-	case r.site.hub.faults[HubStalls] == 0:
+	case !r.hubSilent():
 		return false
 	case w.now-r.moved > r.patience:
 		r.patience = min(max(r.patience, 2*(w.now-r.moved-pollPause)), maxPatience)

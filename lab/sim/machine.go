@@ -32,7 +32,7 @@ type place struct {
 
 func (w *world) newPlace(index int, s Site) *place {
 	p := &place{Site: s, index: index, name: siteName(index), bills: map[source.Key]*bill{}}
-	p.hub = hub{link: pipe{rate: s.Origin}, faults: map[Kind]int{}}
+	p.hub = hub{link: pipe{rate: s.Origin}, faults: map[Kind]int{}, throttled: map[uint64]time.Duration{}}
 	for i := range s.Nodes {
 		// The port varies the line of succession from run to run.
 		ip := netip.AddrFrom4([4]byte{10, byte(index), byte(i >> 8), byte(i)})
@@ -40,6 +40,7 @@ func (w *world) newPlace(index int, s Site) *place {
 			world: w, site: p, name: fmt.Sprint(p.name, i), addr: netip.AddrPortFrom(ip, uint16(1024+w.Seed%60000)),
 			up: pipe{rate: s.Link}, down: pipe{rate: s.Link}, disk: newDisk(),
 		}
+		m.credential = uint64(1 + i%max(w.Tokens, 1))
 		p.machines, w.machines, w.network.machines[m.addr] = append(p.machines, m), append(w.machines, m), m
 		if i < s.Seeds {
 			p.seeds = append(p.seeds, m.addr)
@@ -57,10 +58,13 @@ type machine struct {
 	up, down pipe
 	disk     disk
 	pulls    []*pull
+	// credential stands for the token of all its pulls.
+	credential uint64
 
 	process *process // nil while none runs
 	off     bool     // it has no power
 	downs   int      // the faults that keep its process from starting
+	hubCuts int      // the faults that keep it from the hub
 	struck  bool     // a fault has been aimed at it
 	life    life
 }

@@ -110,8 +110,10 @@ func (p *process) Answered(answer *wire.Answer) {
 		for _, pull := range p.pulls {
 			if pull.asking && pull.question == answer.Question {
 				pull.asking, pull.wishing = false, true
+				want := pull.want
+				want.Credential = p.credential
 				for _, key := range pull.lacks {
-					p.member.Want(key, pull.want)
+					p.member.Want(key, want)
 				}
 			}
 		}
@@ -150,7 +152,7 @@ func (p *process) Lookup(m *wire.Lookup) {
 		return
 	}
 	answer, takes := &wire.Answer{Question: m.Question, Problem: p.world.refusal(&p.site.hub)}, p.site.HubDelay
-	if p.site.hub.faults[HubStalls] > 0 {
+	if p.hubSilent() {
 		answer.Problem, takes = stalled(), lookupPatience
 	}
 	if answer.Problem == nil {
@@ -166,7 +168,7 @@ func (p *process) Recall(q wire.Question) {
 
 // Probe implements member.Host.
 func (p *process) Probe() {
-	if faults := p.site.hub.faults; faults[HubStalls] == 0 && faults[HubDown] == 0 {
+	if !p.hubSilent() && p.site.hub.faults[HubDown] == 0 {
 		p.later(p.site.HubDelay, func() { p.member.Send(&wire.Probe{}) })
 	}
 }

@@ -25,6 +25,8 @@ type Scenario struct {
 	WANRate int64
 	// These define dead; see site.Config.
 	DeadAfter, SplitWait, RestartGrace time.Duration
+	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
+	Tokens int
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }
@@ -57,6 +59,8 @@ type Fault struct {
 	// The fault begins Delay after the site has taken in this share of all releases.
 	Progress float64
 	Delay    time.Duration
+	// InRepair has Delay count instead from when the site begins its first audit at the hub.
+	InRepair bool
 	// For is how long it lasts, or Forever.
 	For time.Duration
 }
@@ -99,6 +103,12 @@ const (
 	FlipBit      Kind = "flip-bit"      // the next piece is wrong
 )
 
+// The faults of the hub that only the victims see.
+const (
+	ThrottleToken Kind = "throttle-token" // downloads with their tokens are told to wait until the fault ends
+	CutFromHub    Kind = "cut-from-hub"   // nothing arrives from the hub, though their peers reach them
+)
+
 // Role says whom a fault is aimed at.
 type Role string
 
@@ -132,8 +142,12 @@ func (f Fault) String() string {
 	if f.For == Forever {
 		length = "ever"
 	}
-	return fmt.Sprintf("%s, site %s, %d × %s, at %.0f%% + %s, for %s",
-		f.Kind, siteName(f.Site), f.Count, f.Aim, 100*f.Progress, f.Delay, length)
+	start := fmt.Sprintf("%.0f%%", 100*f.Progress)
+	if f.InRepair {
+		start = "the repair"
+	}
+	return fmt.Sprintf("%s, site %s, %d × %s, at %s + %s, for %s",
+		f.Kind, siteName(f.Site), f.Count, f.Aim, start, f.Delay, length)
 }
 
 func siteName(i int) string { return string(rune('a' + i)) }

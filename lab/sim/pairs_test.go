@@ -1,0 +1,80 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/sim"
+)
+
+// everyPair is how many seeds in a row give every ordered pair of faults.
+var everyPair = len(sim.Kinds()) * len(sim.Kinds())
+
+func TestEveryPairOfFaults(t *testing.T) {
+	drawn := map[[2]sim.Kind]bool{}
+	for seed := range uint64(everyPair) {
+		faults := sim.DrawPair(seed).Faults
+		drawn[[2]sim.Kind{faults[len(faults)-2].Kind, faults[len(faults)-1].Kind}] = true
+	}
+	if len(drawn) != everyPair {
+		t.Errorf("%d of %d pairs are drawn", len(drawn), everyPair)
+	}
+	for seed, r := range sim.RunAll(scaled(everyPair), func(i int) sim.Scenario { return sim.DrawPair(uint64(i)) }) {
+		if r.Err != nil {
+			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --pairs %d", r.Err, seed)
+		}
+	}
+}
+
+// wantWithin runs a scenario, and holds the machines that no fault was aimed at to a wait.
+func wantWithin(t *testing.T, s sim.Scenario, limit time.Duration) {
+	t.Helper()
+	if r := sim.Run(s, nil); r.Err != nil || len(r.Waits) == 0 || slices.Max(r.Waits) > limit {
+		t.Errorf("%swaits of %v, where %s are allowed; error: %v", s, r.Waits, limit, r.Err)
+	}
+}
+
+// Each of the files has been begun, so each would cost more if it started again without ranges.
+func TestAReleaseWaitsOnceForRangesToReturn(t *testing.T) {
+	s := sim.Cold(1, 4, 0, 8*sim.MiB, sim.Fault{Kind: sim.IgnoreRange, Progress: 0.2, For: sim.Forever})
+	s.Releases = [][]int64{slices.Repeat([]int64{4 * sim.MiB}, 6)}
+	wantWithin(t, s, 45*time.Second)
+}
+
+func TestOneTokensPauseDelaysNobodyElse(t *testing.T) {
+	s := sim.Cold(1, 6, 32*sim.MiB, 8*sim.MiB,
+		sim.Fault{Kind: sim.ThrottleToken, Aim: sim.Fetcher, Count: 1, Progress: 0.3, For: time.Minute})
+	s.Tokens = 2
+	wantWithin(t, s, 5*time.Second)
+}
+
+// The download takes 4 s, and the audit up to 6 s more.
+func TestARepairGoesOnWithoutAnAuditorThatCannotUseTheHub(t *testing.T) {
+	for kind, limit := range map[sim.Kind]time.Duration{sim.ThrottleToken: 15 * time.Second, sim.CutFromHub: 30 * time.Second} {
+		s := sim.Cold(1, 6, 32*sim.MiB, 8*sim.MiB,
+			sim.Fault{Kind: sim.FlipBit, Progress: 0.8},
+			sim.Fault{Kind: kind, Aim: sim.Fetcher, Count: 1, InRepair: true, Delay: time.Second, For: 2 * time.Minute})
+		s.Tokens = 6
+		wantWithin(t, s, limit)
+	}
+}
+
+// The download takes 8 s, and the audit 11 s more.
+func TestASlowAuditorIsReplaced(t *testing.T) {
+	wantWithin(t, sim.Cold(1, 8, 64*sim.MiB, 8*sim.MiB,
+		sim.Fault{Kind: sim.FlipBit, Progress: 0.8},
+		sim.Fault{Kind: sim.Throttle, Aim: sim.Fetcher, Count: 1, InRepair: true, Delay: time.Second, For: 2 * time.Minute},
+	), 30*time.Second)
+}
+
+// While the hub fails, one lease at a time tests it. The download takes 8 s, and the hub fails for 3 s.
+func TestAStuckFetcherDoesNotHideThatTheHubIsBack(t *testing.T) {
+	for _, kind := range []sim.Kind{sim.Throttle, sim.CutFromHub} {
+		s := sim.Cold(1, 8, 64*sim.MiB, 8*sim.MiB,
+			sim.Fault{Kind: sim.HubThrottles, Progress: 0.5, Delay: 100 * time.Millisecond, For: 3 * time.Second},
+			sim.Fault{Kind: kind, Aim: sim.Fetcher, Count: 1, Progress: 0.5, For: 2 * time.Minute})
+		s.Tokens = 8
+		wantWithin(t, s, 20*time.Second)
+	}
+}
