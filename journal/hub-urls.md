@@ -30,3 +30,10 @@ The obvious design gives `…/blobs/sha256:HEX` the source key of that digest. I
 and a wrong piece would be repaired. But anyone with a web server could then name a private file's digest and get its
 bytes from peers, or feed wrong pieces into its swarm. So the file keeps its URL key, and the command checks the digest
 before it delivers. The price is that a copy damaged in transit is refused and not repaired.
+
+## Datasets
+
+A dataset is a repository named `datasets/ORG/NAME`, which needed no new message: a pull of one works under a coordinator
+of the previous release. I assumed the same of `prefetch`, and a mixed site showed otherwise. Old nodes parse an order's
+target, and hang up on one that they cannot read, so the ordering node lost its coordinator once a second. Orders for
+datasets are refused until no such node can be left.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -72,10 +73,13 @@ machines: for a private repository, each daemon uses its own.`,
 }
 
 func (o prefetchOptions) check(target source.Target) error {
+	const pullFirst = "or pull this on one machine and prefetch the identifier that is printed"
 	var mistake string
 	switch chosen := len(o.sites)+len(o.selector) > 0; {
 	case target.URL != "":
-		mistake = "a URL cannot be pinned to one version; pull it on one machine, and prefetch the identifier that is printed"
+		mistake = "a URL cannot be pinned to one version; give a model as ORG/NAME[@REV], " + pullFirst
+	case strings.Count(target.Repo, "/") > 1:
+		mistake = "only models can be prefetched by name; name a model, " + pullFirst
 	case chosen == o.all:
 		mistake = "choose the machines with --site and --label, or else with --all"
 	case o.follow && target.Repo == "":

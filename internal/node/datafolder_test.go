@@ -29,7 +29,10 @@ func FuzzDataFolder(f *testing.F) {
 		n := &testNode{site: &testSite{t: t, hub: origin}, cfg: node.Config{Data: t.TempDir(), Hub: origin.URL(siteName)}}
 		n.start()
 		n.pull(model, 2)
-		_, _ = n.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, true)
+		eventually(t, "the release is listed, and can be pinned", func() bool {
+			_, err := n.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, true)
+			return err == nil
+		})
 		n.stop()
 
 		paths := filesUnder(n.cfg.Data)

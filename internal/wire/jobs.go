@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -139,6 +140,10 @@ type OutlinedFile struct {
 
 // Valid reports whether peers will accept the order.
 func (o Order) Valid() bool {
+	// Earlier releases hang up on an order for a name such as datasets/ORG/NAME, so none may be sent.
+	if strings.Count(o.Target.Repo, "/") > 1 {
+		return false
+	}
 	target, err := source.ParseTarget(o.Target.String())
 	pinned, _ := source.ParseTarget(o.Pinned().String())
 	return o.ID != 0 && err == nil && target == o.Target && target.URL == "" && short(target.String()) &&
