@@ -104,15 +104,21 @@ func withPinAdvice(err error, target source.Target) error {
 func (n *Node) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	var refusal error
+	var refused []source.Target
 	for range maxSources {
 		if listing, _, err = n.lookUp(ctx, n.question(target, token), token, waiting); err != nil {
 			break
+		}
+		commits := listing.Commits()
+		if refusal != nil && slices.Equal(commits, refused) {
+			continue // The node that answered first has not heard of the refusal.
 		}
 		listing, remembered, err = n.confirm(ctx, listing, token, waiting)
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
 		}
 		refusal = err
+		refused = commits
 	}
 	if refusal != nil {
 		err = refusal

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,6 +69,13 @@ func (r release) openDoors(n *cluster.Node, token string) (open []string) {
 	pull("file's identifier", r.file)
 	pull("identifier", r.id)
 	getPath("webseed", "/webseed/"+r.digest)
+	// A HEAD fetches nothing, so it tests the lookup alone.
+	if resp, err := http.Head(n.URL + "/webseed/" + r.digest); err == nil {
+		_ = resp.Body.Close()
+		if resp.StatusCode == 200 {
+			open = append(open, "webseed's HEAD")
+		}
+	}
 	getPath("endpoint by commit", "/"+r.repo+"/resolve/"+r.commit+"/"+shard)
 	pull("commit", r.repo+"@"+r.commit)
 	getPath("endpoint", "/"+r.repo+"/resolve/main/"+shard)
@@ -204,7 +212,7 @@ func TestAPinOutlastsTheHubsRefusal(t *testing.T) {
 	nodes[0].Run(0, "kettle", "pin", "--data", nodes[0].Data, repo.Name, secret.Name)
 	pullRelease(c, nodes[0], repo, token) // The node now knows that the repository is private.
 	for _, n := range nodes {
-		c.Await("the pin opens every door", func() bool { return len(r.openDoors(n, "")) == 8 })
+		c.Await("the pin opens every door", func() bool { return len(r.openDoors(n, "")) == 9 })
 	}
 	if got := pulls(c, nodes[1], guest, secret.Name); got.Code == 0 {
 		t.Error("a pin kept a private release open to a revoked token")
@@ -251,6 +259,19 @@ func TestKnowingADigestIsNotAccess(t *testing.T) {
 			steal(nodes[1])
 			steal(nodes[2])
 		})
+	}
+}
+
+// The endpoint answers a range in the first piece before the file is sealed, and so before any proof can be asked for.
+func TestTheFirstPieceDoesNotLeaveBeforeTheProof(t *testing.T) {
+	bait := listsShardOf(private, "thief/bait", "loot")
+	c := cluster.New(t, 0, private, bait)
+	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})
+	holder, other := c.Me().Serve("--upload-rate", "512KiB"), c.Me().Serve()
+	c.Settle()
+	c.Me().With("HF_TOKEN="+token).Run(0, "kettle", "pull", "--data", holder.Data, private.Name)
+	if status, _ := get(c, other.URL+"/thief/bait/resolve/main/loot", "Range: bytes=0-99"); status != 401 {
+		t.Errorf("the endpoint answered %d", status)
 	}
 }
 
