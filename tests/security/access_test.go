@@ -72,7 +72,7 @@ func (r release) openDoors(n *cluster.Node, token string) (open []string) {
 	// A HEAD fetches nothing, so it tests the lookup alone.
 	if resp, err := http.Head(n.URL + "/webseed/" + r.digest); err == nil {
 		_ = resp.Body.Close()
-		if resp.StatusCode == 200 {
+		if resp.StatusCode == http.StatusOK {
 			open = append(open, "webseed's HEAD")
 		}
 	}
