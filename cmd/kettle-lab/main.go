@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
-	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newBenchCommand(), newReportCommand(), newHubCommand(), newVolumeCommand())
+	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newSweepCommand(),
+		newBenchCommand(), newReportCommand(), newHubCommand(), newVolumeCommand())
 	return root
 }

@@ -95,6 +95,25 @@ func TestAFaultThatNeverStrikesFailsTheRun(t *testing.T) {
 	}
 }
 
+// A process that is blocked on a frozen disk can be neither paused nor killed, and the lab must still come to an end.
+func TestARunEndsWhileADiskIsFrozen(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	cmd := lab(t, tiny(dir, "kettle", "--set", "deadline=3s",
+		"--set", `fault=[{do="freeze-disk", nodes=["main-1"], before=true}]`)...)
+	out, _ := cmd.CombinedOutput()
+	if strings.Contains(string(out), "needs root") {
+		lacks(t, "root")
+	}
+	h, err := history.Load(filepath.Join(dir, "out", "history.json"))
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	if p := h.Pulls[1]; p.Node != "main-1" || p.Complete() {
+		t.Errorf("the pull on the frozen disk is %+v", p)
+	}
+}
+
 func TestRefusesWhatWillNotFit(t *testing.T) {
 	t.Parallel()
 	out, err := lab(t, tiny(t.TempDir(), "http", "--set", "repo.size=1PB")...).CombinedOutput()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/client"
 	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/lab/scratch"
 )
 
 // Hashing every file as it appears would take cores from the nodes being timed.
@@ -141,16 +142,14 @@ func (p *pull) inspect() {
 // UserFiles returns the full paths of the files in the user's folders.
 func (m *Machine) UserFiles() []string {
 	var paths []string
-	for name := range list(m.Disk.Folder(userFolder)) {
-		paths = append(paths, filepath.Join(m.Disk.Folder(userFolder), name))
+	for name := range list(m.Disk.Folder(scratch.UserFolder)) {
+		paths = append(paths, filepath.Join(m.Disk.Folder(scratch.UserFolder), name))
 	}
 	slices.Sort(paths)
 	return paths
 }
 
-const userFolder = "models"
-
 // Destination returns the folder in which the machine's user keeps a repository.
 func (m *Machine) Destination(repo string) string {
-	return filepath.Join(m.Disk.Folder(userFolder), repo)
+	return filepath.Join(m.Disk.Folder(scratch.UserFolder), repo)
 }

@@ -192,11 +192,11 @@ func (r *run) record() *history.History {
 // shutdown freezes all machines before it ends any, so that none spends its last
 // moments, on the record, reacting to the loss of the others.
 func (r *run) shutdown() {
-	for _, m := range r.machines {
-		m.Pause()
-	}
 	if r.scratch != nil {
 		r.scratch.Thaw()
+	}
+	for _, m := range r.machines {
+		m.Pause()
 	}
 	_ = r.each(func(m *machine.Machine) error { m.Shutdown(); return nil })
 }

@@ -108,8 +108,10 @@ func (s *Scenario) checkSelection(sel Selection) error {
 	if sel.Site != "" && s.site(sel.Site) < 0 {
 		return fmt.Errorf("there is no site %q", sel.Site)
 	}
-	if sel.Group != "" && !slices.ContainsFunc(s.Overrides, func(link Link) bool { return link.Name == sel.Group }) {
-		return fmt.Errorf("there is no group %q: give that name to a [[link]]", sel.Group)
+	for _, group := range []string{sel.Group, sel.Except} {
+		if group != "" && !slices.ContainsFunc(s.Overrides, func(link Link) bool { return link.Name == group }) {
+			return fmt.Errorf("there is no group %q: give that name to a [[link]]", group)
+		}
 	}
 	if sel.Count < 0 {
 		return errors.New("count cannot be negative")

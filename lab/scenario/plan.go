@@ -195,7 +195,9 @@ func (p *Plan) Select(sel Selection) []int {
 	for i, n := range p.Nodes {
 		named := len(sel.Nodes) == 0 || slices.Contains(sel.Nodes, n.Name)
 		inSite := sel.Site == "" || sel.Site == p.Sites[n.Site].Name
-		if named && inSite && (sel.Group == "" || slices.Contains(n.Groups, sel.Group)) {
+		inGroup := sel.Group == "" || slices.Contains(n.Groups, sel.Group)
+		excepted := sel.Except != "" && slices.Contains(n.Groups, sel.Except)
+		if named && inSite && inGroup && !excepted {
 			nodes = append(nodes, i)
 		}
 	}

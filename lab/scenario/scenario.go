@@ -92,8 +92,9 @@ type Selection struct {
 	Nodes []string `toml:"nodes"`
 	Site  string   `toml:"site"`
 	Count int      `toml:"count"`
-	// Group, if set, narrows the selection to the nodes of the [[link]] with that name.
-	Group string `toml:"group"`
+	// Group, if set, narrows the selection to the nodes of the [[link]] with that name. Except leaves such nodes out.
+	Group  string `toml:"group"`
+	Except string `toml:"except"`
 }
 
 // Hub says how the stand-in hub behaves.

@@ -41,7 +41,7 @@ func (d Disk) Freeze() (thaw func() error, err error) {
 
 func (d Disk) thaw() error { return run("fsfreeze", "--unfreeze", string(d)) }
 
-// Thaw thaws every frozen disk. A process that is blocked on one cannot even be killed until then.
+// Thaw thaws every frozen disk. A process that is blocked on one can be neither paused nor killed until then.
 func (d *Dir) Thaw() {
 	for _, disk := range d.freezable {
 		_ = disk.thaw() // it fails for a disk that is not frozen
