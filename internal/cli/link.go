@@ -20,8 +20,17 @@ const redial = 50 * time.Millisecond
 // withNode calls use with this machine's node, and again whenever that node
 // goes away. It waits for the daemon on a machine that belongs to a site, and
 // elsewhere runs an embedded node if there is no other.
+//
+// It calls use only once a node accepts connections. Until then the missing node is the reason for waiting,
+// and use would replace that with a reason of its own at every attempt.
 func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
-	attempt := func() error { return use(local.Client{Data: settings.Data}) }
+	attempt := func() error {
+		client := local.Client{Data: settings.Data}
+		if err := client.Reach(ctx); err != nil {
+			return err
+		}
+		return use(client)
+	}
 	for {
 		err := attempt()
 		if !errors.Is(err, local.ErrUnreachable) {

@@ -21,6 +21,15 @@ type Client struct {
 	Data string
 }
 
+// Reach returns nil if a node accepts connections. It does not wait for an answer.
+func (c Client) Reach(ctx context.Context) error {
+	conn, err := dial(ctx, c.Data)
+	if err == nil {
+		_ = conn.Close() // nothing was sent
+	}
+	return err
+}
+
 // Status asks a daemon to describe itself.
 func (c Client) Status(ctx context.Context) (status.Node, error) {
 	r, err := c.ask(ctx, request{Status: true})
