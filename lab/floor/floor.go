@@ -24,7 +24,7 @@ type Pull struct {
 	Origin    int64
 	Between   []int64
 	// FleetLacks is what no site has. It must pass the origin link of one of the
-	// sites that want it, whose rates are Origins.
+	// sites, whose rates are Origins.
 	FleetLacks int64
 	Origins    []int64
 }

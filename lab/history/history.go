@@ -48,6 +48,9 @@ type Site struct {
 	Name string `json:"name"`
 	// OriginRate is in bytes a second. Zero means uncapped.
 	OriginRate int64 `json:"origin_rate"`
+	// FromSites is the payload that reached the site from the others while the clock ran, by the kernel's count. It is
+	// zero on loopback.
+	FromSites int64 `json:"from_sites,omitempty"`
 }
 
 // Node is one machine.

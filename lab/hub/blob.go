@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
@@ -17,7 +18,9 @@ import (
 // A blob is a file's content: an AES-CTR key stream, which can be entered at
 // any offset and so needs no storage. It never changes once it is hashed.
 type blob struct {
-	block  cipher.Block
+	block cipher.Block
+	// data, if set, is the content instead.
+	data   *bytes.Reader
 	size   int64
 	period int64 // after which it repeats
 	sha256 string
@@ -32,7 +35,17 @@ func newBlob(seed uint64, label string, size, period int64, plain bool) *blob {
 		panic(err) // the key's length is right
 	}
 	b := &blob{block: block, size: size, period: cmp.Or(period, math.MaxInt64)}
+	return b.hashed(plain)
+}
 
+// givenBlob returns a blob with the given content.
+func givenBlob(data *bytes.Reader, plain bool) *blob {
+	return (&blob{data: data, size: data.Size()}).hashed(plain)
+}
+
+// hashed sets the blob's digests, and returns it.
+func (b *blob) hashed(plain bool) *blob {
+	size := b.size
 	whole, git := sha256.New(), gitHasher(size)
 	buf := make([]byte, min(size, maxChunk))
 	for at := int64(0); at < size; at += maxChunk {
@@ -52,6 +65,10 @@ func newBlob(seed uint64, label string, size, period int64, plain bool) *blob {
 
 // fill writes the content at an offset into p.
 func (b *blob) fill(p []byte, offset int64) {
+	if b.data != nil {
+		_, _ = b.data.ReadAt(p, offset) // callers stay within the size
+		return
+	}
 	for offset %= b.period; len(p) > 0; offset = 0 {
 		n := min(int64(len(p)), b.period-offset)
 		b.generate(p[:n], offset)

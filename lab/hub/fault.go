@@ -105,7 +105,9 @@ func (l *library) moveBranches(repoName, path string) error {
 		var files []File
 		for _, e := range l.head(r, DefaultBranch).entries {
 			if path == "" || path == e.Path {
-				e.Content, moved = e.blob.sha256, true
+				e.Content = e.blob.sha256
+				e.Data = nil
+				moved = true
 			}
 			files = append(files, e.File)
 		}
@@ -126,6 +128,7 @@ func (l *library) changeBare(path string) error {
 	for _, versions := range l.bare {
 		if v := *last(versions); path == "" || path == v.Path {
 			v.Content = v.blob.sha256
+			v.Data = nil
 			changed = append(changed, v.BareFile)
 		}
 	}

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -36,6 +37,14 @@ type recipe struct {
 	size   int64
 	period int64
 	plain  bool
+	data   *bytes.Reader
+}
+
+func (r recipe) blob(seed uint64) *blob {
+	if r.data != nil {
+		return givenBlob(r.data, r.plain)
+	}
+	return newBlob(seed, r.label, r.size, r.period, r.plain)
 }
 
 type repo struct {
@@ -95,10 +104,12 @@ func newLibrary(cfg Config) (*library, error) {
 }
 
 func (f File) recipe(repo string) recipe {
-	return recipe{cmp.Or(f.Content, repo+"/"+f.Path), f.Size, f.Period, f.Plain}
+	return recipe{cmp.Or(f.Content, repo+"/"+f.Path), f.Size, f.Period, f.Plain, f.Data}
 }
 
-func (f BareFile) recipe() recipe { return recipe{label: cmp.Or(f.Content, f.Path), size: f.Size} }
+func (f BareFile) recipe() recipe {
+	return recipe{label: cmp.Or(f.Content, f.Path), size: f.Size, data: f.Data}
+}
 
 // hash returns the blob of each recipe, generating the new ones in parallel.
 func (l *library) hash(recipes []recipe) []*blob {
@@ -111,7 +122,7 @@ func (l *library) hash(recipes []recipe) []*blob {
 		l.mu.RUnlock()
 		if blobs[i] == nil {
 			group.Go(func() error {
-				blobs[i] = newBlob(l.seed, r.label, r.size, r.period, r.plain)
+				blobs[i] = r.blob(l.seed)
 				l.mu.Lock()
 				defer l.mu.Unlock()
 				l.hashed[r] = blobs[i]

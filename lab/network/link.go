@@ -85,6 +85,28 @@ func (e end) raise(congestion string) error {
 	})
 }
 
+// traffic counts what the end has received and sent, as if in Ethernet frames.
+func (e end) traffic() (in, out Count) {
+	_ = e.with(func(link netlink.Link) error { // a link that is gone has no count
+		counts := link.Attrs().Statistics
+		count := func(bytes, packets uint64) Count {
+			return Count{int64(bytes) + int64(packets)*missingHeader(link), int64(packets)}
+		}
+		in = count(counts.RxBytes, counts.RxPackets)
+		out = count(counts.TxBytes, counts.TxPackets)
+		return nil
+	})
+	return in, out
+}
+
+// missingHeader returns how much shorter a device's packets are than Ethernet frames.
+func missingHeader(link netlink.Link) int64 {
+	if _, isTUN := link.(*netlink.Tuntap); isTUN {
+		return frameSize - mtu
+	}
+	return 0
+}
+
 func ipNet(p netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
 }

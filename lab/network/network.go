@@ -23,12 +23,23 @@ type Link struct {
 	Queue time.Duration
 }
 
+// WAN is a link between two sites, alike in both directions.
+type WAN struct {
+	Rate      int64
+	RoundTrip time.Duration
+	// Loss is the share of packets that vanish at random.
+	Loss float64
+}
+
 // Layout describes the links of a network.
 type Layout struct {
 	// Nodes holds, for each site, each node's link.
 	Nodes [][]Link
-	// Between holds the rate each way between two sites, the lower index first.
-	Between map[[2]int]int64
+	// Between holds the link between two sites, the lower index first.
+	Between map[[2]int]WAN
+	// Shared holds, by site, the rate each way of one link that all its traffic with the hub and with other sites must
+	// cross. A site that is not listed has no such link.
+	Shared map[int]int64
 	// Congestion names TCP's congestion control. Empty means the machine's own.
 	Congestion string
 }
@@ -54,6 +65,8 @@ type Network interface {
 	Drop(from, to []netip.Prefix) (heal func() error, err error)
 	// Traffic counts what a node has received and sent over its link, if it has one.
 	Traffic(h Host) (in, out Count)
+	// FromSites counts the payload that has reached a site from other sites, if there are links between them.
+	FromSites(site int) int64
 	// Close releases the network.
 	Close() error
 }

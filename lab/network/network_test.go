@@ -81,7 +81,7 @@ func TestDropIsSilentOneWayAndHeals(t *testing.T) {
 func TestLinksHoldTheirLimits(t *testing.T) {
 	const rate = 8 << 20
 	nodes := [][]Link{{{}, {Down: rate}}, {{}}, {{}, {}}, {{}}, {{Up: rate}, {}}, {{Up: 100 * rate}, {}}}
-	n := build(t, Layout{Nodes: nodes, Between: map[[2]int]int64{{1, 3}: rate}})
+	n := build(t, Layout{Nodes: nodes, Between: map[[2]int]WAN{{1, 3}: {Rate: rate}}})
 	if err := errors.Join(n.Limit(Host{2, 0}, Link{Up: rate}), n.Limit(Host{5, 0}, Link{Up: rate})); err != nil {
 		t.Fatal(err)
 	}
@@ -166,6 +166,75 @@ func TestAQueueHoldsItsTimeOfTraffic(t *testing.T) {
 		if in.Packets < want || in.Packets > want+drained+10 {
 			t.Errorf("a queue of %v passed %d datagrams, want about %d", queue, in.Packets, want)
 		}
+	}
+}
+
+func needTUN(t *testing.T) {
+	t.Helper()
+	if _, err := os.Stat("/dev/net/tun"); err != nil {
+		t.Skip("links with delay or loss need /dev/net/tun")
+	}
+}
+
+func TestALinkBetweenSitesHasItsDelayAndRate(t *testing.T) {
+	needTUN(t)
+	const rate, roundTrip = 4 << 20, 80 * time.Millisecond
+	between := map[[2]int]WAN{{0, 1}: {Rate: rate, RoundTrip: roundTrip}}
+	n := build(t, Layout{Nodes: [][]Link{{{}}, {{}}}, Between: between})
+	start := time.Now()
+	sender, receiver, err := dial(n, Host{0, 0}, Host{1, 0})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sender.Close()
+	defer receiver.Close()
+	if took := time.Since(start); took < roundTrip*3/2 {
+		t.Errorf("the handshake took only %v", took)
+	}
+	go sender.Write(make([]byte, 2*rate))
+	if _, err := io.CopyN(io.Discard, receiver, 2*rate); err != nil || time.Since(start) < 2*time.Second {
+		t.Errorf("two seconds of traffic took %v, with error %v", time.Since(start), err)
+	}
+	if got := n.FromSites(1); got < 2*rate || got > 3*rate {
+		t.Errorf("the site counts %d bytes from others, want about %d", got, 2*rate)
+	}
+}
+
+func TestALinkBetweenSitesLosesPackets(t *testing.T) {
+	needTUN(t)
+	n := build(t, Layout{Nodes: [][]Link{{{}}, {{}}, {{}}}, Between: map[[2]int]WAN{{0, 1}: {Loss: 1}, {0, 2}: {Loss: 1e-12}}})
+	if arrives(t, n, Host{0, 0}, Host{1, 0}) || !arrives(t, n, Host{0, 0}, Host{2, 0}) {
+		t.Error("the wrong link lost its packets")
+	}
+}
+
+func TestTheHubAndOtherSitesShareALink(t *testing.T) {
+	const rate = 2 << 20
+	n := build(t, Layout{Nodes: [][]Link{{{}}, {{}}}, Shared: map[int]int64{0: rate, 1: 100 * rate}})
+	var listener net.Listener
+	err := n.OnNode(Host{0, 0}, func() (err error) { listener, err = net.Listen("tcp4", ":1"); return err })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	send := func() error {
+		conn, err := net.DialTimeout("tcp", n.Addresses().Node(Host{0, 0}).String()+":1", 10*time.Second)
+		if err == nil {
+			go func() { conn.Write(make([]byte, rate)); conn.Close() }()
+		}
+		return err
+	}
+	start := time.Now()
+	if err := errors.Join(n.OnHub(send), n.OnNode(Host{1, 0}, send)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		conn, _ := listener.Accept()
+		io.Copy(io.Discard, conn)
+		conn.Close()
+	}
+	if took := time.Since(start); took < 1900*time.Millisecond {
+		t.Errorf("a second of traffic from each took only %v", took)
 	}
 }
 

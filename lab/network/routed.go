@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
@@ -19,7 +21,13 @@ type routed struct {
 	addresses Addresses
 	hub       *namespace
 	routers   []*namespace
-	nodes     [][]*namespace
+	// borders holds, for each site, where its links to the hub and to other sites end. That is its router, unless they
+	// share a link, which then runs from here to the router.
+	borders []*namespace
+	// tunnels are the devices of links with delay or loss, and carrying counts the goroutines that serve them.
+	tunnels  []*os.File
+	carrying sync.WaitGroup
+	nodes    [][]*namespace
 	// links holds each node's link as it is now.
 	links      [][]Link
 	congestion string
@@ -47,7 +55,7 @@ func (r *routed) build(layout Layout) (err error) {
 	for site, links := range layout.Nodes {
 		r.nodes = append(r.nodes, make([]*namespace, len(links)))
 		r.links = append(r.links, slices.Clone(links))
-		if err := r.addRouter(site, layout.Between); err != nil {
+		if err := r.addRouter(site, layout); err != nil {
 			return err
 		}
 	}
@@ -61,27 +69,44 @@ func (r *routed) build(layout Layout) (err error) {
 	return group.Wait()
 }
 
-func (r *routed) addRouter(site int, between map[[2]int]int64) error {
+func (r *routed) addRouter(site int, layout Layout) error {
 	router, err := newNamespace()
 	if err != nil {
 		return err
 	}
 	r.routers = append(r.routers, router)
-	for other := range site {
-		rate := between[[2]int{other, site}]
-		if err := r.connect(r.towards(site, other), r.towards(other, site), Link{Up: rate, Down: rate}); err != nil {
+	r.borders = append(r.borders, router)
+	a := r.addresses
+	if rate := layout.Shared[site]; rate > 0 {
+		if r.borders[site], err = newNamespace(); err != nil {
+			return err
+		}
+		inside := end{router, "border", a.router(site), a.All()}
+		outside := end{r.borders[site], "site", a.router(site), a.Site(site)}
+		if err := r.connect(inside, outside, Link{Up: rate, Down: rate}); err != nil {
 			return err
 		}
 	}
-	a := r.addresses
+	for other := range site {
+		if err := r.connectSites(site, other, layout.Between[[2]int{other, site}]); err != nil {
+			return err
+		}
+	}
 	return r.connect(
-		end{router, "hub", a.router(site), Only(a.Hub(site))},
+		end{r.borders[site], "hub", a.router(site), Only(a.Hub(site))},
 		end{r.hub, fmt.Sprint("site", site), a.Hub(site), a.Site(site)}, Link{})
 }
 
-// towards returns a router's end of its link to another site.
+func (r *routed) connectSites(a, b int, link WAN) error {
+	if link.RoundTrip > 0 || link.Loss > 0 {
+		return r.tunnel(r.towards(a, b), r.towards(b, a), link)
+	}
+	return r.connect(r.towards(a, b), r.towards(b, a), Link{Up: link.Rate, Down: link.Rate})
+}
+
+// towards returns a site's end of its link to another site.
 func (r *routed) towards(site, other int) end {
-	return end{r.routers[site], fmt.Sprint("site", other), r.addresses.router(site), r.addresses.Site(other)}
+	return end{r.borders[site], fmt.Sprint("site", other), r.addresses.router(site), r.addresses.Site(other)}
 }
 
 func (r *routed) addNode(h Host, link Link) (err error) {
@@ -112,13 +137,17 @@ func (r *routed) Limit(h Host, link Link) error {
 
 func (r *routed) Traffic(h Host) (in, out Count) {
 	node, _ := r.ends(h)
-	_ = node.with(func(link netlink.Link) error { // a link that is gone has no count
-		counts := link.Attrs().Statistics
-		in = Count{int64(counts.RxBytes), int64(counts.RxPackets)}
-		out = Count{int64(counts.TxBytes), int64(counts.TxPackets)}
-		return nil
-	})
-	return in, out
+	return node.traffic()
+}
+
+func (r *routed) FromSites(site int) (payload int64) {
+	for other := range r.borders {
+		if other != site {
+			in, _ := r.towards(site, other).traffic()
+			payload += in.Payload()
+		}
+	}
+	return payload
 }
 
 // Drop gives the routers a table in which the destinations lead nowhere, and
@@ -160,8 +189,13 @@ func (r *routed) onRouters(f func() error) error {
 }
 
 func (r *routed) Close() error {
+	var errs []error
+	for _, device := range r.tunnels {
+		errs = append(errs, device.Close())
+	}
+	r.carrying.Wait()
 	r.hub.close()
-	for _, router := range r.routers {
+	for _, router := range slices.Concat(r.routers, r.borders) {
 		router.close()
 	}
 	for _, site := range r.nodes {
@@ -169,5 +203,5 @@ func (r *routed) Close() error {
 			node.close()
 		}
 	}
-	return nil
+	return errors.Join(errs...)
 }

@@ -51,7 +51,7 @@ func (e end) limit(rate int64, queue time.Duration) error {
 		if rate == 0 {
 			return netlink.QdiscDel(root)
 		}
-		wire := rate * frameSize / payloadSize
+		wire := rate * (frameSize - missingHeader(link)) / payloadSize
 		burst := min(max(bytesIn(burstTime, wire), minBurst), math.MaxInt32/2)
 		queued := min(max(bytesIn(cmp.Or(queue, DefaultQueue), wire), minQueue), math.MaxInt32/2)
 		return netlink.QdiscReplace(&netlink.Tbf{

@@ -15,6 +15,7 @@ type Copies struct {
 	// Intake is what each machine that no fault touched took in, over the size of what it asked for and lacked.
 	Intake Spread `json:"intake"`
 	// HolderSent is the most that any machine sent over the size of what it held beforehand, and Holder its name.
+	// A machine that asked for other files is left out, since it sent those too.
 	HolderSent float64 `json:"holder_sent,omitempty"`
 	Holder     string  `json:"holder,omitempty"`
 }
@@ -43,7 +44,7 @@ func measureCopies(x *history.Index) (c Copies) {
 		if asked[n.Name] > 0 && len(x.FaultsOf(n.Name)) == 0 {
 			intakes = append(intakes, float64(in)/float64(asked[n.Name]))
 		}
-		if sent := divide(float64(out), float64(held[n.Name])); sent > c.HolderSent {
+		if sent := divide(float64(out), float64(held[n.Name])); asked[n.Name] == 0 && sent > c.HolderSent {
 			c.HolderSent = sent
 			c.Holder = n.Name
 		}

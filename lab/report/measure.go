@@ -118,6 +118,9 @@ func measureTraffic(x *history.Index, sites ...history.Site) Traffic {
 	within := func(name string) bool {
 		return slices.ContainsFunc(sites, func(s history.Site) bool { return s.Name == name })
 	}
+	for _, s := range sites {
+		t.FromSites += s.FromSites
+	}
 	wanted := map[history.Cell]int64{}
 	for i := range x.Pulls {
 		if p := &x.Pulls[i]; within(x.Node(p.Node).Site) {

@@ -23,9 +23,9 @@ type page struct {
 	Summary string
 	Faults  []history.Fault
 
-	Progress, Links, Ranks              *plot
-	Waits, Slow, BySite, Traffic, Files table
-	Use                                 []table
+	Progress, Links, Ranks                         *plot
+	Waits, Slow, ByRelease, BySite, Traffic, Files table
+	Use                                            []table
 }
 
 // WriteHTML writes the report as one page, which loads nothing and runs no script.
@@ -44,18 +44,19 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		return fmt.Errorf("read the report's template: %w", err)
 	}
 	return t.Execute(w, page{
-		Report:   r,
-		Style:    template.CSS(pageStyle),
-		Summary:  r.summary(),
-		Faults:   r.x.Faults,
-		Progress: r.progressChart(),
-		Links:    r.linkChart(),
-		Ranks:    r.waitChart(),
-		Waits:    r.waitTable(),
-		Slow:     r.slowestTable(),
-		BySite:   r.siteTable(),
-		Traffic:  r.trafficTable(),
-		Files:    r.fileTable(files),
-		Use:      r.costTables(),
+		Report:    r,
+		Style:     template.CSS(pageStyle),
+		Summary:   r.summary(),
+		Faults:    r.x.Faults,
+		Progress:  r.progressChart(),
+		Links:     r.linkChart(),
+		Ranks:     r.waitChart(),
+		Waits:     r.waitTable(),
+		Slow:      r.slowestTable(),
+		ByRelease: r.releaseTable(),
+		BySite:    r.siteTable(),
+		Traffic:   r.trafficTable(),
+		Files:     r.fileTable(files),
+		Use:       r.costTables(),
 	})
 }

@@ -36,6 +36,8 @@ type Report struct {
 	WorstOrigin float64 `json:"worst_origin_over_size"`
 	WorstFile   float64 `json:"worst_file_over_size"`
 	Sites       []Site  `json:"sites"`
+	// Releases gives each target's part of [Report.Headline], if there are several.
+	Releases []Release `json:"releases,omitempty"`
 	// Total sums the traffic of the sites.
 	Total Traffic `json:"total"`
 	Costs Costs   `json:"costs"`
@@ -67,6 +69,9 @@ type Traffic struct {
 	// Requests counts what the hub was asked, and Refused the answers of 429.
 	Requests map[history.Class]int `json:"requests"`
 	Refused  int                   `json:"refused"`
+	// FromSites is what came over the links from other sites, by the kernel's count. Coding and deltas make it less
+	// than the nodes' own count of the pieces that it stood for.
+	FromSites int64 `json:"from_sites,omitempty"`
 	// Received is the nodes' own count of piece bytes.
 	Received status.Bytes `json:"received"`
 }
@@ -98,6 +103,7 @@ func New(h *history.History) *Report {
 	r.Healthy = r.measureWaits(x.Healthy)
 	r.All = r.measureWaits(func(*history.Pull) bool { return true })
 	r.Slowest = r.slowest()
+	r.Releases = r.releases()
 	r.OK = r.Checks.OK()
 	for _, s := range h.Sites {
 		site := Site{Name: s.Name, OriginRate: s.OriginRate, Traffic: measureTraffic(x, s)}

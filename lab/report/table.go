@@ -54,7 +54,9 @@ func (r *Report) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintf(&text, "Fault at %.1f s: %s\n", r.x.Clock(f.At), r.describeFault(f))
 	}
-	for _, t := range []table{r.waitTable(), r.slowestTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles)} {
+	for _, t := range []table{
+		r.waitTable(), r.slowestTable(), r.releaseTable(), r.siteTable(), r.trafficTable(), r.fileTable(fewFiles),
+	} {
 		if len(t.Rows) > 0 {
 			fmt.Fprintf(&text, "\n%s", t)
 		}
@@ -124,16 +126,19 @@ func (t *table) drop(column string) {
 }
 
 func (r *Report) trafficTable() table {
-	t := table{Head: []string{"Traffic", "from origin", "own site", "other sites", "hub lookups", "downloads", "429s"}}
+	t := table{Head: []string{"Traffic", "from origin", "own site", "other sites", "on the wire", "hub lookups", "downloads", "429s"}}
 	add := func(name string, s Traffic) {
 		t.add(name, formatBytes(s.Origin), formatBytes(s.Received.Site), formatBytes(s.Received.Remote),
-			formatCount(s.Lookups()), formatCount(s.Downloads()), formatCount(s.Refused))
+			formatBytes(s.FromSites), formatCount(s.Lookups()), formatCount(s.Downloads()), formatCount(s.Refused))
 	}
 	for _, s := range r.Sites {
 		add(s.Name, s.Traffic)
 	}
 	if len(r.Sites) > 1 {
 		add("total", r.Total)
+	}
+	if r.Total.FromSites == 0 {
+		t.drop("on the wire")
 	}
 	return t
 }

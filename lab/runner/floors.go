@@ -37,11 +37,7 @@ func (s *stock) setFloors(pulls []history.Pull) {
 // site describes a site for its floors, and returns the number in the plan of each of its requests.
 func (s *stock) site(index int, ends map[int]*history.Pull) (site floor.Site, numbers []int) {
 	site.Origin = int64(s.plan.OriginRate(index))
-	for other := range s.plan.Sites {
-		if other != index && s.pooled() {
-			site.Between = append(site.Between, s.rateBetween(index, other))
-		}
-	}
+	site.Between = s.inflows(index)
 	for i, n := range s.plan.Nodes {
 		if n.Site == index {
 			site.Up = append(site.Up, s.rates.node[i].Up)

@@ -17,7 +17,8 @@ type rates struct {
 	// shaped is set when the nodes have links of their own.
 	shaped  bool
 	node    []network.Link
-	between map[[2]int]int64
+	between map[[2]int]network.WAN
+	shared  map[int]int64
 	disk    int64
 }
 
@@ -34,7 +35,7 @@ func (r *run) openNetwork(context.Context) (err error) {
 	case (cuts || r.uses(scenario.FillDisk) || r.uses(scenario.FreezeDisk)) && !network.Privileged():
 		return ErrNeedsRoot
 	case cuts || r.plan.Shaped() && network.Privileged():
-		r.rates = rates{shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between}
+		r.rates = rates{shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between, shared: layout.Shared}
 		r.lab.Network, err = network.Namespaces(layout)
 		return err
 	case r.plan.Shaped():
@@ -49,14 +50,22 @@ func (r *run) uses(action scenario.Action) bool {
 }
 
 func (r *run) layout() network.Layout {
-	layout := network.Layout{Nodes: make([][]network.Link, len(r.plan.Sites)), Between: map[[2]int]int64{}}
-	layout.Congestion = r.plan.Links.Congestion
+	layout := network.Layout{
+		Nodes:      make([][]network.Link, len(r.plan.Sites)),
+		Between:    map[[2]int]network.WAN{},
+		Shared:     map[int]int64{},
+		Congestion: r.plan.Links.Congestion,
+	}
 	for _, n := range r.plan.Nodes {
 		layout.Nodes[n.Site] = append(layout.Nodes[n.Site], network.Link(n.Link))
 	}
 	for b := range r.plan.Sites {
 		for a := range b {
-			layout.Between[[2]int{a, b}] = int64(r.plan.RateBetween(a, b))
+			rate, path := r.plan.Between(a, b)
+			layout.Between[[2]int{a, b}] = network.WAN{Rate: int64(rate), RoundTrip: path.RoundTrip, Loss: path.Loss}
+		}
+		if r.plan.Links.Shared {
+			layout.Shared[b] = int64(r.plan.OriginRate(b))
 		}
 	}
 	return layout

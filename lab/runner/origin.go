@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -34,17 +36,29 @@ func (r *run) openHub(context.Context) (err error) {
 			Quota:          hub.Quota{API: behaviour.Quota, Resolve: behaviour.Quota, Window: behaviour.QuotaWindow},
 		})
 	}
+	if slices.ContainsFunc(r.plan.Repos, scenario.Repo.HasWeights) {
+		r.note("the weights are synthetic, and floors count their raw bytes, so coding and deltas can beat the floor")
+	}
+	repos := make([]hub.Repo, len(r.plan.Repos))
 	for i, repo := range r.plan.Repos {
-		if !repo.Bare {
-			cfg.Repos = append(cfg.Repos, r.hubRepo(i))
+		repos[i] = r.hubRepo(i)
+		if _, branch := repo.Branch(); !repo.Bare && branch == "" {
+			cfg.Repos = append(cfg.Repos, repos[i])
 		}
 		if repo.Bare || !r.Client.FollowsLinks() {
-			for _, f := range r.plan.Files[i] {
-				cfg.Bare = append(cfg.Bare, hub.BareFile{Path: path.Join(repo.Name, f.Path), Size: f.Size, ETag: hub.ETag(repo.ETag)})
+			for _, f := range repos[i].Files {
+				cfg.Bare = append(cfg.Bare, hub.BareFile{
+					Path: path.Join(repo.Name, f.Path), Size: f.Size, Data: f.Data, ETag: hub.ETag(repo.ETag),
+				})
 			}
 		}
 	}
 	r.hub, err = hub.Start(cfg)
+	for i, repo := range r.plan.Repos {
+		if name, branch := repo.Branch(); err == nil && branch != "" {
+			_, err = r.hub.Commit(name, branch, repos[i].Files)
+		}
+	}
 	return err
 }
 
@@ -53,11 +67,16 @@ func (r *run) hubRepo(i int) hub.Repo {
 	if token := r.plan.Hub.Token; token != "" {
 		repo.Access, repo.Tokens = hub.Private, []string{token}
 	}
+	weights := r.plan.Weights(r.plan.Repos[i])
 	for _, f := range r.plan.Files[i] {
-		repo.Files = append(repo.Files, hub.File{
+		file := hub.File{
 			Path: f.Path, Size: f.Size, Period: int64(r.plan.Repos[i].Period),
 			Plain: slices.Contains(textTypes, path.Ext(f.Path)),
-		})
+		}
+		if shard, ok := weights[f.Path]; ok {
+			file.Data = bytes.NewReader(shard.Bytes())
+		}
+		repo.Files = append(repo.Files, file)
 	}
 	return repo
 }
@@ -71,7 +90,7 @@ func (r *run) versions(repo int, files []scenario.File) []history.Release {
 	if r.plan.Repos[repo].Bare {
 		return r.hub.BareVersions(r.barePath(repo))
 	}
-	versions := r.hub.Versions(r.plan.Repos[repo].Name, hub.DefaultBranch)
+	versions := r.hub.Versions(r.plan.Repos[repo].Branch())
 	for i := range versions {
 		versions[i].Files = slices.DeleteFunc(versions[i].Files, func(e history.Entry) bool {
 			return !slices.ContainsFunc(files, func(f scenario.File) bool { return f.Path == e.Path })
@@ -90,7 +109,8 @@ func (r *run) request(pull scenario.Pull) client.Request {
 	for _, e := range r.versions(pull.Repo, pull.Files)[0].Files {
 		url := r.hub.BareURL(m.Node.Site, path.Join(repo.Name, e.Path))
 		if !repo.Bare && r.Client.FollowsLinks() {
-			url = m.Node.Hub + "/" + path.Join(repo.Name, "resolve", hub.DefaultBranch, e.Path)
+			name, branch := repo.Branch()
+			url = m.Node.Hub + "/" + path.Join(name, "resolve", cmp.Or(branch, hub.DefaultBranch), e.Path)
 		}
 		request.Files = append(request.Files, client.File{Path: e.Path, SHA256: e.SHA256, URL: url, Content: r.hub.Open(e.SHA256)})
 	}

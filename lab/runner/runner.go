@@ -169,7 +169,11 @@ func (r *run) record() *history.History {
 	h.WANRate, h.DeadAfter = int64(r.plan.WANRate), r.plan.DeadAfter
 	h.Files, h.Hub = r.hub.Files(), r.hub.Log()
 	for i, site := range r.plan.Sites {
-		h.Sites = append(h.Sites, history.Site{Name: site.Name, OriginRate: int64(r.plan.OriginRate(i))})
+		h.Sites = append(h.Sites, history.Site{
+			Name:       site.Name,
+			OriginRate: int64(r.plan.OriginRate(i)),
+			FromSites:  r.lab.Network.FromSites(i) - r.stock.fromSitesBefore[i],
+		})
 	}
 	for i, m := range r.machines {
 		node := history.Node{Name: m.Name, Site: m.Node.Site, Listen: m.Node.Listen.String()}

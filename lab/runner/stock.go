@@ -24,6 +24,8 @@ type stock struct {
 	// sentBefore and sentDue are the hub's bytes before the clock started, and
 	// those that it must send from then on.
 	sentBefore, sentDue int64
+	// fromSitesBefore holds what each site had received from the others before the clock started.
+	fromSitesBefore []int64
 }
 
 // An item is one content. Nodes and sites are indexes.
@@ -143,29 +145,37 @@ func (s *stock) noteStart(number int, files []client.File) {
 		}
 	}
 	if s.pooled() {
-		s.pool(&pull, here, s.item(files[0]), head)
+		s.pool(&pull, here, head)
 		now.pooled = pull.Pooled()
 	}
 	s.started[number] = now
 }
 
-// rateBetween returns how fast one pooling site may send to another.
-func (s *stock) rateBetween(a, b int) int64 {
-	return floor.Slower(int64(s.plan.WANRate), s.rates.between[[2]int{min(a, b), max(a, b)}])
+// inflows returns the rates at which other sites can add to what a site's origin link brings it. They add nothing if
+// they must send through that same link.
+func (s *stock) inflows(site int) (rates []int64) {
+	for other := range s.plan.Sites {
+		if other != site && s.pooled() && s.rates.shared[site] == 0 {
+			link := s.rates.between[[2]int{min(site, other), max(site, other)}]
+			rates = append(rates, floor.Slower(int64(s.plan.WANRate), link.Rate))
+		}
+	}
+	return rates
 }
 
-// pool adds the other sites to a pull's routes. The hub cannot see what they have
-// sent the site during its head start, so that is taken to be all they could.
-func (s *stock) pool(pull *floor.Pull, here int, it *item, head time.Duration) {
-	for other := range s.plan.Sites {
-		if it.wants[other] {
-			pull.Origins = append(pull.Origins, int64(s.plan.OriginRate(other)))
-		}
-		if other != here && (it.wants[other] || it.sites[other]) {
-			rate := s.rateBetween(here, other)
-			pull.Between = append(pull.Between, rate)
-			pull.SiteLacks = max(pull.FleetLacks, pull.SiteLacks-int64(head.Seconds()*float64(rate)))
-		}
+// pool adds the other sites to a pull's routes, whether or not they want the files: any of them can lend its origin
+// link. The hub cannot see what they have sent the site during its head start, so that is taken to be all they could.
+func (s *stock) pool(pull *floor.Pull, here int, head time.Duration) {
+	for site := range s.plan.Sites {
+		pull.Origins = append(pull.Origins, int64(s.plan.OriginRate(site)))
+	}
+	pull.Between = s.inflows(here)
+	brings := pull.Between
+	if s.rates.shared[here] > 0 {
+		brings = []int64{pull.Origin}
+	}
+	for _, rate := range brings {
+		pull.SiteLacks = max(pull.FleetLacks, pull.SiteLacks-int64(head.Seconds()*float64(rate)))
 	}
 }
 
@@ -180,6 +190,9 @@ func (s *stock) startClock() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sentBefore = s.sent()
+	for site := range s.plan.Sites {
+		s.fromSitesBefore = append(s.fromSitesBefore, s.lab.Network.FromSites(site))
+	}
 }
 
 // progress is the share of its due that the hub has sent or, if that is more, the

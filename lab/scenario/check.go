@@ -30,6 +30,13 @@ func (s *Scenario) checkLinks() error {
 	if !slices.Contains([]string{"", "cubic", "bbr"}, s.Links.Congestion) {
 		return errors.New(`links.congestion must be "cubic" or "bbr", or be left out`)
 	}
+	return s.Links.check()
+}
+
+func (p Path) check() error {
+	if p.RoundTrip < 0 || p.Loss < 0 || p.Loss > 1 {
+		return errors.New("round_trip cannot be negative, and loss is a fraction, from 0 to 1")
+	}
 	return nil
 }
 
@@ -49,6 +56,8 @@ func (s *Scenario) checkSite(i int, site Site) error {
 		return fmt.Errorf("name %q must be lower-case letters and digits", site.Name)
 	case s.site(site.Name) != i:
 		return fmt.Errorf("there is another site called %q", site.Name)
+	case s.Links.Shared && s.OriginRate(i) == 0:
+		return errors.New("with links.shared, every site needs an origin rate")
 	case site.Nodes < 1:
 		return errors.New("a site needs at least one node")
 	}
@@ -56,6 +65,9 @@ func (s *Scenario) checkSite(i int, site Site) error {
 }
 
 func (s *Scenario) checkLink(_ int, link Link) error {
+	if link.Between == nil && link.Path != (Path{}) {
+		return errors.New("round_trip and loss are for a link between sites")
+	}
 	if link.Between == nil {
 		return s.checkSelection(link.Selection)
 	}
@@ -65,16 +77,19 @@ func (s *Scenario) checkLink(_ int, link Link) error {
 	if link.Shape != (Shape{Rate: link.Rate}) {
 		return errors.New("up, down and queue are for the links of nodes, not for one between sites")
 	}
-	return nil
+	return link.check()
 }
 
 func (s *Scenario) checkRepo(i int, repo Repo) error {
+	name, branch := repo.Branch()
 	switch {
+	case branch != "" && (repo.Bare || s.repo(name) < 0 || s.repo(name) > i || s.Repos[s.repo(name)].Bare):
+		return fmt.Errorf("%s needs an earlier repository %q, and neither can be bare", repo.Name, name)
 	case strings.Count(repo.Name, "/") != 1:
 		return fmt.Errorf("name %q must be ORG/NAME", repo.Name)
 	case s.repo(repo.Name) != i:
 		return fmt.Errorf("there is another repository called %q", repo.Name)
-	case repo.Size == 0 && len(repo.Files) == 0:
+	case repo.Size == 0 && len(repo.Files) == 0 && repo.From == "":
 		return errors.New("a repository needs a size or files")
 	case repo.Skew < 0 || repo.Skew >= 1 || repo.Shards < 0 || repo.Popularity < 0:
 		return errors.New("skew must be from 0 to below 1, and shards and popularity cannot be negative")
@@ -83,7 +98,7 @@ func (s *Scenario) checkRepo(i int, repo Repo) error {
 	case repo.Bare && repo.shards()+len(repo.Files) != 1:
 		return errors.New("a bare repository has exactly one file")
 	}
-	return nil
+	return s.checkWeights(i, repo)
 }
 
 func (s *Scenario) checkHold(_ int, hold Hold) error {

@@ -72,7 +72,7 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 		}
 	}
 	for _, repo := range s.Repos {
-		p.Files = append(p.Files, repo.files(random))
+		p.Files = append(p.Files, p.files(repo, random))
 	}
 	err := errors.Join(
 		checkEach("link", s.Overrides, func(_ int, link Link) error { return p.addLink(link, random) }),
@@ -85,8 +85,28 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	return p, nil
 }
 
-// files divides the repository's size among its shards.
-func (r Repo) files(random *rand.Rand) []File {
+// files lists a repository's files: first its shards, and then the others.
+func (p *Plan) files(repo Repo, random *rand.Rand) []File {
+	var files []File
+	if shards := p.Weights(repo); shards != nil {
+		for _, path := range slices.Sorted(maps.Keys(shards)) {
+			files = append(files, File{path, shards[path].Size()})
+		}
+	} else {
+		files = repo.randomShards(random)
+	}
+	for _, name := range slices.Sorted(maps.Keys(repo.Files)) {
+		files = append(files, File{name, int64(repo.Files[name])})
+	}
+	return files
+}
+
+func shardPath(index, shards int) string {
+	return fmt.Sprintf("model-%05d-of-%05d.safetensors", index+1, shards)
+}
+
+// randomShards divides the repository's size among its shards.
+func (r Repo) randomShards(random *rand.Rand) []File {
 	var files []File
 	weights, weightLeft, sizeLeft := make([]float64, r.shards()), 0.0, int64(r.Size)
 	for i := range weights {
@@ -98,11 +118,8 @@ func (r Repo) files(random *rand.Rand) []File {
 		if i < len(weights)-1 {
 			size = int64(float64(sizeLeft) * weight / weightLeft)
 		}
-		files = append(files, File{fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, len(weights)), size})
+		files = append(files, File{shardPath(i, len(weights)), size})
 		weightLeft, sizeLeft = weightLeft-weight, sizeLeft-size
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.Files)) {
-		files = append(files, File{name, int64(r.Files[name])})
 	}
 	return files
 }
@@ -216,15 +233,17 @@ func draw(nodes []int, count int, random *rand.Rand) ([]int, error) {
 // OriginRate returns the rate of a site's origin link.
 func (s *Scenario) OriginRate(site int) Bytes { return cmp.Or(s.Sites[site].Origin, s.Links.Origin) }
 
-// RateBetween returns the limit on the link between two sites.
-func (s *Scenario) RateBetween(a, b int) Bytes {
+// Between returns the link between two sites.
+func (s *Scenario) Between(a, b int) (Bytes, Path) {
 	rate := s.Links.Between
+	path := s.Links.Path
 	for _, link := range s.Overrides {
 		if slices.Contains(link.Between, s.Sites[a].Name) && slices.Contains(link.Between, s.Sites[b].Name) {
-			rate = link.Rate
+			rate = cmp.Or(link.Rate, rate)
+			path = Path{cmp.Or(link.RoundTrip, path.RoundTrip), cmp.Or(link.Loss, path.Loss)}
 		}
 	}
-	return rate
+	return rate, path
 }
 
 // Shaped reports whether the scenario says anything of links but the origin's rate.

@@ -6,6 +6,8 @@ package scenario
 import (
 	"cmp"
 	"time"
+
+	"github.com/kettle-swarm/kettle/lab/weights"
 )
 
 // Scenario is a scenario file. Rates are bytes a second, and zero is unlimited.
@@ -57,6 +59,17 @@ type Links struct {
 	Queue time.Duration `toml:"queue"`
 	// Congestion is TCP's congestion control. The default is the machine's own.
 	Congestion string `toml:"congestion"`
+	// Path describes the way between each pair of sites.
+	Path
+	// Shared makes each site's traffic with other sites cross its origin link too.
+	Shared bool `toml:"shared"`
+}
+
+// Path is what a link between two sites does to packets, beside limiting their rate.
+type Path struct {
+	RoundTrip time.Duration `toml:"round_trip"`
+	// Loss is the share of packets that vanish at random, each way.
+	Loss float64 `toml:"loss"`
 }
 
 // Shape is a change to a node's link. What is zero stays as it was.
@@ -77,13 +90,14 @@ func (s Shape) Apply(link NodeLink) NodeLink {
 	}
 }
 
-// Link overrides the rate between two sites, or else the links of some nodes.
+// Link overrides the link between two sites, or else the links of some nodes.
 type Link struct {
 	Selection
 	// Name lets holds, asks and faults select the same nodes, as a group.
 	Name    string   `toml:"name"`
 	Between []string `toml:"between"`
 	Shape
+	Path
 }
 
 // Selection picks nodes: those named, or else those of a site, or else all. If
@@ -123,6 +137,7 @@ type Site struct {
 
 // Repo is a repository on the hub.
 type Repo struct {
+	// Name is ORG/NAME, or ORG/NAME@BRANCH for another commit of an earlier repository.
 	Name string `toml:"name"`
 	// Size is divided among Shards files, whose sizes differ from their mean by
 	// up to about the fraction Skew.
@@ -131,6 +146,14 @@ type Repo struct {
 	Skew   float64 `toml:"skew"`
 	// Period, if set, makes each file's content repeat after that many bytes.
 	Period Bytes `toml:"period"`
+	// Weights fills the shards with generated BF16 tensors, rather than random bytes.
+	Weights bool `toml:"weights"`
+	// From makes the weights a successor of an earlier repository's, with the Change, if there is one. They are in as
+	// many shards as before, unless Shards is set.
+	From   string         `toml:"from"`
+	Change weights.Change `toml:"change"`
+	// Metadata is the length of a text in the header of each shard of weights.
+	Metadata Bytes `toml:"metadata"`
 	// Files are further files, by path.
 	Files map[string]Bytes `toml:"files"`
 	// Bare makes nodes ask for the repository's one file by a plain URL.

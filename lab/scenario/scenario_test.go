@@ -142,6 +142,29 @@ group = "weak"`, "links.node=5MB", "links.down=9MB", "links.queue=2s")
 	}
 }
 
+func TestASuccessorTakesWhatItDoesNotChange(t *testing.T) {
+	p := plan(t, `
+[[repo]]
+name = "lab/base"
+weights = true
+size = "4MiB"
+shards = 2
+[[repo]]
+name = "lab/base@next"
+from = "lab/base"
+change = "step"
+[[repo]]
+name = "other/recut"
+from = "lab/base@next"
+shards = 3
+[[ask]]`)
+	base, recut := p.checkpoint(p.Repos[2]), p.checkpoint(p.Repos[4])
+	if !reflect.DeepEqual(p.Files[2], p.Files[3]) || len(p.Files[4]) != 3 || recut.Model != base.Model ||
+		len(base.History) != 0 || len(recut.History) != 1 {
+		t.Errorf("the files are %v, and the last checkpoint is %+v", p.Files[2:], recut)
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	for more, want := range map[string]string{
 		"":                                  "at least one",
