@@ -74,7 +74,10 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 					l.save(q, *answer.Listing, nil)
 				}
 			}
-			if ctx.Err() == nil {
+			// A request that has outlived its askers may have hung since an outage that is now over. The coordinator
+			// would take its failure for the present state of the hub, and give new askers a remembered listing.
+			outdated := open.ctx.Err() != nil && answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
+			if ctx.Err() == nil && !outdated {
 				l.loop.member.Send(answer)
 			}
 		})

@@ -115,6 +115,37 @@ func TestAStalledLookupGoesOnAndReplacesMemory(t *testing.T) {
 	s.delivers(s.Nodes[0], repo, true)
 }
 
+func TestARequestLeftOverFromAnOutageDoesNotProlongIt(t *testing.T) {
+	s := newSite(t)
+	s.serve(2)
+	s.pull(s.Nodes[0], repo)
+	over := make(chan struct{})
+	s.spoil(func(w http.ResponseWriter, r *http.Request) bool {
+		select {
+		case <-over:
+		case <-r.Context().Done():
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	})
+	time.Sleep(time.Second)
+	if _, remembered := s.pull(s.Nodes[1], repo); !remembered {
+		t.Fatal("memory did not stand in for a silent hub")
+	}
+
+	s.push("second")
+	s.spoil(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, "/revision/main") {
+			close(over) // The old request fails while the new one is under way.
+			s.heal()
+			time.Sleep(time.Second)
+		}
+		return false
+	})
+	time.Sleep(2 * time.Second) // The site probes the hub every second.
+	s.delivers(s.Nodes[1], repo, false)
+}
+
 // otherHub starts a hub that has other files under the same repository and commit.
 func (s *site) otherHub(commit string) (address string) {
 	other, err := hub.Start(hub.Config{
