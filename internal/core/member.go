@@ -56,7 +56,7 @@ type Member struct {
 
 	election *membership.Election
 	office   *coordinator.Coordinator // nil unless this node coordinates
-	standby  budget.Copy
+	replica  budget.Copy
 	swarm    *swarm.Swarm
 
 	holdings  map[source.Key]*holding
@@ -145,7 +145,7 @@ func (m *Member) Receive(link wire.Link, msg wire.Message) {
 	case purpose == wire.ForRemote && m.office != nil:
 		m.office.ReceiveRemote(m.now, link, msg)
 	case purpose == wire.ForRemote:
-		link.Send(m.election.Standing())
+		link.Send(m.election.Info())
 		link.Close()
 	case purpose != wire.ForSite || link.Site() != m.cfg.Site.Name:
 		link.Close()
@@ -180,7 +180,7 @@ func (m *Member) Closed(link wire.Link, cause wire.Cause) {
 func (m *Member) reconcile() {
 	roster := m.election.Roster()
 	if m.office != nil && m.office.Roster() != roster {
-		m.standby = m.office.Resign()
+		m.replica = m.office.Resign()
 		m.office = nil
 	}
 	if m.office == nil && roster != nil {
@@ -188,15 +188,15 @@ func (m *Member) reconcile() {
 			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
 			Dialer: m.host, Rand: m.cfg.Rand, OriginRate: m.cfg.OriginRate,
 			WallTime: func(t time.Time) time.Time { return m.clock.host(t) },
-		}, roster, m.standby)
+		}, roster, m.replica)
 	}
 	if session := m.election.Session(); session != m.reporter.session {
 		m.reporter = reporter{session: session, first: true}
 		if session != nil {
-			if handover := m.standby.Handover(); handover != nil && m.office == nil {
+			if handover := m.replica.Handover(); handover != nil && m.office == nil {
 				session.Send(handover)
 			}
-			m.standby = budget.Copy{}
+			m.replica = budget.Copy{}
 		}
 	}
 }
@@ -223,7 +223,7 @@ func (m *Member) obey(msg wire.Message) {
 			m.cfg.ProofReplied(msg)
 		}
 	case *wire.ReplicateBudget:
-		if m.standby.Update(msg); msg.Round != 0 {
+		if m.replica.Update(msg); msg.Round != 0 {
 			m.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
 		}
 	case *wire.Lookup:

@@ -15,9 +15,9 @@ type View struct {
 
 // View describes the member.
 func (m *Member) View() View {
-	standing := m.election.Standing()
+	info := m.election.Info()
 	view := View{
-		Coordinator: standing.Coordinator, Successor: m.election.Successor(), Members: max(standing.Members, 1),
+		Coordinator: info.Coordinator, Successor: m.election.Successor(), Members: max(info.Members, 1),
 		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
 	}
 	view.Isolated = m.election.Isolated()

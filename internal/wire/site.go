@@ -10,7 +10,7 @@ import (
 
 // CoordinatorInfo says whom the sender follows.
 type CoordinatorInfo struct {
-	// Ask requests the receiver's standing, now and whenever it changes.
+	// Ask requests the receiver's CoordinatorInfo, now and whenever it changes.
 	Ask bool `cbor:"1,keyasint,omitzero"`
 	// Coordinator is unset while the sender seeks one.
 	Coordinator Addr `cbor:"2,keyasint,omitzero"`
@@ -24,7 +24,7 @@ type CoordinatorInfo struct {
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
 }
 
-// Remind gives the sender's roster to a node that is gathering with another.
+// Remind gives the sender's roster to a node that is syncing with a different one.
 type Remind struct {
 	Roster []Addr `cbor:"1,keyasint,omitempty"`
 }
@@ -40,6 +40,9 @@ type Join struct {
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat that the member has had.
 	Term uint64 `cbor:"5,keyasint,omitzero"`
+	// Behind is set from the member's start until it has had a Heartbeat with a term and without Behind. Until then
+	// it may have forgotten a later term, and is no witness that there was none.
+	Behind bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Goodbye says that the member is leaving, so nobody need wait for it.
@@ -55,13 +58,15 @@ type Heartbeat struct {
 	Joined   []Addr   `cbor:"4,keyasint,omitempty"`
 	Gone     []Addr   `cbor:"5,keyasint,omitempty"`
 	Warnings []string `cbor:"6,keyasint,omitempty"`
-	// Term rises when a coordinator starts to lease, and when it loses a successor.
+	// Term rises when a coordinator starts to lease, loses a replica, or may have been replaced for a while.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// From is the coordinator, which a relayed session cannot tell otherwise.
 	From   Addr   `cbor:"8,keyasint,omitzero"`
 	Intake Intake `cbor:"10,keyasint,omitzero"`
 	// Missing are the seeds that are not present, and may start again with an empty disk.
 	Missing []Addr `cbor:"11,keyasint,omitempty"`
+	// Behind is set while the coordinator may itself have missed a later term.
+	Behind bool `cbor:"16,keyasint,omitzero"`
 	// NoQuorum is set while the coordinator does not have a majority of its site.
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
 }

@@ -53,16 +53,15 @@ type Coordinator struct {
 	hub    uplink.Contact
 	probes int // sent so far
 
-	table   *lease.Table
-	sight   sight
-	standby standby
-	ballot  ballot
-	mesh    mesh
-	prover  prover
-	desk    *lookup.Desk
-	proofs  possession.Table
-	board   *jobs.Board
-	alarms  []string // of source keys with two identifiers
+	table    *lease.Table
+	coverage *membership.Coverage
+	replicas replicas
+	mesh     mesh
+	prover   prover
+	desk     *lookup.Desk
+	proofs   possession.Table
+	board    *jobs.Board
+	alarms   []string // of source keys with two identifiers
 
 	now    time.Time // of the input being handled
 	urgent bool      // something has happened that should not wait for a tick
@@ -72,14 +71,15 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, began: now, now: now, roster: roster, census: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
-		standby: standby{self: cfg.Self, roster: roster}, ballot: ballot{roster: roster},
+		coverage: roster.Coverage(), replicas: replicas{self: cfg.Self, roster: roster},
 	}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
 	})
-	c.sight = sight{roster: roster, book: c.table.Book()}
-	c.sight.inherit(now, inherited.Handover())
+	if handover := inherited.Handover(); handover != nil {
+		c.coverage.Inherit(now, handover, c.table.Book())
+	}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proof]time.Time{}}
 	c.desk, c.board = lookup.New(canvassed{c}, &c.hub), newBoard(c)
@@ -93,7 +93,7 @@ func (c *Coordinator) Roster() *membership.Roster { return c.roster }
 // whoever comes next.
 func (c *Coordinator) Resign() budget.Copy {
 	c.sites.Close()
-	return c.standby.sent
+	return c.replicas.sent
 }
 
 // send sends a message to a member, if it has a session.
@@ -114,9 +114,9 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Report:
 		c.report(from, m)
 	case *wire.ReplicateBudget:
-		c.sight.inherit(now, m)
+		c.coverage.Inherit(now, m, c.table.Book())
 	case *wire.ReplicateAck:
-		c.standby.confirm(now, link, m.Round)
+		c.replicas.confirm(now, link, m.Round)
 	case *wire.Goodbye:
 		c.roster.Left(now, from)
 	case *wire.UsesHub:
@@ -156,7 +156,7 @@ func (c *Coordinator) Tick(now time.Time) {
 		c.prover.expire(now)
 	}
 	first, _ := c.table.Drafts()
-	c.standby.passOverDeaf(now, first != 0)
+	c.replicas.skipUnresponsive(now, first != 0)
 	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.desk.Warnings(now), c.alarms)
 	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > gatherNotice {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
@@ -190,33 +190,31 @@ func (c *Coordinator) Flush(now time.Time) {
 	c.dispatch(now)
 }
 
-// dispatch sends the leases that the next coordinator is sure to allow for, even if
-// this one has been cut off and does not know it: a majority has heard of their
-// term, and every successor has their accounts.
+// dispatch sends the leases that the next coordinator is sure to allow for, even if this one has been cut off and does
+// not know it yet: a quorum has acknowledged their term, and every replica has recorded them.
 func (c *Coordinator) dispatch(now time.Time) {
 	first, _ := c.table.Drafts()
-	if first == 0 || !c.ballot.passed() {
+	if first == 0 || !c.coverage.TermAcknowledged() {
 		return
 	}
-	if round := c.standby.confirmed(); first <= round && c.roster.Blocked(now) == "" {
+	if round := c.replicas.confirmed(); first <= round && c.roster.Blocked(now) == "" {
 		c.table.Dispatch(now, round)
 	}
 }
 
 // plan drafts a round of leases, and sends the accounts ahead of them.
 func (c *Coordinator) plan(now time.Time) {
-	successors := c.standby.line()
-	if c.standby.dismiss(successors) {
-		c.sight.needsNewTerm = true
+	successors := c.replicas.candidates()
+	if c.replicas.dismiss(successors) {
+		c.coverage.ReplicaLost()
 	}
+	c.coverage.Review(now, c.table.Book())
 	situation := lease.Situation{Blocked: c.roster.Blocked(now), Strained: c.Strained, Officers: []wire.Addr{c.cfg.Self}}
 	for _, m := range successors {
 		situation.Officers = append(situation.Officers, m.Addr)
 	}
-	if situation.Blocked == "" {
-		situation.BudgetUnknown = c.sight.review(now)
-	}
-	situation.Awaiting = c.roster.Awaited() > 0
+	situation.BudgetUnknown = situation.Blocked == "" && !c.coverage.Current()
+	situation.Awaiting = c.coverage.Awaited() > 0
 	for _, f := range c.census.Wanted() {
 		c.prover.ask(now, f)
 	}
@@ -224,5 +222,6 @@ func (c *Coordinator) plan(now time.Time) {
 	c.roster.Intake = c.table.Intake(now)
 
 	_, round := c.table.Drafts()
-	c.standby.update(now, successors, &wire.ReplicateBudget{Term: c.sight.knows, Accounts: c.table.Changed(), Round: round})
+	update := &wire.ReplicateBudget{Term: c.coverage.Covered(), Accounts: c.table.Changed(), Round: round}
+	c.replicas.update(now, successors, update)
 }

@@ -49,7 +49,7 @@ func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
 func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 	c.absorb()
 	b := &wire.SiteStatus{Rate: c.table.Throughput()}
-	for _, m := range c.standby.line() {
+	for _, m := range c.replicas.candidates() {
 		b.Successors = append(b.Successors, m.Addr)
 	}
 	blocked := c.roster.Blocked(c.now) != ""

@@ -10,103 +10,108 @@ import (
 )
 
 const (
-	// standbys is how many successors keep a copy of the accounts.
-	standbys = 3
-	// confirmWait is how long a successor may hold up the site's leases. It is
-	// longer than a cut-off one takes to fall silent.
+	// replicaCount is how many members keep a copy of the budget.
+	replicaCount = 3
+	// confirmWait is how long a replica may hold up the site's leases. It is longer than a replica that is cut off
+	// takes to fall silent.
 	confirmWait = 3 * time.Second
 )
 
-// standby keeps the successors' copies of the accounts up to date. Each has been
-// sent exactly what is in sent, and has confirmed a round no later than asked.
-type standby struct {
+// replicas keeps copies of the budget on the first members in the line of succession. Members can tell a new
+// coordinator what they hold, but not what a silent member holds or how much slack has been spent, so that has to be
+// written ahead: a lease is sent only when every replica has confirmed the round in which it was drafted.
+//
+// [membership.Coverage] decides whether a new coordinator may trust such a copy.
+type replicas struct {
 	self   wire.Addr
 	roster *membership.Roster
 
-	sent       budget.Copy
-	asked      uint64
-	successors []successor
-	// deaf are the sessions that go on reporting and confirm nothing.
-	deaf []wire.Link
+	sent    budget.Copy // exactly what every replica has been sent
+	asked   uint64      // the latest round that they have been asked to confirm
+	members []replica
+	// unresponsive are the sessions that go on reporting but confirm nothing. They are skipped until they do.
+	unresponsive []wire.Link
 }
 
-// successor is a member that has been sent all the accounts.
-type successor struct {
+// replica is a member that has been sent the whole budget.
+type replica struct {
 	link      wire.Link
 	confirmed uint64
-	current   time.Time // when it last confirmed a round, or had none to confirm
+	upToDate  time.Time // when it last confirmed a round, or had none to confirm
 }
 
-// line returns the members that ought to have a copy now, in order of succession.
-func (s *standby) line() []*membership.Member {
-	s.deaf = slices.DeleteFunc(s.deaf, func(link wire.Link) bool { return s.roster.Sender(link) == nil })
-	members := slices.DeleteFunc(s.roster.Present(standbys+1+len(s.deaf)), func(m *membership.Member) bool {
-		return m.Addr == s.self || slices.Contains(s.deaf, m.Link)
+// candidates returns the members that should be replicas now, in order of succession.
+func (rs *replicas) candidates() []*membership.Member {
+	rs.unresponsive = slices.DeleteFunc(rs.unresponsive, func(link wire.Link) bool {
+		return rs.roster.Sender(link) == nil
 	})
-	return members[:min(len(members), standbys)]
+	members := slices.DeleteFunc(rs.roster.Present(replicaCount+1+len(rs.unresponsive)), func(m *membership.Member) bool {
+		return m.Addr == rs.self || slices.Contains(rs.unresponsive, m.Link)
+	})
+	return members[:min(len(members), replicaCount)]
 }
 
-// dismiss drops the successors that are no longer in the line, and reports whether
-// there were any. Their copies are out of date from now on, and they may not know it.
-func (s *standby) dismiss(line []*membership.Member) bool {
-	before := len(s.successors)
-	s.successors = slices.DeleteFunc(s.successors, func(k successor) bool {
-		if slices.ContainsFunc(line, func(m *membership.Member) bool { return m.Link == k.link }) {
+// dismiss drops the replicas that are no longer candidates, and reports whether there were any. Their copies are out of
+// date from now on, and they may not know it.
+func (rs *replicas) dismiss(candidates []*membership.Member) bool {
+	before := len(rs.members)
+	rs.members = slices.DeleteFunc(rs.members, func(r replica) bool {
+		if slices.ContainsFunc(candidates, func(m *membership.Member) bool { return m.Link == r.link }) {
 			return false
 		}
-		// One that has fallen silent keeps its copy, and may be about to lead by it.
-		if m := s.roster.Sender(k.link); m != nil && m.Present() {
-			k.link.Send(&wire.ReplicateBudget{Reset: true})
+		// A replica that has fallen silent keeps its copy, because it may be about to take over.
+		if m := rs.roster.Sender(r.link); m != nil && m.Present() {
+			r.link.Send(&wire.ReplicateBudget{Reset: true})
 		}
 		return true
 	})
-	return len(s.successors) < before
+	return len(rs.members) < before
 }
 
-// update sends the successors what is new in an update, and everything to those of
-// the line that have no copy yet.
-func (s *standby) update(now time.Time, line []*membership.Member, update *wire.ReplicateBudget) {
-	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !s.sent.Lacks(a) })
-	news := len(update.Accounts) > 0 || update.Term != s.sent.Term() || update.Round > s.asked
-	s.sent.Update(update)
-	s.asked = max(s.asked, update.Round)
-	for _, m := range line {
-		if !slices.ContainsFunc(s.successors, func(k successor) bool { return k.link == m.Link }) {
-			s.successors = append(s.successors, successor{link: m.Link, current: now})
-			m.Link.Send(&wire.ReplicateBudget{Reset: true, Term: update.Term, Accounts: s.sent.List(), Round: update.Round})
-		} else if news {
+// update sends the replicas what is new in an update, and the whole budget to the candidates that have no copy yet.
+func (rs *replicas) update(now time.Time, candidates []*membership.Member, update *wire.ReplicateBudget) {
+	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !rs.sent.Lacks(a) })
+	changed := len(update.Accounts) > 0 || update.Term != rs.sent.Term() || update.Round > rs.asked
+	rs.sent.Update(update)
+	rs.asked = max(rs.asked, update.Round)
+	for _, m := range candidates {
+		if !slices.ContainsFunc(rs.members, func(r replica) bool { return r.link == m.Link }) {
+			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
+			m.Link.Send(&wire.ReplicateBudget{Reset: true, Term: update.Term, Accounts: rs.sent.List(), Round: update.Round})
+		} else if changed {
 			m.Link.Send(update)
 		}
 	}
 }
 
-func (s *standby) confirm(now time.Time, link wire.Link, round uint64) {
-	s.deaf = slices.DeleteFunc(s.deaf, func(other wire.Link) bool { return other == link })
-	for i, k := range s.successors {
-		if k.link == link && round > k.confirmed {
-			s.successors[i].confirmed, s.successors[i].current = round, now
+func (rs *replicas) confirm(now time.Time, link wire.Link, round uint64) {
+	rs.unresponsive = slices.DeleteFunc(rs.unresponsive, func(other wire.Link) bool { return other == link })
+	for i, r := range rs.members {
+		if r.link == link && round > r.confirmed {
+			rs.members[i].confirmed = round
+			rs.members[i].upToDate = now
 		}
 	}
 }
 
-// confirmed returns the last round that every successor has. All are needed: if
-// the site splits, whichever of them is with the majority will lead it.
-func (s *standby) confirmed() uint64 {
-	round := s.asked
-	for _, k := range s.successors {
-		round = min(round, k.confirmed)
+// confirmed returns the last round that every replica has. All of them are needed, because if the site splits, any one
+// of them may be the only replica on the side with the quorum.
+func (rs *replicas) confirmed() uint64 {
+	round := rs.asked
+	for _, r := range rs.members {
+		round = min(round, r.confirmed)
 	}
 	return round
 }
 
-// passOverDeaf gives up on the successors that hear nothing of what they are sent,
-// while what they send still arrives. Waiting says whether any lease is held up.
-func (s *standby) passOverDeaf(now time.Time, waiting bool) {
-	for i, k := range s.successors {
-		if !waiting || k.confirmed >= s.asked {
-			s.successors[i].current = now
-		} else if now.Sub(k.current) > confirmWait && !slices.Contains(s.deaf, k.link) {
-			s.deaf = append(s.deaf, k.link)
+// skipUnresponsive gives up on the replicas that receive nothing although their reports still arrive. Waiting says
+// whether any lease is being held up.
+func (rs *replicas) skipUnresponsive(now time.Time, waiting bool) {
+	for i, r := range rs.members {
+		if !waiting || r.confirmed >= rs.asked {
+			rs.members[i].upToDate = now
+		} else if now.Sub(r.upToDate) > confirmWait && !slices.Contains(rs.unresponsive, r.link) {
+			rs.unresponsive = append(rs.unresponsive, r.link)
 		}
 	}
 }

@@ -9,8 +9,7 @@ import (
 // report takes a member's report. Holdings come before leases, so that a run is
 // never seen as neither held nor leased.
 func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
-	first := c.roster.Reported(c.now, from)
-	c.ballot.hear(from.Link, r.Term)
+	first := c.roster.Reported(c.now, from, r.Term)
 	c.absorb()
 	m := c.census.Member(from.Addr)
 	m.Rack, m.Neighbours, m.Behind, m.Reported = from.Rack, r.Neighbours, r.Behind, c.now

@@ -6,15 +6,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	maxChangelog = 4096
-	// noCursor is the place of a member that needs the whole roster.
-	noCursor = -1
-)
+// noCursor is the cursor of a member that needs the whole roster.
+const noCursor = -1
 
-// changelog lists the addresses that have lately joined the line or left it, so that
-// a beat costs what has changed, and not the size of the site. A cursor counts the
-// entries ever made, dropped ones included.
+// changelog lists the addresses that have lately joined the line or left it, so that a heartbeat can carry the changes
+// instead of the whole roster. A cursor counts all entries ever made, including those that have been dropped.
 type changelog struct {
 	entries []wire.Addr
 	dropped int

@@ -1,15 +1,14 @@
 package membership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Giving a member up lets the site pay again for all that it held, so it takes one of
-// three things: its goodbye, a long silence, or a machine that keeps refusing connections.
+// Once a member is dead, the site may fetch everything that it held again. So a member is declared dead only if it says
+// goodbye, stays silent for a long time, or its machine keeps refusing connections.
 
 // refusals is an unbroken run of connections that a member's machine has refused.
 type refusals struct{ first, last time.Time }
@@ -17,11 +16,11 @@ type refusals struct{ first, last time.Time }
 // exited reports whether the member's process is known to be gone, for now.
 func (m *Member) exited() bool { return !m.refusals.first.IsZero() }
 
-// mayBeRunning takes any sign that the member's machine has stopped refusing.
+// mayBeRunning takes any sign that the member's machine has stopped refusing connections.
 func (m *Member) mayBeRunning() { m.refusals = refusals{} }
 
-// stayedDown reports whether the member has been seen not to restart within the grace.
-// It may have come back behind a cut, so an early refusal is not enough.
+// stayedDown reports whether the member's machine has refused connections for the whole grace period. One early
+// refusal is not enough, because the member may have restarted behind a network cut.
 func (m *Member) stayedDown(now time.Time, grace time.Duration) bool {
 	run := m.refusals
 	return m.exited() && now.Sub(run.first) > grace && run.last.Sub(run.first) >= grace-probePause
@@ -30,13 +29,19 @@ func (m *Member) stayedDown(now time.Time, grace time.Duration) bool {
 // Left records that a member said goodbye.
 func (r *Roster) Left(now time.Time, m *Member) { r.markDead(now, m.Addr) }
 
-// refused records that a machine has refused a visit. A presumed seed gets no grace,
-// or a first boot would have to wait for every seed that is not started yet.
+// refused records that a machine has refused a probe. A seed that is only presumed gets no grace period, or a first
+// boot would have to wait for every seed that has not been started yet.
 func (r *Roster) refused(now time.Time, addr wire.Addr) {
-	if m := r.members[addr]; m != nil && m.presumed {
+	switch m := r.members[addr]; {
+	case m == nil || m.Link != nil:
+	case m.role == presumedVoter:
 		r.markDead(now, addr)
-	} else if m != nil && m.Link == nil {
-		m.refusals, m.witness = refusals{cmp.Or(m.refusals.first, now), now}, false
+	default:
+		if !m.exited() {
+			m.refusals.first = now
+		}
+		m.refusals.last = now
+		r.coverage.restarted(addr)
 	}
 	r.review(now)
 }
@@ -45,7 +50,7 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 // it were silent. A minority must not: it is most likely the one with the wrong settings, and the rest of the site is
 // plainly alive. If it gave them up, it would become a site of its own and fetch its own copy of every release.
 func (r *Roster) rejected(now time.Time, addr wire.Addr, cause wire.Cause) {
-	if m := r.members[addr]; m != nil && m.Link == nil && !r.majority() {
+	if m := r.members[addr]; m != nil && m.Link == nil && !r.quorumPresent() {
 		m.heard = now
 		r.rejection = rejection{at: now, by: addr, cause: cause}
 	}
@@ -58,9 +63,10 @@ type rejection struct {
 	cause wire.Cause
 }
 
-// judgeSilences makes members silent, and then dead.
+// judgeSilences marks the members that have not been heard as silent, and later as dead.
 func (r *Roster) judgeSilences(now time.Time) {
-	deadAfter, silentAfter := r.deadAfter(now), silence(r.interval())
+	deadAfter := r.deadAfter(now)
+	silentAfter := silenceTimeout(r.interval())
 	var dead []wire.Addr
 	for m := range r.all {
 		quiet := now.Sub(m.heard)
@@ -69,7 +75,7 @@ func (r *Roster) judgeSilences(now time.Time) {
 		case m.Addr != r.cfg.Self && (quiet > deadAfter || m.stayedDown(now, r.cfg.RestartGrace)):
 			dead = append(dead, m.Addr)
 		default:
-			r.set(m, Silent)
+			r.setPresence(m, Silent)
 		}
 	}
 	for _, addr := range dead {
@@ -77,11 +83,10 @@ func (r *Roster) judgeSilences(now time.Time) {
 	}
 }
 
-// deadAfter returns the silence that kills: a minority's is the longer. It lasts for a
-// while after a split heals, when the first to return make a majority and the rest are
-// on their way.
+// deadAfter returns how long a member may be silent. Without a quorum that is the longer SplitWait. It stays so for a
+// while after a split heals, when the first members to return have made a quorum and the rest are still on their way.
 func (r *Roster) deadAfter(now time.Time) time.Duration {
-	if now.Sub(r.quorum.lacked) < min(r.cfg.DeadAfter, 10*patience(len(r.members))) {
+	if now.Sub(r.lackedQuorum) < min(r.cfg.DeadAfter, 10*replyTimeout(len(r.members))) {
 		return r.cfg.SplitWait
 	}
 	return r.cfg.DeadAfter
@@ -94,26 +99,24 @@ func (r *Roster) markDead(now time.Time, addr wire.Addr) {
 	}
 	r.hangUp(m)
 	r.remove(m)
+	r.coverage.forget(addr)
 	r.probes.forget(r.tombstones.add(addr))
 	r.review(now)
 }
 
-// maxTombstones is how many of the dead are still visited. Any one of them is
-// enough to join two sides that have given each other up.
-const maxTombstones = 16
-
-// tombstones are the latest of the dead. Every member keeps them, so that a successor
-// goes on visiting: they may come back with a roster that names nobody still alive.
+// tombstones are the members that died most recently. The coordinator goes on probing them, because they may come back
+// with a roster that lists nobody who is still alive. Every member keeps the list, so that a successor can do the same.
 type tombstones []wire.Addr
 
-// add returns the address that it displaces, if any.
-func (g *tombstones) add(addr wire.Addr) (forgotten wire.Addr) {
-	if slices.Contains(*g, addr) {
-		return forgotten
+// add returns the address that is dropped to make room, if any.
+func (ts *tombstones) add(addr wire.Addr) (dropped wire.Addr) {
+	if slices.Contains(*ts, addr) {
+		return dropped
 	}
-	if len(*g) == maxTombstones {
-		forgotten, *g = (*g)[0], (*g)[1:]
+	if len(*ts) == maxTombstones {
+		dropped = (*ts)[0]
+		*ts = (*ts)[1:]
 	}
-	*g = append(*g, addr)
-	return forgotten
+	*ts = append(*ts, addr)
+	return dropped
 }

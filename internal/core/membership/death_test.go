@@ -26,7 +26,7 @@ func TestAMemberThatStopsRefusingMayHaveRestartedBehindACut(t *testing.T) {
 	o.refusing = nil
 	o.pass(3*time.Second, 0)
 	o.wantAlive("after the grace", 1, true)
-	if o.electorate() != 2 {
+	if o.voters() != 2 {
 		t.Error("it has not got its vote back")
 	}
 }
@@ -48,28 +48,28 @@ func TestTheLastToReturnFromASplitAreNotGivenUp(t *testing.T) {
 	o.wantAlive("in the end", 2, false)
 }
 
-func TestTheDeadAreVisitedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
+func TestTheDeadAreProbedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
 	o := running(t, 3)
 	o.Left(o.now, o.Member(everyone[2]))
 	o.join(0, 5)
 	known := o.copyOf(5)
 	if !slices.Equal(known.tombstones, addrs(2)) {
-		t.Fatalf("the newcomer knows the graves of %v", known.tombstones)
+		t.Fatalf("the newcomer knows the tombstones of %v", known.tombstones)
 	}
 	o.dialer.Links = nil
 	newRoster(o.now, config(5), &o.dialer, known, &session{coordinator: everyone[0]}).tick(o.now)
 	if o.dialer.To(everyone[2]) == nil {
-		t.Error("as a coordinator, it does not visit them")
+		t.Error("as a coordinator, it does not probe them")
 	}
 }
 
-func TestTheDeadAreVisitedAfterARestart(t *testing.T) {
+func TestTheDeadAreProbedAfterARestart(t *testing.T) {
 	n := follower(5)
 	n.Receive(n.now, n.Session(), &wire.Heartbeat{Term: lastTerm, Reset: true, Joined: addrs(5), Gone: addrs(7)})
 	saved, _ := n.Unsaved()
 	var dialer wiretest.Dialer
 	if NewElection(n.now, config(5), &dialer, saved).Tick(n.now.Add(step)); dialer.To(everyone[7]) == nil {
-		t.Errorf("with %+v on its disk, it does not visit them", saved)
+		t.Errorf("with %+v on its disk, it does not probe them", saved)
 	}
 }
 

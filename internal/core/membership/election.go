@@ -6,10 +6,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Election keeps one node attached to its site's coordinator, and makes it the
-// coordinator when its turn comes. It handles every ForSite link.
+// Election keeps one node attached to its site's coordinator, and makes it the coordinator when its turn comes. It
+// handles every ForSite link.
 //
-// The node is in one of three states: it seeks, it follows or it coordinates.
+// The node is in one of three states: it is looking for a coordinator, it follows one, or it is one.
 type Election struct {
 	cfg     Config
 	dialer  wire.Dialer
@@ -17,29 +17,24 @@ type Election struct {
 	session session
 
 	// At most one of these is set.
-	search *search // while the node has no coordinator that it trusts
+	search *search // while the node looks for a coordinator
 	roster *Roster // while the node coordinates
 
-	askers []wire.Link // those who want to hear of a new standing
+	askers []wire.Link // nodes that want to be told when this one follows another coordinator
 	probes probes      // to missing seeds
 	relays relays
 }
 
 // NewElection starts a node's search for its site, given what it
 // remembers from its last run.
-func NewElection(now time.Time, cfg Config, dialer wire.Dialer, remembered Record) *Election {
+func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
-	e.memory.line.add(remembered.Members...)
-	for _, addr := range remembered.Dead {
-		e.memory.tombstones.add(addr)
-	}
-	e.memory.saved, e.memory.sure = e.memory.line.digest, len(remembered.Members) > 0
+	e.memory.load(saved)
 	e.seek(now, cfg.Seeds...)
 	return e
 }
 
-// Session returns the link on which to report, or nil. A new link has been
-// enrolled, and expects a full report next.
+// Session returns the link on which to report, or nil. The first report on a new link must be a full one.
 func (e *Election) Session() wire.Link { return e.session.link }
 
 // Interval returns how often to report.
@@ -48,8 +43,8 @@ func (e *Election) Interval() time.Duration { return e.session.interval() }
 // Roster returns the site's roster while this node coordinates, and else nil.
 func (e *Election) Roster() *Roster { return e.roster }
 
-// Receive takes a message from a ForSite link. It reports whether the message
-// was the election's alone; the rest are for the member or the coordinator.
+// Receive takes a message from a ForSite link. It reports whether the election has dealt with it. If not, the message
+// is for the member or the coordinator.
 func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	if e.relays.forward(link, m) {
 		return true
@@ -59,13 +54,13 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	}
 	switch m := m.(type) {
 	case *wire.CoordinatorInfo:
-		e.hearCoordinatorInfo(now, link, m)
+		e.hearInfo(now, link, m)
 	case *wire.Remind:
-		e.catchUp(now, m.Roster)
+		e.hearRemind(now, m.Roster)
 	case *wire.Relay:
 		e.relay(link)
 	case *wire.Join:
-		e.enrol(now, link, m)
+		e.join(now, link, m)
 	default:
 		return false
 	}
@@ -97,14 +92,14 @@ func (e *Election) relay(link wire.Link) {
 	e.relays.join(link, e.dialer.Dial(e.session.coordinator, e.cfg.Name, wire.ForSite))
 }
 
-func (e *Election) enrol(now time.Time, link wire.Link, m *wire.Join) {
+func (e *Election) join(now time.Time, link wire.Link, m *wire.Join) {
 	e.askers = without(e.askers, link)
 	if e.roster == nil {
 		link.Send(&wire.Goodbye{})
 		link.Close()
 		return
 	}
-	e.roster.enrol(now, link, m)
+	e.roster.join(now, link, m)
 }
 
 // Closed takes the end of a ForSite link.
@@ -145,7 +140,7 @@ func (e *Election) Woke(now time.Time, pause time.Duration) {
 	}
 }
 
-// Leave tells the site not to wait for this node. The election is over.
+// Leave tells the site not to wait for this node. No other method may be called afterwards.
 func (e *Election) Leave(now time.Time) {
 	if e.roster != nil {
 		e.roster.markDead(now, e.cfg.Self)
@@ -170,34 +165,37 @@ func (e *Election) loseSession(now time.Time) {
 func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 	if e.search == nil {
 		e.search = newSearch(now, e.cfg, e.dialer, &e.memory.line, e.eligible())
-		e.search.recall(now, &e.session)
+		e.search.setLast(now, &e.session)
 		for _, addr := range hints {
 			e.search.hint(addr)
 		}
-		e.announce()
+		e.tellAskers()
 	}
 	e.advance(now)
 }
 
-// advance acts on the search as it now stands.
+// advance follows the coordinator that the search has found, or becomes one if it is this node's turn.
 func (e *Election) advance(now time.Time) {
 	found, lead := e.search.step(now)
 	switch {
 	case found != nil:
 		link := found.take()
-		if found.standing.Coordinator != found.addr {
+		if found.info.Coordinator != found.addr {
 			link.Send(&wire.Relay{})
 		}
-		e.follow(now, link, found.standing)
+		e.follow(now, link, found.info)
 	case lead && e.eligible():
 		e.roster = newRoster(now, e.cfg, e.dialer, &e.memory, &e.session)
-		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.standing())
+		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.info())
 	}
 }
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
-	e.session.open(now, link, theirs, patience(e.memory.line.size()))
-	link.Send(&wire.Join{Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest, Term: e.memory.term})
+	e.session.open(now, link, theirs, replyTimeout(e.memory.line.size()))
+	link.Send(&wire.Join{
+		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
+		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
+	})
 	e.endSearch()
 }
 
@@ -205,7 +203,7 @@ func (e *Election) endSearch() {
 	if e.search != nil {
 		e.search.end()
 		e.search = nil
-		e.announce()
+		e.tellAskers()
 	}
 }
 
@@ -215,5 +213,7 @@ func (e *Election) resign() {
 	}
 	e.roster.dissolve()
 	e.session.close()
-	e.memory.line, e.roster, e.session.coordinator = e.roster.line, nil, wire.Addr{}
+	e.session.coordinator = wire.Addr{}
+	e.memory.line = e.roster.line
+	e.roster = nil
 }

@@ -7,31 +7,36 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// session is a member's end of its session. The coordinator has one with itself.
+// session is a member's end of its session with the coordinator. The coordinator has one with itself.
 type session struct {
-	// link stays open during a search, so that a coordinator that was merely slow
-	// loses nobody.
+	// link stays open during a search, so that a coordinator that was only slow keeps its members.
 	link        wire.Link
-	coordinator wire.Addr // it outlasts the link
-	referral    wire.Addr // whom the coordinator last named: itself, or a rival that it yields to
+	coordinator wire.Addr // kept after the link has closed
+	referral    wire.Addr // whom the coordinator last named: itself, or a rival to which it is yielding
 
-	beat   wire.Heartbeat // the last one, without its changes to the roster
-	beaten time.Time      // when the last one came that cannot have waited out a freeze
-	thawed time.Time      // until when, after a freeze, what it reads may be from before
-	heard  time.Time      // like beaten, but with allowances for a new coordinator and for stalls
-	jitter time.Duration  // the worst that a beat has lately been late by
+	heartbeat wire.Heartbeat // the last one, without its changes to the roster
+	heard     time.Time      // when it came; a new session starts with some extra time
+	jitter    time.Duration  // the most that a heartbeat has lately been late by
+
+	// confirmed is the last time at which the coordinator is known to have been running. It differs from heard after a
+	// pause of this node's, when the heartbeats that are read until drained may have waited in the socket.
+	confirmed, drained time.Time
 }
 
 // interval is how often the coordinator wants a report.
-func (s *session) interval() time.Duration { return max(s.beat.Interval, interval(0)) }
+func (s *session) interval() time.Duration { return max(s.heartbeat.Interval, reportInterval(0)) }
 
-// open moves the session to a new link. A new coordinator gets some grace, since it
-// has the whole site's first reports to read.
+// open moves the session to a new link. A new coordinator gets a grace period, because it has the first reports of the
+// whole site to read.
 func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
 	s.close()
-	s.link, s.coordinator, s.referral = link, theirs.Coordinator, wire.Addr{}
-	s.beat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
-	s.beat.Members, s.jitter, s.heard = theirs.Members, s.jitter/2, now.Add(grace)
+	s.link = link
+	s.coordinator = theirs.Coordinator
+	s.referral = wire.Addr{}
+	s.heartbeat.Members = theirs.Members
+	s.heard = now.Add(grace)
+	s.jitter /= 2
+	s.heartbeat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
 }
 
 func (s *session) close() {
@@ -41,36 +46,37 @@ func (s *session) close() {
 	}
 }
 
-// hear takes a beat. One that ends a long search tells of a cut, and not of jitter.
-func (s *session) hear(now time.Time, beat *wire.Heartbeat, seeking bool) {
-	s.beat = *beat
-	s.beat.Joined, s.beat.Gone = nil, nil
-	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silence(s.interval()) {
+// hear takes a heartbeat. One that ends a long search was held up by a network cut, and does not count as jitter.
+func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
+	s.heartbeat = *heartbeat
+	s.heartbeat.Joined = nil
+	s.heartbeat.Gone = nil
+	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silenceTimeout(s.interval()) {
 		s.jitter = max(late, s.jitter-s.jitter/16)
 	}
-	s.heard, s.coordinator = now, cmp.Or(beat.From, s.coordinator)
-	if !now.Before(s.thawed) {
-		s.beaten = now
+	s.heard = now
+	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
+	if !now.Before(s.drained) {
+		s.confirmed = now
 	}
 }
 
-// woke takes a pause of this node's. Another coordinator may have taken over during it, so it adds to the age of
-// the last heartbeat.
+// woke takes a pause of this node's. Another coordinator may have taken over during it, so it adds to the age of the
+// last heartbeat.
 func (s *session) woke(now time.Time, pause time.Duration) {
-	if !s.beaten.IsZero() {
-		s.beaten = s.beaten.Add(-pause)
+	if !s.confirmed.IsZero() {
+		s.confirmed = s.confirmed.Add(-pause)
 	}
-	if pause > silence(s.interval())/2 {
-		s.thawed = now.Add(retryPause)
+	if pause > silenceTimeout(s.interval())/2 {
+		s.drained = now.Add(retryPause)
 	}
 }
 
-// silent reports whether it is time to look for another coordinator. One that is short
-// of CPU is better kept: replacing it costs every member a handshake, and the successor
-// would be as short.
+// silent reports whether it is time to look for another coordinator. One whose heartbeats have been irregular gets
+// longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
-	return now.Sub(s.heard) > silence(s.interval())+2*s.jitter
+	return now.Sub(s.heard) > silenceTimeout(s.interval())+2*s.jitter
 }
 
-// vacantSince returns the last time at which this node knows who coordinated.
-func (s *session) vacantSince(now time.Time) time.Time { return cmp.Or(s.beaten, now) }
+// leaderlessSince returns the last time at which this node knew who was coordinating.
+func (s *session) leaderlessSince(now time.Time) time.Time { return cmp.Or(s.confirmed, now) }

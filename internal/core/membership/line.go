@@ -9,8 +9,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Rank is an address's place in the line of succession: lowest first. A hash
-// scatters the first few over racks, and over the order in which nodes started.
+// Rank is an address's place in the line of succession: lowest first. It is a hash, so that the first few are
+// unlikely to share a rack or to have been started together.
 func Rank(addr wire.Addr) uint64 {
 	sum := sha256.Sum256([]byte(addr.String()))
 	return binary.BigEndian.Uint64(sum[:])

@@ -7,12 +7,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Presence is what the coordinator believes about a member.
+// Presence is whether the coordinator hears from a member.
 type Presence uint8
 
-// A member goes between Present and Silent any number of times, then is Dead.
+// A member goes between Present and Silent any number of times, and in the end is Dead.
 const (
-	// Silent members may be alive, and may still hold what they held.
+	// Silent members may be alive, and may still hold their pieces.
 	Silent Presence = iota
 	Present
 	Dead
@@ -24,6 +24,24 @@ type Change struct {
 	Presence Presence
 }
 
+// role is how a member counts toward a quorum; quorum.go gives the reasons. It changes only as follows:
+//
+//	nonVoter      → newVoter  when the coordinator has a quorum
+//	nonVoter      → voter     when another node's roster lists it
+//	newVoter      → voter     when the rest of the site must have heard of it
+//	presumedVoter → voter     when it joins, or another node's roster lists it
+type role uint8
+
+const (
+	// A nonVoter has joined a coordinator that has no quorum. It is served, but is not in the line of succession.
+	nonVoter role = iota
+	// A newVoter is in the line, but other members' copies of the roster may not list it yet.
+	newVoter
+	// A presumedVoter is the address of a seed, where there may never have been a node.
+	presumedVoter
+	voter
+)
+
 // Member is one entry of the roster.
 type Member struct {
 	Addr wire.Addr
@@ -31,91 +49,94 @@ type Member struct {
 	// Link is the member's session, or nil.
 	Link wire.Link
 
+	role     role
+	promoted time.Time // when it became a newVoter; zero if it never was one
+
 	presence Presence
 	heard    time.Time
-
-	// Its vote; see majority.go.
-	nonVoter bool
-	listed   time.Time // when it became a novice; zero if it came from an earlier roster
-
-	// What its word is worth; see term.go.
-	current bool      // it has reported since anyone else can have coordinated it
-	witness bool      // it has run throughout the gap, and would know of a term in it
-	backlog time.Time // until when its reports may be old ones
-
-	// Whether its process is gone; see death.go.
-	presumed bool // it is only a seed's address, where there may never have been a node
 	refusals refusals
 
-	// Its session; see session.go.
-	reported bool
-	nextBeat time.Time // the earliest time for its next heartbeat; zero before the first
-	cursor   int       // its place in the changelog
+	nextHeartbeat time.Time // the earliest time for the next one; zero until the session's first report
+	cursor        int       // how much of the changelog it has been sent
 }
 
 // Present reports whether the member can be reached.
 func (m *Member) Present() bool { return m.presence == Present }
 
-// membership is the nodes that are not dead. Each is either in line or a guest.
-type membership struct {
+// memberSet holds the members that are not dead. Each is either in the line of succession or a non-voter.
+type memberSet struct {
 	members   map[wire.Addr]*Member
 	line      line
 	nonVoters []*Member
-	novices   []*Member // in line, though perhaps not in everyone's copy; oldest first
+	newVoters []*Member // oldest first
 	present   int
 
 	log     changelog // of the line, for the members
 	changes []Change  // of presence, for the coordinator
 }
 
-// all visits the members in order of succession, and then the guests.
-func (ms *membership) all(probe func(*Member) bool) {
+// all yields the members in order of succession, and then the non-voters.
+func (ms *memberSet) all(yield func(*Member) bool) {
 	for _, entry := range ms.line.order {
-		if !probe(ms.members[entry.addr]) {
+		if !yield(ms.members[entry.addr]) {
 			return
 		}
 	}
 	for _, m := range ms.nonVoters {
-		if !probe(m) {
+		if !yield(m) {
 			return
 		}
 	}
 }
 
-func (ms *membership) isPresent(addr wire.Addr) bool {
+// count returns how many members match.
+func (ms *memberSet) count(match func(*Member) bool) int {
+	n := 0
+	for _, m := range ms.members {
+		if match(m) {
+			n++
+		}
+	}
+	return n
+}
+
+func (ms *memberSet) isPresent(addr wire.Addr) bool {
 	m := ms.members[addr]
 	return m != nil && m.Present()
 }
 
 // interval is how often the members are asked to report.
-func (ms *membership) interval() time.Duration { return interval(ms.present) }
+func (ms *memberSet) interval() time.Duration { return reportInterval(ms.present) }
 
-// receive returns a member, or else makes the node a guest.
-func (ms *membership) receive(now time.Time, addr wire.Addr) *Member {
+// findOrAdd returns the member with an address. If there is none, it adds a non-voter.
+func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Member {
 	m := ms.members[addr]
 	if m == nil {
-		m = &Member{Addr: addr, heard: now, nonVoter: true}
-		ms.members[addr], ms.nonVoters = m, append(ms.nonVoters, m)
+		m = &Member{Addr: addr, heard: now}
+		ms.members[addr] = m
+		ms.nonVoters = append(ms.nonVoters, m)
 	}
 	return m
 }
 
-// list puts a guest in line.
-func (ms *membership) list(m *Member) {
-	m.nonVoter, ms.nonVoters = false, without(ms.nonVoters, m)
+// addToLine gives a non-voter a vote, and a place in the line of succession.
+func (ms *memberSet) addToLine(m *Member, as role) {
+	m.role = as
+	ms.nonVoters = without(ms.nonVoters, m)
 	ms.line.add(m.Addr)
 	ms.log.add(m.Addr)
 }
 
-func (ms *membership) remove(m *Member) {
-	ms.set(m, Dead)
+func (ms *memberSet) remove(m *Member) {
+	ms.setPresence(m, Dead)
 	delete(ms.members, m.Addr)
-	ms.nonVoters, ms.novices = without(ms.nonVoters, m), without(ms.novices, m)
+	ms.nonVoters = without(ms.nonVoters, m)
+	ms.newVoters = without(ms.newVoters, m)
 	ms.line.remove(m.Addr)
 	ms.log.add(m.Addr)
 }
 
-func (ms *membership) set(m *Member, presence Presence) {
+func (ms *memberSet) setPresence(m *Member, presence Presence) {
 	if m.presence == presence {
 		return
 	}

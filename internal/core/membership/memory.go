@@ -9,39 +9,69 @@ import (
 // Record is what a node keeps of its site across a restart.
 type Record struct {
 	Members []wire.Addr
-	// Dead are the latest to be given up. They may be back, in a site of their own.
+	// Dead are the members that died most recently. They may be back, in a site of their own.
 	Dead []wire.Addr
 }
 
-// memory is what a node knows of its site from one coordinator to the next. Only the
-// line and the graves outlast a restart.
+// trust is how far a node's memory of its site can be relied on. It only rises while the process runs.
+type trust uint8
+
+const (
+	// guessed is an empty roster, or one that a coordinator has made from the seeds at a first boot.
+	guessed trust = iota
+	// remembered is the roster of a real site: it came from the disk, in a Remind, or together with a term.
+	remembered
+	// caughtUp means that the node has also heard the latest term, from a coordinator that cannot have missed one.
+	// Only then does it count as a witness. This is never saved, so that an old disk cannot pass for a recent one.
+	caughtUp
+)
+
+// memory is what a node knows of its site, from one coordinator to the next. Only the line and the tombstones outlast
+// a restart.
 type memory struct {
 	line       line // the roster, as last heard
 	tombstones tombstones
-	term       uint64 // the latest heard of
+	term       uint64 // the latest that it has heard of
 	saved      uint64 // the digest of the roster on disk
-	// sure is set once the line is known to be a real site's: it came from the disk, from
-	// a reminder or with a term. Until then it may be a founder's guess.
-	sure bool
+	trust      trust
 }
 
-func (m *memory) hear(beat *wire.Heartbeat) {
-	if beat.Reset {
+func (m *memory) load(record Record) {
+	m.line.add(record.Members...)
+	for _, addr := range record.Dead {
+		m.tombstones.add(addr)
+	}
+	m.saved = m.line.digest
+	if len(record.Members) > 0 {
+		m.trust = remembered
+	}
+}
+
+func (m *memory) hear(heartbeat *wire.Heartbeat) {
+	if heartbeat.Reset {
 		m.line = line{}
 	}
 	room := max(0, maxMembers-m.line.size())
-	m.line.add(beat.Joined[:min(len(beat.Joined), room)]...)
-	m.line.remove(beat.Gone...)
-	for _, addr := range beat.Gone {
+	m.line.add(heartbeat.Joined[:min(len(heartbeat.Joined), room)]...)
+	m.line.remove(heartbeat.Gone...)
+	for _, addr := range heartbeat.Gone {
 		m.tombstones.add(addr)
 	}
-	m.term = max(m.term, beat.Term)
-	m.sure = m.sure || m.term != 0
+	m.term = max(m.term, heartbeat.Term)
+	switch {
+	case heartbeat.Term == 0:
+	case heartbeat.Behind:
+		m.trust = max(m.trust, remembered)
+	default:
+		m.trust = caughtUp
+	}
 }
 
-// Unsaved returns the record if the roster has changed since the last call. It is to be saved
-// at once, for NewElection after a restart: a node does not wait for a member that its
-// disk does not name. A follower's changes once a beat at most.
+// Term returns the latest term that this node has heard of.
+func (e *Election) Term() uint64 { return e.memory.term }
+
+// Unsaved returns the record if the roster has changed since the last call. Save it at once, and pass it to NewElection
+// after a restart: a node does not wait for a member that its disk does not list.
 func (e *Election) Unsaved() (record Record, changed bool) {
 	latest := e.latestLine()
 	if latest.digest == e.memory.saved {
@@ -55,7 +85,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	return Record{Members: latest.addrs(), Dead: slices.Clone(dead)}, true
 }
 
-// latestLine returns the roster as this node knows it, without waiting for its own beat.
+// latestLine returns the roster as this node knows it. A coordinator does not wait for its own heartbeat to tell it.
 func (e *Election) latestLine() *line {
 	if e.roster != nil {
 		return &e.roster.line
@@ -63,8 +93,8 @@ func (e *Election) latestLine() *line {
 	return &e.memory.line
 }
 
-// eligible keeps a node that no roster has ever listed from founding a site, unless
-// it is one of its own seeds.
+// eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only
+// if it is one of its own seeds, or has none. Otherwise a node that cannot reach its site would start another.
 func (e *Election) eligible() bool {
 	_, listed := e.memory.line.place(e.cfg.Self)
 	return listed || len(e.cfg.Seeds) == 0 || e.cfg.isSeed(e.cfg.Self)

@@ -7,14 +7,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	maxProbes    = 16
-	probePause   = 2 * retryPause
-	probeTimeout = time.Second
-)
-
-// probes are short links on which a node tells another its standing, and asks for
-// the other's. Each ends with the answer, or after visitTimeout.
+// probes are short-lived links on which a node tells another whom it follows, and asks the same in return. Each ends
+// with the answer, or after probeTimeout.
 type probes struct {
 	cfg    Config
 	dialer wire.Dialer
@@ -31,58 +25,99 @@ func newProbes(cfg Config, dialer wire.Dialer) probes {
 	return probes{cfg: cfg, dialer: dialer, tried: map[wire.Addr]time.Time{}}
 }
 
-func (vs *probes) full() bool { return len(vs.open) >= maxProbes }
+func (ps *probes) full() bool { return len(ps.open) >= maxProbes }
 
-// compareTurns puts first the address that has waited longest for a visit.
-func (vs *probes) compareTurns(a, b wire.Addr) int { return vs.tried[a].Compare(vs.tried[b]) }
+// compareTurns puts first the address that has waited longest for a probe.
+func (ps *probes) compareTurns(a, b wire.Addr) int { return ps.tried[a].Compare(ps.tried[b]) }
 
-// forget drops the record of an address that will not be visited again.
-func (vs *probes) forget(addr wire.Addr) { delete(vs.tried, addr) }
+// forget drops the record of an address that will not be probed again.
+func (ps *probes) forget(addr wire.Addr) { delete(ps.tried, addr) }
 
-// start visits an address, unless that was done within the pause or is under way.
-func (vs *probes) start(now time.Time, addr wire.Addr, pause time.Duration, ours wire.CoordinatorInfo) {
+// start probes an address, unless a probe of it is under way or was started within the pause.
+func (ps *probes) start(now time.Time, addr wire.Addr, pause time.Duration, ours wire.CoordinatorInfo) {
 	overlap := probeTimeout
-	// A seed must be found before it founds a site, even if it was off a moment ago,
-	// and TCP waits a second before it tries a handshake again.
-	if vs.cfg.isSeed(addr) {
-		pause, overlap = foundingWait/8, foundingWait/2
+	// A seed must be reached within its discoveryWait, even if its machine was off a moment ago. That is sooner than
+	// TCP repeats a handshake, so probes of a seed overlap.
+	if ps.cfg.isSeed(addr) {
+		pause = discoveryWait / 8
+		overlap = discoveryWait / 2
 	}
-	under := slices.ContainsFunc(vs.open, func(v probe) bool { return v.link.Peer() == addr && now.Sub(v.began) <= overlap })
-	if under || now.Sub(vs.tried[addr]) < pause {
+	underWay := slices.ContainsFunc(ps.open, func(p probe) bool {
+		return p.link.Peer() == addr && now.Sub(p.began) <= overlap
+	})
+	if underWay || now.Sub(ps.tried[addr]) < pause {
 		return
 	}
-	link := vs.dialer.Dial(addr, vs.cfg.Name, wire.ForSite)
+	link := ps.dialer.Dial(addr, ps.cfg.Name, wire.ForSite)
 	ours.Ask = true
 	link.Send(&ours)
-	vs.open, vs.tried[addr] = append(vs.open, probe{link, now}), now
+	ps.open = append(ps.open, probe{link, now})
+	ps.tried[addr] = now
 }
 
-// expire ends the visits that have had their time, and returns them.
-func (vs *probes) expire(now time.Time) (expired []probe) {
-	vs.open = slices.DeleteFunc(vs.open, func(v probe) bool {
-		over := now.Sub(v.began) > probeTimeout
+// expire ends the probes that have timed out, and returns them.
+func (ps *probes) expire(now time.Time) (expired []probe) {
+	ps.open = slices.DeleteFunc(ps.open, func(p probe) bool {
+		over := now.Sub(p.began) > probeTimeout
 		if over {
-			v.link.Close()
-			expired = append(expired, v)
+			p.link.Close()
+			expired = append(expired, p)
 		}
 		return over
 	})
 	return expired
 }
 
-// finish ends the visit on a link, and reports whether there was one.
-func (vs *probes) finish(link wire.Link) bool {
-	at := slices.IndexFunc(vs.open, func(v probe) bool { return v.link == link })
+// finish ends the probe on a link, and reports whether there was one.
+func (ps *probes) finish(link wire.Link) bool {
+	at := slices.IndexFunc(ps.open, func(p probe) bool { return p.link == link })
 	if at >= 0 {
 		link.Close()
-		vs.open = slices.Delete(vs.open, at, at+1)
+		ps.open = slices.Delete(ps.open, at, at+1)
 	}
 	return at >= 0
 }
 
-func (vs *probes) end() {
-	for _, v := range vs.open {
-		v.link.Close()
+func (ps *probes) end() {
+	for _, p := range ps.open {
+		p.link.Close()
 	}
-	vs.open = nil
+	ps.open = nil
+}
+
+// probeAbsent probes the nodes that are not with this coordinator, each in its turn. A probe tells a node that is
+// looking where the coordinator is. It tells the coordinator if the node has exited, or follows a rival.
+func (r *Roster) probeAbsent(now time.Time) {
+	for _, p := range r.probes.expire(now) {
+		if m := r.members[p.link.Peer()]; m != nil && m.refusals.last.Before(p.began) {
+			m.mayBeRunning()
+		}
+	}
+	if r.probes.full() {
+		return
+	}
+	absent := r.absent(now)
+	slices.SortStableFunc(absent, r.probes.compareTurns)
+	for _, addr := range absent {
+		if !r.probes.full() {
+			r.probe(now, addr)
+		}
+	}
+}
+
+func (r *Roster) absent(now time.Time) []wire.Addr {
+	sought := slices.Concat([]wire.Addr{r.predecessor, r.rival.addr}, r.cfg.Seeds, r.tombstones)
+	// In a coordinator's first moments its members are on their way to it anyway.
+	if r.present < len(r.members) && (!r.phase.starting() || now.Sub(r.began) > retryPause) {
+		sought = append(sought, r.line.addrs()...)
+	}
+	return slices.DeleteFunc(sought, func(addr wire.Addr) bool {
+		return !addr.IsValid() || addr == r.cfg.Self || r.isPresent(addr)
+	})
+}
+
+// probe probes one address. The more members are absent, the less often each is probed.
+func (r *Roster) probe(now time.Time, addr wire.Addr) {
+	pause := probePause * time.Duration(1+(len(r.members)-r.present)/(4*maxProbes))
+	r.probes.start(now, addr, pause, *r.info())
 }

@@ -6,12 +6,15 @@ import "github.com/kettle-swarm/kettle/internal/wire"
 // coordinator. Each end of a session maps to the other.
 type relays map[wire.Link]wire.Link
 
-func (rs relays) join(a, b wire.Link) { rs[a], rs[b] = b, a }
+func (rs relays) join(a, b wire.Link) {
+	rs[a] = b
+	rs[b] = a
+}
 
 // forward passes a message on, and reports whether its link is a relayed one.
 func (rs relays) forward(link wire.Link, m wire.Message) bool {
 	other, relayed := rs[link]
-	if _, again := m.(*wire.Relay); relayed && !again { // One hop, or one link could become many.
+	if _, again := m.(*wire.Relay); relayed && !again { // Relaying twice could turn one link into many.
 		other.Send(m)
 	}
 	return relayed

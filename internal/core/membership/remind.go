@@ -7,14 +7,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// No node can tell a site's first boot from its own loss of memory. So those who
-// remember the site see to it that nobody is left to guess: they keep visiting the
-// seeds that are missing, and whoever finds a node that is gathering with another
-// roster reminds it of theirs. From then on it needs that roster's majority.
-
-// seedProbers is how many members, from the head of the line, visit missing seeds. The
-// coordinator alone is not enough: it may be the one that is frozen or cut off.
-const seedProbers = 16
+// A seed with an empty disk cannot tell by itself whether this is the site's first boot. So the nodes that remember the
+// site keep probing the seeds that are missing. Whoever finds a node that is starting with a different roster sends it
+// their own in a Remind, and from then on that node needs a quorum of the combined roster.
 
 func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	for _, seed := range r.cfg.Seeds {
@@ -25,62 +20,66 @@ func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	return missing
 }
 
-// probeSeeds visits the seeds that the coordinator misses, or all of them while it says nothing.
+// probeSeeds has a member probe the seeds that its coordinator is missing, or all seeds while heartbeats are late.
 func (e *Election) probeSeeds(now time.Time) {
 	e.probes.expire(now)
 	if ahead, listed := e.memory.line.place(e.cfg.Self); !listed || ahead >= seedProbers || e.roster != nil {
 		return
 	}
-	// Waiting for Unanswered would take longer than a founder waits.
-	late := e.search != nil || now.Sub(e.session.beaten) > 2*e.Interval()
+	// This is sooner than the coordinator counts as lost, which would be after a seed's discoveryWait.
+	late := e.search != nil || now.Sub(e.session.confirmed) > 2*e.Interval()
 	for _, seed := range e.cfg.Seeds {
-		if seed != e.cfg.Self && !e.probes.full() && (late || slices.Contains(e.session.beat.Missing, seed)) {
-			e.probes.start(now, seed, probePause, *e.Standing())
+		if seed != e.cfg.Self && !e.probes.full() && (late || slices.Contains(e.session.heartbeat.Missing, seed)) {
+			e.probes.start(now, seed, probePause, *e.Info())
 		}
 	}
 }
 
-// remind sends the roster to a node that is gathering with another. A founder's guess is
-// not passed on, or a seed that was never started would be awaited as a member.
+// remind sends the roster to a node that is syncing with a different one. A guessed roster is not passed on, or a seed
+// that was never started would be waited for as if it were a member.
 func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
-	if ours := e.latestLine(); e.memory.sure && theirs.Syncing && theirs.Roster != ours.digest {
+	if ours := e.latestLine(); e.memory.trust != guessed && theirs.Syncing && theirs.Roster != ours.digest {
 		link.Send(&wire.Remind{Roster: ours.addrs()})
 	}
 }
 
-// awaitedDigest is the digest of the line, less the seeds that are only presumed and
-// not waited for. Whoever knows one of them for a member then sees a difference.
+// awaitedDigest is the digest of the roster without the presumed seeds that the coordinator does not wait for. A node
+// that knows one of them to be a real member then sees a difference, and sends a Remind.
 func (r *Roster) awaitedDigest() uint64 {
-	var guessed line
+	var presumed line
 	for _, seed := range r.cfg.Seeds {
-		if m := r.members[seed]; m != nil && m.presumed && !r.start.firstBoot {
-			guessed.add(seed)
+		if m := r.members[seed]; m != nil && m.role == presumedVoter && !r.phase.firstBoot() {
+			presumed.add(seed)
 		}
 	}
-	return r.line.digest ^ guessed.digest
+	return r.line.digest ^ presumed.digest
 }
 
-// blank reports whether this node may be about to found a site, for want of any memory of one.
-func (e *Election) blank() bool { return e.search != nil && e.memory.line.size() == 0 && e.eligible() }
+// mayBootstrap reports whether this node has no roster, and will start a site unless its search finds one.
+func (e *Election) mayBootstrap() bool {
+	return e.search != nil && e.memory.line.size() == 0 && e.eligible()
+}
 
-// catchUp takes in another node's roster, while this node's own may be old or empty.
-// Later, a node with an old disk would only bring back the dead.
-func (e *Election) catchUp(now time.Time, roster []wire.Addr) {
+// hearRemind adds another node's roster to this node's, but only while its own may be old or empty. After that, a node
+// with an old disk would only bring dead members back.
+func (e *Election) hearRemind(now time.Time, roster []wire.Addr) {
 	switch {
 	case len(roster) == 0 || e.latestLine().size()+len(roster) > maxMembers:
-	case e.blank():
+		return
+	case e.mayBootstrap():
 		e.memory.line.add(roster...)
-		e.memory.sure = true
-	case e.roster != nil && e.roster.syncing():
-		e.roster.catchUp(now, roster)
-		e.memory.sure = true
+	case e.roster != nil && e.roster.phase.syncing():
+		e.roster.merge(now, roster)
+	default:
+		return
 	}
+	e.memory.trust = max(e.memory.trust, remembered)
 }
 
-func (r *Roster) catchUp(now time.Time, earlier []wire.Addr) {
+func (r *Roster) merge(now time.Time, earlier []wire.Addr) {
 	for _, addr := range earlier {
-		r.admit(now, addr)
+		r.addVoter(now, addr)
 	}
-	r.start.firstBoot = false
+	r.phase = r.phase.afterFirstBoot()
 	r.recount(now)
 }

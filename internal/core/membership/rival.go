@@ -7,27 +7,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// rival is another coordinator, and for how long other nodes have kept naming it.
+// rival is another coordinator that nodes have been naming, with the first and the last time that one did.
 type rival struct {
 	addr         wire.Addr
 	since, heard time.Time
 }
 
-// confirmed notes that a node names a rival, and reports whether the rival must exist.
-// Unless it speaks for itself, that takes time: a follower may be speaking of a
-// coordinator that it has yet to miss.
+// confirmed notes that a node names a rival, and reports whether the rival is sure to be running. Unless the rival
+// speaks for itself, that takes time: a follower may name a coordinator whose loss it has not noticed yet.
 func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.CoordinatorInfo) bool {
-	missedAfter := silence(interval(theirs.Members)) + patience(theirs.Members)
+	missedAfter := silenceTimeout(reportInterval(theirs.Members)) + replyTimeout(theirs.Members)
 	if rv.addr != theirs.Coordinator || now.Sub(rv.heard) > 2*missedAfter {
-		rv.addr, rv.since = theirs.Coordinator, now
+		rv.addr = theirs.Coordinator
+		rv.since = now
 	}
 	rv.heard = now
 	return from == rv.addr || now.Sub(rv.since) >= missedAfter
 }
 
-// hearCoordinatorInfo takes another node's standing, and reports whether this coordinator
-// should yield to the one it names.
-func (r *Roster) hearCoordinatorInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
+// hearInfo takes another node's word on whom it follows, and reports whether this coordinator should yield to that one.
+func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
 	r.probes.finish(link)
 	if m := r.members[link.Peer()]; m != nil {
 		m.mayBeRunning()
@@ -39,11 +38,11 @@ func (r *Roster) hearCoordinatorInfo(now time.Time, link wire.Link, theirs *wire
 		r.probe(now, theirs.Coordinator)
 		return false
 	}
-	return outranks(theirs, r.standing())
+	return outranks(theirs, r.info())
 }
 
-// outranks orders coordinators, the same way for both: by their members, then one
-// that has gathered its site before one that has not, then by the line of succession.
+// outranks reports whether coordinator b should yield to a. Both reach the same verdict: the one with more members
+// wins, then the one that has finished syncing, and then the one that is earlier in the line of succession.
 func outranks(a, b *wire.CoordinatorInfo) bool {
 	if a.Members == b.Members && a.Syncing != b.Syncing {
 		return b.Syncing
@@ -51,8 +50,7 @@ func outranks(a, b *wire.CoordinatorInfo) bool {
 	return cmp.Or(cmp.Compare(a.Members, b.Members), cmp.Compare(Rank(b.Coordinator), Rank(a.Coordinator))) > 0
 }
 
-// refer tells the members whom their coordinator yields to, lest they found yet
-// another site.
+// refer tells the members whom their coordinator is yielding to, so that they do not elect yet another.
 func (r *Roster) refer(to wire.Addr) {
 	for m := range r.all {
 		if m.Link != nil {

@@ -26,8 +26,8 @@ func TestExactlyOneOfTwoCoordinatorsYields(t *testing.T) {
 
 func TestARivalIsBelievedAtOnceAndItsFollowerInTime(t *testing.T) {
 	theirs := &wire.CoordinatorInfo{Coordinator: everyone[8], Members: 9}
-	told := func(o *office, by int) bool {
-		return o.hearCoordinatorInfo(o.now, wiretest.NewLink(everyone[by], "a", wire.ForSite), theirs)
+	told := func(o *coordinator, by int) bool {
+		return o.hearInfo(o.now, wiretest.NewLink(everyone[by], "a", wire.ForSite), theirs)
 	}
 	if !told(running(t, 3), 8) {
 		t.Error("it does not yield to the rival itself")
@@ -58,8 +58,8 @@ func TestAMemberThatAnswersHasNotExited(t *testing.T) {
 	o := running(t, 3)
 	o.kill(2)
 	o.pass(time.Second, 0, 1)
-	o.hearCoordinatorInfo(o.now, wiretest.NewLink(everyone[2], "a", wire.ForSite), &wire.CoordinatorInfo{})
-	if o.electorate() != 3 {
+	o.hearInfo(o.now, wiretest.NewLink(everyone[2], "a", wire.ForSite), &wire.CoordinatorInfo{})
+	if o.voters() != 3 {
 		t.Error("it has no vote, though it may be about to follow a rival")
 	}
 }

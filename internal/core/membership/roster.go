@@ -9,21 +9,23 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Roster is the coordinator's record of its site. It lasts for one time in office.
+// Roster is the coordinator's record of its site. A node makes a new one each time it becomes the coordinator.
 type Roster struct {
 	// Warnings and Intake are passed on to every member.
 	Warnings []string
 	Intake   wire.Intake
 
 	cfg Config
-	membership
+	memberSet
 	sessions map[wire.Link]*Member
 
-	start  start
-	quorum quorum
-	terms  terms
-	gap    *gap      // nil while no term can have been missed
-	thawed time.Time // until when, after a freeze, what it reads may be from before
+	began       time.Time
+	predecessor wire.Addr // the coordinator that this node followed last, if any
+	phase       phase
+
+	authority    authority
+	lackedQuorum time.Time // the last time that no quorum was present
+	coverage     Coverage
 
 	probes     probes
 	tombstones tombstones
@@ -31,25 +33,30 @@ type Roster struct {
 	rejection  rejection
 }
 
-// newRoster takes office, with what the node remembers and the session that it has lost.
+// newRoster starts to coordinate, with what the node remembers and the session that it has lost.
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
-		cfg: cfg, membership: membership{members: map[wire.Addr]*Member{}}, sessions: map[wire.Link]*Member{},
-		start: newStart(now, cfg, known.line.size(), last), probes: newProbes(cfg, dialer),
+		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Member{}}, sessions: map[wire.Link]*Member{},
+		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
+		probes: newProbes(cfg, dialer),
 	}
+	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, addr := range known.line.addrs() {
-		r.admit(now, addr)
+		r.addVoter(now, addr)
 	}
-	r.openGap(last.vacantSince(now))
-	if r.start.bootstrapping {
+	r.coverage.openGap(last.leaderlessSince(now))
+	if r.phase != takingOver {
 		r.presumeSeeds(now)
 	}
-	r.receive(now, cfg.Self)
-	r.enfranchise(now)
-	r.probeMissing(now)
+	r.findOrAdd(now, cfg.Self)
+	r.promote(now)
+	r.probeAbsent(now)
 	r.tombstones = slices.Clone(known.tombstones)
 	return r
 }
+
+// Coverage returns what decides whether this coordinator's budget is current.
+func (r *Roster) Coverage() *Coverage { return &r.coverage }
 
 // Member returns the member with the given address, or nil.
 func (r *Roster) Member(addr wire.Addr) *Member { return r.members[addr] }
@@ -68,11 +75,11 @@ func (r *Roster) Present(limit int) []*Member {
 	return found
 }
 
-// All yields the members in line, which guests are not, and whether each is present.
+// All yields the voters in order of succession, and whether each is present.
 func (r *Roster) All() iter.Seq2[*Member, bool] {
 	return func(yield func(*Member, bool) bool) {
 		for m := range r.all {
-			if m.nonVoter || !yield(m, m.Present()) {
+			if m.role == nonVoter || !yield(m, m.Present()) {
 				return
 			}
 		}
@@ -92,23 +99,23 @@ func (r *Roster) Changes() []Change {
 // Blocked says why this coordinator may not use the origin, or nothing if it may.
 func (r *Roster) Blocked(now time.Time) string {
 	switch {
-	case !r.majority() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
+	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s",
-			r.votes(), r.electorate(), r.rejection.by, r.rejection.cause)
-	case !r.majority():
+			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause)
+	case !r.quorumPresent():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
-			"this side waits for them, or for --split-wait to pass", r.votes(), r.electorate())
-	case !r.start.gathered || now.Before(r.thawed) || !r.majorityHeardLately(now):
-		return "the coordinator is gathering the site"
+			"this side waits for them, or for --split-wait to pass", r.presentVoters(), r.voters())
+	case r.phase.starting() || !r.quorumHeardLately(now) || !r.coverage.confirmed():
+		return "the coordinator is waiting for the site's nodes to report"
 	default:
 		return ""
 	}
 }
 
-func (r *Roster) standing() *wire.CoordinatorInfo {
+func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.syncing(), Roster: r.awaitedDigest(),
+		Syncing: r.phase.syncing(), Roster: r.awaitedDigest(),
 	}
 }
 
@@ -116,33 +123,29 @@ func (r *Roster) tick(now time.Time) {
 	r.recount(now)
 	r.judgeSilences(now)
 	r.review(now)
-	r.probeMissing(now)
+	r.probeAbsent(now)
 }
 
-// review draws the consequences of a change in who is present, or alive.
+// review acts on a change in who is present, or alive.
 func (r *Roster) review(now time.Time) {
 	r.recount(now)
-	r.enfranchise(now)
-	r.start.gathered = r.start.gathered || r.mayEndSyncing(now)
+	r.promote(now)
+	if r.phase.starting() && r.waitIsOver(now) {
+		r.phase = r.phase.afterWait()
+	}
 }
 
 // woke takes a pause of the coordinator's, during which its members may have turned to another.
 func (r *Roster) woke(now time.Time, pause time.Duration) {
-	if pause > silence(r.interval())/2 {
-		r.thawed = now.Add(retryPause)
-		r.openGap(now)
-	}
-	if r.gap != nil {
-		r.gap.since = r.gap.since.Add(-pause)
-	}
+	r.coverage.woke(now, pause)
 	// Seeds that were dead before the pause may have come back, and declared this node dead in turn.
 	if pause > r.cfg.DeadAfter {
 		r.presumeSeeds(now)
 	}
 	// The members have gone without heartbeats, so the next report of each is answered.
 	for _, m := range r.members {
-		if m.nextBeat.After(now) {
-			m.nextBeat = now
+		if m.nextHeartbeat.After(now) {
+			m.nextHeartbeat = now
 		}
 	}
 }

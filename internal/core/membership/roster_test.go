@@ -40,30 +40,44 @@ func config(self int, seeds ...int) Config {
 	}
 }
 
-// office is a coordinator's roster, and the other ends of its links.
-type office struct {
+// coordinator is a coordinator's roster, and the other ends of its links.
+type coordinator struct {
 	*Roster
 	t      *testing.T
 	now    time.Time
 	dialer wiretest.Dialer
 	links  map[int]*wiretest.Link
-	// refusing are the nodes whose machines refuse connections. Other visits get no answer.
+	terms  map[int]uint64 // the last that each node has reported
+	budget recordingBudget
+	// refusing are the nodes whose machines refuse connections. Other probes get no answer.
 	refusing []int
 }
 
-func takeOffice(t *testing.T, cfg Config, remembered []int, predecessor wire.Addr) *office {
+// recordingBudget notes what a Coverage asks of it.
+type recordingBudget struct{ calls []string }
+
+func (b *recordingBudget) Inherit([]wire.Account) { b.calls = append(b.calls, "inherit") }
+func (b *recordingBudget) Disinherit()            { b.calls = append(b.calls, "disinherit") }
+func (b *recordingBudget) Reconstruct()           { b.calls = append(b.calls, "reconstruct") }
+
+// rosterOf returns the memory of a node that has been following a coordinator.
+func rosterOf(nodes ...int) *memory {
+	known := &memory{trust: caughtUp}
+	known.line.add(addrs(nodes...)...)
+	return known
+}
+
+func lead(t *testing.T, cfg Config, remembered []int, predecessor wire.Addr) *coordinator {
 	t.Helper()
-	o := &office{t: t, now: time.Unix(1e9, 0), links: map[int]*wiretest.Link{}}
-	var known memory
-	known.line.add(addrs(remembered...)...)
-	o.Roster = newRoster(o.now, cfg, &o.dialer, &known, &session{coordinator: predecessor})
+	o := &coordinator{t: t, now: time.Unix(1e9, 0), links: map[int]*wiretest.Link{}, terms: map[int]uint64{}}
+	o.Roster = newRoster(o.now, cfg, &o.dialer, rosterOf(remembered...), &session{coordinator: predecessor})
 	return o
 }
 
-// found starts a node that has no site to take over, and enrols it with itself.
-func found(t *testing.T, cfg Config, remembered ...int) *office {
+// found starts a node that has no site to take over, and has it join itself.
+func found(t *testing.T, cfg Config, remembered ...int) *coordinator {
 	t.Helper()
-	o := takeOffice(t, cfg, remembered, wire.Addr{})
+	o := lead(t, cfg, remembered, wire.Addr{})
 	o.join(0, slices.Index(everyone, cfg.Self))
 	return o
 }
@@ -76,46 +90,55 @@ func first(n int) (nodes []int) {
 }
 
 // succeed has node 0 take over from the last node of a site.
-func succeed(t *testing.T, size int) *office {
+func succeed(t *testing.T, size int) *coordinator {
 	t.Helper()
-	o := takeOffice(t, config(0), first(size), everyone[size-1])
+	o := lead(t, config(0), first(size), everyone[size-1])
 	o.join(lastTerm, 0)
 	return o
 }
 
-// running returns a site that node 0 has gathered, and leases to.
-func running(t *testing.T, size int) *office {
+// running returns a site in which node 0 coordinates, and may grant leases.
+func running(t *testing.T, size int) *coordinator {
 	t.Helper()
 	o := succeed(t, size)
 	o.join(lastTerm, first(size)[1:]...)
-	o.OpenTerm()
 	o.pass(o.cfg.DeadAfter, first(size)...)
 	o.wantLeasing("at the start", true)
-	o.wantAbreast("at the start", true)
+	o.wantNoGap("at the start", true)
 	return o
 }
 
 // join starts a session for some nodes, with its first report.
-func (o *office) join(term uint64, nodes ...int) {
+func (o *coordinator) join(term uint64, nodes ...int) {
 	for _, n := range nodes {
 		o.links[n] = wiretest.NewLink(everyone[n], "a", wire.ForSite)
-		o.enrol(o.now, o.links[n], &wire.Join{Member: everyone[n], Term: term})
+		o.terms[n] = 0
+		o.Roster.join(o.now, o.links[n], &wire.Join{Member: everyone[n], Term: term})
 		o.report(n)
 	}
 }
 
-func (o *office) report(nodes ...int) {
+// report has some nodes report. Each acknowledges the term in its last heartbeat, if that is a new one.
+func (o *coordinator) report(nodes ...int) {
 	for _, n := range nodes {
-		o.Reported(o.now, o.Sender(o.links[n]))
+		var acknowledged uint64
+		if sent := o.links[n].Sent; len(sent) > 0 {
+			if heartbeat, ok := sent[len(sent)-1].(*wire.Heartbeat); ok && heartbeat.Term != o.terms[n] {
+				acknowledged = heartbeat.Term
+				o.terms[n] = acknowledged
+			}
+		}
+		o.Reported(o.now, o.Sender(o.links[n]), acknowledged)
 	}
 }
 
 // pass lets time pass, while some nodes report.
-func (o *office) pass(d time.Duration, reporting ...int) {
+func (o *coordinator) pass(d time.Duration, reporting ...int) {
 	for range d / step {
 		o.now = o.now.Add(step)
 		o.report(reporting...)
 		o.tick(o.now)
+		o.coverage.Review(o.now, &o.budget)
 		for _, n := range o.refusing {
 			if link := o.dialer.To(everyone[n]); link != nil && !link.Closed {
 				o.closed(o.now, link, wire.Refused)
@@ -125,36 +148,36 @@ func (o *office) pass(d time.Duration, reporting ...int) {
 }
 
 // kill ends some nodes' processes.
-func (o *office) kill(nodes ...int) {
+func (o *coordinator) kill(nodes ...int) {
 	for _, n := range nodes {
 		o.closed(o.now, o.links[n], wire.Broken)
 	}
 	o.refusing = append(o.refusing, nodes...)
 }
 
-func (o *office) wantLeasing(when string, want bool) {
+func (o *coordinator) wantLeasing(when string, want bool) {
 	o.t.Helper()
 	if why := o.Blocked(o.now); (why == "") != want {
 		o.t.Fatalf("%s: blocked by %q, want leasing to be %v", when, why, want)
 	}
 }
 
-func (o *office) wantAbreast(when string, want bool) {
+func (o *coordinator) wantNoGap(when string, want bool) {
 	o.t.Helper()
-	if o.UpToDate(o.now) != want {
-		o.t.Fatalf("%s: abreast is %v", when, !want)
+	if o.coverage.closeGap(o.now) != want {
+		o.t.Fatalf("%s: that the gap is closed is %v", when, !want)
 	}
 }
 
-func (o *office) wantAlive(when string, node int, want bool) {
+func (o *coordinator) wantAlive(when string, node int, want bool) {
 	o.t.Helper()
 	if (o.Member(everyone[node]) != nil) != want {
 		o.t.Fatalf("%s: that node %d is alive is %v", when, node, !want)
 	}
 }
 
-// copyOf returns what a node makes of the beats that it has been sent.
-func (o *office) copyOf(node int) *memory {
+// copyOf returns what a node makes of the heartbeats that it has been sent.
+func (o *coordinator) copyOf(node int) *memory {
 	var known memory
 	for _, m := range o.links[node].Sent {
 		if beat, ok := m.(*wire.Heartbeat); ok {

@@ -8,23 +8,17 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	// A search waits on twice as many silent candidates after each retryPause, up to 64.
-	maxDoublings = 6
-	maxHints     = 64
-)
-
 // search walks the line of succession, looking for a coordinator.
 type search struct {
-	cfg      Config
-	dialer   wire.Dialer
-	began    time.Time
-	patience time.Duration
+	cfg     Config
+	dialer  wire.Dialer
+	began   time.Time
+	timeout time.Duration
 
-	ahead []wire.Addr // those who would coordinate before this node
-	hints []wire.Addr // those who may know of a coordinator
-	// The last coordinator is asked too, in case only the link broke. Nobody waits
-	// for its answer: it has had its time.
+	ahead []wire.Addr // the nodes that would coordinate before this node
+	hints []wire.Addr // nodes that may know of a coordinator
+	// The last coordinator is asked too, from lastDue on, in case only the link to it broke. The search does not wait
+	// for its answer, because it has timed out once already.
 	last    wire.Addr
 	lastDue time.Time
 
@@ -32,16 +26,16 @@ type search struct {
 	byAddr     map[wire.Addr]*candidate
 }
 
-// candidate is a standing question to one node.
+// candidate is a node that the search keeps asking whom it follows.
 type candidate struct {
-	addr     wire.Addr
-	link     wire.Link // nil between attempts
-	asked    time.Time
-	pending  bool                  // the last question is unanswered
-	failed   bool                  // since the last answer, an attempt has failed or run out of time
-	cause    wire.Cause            // of that failure
-	standing *wire.CoordinatorInfo // nil until answered, and once failed
-	since    time.Time             // when standing first named its coordinator
+	addr    wire.Addr
+	link    wire.Link // nil between attempts
+	asked   time.Time
+	pending bool                  // the last question is unanswered
+	failed  bool                  // since the last answer, an attempt has failed or run out of time
+	cause   wire.Cause            // of that failure
+	info    *wire.CoordinatorInfo // nil until answered, and once failed
+	since   time.Time             // when info first named its coordinator
 }
 
 // newSearch lines up the roster and the seeds. A node that is not eligible comes last.
@@ -53,19 +47,20 @@ func newSearch(now time.Time, cfg Config, dialer wire.Dialer, roster *line, elig
 		ahead = ahead[:place]
 	}
 	return &search{
-		cfg: cfg, dialer: dialer, began: now, patience: patience(roster.size()),
+		cfg: cfg, dialer: dialer, began: now, timeout: replyTimeout(roster.size()),
 		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
 	}
 }
 
-// recall takes the last coordinator out of the line, to be asked apart.
-func (s *search) recall(now time.Time, lost *session) {
+// setLast takes the last coordinator out of the line, to be asked separately.
+func (s *search) setLast(now time.Time, lost *session) {
 	s.ahead = without(s.ahead, lost.coordinator)
 	if lost.coordinator != s.cfg.Self {
-		s.last, s.lastDue = lost.coordinator, now
+		s.last = lost.coordinator
+		s.lastDue = now
 	}
-	if lost.link != nil { // If it is merely overloaded, a thousand handshakes will not help.
-		s.lastDue = now.Add(s.patience)
+	if lost.link != nil { // It may only be overloaded, and a new handshake from every member would add to that.
+		s.lastDue = now.Add(s.timeout)
 	}
 }
 
@@ -75,50 +70,51 @@ func (s *search) hint(addr wire.Addr) {
 	}
 }
 
-// step returns a probe to follow through, or whether it is this node's turn to lead.
+// step returns a candidate through which to join a coordinator, or whether it is this node's turn to lead.
 func (s *search) step(now time.Time) (found *candidate, lead bool) {
-	for _, p := range s.candidates {
-		s.maintain(now, p)
+	for _, c := range s.candidates {
+		s.maintain(now, c)
 	}
 	if s.last.IsValid() && !now.Before(s.lastDue) {
 		s.candidate(now, s.last)
 	}
 	lead = true
 	for _, addr := range s.hints {
-		if p := s.candidate(now, addr); p.standing == nil && !p.failed {
+		if c := s.candidate(now, addr); c.info == nil && !c.failed {
 			lead = false
 		}
 	}
-	for _, p := range s.candidates {
-		if p.standing == nil || !p.standing.Coordinator.IsValid() || p.standing.Coordinator == s.cfg.Self {
+	for _, c := range s.candidates {
+		if c.info == nil || !c.info.Coordinator.IsValid() || c.info.Coordinator == s.cfg.Self {
 			continue
 		}
-		if p.standing.Coordinator == p.addr || s.onlyRoute(now, p) {
-			return p, false
+		if c.info.Coordinator == c.addr || s.onlyRoute(now, c) {
+			return c, false
 		}
 		lead = false // Someone still hears a coordinator.
 	}
 	return nil, s.walk(now) && lead
 }
 
-// onlyRoute reports whether p goes on following a coordinator that this node
-// cannot reach, for longer than it would follow a lost one.
-func (s *search) onlyRoute(now time.Time, p *candidate) bool {
-	direct := s.candidate(now, p.standing.Coordinator)
-	return direct.failed && now.Sub(p.since) > s.patience+silence(interval(p.standing.Members))
+// onlyRoute reports whether a candidate can reach a coordinator that this node cannot. It must have gone on following
+// that coordinator for longer than it takes to notice a lost one.
+func (s *search) onlyRoute(now time.Time, c *candidate) bool {
+	direct := s.candidate(now, c.info.Coordinator)
+	return direct.failed && now.Sub(c.since) > s.timeout+silenceTimeout(reportInterval(c.info.Members))
 }
 
-// walk asks the candidates ahead, more at once as time passes, and reports
-// whether all of them are out.
+// walk asks the nodes ahead of this one, and reports whether all of them have failed or are not eligible. It waits for
+// one silent node at a time at first, and for twice as many after each retryPause.
 func (s *search) walk(now time.Time) bool {
 	width := 1 << min(now.Sub(s.began)/retryPause, maxDoublings)
 	waiting := 0
 	for _, addr := range s.ahead {
-		switch p := s.candidate(now, addr); {
-		case p.standing != nil && p.standing.Eligible:
+		switch c := s.candidate(now, addr); {
+		case c.info != nil && c.info.Eligible:
 			return false
-		case p.standing == nil && !p.failed:
-			if waiting++; waiting >= width {
+		case c.info == nil && !c.failed:
+			waiting++
+			if waiting >= width {
 				return false
 			}
 		}
@@ -127,76 +123,81 @@ func (s *search) walk(now time.Time) bool {
 }
 
 func (s *search) candidate(now time.Time, addr wire.Addr) *candidate {
-	p := s.byAddr[addr]
-	if p == nil {
-		p = &candidate{addr: addr}
-		s.byAddr[addr], s.candidates = p, append(s.candidates, p)
-		s.ask(now, p)
+	c := s.byAddr[addr]
+	if c == nil {
+		c = &candidate{addr: addr}
+		s.byAddr[addr] = c
+		s.candidates = append(s.candidates, c)
+		s.ask(now, c)
 	}
-	return p
+	return c
 }
 
-func (s *search) maintain(now time.Time, p *candidate) {
-	waited := now.Sub(p.asked)
+func (s *search) maintain(now time.Time, c *candidate) {
+	waited := now.Sub(c.asked)
 	switch {
-	case !p.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
-		s.ask(now, p)
-	case p.pending && waited > 4*s.patience:
-		// TCP backs off for longer than a healed network should have to wait.
-		p.link.Close()
-		s.closed(now, p.link, wire.Broken)
-	case p.pending && waited > s.patience:
-		p.failed, p.standing = true, nil
+	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
+		s.ask(now, c)
+	case c.pending && waited > 4*s.timeout:
+		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
+		c.link.Close()
+		s.closed(now, c.link, wire.Broken)
+	case c.pending && waited > s.timeout:
+		c.failed = true
+		c.info = nil
 	}
 }
 
-func (s *search) ask(now time.Time, p *candidate) {
-	if p.link == nil {
-		p.link = s.dialer.Dial(p.addr, s.cfg.Name, wire.ForSite)
+func (s *search) ask(now time.Time, c *candidate) {
+	if c.link == nil {
+		c.link = s.dialer.Dial(c.addr, s.cfg.Name, wire.ForSite)
 	}
-	p.link.Send(&wire.CoordinatorInfo{Ask: true})
-	p.asked, p.pending = now, true
+	c.link.Send(&wire.CoordinatorInfo{Ask: true})
+	c.asked = now
+	c.pending = true
 }
 
 func (s *search) hear(now time.Time, link wire.Link, m *wire.CoordinatorInfo) {
-	p := s.byAddr[link.Peer()]
-	if p == nil || p.link != link {
+	c := s.byAddr[link.Peer()]
+	if c == nil || c.link != link {
 		s.hint(m.Coordinator) // A coordinator has come looking for this node.
 		return
 	}
-	if p.standing == nil || p.standing.Coordinator != m.Coordinator {
-		p.since = now
+	if c.info == nil || c.info.Coordinator != m.Coordinator {
+		c.since = now
 	}
-	p.standing, p.pending, p.failed = m, false, false
+	c.info = m
+	c.pending = false
+	c.failed = false
 }
 
 func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
-	if p := s.byAddr[link.Peer()]; p != nil && p.link == link {
-		*p = candidate{addr: p.addr, asked: now, failed: true, cause: cause}
+	if c := s.byAddr[link.Peer()]; c != nil && c.link == link {
+		*c = candidate{addr: c.addr, asked: now, failed: true, cause: cause}
 	}
 }
 
-// take hands the probe's link over, so that ending the search leaves it open.
-func (p *candidate) take() wire.Link {
-	link := p.link
-	p.link = nil
+// take hands the candidate's link over, so that ending the search leaves it open.
+func (c *candidate) take() wire.Link {
+	link := c.link
+	c.link = nil
 	return link
 }
 
 func (s *search) end() {
-	for _, p := range s.candidates {
-		if p.link != nil {
-			p.link.Close()
+	for _, c := range s.candidates {
+		if c.link != nil {
+			c.link.Close()
 		}
 	}
 }
 
-// trouble explains the search by its most telling failure.
+// trouble says why the search has not ended, by naming the failure that tells the user most.
 func (s *search) trouble() string {
 	var worst *candidate
-	for _, p := range s.candidates {
-		if p.failed && (worst == nil || p.cause > worst.cause) {
-			worst = p
+	for _, c := range s.candidates {
+		if c.failed && (worst == nil || c.cause > worst.cause) {
+			worst = c
 		}
 	}
 	if worst == nil {

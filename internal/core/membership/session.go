@@ -6,25 +6,30 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// This is the coordinator's end of the sessions; follower.go has the member's.
+// This file is the coordinator's end of the sessions. The member's end is in follower.go.
 
-// enrol starts a member's session, ending any earlier one.
-func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Join) {
-	if r.sessions[link] != nil || len(r.members) > maxMembers || enrol.Member.IsValid() != r.cfg.Self.IsValid() {
+// join starts a member's session, and ends any earlier one.
+func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
+	if r.sessions[link] != nil || len(r.members) > maxMembers || join.Member.IsValid() != r.cfg.Self.IsValid() {
 		link.Close()
 		r.closed(now, link, wire.Garbled)
 		return
 	}
-	r.HearTerm(now, enrol.Term)
-	m := r.receive(now, enrol.Member)
+	m := r.findOrAdd(now, join.Member)
 	r.hangUp(m)
 	r.recount(now)
+	r.coverage.hearJoin(now, join)
 
+	if m.role == presumedVoter {
+		m.role = voter
+	}
 	m.mayBeRunning()
-	m.heard, m.presumed = now, false
-	m.witness = m.witness && enrol.Term != 0 // Without a term, it has restarted.
-	m.Link, m.Rack, m.reported, m.nextBeat, m.cursor = link, enrol.Rack, false, time.Time{}, noCursor
-	if enrol.Digest == r.line.digest {
+	m.heard = now
+	m.Link = link
+	m.Rack = join.Rack
+	m.nextHeartbeat = time.Time{}
+	m.cursor = noCursor
+	if join.Digest == r.line.digest {
 		m.cursor = r.log.end()
 	}
 	r.sessions[link] = m
@@ -33,60 +38,61 @@ func (r *Roster) enrol(now time.Time, link wire.Link, enrol *wire.Join) {
 // Sender returns the member whose session the link is, or nil.
 func (r *Roster) Sender(link wire.Link) *Member { return r.sessions[link] }
 
-// Reported records a member's sign of life, and answers it. It returns whether
-// the report is the session's first, which replaces all that is known.
-func (r *Roster) Reported(now time.Time, m *Member) (first bool) {
-	first = !m.reported
+// Reported takes a member's report and the term in it, and answers with a heartbeat if one is due. It returns whether
+// the report is the first of its session, which replaces all that is known of the member.
+func (r *Roster) Reported(now time.Time, m *Member, term uint64) (first bool) {
+	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
-	m.heard, m.reported = now, true
-	r.credit(now, m, first)
-	r.set(m, Present)
+	m.heard = now
+	r.coverage.hearReport(m, term, first)
+	r.setPresence(m, Present)
 	if first {
 		r.review(now)
 	}
-	if !now.Before(m.nextBeat) {
+	if !now.Before(m.nextHeartbeat) {
 		r.sendHeartbeat(m)
-		m.nextBeat = now.Add(r.interval() / 2)
+		m.nextHeartbeat = now.Add(r.interval() / 2)
 	}
 	return first
 }
 
 func (r *Roster) sendHeartbeat(m *Member) {
-	beat := &wire.Heartbeat{
-		From: r.cfg.Self, Term: r.terms.latest, Members: r.present, Interval: r.interval(),
-		Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake, NoQuorum: !r.quorum.held,
+	heartbeat := &wire.Heartbeat{
+		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
+		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
 	}
 	if r.cfg.Self.IsValid() {
-		r.update(m, beat)
+		r.addRosterChanges(heartbeat, m)
 	}
-	m.Link.Send(beat)
+	m.Link.Send(heartbeat)
 }
 
-// update puts in a beat what the member's copy of the roster lacks.
-func (r *Roster) update(m *Member, beat *wire.Heartbeat) {
+// addRosterChanges puts in a heartbeat what the member's copy of the roster lacks.
+func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Member) {
 	changed, complete := r.log.since(m.cursor)
 	m.cursor = r.log.end()
 	if !complete {
-		beat.Reset, beat.Joined = true, r.line.addrs()
+		heartbeat.Reset = true
+		heartbeat.Joined = r.line.addrs()
 	}
 	for _, addr := range changed {
-		if other := r.members[addr]; other != nil && !other.nonVoter {
-			beat.Joined = append(beat.Joined, addr)
+		if other := r.members[addr]; other != nil && other.role != nonVoter {
+			heartbeat.Joined = append(heartbeat.Joined, addr)
 		} else {
-			beat.Gone = append(beat.Gone, addr)
+			heartbeat.Gone = append(heartbeat.Gone, addr)
 		}
 	}
-	// A newcomer may be the next coordinator, and must go on visiting the dead.
-	if m.nextBeat.IsZero() && m.Addr != r.cfg.Self {
+	// A node that has just joined may be the next coordinator, which has to go on probing the dead.
+	if m.nextHeartbeat.IsZero() && m.Addr != r.cfg.Self {
 		for _, addr := range r.tombstones {
 			if r.members[addr] == nil {
-				beat.Gone = append(beat.Gone, addr)
+				heartbeat.Gone = append(heartbeat.Gone, addr)
 			}
 		}
 	}
 }
 
-// closed takes the end of a session or a visit.
+// closed takes the end of a session or a probe.
 func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	if m := r.sessions[link]; m != nil {
 		r.hangUp(m)
@@ -98,7 +104,7 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		if cause == wire.Stranger || cause == wire.OtherSite {
 			r.rejected(now, link.Peer(), cause)
 		}
-		r.probeMissing(now)
+		r.probeAbsent(now)
 	}
 }
 
@@ -108,10 +114,10 @@ func (r *Roster) hangUp(m *Member) {
 		delete(r.sessions, m.Link)
 		m.Link = nil
 	}
-	r.set(m, Silent)
+	r.setPresence(m, Silent)
 }
 
-// dissolve sends every member looking for another coordinator, with the roster as it ends.
+// dissolve sends every member the final roster and closes its session, so that it looks for another coordinator.
 func (r *Roster) dissolve() {
 	for m := range r.all {
 		if m.Link != nil {

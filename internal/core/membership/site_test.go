@@ -78,13 +78,10 @@ func (net *network) pass(d time.Duration) {
 				continue
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{})
+				n.Session().Send(&wire.Report{Term: n.Term()})
 			}
-			if r := n.Roster(); r != nil && r.Blocked(net.now) == "" {
-				if latest, foreign := r.Terms(); latest == foreign {
-					r.OpenTerm()
-				}
-				r.UpToDate(net.now)
+			if r := n.Roster(); r != nil {
+				r.Coverage().Review(net.now, noBudget{})
 			}
 		}
 	}
@@ -120,12 +117,19 @@ func (n *node) receive(link wire.Link, m wire.Message) {
 	if n.Receive(n.net.now, link, m) || n.Roster() == nil || n.Roster().Sender(link) == nil {
 		return
 	}
-	if _, leaving := m.(*wire.Goodbye); leaving {
+	switch m := m.(type) {
+	case *wire.Goodbye:
 		n.Roster().Left(n.net.now, n.Roster().Sender(link))
-	} else {
-		n.Roster().Reported(n.net.now, n.Roster().Sender(link))
+	case *wire.Report:
+		n.Roster().Reported(n.net.now, n.Roster().Sender(link), m.Term)
 	}
 }
+
+type noBudget struct{}
+
+func (noBudget) Inherit([]wire.Account) {}
+func (noBudget) Disinherit()            {}
+func (noBudget) Reconstruct()           {}
 
 func (net *network) split(side ...int) {
 	within := func(n *node) bool { return slices.Contains(side, slices.Index(net.nodes, n)) }

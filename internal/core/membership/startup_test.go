@@ -17,26 +17,24 @@ func TestASuccessorWaitsForAllButItsPredecessor(t *testing.T) {
 	o.wantLeasing("with all four", true)
 }
 
-func TestHowLongAFounderWaitsToBeFound(t *testing.T) {
+func TestANodeThatStartsASiteWaitsToBeFound(t *testing.T) {
 	for name, c := range map[string]struct {
 		seeds, remembered, present, refusing []int
-		wait                                 time.Duration
 	}{
-		"the only seed":                   {seeds: []int{0}, wait: foundingWait},
-		"two seeds are not started":       {seeds: []int{0, 1, 2}, refusing: []int{1, 2}, wait: foundingWait},
-		"the other seed is as empty":      {seeds: []int{0, 1}, present: []int{1}, wait: foundingWait / 2},
-		"it remembers more than the seed": {seeds: []int{0, 1}, remembered: []int{0, 1, 2}, present: []int{1, 2}, wait: step},
+		"the only seed":                   {seeds: []int{0}},
+		"two seeds are not started":       {seeds: []int{0, 1, 2}, refusing: []int{1, 2}},
+		"the other seed is as empty":      {seeds: []int{0, 1}, present: []int{1}},
+		"it remembers more than the seed": {seeds: []int{0, 1}, remembered: []int{0, 1, 2}, present: []int{1, 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := found(t, config(0, c.seeds...), c.remembered...)
 			o.refusing = c.refusing
 			o.join(0, c.present...)
-			if o.pass(c.wait-step, append(c.present, 0)...); c.wait > step {
-				o.wantLeasing("a moment before", false)
-			}
+			o.pass(discoveryWait-step, append(c.present, 0)...)
+			o.wantLeasing("a moment before", false)
 			o.pass(step, append(c.present, 0)...)
 			o.wantLeasing("after the wait", true)
-			o.wantAbreast("after the wait", true)
+			o.wantNoGap("after the wait", true)
 		})
 	}
 }
@@ -44,12 +42,10 @@ func TestHowLongAFounderWaitsToBeFound(t *testing.T) {
 func TestASuccessorThatMayHaveBeenGivenUpWaitsToBeFound(t *testing.T) {
 	cfg := config(0, 1)
 	for away, waits := range map[time.Duration]bool{cfg.DeadAfter - step: false, cfg.DeadAfter + step: true} {
-		o := takeOffice(t, cfg, nil, wire.Addr{})
-		var known memory
-		known.line.add(addrs(0, 1, 2)...)
-		o.Roster = newRoster(o.now, cfg, &o.dialer, &known, &session{coordinator: everyone[2], beaten: o.now.Add(-away)})
+		o := lead(t, cfg, nil, wire.Addr{})
+		o.Roster = newRoster(o.now, cfg, &o.dialer, rosterOf(0, 1, 2), &session{coordinator: everyone[2], confirmed: o.now.Add(-away)})
 		o.join(lastTerm, 0, 1, 2)
-		o.pass(foundingWait-step, 0, 1, 2)
+		o.pass(discoveryWait-step, 0, 1, 2)
 		o.wantLeasing("with all that it knows of", !waits)
 		o.pass(step, 0, 1, 2)
 		o.wantLeasing("after a founder's wait", true)
@@ -63,16 +59,16 @@ func TestSilentSeedsMayHaveFoundedTheSite(t *testing.T) {
 	o.join(0, 1)
 	o.pass(time.Second, 0, 1)
 	o.wantLeasing("with two", true)
-	o.wantAbreast("with two", false)
+	o.wantNoGap("with two", false)
 }
 
-func TestAFounderGathersUntilItHasHeardOfEverySeedOrOfARoster(t *testing.T) {
+func TestAFounderSyncsUntilItHasHeardOfEverySeedOrOfARoster(t *testing.T) {
 	o := found(t, config(0, 0, 1, 2))
 	o.join(0, 1)
-	if o.pass(time.Second, 0, 1); !o.syncing() {
+	if o.pass(time.Second, 0, 1); !o.phase.syncing() {
 		t.Error("it has stopped, with a seed silent")
 	}
-	if o.catchUp(o.now, addrs(0, 1, 2)); o.syncing() {
+	if o.merge(o.now, addrs(0, 1, 2)); o.phase.syncing() {
 		t.Error("it goes on, after a reminder")
 	}
 }
@@ -80,14 +76,26 @@ func TestAFounderGathersUntilItHasHeardOfEverySeedOrOfARoster(t *testing.T) {
 func TestASeedThatNoRosterListsIsNotAwaited(t *testing.T) {
 	o := found(t, config(0, 0, 9), 0, 1, 2)
 	o.join(0, 1, 2)
-	o.wantAbreast("with all of the roster", true)
+	o.wantNoGap("with all of the roster", true)
 }
 
-func TestAFreezeDoesNotEndTheGathering(t *testing.T) {
+func TestAFreezeDoesNotEndTheSyncing(t *testing.T) {
 	o := succeed(t, 5)
 	o.join(lastTerm, 1, 2)
 	o.woke(o.now, time.Minute)
-	if o.pass(step, 0, 1, 2); !o.syncing() {
+	if o.pass(step, 0, 1, 2); !o.phase.syncing() {
 		t.Error("it would ignore the reminders that came meanwhile")
 	}
+}
+
+func TestASuccessorThatNeverCaughtUpWaitsToBeFound(t *testing.T) {
+	o := lead(t, config(0), nil, wire.Addr{})
+	known := rosterOf(0, 1, 2)
+	known.trust = guessed
+	o.Roster = newRoster(o.now, o.cfg, &o.dialer, known, &session{coordinator: everyone[2], confirmed: o.now})
+	o.join(0, 0, 1)
+	o.pass(discoveryWait-step, 0, 1)
+	o.wantLeasing("a moment before", false)
+	o.pass(step, 0, 1)
+	o.wantLeasing("after the wait", true)
 }

@@ -23,7 +23,7 @@ func TestExitedMembersHaveNoVote(t *testing.T) {
 
 func TestTheMajorityLapsesBeforeItsMembersAreSilent(t *testing.T) {
 	o := running(t, 3)
-	o.pass(silence(o.interval())-2*step, 0)
+	o.pass(silenceTimeout(o.interval())-2*step, 0)
 	if present, _ := o.Size(); present != 3 {
 		t.Fatalf("%d are present, want all", present)
 	}
@@ -35,13 +35,13 @@ func TestNewcomersDoNotMakeAMajority(t *testing.T) {
 	o.pass(2*time.Second, 0)
 	o.join(0, 5, 6, 7)
 	o.pass(5*time.Second, 0, 5, 6, 7)
-	o.wantLeasing("with one of three, and three guests", false)
+	o.wantLeasing("with one of three, and three non-voters", false)
 	if got := o.copyOf(5).line.addrs(); !slices.Equal(got, addrs(0, 1, 2)) {
-		t.Errorf("a guest was passed on: %v", got)
+		t.Errorf("a non-voter was passed on: %v", got)
 	}
 }
 
-func TestNovicesDoNotMakeAMajority(t *testing.T) {
+func TestNewVotersDoNotMakeAMajority(t *testing.T) {
 	o := running(t, 3)
 	o.join(0, 5, 6) // Nodes 1 and 2 have just been cut off.
 	o.pass(10*time.Second, 0, 5, 6)
@@ -51,7 +51,7 @@ func TestNovicesDoNotMakeAMajority(t *testing.T) {
 	o.wantLeasing("once the rest have heard of them", true)
 }
 
-func TestTheOtherSideMayKnowSomeOfTheNovices(t *testing.T) {
+func TestTheOtherSideMayKnowSomeOfTheNewVoters(t *testing.T) {
 	o := running(t, 1)
 	o.join(0, 1, 2) // These two are then cut off, with a roster of three.
 	o.join(0, 3, 4)
@@ -61,12 +61,12 @@ func TestTheOtherSideMayKnowSomeOfTheNovices(t *testing.T) {
 
 func TestWhoWinsATie(t *testing.T) {
 	for name, c := range map[string]struct {
-		before func(o *office)
+		before func(o *coordinator)
 		wins   bool
 	}{
-		"the coordinator of the latest term": {func(*office) {}, true},
-		"not one that has heard of a later":  {func(o *office) { o.HearTerm(o.now, 1<<40) }, false},
-		"not one that has lost its majority": {func(o *office) { o.pass(2*time.Second, 0) }, false},
+		"the coordinator of the latest term": {func(*coordinator) {}, true},
+		"not one that has heard of a later":  {func(o *coordinator) { o.coverage.hearTerm(o.now, 1<<40) }, false},
+		"not one that has lost its majority": {func(o *coordinator) { o.pass(2*time.Second, 0) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := running(t, 4)
@@ -90,14 +90,14 @@ func TestWhoWinsATieAtAFirstBoot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			o := found(t, config(c.self, 0, 1))
 			o.join(0, c.nonVoters...)
-			if o.majority() != c.wins {
+			if o.quorumPresent() != c.wins {
 				t.Errorf("a majority: %v", !c.wins)
 			}
 		})
 	}
 }
 
-func TestAFreezeDoesNotAgeANovice(t *testing.T) {
+func TestAFreezeDoesNotAgeANewVoter(t *testing.T) {
 	o := running(t, 3)
 	o.join(0, 5, 6)
 	o.woke(o.now, time.Minute)
@@ -107,7 +107,22 @@ func TestAFreezeDoesNotAgeANovice(t *testing.T) {
 
 func TestASuccessorWinsNoTie(t *testing.T) {
 	o := succeed(t, 2)
-	if o.join(0, 5); !o.Member(everyone[5]).nonVoter {
+	if o.join(0, 5); o.Member(everyone[5]).role != nonVoter {
 		t.Error("one of two has listed a newcomer")
 	}
+}
+
+func TestACoordinatorWinsNoTieUntilAQuorumHasAcknowledgedItsTerm(t *testing.T) {
+	o := found(t, config(0, 0, 1))
+	o.join(0, 1)
+	o.pass(discoveryWait, 0) // The other seed is cut off, but does not count as silent yet.
+	o.pass(2*time.Second, 0)
+	o.wantLeasing("with one seed of two", false)
+}
+
+func TestTheOnlySeedGoesOnIfItsFirstMemberFallsSilentAtOnce(t *testing.T) {
+	o := found(t, config(0, 0))
+	o.join(0, 1)
+	o.pass(10*time.Second, 0)
+	o.wantLeasing("with one of two", true)
 }

@@ -8,19 +8,20 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Standing says whom this node follows.
-func (e *Election) Standing() *wire.CoordinatorInfo {
+// Info says whom this node follows.
+func (e *Election) Info() *wire.CoordinatorInfo {
 	switch {
 	case e.roster != nil:
-		return e.roster.standing()
+		return e.roster.info()
 	case e.search != nil:
-		return &wire.CoordinatorInfo{Eligible: e.eligible(), Members: 1, Syncing: e.blank()}
+		return &wire.CoordinatorInfo{Eligible: e.eligible(), Members: 1, Syncing: e.mayBootstrap()}
 	default:
-		return &wire.CoordinatorInfo{Eligible: true, Coordinator: e.session.coordinator, Members: e.session.beat.Members}
+		members := e.session.heartbeat.Members
+		return &wire.CoordinatorInfo{Eligible: true, Coordinator: e.session.coordinator, Members: members}
 	}
 }
 
-// Seeking reports whether the node has no coordinator that it trusts.
+// Seeking reports whether the node is looking for a coordinator.
 func (e *Election) Seeking() bool { return e.search != nil }
 
 // Isolated says why the node is not part of a majority of its site, or nothing if it is. Having a coordinator is not
@@ -29,16 +30,15 @@ func (e *Election) Isolated() string {
 	switch {
 	case e.search != nil:
 		return e.search.trouble()
-	case e.session.beat.NoQuorum:
+	case e.session.heartbeat.NoQuorum:
 		return fmt.Sprintf("this node is not in touch with a majority of site %q; run kettle doctor on it", e.cfg.Name)
 	}
 	return ""
 }
 
-// Unanswered reports whether the last few reports have had no reply. It is the
-// earliest sign that the node is cut off.
+// Unanswered reports whether the last few reports have had no reply. It is the earliest sign that the node is cut off.
 func (e *Election) Unanswered(now time.Time) bool {
-	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() || (e.roster != nil && !e.roster.majority())
+	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() || (e.roster != nil && !e.roster.quorumPresent())
 }
 
 // Successor returns who is next in line, if anyone.
@@ -56,26 +56,26 @@ func (e *Election) Warnings() []string {
 	if e.search != nil {
 		return []string{e.search.trouble()}
 	}
-	return e.session.beat.Warnings
+	return e.session.heartbeat.Warnings
 }
 
 // Intake says how pieces are entering the site, as last heard.
-func (e *Election) Intake() wire.Intake { return e.session.beat.Intake }
+func (e *Election) Intake() wire.Intake { return e.session.heartbeat.Intake }
 
-// hearCoordinatorInfo takes another node's standing. A reminder goes before the answer, on
-// which a visitor hangs up.
-func (e *Election) hearCoordinatorInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
+// hearInfo takes another node's word on whom it follows. A Remind is sent before the answer, because a node that is
+// probing hangs up as soon as it has the answer.
+func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
 	e.remind(link, theirs)
 	e.probes.finish(link)
 	if theirs.Ask {
 		if !slices.Contains(e.askers, link) {
 			e.askers = append(e.askers, link)
 		}
-		link.Send(e.Standing())
+		link.Send(e.Info())
 	}
 	switch {
 	case e.roster != nil:
-		if e.roster.hearCoordinatorInfo(now, link, theirs) {
+		if e.roster.hearInfo(now, link, theirs) {
 			e.roster.refer(theirs.Coordinator)
 			e.resign()
 			e.seek(now, link.Peer())
@@ -86,10 +86,10 @@ func (e *Election) hearCoordinatorInfo(now time.Time, link wire.Link, theirs *wi
 	}
 }
 
-// announce tells those who have asked that this node's standing has changed.
-func (e *Election) announce() {
-	standing := e.Standing()
+// tellAskers tells the nodes that have asked whom this node follows that the answer has changed.
+func (e *Election) tellAskers() {
+	info := e.Info()
 	for _, link := range e.askers {
-		link.Send(standing)
+		link.Send(info)
 	}
 }

@@ -1,0 +1,147 @@
+package membership
+
+import (
+	"slices"
+	"time"
+)
+
+// A quorum is more than half of the roster's voters. Only a coordinator with a quorum uses the origin, so when the
+// network splits, only one side does.
+//
+// The roster also grows only under a quorum. Until there is one, nodes that join are non-voters. Otherwise both sides
+// of a split could fill up until each had a quorum. At a first boot they would, because the roster then starts as the
+// seeds, and every other node is new.
+//
+// A coordinator may also be cut off and not have noticed yet, and then the other side never hears of the voters that
+// it adds. So for as long as it takes to notice, a quorum must hold both in the roster with those new voters and in
+// the roster without them.
+
+// authority is how a coordinator stands with its voters. It changes only as follows:
+//
+//	minority  → majority   when a quorum is present
+//	majority  → incumbent  when a quorum has acknowledged a term of this coordinator's
+//	incumbent → majority   when it hears of a later term
+//	any       → minority   when no quorum is present
+type authority uint8
+
+const (
+	minority authority = iota
+	majority
+	// An incumbent keeps its quorum with exactly half of the voters. No other coordinator can have become one
+	// without taking that quorum from it, so the other half stays a minority.
+	incumbent
+)
+
+// mayVote reports whether a member counts toward the size of a quorum. One whose process has exited does not, because
+// it cannot be on the other side of a split.
+func (m *Member) mayVote() bool { return m.role != nonVoter && !m.exited() }
+
+// voters counts the members that may vote.
+func (ms *memberSet) voters() int { return ms.count((*Member).mayVote) }
+
+// presentVoters counts the voters that are present.
+func (ms *memberSet) presentVoters() int {
+	n := ms.present
+	for _, m := range ms.nonVoters {
+		if m.Present() {
+			n--
+		}
+	}
+	return n
+}
+
+// quorumPresent reports whether the present members are a quorum.
+func (r *Roster) quorumPresent() bool { return r.isQuorum(r.presentVoters(), (*Member).Present) }
+
+// hasQuorum reports whether the present members that agree to something are a quorum.
+func (r *Roster) hasQuorum(agrees func(*Member) bool) bool {
+	voted := func(m *Member) bool { return m.role != nonVoter && m.Present() && agrees(m) }
+	return r.isQuorum(r.count(voted), voted)
+}
+
+// quorumHeardLately stops being true a little before the quorum counts as silent. A coordinator that has stopped
+// hearing its members uses that time to withdraw the leases that it has drafted, while its replicas are still being
+// told. Otherwise its successor would have to spend slack on pieces that were never fetched.
+func (r *Roster) quorumHeardLately(now time.Time) bool {
+	const margin = 100 * time.Millisecond // for the tick that notices a silence
+	since := now.Add(r.interval() + margin - silenceTimeout(r.interval()))
+	return r.hasQuorum(func(m *Member) bool { return m.heard.After(since) })
+}
+
+// Deaf reports whether a coordinator that has finished starting has stopped hearing most of its members.
+func (r *Roster) Deaf(now time.Time) bool { return !r.phase.starting() && !r.quorumHeardLately(now) }
+
+// isQuorum reports whether some votes are a quorum in each roster that a member may have: the current one, and the
+// one from before each new voter was added.
+func (r *Roster) isQuorum(votes int, voted func(*Member) bool) bool {
+	if 2*(votes-len(r.newVoters)) > r.line.size()-len(r.newVoters) { // The usual case needs no count.
+		return true
+	}
+	voters := r.voters()
+	for _, m := range slices.Backward(r.newVoters) {
+		if !r.enough(votes, voters) {
+			return false
+		}
+		if voted(m) {
+			votes--
+		}
+		if !m.exited() {
+			voters--
+		}
+	}
+	return r.enough(votes, voters)
+}
+
+func (r *Roster) enough(votes, voters int) bool {
+	return voters == 0 || 2*votes > voters || (2*votes == voters && r.winsTies())
+}
+
+// winsTies is true of at most one coordinator: the incumbent. At a first boot there is none yet, and the side with the
+// first seed in line wins, provided that another node has joined it. A seed that is alone may have lost its disk.
+func (r *Roster) winsTies() bool {
+	if r.authority == incumbent {
+		return true
+	}
+	if !r.phase.firstBoot() || len(r.nonVoters)+len(r.newVoters) == 0 {
+		return false
+	}
+	for m := range r.all {
+		if m.promoted.IsZero() {
+			return m.Present()
+		}
+	}
+	return false
+}
+
+// recount notes the loss and the return of the quorum.
+func (r *Roster) recount(now time.Time) {
+	if r.quorumPresent() {
+		r.authority = max(r.authority, majority)
+		return
+	}
+	if r.authority != minority {
+		r.coverage.openGap(now)
+	}
+	r.authority = minority
+	r.lackedQuorum = now
+}
+
+// promote turns new voters into voters, and non-voters into new voters, if there is a quorum to do it.
+func (r *Roster) promote(now time.Time) {
+	if len(r.nonVoters)+len(r.newVoters) == 0 || !r.quorumPresent() {
+		return
+	}
+	// A member that gets no heartbeats stops reporting after one timeout, and is missed after another.
+	noticeCut := 2*silenceTimeout(r.interval()) + r.interval()
+	for len(r.newVoters) > 0 && now.Sub(r.newVoters[0].promoted) > noticeCut {
+		r.newVoters[0].role = voter
+		r.newVoters = r.newVoters[1:]
+	}
+	joined := r.nonVoters
+	r.nonVoters = nil
+	r.newVoters = append(r.newVoters, joined...)
+	for _, m := range joined {
+		m.promoted = now
+		r.addToLine(m, newVoter)
+	}
+}

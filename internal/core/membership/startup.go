@@ -1,0 +1,122 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A new coordinator grants no lease until its members have had time to join it.
+//
+// Unless it is taking over from a coordinator that it heard recently, it cannot know whether the site is running
+// without it, among nodes that its roster does not list. It then counts every seed as a voter, and waits for a moment
+// in case such a site comes looking for it; see remind.go.
+
+// phase is how far a coordinator has come in starting. It changes only as follows:
+//
+//	bootstrapping → recovering   when another node sends it a roster
+//	bootstrapping → provisional  when the wait is over
+//	recovering    → leading      when the wait is over
+//	takingOver    → leading      when the wait is over
+//	provisional   → leading      when another node sends it a roster, or it is the incumbent and awaits no seed
+type phase uint8
+
+const (
+	// bootstrapping is a coordinator with no roster at all. This is the site's first boot, or it has lost its disk.
+	bootstrapping phase = iota
+	// recovering is a coordinator whose roster may be old: it has restarted, or was paused for a long time.
+	recovering
+	// takingOver is a coordinator that was following another one until a moment ago.
+	takingOver
+	// provisional is a first boot until a quorum has acknowledged a term and every seed has answered. A seed that
+	// is silent may have started the site already.
+	provisional
+	leading
+)
+
+// firstPhase returns the phase in which a node starts to coordinate.
+func firstPhase(now time.Time, cfg Config, known *memory, last *session) phase {
+	switch {
+	case !cfg.Self.IsValid(): // An embedded node has no site to be found by.
+		return takingOver
+	case known.line.size() == 0:
+		return bootstrapping
+	case known.trust < caughtUp || !last.coordinator.IsValid() || now.Sub(last.leaderlessSince(now)) > cfg.DeadAfter:
+		return recovering
+	default:
+		return takingOver
+	}
+}
+
+// starting reports whether the coordinator is still waiting before its first lease.
+func (p phase) starting() bool { return p < provisional }
+
+// firstBoot reports whether the coordinator's roster began as a guess, made from the seeds.
+func (p phase) firstBoot() bool { return p == bootstrapping || p == provisional }
+
+// syncing reports whether the roster may still lack members that other nodes know of.
+func (p phase) syncing() bool { return p != leading }
+
+// afterWait returns the phase that follows the wait before the first lease.
+func (p phase) afterWait() phase {
+	if p.firstBoot() {
+		return provisional
+	}
+	return leading
+}
+
+// afterFirstBoot returns the phase that follows once the roster is no longer a guess.
+func (p phase) afterFirstBoot() phase {
+	switch p {
+	case bootstrapping:
+		return recovering
+	case provisional:
+		return leading
+	default:
+		return p
+	}
+}
+
+// addVoter adds a member of some earlier roster. Unlike a node that joins, it counts at once, because it may be on the
+// other side of a split.
+func (r *Roster) addVoter(now time.Time, addr wire.Addr) *Member {
+	m := r.findOrAdd(now, addr)
+	switch m.role {
+	case nonVoter:
+		r.addToLine(m, voter)
+	case presumedVoter:
+		m.role = voter
+	default:
+	}
+	r.coverage.rosterGrew()
+	return m
+}
+
+// presumeSeeds gives a vote to each seed that the roster lacks, because the site may be running wherever it is.
+func (r *Roster) presumeSeeds(now time.Time) {
+	for _, addr := range r.cfg.Seeds {
+		if r.members[addr] != nil {
+			continue
+		}
+		if m := r.addVoter(now, addr); addr != r.cfg.Self && addr != r.predecessor {
+			m.role = presumedVoter
+		}
+	}
+}
+
+// waitIsOver reports whether a starting coordinator has a quorum, and everyone else has joined it or had time to.
+func (r *Roster) waitIsOver(now time.Time) bool {
+	if !r.quorumPresent() {
+		return false
+	}
+	if r.phase != takingOver && now.Sub(r.began) < discoveryWait {
+		return false
+	}
+	expected := r.voters()
+	if m := r.members[r.predecessor]; m != nil && !m.Present() && !m.exited() {
+		expected--
+	}
+	// A quorum that came late may mean that a split is healing, with another coordinator behind it.
+	waited := min(now.Sub(r.began), now.Sub(r.lackedQuorum))
+	return r.presentVoters() >= expected || waited > replyTimeout(len(r.members))
+}

@@ -1,0 +1,57 @@
+package membership
+
+import "time"
+
+// Defaults for the durations in Config.
+const (
+	DefaultDeadAfter    = time.Minute
+	DefaultSplitWait    = 10 * time.Minute
+	DefaultRestartGrace = 10 * time.Second
+)
+
+const (
+	// retryPause is the time between two attempts to reach one address.
+	retryPause = 250 * time.Millisecond
+	// discoveryWait is how long a node that starts a site waits for a running site to find it. The running site
+	// probes a missing seed several times within it. Every first boot pays this wait, so it is short.
+	discoveryWait = 600 * time.Millisecond
+	// probePause is the time between two probes of an absent node that is not a seed.
+	probePause = 2 * retryPause
+	// probeTimeout is how long a probe waits for an answer. TCP repeats a lost handshake after a second, so a new
+	// probe is as good as a longer wait.
+	probeTimeout = time.Second
+)
+
+const (
+	// seedProbers is how many members, from the head of the line, probe missing seeds. The coordinator alone is not
+	// enough, because it may be the node that is paused or cut off.
+	seedProbers = 16
+	// maxProbes is how many probes one node has open at a time.
+	maxProbes = 16
+	// maxTombstones is how many dead members are still probed. Reaching any one of them is enough to join two sides
+	// of a split that have declared each other dead.
+	maxTombstones = 16
+	// maxDoublings limits how many silent candidates a search waits for at once: 1 at first, and 64 in the end.
+	maxDoublings = 6
+
+	// These limit the memory that other nodes can make this one use.
+	maxMembers   = 1 << 16
+	maxHints     = 64
+	maxChangelog = 4096
+)
+
+// reportInterval is how often each member reports. It grows with the site, so that the coordinator receives a
+// bounded number of reports a second.
+func reportInterval(members int) time.Duration {
+	return min(max(250*time.Millisecond, time.Duration(members)*time.Millisecond), 10*time.Second)
+}
+
+// silenceTimeout is how long either end of a session waits before it works around the other. It can be short because
+// that is cheap to undo, unlike declaring a member dead.
+func silenceTimeout(interval time.Duration) time.Duration { return 2*interval + 600*time.Millisecond }
+
+// replyTimeout is how long a node has to say whom it follows. It grows with the site, because all members ask the
+// same successor at once.
+func replyTimeout(members int) time.Duration {
+	return 600*time.Millisecond + time.Duration(members)*2*time.Millisecond
+}
