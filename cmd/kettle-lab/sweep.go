@@ -64,7 +64,8 @@ first %d have no faults. It needs root, and its exit codes are those of run.`, s
 	f.StringVar(&o.out, "out", filepath.Join("out", "sweep"), "`DIR` for results.csv and each draw's report")
 	f.Float64Var(&o.cutOff, "cut-off", 3, "end a run at this `MULTIPLE` of its floor")
 	f.Int64Var(&o.maxNodes, "max-nodes", cores*nodesPerCore, "the most `NODES` to run at once; 1 runs each draw alone")
-	f.StringVar(&o.maxRate, "max-rate", scenario.Bytes(cores*ratePerCore).String(), "the most `BYTES` a second to move at once")
+	f.StringVar(&o.maxRate, "max-rate", scenario.Bytes(cores*ratePerCore).String(),
+		"the most `BYTES` a second to move at once")
 	cmd.MarkFlagsMutuallyExclusive("list", "print")
 	return cmd
 }
@@ -121,10 +122,11 @@ func (o sweepOptions) budget() (sweep.Budget, error) {
 
 func (o sweepOptions) save(results []sweep.Result) error {
 	var text bytes.Buffer
-	return errors.Join(sweep.WriteCSV(&text, results), os.WriteFile(filepath.Join(o.out, "results.csv"), text.Bytes(), 0o644))
+	path := filepath.Join(o.out, "results.csv")
+	return errors.Join(sweep.WriteCSV(&text, results), os.WriteFile(path, text.Bytes(), 0o644))
 }
 
-// runDraw gives each draw a lab process of its own, so that draws share no garbage collector and no limit on open files.
+// runDraw gives each draw a lab process of its own, so that draws share no heap and no limit on open files.
 func (o sweepOptions) runDraw(ctx context.Context, d sweep.Draw) sweep.Result {
 	result := sweep.Result{Draw: d}
 	dir := filepath.Join(o.out, d.Name())

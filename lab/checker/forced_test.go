@@ -24,12 +24,15 @@ func TestForcedWaits(t *testing.T) {
 		change func(*history.History)
 		want   time.Duration
 	}{
-		"the victim held less than the slack":  {func(h *history.History) { took(h, 0.25, 5*second) }, 0},
-		"the victim held more":                 {func(h *history.History) { took(h, 0.5, 5*second) }, 15 * second},
-		"it had had time to pass that on":      {func(h *history.History) { took(h, 0.5, 2*second) }, 0},
-		"it was the only holder":               {func(h *history.History) { holds(h, "a0") }, 20 * second},
-		"there was another holder":             {func(h *history.History) { holds(h, "a0"); holds(h, "a2") }, 0},
-		"it counted as dead before it woke up": {func(h *history.History) { holds(h, "a0"); h.DeadAfter = 8 * second }, 8 * second},
+		"the victim held less than the slack": {func(h *history.History) { took(h, 0.25, 5*second) }, 0},
+		"the victim held more":                {func(h *history.History) { took(h, 0.5, 5*second) }, 15 * second},
+		"it had had time to pass that on":     {func(h *history.History) { took(h, 0.5, 2*second) }, 0},
+		"it was the only holder":              {func(h *history.History) { holds(h, "a0") }, 20 * second},
+		"there was another holder":            {func(h *history.History) { holds(h, "a0"); holds(h, "a2") }, 0},
+		"it counted as dead before it woke up": {func(h *history.History) {
+			holds(h, "a0")
+			h.DeadAfter = 8 * second
+		}, 8 * second},
 		"another pull did not wait": {func(h *history.History) {
 			took(h, 0.5, 5*second)
 			h.Pulls[2].End = 11 * second

@@ -76,7 +76,10 @@ func (s Site) Floors() []Terms {
 		lacking[i] = slices.DeleteFunc(slices.Clone(r.Files), func(f int) bool {
 			return slices.ContainsFunc(copies[f], func(c Copy) bool { return c.Node == r.Node && c.At <= r.Start })
 		})
-		floors[i] = Terms{Origin: s.originTerm(r, releases, releaseOf[i]), Holders: s.holdersTerm(r, lacking[i], copies)}
+		floors[i] = Terms{
+			Origin:  s.originTerm(r, releases, releaseOf[i]),
+			Holders: s.holdersTerm(r, lacking[i], copies),
+		}
 	}
 	s.addMachineTerms(floors, lacking)
 	s.addUplinkTerms(floors, lacking)

@@ -70,8 +70,8 @@ type Node struct {
 	Sent     int64 `json:"sent,omitempty"`
 }
 
-// HostLoad is the share of the lab's own machine that was busy while the clock ran, with any work at all: on average, and
-// in the busiest second. Near 1, the run measured that machine and not the links.
+// HostLoad is the share of the lab's own machine that was busy while the clock ran, with any work at all: on average,
+// and in the busiest second. Near 1, the run measured that machine and not the links.
 type HostLoad struct {
 	Mean float64 `json:"mean"`
 	Peak float64 `json:"peak"`

@@ -202,7 +202,8 @@ func TestALinkBetweenSitesHasItsDelayAndRate(t *testing.T) {
 
 func TestALinkBetweenSitesLosesPackets(t *testing.T) {
 	needTUN(t)
-	n := build(t, Layout{Nodes: [][]Link{{{}}, {{}}, {{}}}, Between: map[[2]int]WAN{{0, 1}: {Loss: 1}, {0, 2}: {Loss: 1e-12}}})
+	between := map[[2]int]WAN{{0, 1}: {Loss: 1}, {0, 2}: {Loss: 1e-12}}
+	n := build(t, Layout{Nodes: [][]Link{{{}}, {{}}, {{}}}, Between: between})
 	if arrives(t, n, Host{0, 0}, Host{1, 0}) || !arrives(t, n, Host{0, 0}, Host{2, 0}) {
 		t.Error("the wrong link lost its packets")
 	}

@@ -93,7 +93,10 @@ func bareAcks(device int, tcpHeader uint32) netlink.Filter {
 	return &netlink.U32{
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: device, Parent: rootHandle, Priority: 1, Protocol: unix.ETH_P_IP},
 		ClassId:     rootHandle,
-		Sel:         &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: []netlink.TcU32Key{totalLength, offsetAndFlags}},
+		Sel: &netlink.TcU32Sel{
+			Flags: netlink.TC_U32_TERMINAL,
+			Keys:  []netlink.TcU32Key{totalLength, offsetAndFlags},
+		},
 	}
 }
 

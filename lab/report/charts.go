@@ -49,7 +49,8 @@ func (r *Report) progressChart() *plot {
 		return cmp.Or(cmp.Compare(r.wait(a).OverFloor(), r.wait(b).OverFloor()), cmp.Compare(a.Wait(), b.Wait()))
 	})
 	title := func(p *history.Pull) string {
-		return fmt.Sprintf("%s: %s, %s of its floor", p.Node, formatSeconds(p.Wait().Seconds()), formatRatio(r.wait(p).OverFloor()))
+		w := r.wait(p)
+		return fmt.Sprintf("%s: %s, %s of its floor", p.Node, formatSeconds(w.Seconds), formatRatio(w.OverFloor()))
 	}
 	for _, p := range thin(hit, maxLines/4) {
 		chart.add("pull hit", title(p), r.progress(p)...)

@@ -107,7 +107,9 @@ func New(h *history.History) *Report {
 	r.OK = r.Checks.OK()
 	for _, s := range h.Sites {
 		site := Site{Name: s.Name, OriginRate: s.OriginRate, Traffic: measureTraffic(x, s)}
-		site.Waits = r.measureWaits(func(p *history.Pull) bool { return x.Node(p.Node).Site == s.Name && r.headlines(p) })
+		site.Waits = r.measureWaits(func(p *history.Pull) bool {
+			return x.Node(p.Node).Site == s.Name && r.headlines(p)
+		})
 		for _, n := range h.Nodes {
 			if n.Site == s.Name {
 				site.Nodes++

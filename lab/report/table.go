@@ -126,7 +126,9 @@ func (t *table) drop(column string) {
 }
 
 func (r *Report) trafficTable() table {
-	t := table{Head: []string{"Traffic", "from origin", "own site", "other sites", "on the wire", "hub lookups", "downloads", "429s"}}
+	t := table{Head: []string{
+		"Traffic", "from origin", "own site", "other sites", "on the wire", "hub lookups", "downloads", "429s",
+	}}
 	add := func(name string, s Traffic) {
 		t.add(name, formatBytes(s.Origin), formatBytes(s.Received.Site), formatBytes(s.Received.Remote),
 			formatBytes(s.FromSites), formatCount(s.Lookups()), formatCount(s.Downloads()), formatCount(s.Refused))

@@ -35,7 +35,9 @@ func (r *run) openNetwork(context.Context) (err error) {
 	case (cuts || r.uses(scenario.FillDisk) || r.uses(scenario.FreezeDisk)) && !network.Privileged():
 		return ErrNeedsRoot
 	case cuts || r.plan.Shaped() && network.Privileged():
-		r.rates = rates{shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between, shared: layout.Shared}
+		r.rates = rates{
+			shaped: true, node: slices.Concat(layout.Nodes...), between: layout.Between, shared: layout.Shared,
+		}
 		r.lab.Network, err = network.Namespaces(layout)
 		return err
 	case r.plan.Shaped():

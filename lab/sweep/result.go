@@ -65,7 +65,8 @@ func (r Result) remarks() string {
 
 // String sums up the result in a line.
 func (r Result) String() string {
-	return strings.TrimSpace(fmt.Sprintf("%s, %d nodes, %s: %s  %s", r.Name(), r.Nodes, r.Start(), r.ratioText(), r.remarks()))
+	line := fmt.Sprintf("%s, %d nodes, %s: %s  %s", r.Name(), r.Nodes, r.Start(), r.ratioText(), r.remarks())
+	return strings.TrimSpace(line)
 }
 
 // A field is one cell of the data file, with the name of its column.

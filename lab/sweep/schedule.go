@@ -20,7 +20,7 @@ func Select(list string) ([]Draw, error) {
 		first, _ := strconv.Atoi(from)
 		last, _ := strconv.Atoi(to)
 		if first < 1 || last < first || last > Count {
-			return nil, fmt.Errorf("%q names no draws: give numbers or ranges from 1 to %d, such as 7,61-90", part, Count)
+			return nil, fmt.Errorf("%q names no draws: give numbers from 1 to %d, as in 7,61-90", part, Count)
 		}
 		for number := first; number <= last; number++ {
 			numbers = append(numbers, number)

@@ -141,7 +141,9 @@ func TestACutOffRunCountsAndAVoidOneIsNamed(t *testing.T) {
 		waits := report.Waits{Pulls: 9, Unfinished: unfinished, OverFloor: report.Spread{Worst: ratio}}
 		return Result{Draw: New(number), Report: report.Report{Nodes: 9, OK: true, Healthy: waits}}
 	}
-	results := []Result{result(1, 1.1, 0), result(2, 3, 4), result(61, 1.2, 0), {Draw: New(62), Err: errors.New("no room")}}
+	results := []Result{
+		result(1, 1.1, 0), result(2, 3, 4), result(61, 1.2, 0), {Draw: New(62), Err: errors.New("no room")},
+	}
 	var out strings.Builder
 	if err := errors.Join(WriteTable(&out, results), WriteCSV(&out, results)); err != nil {
 		t.Fatal(err)
