@@ -41,7 +41,11 @@ func javascript(c *cluster.Cluster, n *cluster.Node, token string, args ...strin
 
 // snapshot starts a download of the model. Its check ends the test unless that succeeds.
 func snapshot(c *cluster.Cluster, n *cluster.Node) (check func()) {
-	wait := javascript(c, n, "", "snapshot", model.Name, c.TempDir())
+	return snapshotInto(c, n, c.TempDir())
+}
+
+func snapshotInto(c *cluster.Cluster, n *cluster.Node, cache string) (check func()) {
+	wait := javascript(c, n, "", "snapshot", model.Name, cache)
 	return func() {
 		c.Helper()
 		r := wait()
@@ -89,7 +93,19 @@ func TestJavaScriptWhileTheHubMisbehaves(t *testing.T) {
 	c.Inject(hub.Fault{Kind: hub.ServerError, Count: 2})
 	c.Inject(hub.Fault{Kind: hub.CutBody, Path: shard, Count: 2})
 	c.Inject(hub.Fault{Kind: hub.FlipBit, Path: shard, Offset: shardSize / 2, Count: 1})
-	first, second := snapshot(c, nodes[0]), snapshot(c, nodes[1])
+	// A client that starts after the branch has moved is right to get the newer commit. So the shard is held back until
+	// both have written down which commit they are after, and both then meet every fault in mid-download.
+	lift := c.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
+	caches := []string{t.TempDir(), t.TempDir()}
+	first := snapshotInto(c, nodes[0], caches[0])
+	second := snapshotInto(c, nodes[1], caches[1])
+	for _, cache := range caches {
+		c.Await("the client has looked the branch up", func() bool {
+			_, err := os.Stat(filepath.Join(cache, "models--org--model", "refs", hub.DefaultBranch))
+			return err == nil
+		})
+	}
+	lift()
 	awaitMidShard(c)
 	c.Inject(hub.Fault{Kind: hub.ExpireLinks})
 	c.Inject(hub.Fault{Kind: hub.MoveBranch})
