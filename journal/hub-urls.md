@@ -36,4 +36,8 @@ before it delivers. The price is that a copy damaged in transit is refused and n
 A dataset is a repository named `datasets/ORG/NAME`, which needed no new message: a pull of one works under a coordinator
 of the previous release. I assumed the same of `prefetch`, and a mixed site showed otherwise. Old nodes parse an order's
 target, and hang up on one that they cannot read, so the ordering node lost its coordinator once a second. Orders for
-datasets are refused until no such node can be left.
+datasets were refused at first.
+
+They now travel as `datasets--ORG/NAME`, which old nodes can parse and no repository can be called. A new field for the
+kind was the other option, but an old coordinator decodes and encodes each order, so it would drop the field, and new
+members would then fetch a model of the same name.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -31,7 +30,7 @@ type prefetchOptions struct {
 func newPrefetchCommand() *cobra.Command {
 	var opts prefetchOptions
 	cmd := &cobra.Command{
-		Use:   "prefetch ORG/NAME[@REV] | ID",
+		Use:   "prefetch [datasets/]ORG/NAME[@REV] | ID",
 		Short: "Get a release onto many machines",
 		Long: `Have the daemons of many machines get one commit of a repository, so that a pull
 there finds it at once. Show their progress, and name those that hold it up.
@@ -73,13 +72,11 @@ machines: for a private repository, each daemon uses its own.`,
 }
 
 func (o prefetchOptions) check(target source.Target) error {
-	const pullFirst = "or pull this on one machine and prefetch the identifier that is printed"
 	var mistake string
 	switch chosen := len(o.sites)+len(o.selector) > 0; {
 	case target.URL != "":
-		mistake = "a URL cannot be pinned to one version; give a model as ORG/NAME[@REV], " + pullFirst
-	case strings.Count(target.Repo, "/") > 1:
-		mistake = "only models can be prefetched by name; name a model, " + pullFirst
+		mistake = "a URL cannot be pinned to one version; give a repository as [datasets/]ORG/NAME[@REV], " +
+			"or pull this on one machine and prefetch the identifier that is printed"
 	case chosen == o.all:
 		mistake = "choose the machines with --site and --label, or else with --all"
 	case o.follow && target.Repo == "":

@@ -69,7 +69,7 @@ func (t Target) String() string {
 // A repository's name starts with its kind, as its URL on the hub does, unless it is a model.
 const modelKind = "models"
 
-var repoKinds = []string{"datasets", "spaces"}
+var repoKinds = []string{"datasets", "kernels", "spaces"}
 
 // SplitRepo returns a repository's kind as the hub's API spells it, such as "models" or "datasets", and the rest of
 // its name.

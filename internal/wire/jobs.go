@@ -138,9 +138,30 @@ type OutlinedFile struct {
 	Key  source.Key `cbor:"2,keyasint"`
 }
 
-// Valid reports whether peers will accept the order.
+// kindMark stands for the slash after a repository's kind in an order. The hub allows no "--" in a name.
+const kindMark = "--"
+
+// Escaped returns the order as it is sent, with datasets/ORG/NAME spelled datasets--ORG/NAME, and likewise for other
+// kinds. Earlier releases hang up on an order whose name has two slashes. They pass this spelling on unchanged, and
+// report that the hub has no such model.
+func (o Order) Escaped() Order {
+	if _, name := source.SplitRepo(o.Target.Repo); name != o.Target.Repo {
+		o.Target.Repo = strings.Replace(o.Target.Repo, "/", kindMark, 1)
+	}
+	return o
+}
+
+// Unescaped is the inverse of Escaped.
+func (o Order) Unescaped() Order {
+	kind, name, marked := strings.Cut(o.Target.Repo, kindMark)
+	if _, rest := source.SplitRepo(kind + "/" + name); marked && rest == name {
+		o.Target.Repo = kind + "/" + name
+	}
+	return o
+}
+
+// Valid reports whether peers will accept the order, which must be escaped.
 func (o Order) Valid() bool {
-	// Earlier releases hang up on an order for a name such as datasets/ORG/NAME, so none may be sent.
 	if strings.Count(o.Target.Repo, "/") > 1 {
 		return false
 	}

@@ -42,3 +42,17 @@ func TestTheSparsestTurnoutFits(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEveryKindOfRepositoryFitsAnOrder(t *testing.T) {
+	for repo, sent := range map[string]string{
+		"org/model": "org/model", "gpt2": "gpt2", "odd--org/model": "odd--org/model", "datasets/squad": "datasets--squad",
+		"datasets/org/data": "datasets--org/data", "kernels/org/kernel": "kernels--org/kernel",
+	} {
+		o := order
+		o.Target.Repo = repo
+		escaped := o.Escaped()
+		if back := escaped.Unescaped().Target; escaped.Target.Repo != sent || !escaped.Valid() || back != o.Target {
+			t.Errorf("%s is sent as %s (valid: %t), and read as %s", repo, escaped.Target.Repo, escaped.Valid(), back.Repo)
+		}
+	}
+}

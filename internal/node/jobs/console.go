@@ -89,6 +89,7 @@ func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err err
 // Order keeps an order standing until ctx ends, and passes on its turnouts with the
 // name of this node's site. An order that is withdrawn is sent once.
 func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.JobStatus)) error {
+	consoleOrder = consoleOrder.Escaped()
 	if !consoleOrder.Valid() {
 		return errcode.New(errcode.Invalid, "the order is malformed, or has too many or too long patterns")
 	}

@@ -77,7 +77,7 @@ func (c *Worker) Card(m *wire.JobPoll) *wire.NodeStatus {
 			Remote: c.remote.Read(now, card.Received.Remote),
 		}
 		for _, order := range m.Orders {
-			if job := c.obey(order); job != nil {
+			if job := c.obey(order.Unescaped()); job != nil {
 				card.Errands = append(card.Errands, job.Describe(now))
 			}
 		}
