@@ -76,6 +76,7 @@ type revision struct {
 	} `json:"siblings"`
 
 	taken time.Time
+	info  []byte
 }
 
 func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known *source.Listing) (source.Listing, error) {
@@ -95,7 +96,7 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 		return source.Listing{}, err
 	}
 
-	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: rev.taken}
+	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: rev.taken, Info: rev.info}
 	switch {
 	case rev.listedBy(known, repo):
 		listing.Files = slices.Clone(known.Files)
@@ -121,10 +122,15 @@ func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev rev
 	if r.url, err = c.apiURL(repo, "revision", name); err != nil {
 		return rev, err
 	}
-	header, err := c.getJSON(ctx, r, &rev)
+	var text json.RawMessage
+	header, err := c.getJSON(ctx, r, &text)
 	if err != nil {
 		return rev, err
 	}
+	if json.Unmarshal(text, &rev) != nil {
+		return rev, r.garbled("something other than a listing")
+	}
+	rev.info = infoIn(text)
 	rev.taken = hubTime(header, time.Now())
 	if !isObjectName(rev.Commit) {
 		return rev, r.garbled("an answer that names no commit")
@@ -133,6 +139,20 @@ func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev rev
 		return rev, r.garbled("commit %s instead", rev.Commit)
 	}
 	return rev, nil
+}
+
+// infoIn returns the hub's description of a commit as source.Listing.Info has it.
+func infoIn(text []byte) []byte {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(text, &fields) != nil {
+		return nil
+	}
+	delete(fields, "siblings")
+	info, err := json.Marshal(fields)
+	if err != nil || len(info) > source.MaxInfo {
+		return nil
+	}
+	return info
 }
 
 // hubTime returns the time of a response by the hub's clock, which is the one clock that all nodes share. The Date

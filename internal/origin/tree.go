@@ -28,15 +28,18 @@ var errMasked = errors.New("the digest is masked")
 
 // treeEntry is one file or folder as the hub lists it.
 type treeEntry struct {
-	Type string `json:"type"`
-	Path string `json:"path"`
-	Size *int64 `json:"size"`
-	OID  string `json:"oid"`
-	LFS  *struct {
-		OID    string `json:"oid"`
-		SHA256 string `json:"sha256"`
-		Size   *int64 `json:"size"`
-	} `json:"lfs"`
+	Type string    `json:"type"`
+	Path string    `json:"path"`
+	Size *int64    `json:"size"`
+	OID  string    `json:"oid"`
+	LFS  *lfsEntry `json:"lfs"`
+}
+
+// lfsEntry describes the content of a file that git holds only a pointer to.
+type lfsEntry struct {
+	OID    string `json:"oid"`
+	SHA256 string `json:"sha256"`
+	Size   *int64 `json:"size"`
 }
 
 // tree returns every file of a commit, sorted by path.

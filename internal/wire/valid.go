@@ -116,7 +116,7 @@ func validAddr(a Addr) bool {
 }
 
 func validListing(l *source.Listing) bool {
-	return l == nil || all(l.Files, func(e source.Entry) bool { return e.Key.Valid() })
+	return l == nil || len(l.Info) <= source.MaxInfo && all(l.Files, func(e source.Entry) bool { return e.Key.Valid() })
 }
 
 func inFile(key source.Key, piece int) bool {

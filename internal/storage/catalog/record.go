@@ -104,6 +104,10 @@ func (r record) merge(news record) record {
 	if news.Listing.Private || news.Listing.Taken.After(r.Listing.Taken) {
 		out.Listing.Private = news.Listing.Private
 	}
+	// The first description is kept, since its download count alone would have every lookup rewrite the record.
+	if len(out.Listing.Info) == 0 {
+		out.Listing.Info = news.Listing.Info
+	}
 	out.Listing.Taken = later(r.Listing.Taken, news.Listing.Taken)
 	maps.Copy(out.Revisions, r.Revisions)
 	for revision, taken := range news.Revisions {

@@ -1,0 +1,104 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// LookupFile asks the hub's resolver about one file, and returns a partial listing. It makes no call of the hub's API,
+// which has a quota of its own. Success proves that token gives access to this file.
+//
+// If the commit has no such file, the listing names the commit and has no files.
+func (c *Client) LookupFile(ctx context.Context, target source.Target, path, token string) (source.Listing, error) {
+	listing, err := c.describeFile(ctx, target, path, token)
+	if err != nil || token == "" || len(listing.Files) == 0 {
+		return listing, err
+	}
+	// The resolver does not say whether a file is public, so it counts as private until shown otherwise.
+	target.Revision = listing.Commit
+	open, err := c.describeFile(ctx, target, path, "")
+	listing.Private = err != nil || len(open.Files) == 0
+	return listing, ctx.Err()
+}
+
+func (c *Client) describeFile(ctx context.Context, target source.Target, path, token string) (source.Listing, error) {
+	address, err := c.resolveURL(target.Repo, target.Revision, path)
+	if err != nil {
+		return source.Listing{}, err
+	}
+	// The facts are spread over the hub's own hops. What a CDN says is no guide.
+	var said fileHeaders
+	r := request{
+		method: http.MethodHead, url: address, token: token, subject: target.Repo + "/" + path,
+		stopAt: func(redirect *http.Response, to *url.URL) bool {
+			said.add(redirect)
+			return !c.onHub(to) || said.size != ""
+		},
+	}
+	resp, err := c.send(ctx, r)
+	if err != nil {
+		return source.Listing{}, err
+	}
+	discard(resp)
+	said.add(resp)
+
+	absent := resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "EntryNotFound"
+	switch {
+	case resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "":
+		return source.Listing{}, r.garbled("a 404 that does not say what is missing")
+	case !absent && resp.StatusCode != http.StatusOK && !isRedirect(resp):
+		return source.Listing{}, r.refused(resp)
+	case !isObjectName(said.commit) || target.NamesCommit() && said.commit != target.Revision:
+		return source.Listing{}, r.garbled("an answer that names no commit, or another")
+	}
+	listing := source.Listing{
+		Repo: target.Repo, Commit: said.commit, Taken: hubTime(resp.Header, time.Now()), Partial: true,
+	}
+	if absent {
+		return listing, nil
+	}
+	file, err := said.entry(path)
+	listing.Files = []source.Entry{file}
+	if err != nil || source.CheckPaths(listing.Files) != nil {
+		return source.Listing{}, r.garbled("no usable digest and size for the file")
+	}
+	return listing, nil
+}
+
+// fileHeaders is what the resolver's responses have said of a file.
+type fileHeaders struct{ commit, digest, size string }
+
+// add takes what a response says and earlier ones have not.
+func (f *fileHeaders) add(resp *http.Response) {
+	unquote := func(name string) string { return strings.Trim(strings.TrimPrefix(resp.Header.Get(name), "W/"), `"`) }
+	f.commit = cmp.Or(f.commit, resp.Header.Get("X-Repo-Commit"))
+	f.digest = cmp.Or(f.digest, unquote("X-Linked-Etag"))
+	f.size = cmp.Or(f.size, resp.Header.Get("X-Linked-Size"))
+	if resp.StatusCode != http.StatusOK {
+		return
+	}
+	f.size = cmp.Or(f.size, resp.Header.Get("Content-Length"))
+	// A plain ETag of 64 digits may be a Xet hash, but one of 40 is git's name for the file.
+	if tag := unquote("ETag"); isObjectName(tag) {
+		f.digest = cmp.Or(f.digest, tag)
+	}
+}
+
+func (f *fileHeaders) entry(path string) (source.Entry, error) {
+	size, err := strconv.ParseInt(f.size, 10, 64)
+	if err != nil {
+		return source.Entry{}, err
+	}
+	listed := treeEntry{Type: "file", Path: path, Size: &size, OID: f.digest}
+	if !isObjectName(f.digest) {
+		listed.LFS = &lfsEntry{OID: f.digest}
+	}
+	return listed.entry()
+}
