@@ -51,10 +51,16 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 ) (listing source.Listing, remembered bool, err error) {
 	q := n.question(target, token)
 	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
+	return n.heed(ctx, q, token, listing, remembered, err)
+}
+
+// heed takes note of the hub's permission or refusal, and returns what the caller gets.
+func (n *Node) heed(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
+) (source.Listing, bool, error) {
 	if q.Refusal = refusalIn(err, token); q.Refusal != 0 {
 		var pinned bool
 		if listing, pinned = n.reportRefusal(ctx, q); !pinned {
-			return source.Listing{}, false, withPinAdvice(err, target)
+			return source.Listing{}, false, withPinAdvice(err, q.Target)
 		}
 		remembered = true
 	} else if err != nil {
@@ -183,11 +189,16 @@ func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token str
 // only if access has been taken away. A branch that was rewritten has lost its old commits, but no access.
 func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration) error {
 	for _, commit := range listing.Commits() {
-		q := n.question(commit, token)
+		q := n.question(permitted(commit, listing), token)
 		if n.gate.askedWithin(q, maxAge) {
 			continue
 		}
-		_, _, err := n.resolveRepo(ctx, commit, token, func(string) {})
+		var err error
+		if listing.Partial {
+			_, _, err = n.ResolveFile(ctx, commit, listing.Files[0].Path, token)
+		} else {
+			_, _, err = n.resolveRepo(ctx, commit, token, func(string) {})
+		}
 		if slices.Contains([]wire.Refusal{wire.TokenRefused, wire.RepoRefused}, refusalIn(err, token)) {
 			return err
 		}

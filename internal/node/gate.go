@@ -31,6 +31,8 @@ type gate struct {
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent
+	// throttles has the lookups that the hub has lately put off, by repository.
+	throttles recent
 }
 
 func openGate(data string, store *storage.Store, listings *catalog.Catalog, log *slog.Logger) (*gate, error) {
@@ -65,14 +67,26 @@ func (g *gate) warn(err error) {
 
 // allowed notes that a caller has been given a repository's listing.
 func (g *gate) allowed(l source.Listing, credential catalog.Credential, remembered bool) {
-	g.asked(wire.Question{Target: source.Target{Repo: l.Repo, Revision: l.Commit}, Credential: credential})
-	if remembered {
+	g.asked(wire.Question{Target: permitted(source.Target{Repo: l.Repo, Revision: l.Commit}, l), Credential: credential})
+	if remembered || l.Partial {
 		return
 	}
 	g.warn(g.ledger.SetRefused(access.Caller{Repo: repoOwner(l.Repo), Credential: credential}, false))
 	if !l.Private {
 		g.warn(g.ledger.SetRefused(access.Caller{Repo: repoOwner(l.Repo)}, false))
 	}
+}
+
+// permitted returns what the hub has let a caller read by giving it a listing of a commit. A partial listing is
+// permission for its one file, since a gated repository leaves some files open to all. Git spells that COMMIT:PATH.
+func permitted(commit source.Target, l source.Listing) source.Target {
+	if l.Partial {
+		commit.Revision += ":"
+		for _, file := range l.Files {
+			commit.Revision += file.Path
+		}
+	}
+	return commit
 }
 
 // asked notes that a question about a commit has just been answered, and took no access away.

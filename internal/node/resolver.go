@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -94,6 +95,9 @@ func (l *resolver) Answered(answer *wire.Answer) {
 		return
 	}
 	if answer.Problem != nil && answer.Problem.Passing() {
+		if q := answer.Question; answer.Problem.Kind == errcode.Throttled {
+			l.gate.throttles.add(source.Target{Repo: q.Target.Repo}, q.Credential)
+		}
 		for _, a := range open.askers {
 			a.waiting = answer.Problem.Message
 		}
@@ -167,6 +171,9 @@ func (l *resolver) Probe() {
 // save remembers a listing, and closes done when it has.
 func (l *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
 	return l.turns.Take(l.loop.Loop, func() {
+		if listing.Partial {
+			return // During an outage it would pass for the whole commit.
+		}
 		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
 			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
 			l.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
