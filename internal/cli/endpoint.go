@@ -41,14 +41,21 @@ func endpointService(listener net.Listener, settings config.Settings, n *node.No
 			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
 		}
 		server := api.New(listener, settings.EndpointNames...)
-		hub := hfproxy.New(n, cfg.Data, cfg.Hub)
+		hub := hfproxy.New(n, hfproxy.Config{Data: cfg.Data, Hub: cfg.Hub, WritesFrom: settings.WritesFrom})
 		defer hub.Close()
 		server.Handle("/", hub)
 		metrics.Mount(server, n)
 		live := ui.Handler(n)
 		server.Handle("GET /{$}", live)
 		server.Handle("GET "+ui.Prefix, live)
-		return server.Serve(ctx)
+
+		serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		defer context.AfterFunc(ctx, func() {
+			hub.Drain()
+			stop()
+		})()
+		return server.Serve(serving)
 	}
 }
 

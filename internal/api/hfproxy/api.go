@@ -1,21 +1,29 @@
 package hfproxy
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 const (
-	pageSize     = 1000
-	maxPathsBody = 1 << 20
+	pageSize = 1000
+	// offsetParameter says where one of the mirror's own pages starts. The hub's pages have a cursor.
+	offsetParameter = "offset"
+
+	// incompleteHeader marks an answer that lacks details which only the hub has.
+	incompleteHeader = "X-Kettle-Incomplete"
 
 	// A listing has neither of these, and clients cannot do without them.
 	unknownOID  = "0000000000000000000000000000000000000000"
@@ -47,50 +55,80 @@ type lastCommit struct {
 	Date  string `json:"date"`
 }
 
-type sibling struct {
-	Path   string `json:"rfilename"`
-	BlobID string `json:"blobId"`
-	Size   int64  `json:"size"`
-	LFS    *lfs   `json:"lfs,omitempty"`
-}
-
-// serveAPI answers what follows /api/models.
-func (x *exchange) serveAPI(parts []string) error {
-	repo, rest := cutRepo(parts, "revision", "tree", "paths-info")
-	if rest == nil {
-		rest = []string{"revision", source.DefaultRevision}
+// serveAPI answers the three questions with which clients start a download: a revision, a tree and some paths. They are
+// answered from the listing, so that a crowd costs the hub no more requests than one client.
+func (x *exchange) serveAPI(p place) error {
+	revision := source.DefaultRevision
+	if p.verb == "tree" {
+		revision = p.rest[0]
+	} else if p.verb != "" { // Some clients leave the slashes of refs/pr/1 as they are.
+		revision = strings.Join(p.rest, "/")
 	}
-	if len(repo) > 2 {
-		return errNoRoute
-	}
-	revision := rest[1]
-	if rest[0] != "tree" { // Some clients leave the slashes of refs/pr/1 as they are.
-		revision = strings.Join(rest[1:], "/")
-	}
-	_, listing, err := x.lookUp(repo, revision)
+	listing, err := x.lookUp(p.repo, revision)
 	switch {
+	case err != nil && hubMayShow(err, x.token()):
+		if x.relay(p) == nil {
+			return nil
+		}
+		return err
 	case err != nil:
 		return err
-	case rest[0] == "tree":
-		return x.serveTree(repo, listing, rest[2:])
-	case rest[0] == "paths-info":
-		return x.servePaths(listing)
+	case p.verb == "tree":
+		return x.serveTree(p, listing)
+	case p.verb == "paths-info":
+		return x.servePaths(p, listing)
+	default:
+		x.serveInfo(p, listing)
+		return nil
 	}
-	siblings := make([]sibling, len(listing.Files))
-	for i, e := range listing.Files {
-		file := fileItem(e)
-		siblings[i] = sibling{e.Path, file.OID, file.Size, file.LFS}
-	}
-	x.reply(http.StatusOK, map[string]any{
-		"id": listing.Repo, "modelId": listing.Repo, "sha": listing.Commit, "private": listing.Private, "siblings": siblings,
-	})
-	return nil
 }
 
-func (x *exchange) serveTree(repo []string, listing source.Listing, folder []string) error {
+// hubMayShow reports whether the hub may have more to say about a repository than that it cannot be listed. It shows
+// everyone the files of a gated one, and describes one that is empty or has too many files. It also has its own words
+// for a token that it rejects.
+func hubMayShow(lookupErr error, token string) bool {
+	why := errcode.From(lookupErr)
+	return why.Gated || why.Kind == errcode.Denied && token != "" || why.Kind == errcode.FileNotFound ||
+		why.Kind == errcode.Invalid
+}
+
+// relayForDetail relays a question that the listing answers only in part, and reports whether the hub has answered. If
+// it has not, the response is marked, and the caller goes on with what the listing has.
+func (x *exchange) relayForDetail(p place) bool {
+	if !x.usedMemory() { // Otherwise the hub is failing, or has refused a release that is pinned.
+		original := x.r
+		ctx, cancel := context.WithCancel(original.Context())
+		defer cancel()
+		patience := time.AfterFunc(x.timing.detail, cancel)
+		defer patience.Stop()
+		x.r = original.WithContext(ctx)
+		err := x.relay(p, func(resp *http.Response) error {
+			patience.Stop()
+			if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
+				return errHubFailing
+			}
+			return nil
+		})
+		x.r = original
+		if err == nil {
+			return true
+		}
+	}
+	x.set(incompleteHeader, "true")
+	return false
+}
+
+func (x *exchange) serveTree(p place, listing source.Listing) error {
+	folder := p.rest[1:]
 	query := x.r.URL.Query()
 	recursive, _ := strconv.ParseBool(query.Get("recursive"))
 	expand, _ := strconv.ParseBool(query.Get("expand"))
+	if expand && !query.Has(offsetParameter) && x.relayForDetail(p) { // Only the hub knows each file's last commit.
+		return nil
+	}
+	if query.Has("cursor") { // The hub sent the earlier pages, and only it can go on from there.
+		return x.relay(p)
+	}
 	dir := strings.Join(folder, "/")
 	prefix := strings.TrimPrefix(dir+"/", "/")
 	items := slices.DeleteFunc(tree(listing, expand), func(it item) bool {
@@ -100,34 +138,47 @@ func (x *exchange) serveTree(repo []string, listing source.Listing, folder []str
 	if len(items) == 0 && dir != "" {
 		return x.absent(listing.Commit, dir)
 	}
-	cursor, _ := strconv.Atoi(query.Get("cursor"))
+	cursor, _ := strconv.Atoi(query.Get(offsetParameter))
 	cursor = min(max(cursor, 0), len(items))
 	if items = items[cursor:]; len(items) > pageSize {
 		items = items[:pageSize]
 		// The next page names the commit, in case the branch moves meanwhile.
-		query.Set("cursor", strconv.Itoa(cursor+pageSize))
-		next := escape([]string{"api", "models"}, repo, []string{"tree", listing.Commit}, folder)
-		x.set("Link", fmt.Sprintf(`<http://%s%s?%s>; rel="next"`, x.r.Host, next, query.Encode()))
+		query.Set(offsetParameter, strconv.Itoa(cursor+pageSize))
+		next := escape(apiPath(p.repo), []string{"tree", listing.Commit}, folder)
+		x.set("Link", fmt.Sprintf(`<%s%s?%s>; rel="next"`, x.ownURL(), next, query.Encode()))
 	}
 	x.reply(http.StatusOK, items)
 	return nil
 }
 
 // servePaths takes a form, as Python sends, or JSON, as JavaScript does.
-func (x *exchange) servePaths(listing source.Listing) (err error) {
+func (x *exchange) servePaths(p place, listing source.Listing) error {
+	body, err := x.readBody()
+	if err != nil {
+		return err
+	}
 	var asked struct {
 		Paths  []string
 		Expand bool
 	}
-	x.r.Body = http.MaxBytesReader(x.w, x.r.Body, maxPathsBody)
-	if strings.HasPrefix(x.r.Header.Get("Content-Type"), "application/json") {
-		err = json.NewDecoder(x.r.Body).Decode(&asked)
-	} else if err = x.r.ParseForm(); err == nil {
-		asked.Paths = x.r.Form["paths"]
-		asked.Expand, _ = strconv.ParseBool(x.r.Form.Get("expand"))
+	isJSON := strings.HasPrefix(x.r.Header.Get("Content-Type"), "application/json")
+	if isJSON {
+		err = json.Unmarshal(body, &asked)
+	} else {
+		var form url.Values
+		form, err = url.ParseQuery(string(body))
+		asked.Paths = form["paths"]
+		asked.Expand, _ = strconv.ParseBool(form.Get("expand"))
 	}
 	if err != nil {
 		return refusal{status: http.StatusBadRequest, message: "post the paths as a form or as JSON: " + err.Error()}
+	}
+	// JavaScript asks for the last commit of each file that it downloads, only to name a folder. Relaying that would cost
+	// the hub a request for each file on each machine.
+	if asked.Expand && isJSON {
+		x.set(incompleteHeader, "true")
+	} else if asked.Expand && x.relayForDetail(p) {
+		return nil
 	}
 	slices.Sort(asked.Paths)
 	x.reply(http.StatusOK, slices.DeleteFunc(tree(listing, asked.Expand), func(it item) bool {

@@ -3,9 +3,6 @@ package hfproxy
 import (
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -90,7 +87,6 @@ func TestErrorCodes(t *testing.T) {
 		{"GET /org/gated/resolve/main/" + shard, bad, 403, "GatedRepo"},
 		{"GET /http:%2F%2F169.254.169.254%2F/resolve/main/x", "A: b", 401, "RepoNotFound"},
 		{"GET /api/models/org/model/xet-read-token/main", "A: b", 404, ""},
-		{"POST /api/models/org/model/commit/main", good, 405, ""},
 	} {
 		r := w.do(c.request, c.header)
 		w.expectRefusal(r, c.status, c.code)
@@ -122,23 +118,5 @@ func TestABurstOfHeadsStaysOffTheHub(t *testing.T) {
 	}
 	if w.requests() != before || w.hub.Sent(site) != 0 {
 		t.Errorf("the hub saw %d more requests, and sent %d bytes", w.requests()-before, w.hub.Sent(site))
-	}
-}
-
-func TestDatasetsGoToTheHubAndNowhereElse(t *testing.T) {
-	t.Parallel()
-	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Location", "http://cdn.invalid/")
-		w.WriteHeader(http.StatusFound)
-		io.WriteString(w, r.URL.Path+" "+r.Header.Get("Authorization"))
-	}))
-	defer origin.Close()
-	m := New(nil, "", origin.URL)
-	for _, path := range []string{"/api/datasets/org/data", "/datasets/org/data/resolve/main/x", "/api/whoami-v2"} {
-		r, got := httptest.NewRequest(http.MethodGet, "http://elsewhere.invalid"+path, nil), httptest.NewRecorder()
-		r.Header.Set("Authorization", "Bearer good")
-		if m.ServeHTTP(got, r); got.Code != http.StatusFound || got.Body.String() != path+" Bearer good" {
-			t.Errorf("%s: got %d %q", path, got.Code, got.Body)
-		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -24,7 +25,16 @@ type exchange struct {
 	r *http.Request
 	// begun is set once the status is out, after which only a cut can report an error.
 	begun bool
+	// stopping is the mirror's signal to stop waiting, for the requests that clients repeat. It is nil for the others.
+	stopping <-chan struct{}
+	// sentAway is set once the client has been told to come back after a restart.
+	sentAway bool
+	// cut is set, by another goroutine, when the response has had its time to finish.
+	cut atomic.Bool
 }
+
+// ownURL returns the mirror's address as the caller knows it.
+func (x *exchange) ownURL() string { return "http://" + x.r.Host }
 
 func (x *exchange) token() string {
 	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
@@ -56,6 +66,8 @@ func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-cha
 			x.w.WriteHeader(http.StatusContinue)
 		case <-deadline:
 			return errSlow
+		case <-x.stopping:
+			return errStopping
 		case <-x.r.Context().Done():
 			return x.r.Context().Err()
 		}
@@ -64,8 +76,10 @@ func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-cha
 
 // needsHeartbeat picks out Python, whose clients have short time-outs and skip
 // "100 Continue". Node's fetch is patient, and fails on one.
-func (x *exchange) needsHeartbeat() bool {
-	return x.r.ProtoAtLeast(1, 1) && strings.Contains(strings.ToLower(x.r.UserAgent()), "python")
+func (x *exchange) needsHeartbeat() bool { return x.r.ProtoAtLeast(1, 1) && x.isPython() }
+
+func (x *exchange) isPython() bool {
+	return strings.Contains(strings.ToLower(x.r.UserAgent()), "python")
 }
 
 func (x *exchange) set(name, value string) { x.w.Header().Set(name, value) }
@@ -93,10 +107,11 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.message }
 
-var errNoRoute = refusal{status: http.StatusNotFound, message: "Kettle does not mirror this part of the hub; unset HF_ENDPOINT to use it"}
+// invalidToken is how the hub tells a token that it does not know from a repository that it does not show.
+const invalidToken = "Invalid credentials in Authorization header"
 
 // absent says that a commit has no such path. Clients remember that for good, so
-// nothing but a listing may be its cause.
+// nothing but the hub's own word may be its cause.
 func (x *exchange) absent(commit, path string) error {
 	x.set("X-Repo-Commit", commit)
 	return refusal{http.StatusNotFound, "EntryNotFound", strconv.Quote(path) + " does not exist in commit " + commit}
@@ -107,7 +122,9 @@ func (x *exchange) fail(err error) {
 		panic(http.ErrAbortHandler) // which is how a handler cuts its connection
 	}
 	r, ok := errors.AsType[refusal](err)
-	if !ok {
+	if errors.Is(err, errStopping) {
+		r = x.sendAway()
+	} else if !ok {
 		r = refuse(errcode.From(err), x.token() == "")
 	}
 	if r.code != "" {
@@ -125,8 +142,11 @@ func refuse(why *errcode.Error, anonymous bool) refusal {
 	case errcode.RevisionNotFound:
 		return refusal{http.StatusNotFound, "RevisionNotFound", why.Message}
 	case errcode.Denied:
-		if r.status = http.StatusUnauthorized; why.Gated {
+		r.status = http.StatusUnauthorized
+		if why.Gated {
 			r.status, r.code = http.StatusForbidden, "GatedRepo"
+		} else if anonymous { // The hub's bare 401 means this, and Python infers it only over HTTPS.
+			r.code = "RepoNotFound"
 		}
 	case errcode.NoSpace:
 		r.status = http.StatusInsufficientStorage

@@ -78,7 +78,8 @@ func FuzzRequest(f *testing.F) {
 	for _, line := range []string{
 		"GET /org/model/resolve/main/config.json", "HEAD /org/model/raw/HEAD/empty", "GET " + secretURL,
 		"GET /org/model/resolve/" + release.Commit + "/onnx/a%20b%231.onnx?whole", "GET /webseed/" + private.Files[0].SHA256,
-		"GET /api/models/org/model/tree/main/onnx?recursive=1&cursor=1", "GET /api/models/org/model/revision/refs%2Fpr%2F1",
+		"GET /api/models/org/model/tree/main/onnx?recursive=1&cursor=1", "GET /api/models/org/model/tree/main?offset=1",
+		"GET /api/models/org/model/revision/refs%2Fpr%2F1",
 		"POST /api/models/org/model/paths-info/main", "GET /datasets/org/data/resolve/main/a", "GET /api/whoami-v2",
 		"GET /org/model/resolve/" + release.Commit + "/config.json", "GET //org/model",
 		"GET /datasets/..%2F..%2Fadmin", `GET /spaces/..%5C..%5Cadmin`,
@@ -119,8 +120,9 @@ func startMirror(f *testing.F, origin *hub.Hub) *Mirror {
 	go func() { done <- n.Run(f.Context()) }()
 	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Relayed", url.PathEscape(r.URL.Path))
+		io.WriteString(w, "[]") // A relayed list of files is parsed.
 	}))
-	mirror := New(n, data, echo.URL+"/hub")
+	mirror := New(n, Config{Data: data, Hub: echo.URL + "/hub"})
 	f.Cleanup(func() {
 		mirror.Close()
 		echo.Close()

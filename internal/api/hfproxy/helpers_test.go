@@ -66,7 +66,7 @@ func (w *world) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- n.Run(ctx) }()
-	m := New(n, w.data, w.hub.URL(site))
+	m := New(n, Config{Data: w.data, Hub: w.hub.URL(site)})
 	m.timing = w.timing
 	server := httptest.NewServer(m)
 	w.url, w.stop = server.URL, sync.OnceFunc(func() {

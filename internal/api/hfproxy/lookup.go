@@ -3,8 +3,6 @@ package hfproxy
 import (
 	"context"
 	"errors"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -26,6 +24,8 @@ const (
 type question struct {
 	target source.Target
 	token  string
+	// file, if set, is the one path that is asked about. Such a question goes to the hub's resolver.
+	file string
 }
 
 // answer is a listing, or the hub's refusal. Both are kept for a while: a client
@@ -37,19 +37,54 @@ type answer struct {
 }
 
 // lookUp pins a revision to the listing that the caller's token may see.
-func (x *exchange) lookUp(repo []string, revision string) (source.Target, source.Listing, error) {
+func (x *exchange) lookUp(repo, revision string) (source.Listing, error) {
 	target, err := parseTarget(repo, revision)
 	if err != nil {
-		return target, source.Listing{}, err
+		return source.Listing{}, err
 	}
-	listing, err := x.ask(question{target, x.token()})
-	return target, listing, err
+	return x.ask(question{target: target, token: x.token()})
+}
+
+// lookUpFile returns a listing that says whether a revision has a file. That is the commit's whole listing if the hub's
+// API gives one. If the API's quota is spent, or the repository cannot be listed, the hub's resolver is asked about this
+// one file. Its answer outranks a remembered listing.
+func (x *exchange) lookUpFile(target source.Target, path string) (source.Listing, error) {
+	q := question{target: target, token: x.token()}
+	whole, leave := x.listings.join(q, x.resolve(q))
+	defer leave(node.AccessLife)
+	throttled := func() bool { return x.node.Throttled(target.Repo, q.token) }
+	if err := x.await(whole.ready, throttled, nil); err != nil {
+		return source.Listing{}, err
+	}
+	needsResolver := true
+	if whole.isReady() {
+		needsResolver = whole.value.remembered && throttled() || cannotList(errors.Join(whole.err, whole.value.err))
+	}
+	if needsResolver {
+		q.file = path
+		listing, err := x.ask(q)
+		if err == nil || !errcode.From(err).Passing() {
+			return listing, err
+		}
+	}
+	return x.take(whole)
+}
+
+// cannotList reports whether a lookup has failed for a reason that need not stop a single file: the listing is too
+// large or too slow, or the repository has no files.
+func cannotList(err error) bool {
+	return errcode.Is(err, errcode.Invalid) || errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.Unavailable)
 }
 
 // ask returns the node's answer to a question, which requests share for as long as it may be relied on.
 func (x *exchange) ask(q question) (source.Listing, error) {
 	sh, leave := x.listings.join(q, x.resolve(q))
 	defer leave(node.AccessLife) // The work ends by itself.
+	return x.take(sh)
+}
+
+// take waits for an answer, and marks the response if that is from memory.
+func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 	if err := x.await(sh.ready, nil, nil); err != nil {
 		return source.Listing{}, err
 	}
@@ -59,11 +94,12 @@ func (x *exchange) ask(q question) (source.Listing, error) {
 	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }
 
-func parseTarget(repo []string, revision string) (source.Target, error) {
+func (x *exchange) usedMemory() bool { return x.w.Header().Get(rememberedHeader) != "" }
+
+func parseTarget(name, revision string) (source.Target, error) {
 	if revision == "HEAD" {
 		revision = source.DefaultRevision
 	}
-	name := strings.Join(repo, "/")
 	target, err := source.ParseTarget(name + "@" + revision)
 	if err == nil && target.Repo == name {
 		return target, nil
@@ -78,11 +114,8 @@ func (m *Mirror) resolve(q question) work[answer] {
 	return func(ctx context.Context, offer func(answer)) error {
 		timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
 		defer cancel()
-		reason := "the hub has not answered"
-		listing, remembered, err := m.node.Resolve(timed, q.target, q.token, func(why string) { reason = why })
-		if errors.Is(err, context.DeadlineExceeded) {
-			return refusal{status: http.StatusServiceUnavailable, message: "no node remembers " + q.target.String() + ", and " + reason}
-		} else if err != nil && errcode.From(err).Passing() {
+		listing, remembered, err := m.askNode(timed, q)
+		if err != nil && errcode.From(err).Passing() {
 			return err
 		}
 		a := answer{listing: listing, remembered: remembered, err: err}
@@ -95,6 +128,25 @@ func (m *Mirror) resolve(q question) work[answer] {
 		}
 		return m.keep(a)(ctx, offer)
 	}
+}
+
+// askNode puts a question to the node, until the context ends.
+func (m *Mirror) askNode(ctx context.Context, q question) (listing source.Listing, remembered bool, err error) {
+	reason := "the hub has not answered"
+	shared := q.file == ""
+	if !shared {
+		listing, remembered, err = m.node.ResolveFile(ctx, q.target, q.file, q.token)
+	} else if q.target.Repo != "" && m.writes.has(q.target.Repo) {
+		listing, remembered, err = m.node.ResolveAfresh(ctx, q.target, q.token)
+		shared = err != nil && errcode.From(err).Passing()
+	}
+	if shared {
+		listing, remembered, err = m.node.Resolve(ctx, q.target, q.token, func(why string) { reason = why })
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errcode.New(errcode.Unavailable, "no node remembers %s, and %s", q.target, reason)
+	}
+	return listing, remembered, err
 }
 
 // keep returns the work of remembering a commit's listing, or a refusal.

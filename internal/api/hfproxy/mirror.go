@@ -1,5 +1,5 @@
 // Package hfproxy answers the download protocol of the Hugging Face hub, and BEP 19
-// webseed requests, from a node's swarm.
+// webseed requests, from a node's swarm. It relays every other request to the hub.
 //
 // Hub clients check no hashes, so every byte is checked here, and a response does
 // not begin until it can be right. docs/clients.md describes what clients see, and
@@ -9,6 +9,7 @@ package hfproxy
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -21,14 +22,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
+// Config is a mirror's settings.
+type Config struct {
+	// Data is the node's data folder, and Hub the URL of its hub.
+	Data, Hub string
+	// WritesFrom are the networks whose callers may change things on the hub, besides loopback.
+	WritesFrom []netip.Prefix
+}
+
 // Mirror is the handler for every path that is not a page of the node's own.
 type Mirror struct {
-	node     *node.Node
-	hub      http.Handler
-	ledger   *Ledger
-	timing   timing
-	listings *shares[question, answer]
-	loans    *shares[loanName, storage.Excerpt]
+	node       *node.Node
+	hub        *url.URL
+	transport  *http.Transport
+	writesFrom []netip.Prefix
+	ledger     *Ledger
+	timing     timing
+	listings   *shares[question, answer]
+	loans      *shares[loanName, storage.Excerpt]
+	writes     writeLog
+	traffic    *traffic
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -40,14 +53,23 @@ type timing struct {
 	lookup    time.Duration // before a lookup is given up
 	hop       time.Duration // before a client that waits is told to ask again
 	branch    time.Duration // for which a branch is taken not to have moved
+	detail    time.Duration // that the hub gets to answer a question which the listing answers in part
+	drain     time.Duration // that responses get to finish when the node stops
 }
 
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
-var usualTiming = timing{heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second}
+var usualTiming = timing{
+	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second,
+	detail: 5 * time.Second, drain: 5 * time.Second,
+}
 
-// New returns a mirror of the hub at hubURL, for the node whose data folder is given.
-func New(n *node.Node, data, hubURL string) *Mirror {
-	m := &Mirror{node: n, hub: passThrough(hubURL), ledger: NewLedger(filepath.Join(data, "served")), timing: usualTiming}
+// New returns a mirror of a node's hub.
+func New(n *node.Node, cfg Config) *Mirror {
+	hub, _ := url.Parse(strings.TrimRight(cfg.Hub, "/")) // The node has checked it.
+	m := &Mirror{
+		node: n, hub: hub, transport: newTransport(), writesFrom: cfg.WritesFrom,
+		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
+	}
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)
@@ -59,29 +81,40 @@ func New(n *node.Node, data, hubURL string) *Mirror {
 func (m *Mirror) Close() {
 	m.stop()
 	m.workers.Wait()
+	m.transport.CloseIdleConnections()
 }
 
 // ServeHTTP implements http.Handler.
 func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	x, parts := &exchange{Mirror: m, w: w, r: r}, segments(r.URL)
-	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
-	if !reads && (r.Method != http.MethodPost || parts[0] != "api" || !slices.Contains(parts, "paths-info")) {
-		x.fail(refusal{status: http.StatusMethodNotAllowed, message: "Kettle only downloads; unset HF_ENDPOINT to change anything on the hub"})
-		return
-	}
-	var err error
-	switch {
-	case isOutsideSwarm(parts):
-		m.hub.ServeHTTP(w, r)
-	case len(parts) > 2 && parts[0] == "api" && parts[1] == "models":
-		err = x.serveAPI(parts[2:])
-	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
-		err = x.serveWebseed(parts[1], parts[2:])
-	default:
-		err = x.serveFile(parts)
-	}
-	if err != nil {
+	x := &exchange{Mirror: m, w: w, r: r}
+	defer m.traffic.enter(x)()
+	if err := x.route(segments(r.URL)); err != nil {
 		x.fail(err)
+	}
+}
+
+// route serves a request from the swarm if it can, and otherwise relays it.
+func (x *exchange) route(parts []string) error {
+	p := parsePlace(parts)
+	reads := x.r.Method == http.MethodGet || x.r.Method == http.MethodHead
+	switch {
+	case p.api && p.verb == "paths-info" && x.r.Method == http.MethodPost:
+		return x.serveAPI(p)
+	case p.api && p.verb == "xet-read-token":
+		return errNoXet
+	case !reads || slices.Contains(parts, "xet-write-token"):
+		return x.relayWrite(p)
+	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
+		return x.serveWebseed(parts[1], parts[2:])
+	case p.api && p.repo != "" && (p.verb == "" || len(p.rest) > 0 && (p.verb == "revision" || p.verb == "tree")):
+		return x.serveAPI(p)
+	// HEAD of raw is for asking whether a file exists. The body of its GET would be the LFS pointer.
+	case !p.api && len(p.rest) > 1 && (p.verb == "resolve" || p.verb == "raw" && x.r.Method == http.MethodHead):
+		return x.serveFile(p)
+	case len(parts) == 5 && parts[0] == "v2" && parts[3] == "blobs":
+		return x.serveBlob(parts[1]+"/"+parts[2], parts[4])
+	default:
+		return x.relay(p)
 	}
 }
 
@@ -101,17 +134,6 @@ func escape(parts ...[]string) string {
 		path.WriteString("/" + url.PathEscape(part))
 	}
 	return path.String()
-}
-
-// cutRepo splits parts before one of the verbs. A repository's name has two
-// segments, or one.
-func cutRepo(parts []string, verbs ...string) (repo, rest []string) {
-	for _, i := range []int{2, 1} {
-		if len(parts) > i+1 && slices.Contains(verbs, parts[i]) {
-			return parts[:i], parts[i:]
-		}
-	}
-	return parts, nil
 }
 
 func isHash(text string) bool {

@@ -15,17 +15,23 @@ import (
 const wholeParameter = "whole"
 
 // serveFile answers REPO/resolve/REVISION/PATH.
-func (x *exchange) serveFile(parts []string) error {
-	repo, rest := cutRepo(parts, "resolve", "raw")
-	// Raw is for asking whether a file exists. Its body would be the LFS pointer.
-	if len(rest) < 3 || rest[0] == "raw" && x.r.Method != http.MethodHead {
-		return errNoRoute
+func (x *exchange) serveFile(p place) error {
+	if x.isStopping() {
+		return errStopping
 	}
-	target, listing, err := x.lookUp(repo, rest[1])
+	x.stopping = x.traffic.stopping
+	revision, path := p.rest[0], strings.Join(p.rest[1:], "/")
+	if revision == "refs" && len(p.rest) > 3 { // Some clients leave the slashes of refs/pr/1 as they are.
+		revision, path = strings.Join(p.rest[:3], "/"), strings.Join(p.rest[3:], "/")
+	}
+	target, err := parseTarget(p.repo, revision)
 	if err != nil {
 		return err
 	}
-	path := strings.Join(rest[2:], "/")
+	listing, err := x.lookUpFile(target, path)
+	if err != nil {
+		return err
+	}
 	i := slices.IndexFunc(listing.Files, func(e source.Entry) bool { return e.Path == path })
 	if i < 0 {
 		return x.absent(listing.Commit, path)
@@ -37,7 +43,25 @@ func (x *exchange) serveFile(parts []string) error {
 	if target.Revision == listing.Commit {
 		return t.run()
 	}
-	return t.pin(escape(repo, []string{"resolve", listing.Commit}, rest[2:]))
+	return t.pin(filePath(listing, path))
+}
+
+// serveBlob answers /v2/REPO/blobs/sha256:HEX, by which clients of the hub's container registry ask for weights. The
+// other blobs are templates and settings, which the hub makes up and no listing has.
+func (x *exchange) serveBlob(repo, digest string) error {
+	listing, err := x.lookUp(repo, source.DefaultRevision)
+	i := slices.IndexFunc(listing.Files, func(e source.Entry) bool {
+		return e.Key.Kind == source.SHA256 && "sha256:"+hfcache.BlobName(e) == digest
+	})
+	if err != nil || i < 0 {
+		return x.relay(place{repo: repo})
+	}
+	location := filePath(listing, listing.Files[i].Path)
+	if x.usedMemory() {
+		location += "?" + rememberedParameter
+	}
+	x.redirect(location)
+	return nil
 }
 
 // pin sends a request for a branch to its commit. The hub's own clients then
@@ -65,7 +89,7 @@ func (t *transfer) pin(location string) error {
 			query = append(query, wholeParameter)
 		}
 	}
-	if t.w.Header().Get(rememberedHeader) != "" {
+	if t.usedMemory() {
 		query = append(query, rememberedParameter)
 	}
 	if len(query) > 0 {

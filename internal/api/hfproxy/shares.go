@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 )
@@ -27,6 +28,15 @@ type share[V any] struct {
 	users  int
 	idle   *time.Timer
 	cancel context.CancelFunc
+}
+
+func (sh *share[V]) isReady() bool {
+	select {
+	case <-sh.ready:
+		return true
+	default:
+		return false
+	}
 }
 
 // work produces a value, and calls offer with it at most once. The value is given
@@ -79,6 +89,13 @@ func (s *shares[K, V]) start(key K, do work[V]) *share[V] {
 		}
 	})
 	return sh
+}
+
+// retire makes later requests start afresh, for every key that matches.
+func (s *shares[K, V]) retire(match func(K) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.open, func(key K, _ *share[V]) bool { return match(key) })
 }
 
 func (s *shares[K, V]) endIfIdle(key K, sh *share[V]) {

@@ -159,6 +159,9 @@ func (t *transfer) Write(p []byte) (int, error) {
 		t.begin()
 	}
 	_ = http.NewResponseController(t.w).SetWriteDeadline(time.Now().Add(stallTimeout))
+	if t.cut.Load() {
+		return 0, errStopping
+	}
 	return t.w.Write(p)
 }
 

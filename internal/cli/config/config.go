@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -39,6 +40,8 @@ type Settings struct {
 	Endpoint string
 	// EndpointNames are host names by which callers may address the endpoint.
 	EndpointNames []string
+	// WritesFrom are the networks whose changes to the hub the endpoint relays, besides loopback.
+	WritesFrom Networks
 	// Origins are the servers whose URLs any user may pull.
 	Origins []string
 	WANRate Rate
@@ -72,6 +75,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+", if free)")
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
+	f.Var(&s.WritesFrom, "allow-writes-from", "relay uploads and other changes to the hub for callers in `NETWORK`, such as 10.42.0.0/16, besides loopback; repeatable")
 	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB, or bits, such as 1Gbit; pools the origin links")
@@ -124,7 +128,7 @@ func Load(given *pflag.FlagSet) (Settings, error) {
 			return Settings{}, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}
-	s.Hub = cmp.Or(s.Hub, os.Getenv("HF_ENDPOINT"), DefaultHub)
+	s.Hub = cmp.Or(s.Hub, s.hubFromEnvironment(), DefaultHub)
 	if s.Data == "" {
 		var err error
 		if s.Data, err = defaultData(); err != nil {
@@ -132,6 +136,16 @@ func Load(given *pflag.FlagSet) (Settings, error) {
 		}
 	}
 	return s, nil
+}
+
+// hubFromEnvironment returns HF_ENDPOINT, unless that is this node's own endpoint, as it is where the variable has been
+// set for a whole machine.
+func (s *Settings) hubFromEnvironment() string {
+	hub := os.Getenv("HF_ENDPOINT")
+	if endpoint, err := netip.ParseAddrPort(cmp.Or(s.Endpoint, DefaultEndpoint)); err == nil && isAt(hub, endpoint) {
+		return ""
+	}
+	return hub
 }
 
 func defaultData() (string, error) {

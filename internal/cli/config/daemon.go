@@ -107,7 +107,7 @@ func (a *Addresses) bind(s Settings) (err error) {
 		return errors.New("--endpoint and --listen need different ports")
 	}
 	if isAt(s.Hub, a.Endpoint) {
-		return fmt.Errorf("the hub %s is this node's own endpoint; HF_ENDPOINT is for its clients, so give the daemon --hub", s.Hub)
+		return fmt.Errorf("the hub %s is this node's own endpoint; give --hub the address of the real hub", s.Hub)
 	}
 	return nil
 }

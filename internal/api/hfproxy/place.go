@@ -1,0 +1,73 @@
+package hfproxy
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// repoVerbs are the words that can follow a repository's name in a path, as far as the mirror has to tell them from
+// the second part of a name. The oldest repositories have no organisation.
+var repoVerbs = []string{
+	"resolve", "raw", "revision", "tree", "paths-info", "xet-read-token", "xet-write-token", "commit", "preupload",
+	"branch", "tag",
+}
+
+// place is a path on the hub, read as [api/]REPO[/VERB[/REST]].
+type place struct {
+	// api is set for the paths below /api.
+	api bool
+	// repo is spelled as in a source.Target. It is empty if the path is not about a repository.
+	repo string
+	verb string
+	rest []string
+}
+
+// parsePlace reads the segments of a path. Outside /api it takes any two segments for a repository's name, which does
+// no harm, since only a known verb makes the mirror answer by itself.
+func parsePlace(parts []string) place {
+	var p place
+	if parts[0] == "api" {
+		p.api = true
+		parts = parts[1:]
+	}
+	var prefix string
+	switch {
+	case len(parts) > 1 && parts[0] == "models":
+		parts = parts[1:]
+	case len(parts) > 1 && isRepoKind(parts[0]):
+		prefix = parts[0] + "/"
+		parts = parts[1:]
+	case p.api || parts[0] == "buckets":
+		return p
+	}
+	length := min(2, len(parts))
+	isVerb := func(i int) bool { return len(parts) > i+1 && slices.Contains(repoVerbs, parts[i]) }
+	if isVerb(1) && !isVerb(2) {
+		length = 1
+	}
+	p.repo = prefix + strings.Join(parts[:length], "/")
+	if len(parts) > length {
+		p.verb = parts[length]
+		p.rest = parts[length+1:]
+	}
+	return p
+}
+
+// isRepoKind reports whether a word is "datasets" or another kind that starts a repository's name.
+func isRepoKind(word string) bool {
+	kind, _ := source.SplitRepo(word + "/")
+	return kind == word
+}
+
+// apiPath returns the segments with which the API's paths for a repository start.
+func apiPath(repo string) []string {
+	kind, name := source.SplitRepo(repo)
+	return append([]string{"api", kind}, strings.Split(name, "/")...)
+}
+
+// filePath returns the path at which the mirror serves a file of a listing.
+func filePath(listing source.Listing, path string) string {
+	return escape(strings.Split(listing.Repo, "/"), []string{"resolve", listing.Commit}, strings.Split(path, "/"))
+}

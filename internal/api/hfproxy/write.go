@@ -1,0 +1,131 @@
+package hfproxy
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/origin"
+)
+
+const (
+	// writeMemory is how long after a write the site's shared answer may still be from before it. A site reuses an answer
+	// for up to 5 s, and looks again at a branch whose listing took over 5 s.
+	writeMemory = 15 * time.Second
+	// anyRepo stands for the repository of a write whose path does not name one.
+	anyRepo = ""
+)
+
+var (
+	errForeignWrite = refusal{
+		status: http.StatusForbidden,
+		message: "this Kettle node relays changes to the hub only for its own machine; unset HF_ENDPOINT, " +
+			"or have its operator add your network with --allow-writes-from",
+	}
+	errBatchDownload = refusal{
+		status:  http.StatusForbidden,
+		message: "downloads through git LFS would bypass the swarm; use `kettle pull`, or clone from the hub's own address",
+	}
+)
+
+// relayWrite relays a request that may change something on the hub.
+func (x *exchange) relayWrite(p place) error {
+	if !x.mayWrite() {
+		return errForeignWrite
+	}
+	if strings.HasSuffix(x.r.URL.Path, "/info/lfs/objects/batch") {
+		var batch struct{ Operation string }
+		if body, err := x.readBody(); err != nil {
+			return err
+		} else if json.Unmarshal(body, &batch) == nil && batch.Operation == "download" {
+			return errBatchDownload
+		}
+	}
+	// The client's next request may come as soon as it has the answer, so the listings must be gone by then.
+	err := x.relay(p, func(resp *http.Response) error {
+		if resp.StatusCode < http.StatusBadRequest || resp.StatusCode >= http.StatusInternalServerError {
+			x.dropListings(p)
+		}
+		return x.renameHub(p, resp)
+	})
+	if err != nil {
+		x.dropListings(p) // The hub may have acted all the same.
+	}
+	return err
+}
+
+// mayWrite reports whether the caller is on this machine, or on a network that the operator has allowed. From anywhere
+// else a token that can write would cross the network in the clear.
+func (x *exchange) mayWrite() bool {
+	caller, err := netip.ParseAddrPort(x.r.RemoteAddr)
+	ip := caller.Addr().Unmap().WithZone("")
+	allows := func(network netip.Prefix) bool { return network.Contains(ip) }
+	return err == nil && (ip.IsLoopback() || slices.ContainsFunc(x.writesFrom, allows))
+}
+
+// renameHub puts the mirror's address in place of the hub's, in the answers from which Python reads a repository's
+// name. It fails on an address that is neither its endpoint nor the public hub.
+func (x *exchange) renameHub(p place, resp *http.Response) error {
+	namesRepo := x.r.URL.Path == "/api/repos/create" || p.api && (p.verb == "commit" || p.verb == "duplicate")
+	if !namesRepo || x.hub.String() == origin.DefaultHub {
+		return nil
+	}
+	return editBody(resp, func(body []byte) ([]byte, error) {
+		return bytes.ReplaceAll(body, []byte(`"`+x.hub.String()+"/"), []byte(`"`+x.ownURL()+"/")), nil
+	})
+}
+
+// dropListings forgets what a write to a place may have made untrue.
+func (x *exchange) dropListings(p place) {
+	repo := p.repo
+	switch {
+	case strings.HasPrefix(x.r.URL.Path, "/api/repos/"): // It creates, moves or deletes what its body names.
+		repo = anyRepo
+	case !p.api && p.verb == "git-receive-pack":
+		repo = strings.TrimSuffix(repo, ".git")
+	case !p.api || repo == "":
+		return
+	}
+	x.writes.add(repo)
+	x.listings.retire(func(q question) bool { return repo == anyRepo || strings.EqualFold(q.target.Repo, repo) })
+}
+
+// readBody returns the request's body, which must be small, and leaves it to be read again.
+func (x *exchange) readBody() ([]byte, error) {
+	const limit = 1 << 20
+	body, err := io.ReadAll(http.MaxBytesReader(x.w, x.r.Body, limit))
+	if err != nil {
+		return nil, refusal{status: http.StatusBadRequest, message: "cannot read the request: " + err.Error()}
+	}
+	x.r.Body = io.NopCloser(bytes.NewReader(body))
+	return body, nil
+}
+
+// writeLog remembers which repositories have lately been written to through the mirror. The zero value is empty.
+type writeLog struct {
+	mu    sync.Mutex
+	times map[string]time.Time // by name in lower case, since the hub ignores case
+}
+
+func (l *writeLog) add(repo string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.times == nil {
+		l.times = map[string]time.Time{}
+	}
+	maps.DeleteFunc(l.times, func(_ string, at time.Time) bool { return time.Since(at) > writeMemory })
+	l.times[strings.ToLower(repo)] = time.Now()
+}
+
+func (l *writeLog) has(repo string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.times[strings.ToLower(repo)]) < writeMemory || time.Since(l.times[anyRepo]) < writeMemory
+}
