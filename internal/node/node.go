@@ -67,9 +67,11 @@ type Config struct {
 	UploadRate, OriginRate int64
 	// Version is the release of Kettle.
 	Version string
-	// These define dead; see site.Config. Zero means the default.
+	// These define dead; see membership.Config. Zero means the default.
 	DeadAfter, SplitWait, RestartGrace time.Duration
-	Log                                *slog.Logger
+	// BootstrapExpect is as in membership.Config.
+	BootstrapExpect int
+	Log             *slog.Logger
 	// Pulse, if set, is called whenever the node wakes to look at the time: often
 	// under load, seldom when idle. It must not block.
 	Pulse func(now time.Time)
@@ -196,7 +198,7 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 			Self: cfg.Listen, Name: cfg.Site, Rack: cfg.Rack, Seeds: cfg.Join,
 			DeadAfter:    cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter),
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
-			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace),
+			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
 		Hub: n.resolver.origin.HubAddress(), Correct: n.resolver.correct,

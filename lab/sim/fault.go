@@ -123,6 +123,7 @@ func (w *world) harm(m *machine, f Fault) {
 	default:
 		if m.stop(f.Kind); f.Kind == Wipe {
 			m.wipe()
+			m.restore(f.Backup)
 		}
 		if m == m.site.machines[0] && f.For == Forever {
 			f.For = 2 * w.SplitWait
@@ -180,7 +181,21 @@ func (w *world) divide(s *place, f Fault, victims []*machine) {
 }
 
 // aim chooses a fault's victims.
-func (w *world) aim(s *place, f Fault) []*machine {
+func (w *world) aim(s *place, f Fault) (victims []*machine) {
+	for _, node := range f.Victims {
+		victims = append(victims, s.machines[node])
+	}
+	if victims == nil {
+		victims = w.drawVictims(s, f)
+	}
+	for _, m := range victims {
+		m.struck = true
+	}
+	return victims
+}
+
+// drawVictims chooses a fault's victims by their role.
+func (w *world) drawVictims(s *place, f Fault) []*machine {
 	coordinator := s.coordinator()
 	rank := func(m *machine) uint64 {
 		switch {
@@ -197,9 +212,6 @@ func (w *world) aim(s *place, f Fault) []*machine {
 	victims := slices.Clone(s.machines)
 	w.rand.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	slices.SortStableFunc(victims, func(a, b *machine) int { return cmp.Compare(rank(a), rank(b)) })
-	for _, m := range victims[:f.Count] {
-		m.struck = true
-	}
 	return victims[:f.Count]
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -33,11 +34,9 @@ type place struct {
 func (w *world) newPlace(index int, s Site) *place {
 	p := &place{Site: s, index: index, name: siteName(index), bills: map[source.Key]*bill{}}
 	p.hub = hub{link: pipe{rate: s.Origin}, faults: map[Kind]int{}, throttled: map[uint64]time.Duration{}}
-	for i := range s.Nodes {
-		// The port varies the line of succession from run to run.
-		ip := netip.AddrFrom4([4]byte{10, byte(index), byte(i >> 8), byte(i)})
+	for i, addr := range w.addresses(index, s.Nodes) {
 		m := &machine{
-			world: w, site: p, name: fmt.Sprint(p.name, i), addr: netip.AddrPortFrom(ip, uint16(1024+w.Seed%60000)),
+			world: w, site: p, name: fmt.Sprint(p.name, i), addr: addr,
 			up: pipe{rate: s.Link}, down: pipe{rate: s.Link}, disk: newDisk(),
 		}
 		m.credential = uint64(1 + i%max(w.Tokens, 1))
@@ -49,6 +48,19 @@ func (w *world) newPlace(index int, s Site) *place {
 	return p
 }
 
+// addresses returns those of a site's machines. The port varies the line of succession from run to run.
+func (w *world) addresses(site, nodes int) []wire.Addr {
+	addrs := make([]wire.Addr, nodes)
+	for i := range addrs {
+		ip := netip.AddrFrom4([4]byte{10, byte(site), byte(i >> 8), byte(i)})
+		addrs[i] = netip.AddrPortFrom(ip, uint16(1024+w.Seed%60000))
+	}
+	if w.Ordered {
+		slices.SortFunc(addrs, func(a, b wire.Addr) int { return cmp.Compare(membership.Rank(a), membership.Rank(b)) })
+	}
+	return addrs
+}
+
 // machine is what outlasts a process.
 type machine struct {
 	world    *world
@@ -57,6 +69,7 @@ type machine struct {
 	addr     wire.Addr
 	up, down pipe
 	disk     disk
+	backups  []backup
 	pulls    []*pull
 	// credential stands for the token of all its pulls.
 	credential uint64
@@ -107,6 +120,7 @@ func (m *machine) boot() {
 		Site: membership.Config{
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
 			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
+			BootstrapExpect: w.BootstrapExpect,
 		},
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
 		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
@@ -217,7 +231,25 @@ func (p *process) resume() {
 }
 
 // Remember implements member.Host.
-func (p *process) Remember(r membership.Record) { p.disk.roster, p.disk.dead = r.Members, r.Dead }
+func (p *process) Remember(r membership.Record) {
+	p.disk.roster, p.disk.dead = r.Members, r.Dead
+	p.backups = append(p.backups, backup{at: p.world.now, roster: r})
+}
+
+// backup is a roster that a machine once saved.
+type backup struct {
+	at     time.Duration
+	roster membership.Record
+}
+
+// restore puts on the disk the roster that was there at an earlier time.
+func (m *machine) restore(at time.Duration) {
+	for _, b := range m.backups {
+		if b.at < at {
+			m.disk.roster, m.disk.dead = b.roster.Members, b.roster.Dead
+		}
+	}
+}
 
 // KeepReceipts implements member.Host.
 func (p *process) KeepReceipts(receipts map[source.Key]int64) { p.disk.receipts = receipts }

@@ -27,6 +27,10 @@ type Scenario struct {
 	DeadAfter, SplitWait, RestartGrace time.Duration
 	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
 	Tokens int
+	// BootstrapExpect is as in membership.Config.
+	BootstrapExpect int
+	// Ordered puts each site's machines in the line of succession by their numbers. Otherwise Seed decides the line.
+	Ordered bool
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }
@@ -56,6 +60,8 @@ type Fault struct {
 	// Aim and Count choose the victims, at the moment when the fault begins.
 	Aim   Role
 	Count int
+	// Victims, if set, names them by their numbers instead.
+	Victims []int
 	// The fault begins Delay after the site has taken in this share of all releases.
 	Progress float64
 	Delay    time.Duration
@@ -63,6 +69,8 @@ type Fault struct {
 	InRepair bool
 	// For is how long it lasts, or Forever.
 	For time.Duration
+	// Backup, if set, has a wiped machine come back with the roster that it had saved at that time.
+	Backup time.Duration
 }
 
 // Forever is the length of a fault that is never mended. A site's first seed does
@@ -146,8 +154,11 @@ func (f Fault) String() string {
 	if f.InRepair {
 		start = "the repair"
 	}
-	return fmt.Sprintf("%s, site %s, %d × %s, at %s + %s, for %s",
-		f.Kind, siteName(f.Site), f.Count, f.Aim, start, f.Delay, length)
+	whom := fmt.Sprintf("%d × %s", f.Count, f.Aim)
+	if f.Victims != nil {
+		whom = fmt.Sprint("machines ", f.Victims)
+	}
+	return fmt.Sprintf("%s, site %s, %s, at %s + %s, for %s", f.Kind, siteName(f.Site), whom, start, f.Delay, length)
 }
 
 func siteName(i int) string { return string(rune('a' + i)) }

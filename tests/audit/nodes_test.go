@@ -115,6 +115,33 @@ func TestJoinNodesComeBackEmpty(t *testing.T) {
 	}
 }
 
+func TestAnEmptyJoinNodeIsBackBeforeTheOthers(t *testing.T) {
+	s := start(t, 3)
+	s.finish(s.pull(s.nodes[2]))
+	each(s.nodes, (*node).kill)
+	s.nodes[0].wipe()
+	s.nodes[0].boot()
+	pulls := s.pull(s.nodes[0])
+	time.Sleep(6 * time.Second)
+	each(s.nodes[1:], (*node).boot)
+	s.finish(pulls)
+}
+
+func TestAnEmptyJoinNodeThatNobodyFindsWaitsForTheExpectedNodes(t *testing.T) {
+	t.Parallel()
+	s := plan(t, "main", 3, nil)
+	s.join = s.nodes[0].listen
+	s.env = []string{"KETTLE_BOOTSTRAP_EXPECT=2"}
+	s.boot().finish(s.pull(s.nodes[2]))
+	each(s.nodes[1:], (*node).pause)
+	s.nodes[0].wipe()
+	s.nodes[0].boot()
+	pulls := s.pull(s.nodes[0])
+	time.Sleep(6 * time.Second)
+	each(s.nodes[1:], (*node).resume)
+	s.finish(pulls)
+}
+
 func TestANewcomerWithNoJoinNodeWaits(t *testing.T) {
 	s := start(t, 5)
 	s.finish(s.pull(s.nodes[4]))

@@ -51,6 +51,8 @@ type Settings struct {
 	Background             bool
 	// Metrics is empty unless someone chose an address.
 	Metrics string
+	// BootstrapExpect is the fewest nodes with which a site may start.
+	BootstrapExpect int
 	// Zero durations stand for the node's defaults.
 	DeadAfter, RestartGrace time.Duration
 	SplitWait               Patience
@@ -71,6 +73,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Site, "site", "", "`NAME` of the site: the machines that share one link to the origin")
 	f.StringVar(&s.Listen, "listen", "", "`IP:PORT` at which other nodes reach this one")
 	f.StringSliceVar(&s.Join, "join", nil, "a few nodes of the site, as `HOST:PORT,...`; may include this one")
+	f.IntVar(&s.BootstrapExpect, "bootstrap-expect", 0,
+		"fewest `NODES` with which the site may start, so that a seed that has lost its disk cannot start a second one")
 	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+", if free)")

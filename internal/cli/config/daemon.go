@@ -74,6 +74,9 @@ func (s Settings) checkPlain() error {
 	if s.UploadRate > 0 && s.UploadRate < minUploadRate {
 		errs = append(errs, errors.New("--upload-rate is in bytes a second, and must be 256KiB or more"))
 	}
+	if s.BootstrapExpect < 0 {
+		errs = append(errs, errors.New("--bootstrap-expect cannot be negative"))
+	}
 	if s.DeadAfter < 0 || s.RestartGrace < 0 {
 		errs = append(errs, errors.New("--dead-after and --restart-grace cannot be negative"))
 	}

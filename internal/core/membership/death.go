@@ -29,12 +29,12 @@ func (m *Member) stayedDown(now time.Time, grace time.Duration) bool {
 // Left records that a member said goodbye.
 func (r *Roster) Left(now time.Time, m *Member) { r.markDead(now, m.Addr) }
 
-// refused records that a machine has refused a probe. A seed that is only presumed gets no grace period, or a first
-// boot would have to wait for every seed that has not been started yet.
+// refused records that a machine has refused a probe. A seed that is only presumed usually gets no grace period, or a
+// first boot would have to wait for every seed that has not been started yet.
 func (r *Roster) refused(now time.Time, addr wire.Addr) {
 	switch m := r.members[addr]; {
 	case m == nil || m.Link != nil:
-	case m.role == presumedVoter:
+	case m.role == presumedVoter && !r.aloneAtFirstBoot():
 		r.markDead(now, addr)
 	default:
 		if !m.exited() {

@@ -20,7 +20,7 @@ import (
 //
 //	minority  → majority   when a quorum is present
 //	majority  → incumbent  when a quorum has acknowledged a term of this coordinator's
-//	incumbent → majority   when it hears of a later term
+//	incumbent → majority   when it hears of a later term, or was paused for long enough to be declared dead
 //	any       → minority   when no quorum is present
 type authority uint8
 

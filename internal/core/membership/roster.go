@@ -105,6 +105,10 @@ func (r *Roster) Blocked(now time.Time) string {
 	case !r.quorumPresent():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
 			"this side waits for them, or for --split-wait to pass", r.presentVoters(), r.voters())
+	case r.tooSmall():
+		return fmt.Sprintf("this node knows of only %d of the %d nodes that --bootstrap-expect asks for, and the "+
+			"site may be running without it; start more nodes, check the network, or lower that setting",
+			len(r.members), r.cfg.BootstrapExpect)
 	case r.phase.starting() || !r.quorumHeardLately(now) || !r.coverage.confirmed():
 		return "the coordinator is waiting for the site's nodes to report"
 	default:
@@ -138,9 +142,8 @@ func (r *Roster) review(now time.Time) {
 // woke takes a pause of the coordinator's, during which its members may have turned to another.
 func (r *Roster) woke(now time.Time, pause time.Duration) {
 	r.coverage.woke(now, pause)
-	// Seeds that were dead before the pause may have come back, and declared this node dead in turn.
 	if pause > r.cfg.DeadAfter {
-		r.presumeSeeds(now)
+		r.startAgain(now)
 	}
 	// The members have gone without heartbeats, so the next report of each is answered.
 	for _, m := range r.members {

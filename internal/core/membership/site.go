@@ -40,6 +40,8 @@ type Config struct {
 	SplitWait time.Duration
 	// RestartGrace is how long a member has to restart once its machine refuses connections.
 	RestartGrace time.Duration
+	// BootstrapExpect is how many nodes the roster must list before a node that starts the site uses the origin.
+	BootstrapExpect int
 }
 
 func (c *Config) isSeed(addr wire.Addr) bool { return slices.Contains(c.Seeds, addr) }

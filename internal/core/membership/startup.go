@@ -11,14 +11,21 @@ import (
 // Unless it is taking over from a coordinator that it heard recently, it cannot know whether the site is running
 // without it, among nodes that its roster does not list. It then counts every seed as a voter, and waits for a moment
 // in case such a site comes looking for it; see remind.go.
+//
+// A seed that has lost its disk, and that no other node can reach, receives exactly what it would receive at the first
+// boot of a site of one. Only the operator can tell the two apart, by saying how large the site is with
+// Config.BootstrapExpect.
 
 // phase is how far a coordinator has come in starting. It changes only as follows:
 //
-//	bootstrapping → recovering   when another node sends it a roster
-//	bootstrapping → provisional  when the wait is over
-//	recovering    → leading      when the wait is over
-//	takingOver    → leading      when the wait is over
-//	provisional   → leading      when another node sends it a roster, or it is the incumbent and awaits no seed
+//	bootstrapping → recovering     when another node sends it a roster
+//	bootstrapping → provisional    when the wait is over
+//	recovering    → leading        when the wait is over
+//	takingOver    → leading        when the wait is over
+//	provisional   → leading        when another node sends it a roster, or it is the incumbent and awaits no seed
+//	leading       → recovering     when it has been paused for so long that the site may have declared it dead
+//	takingOver    → recovering     likewise
+//	provisional   → bootstrapping  likewise
 type phase uint8
 
 const (
@@ -104,9 +111,33 @@ func (r *Roster) presumeSeeds(now time.Time) {
 	}
 }
 
+// aloneAtFirstBoot reports whether this node's empty disk is the only sign that the site is new. The disk may have been
+// replaced instead, and the seeds that refuse connections may be restarting. A second node without a roster settles it.
+func (r *Roster) aloneAtFirstBoot() bool {
+	return r.phase.firstBoot() && r.count(func(m *Member) bool { return m.role != presumedVoter }) == 1
+}
+
+// tooSmall reports whether the coordinator is starting a site with fewer nodes than the operator expects.
+func (r *Roster) tooSmall() bool {
+	return (r.phase == bootstrapping || r.phase == recovering) && len(r.members) < r.cfg.BootstrapExpect
+}
+
+// startAgain has a coordinator go on as if it had restarted. The site may have declared it dead, and may be running
+// among nodes that it has never heard of.
+func (r *Roster) startAgain(now time.Time) {
+	r.began = now
+	r.authority = min(r.authority, majority)
+	if r.phase.firstBoot() {
+		r.phase = bootstrapping
+	} else {
+		r.phase = recovering
+	}
+	r.presumeSeeds(now)
+}
+
 // waitIsOver reports whether a starting coordinator has a quorum, and everyone else has joined it or had time to.
 func (r *Roster) waitIsOver(now time.Time) bool {
-	if !r.quorumPresent() {
+	if !r.quorumPresent() || r.tooSmall() {
 		return false
 	}
 	if r.phase != takingOver && now.Sub(r.began) < discoveryWait {

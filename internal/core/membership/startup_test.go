@@ -22,7 +22,7 @@ func TestANodeThatStartsASiteWaitsToBeFound(t *testing.T) {
 		seeds, remembered, present, refusing []int
 	}{
 		"the only seed":                   {seeds: []int{0}},
-		"two seeds are not started":       {seeds: []int{0, 1, 2}, refusing: []int{1, 2}},
+		"two seeds are not started":       {seeds: []int{0, 1, 2}, present: []int{3}, refusing: []int{1, 2}},
 		"the other seed is as empty":      {seeds: []int{0, 1}, present: []int{1}},
 		"it remembers more than the seed": {seeds: []int{0, 1}, remembered: []int{0, 1, 2}, present: []int{1, 2}},
 	} {
@@ -37,6 +37,17 @@ func TestANodeThatStartsASiteWaitsToBeFound(t *testing.T) {
 			o.wantNoGap("after the wait", true)
 		})
 	}
+}
+
+func TestALoneSeedWithNoRosterGivesTheOtherSeedsTimeToRestart(t *testing.T) {
+	cfg := config(0, 0, 1, 2)
+	o := found(t, cfg)
+	o.refusing = []int{1, 2}
+	o.pass(cfg.RestartGrace-step, 0)
+	o.wantNoGap("within the grace period", false)
+	o.pass(time.Second, 0)
+	o.wantLeasing("after it", true)
+	o.wantNoGap("after it", true)
 }
 
 func TestASuccessorThatMayHaveBeenGivenUpWaitsToBeFound(t *testing.T) {
