@@ -17,7 +17,7 @@ import (
 func locate(ctx context.Context, node local.Client, settings config.Settings, given source.Address,
 	waiting func(reason string),
 ) (source.Address, error) {
-	if given.URL == "" {
+	if given.Origin() != source.HTTPOrigin {
 		return given, nil
 	}
 	hub, err := node.Hub(ctx)
@@ -50,7 +50,7 @@ func tryResolve(ctx context.Context, node local.Client, target source.Target, wa
 
 // tokenFor returns the user's token for the hub, or nothing if the target is on another server.
 func tokenFor(target source.Target) string {
-	if target.URL != "" {
+	if target.Origin() == source.HTTPOrigin {
 		return ""
 	}
 	return origin.Token()

@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
 		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.sites, Selector: p.selector,
 	}
-	if p.target.Repo != "" {
+	if p.target.Origin() == source.HubOrigin {
 		order.Commit = listing.Commit
 	}
 	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, p.filter.Choose(listing.Files)

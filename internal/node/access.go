@@ -36,13 +36,13 @@ const (
 // earlier listing stands in. It waits out passing failures, and tells waiting what they are.
 func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	switch {
-	case target.Repo != "":
-		return n.resolveRepo(ctx, target, token, waiting)
-	case target.URL != "":
-		return n.lookUp(ctx, n.question(target, token), token, waiting)
-	default:
+	switch target.Origin() {
+	case source.NoOrigin:
 		return n.resolveID(ctx, target, token, waiting)
+	case source.HubOrigin:
+		return n.resolveRepo(ctx, target, token, waiting)
+	default:
+		return n.lookUp(ctx, n.question(target, token), token, waiting)
 	}
 }
 

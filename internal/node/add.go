@@ -77,7 +77,7 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 	var keys []source.Key
 	if f.URL != "" {
 		target, err := source.ParseTarget(f.URL)
-		if err != nil || target.URL == "" {
+		if err != nil || target.Origin() != source.HTTPOrigin {
 			return storage.Record{}, errcode.New(errcode.Invalid, "%q is not an HTTP or HTTPS URL", f.URL)
 		}
 		listing, err := n.resolver.origin.Lookup(ctx, target, "", nil)

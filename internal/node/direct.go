@@ -21,7 +21,7 @@ func (n *Node) ResolveAfresh(ctx context.Context, target source.Target, token st
 // partial, unless the hub has refused and a pinned release stands in.
 func (n *Node) ResolveFile(ctx context.Context, target source.Target, path, token string,
 ) (listing source.Listing, remembered bool, err error) {
-	listing, err = n.resolver.origin.LookupFile(ctx, target, path, token)
+	listing, err = n.resolver.origin.Hub.LookupFile(ctx, target, path, token)
 	return n.heed(ctx, n.question(target, token), token, listing, false, err)
 }
 

@@ -44,7 +44,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	if isNew { // An older version kept the fact that a file is private in the catalog alone.
 		private := map[access.Owner][]source.Key{}
 		for item := range listings.All() {
-			if item.Private && item.Repo != "" {
+			if item.Private && item.Origin() == source.HubOrigin {
 				owner := repoOwner(item.Repo)
 				private[owner] = append(private[owner], source.Keys(item.Files)...)
 			}
@@ -157,7 +157,7 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 		return source.Listing{}, false
 	}
 	listing, ok := g.catalog.Search(target, func(item catalog.Item) bool {
-		return item.Repo != "" && slices.ContainsFunc(pins, func(pin inventory.Release) bool {
+		return item.Origin() == source.HubOrigin && slices.ContainsFunc(pins, func(pin inventory.Release) bool {
 			return !pin.Private && pin.Name == item.Repo && pin.Version == item.Commit
 		})
 	})

@@ -9,7 +9,8 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -47,7 +48,7 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 	}
 	open.busy = true
 	ctx := open.ctx
-	if q.Target.Repo != "" && l.lookups < maxDetached {
+	if q.Target.Origin() == source.HubOrigin && l.lookups < maxDetached {
 		ctx = l.loop.Context()
 	}
 	l.lookups++
@@ -55,7 +56,7 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 	l.loop.Work(func() {
 		answer, downloaded := l.askOrigin(ctx, q, open.token, known)
 		var correction *wire.Correction
-		if q.Target.Repo != "" && answer.Listing != nil {
+		if q.Target.Origin() == source.HubOrigin && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
 		}
 		l.loop.Post(func() {
@@ -89,7 +90,7 @@ func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 ) (answer *wire.Answer, downloaded []storage.Record) {
 	began := time.Now()
 	var reported atomic.Int64 // as a time since began
-	ctx = origin.WithProgress(ctx, func() {
+	ctx = httpclient.WithProgress(ctx, func() {
 		if now := time.Since(began); now-time.Duration(reported.Load()) >= lookupProgressPause {
 			reported.Store(int64(now))
 			l.loop.Post(func() { l.loop.member.Send(&wire.LookupProgress{Question: q}) })
@@ -97,7 +98,7 @@ func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	})
 	listing, err := l.origin.Lookup(ctx, q.Target, token, known)
 	listing.Delay = time.Since(began)
-	if errors.Is(err, origin.ErrUnversioned) {
+	if errors.Is(err, httpfile.ErrUnversioned) {
 		var record storage.Record
 		record, err = l.download(ctx, q.Target)
 		if err == nil {

@@ -155,7 +155,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	listings.UseHub(client.HubAddress())
+	listings.UseHub(client.Hub.Address())
 
 	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
 	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
@@ -201,7 +201,7 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
-		Hub: n.resolver.origin.HubAddress(), Correct: n.resolver.correct,
+		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
 		ProofReplied: n.proofReplies.deliver,
 		Clerk:        musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.

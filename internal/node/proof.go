@@ -42,7 +42,7 @@ var errOtherBytes = errors.New("the origin sent other bytes")
 
 // ownerOf returns who vouches for a file: its repository, or else its URL.
 func ownerOf(loc source.Location) access.Owner {
-	if loc.Repo == "" {
+	if loc.Origin() != source.HubOrigin {
 		return access.OwnerOf(loc.URL)
 	}
 	return repoOwner(loc.Repo)

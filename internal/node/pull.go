@@ -33,7 +33,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	if allowed.Err() != nil {
 		return context.Cause(allowed)
 	}
-	if listing.Private && listing.Repo != "" {
+	if listing.Private && listing.Origin() == source.HubOrigin {
 		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), repoOwner(listing.Repo)))
 	}
 	p := &pull{

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/origin"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func (n *Node) question(target source.Target, token string) wire.Question {
-	if target.URL != "" {
+	if target.Origin() == source.HTTPOrigin {
 		token = "" // It is never sent to a bare server.
 	}
 	return wire.Question{Target: target, Credential: n.cfg.Key.Fingerprint(token)}
@@ -24,7 +24,7 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 	a := &asker{answer: make(chan *wire.Answer, 1)}
 	if target.Confined && target.URL != "" && !n.cfg.Origins.Allows(target.URL) {
 		// Asking the site could find an answer that another node's rules let through.
-		return listing, false, origin.Forbidden(target.URL)
+		return listing, false, httpclient.Forbidden(target.URL)
 	}
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")

@@ -116,7 +116,7 @@ func (l *resolver) download(ctx context.Context, target source.Target) (storage.
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
 	defer watchdog.Stop()
-	body, err := l.origin.Download(ctx, target)
+	body, err := l.origin.Files.Download(ctx, target)
 	if err != nil {
 		return storage.Record{}, err
 	}

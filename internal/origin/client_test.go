@@ -40,12 +40,6 @@ func TestLocalIP(t *testing.T) {
 		must(t, err)
 		lookup(t, c, source.Target{URL: server})
 	}
-	if carries(netip.MustParseAddr("127.0.0.9"), netip.MustParseAddr("192.0.2.1")) {
-		t.Error("a loopback source would be used for the Internet")
-	}
-	if carries(netip.MustParseAddr("10.99.0.1"), netip.MustParseAddr("192.0.2.1")) {
-		t.Error("an address on a data network would be used for the Internet")
-	}
 }
 
 // Go reads the variables for proxies and authorities once, so each case needs a
@@ -80,36 +74,6 @@ func TestEnvironment(t *testing.T) {
 		child.Env = []string{variable, "ORIGIN_TEST_URL=" + url, "GORACE=atexit_sleep_ms=0"}
 		if out, err := child.CombinedOutput(); err != nil {
 			t.Errorf("%s: %v\n%s", variable, err, out)
-		}
-	}
-}
-
-func TestTokenOrder(t *testing.T) {
-	home := t.TempDir()
-	t.Setenv("HOME", home)
-	steps := []struct{ variable, value, file string }{
-		{"HOME", home, ".cache/huggingface/token"},
-		{"XDG_CACHE_HOME", home + "/xdg", "xdg/huggingface/token"},
-		{"HF_HOME", "~/hf", "hf/token"},
-		{"HF_TOKEN_PATH", home + "/named", "named"},
-		{"HUGGING_FACE_HUB_TOKEN", "HUGGING_FACE_HUB_TOKEN", ""},
-		{"HF_TOKEN", " HF_TOKEN\n", ""},
-	}
-	for _, step := range steps[1:] {
-		t.Setenv(step.variable, "")
-	}
-	if Token() != "" {
-		t.Error("found a token where there is none")
-	}
-	for _, step := range steps {
-		t.Setenv(step.variable, step.value)
-		if step.file != "" {
-			path := filepath.Join(home, step.file)
-			must(t, os.MkdirAll(filepath.Dir(path), 0o700))
-			must(t, os.WriteFile(path, []byte(step.variable+"\n"), 0o600))
-		}
-		if got := Token(); got != step.variable {
-			t.Errorf("%s did not override %q", step.variable, got)
 		}
 	}
 }

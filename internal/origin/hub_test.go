@@ -13,6 +13,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -262,11 +263,11 @@ func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
 	for _, name := range []string{"weak.bin", "untagged.bin"} {
 		url := h.BareURL(site, name)
 		l, err := c.Lookup(t.Context(), source.Target{URL: url}, "", nil)
-		if !errors.Is(err, ErrUnversioned) || l.URL != url || !cmp.Equal(l.Files, []source.Entry{{Path: name}}) {
+		if !errors.Is(err, httpfile.ErrUnversioned) || l.URL != url || !cmp.Equal(l.Files, []source.Entry{{Path: name}}) {
 			t.Fatalf("got %+v, %v", l, err)
 		}
 		download := func() (int64, error) {
-			body, err := c.Download(t.Context(), source.Target{URL: url})
+			body, err := c.Files.Download(t.Context(), source.Target{URL: url})
 			if err != nil {
 				return 0, err
 			}

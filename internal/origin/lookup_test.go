@@ -1,15 +1,12 @@
 package origin
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -54,7 +51,7 @@ func TestHostileListings(t *testing.T) {
 		"no files":          {answer(200, page()), errcode.FileNotFound},
 		"web page":          {answer(200, "<html>"), errcode.Unavailable},
 		"cut":               {answer(200, page(a), "Content-Length", "9999"), errcode.Unavailable},
-		"oversized":         {answer(200, strings.Repeat(" ", maxAnswerSize+1)), errcode.Invalid},
+		"oversized":         {answer(200, strings.Repeat(" ", 32<<20+1)), errcode.Invalid},
 		"next is elsewhere": {answer(200, page(a), "Link", "<"+elsewhere+`>; rel="next"`), errcode.Invalid},
 		"next is itself":    {answer(200, page(), "Link", `<?again>; rel="next"`), errcode.Invalid},
 		"endless paths":     {answer(200, longPaths, "Link", `<?again>; rel="next"`), errcode.Invalid},
@@ -96,43 +93,6 @@ func TestProbeOfAnEndlessBodyEnds(t *testing.T) {
 	if file := lookup(t, newClient(t, ""), source.Target{URL: server}).Files[0]; !file.Unranged || file.Key.Size != 1<<40 {
 		t.Errorf("got %+v", file)
 	}
-}
-
-func TestFileName(t *testing.T) {
-	for path, want := range map[string]string{
-		"/a/b.bin?c/d": "b.bin",
-		"/a%20b":       "a b",
-		"/..%2F..%2Fa": "a",
-		"/a%5Cb%0A":    "a_b_",
-		"/%2E%2E":      fallbackName,
-		"/.git":        fallbackName,
-		"/a/":          fallbackName,
-		"":             fallbackName,
-	} {
-		u, err := url.Parse("http://host" + path)
-		must(t, err)
-		if got := fileName(u); got != want {
-			t.Errorf("fileName(%q) = %q, want %q", path, got, want)
-		}
-	}
-}
-
-func FuzzTreePage(f *testing.F) {
-	f.Add(page(plainFile("b/c", 1), lfsFile(strings.Repeat("0a", 32))))
-	f.Add(page(`{"type":"file","lfs":{}}`, "null"))
-	f.Fuzz(func(t *testing.T, text string) {
-		var entries []treeEntry
-		var list fileList
-		if json.Unmarshal([]byte(text), &entries) != nil || list.add(entries) != nil {
-			return
-		}
-		files, _ := list.finish(request{})
-		for _, file := range files {
-			if !file.Key.Valid() || manifest.CheckPath(file.Path) != nil {
-				t.Errorf("accepted %+v", file)
-			}
-		}
-	})
 }
 
 func TestPagesAreAskedOfTheMirrorWhateverItsLinksName(t *testing.T) {

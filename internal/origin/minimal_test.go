@@ -2,7 +2,6 @@ package origin
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -21,6 +20,8 @@ func TestHubWithoutHEAD(t *testing.T) {
 			t.Run(fmt.Sprint(name, refusal), func(t *testing.T) {
 				server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 					switch {
+					case strings.HasPrefix(r.URL.Path, "/api/"):
+						answer(200, `{"sha":"`+commit+`","gated":"auto"}`)(w, r)
 					case r.Method == http.MethodHead:
 						w.WriteHeader(refusal)
 					case r.Header.Get("Authorization") == "":
@@ -36,21 +37,10 @@ func TestHubWithoutHEAD(t *testing.T) {
 				}
 
 				// A refusal of the method must not pass for a proof of access.
-				listing := source.Listing{Repo: loc.Repo, Commit: loc.Commit, Files: []source.Entry{loc.Entry}}
-				wantKind(t, c.proveAccess(t.Context(), listing, ""), errcode.Denied)
+				known := source.Listing{Repo: loc.Repo, Commit: loc.Commit, Files: []source.Entry{loc.Entry}}
+				_, err = c.Lookup(t.Context(), repo, "", &known)
+				wantKind(t, err, errcode.Denied)
 			})
-		}
-	}
-}
-
-func TestSpellingsOfAnLFSEntry(t *testing.T) {
-	digest := strings.Repeat("0a", 32)
-	for _, lfs := range []string{`{"oid":"%s"}`, `{"oid":"sha256:%s","size":9}`, `{"sha256":"%s","size":9}`} {
-		var listed treeEntry
-		must(t, json.Unmarshal(fmt.Appendf(nil, `{"type":"file","path":"a","size":9,"lfs":`+lfs+`}`, digest), &listed))
-		file, err := listed.entry()
-		if err != nil || file.Key.Kind != source.SHA256 || file.Key.Digest.String() != digest || file.Key.Size != 9 {
-			t.Errorf("%s: got %+v, %v", lfs, file, err)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (l Listing) Locate(e Entry) Location {
 
 // HasOrigin reports whether anything but a peer can supply the file.
 func (l Location) HasOrigin() bool {
-	return l.Repo != "" || (l.URL != "" && l.Key.Kind == URL)
+	return l.Origin() == HubOrigin || (l.Origin() == HTTPOrigin && l.Key.Kind == URL)
 }
 
 // CheckPaths is manifest.CheckPaths for the paths of some files.

@@ -22,7 +22,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	if err != nil {
 		return err
 	}
-	target.Confined = target.Repo == "" && !x.fromOperator()
+	target.Confined = target.Origin() != source.HubOrigin && !x.fromOperator()
 	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {
 		if reason != "" {
 			x.tell(reply{Waiting: reason})

@@ -34,7 +34,7 @@ type destination interface {
 func openDestination(ctx context.Context, r Request, listing source.Listing, files []source.Entry, data string,
 	o Observer,
 ) (destination, error) {
-	if r.To != "" || r.Target.Repo == "" || r.namesFile() {
+	if r.To != "" || r.Target.Origin() != source.HubOrigin || r.namesFile() {
 		dir, err := filepath.Abs(cmp.Or(r.To, "."))
 		if err != nil {
 			return nil, vfs.Problem(err)

@@ -6,6 +6,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // This file has what a URL can say beyond its target: a path in the repository, and a digest.
@@ -32,7 +33,7 @@ func (p *Pull) narrow(remote *local.Pull) error {
 
 // namesFile reports whether the request is for one file by its address. It is valid after narrow.
 func (r Request) namesFile() bool {
-	return r.Target.URL != "" || r.Path != "" && r.Filter.Folder == ""
+	return r.Target.Origin() == source.HTTPOrigin || r.Path != "" && r.Filter.Folder == ""
 }
 
 // checkDigest refuses a file that does not have the digest that its URL states. A file's identifier is a hash of its
@@ -48,4 +49,6 @@ func (r Request) checkDigest(s local.Sealed) error {
 
 // hasDigest reports whether there is a digest to check the files against: the hub's, an identifier, or one in the
 // URL. Without one, the bytes rest on the server's word.
-func (r Request) hasDigest() bool { return r.Target.URL == "" || !r.SHA256.IsZero() }
+func (r Request) hasDigest() bool {
+	return r.Target.Origin() != source.HTTPOrigin || !r.SHA256.IsZero()
+}

@@ -89,7 +89,7 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 		target.Revision = p.plan.Commit
 	}
 	reason := "the node has not listed the files yet"
-	if target.URL != "" {
+	if target.Origin() == source.HTTPOrigin {
 		reason += "; if the server gives no strong ETag, that takes one node's download of the whole file"
 	}
 	p.observer.Waiting(reason)
@@ -136,7 +136,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 			return nil
 		}
 		// Files of two listings must never be mixed in one folder.
-		if p.request.Target.URL == "" {
+		if p.request.Target.Origin() != source.HTTPOrigin {
 			return errcode.New(errcode.Corrupt, "%s was listed twice with different files; check that --hub is the hub you mean", p.request.Target)
 		}
 		p.observer.Note("The origin has a new version of the file; pulling that.")

@@ -35,7 +35,8 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 		path: dir, prune: r.Prune, observer: o, own: newRecord(r.Target.Repo, files),
 		listed: map[string]source.Key{}, chosen: map[string]bool{},
 	}
-	f.single = r.namesFile() || r.Target.Repo == "" && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
+	f.single = r.namesFile() ||
+		r.Target.Origin() != source.HubOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
 	for _, e := range listing.Files {
 		f.listed[e.Path] = e.Key
 	}

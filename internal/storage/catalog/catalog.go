@@ -7,7 +7,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -76,7 +75,7 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 	if err != nil {
 		return err
 	}
-	if target.Repo != "" {
+	if target.Origin() == source.HubOrigin {
 		news.Hub = c.hub
 	}
 	at := news.address()
@@ -135,7 +134,7 @@ func (c *Catalog) Recall(target source.Target, credential Credential) (source.Li
 // Search is Recall among the items that accept chooses, private or not. The items have no Revisions or ID, and accept
 // must not call the catalog.
 func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.Listing, bool) {
-	if target.Repo == "" && target.URL == "" {
+	if target.Origin() == source.NoOrigin {
 		return c.recallID(target.ID, accept)
 	}
 	c.mu.Lock()
@@ -178,7 +177,7 @@ func better(a, b source.Listing) bool {
 	if a.Private != b.Private {
 		return b.Private
 	}
-	if sourced := cmp.Or(a.Repo, a.URL) != ""; sourced != (cmp.Or(b.Repo, b.URL) != "") {
+	if sourced := a.Origin() != source.NoOrigin; sourced != (b.Origin() != source.NoOrigin) {
 		return sourced
 	}
 	return a.Taken.After(b.Taken)

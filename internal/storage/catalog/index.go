@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // address is where a record is kept. A shelf is a folder with all the records of
@@ -41,7 +42,7 @@ func (r record) address() address {
 	for _, commit := range l.Requires {
 		identity = fmt.Appendf(identity, " %q", commit)
 	}
-	if len(r.Revisions) == 0 || l.Repo == "" {
+	if len(r.Revisions) == 0 || l.Origin() != source.HubOrigin {
 		for _, file := range l.Files {
 			identity = fmt.Appendf(identity, " %q %s", file.Path, file.Key)
 		}

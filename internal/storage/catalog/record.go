@@ -38,7 +38,7 @@ type record struct {
 
 // revisionOf returns the key of a repository or URL target in record.Revisions.
 func revisionOf(target source.Target) string {
-	if target.Repo == "" {
+	if target.Origin() != source.HubOrigin {
 		return ""
 	}
 	return cmp.Or(target.Revision, "main")
@@ -49,7 +49,7 @@ func newRecord(target source.Target, credential Credential, l source.Listing, id
 	l.Taken = l.Taken.UTC()
 	l.Files = slices.SortedFunc(slices.Values(l.Files), byPath)
 	r := record{Format: format, Listing: l, IDs: map[string]manifest.Hash{}}
-	if target.Repo != "" || target.URL != "" {
+	if target.Origin() != source.NoOrigin {
 		if target.Repo != l.Repo || target.URL != l.URL {
 			return r, errcode.New(errcode.Invalid, "cannot remember a listing under another's name")
 		}

@@ -39,7 +39,7 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 	for _, e := range l.Files {
 		r.Paths[e.Key] = e.Path
 	}
-	if l.Repo == "" && len(l.Files) > 0 {
+	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
 		r.Name, r.Version, r.Revisions = cmp.Or(l.URL, l.Files[0].Path), id.String(), nil
 		if l.URL != "" {
 			r.Version = l.Files[0].Key.Digest.String()

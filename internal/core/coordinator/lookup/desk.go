@@ -111,7 +111,7 @@ func (d *Desk) Warnings(now time.Time) []string {
 
 // hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
 func (d *Desk) hubFor(member wire.Addr, q wire.Question) string {
-	if q.Target.Repo == "" {
+	if q.Target.Origin() != source.HubOrigin {
 		return ""
 	}
 	return d.hubs.of[member].address
@@ -268,7 +268,7 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 		d.recallFor(now, in, nil)
 	}
 	if byID || len(in.waiting) == 0 || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
-		(len(in.agents) > 0 && in.Target.URL != "") {
+		(len(in.agents) > 0 && in.Target.Origin() == source.HTTPOrigin) {
 		return
 	}
 	in.turn++
@@ -292,7 +292,7 @@ func (d *Desk) patience(now time.Time) time.Duration {
 	return uplink.LostAfter
 }
 
-func (in *inquiry) ofHub() bool { return in.Target.Repo != "" }
+func (in *inquiry) ofHub() bool { return in.Target.Origin() == source.HubOrigin }
 
 func (in *inquiry) wasRemembered() bool { return in.answer != nil && in.answer.Remembered }
 

@@ -30,7 +30,7 @@ func (d *Desk) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, r
 	if m.Listing.Taken.Before(d.site.WallTime(now).Add(clockSlack)) {
 		offered.taken = m.Listing.Taken
 	}
-	if target.Repo == "" {
+	if target.Origin() != source.HubOrigin {
 		offered.trusted = true // A URL means the same to every node.
 		return offered, true
 	}

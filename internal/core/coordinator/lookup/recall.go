@@ -28,7 +28,7 @@ type recall struct {
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
 // addresses are not compared. Each site answers for the hub that most of its members use.
 func (d *Desk) Recall(now time.Time, site string, q wire.Question, reply func(*wire.Memory)) {
-	if _, disputed := d.disputes[site]; disputed && q.Target.Repo != "" {
+	if _, disputed := d.disputes[site]; disputed && q.Target.Origin() == source.HubOrigin {
 		reply(&wire.Memory{Question: q})
 	} else if len(d.recalls) < maxQuestions {
 		hub := d.hubs.usual()
@@ -66,7 +66,7 @@ func (d *Desk) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
 
 // RememberedRemotely takes another site's reply to a recall.
 func (d *Desk) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
-	if _, disputed := d.disputes[site]; disputed && m.Question.Target.Repo != "" {
+	if _, disputed := d.disputes[site]; disputed && m.Question.Target.Origin() == source.HubOrigin {
 		m = &wire.Memory{Question: m.Question}
 	}
 	d.replied(now, from, m, true)

@@ -1,4 +1,4 @@
-package origin
+package httpclient
 
 import (
 	"net/http"
@@ -21,29 +21,29 @@ const (
 // retryAfter returns the longest pause that Retry-After or an exhausted
 // RateLimit policy asks for, or zero.
 func retryAfter(h http.Header) time.Duration {
-	pause := seconds(h.Get("Retry-After"))
+	pause := Seconds(h.Get("Retry-After"))
 	if until, err := http.ParseTime(h.Get("Retry-After")); err == nil {
-		pause = until.Sub(serverTime(h))
+		pause = until.Sub(ServerTime(h))
 	}
 	for policy := range strings.SplitSeq(strings.Join(h.Values("RateLimit"), ","), ",") {
 		if left := parameter(policy, "r"); left == "0" || left == "" {
-			pause = max(pause, seconds(parameter(policy, "t")))
+			pause = max(pause, Seconds(parameter(policy, "t")))
 		}
 	}
 	return min(max(pause, 0), maxPause)
 }
 
-// serverTime returns the sender's clock, so that its deadlines can be read
+// ServerTime returns the sender's clock, so that its deadlines can be read
 // however wrong ours is.
-func serverTime(h http.Header) time.Time {
+func ServerTime(h http.Header) time.Time {
 	if date, err := http.ParseTime(h.Get("Date")); err == nil {
 		return date
 	}
 	return time.Now()
 }
 
-// seconds reads a count of seconds. Anything else is zero.
-func seconds(text string) time.Duration {
+// Seconds reads a count of seconds. Anything else is zero.
+func Seconds(text string) time.Duration {
 	n, _ := strconv.ParseUint(text, 10, 32) // saturates
 	return time.Duration(n) * time.Second
 }
@@ -59,8 +59,8 @@ func parameter(list, name string) string {
 	return ""
 }
 
-// nextLink returns the target of the Link header's "next" relation, if any.
-func nextLink(h http.Header) (string, bool) {
+// NextLink returns the target of the Link header's "next" relation, if any.
+func NextLink(h http.Header) (string, bool) {
 	for link := range strings.SplitSeq(strings.Join(h.Values("Link"), ","), "<") {
 		target, parameters, _ := strings.Cut(link, ">")
 		for relation := range strings.FieldsSeq(parameter(parameters, "rel")) {
@@ -72,20 +72,21 @@ func nextLink(h http.Header) (string, bool) {
 	return "", false
 }
 
-// contentRange is a parsed Content-Range header.
-type contentRange struct {
+// ContentRange is a parsed Content-Range header.
+type ContentRange struct {
 	offset, length int64
-	size           int64 // of the whole file, or -1 if the server does not say
+	Size           int64 // of the whole file, or -1 if the server does not say
 }
 
 var contentRangeSyntax = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^bytes (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)$`)
 })
 
-func parseContentRange(text string) (contentRange, bool) {
+// ParseContentRange reads a Content-Range header, and reports whether it is valid.
+func ParseContentRange(text string) (ContentRange, bool) {
 	match := contentRangeSyntax().FindStringSubmatch(text)
 	if match == nil {
-		return contentRange{}, false
+		return ContentRange{}, false
 	}
 	first, _ := strconv.ParseInt(match[1], 10, 64) // 18 digits always fit
 	last, _ := strconv.ParseInt(match[2], 10, 64)
@@ -93,12 +94,12 @@ func parseContentRange(text string) (contentRange, bool) {
 	if err != nil {
 		size = -1
 	}
-	return contentRange{offset: first, length: last - first + 1, size: size}, first <= last && (size < 0 || last < size)
+	return ContentRange{offset: first, length: last - first + 1, Size: size}, first <= last && (size < 0 || last < size)
 }
 
-// strongETag returns a response's ETag, or "" if it has none that promises
+// StrongETag returns a response's ETag, or "" if it has none that promises
 // identical bytes and can travel in a listing.
-func strongETag(h http.Header) string {
+func StrongETag(h http.Header) string {
 	const maxLength = 1 << 10
 	if tag := h.Get("ETag"); source.StrongETag(tag) && len(tag) <= maxLength && utf8.ValidString(tag) {
 		return tag
@@ -112,7 +113,8 @@ func isEncoded(h http.Header) bool {
 	return encoding != "" && !strings.EqualFold(encoding, "identity")
 }
 
-func isHTML(h http.Header) bool {
+// IsHTML reports whether a body is a web page.
+func IsHTML(h http.Header) bool {
 	return strings.HasPrefix(strings.ToLower(h.Get("Content-Type")), "text/html")
 }
 
@@ -120,5 +122,5 @@ func isHTML(h http.Header) bool {
 // cannot be one: a login form or a maintenance notice. Names of other kinds get
 // the benefit of the doubt, since servers guess text/html for many texts.
 func isErrorPage(resp *http.Response, name string) bool {
-	return source.IsDataFile(name) && resp.StatusCode == http.StatusOK && isHTML(resp.Header)
+	return source.IsDataFile(name) && resp.StatusCode == http.StatusOK && IsHTML(resp.Header)
 }

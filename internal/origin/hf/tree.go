@@ -1,4 +1,4 @@
-package origin
+package hf
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -43,11 +44,11 @@ type lfsEntry struct {
 }
 
 // tree returns every file of a commit, sorted by path.
-func (c *Client) tree(ctx context.Context, r request, repo, commit string) (_ []source.Entry, err error) {
-	if r.url, err = c.apiURL(repo, "tree", commit); err != nil {
+func (c *Client) tree(ctx context.Context, r httpclient.Request, repo, commit string) (_ []source.Entry, err error) {
+	if r.URL, err = c.apiURL(repo, "tree", commit); err != nil {
 		return nil, err
 	}
-	r.url.RawQuery = "recursive=true&expand=false"
+	r.URL.RawQuery = "recursive=true&expand=false"
 
 	var list fileList
 	for range maxPages {
@@ -57,19 +58,19 @@ func (c *Client) tree(ctx context.Context, r request, repo, commit string) (_ []
 			return nil, err
 		}
 		if err := list.add(page); errors.Is(err, errMasked) {
-			return nil, r.gated()
+			return nil, r.Gated()
 		} else if err != nil {
-			return nil, r.hostile("%v", err)
+			return nil, hostile(r, "%v", err)
 		}
-		target, more := nextLink(header)
+		target, more := httpclient.NextLink(header)
 		if !more {
 			return list.finish(r)
 		}
-		if r.url = c.nextPage(r.url, target); r.url == nil {
-			return nil, r.hostile("its link to the next page leads elsewhere, and names no page of the hub's own")
+		if r.URL = c.nextPage(r.URL, target); r.URL == nil {
+			return nil, hostile(r, "its link to the next page leads elsewhere, and names no page of the hub's own")
 		}
 	}
-	return nil, r.hostile("it has over %d pages", maxPages)
+	return nil, hostile(r, "it has over %d pages", maxPages)
 }
 
 // nextPage returns the address of the page that a Link header names, or nil. Many mirrors pass on the header of the
@@ -79,7 +80,7 @@ func (c *Client) nextPage(current *url.URL, link string) *url.URL {
 	switch {
 	case err != nil:
 		return nil
-	case c.onHub(next) && strings.HasPrefix(next.Path, c.hub.Path+"/"):
+	case c.http.OnHub(next) && strings.HasPrefix(next.Path, c.hub.Path+"/"):
 		return next
 	case next.RawQuery == "" || next.RawQuery == current.RawQuery:
 		return nil
@@ -90,8 +91,9 @@ func (c *Client) nextPage(current *url.URL, link string) *url.URL {
 }
 
 // hostile reports a listing that no honest hub would send.
-func (r request) hostile(format string, args ...any) *errcode.Error {
-	return r.fail(errcode.Invalid, "the hub's listing cannot be used: %.300s; check --hub, or tell the repository's owner",
+func hostile(r httpclient.Request, format string, args ...any) *errcode.Error {
+	return r.Fail(errcode.Invalid,
+		"the hub's listing cannot be used: %.300s; check --hub, or tell the repository's owner",
 		fmt.Sprintf(format, args...))
 }
 
@@ -120,13 +122,13 @@ func (l *fileList) add(page []treeEntry) error {
 }
 
 // finish checks what can only be checked of the whole list.
-func (l *fileList) finish(r request) ([]source.Entry, error) {
+func (l *fileList) finish(r httpclient.Request) ([]source.Entry, error) {
 	slices.SortFunc(l.files, func(a, b source.Entry) int { return manifest.ComparePaths(a.Path, b.Path) })
 	if len(l.files) == 0 {
-		return nil, r.fail(errcode.FileNotFound, "the revision has no files; check that the upload has finished")
+		return nil, r.Fail(errcode.FileNotFound, "the revision has no files; check that the upload has finished")
 	}
 	if err := source.CheckPaths(l.files); err != nil {
-		return nil, r.hostile("%v", err)
+		return nil, hostile(r, "%v", err)
 	}
 	return l.files, nil
 }

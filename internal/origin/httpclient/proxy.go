@@ -1,4 +1,4 @@
-package origin
+package httpclient
 
 import (
 	"context"
@@ -40,7 +40,7 @@ func (e tunnelError) refusal() bool {
 }
 
 // proxyRefused explains a proxy's refusal.
-func (r request) proxyRefused(at *url.URL, e tunnelError) *errcode.Error {
+func (r Request) proxyRefused(at *url.URL, e tunnelError) *errcode.Error {
 	advice := "have it allow " + at.Host + ", or change the daemon's HTTPS_PROXY or NO_PROXY"
 	if e.status == http.StatusProxyAuthRequired {
 		advice = "put the proxy's user name and password in the daemon's HTTPS_PROXY"

@@ -1,4 +1,4 @@
-package origin
+package httpclient
 
 import (
 	"context"
@@ -12,31 +12,32 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// fail returns a problem about the request's subject.
-func (r request) fail(kind errcode.Kind, format string, args ...any) *errcode.Error {
-	return errcode.New(kind, "%s: %s", r.subject, fmt.Sprintf(format, args...))
+// Fail returns a problem about the request's subject.
+func (r Request) Fail(kind errcode.Kind, format string, args ...any) *errcode.Error {
+	return errcode.New(kind, "%s: %s", r.Subject, fmt.Sprintf(format, args...))
 }
 
 // misconfigured reports a problem with this machine's own way to the origin. Waiting would not help, so it is not an
 // outage. Nor is it errcode.Denied, which would be taken for the hub's word on what the caller may read.
-func (r request) misconfigured(format string, args ...any) *errcode.Error {
-	err := r.fail(errcode.Invalid, format, args...)
+func (r Request) misconfigured(format string, args ...any) *errcode.Error {
+	err := r.Fail(errcode.Invalid, format, args...)
 	err.Local = true
 	return err
 }
 
-// garbled reports an answer that cannot be what was asked for.
-func (r request) garbled(format string, args ...any) *errcode.Error {
-	return r.fail(errcode.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",
+// Garbled reports an answer that cannot be what was asked for.
+func (r Request) Garbled(format string, args ...any) *errcode.Error {
+	return r.Fail(errcode.Unavailable, "the origin sent %s; if this lasts, check the origin and any proxy before it",
 		fmt.Sprintf(format, args...))
 }
 
-func (r request) changed() *errcode.Error {
-	return r.fail(errcode.Changed, "the origin now serves different content; pull again to get the new version")
+// Changed reports that a file is no longer the one that was listed.
+func (r Request) Changed() *errcode.Error {
+	return r.Fail(errcode.Changed, "the origin now serves different content; pull again to get the new version")
 }
 
 // unreachable explains why a hop got no response.
-func (r request) unreachable(ctx context.Context, at *url.URL, err error) error {
+func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -50,15 +51,15 @@ func (r request) unreachable(ctx context.Context, at *url.URL, err error) error 
 			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
 			at.Host, r.scrub(at, err))
 	}
-	return r.fail(errcode.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
+	return r.Fail(errcode.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
 		at.Host, r.scrub(at, err))
 }
 
 // scrub returns an error's text without secrets. The transport quotes malformed
 // responses, which may echo the request.
-func (r request) scrub(at *url.URL, err error) string {
+func (r Request) scrub(at *url.URL, err error) string {
 	text := err.Error()
-	for _, secret := range []string{r.token, at.RawQuery} {
+	for _, secret := range []string{r.Token, at.RawQuery} {
 		if secret != "" {
 			text = strings.ReplaceAll(text, secret, "…")
 		}
@@ -66,17 +67,17 @@ func (r request) scrub(at *url.URL, err error) string {
 	return fmt.Sprintf("%.200s", text)
 }
 
-// refused explains a response whose status is not the expected one. It never
+// Refused explains a response whose status is not the expected one. It never
 // quotes the server, whose words may hold anything.
-func (r request) refused(resp *http.Response) *errcode.Error {
+func (r Request) Refused(resp *http.Response) *errcode.Error {
 	status, host := resp.StatusCode, resp.Request.URL.Host
 	switch {
 	case status == http.StatusTooManyRequests:
-		err := r.fail(errcode.Throttled, "%s is limiting requests; wait, or use a token with a higher quota", host)
+		err := r.Fail(errcode.Throttled, "%s is limiting requests; wait, or use a token with a higher quota", host)
 		err.RetryAfter = max(retryAfter(resp.Header), minPause)
 		return err
 	case status < 400 || status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooEarly:
-		err := r.garbled("status %d %s", status, http.StatusText(status))
+		err := r.Garbled("status %d %s", status, http.StatusText(status))
 		err.RetryAfter = retryAfter(resp.Header)
 		return err
 	}
@@ -89,53 +90,47 @@ func (r request) refused(resp *http.Response) *errcode.Error {
 	case "EntryNotFound":
 		return r.notFound(errcode.FileNotFound)
 	case "GatedRepo":
-		return r.gated()
+		return r.Gated()
 	}
 
 	switch status {
 	case http.StatusNotFound, http.StatusGone:
-		return r.notFound(r.missing)
+		return r.notFound(r.Missing)
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return r.denied(host, status)
 	case http.StatusProxyAuthRequired:
 		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
-	return r.fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
+	return r.Fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
 		host, status, http.StatusText(status))
 }
 
-func (r request) notFound(kind errcode.Kind) *errcode.Error {
+func (r Request) notFound(kind errcode.Kind) *errcode.Error {
 	switch kind {
 	case errcode.RepoNotFound:
-		return r.fail(kind, "the hub shows no such repository; check the name, and if it is private "+
+		return r.Fail(kind, "the hub shows no such repository; check the name, and if it is private "+
 			"set HF_TOKEN to a token that may read it")
 	case errcode.RevisionNotFound:
-		return r.fail(kind, "the repository has no such revision; check the branch, tag or commit")
+		return r.Fail(kind, "the repository has no such revision; check the branch, tag or commit")
 	default:
-		return r.fail(errcode.FileNotFound, "the origin has no such file; check the name")
+		return r.Fail(errcode.FileNotFound, "the origin has no such file; check the name")
 	}
 }
 
-func (r request) gated() *errcode.Error {
-	err := r.fail(errcode.Denied,
+// Gated reports a repository whose terms the caller has not accepted.
+func (r Request) Gated() *errcode.Error {
+	err := r.Fail(errcode.Denied,
 		"the repository is gated; accept its terms on the hub, and set HF_TOKEN to that account's token")
 	err.Gated = true
 	return err
 }
 
-func (r request) denied(host string, status int) *errcode.Error {
+func (r Request) denied(host string, status int) *errcode.Error {
 	advice := "check that HF_TOKEN holds a valid token that may read it"
-	if r.bare {
+	if r.Bare {
 		advice = "check that the link is public and has not expired"
 	}
-	return r.fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
-}
-
-// withheld reports whether err says that the caller may not see something. Hubs
-// deny that private things exist.
-func withheld(err error) bool {
-	return errcode.Is(err, errcode.Denied) || errcode.Is(err, errcode.RepoNotFound) ||
-		errcode.Is(err, errcode.FileNotFound)
+	return r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
 }
 
 // Forbidden explains that a confined target may not lead to a URL's server.

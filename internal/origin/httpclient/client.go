@@ -1,28 +1,19 @@
-// Package origin speaks to the servers that content first comes from: a
-// Hugging Face-style hub, or any HTTP server.
-//
-// Every error is a [problem.Error] or the caller's context's error. Nothing
-// here retries, except to renew an expired signed link once: whether the origin
-// is asked again is for the holder of a lease to decide. Tokens and query
-// strings appear in no error, and a token is sent to the hub alone.
-package origin
+// Package httpclient is the HTTP that every kind of origin shares. It follows redirects without leaking secrets, holds
+// a response to the range that was asked for, and classifies failures.
+package httpclient
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"strings"
 	"syscall"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
-
-// DefaultHub is the hub of a client that is configured with none.
-const DefaultHub = "https://huggingface.co"
 
 const (
 	// answerTimeout bounds each step before a body: dial, handshake and headers.
@@ -33,8 +24,8 @@ const (
 
 // Config says how to reach the origins.
 type Config struct {
-	// Hub is the hub's base URL. Empty means DefaultHub.
-	Hub string
+	// Hub is the hub's base URL. Its server is the only one to which a token is sent.
+	Hub *url.URL
 	// LocalIP is the node's own address. It is the source of a connection only if both ends are on loopback, so that a
 	// local hub can tell the nodes of one machine apart. Otherwise the routing table chooses: the address that peers
 	// use may be on a data network, to which the origin has no route.
@@ -43,22 +34,16 @@ type Config struct {
 	Origins source.Origins
 }
 
-// Client looks up and reads files at their origin. It is safe for concurrent use.
+// Client sends requests to origins. It is safe for concurrent use.
 type Client struct {
 	hub       *url.URL
 	transport *http.Transport
-	links     *linkCache
 	origins   source.Origins
 }
 
 // New returns a client. It honours HTTPS_PROXY, HTTP_PROXY, NO_PROXY,
 // SSL_CERT_FILE and SSL_CERT_DIR.
-func New(config Config) (*Client, error) {
-	hub, err := parseURL(strings.TrimRight(cmp.Or(config.Hub, DefaultHub), "/"))
-	if err != nil || hub.RawQuery != "" || hub.Fragment != "" {
-		return nil, errcode.New(errcode.Invalid,
-			"the hub's address must look like %s, without a password or query; correct --hub", DefaultHub)
-	}
+func New(config Config) *Client {
 	dialer := &net.Dialer{Timeout: answerTimeout, Control: bindSource(config.LocalIP.Unmap())}
 
 	// Origins cap each connection's rate, and HTTP/2 would put every lease on one.
@@ -66,8 +51,7 @@ func New(config Config) (*Client, error) {
 	protocols.SetHTTP1(true)
 
 	return &Client{
-		hub:     hub,
-		links:   newLinkCache(),
+		hub:     config.Hub,
 		origins: config.Origins,
 		transport: &http.Transport{
 			Protocols:              &protocols,
@@ -83,16 +67,25 @@ func New(config Config) (*Client, error) {
 			IdleConnTimeout:        90 * time.Second,
 			ReadBufferSize:         256 << 10,
 		},
-	}, nil
+	}
 }
 
-// HubAddress returns the hub's URL, with the proxy that leads to it, if any. Nodes with the same address are taken to
-// ask the same hub. It holds no password.
-func (c *Client) HubAddress() string {
-	if proxy, err := c.transport.Proxy(&http.Request{URL: c.hub}); err == nil && proxy != nil {
-		return c.hub.String() + " through " + proxy.Host
+// Proxy returns the host of the proxy that leads to a URL, or nothing.
+func (c *Client) Proxy(to *url.URL) string {
+	if proxy, err := c.transport.Proxy(&http.Request{URL: to}); err == nil && proxy != nil {
+		return proxy.Host
 	}
-	return c.hub.String()
+	return ""
+}
+
+// Answers reports whether a server answers a HEAD at all, with any status.
+func (c *Client) Answers(ctx context.Context, at *url.URL) bool {
+	resp, err := c.transport.RoundTrip(Request{Method: http.MethodHead}.hop(ctx, at, ""))
+	if err != nil {
+		return false
+	}
+	_ = resp.Body.Close()
+	return true
 }
 
 // Close drops the connections that were kept for reuse.

@@ -1,4 +1,4 @@
-package origin
+package httpclient
 
 import (
 	"context"
@@ -13,8 +13,8 @@ func WithProgress(ctx context.Context, progress func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, progress)
 }
 
-// reportProgress makes a response's body call the context's progress function, if it has one.
-func reportProgress(ctx context.Context, body io.Reader) io.Reader {
+// ReportProgress makes a response's body call the context's progress function, if it has one.
+func ReportProgress(ctx context.Context, body io.Reader) io.Reader {
 	if progress, ok := ctx.Value(progressKey{}).(func()); ok {
 		return io.TeeReader(body, progressWriter(progress))
 	}

@@ -1,4 +1,4 @@
-package origin
+package hf
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -29,27 +30,9 @@ const (
 	maxListings = 3
 )
 
-// Lookup asks the origin what a repository's revision, or a URL, holds now.
-// Success proves that token, which may be empty, gives access to the files.
-//
-// known, if not nil, is an earlier result of this client's Lookup. Its files are reused when the revision still names
-// the same commit. Only their names can be checked, so it must never be a listing that came from a peer.
-//
-// For a URL whose content cannot be named, Lookup returns ErrUnversioned along
-// with a listing whose one entry has only a path.
-func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error) {
-	switch {
-	case target.Repo != "":
-		return c.lookupLatest(ctx, target, token, known)
-	case target.URL != "":
-		return c.lookupURL(ctx, target, token)
-	}
-	return source.Listing{}, errcode.New(errcode.Invalid,
-		"only peers can look up an identifier; name a repository or a URL to use the origin")
-}
-
-// lookupLatest looks a repository up until the result is recent.
-func (c *Client) lookupLatest(ctx context.Context, target source.Target, token string, known *source.Listing,
+// Lookup implements origin.Origin. It looks a repository up until the result is recent, and reuses the files of known
+// if the revision still names that commit.
+func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing,
 ) (source.Listing, error) {
 	name := cmp.Or(target.Revision, source.DefaultRevision)
 	for listings := 1; ; listings++ {
@@ -80,7 +63,7 @@ type revision struct {
 }
 
 func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known *source.Listing) (source.Listing, error) {
-	r := request{token: token, subject: repo + "@" + name, missing: errcode.RepoNotFound}
+	r := httpclient.Request{Token: token, Subject: repo + "@" + name, Missing: errcode.RepoNotFound}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tree := sync.OnceValues(func() ([]source.Entry, error) { return c.tree(ctx, r, repo, name) })
@@ -109,7 +92,7 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 		return source.Listing{}, err
 	}
 	if !rev.within(listing.Files) {
-		return source.Listing{}, r.garbled("a listing that lacks some of the commit's files")
+		return source.Listing{}, r.Garbled("a listing that lacks some of the commit's files")
 	}
 	if listing.Private, err = c.restricted(ctx, listing, rev, token); err != nil {
 		return source.Listing{}, err
@@ -118,8 +101,8 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 }
 
 // pin asks which commit a revision names.
-func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev revision, err error) {
-	if r.url, err = c.apiURL(repo, "revision", name); err != nil {
+func (c *Client) pin(ctx context.Context, r httpclient.Request, repo, name string) (rev revision, err error) {
+	if r.URL, err = c.apiURL(repo, "revision", name); err != nil {
 		return rev, err
 	}
 	var text json.RawMessage
@@ -128,15 +111,15 @@ func (c *Client) pin(ctx context.Context, r request, repo, name string) (rev rev
 		return rev, err
 	}
 	if json.Unmarshal(text, &rev) != nil {
-		return rev, r.garbled("something other than a listing")
+		return rev, r.Garbled("something other than a listing")
 	}
 	rev.info = infoIn(text)
 	rev.taken = hubTime(header, time.Now())
 	if !isObjectName(rev.Commit) {
-		return rev, r.garbled("an answer that names no commit")
+		return rev, r.Garbled("an answer that names no commit")
 	}
 	if isObjectName(name) && rev.Commit != name {
-		return rev, r.garbled("commit %s instead", rev.Commit)
+		return rev, r.Garbled("commit %s instead", rev.Commit)
 	}
 	return rev, nil
 }
@@ -221,35 +204,35 @@ func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token 
 }
 
 // getJSON decodes one answer of the hub's API into value.
-func (c *Client) getJSON(ctx context.Context, r request, value any) (http.Header, error) {
+func (c *Client) getJSON(ctx context.Context, r httpclient.Request, value any) (http.Header, error) {
 	timed, cancel := context.WithTimeout(ctx, apiTimeout)
 	defer cancel()
 	header, text, err := c.getAll(timed, r)
 	switch {
 	case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
-		return nil, r.garbled("no whole answer in %v", apiTimeout)
+		return nil, r.Garbled("no whole answer in %v", apiTimeout)
 	case err != nil:
 		return nil, err
 	case len(text) > maxAnswerSize:
-		return nil, r.hostile("an answer is over %d MiB", maxAnswerSize>>20)
+		return nil, hostile(r, "an answer is over %d MiB", maxAnswerSize>>20)
 	case json.Unmarshal(text, value) != nil:
-		return nil, r.garbled("something other than a listing")
+		return nil, r.Garbled("something other than a listing")
 	}
 	return header, nil
 }
 
 // getAll reads a 200's body, stopping just past maxAnswerSize.
-func (c *Client) getAll(ctx context.Context, r request) (http.Header, []byte, error) {
-	resp, err := c.send(ctx, r)
+func (c *Client) getAll(ctx context.Context, r httpclient.Request) (http.Header, []byte, error) {
+	resp, err := c.http.Send(ctx, r)
 	if err != nil {
 		return nil, nil, err
 	}
 	if resp.StatusCode != http.StatusOK {
-		discard(resp)
-		return nil, nil, r.refused(resp)
+		httpclient.Discard(resp)
+		return nil, nil, r.Refused(resp)
 	}
 	defer resp.Body.Close()
-	body := reportProgress(ctx, newBody(r, resp, unknownLength))
+	body := httpclient.ReportProgress(ctx, r.Body(resp, httpclient.UnknownLength))
 	text, err := io.ReadAll(io.LimitReader(body, maxAnswerSize+1))
 	return resp.Header, text, err
 }

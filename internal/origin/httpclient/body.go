@@ -1,4 +1,4 @@
-package origin
+package httpclient
 
 import (
 	"errors"
@@ -8,19 +8,20 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// unknownLength stands for a length that a server did not state.
-const unknownLength = -1
+// UnknownLength stands for a length that a server did not state.
+const UnknownLength = -1
 
 // body is a response's content, held to a length and with classified errors.
 type body struct {
-	request request
+	request Request
 	resp    *http.Response
-	want    int64 // or unknownLength
+	want    int64 // or UnknownLength
 	got     int64
 	err     error // once set, the result of every Read
 }
 
-func newBody(r request, resp *http.Response, want int64) *body {
+// Body returns a response's content, which must be want bytes long unless that is UnknownLength.
+func (r Request) Body(resp *http.Response, want int64) io.ReadCloser {
 	return &body{request: r, resp: resp, want: want}
 }
 
@@ -30,7 +31,7 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	if b.want != unknownLength {
+	if b.want != UnknownLength {
 		p = p[:min(int64(len(p)), b.want-b.got)]
 	}
 	n, err := b.resp.Body.Read(p)
@@ -38,7 +39,7 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.got == b.want && err == nil {
 		var extra [1]byte
 		if _, err = io.ReadFull(b.resp.Body, extra[:]); err == nil {
-			b.err = b.request.garbled("more than the %d bytes asked for", b.want)
+			b.err = b.request.Garbled("more than the %d bytes asked for", b.want)
 			return 0, b.err
 		}
 	}
@@ -59,7 +60,7 @@ func (b *body) classify(err error) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
-	return b.request.fail(errcode.Unavailable,
+	return b.request.Fail(errcode.Unavailable,
 		"the origin's answer broke off after %d bytes (%s); if this lasts, check the network and any proxy",
 		b.got, b.request.scrub(b.resp.Request.URL, err))
 }

@@ -1,4 +1,4 @@
-package origin
+package hf
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -25,9 +26,9 @@ type link struct {
 
 // sendByLink sends a request for an LFS file to the file's signed link. Only
 // resolving counts against the hub's quota, so one link serves every range.
-func (c *Client) sendByLink(ctx context.Context, r request, key source.Key) (*http.Response, error) {
+func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key source.Key) (*http.Response, error) {
 	// A link is as good as the token that got it, so tokens do not share links.
-	name := linkName{url: r.url.String(), token: sha256.Sum256([]byte(r.token))}
+	name := linkName{url: r.URL.String(), token: sha256.Sum256([]byte(r.Token))}
 	var status int
 	for range 2 {
 		to, err := c.links.get(ctx, name, func() (*link, error) { return c.resolve(ctx, r, key) })
@@ -35,8 +36,8 @@ func (c *Client) sendByLink(ctx context.Context, r request, key source.Key) (*ht
 			return nil, err
 		}
 		ranged := r
-		ranged.url = to.url
-		resp, err := c.send(ctx, ranged)
+		ranged.URL = to.url
+		resp, err := c.http.Send(ctx, ranged)
 		if err != nil {
 			// The hub may know of another host by now.
 			if ctx.Err() == nil {
@@ -51,11 +52,11 @@ func (c *Client) sendByLink(ctx context.Context, r request, key source.Key) (*ht
 			return resp, nil
 		}
 		status = resp.StatusCode
-		discard(resp)
+		httpclient.Discard(resp)
 		c.links.drop(name, to)
 	}
 	// The hub accepted the token just now, so this is not the caller's fault.
-	return nil, r.garbled("a fresh link that is refused with status %d", status)
+	return nil, r.Garbled("a fresh link that is refused with status %d", status)
 }
 
 // isLinkRefused reports whether a status is one that stores give to expired links.
@@ -70,34 +71,34 @@ func isLinkRefused(status int) bool {
 // resolve asks the hub where a file is. It sends no Range, which would bind the
 // signature to that range, and uses HEAD, so that a hub that serves the file
 // itself sends no bytes outside a lease. A hub without HEAD is asked for one byte.
-func (c *Client) resolve(ctx context.Context, r request, key source.Key) (*link, error) {
-	r.method, r.bytes = http.MethodHead, ""
-	r.stopAt = func(redirect *http.Response, to *url.URL) bool {
-		return !c.onHub(to) || redirect.Header.Get("X-Linked-Etag") != ""
+func (c *Client) resolve(ctx context.Context, r httpclient.Request, key source.Key) (*link, error) {
+	r.Method, r.Range = http.MethodHead, ""
+	r.StopAt = func(redirect *http.Response, to *url.URL) bool {
+		return !c.http.OnHub(to) || redirect.Header.Get("X-Linked-Etag") != ""
 	}
-	resp, err := c.send(ctx, r)
+	resp, err := c.http.Send(ctx, r)
 	if err == nil && (resp.StatusCode == http.StatusMethodNotAllowed || resp.StatusCode == http.StatusNotImplemented) {
-		discard(resp)
-		r.method, r.bytes = http.MethodGet, firstByte
-		resp, err = c.send(ctx, r)
+		httpclient.Discard(resp)
+		r.Method, r.Range = http.MethodGet, httpclient.FirstByte
+		resp, err = c.http.Send(ctx, r)
 	}
 	if err != nil {
 		return nil, err
 	}
-	discard(resp)
-	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent && !isRedirect(resp) {
-		return nil, r.refused(resp)
+	httpclient.Discard(resp)
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent && !httpclient.IsRedirect(resp) {
+		return nil, r.Refused(resp)
 	}
 	if !describes(resp.Header, key) {
-		return nil, r.changed()
+		return nil, r.Changed()
 	}
-	if to, err := resp.Location(); err == nil && isRedirect(resp) {
-		return &link{url: to, expires: time.Now().Add(linkLife(to, serverTime(resp.Header)))}, nil
+	if to, err := resp.Location(); err == nil && httpclient.IsRedirect(resp) {
+		return &link{url: to, expires: time.Now().Add(linkLife(to, httpclient.ServerTime(resp.Header)))}, nil
 	}
-	if resp.StatusCode == http.StatusOK && isHTML(resp.Header) && resp.ContentLength != key.Size {
-		return nil, r.garbled(errorPage)
+	if resp.StatusCode == http.StatusOK && httpclient.IsHTML(resp.Header) && resp.ContentLength != key.Size {
+		return nil, r.Garbled(httpclient.ErrorPage)
 	}
-	return &link{url: r.url, direct: true, expires: time.Now().Add(maxLinkLife)}, nil
+	return &link{url: r.URL, direct: true, expires: time.Now().Add(maxLinkLife)}, nil
 }
 
 // describes reports whether what the hub says of an LFS file fits its key. The
@@ -118,7 +119,7 @@ func linkLife(u *url.URL, signed time.Time) time.Duration {
 	query := u.Query()
 	if at, err := strconv.ParseInt(query.Get("Expires"), 10, 64); err == nil {
 		life = min(life, time.Unix(at, 0).Sub(signed))
-	} else if stated := seconds(query.Get("X-Amz-Expires")); stated > 0 {
+	} else if stated := httpclient.Seconds(query.Get("X-Amz-Expires")); stated > 0 {
 		life = min(life, stated)
 	}
 	// The margin covers the rounding of both clocks and the next request's journey.

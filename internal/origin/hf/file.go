@@ -1,4 +1,4 @@
-package origin
+package hf
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -35,28 +36,28 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 	}
 	// The facts are spread over the hub's own hops. What a CDN says is no guide.
 	var said fileHeaders
-	r := request{
-		method: http.MethodHead, url: address, token: token, subject: target.Repo + "/" + path,
-		stopAt: func(redirect *http.Response, to *url.URL) bool {
+	r := httpclient.Request{
+		Method: http.MethodHead, URL: address, Token: token, Subject: target.Repo + "/" + path,
+		StopAt: func(redirect *http.Response, to *url.URL) bool {
 			said.add(redirect)
-			return !c.onHub(to) || said.size != ""
+			return !c.http.OnHub(to) || said.size != ""
 		},
 	}
-	resp, err := c.send(ctx, r)
+	resp, err := c.http.Send(ctx, r)
 	if err != nil {
 		return source.Listing{}, err
 	}
-	discard(resp)
+	httpclient.Discard(resp)
 	said.add(resp)
 
 	absent := resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "EntryNotFound"
 	switch {
 	case resp.StatusCode == http.StatusNotFound && resp.Header.Get("X-Error-Code") == "":
-		return source.Listing{}, r.garbled("a 404 that does not say what is missing")
-	case !absent && resp.StatusCode != http.StatusOK && !isRedirect(resp):
-		return source.Listing{}, r.refused(resp)
+		return source.Listing{}, r.Garbled("a 404 that does not say what is missing")
+	case !absent && resp.StatusCode != http.StatusOK && !httpclient.IsRedirect(resp):
+		return source.Listing{}, r.Refused(resp)
 	case !isObjectName(said.commit) || target.NamesCommit() && said.commit != target.Revision:
-		return source.Listing{}, r.garbled("an answer that names no commit, or another")
+		return source.Listing{}, r.Garbled("an answer that names no commit, or another")
 	}
 	listing := source.Listing{
 		Repo: target.Repo, Commit: said.commit, Taken: hubTime(resp.Header, time.Now()), Partial: true,
@@ -67,7 +68,7 @@ func (c *Client) describeFile(ctx context.Context, target source.Target, path, t
 	file, err := said.entry(path)
 	listing.Files = []source.Entry{file}
 	if err != nil || source.CheckPaths(listing.Files) != nil {
-		return source.Listing{}, r.garbled("no usable digest and size for the file")
+		return source.Listing{}, r.Garbled("no usable digest and size for the file")
 	}
 	return listing, nil
 }

@@ -1,8 +1,7 @@
-package origin
+package httpclient
 
 import (
 	"net/http"
-	"net/url"
 	"testing"
 	"time"
 )
@@ -32,40 +31,23 @@ func TestNextLink(t *testing.T) {
 		`</b>; title="next"; REL="last next"; a="b"`: "/b",
 		`</b>; rel="prev"`:                           "",
 	} {
-		if got, _ := nextLink(http.Header{"Link": {header}}); got != want {
-			t.Errorf("nextLink(%s) = %q, want %q", header, got, want)
-		}
-	}
-}
-
-func TestLinkLifeIsByTheSignersClock(t *testing.T) {
-	for query, want := range map[string]time.Duration{
-		"Expires=1100":       90 * time.Second,
-		"Expires=900":        0,
-		"X-Amz-Expires=10":   9 * time.Second,
-		"Expires=9999999999": 54 * time.Minute,
-		"":                   54 * time.Minute,
-	} {
-		if got := linkLife(&url.URL{RawQuery: query}, time.Unix(1000, 0)); got != want {
-			t.Errorf("linkLife(%q) = %v, want %v", query, got, want)
+		if got, _ := NextLink(http.Header{"Link": {header}}); got != want {
+			t.Errorf("NextLink(%s) = %q, want %q", header, got, want)
 		}
 	}
 }
 
 func FuzzHeaders(f *testing.F) {
-	for _, seed := range []string{"bytes 0-0/1", "bytes 5-4/*", `"api";r=0;t=5`, `</a>; rel="next"`, "Expires=-1"} {
+	for _, seed := range []string{"bytes 0-0/1", "bytes 5-4/*", `"api";r=0;t=5`, `</a>; rel="next"`} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		h := http.Header{"Link": {text}, "Ratelimit": {text}, "Retry-After": {text}}
-		nextLink(h)
+		NextLink(h)
 		if pause := retryAfter(h); pause < 0 || pause > maxPause {
 			t.Errorf("a pause of %v", pause)
 		}
-		if life := linkLife(&url.URL{RawQuery: text}, time.Unix(1e9, 0)); life < 0 || life > maxLinkLife {
-			t.Errorf("a life of %v", life)
-		}
-		if r, ok := parseContentRange(text); ok && (r.offset < 0 || r.length < 1 || r.size >= 0 && r.offset+r.length > r.size) {
+		if r, ok := ParseContentRange(text); ok && (r.offset < 0 || r.length < 1 || r.Size >= 0 && r.offset+r.length > r.Size) {
 			t.Errorf("accepted %+v", r)
 		}
 	})

@@ -1,0 +1,115 @@
+package httpclient
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// ForRange returns the request for length bytes from offset. Length must be positive.
+func (r Request) ForRange(offset, length int64) Request {
+	r.Range = fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
+	return r
+}
+
+// ReadRange returns the body of a response, if that is the asked range of the asked file. It closes any other.
+func (r Request) ReadRange(resp *http.Response, file source.Entry, offset, length int64) (io.ReadCloser, error) {
+	if err := checkRange(r, resp, file, offset, length); err != nil {
+		Discard(resp)
+		return nil, err
+	}
+	return r.Body(resp, length), nil
+}
+
+// checkRange decides from its headers whether a response is the asked range of
+// the asked file.
+func checkRange(r Request, resp *http.Response, file source.Entry, offset, length int64) error {
+	switch resp.StatusCode {
+	case http.StatusOK:
+		return checkWhole(r, resp, file, length)
+	case http.StatusPartialContent:
+		return checkPart(r, resp, file, offset, length)
+	case http.StatusRequestedRangeNotSatisfiable:
+		return wrongSize(r, file)
+	}
+	return r.Refused(resp)
+}
+
+func checkPart(r Request, resp *http.Response, file source.Entry, offset, length int64) error {
+	if err := checkVersion(r, resp, file); err != nil {
+		return err
+	}
+	got, ok := ParseContentRange(resp.Header.Get("Content-Range"))
+	switch {
+	case ok && !agrees(got.Size, file.Key.Size):
+		return wrongSize(r, file)
+	case !ok || got.offset != offset || got.length != length || !agrees(resp.ContentLength, length):
+		return r.Garbled("another range than %s", r.Range)
+	}
+	return nil
+}
+
+// checkWhole tells apart the two things that a 200 can be in answer to a Range:
+// the whole file, and an error page.
+func checkWhole(r Request, resp *http.Response, file source.Entry, length int64) error {
+	otherSize := !agrees(resp.ContentLength, file.Key.Size)
+	unsizedPart := resp.ContentLength == UnknownLength && length < file.Key.Size
+	if IsHTML(resp.Header) && (otherSize || unsizedPart) {
+		// Such a page may have an ETag of its own, which is no sign of change.
+		return r.Garbled(ErrorPage)
+	}
+	if err := checkVersion(r, resp, file); err != nil {
+		return err
+	}
+	switch {
+	case otherSize:
+		return r.Garbled("%d bytes in place of the file's %d", resp.ContentLength, file.Key.Size)
+	case length < file.Key.Size:
+		return r.Fail(errcode.Unranged, "the origin ignores Range, so the file can only be fetched whole")
+	}
+	return nil
+}
+
+// checkVersion holds a response against the ETag that a URL key was made from.
+// Nothing else stops two versions from being stitched together: such a key has
+// no digest, and CDNs ignore If-Range.
+func checkVersion(r Request, resp *http.Response, file source.Entry) error {
+	if err := CheckContent(r, resp, file.Path); err != nil || file.Key.Kind != source.URL {
+		return err
+	}
+	switch StrongETag(resp.Header) {
+	case "":
+		return r.Garbled("bytes without the ETag that would show their version")
+	case file.ETag:
+		return nil
+	}
+	return r.Changed()
+}
+
+// ErrorPage describes, for Garbled, a login form or a notice that came with status 200.
+const ErrorPage = "a web page in place of the file"
+
+// CheckContent refuses a body that is plainly not the named file's own bytes.
+func CheckContent(r Request, resp *http.Response, name string) error {
+	switch {
+	case isErrorPage(resp, name):
+		return r.Garbled(ErrorPage)
+	case isEncoded(resp.Header):
+		return r.Garbled("compressed bytes, though asked not to")
+	}
+	return nil
+}
+
+// wrongSize reports a file of another size. A URL may change; a commit cannot.
+func wrongSize(r Request, file source.Entry) error {
+	if file.Key.Kind == source.URL {
+		return r.Changed()
+	}
+	return r.Garbled("a file that is not of the listed %d bytes", file.Key.Size)
+}
+
+// agrees reports whether a server's figure, if it gave one, is the wanted one.
+func agrees(stated, want int64) bool { return stated == UnknownLength || stated == want }

@@ -1,0 +1,108 @@
+package httpclient
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+const (
+	maxRedirects = 10
+	// FirstByte is the Range that asks about a file at the least cost.
+	FirstByte = "bytes=0-0"
+
+	// A body that nobody wants is read to its end only if that is cheaper than
+	// a new connection.
+	drainLimit   = 4 << 10
+	drainTimeout = 100 * time.Millisecond
+)
+
+// Request is one question to an origin, redirects included.
+type Request struct {
+	Method string // empty for GET
+	URL    *url.URL
+	Token  string // sent until the first hop that is not the hub
+	Range  string // the Range header, if any
+
+	// Subject names what was asked for, in errors.
+	Subject string
+	// Bare is set when the origin is not the hub.
+	Bare bool
+	// Confined is set when every hop must be to an allowed origin.
+	Confined bool
+	// Missing is what a 404 means when the server does not say.
+	Missing errcode.Kind
+	// StopAt, if set, picks a redirect to return instead of following it.
+	StopAt func(redirect *http.Response, to *url.URL) bool
+}
+
+// Send follows a request's redirects and returns the last response, whatever
+// its status. It does so itself because http.Client would carry the token to
+// other ports and subdomains, and quote signed links in errors and in Referer.
+func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
+	if strings.ContainsFunc(r.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, errcode.New(errcode.Invalid, "the hub token has characters that no token has; check HF_TOKEN")
+	}
+	at, token := r.URL, r.Token
+	for range maxRedirects {
+		if server := at.Scheme + "://" + at.Host; r.Confined && !c.origins.Allows(server) {
+			return nil, r.Fail(errcode.Denied, "%v", Forbidden(server))
+		}
+		if !c.OnHub(at) {
+			token = ""
+		}
+		resp, err := c.transport.RoundTrip(r.hop(ctx, at, token))
+		if err != nil {
+			return nil, r.unreachable(ctx, at, err)
+		}
+		if !IsRedirect(resp) {
+			return resp, nil
+		}
+		at, err = resp.Location()
+		if err != nil || !isHTTP(at) {
+			Discard(resp)
+			return nil, r.Garbled("a redirect that leads nowhere")
+		}
+		if r.StopAt != nil && r.StopAt(resp, at) {
+			return resp, nil
+		}
+		Discard(resp)
+	}
+	return nil, r.Garbled("endless redirects")
+}
+
+func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Request {
+	header := http.Header{"User-Agent": {"kettle"}, "Accept-Encoding": {"identity"}}
+	if token != "" {
+		header.Set("Authorization", "Bearer "+token)
+	}
+	if r.Range != "" {
+		header.Set("Range", r.Range)
+	}
+	return (&http.Request{Method: r.Method, URL: to, Header: header}).WithContext(ctx)
+}
+
+// IsRedirect reports whether a response sends the client elsewhere.
+func IsRedirect(resp *http.Response) bool {
+	switch resp.StatusCode {
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther,
+		http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+		return true
+	}
+	return false
+}
+
+// Discard closes a response, keeping its connection if the body is short.
+func Discard(resp *http.Response) {
+	defer resp.Body.Close()
+	if resp.ContentLength > 0 && resp.ContentLength <= drainLimit {
+		stalled := time.AfterFunc(drainTimeout, func() { _ = resp.Body.Close() })
+		defer stalled.Stop()
+		_, _ = io.Copy(io.Discard, resp.Body) // a failure only costs the connection
+	}
+}

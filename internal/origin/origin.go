@@ -1,0 +1,120 @@
+// Package origin speaks to the servers that content first comes from. Each kind of server has a folder here that
+// implements [Origin]:
+//
+//	hf        a Hugging Face-style hub
+//	httpfile  a file on any HTTP server
+//
+// A new kind takes a folder beside those, a [source.OriginKind] with the spelling of its targets, and an entry in the
+// table in [New]. The folder httpclient has the HTTP that they share.
+//
+// Every error is an [errcode.Error] or the caller's context's error. Nothing here retries, except to renew an expired
+// signed link once: whether the origin is asked again is for the holder of a lease to decide. Tokens and query strings
+// appear in no error, and a token is sent only to the server that it is for.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Origin is one kind of server. A token is the caller's credential in whatever form that kind takes, and may be empty.
+// Its methods are safe for concurrent use.
+type Origin interface {
+	// Lookup asks what a target holds now. Success proves that token gives access to the files.
+	//
+	// known, if not nil, is an earlier result of this client's Lookup, whose files may be reused if they are still
+	// current. Only their names can be checked, so it must never be a listing that came from a peer.
+	Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error)
+
+	// Open reads length bytes of a file, from offset. The reader gives exactly that many, of the version that was
+	// listed, or fails; checking them against a digest is left to the caller. It has no timeout of its own: cancel ctx
+	// to abandon it.
+	//
+	// An origin that ignores Range can only be asked for the whole file. Any other request to it fails with
+	// errcode.Unranged.
+	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
+}
+
+// DefaultHub is the hub of a client that is configured with none.
+const DefaultHub = "https://huggingface.co"
+
+// Config says how to reach the origins.
+type Config struct {
+	// Hub is the hub's base URL. Empty means DefaultHub.
+	Hub string
+	// LocalIP and Origins are as in [httpclient.Config].
+	LocalIP netip.Addr
+	Origins source.Origins
+}
+
+// Client is every kind of origin at once: it passes each call to the kind that the target or location names.
+type Client struct {
+	// Hub and Files are two of the kinds, for the calls that only they have.
+	Hub   *hf.Client
+	Files *httpfile.Client
+
+	kinds map[source.OriginKind]Origin
+	http  *httpclient.Client
+}
+
+// New returns a client. It honours HTTPS_PROXY, HTTP_PROXY, NO_PROXY, SSL_CERT_FILE and SSL_CERT_DIR.
+func New(config Config) (*Client, error) {
+	hub, err := httpclient.ParseURL(strings.TrimRight(cmp.Or(config.Hub, DefaultHub), "/"))
+	if err != nil || hub.RawQuery != "" || hub.Fragment != "" {
+		return nil, errcode.New(errcode.Invalid,
+			"the hub's address must look like %s, without a password or query; correct --hub", DefaultHub)
+	}
+	shared := httpclient.New(httpclient.Config{Hub: hub, LocalIP: config.LocalIP, Origins: config.Origins})
+	c := &Client{Hub: hf.New(shared, hub), Files: httpfile.New(shared), http: shared}
+	c.kinds = map[source.OriginKind]Origin{
+		source.HubOrigin:  c.Hub,
+		source.HTTPOrigin: c.Files,
+	}
+	return c, nil
+}
+
+// Close drops the connections that were kept for reuse.
+func (c *Client) Close() { c.http.Close() }
+
+// Lookup implements Origin.
+func (c *Client) Lookup(ctx context.Context, target source.Target, token string, known *source.Listing,
+) (source.Listing, error) {
+	kind := c.kinds[target.Origin()]
+	if kind == nil {
+		return source.Listing{}, errcode.New(errcode.Invalid,
+			"only peers can look up an identifier; name a repository or a URL to use the origin")
+	}
+	return kind.Lookup(ctx, target, token, known)
+}
+
+// Open implements Origin. The kinds get only ranges that lie within the file and are not empty.
+func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
+) (io.ReadCloser, error) {
+	switch {
+	case offset < 0 || length < 0 || offset > loc.Key.Size || length > loc.Key.Size-offset:
+		return nil, errcode.New(errcode.Invalid, "%q has %d bytes, so %d cannot be read from offset %d",
+			loc.Path, loc.Key.Size, length, offset)
+	case !loc.HasOrigin():
+		return nil, errcode.New(errcode.FileNotFound,
+			"%q has no known origin; start a node that holds it, or pull it by repository or URL", loc.Path)
+	case length == 0:
+		return http.NoBody, nil
+	}
+	return c.kinds[loc.Origin()].Open(ctx, loc, token, offset, length)
+}
+
+// Probe is [hf.Client.Probe].
+func (c *Client) Probe(ctx context.Context) bool { return c.Hub.Probe(ctx) }
+
+// Token is [hf.Token].
+func Token() string { return hf.Token() }
