@@ -1,7 +1,6 @@
 package hfproxy
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -64,13 +62,14 @@ func (x *exchange) serveAPI(p place) error {
 	} else if p.verb != "" { // Some clients leave the slashes of refs/pr/1 as they are.
 		revision = strings.Join(p.rest, "/")
 	}
+	if x.unlistable.has(p.repo) && x.tryRelay(p) {
+		return nil
+	}
 	listing, err := x.lookUp(p.repo, revision)
 	switch {
-	case err != nil && hubMayShow(err, x.token()):
-		if x.relay(p) == nil {
-			return nil
-		}
-		return err
+	case err != nil && x.hubMaySayMore(p, err) && x.tryRelay(p):
+		x.noteUnlistable(p.repo, err)
+		return nil
 	case err != nil:
 		return err
 	case p.verb == "tree":
@@ -83,39 +82,48 @@ func (x *exchange) serveAPI(p place) error {
 	}
 }
 
-// hubMayShow reports whether the hub may have more to say about a repository than that it cannot be listed. It shows
-// everyone the files of a gated one, and describes one that is empty or has too many files. It also has its own words
-// for a token that it rejects.
-func hubMayShow(lookupErr error, token string) bool {
+// hubMaySayMore reports whether the hub may have a better answer than the error of a lookup. It describes a repository
+// that is gated, empty or too large to list, and has its own words for a token that it rejects. The files of a gated
+// repository are listed only to callers with access.
+func (x *exchange) hubMaySayMore(p place, lookupErr error) bool {
 	why := errcode.From(lookupErr)
-	return why.Gated || why.Kind == errcode.Denied && token != "" || why.Kind == errcode.FileNotFound ||
-		why.Kind == errcode.Invalid
+	switch {
+	case p.verb == "": // The path may not name a repository at all, as in /api/models/gpt2/refs.
+		return true
+	case why.Gated:
+		return p.verb == "revision"
+	default:
+		return cannotList(why) || why.Kind == errcode.Denied && x.token() != ""
+	}
 }
 
 // relayForDetail relays a question that the listing answers only in part, and reports whether the hub has answered. If
 // it has not, the response is marked, and the caller goes on with what the listing has.
 func (x *exchange) relayForDetail(p place) bool {
-	if !x.usedMemory() { // Otherwise the hub is failing, or has refused a release that is pinned.
-		original := x.r
-		ctx, cancel := context.WithCancel(original.Context())
-		defer cancel()
-		patience := time.AfterFunc(x.timing.detail, cancel)
-		defer patience.Stop()
-		x.r = original.WithContext(ctx)
-		err := x.relay(p, func(resp *http.Response) error {
-			patience.Stop()
-			if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
-				return errHubFailing
-			}
-			return nil
-		})
-		x.r = original
-		if err == nil {
-			return true
-		}
+	// Memory is used only when the hub is failing, or has refused a release that is pinned.
+	if !x.usedMemory() && x.tryRelay(p) {
+		return true
 	}
 	x.set(incompleteHeader, "true")
 	return false
+}
+
+// serveRefs answers the question with which llama.cpp starts. It wants only the commit of the default branch, so the
+// listing can stand in when the hub does not answer. Other callers want every branch and tag.
+func (x *exchange) serveRefs(p place) error {
+	if x.tryRelay(p) {
+		return nil
+	}
+	listing, err := x.lookUp(p.repo, source.DefaultRevision)
+	if err != nil {
+		return err
+	}
+	branch := map[string]string{
+		"name": source.DefaultRevision, "ref": "refs/heads/" + source.DefaultRevision, "targetCommit": listing.Commit,
+	}
+	x.set(incompleteHeader, "true")
+	x.reply(http.StatusOK, map[string][]any{"branches": {branch}, "tags": {}, "converts": {}})
+	return nil
 }
 
 func (x *exchange) serveTree(p place, listing source.Listing) error {
@@ -138,12 +146,13 @@ func (x *exchange) serveTree(p place, listing source.Listing) error {
 	if len(items) == 0 && dir != "" {
 		return x.absent(listing.Commit, dir)
 	}
-	cursor, _ := strconv.Atoi(query.Get(offsetParameter))
-	cursor = min(max(cursor, 0), len(items))
-	if items = items[cursor:]; len(items) > pageSize {
+	offset, _ := strconv.Atoi(query.Get(offsetParameter))
+	offset = min(max(offset, 0), len(items))
+	items = items[offset:]
+	if len(items) > pageSize {
 		items = items[:pageSize]
 		// The next page names the commit, in case the branch moves meanwhile.
-		query.Set(offsetParameter, strconv.Itoa(cursor+pageSize))
+		query.Set(offsetParameter, strconv.Itoa(offset+pageSize))
 		next := escape(apiPath(p.repo), []string{"tree", listing.Commit}, folder)
 		x.set("Link", fmt.Sprintf(`<%s%s?%s>; rel="next"`, x.ownURL(), next, query.Encode()))
 	}

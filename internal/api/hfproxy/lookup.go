@@ -13,6 +13,8 @@ import (
 const (
 	// rememberedLife is how long a remembered listing is kept. It is short, since the hub may be back at any moment.
 	rememberedLife = time.Second
+	// unlistableMemory is how long no listing is tried for a repository whose last one was too long.
+	unlistableMemory = 5 * time.Minute
 
 	// rememberedHeader marks a response that rests on a remembered listing, because the hub is failing.
 	rememberedHeader = "X-Kettle-Remembered"
@@ -49,31 +51,55 @@ func (x *exchange) lookUp(repo, revision string) (source.Listing, error) {
 // API gives one. If the API's quota is spent, or the repository cannot be listed, the hub's resolver is asked about this
 // one file. Its answer outranks a remembered listing.
 func (x *exchange) lookUpFile(target source.Target, path string) (source.Listing, error) {
-	q := question{target: target, token: x.token()}
-	whole, leave := x.listings.join(q, x.resolve(q))
+	all := question{target: target, token: x.token()}
+	one := question{target: target, token: x.token(), file: path}
+	if x.unlistable.has(target.Repo) {
+		if listing, err := x.ask(one); isFinal(err) {
+			return listing, err
+		}
+	}
+
+	whole, leave := x.listings.join(all, x.resolve(all))
 	defer leave(node.AccessLife)
-	throttled := func() bool { return x.node.Throttled(target.Repo, q.token) }
+	throttled := func() bool { return x.node.Throttled(target.Repo, all.token) }
 	if err := x.await(whole.ready, throttled, nil); err != nil {
 		return source.Listing{}, err
 	}
+	var lookupErr error
 	needsResolver := true
 	if whole.isReady() {
-		needsResolver = whole.value.remembered && throttled() || cannotList(errors.Join(whole.err, whole.value.err))
+		lookupErr = errors.Join(whole.err, whole.value.err)
+		needsResolver = whole.value.remembered && throttled() || cannotList(lookupErr)
 	}
 	if needsResolver {
-		q.file = path
-		listing, err := x.ask(q)
-		if err == nil || !errcode.From(err).Passing() {
+		if listing, err := x.ask(one); isFinal(err) {
+			x.noteUnlistable(target.Repo, lookupErr)
 			return listing, err
 		}
 	}
 	return x.take(whole)
 }
 
-// cannotList reports whether a lookup has failed for a reason that need not stop a single file: the listing is too
-// large or too slow, or the repository has no files.
+// isFinal reports whether a lookup has an answer, which may be a refusal.
+func isFinal(err error) bool { return err == nil || !errcode.From(err).Passing() }
+
+// cannotList reports whether a lookup has failed for a reason that need not stop a single file. The listing may be too
+// long or empty, or the repository may be gated, which leaves its card open to all.
 func cannotList(err error) bool {
-	return errcode.Is(err, errcode.Invalid) || errcode.Is(err, errcode.FileNotFound) || errcode.Is(err, errcode.Unavailable)
+	return err != nil && (tooLong(err) || errcode.Is(err, errcode.FileNotFound) || errcode.From(err).Gated)
+}
+
+// tooLong reports whether a lookup has met a limit on its size or its time.
+func tooLong(err error) bool {
+	return errcode.Is(err, errcode.Invalid) || errcode.Is(err, errcode.Unavailable)
+}
+
+// noteUnlistable is called when the hub has answered a request for which the lookup failed. If the listing was too long,
+// as those of the largest datasets are, the next requests do not wait for it again.
+func (x *exchange) noteUnlistable(repo string, lookupErr error) {
+	if tooLong(lookupErr) && !x.node.Throttled(repo, x.token()) {
+		x.unlistable.add(repo)
+	}
 }
 
 // ask returns the node's answer to a question, which requests share for as long as it may be relied on.
@@ -115,7 +141,7 @@ func (m *Mirror) resolve(q question) work[answer] {
 		timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
 		defer cancel()
 		listing, remembered, err := m.askNode(timed, q)
-		if err != nil && errcode.From(err).Passing() {
+		if !isFinal(err) {
 			return err
 		}
 		a := answer{listing: listing, remembered: remembered, err: err}
@@ -136,9 +162,9 @@ func (m *Mirror) askNode(ctx context.Context, q question) (listing source.Listin
 	shared := q.file == ""
 	if !shared {
 		listing, remembered, err = m.node.ResolveFile(ctx, q.target, q.file, q.token)
-	} else if q.target.Repo != "" && m.writes.has(q.target.Repo) {
+	} else if q.target.Repo != "" && m.wasWritten(q.target.Repo) {
 		listing, remembered, err = m.node.ResolveAfresh(ctx, q.target, q.token)
-		shared = err != nil && errcode.From(err).Passing()
+		shared = !isFinal(err)
 	}
 	if shared {
 		listing, remembered, err = m.node.Resolve(ctx, q.target, q.token, func(why string) { reason = why })

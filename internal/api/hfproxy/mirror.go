@@ -40,8 +40,9 @@ type Mirror struct {
 	timing     timing
 	listings   *shares[question, answer]
 	loans      *shares[loanName, storage.Excerpt]
-	writes     writeLog
 	traffic    *traffic
+	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
+	writes, unlistable *recentRepos
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -69,6 +70,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 	m := &Mirror{
 		node: n, hub: hub, transport: newTransport(), writesFrom: cfg.WritesFrom,
 		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
+		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory),
 	}
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
@@ -108,6 +110,8 @@ func (x *exchange) route(parts []string) error {
 		return x.serveWebseed(parts[1], parts[2:])
 	case p.api && p.repo != "" && (p.verb == "" || len(p.rest) > 0 && (p.verb == "revision" || p.verb == "tree")):
 		return x.serveAPI(p)
+	case p.api && p.verb == "refs" && len(p.rest) == 0 && strings.HasPrefix(x.r.UserAgent(), "llama-cpp"):
+		return x.serveRefs(p)
 	// HEAD of raw is for asking whether a file exists. The body of its GET would be the LFS pointer.
 	case !p.api && len(p.rest) > 1 && (p.verb == "resolve" || p.verb == "raw" && x.r.Method == http.MethodHead):
 		return x.serveFile(p)

@@ -3,6 +3,7 @@ package hfproxy
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // maxEdited bounds the answers of the hub that are read into memory to be changed. A page of a tree is far smaller.
@@ -32,6 +34,9 @@ var (
 
 	// errHubFailing is an answer of the hub that says only that it cannot answer now.
 	errHubFailing = errors.New("the hub is failing")
+
+	// linkPattern matches one link of a Link header: its target, and then its parameters.
+	linkPattern = regexp.MustCompile(`<([^>]*)>([^<]*)`)
 )
 
 // newTransport returns the transport for relayed requests. It honours HTTPS_PROXY, and sets no limit on the wait for an
@@ -90,6 +95,30 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 	return nil
 }
 
+// tryRelay relays a read for which the mirror has an answer of its own to fall back on. It reports false, having sent
+// nothing, if the hub is failing, is out of quota, or is slow to begin.
+func (x *exchange) tryRelay(p place) bool {
+	body, err := x.readBody()
+	if err != nil {
+		return false
+	}
+	original := x.r
+	ctx, cancel := context.WithCancel(original.Context())
+	defer cancel()
+	patience := time.AfterFunc(x.timing.detail, cancel)
+	defer patience.Stop()
+	x.r = original.WithContext(ctx)
+	x.r.Body = io.NopCloser(bytes.NewReader(body)) // The original's is left for the fallback.
+	defer func() { x.r = original }()
+	return x.relay(p, func(resp *http.Response) error {
+		patience.Stop()
+		if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
+			return errHubFailing
+		}
+		return nil
+	}) == nil
+}
+
 // adaptHeaders makes the hub's answer fit to come from this address.
 func (x *exchange) adaptHeaders(p place, resp *http.Response) {
 	h := resp.Header
@@ -103,7 +132,7 @@ func (x *exchange) adaptHeaders(p place, resp *http.Response) {
 	}
 	if links := h.Values("Link"); len(links) > 0 {
 		h.Del("Link")
-		for _, link := range regexp.MustCompile(`<([^>]*)>([^<]*)`).FindAllStringSubmatch(strings.Join(links, ","), -1) {
+		for _, link := range linkPattern.FindAllStringSubmatch(strings.Join(links, ","), -1) {
 			x.addLink(p, h, link[1], strings.TrimRight(link[2], ", "))
 		}
 	}

@@ -50,6 +50,9 @@ func (x *exchange) serveFile(p place) error {
 // other blobs are templates and settings, which the hub makes up and no listing has.
 func (x *exchange) serveBlob(repo, digest string) error {
 	listing, err := x.lookUp(repo, source.DefaultRevision)
+	if !isFinal(err) {
+		return err // Relaying now could send every client to the hub for the weights.
+	}
 	i := slices.IndexFunc(listing.Files, func(e source.Entry) bool {
 		return e.Key.Kind == source.SHA256 && "sha256:"+hfcache.BlobName(e) == digest
 	})

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"maps"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -82,6 +80,9 @@ func (x *exchange) renameHub(p place, resp *http.Response) error {
 	})
 }
 
+// wasWritten reports whether a repository may lately have been changed through the mirror.
+func (m *Mirror) wasWritten(repo string) bool { return m.writes.has(repo) || m.writes.has(anyRepo) }
+
 // dropListings forgets what a write to a place may have made untrue.
 func (x *exchange) dropListings(p place) {
 	repo := p.repo
@@ -106,26 +107,4 @@ func (x *exchange) readBody() ([]byte, error) {
 	}
 	x.r.Body = io.NopCloser(bytes.NewReader(body))
 	return body, nil
-}
-
-// writeLog remembers which repositories have lately been written to through the mirror. The zero value is empty.
-type writeLog struct {
-	mu    sync.Mutex
-	times map[string]time.Time // by name in lower case, since the hub ignores case
-}
-
-func (l *writeLog) add(repo string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.times == nil {
-		l.times = map[string]time.Time{}
-	}
-	maps.DeleteFunc(l.times, func(_ string, at time.Time) bool { return time.Since(at) > writeMemory })
-	l.times[strings.ToLower(repo)] = time.Now()
-}
-
-func (l *writeLog) has(repo string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return time.Since(l.times[strings.ToLower(repo)]) < writeMemory || time.Since(l.times[anyRepo]) < writeMemory
 }
