@@ -60,6 +60,23 @@ func (d *disk) file(key source.Key) *file {
 	return nil
 }
 
+// hold puts a sealed copy of every release on the disk.
+func (d *disk) hold(releases []*release) {
+	for _, r := range releases {
+		for _, e := range r.listing.Files {
+			f := newFile(e.Key)
+			f.held.SetAll()
+			f.sealed = true
+			d.files = append(d.files, f)
+		}
+	}
+}
+
+func newFile(key source.Key) *file {
+	pieces := key.Layout().Pieces()
+	return &file{key: key, held: bitset.New(uint(pieces)), contents: make([]content, pieces), trusted: true}
+}
+
 func (d *disk) distrust() {
 	for _, f := range d.files {
 		f.trusted = false
@@ -175,8 +192,7 @@ func (p *process) Open(key source.Key, create bool) {
 			p.member.Loaded(key, wire.Gone, nil, manifest.Hash{}, false)
 			return
 		case sl.file == nil:
-			pieces := key.Layout().Pieces()
-			sl.file = &file{key: key, held: bitset.New(uint(pieces)), contents: make([]content, pieces), trusted: true}
+			sl.file = newFile(key)
 			p.disk.files = append(p.disk.files, sl.file)
 		case !sl.file.trusted:
 			sl.file.verify()

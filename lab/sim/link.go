@@ -142,6 +142,9 @@ func (l *link) end(cause wire.Cause) {
 func (l *link) transmit(s segment) {
 	w := l.owner.world
 	s.due = w.now + w.latency(l.owner.machine, l.peer)
+	if s.message != nil {
+		s.due += w.queueing(l.owner.machine, l.peer, s.message)
+	}
 	l.outbox = append(l.outbox, s)
 	if l.other != nil && !l.pumping {
 		l.pumping = true

@@ -40,6 +40,12 @@ func (w *world) newPlace(index int, s Site) *place {
 			up: pipe{rate: s.Link}, down: pipe{rate: s.Link}, disk: newDisk(),
 		}
 		m.credential = uint64(1 + i%max(w.Tokens, 1))
+		if s.IsWeak(i) {
+			m.up.rate = s.WeakUp
+		}
+		if i >= s.Nodes-s.Holders {
+			m.disk.hold(w.releases)
+		}
 		p.machines, w.machines, w.network.machines[m.addr] = append(p.machines, m), append(w.machines, m), m
 		if i < s.Seeds {
 			p.seeds = append(p.seeds, m.addr)

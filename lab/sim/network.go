@@ -11,6 +11,10 @@ const (
 	wanLatency = 40 * time.Millisecond
 	// burstTime is how long one sender keeps a pipe before the next has its turn.
 	burstTime = 40 * time.Millisecond
+	// minBurst is the least that a connection keeps in flight, however thin its link.
+	minBurst = 16 << 10
+	// packetOverhead is what TCP, IP and TLS add to a message.
+	packetOverhead = 90
 	// pollPause is how often a transfer that is held up looks again.
 	pollPause = 100 * time.Millisecond
 )
@@ -77,11 +81,27 @@ func (p *pipe) speed() int64 {
 func (w *world) burst(limit int64, pipes ...*pipe) (sent int64, through time.Duration) {
 	sent = limit
 	for _, p := range pipes {
-		sent = min(sent, p.speed()*int64(burstTime)/int64(time.Second))
+		sent = min(sent, max(minBurst, p.speed()*int64(burstTime)/int64(time.Second)))
 	}
 	for _, p := range pipes {
-		p.busyUntil = max(p.busyUntil, w.now) + time.Duration(sent*int64(time.Second)/p.speed())
-		through = max(through, p.busyUntil)
+		through = max(through, w.now+p.enqueue(w.now, sent))
 	}
 	return sent, through
+}
+
+// enqueue adds bytes to the pipe's queue, and returns how long they take to get through.
+func (p *pipe) enqueue(now time.Duration, bytes int64) time.Duration {
+	p.busyUntil = max(p.busyUntil, now) + time.Duration(bytes*int64(time.Second)/p.speed())
+	return p.busyUntil - now
+}
+
+// queueing returns how long a message waits behind other traffic, first on its sender's
+// link and then on its receiver's.
+func (w *world) queueing(from, to *machine, m wire.Message) time.Duration {
+	if from == to {
+		return 0
+	}
+	// A message takes about half as many bytes on the wire as in memory.
+	size := int64(packetOverhead + wire.Weight(m)/2)
+	return from.up.enqueue(w.now, size) + to.down.enqueue(w.now, size)
 }

@@ -135,7 +135,7 @@ func (p *process) deliver(key source.Key) {
 		w.say(p.name, "has %s", pull.listing.Repo)
 		w.result.Longest = max(w.result.Longest, w.now-pull.began)
 		if pull.end(); !p.struck {
-			w.result.Waits = append(w.result.Waits, w.now-pull.began)
+			w.judgeWait(p.machine, w.now-pull.began)
 		}
 	}
 }

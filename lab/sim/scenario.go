@@ -31,6 +31,8 @@ type Scenario struct {
 	BootstrapExpect int
 	// Ordered puts each site's machines in the line of succession by their numbers. Otherwise Seed decides the line.
 	Ordered bool
+	// MaxWait, if set, fails a run in which a machine that no fault touched waits longer.
+	MaxWait time.Duration
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }
@@ -41,9 +43,17 @@ type Site struct {
 	// Link is each machine's rate, each way. Origin is the site's rate from the
 	// hub, and Connection what one response gets at most.
 	Link, Origin, Connection int64
+	// Weak is how many machines upload at only WeakUp. They are spread evenly over the site.
+	Weak   int
+	WeakUp int64
+	// Holders is how many machines, counted from the last, have every release from the start.
+	Holders int
 	// Latency is one way between two machines; HubDelay is a request's round trip.
 	Latency, HubDelay time.Duration
 }
+
+// IsWeak reports whether a machine is one of those that upload badly. The last never is.
+func (s Site) IsWeak(node int) bool { return node*s.Weak%s.Nodes < s.Weak && node < s.Nodes-1 }
 
 // Pull is one machine's request for a release. It outlives restarts of its node.
 type Pull struct {

@@ -30,6 +30,8 @@ type Result struct {
 	// while some pull was waiting, which was for Busy in all.
 	CoordinatorMessages int64
 	Busy                time.Duration
+	// PeerBytes is what the machines sent to each other of pieces, whether it was kept or not.
+	PeerBytes int64
 	// Events counts the simulation's steps.
 	Events int64
 }

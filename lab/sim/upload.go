@@ -53,6 +53,7 @@ func (l *link) upload() {
 		return
 	}
 	sent, through := w.burst(u.left, &l.owner.up, &l.peer.down)
+	w.result.PeerBytes += sent
 	if u.left -= sent; u.left == 0 {
 		l.uploads = l.uploads[1:]
 	}

@@ -40,7 +40,15 @@ func (w *world) patience() time.Duration {
 	if w.WANRate > 0 {
 		slowest = min(slowest, w.WANRate)
 	}
-	return w.SplitWait + w.DeadAfter + time.Duration(3*w.size()/slowest)*time.Second
+	return w.SplitWait + w.DeadAfter + max(time.Duration(3*w.size()/slowest)*time.Second, 2*w.MaxWait)
+}
+
+// judgeWait records the wait of a machine that no fault touched.
+func (w *world) judgeWait(m *machine, wait time.Duration) {
+	w.result.Waits = append(w.result.Waits, wait)
+	if w.MaxWait > 0 && wait > w.MaxWait {
+		w.fail("%s waited %s, more than %s", m.name, wait.Round(time.Millisecond), w.MaxWait.Round(time.Millisecond))
+	}
 }
 
 // trouble says what is still wrong, or nothing.
