@@ -30,13 +30,16 @@ func newSimCommand() *cobra.Command {
 func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
 	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
-	cmd.MarkFlagsMutuallyExclusive("amnesia", "pairs")
+	unequal := cmd.Flags().Bool("unequal", false, "draw thin and unequal links without faults, and also judge the worst wait")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "pairs", "unequal")
 	return func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
 			return sim.DrawAmnesia(seed)
 		case *pairs:
 			return sim.DrawPair(seed)
+		case *unequal:
+			return sim.DrawUnequal(seed)
 		default:
 			return sim.Draw(seed)
 		}

@@ -22,9 +22,6 @@ type Pace struct {
 // has a reason for Waiting. With no download under way it says nothing.
 func (m *Member) Diagnose(pace Pace) string {
 	backlog := m.swarm.Backlog()
-	if backlog.Lacking > 0 && m.hush.on {
-		return "paused for now: this node coordinates its site, and could not hear the others while pieces filled its link"
-	}
 	if backlog.Lacking > 0 {
 		return diagnose(pace, backlog, m.election.Intake())
 	}

@@ -103,7 +103,14 @@ func (h *strictHost) Fetch(l wire.Lease) {
 	h.pending = append(h.pending, func() { h.member.Returned(wire.Return{ID: l.ID, Bytes: l.Bytes(), Elapsed: 1e8}) })
 }
 
-func (h *strictHost) Upload(_ wire.Link, _ uint32, key source.Key, _ int) { h.loaded(key) }
+func (h *strictHost) Upload(_ wire.Link, piece wire.Piece) { h.loaded(piece.Key) }
+
+func (h *strictHost) Begun(key source.Key, _ int) int64 {
+	h.loaded(key)
+	return 0
+}
+
+func (*strictHost) Pace(wire.Link, int64) {}
 
 func (h *strictHost) Lookup(m *wire.Lookup) {
 	h.pending = append(h.pending, func() { h.member.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })

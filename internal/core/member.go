@@ -65,7 +65,6 @@ type Member struct {
 	questions []wire.Question
 	reporter  reporter
 	receipts  receipts
-	hush      hush
 }
 
 // New returns a member that has begun to look for its site. Tell it what is on
@@ -127,7 +126,6 @@ func (m *Member) tick() {
 	if m.office != nil {
 		m.office.Tick(m.now)
 	}
-	m.putOfficeFirst()
 	m.swarm.Tick()
 	m.vouchForOverdue()
 	m.closeIdle()

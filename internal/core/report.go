@@ -46,6 +46,7 @@ func (m *Member) report() {
 	}
 	report := &wire.Report{
 		Returns: r.returns, Neighbours: m.swarm.Neighbours(), Banned: m.swarm.Banned(), Behind: m.swarm.Behind(),
+		Rates: m.swarm.Rates(),
 	}
 	if term != r.term {
 		report.Term = term
@@ -98,6 +99,7 @@ func (m *Member) describe(h *holding) wire.Holding {
 	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)
 	}
+	d.Opening = h.want.Any() && m.swarm.Held(h.key) == nil
 	if h.key.Kind == source.URL {
 		d.ID = h.id
 	}

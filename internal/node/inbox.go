@@ -32,7 +32,7 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 }
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
-	s := &sink{inbox: in, link: link, piece: piece, err: storage.ErrClosed, began: time.Now()}
+	s := &sink{inbox: in, link: link, piece: piece, offset: piece.Offset, err: storage.ErrClosed, began: time.Now()}
 	s.slot = in.openFiles.loadedSlot(piece.Key)
 	if s.slot == nil {
 		return s
@@ -43,19 +43,19 @@ func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
 			return s
 		}
 	}
-	s.writer = s.slot.file.Write(piece.Index, &storage.Claim{Hash: piece.Hash, Start: piece.Start})
-	s.err = nil
+	s.assembly, s.err = s.slot.assemblies.join(s.slot.file, piece)
 	return s
 }
 
 // sink is one piece on its way from a peer to the store.
 type sink struct {
 	*inbox
-	link   wire.Link
-	piece  *wire.Piece
-	slot   *slot
-	writer *storage.Writer
-	err    error
+	link     wire.Link
+	piece    *wire.Piece
+	slot     *slot
+	assembly *assembly
+	offset   int64 // of the next chunk, in the piece
+	err      error
 
 	began   time.Time
 	storing time.Duration
@@ -64,21 +64,19 @@ type sink struct {
 func (s *sink) Write(chunk []byte) {
 	if s.err == nil {
 		began := time.Now()
-		_, s.err = s.writer.Write(chunk)
+		s.err = s.assembly.write(s, chunk, s.offset)
+		s.offset += int64(len(chunk))
 		s.storing += time.Since(began)
 	}
 }
 
-func (s *sink) Abort() {
-	if s.writer != nil {
-		s.writer.Abort()
-	}
-}
+// Abort leaves what has arrived in the assembly, for the next transfer of the piece to resume.
+func (s *sink) Abort() {}
 
 func (s *sink) Commit() {
 	arriving := time.Since(s.began)
 	if s.err == nil {
-		_, s.err = s.writer.Commit()
+		s.err = s.assembly.commit()
 	}
 	s.loop.Post(func() {
 		s.tally.gauge.arriving += arriving
@@ -100,6 +98,9 @@ func (s *sink) outcome() swarm.Outcome {
 	case errors.Is(s.err, storage.ErrClaim):
 		s.tally.counts.WrongPieces++
 		return swarm.Wrong
+	case errors.Is(s.err, errMixed):
+		s.tally.counts.WrongPieces++
+		return swarm.Unused
 	case errors.Is(s.err, storage.ErrHeld), errors.Is(s.err, storage.ErrSuperseded), errors.Is(s.err, storage.ErrClosed):
 		return swarm.Unused
 	default:

@@ -40,6 +40,8 @@ type slot struct {
 	cancel context.CancelFunc
 	// file is set by the first operation. Others may use it once that is over.
 	file *storage.File
+	// assemblies are the pieces that are partly here. The links' goroutines use them too.
+	assemblies assemblies
 
 	loaded     bool
 	doubted    bool

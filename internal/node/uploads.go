@@ -11,22 +11,31 @@ import (
 type uploads struct{ openFiles *openFiles }
 
 // Upload implements swarm.Host.
-func (u uploads) Upload(to wire.Link, request uint32, key source.Key, piece int) {
-	sl := u.openFiles.slots[key]
-	claim, held := sl.file.Claim(piece)
+func (u uploads) Upload(to wire.Link, piece wire.Piece) {
+	sl := u.openFiles.slots[piece.Key]
+	claim, held := sl.file.Claim(piece.Index)
 	if !held {
-		to.Send(&wire.Refuse{ID: request})
+		to.Send(&wire.Refuse{ID: piece.ID})
 		return
 	}
-	header := &wire.Piece{ID: request, Key: key, Index: piece, Hash: claim.Hash, Start: claim.Start}
-	header.Owners = u.openFiles.private.Owners(key)
-	transport.Upload(to, header, func(chunk []byte, offset int64) bool {
+	piece.Owners = u.openFiles.private.Owners(piece.Key)
+	piece.Hash = claim.Hash
+	piece.Start = claim.Start
+	transport.Upload(to, &piece, func(chunk []byte, offset int64) bool {
 		if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
 			return true
 		}
-		u.openFiles.conclude(sl, func() { u.openFiles.Recheck(key, piece) })
+		u.openFiles.conclude(sl, func() { u.openFiles.Recheck(piece.Key, piece.Index) })
 		return false
 	})
+}
+
+// Pace implements swarm.Host.
+func (uploads) Pace(to wire.Link, rate int64) { transport.Pace(to, rate) }
+
+// Begun implements swarm.Host.
+func (u uploads) Begun(key source.Key, piece int) int64 {
+	return u.openFiles.slots[key].assemblies.begun(piece)
 }
 
 // CancelUpload implements swarm.Host.

@@ -20,6 +20,9 @@ type link struct {
 	ctx       context.Context // It is the link's lifetime.
 	cancel    context.CancelFunc
 	progress  atomic.Int64
+	// paced is set once Pace has been called, and rate is what it last said.
+	paced atomic.Bool
+	rate  atomic.Int64
 
 	mu    sync.Mutex // guards what follows
 	queue queue

@@ -68,8 +68,10 @@ func (r *reader) readMessage(frame byte, length int) error {
 		if r.piece != nil || !answers(m, r.link.answered(m.ID)) {
 			return fmt.Errorf("%w: piece out of turn", wire.ErrGarbled)
 		}
-		r.piece, r.sink, r.left = m, handler.Sink(r.link, m), m.Key.Layout().Length(m.Index)
+		r.piece, r.sink, r.left = m, handler.Sink(r.link, m), m.Key.Layout().Length(m.Index)-m.Offset
 		return nil
+	case *wire.Busy:
+		r.link.answered(m.ID)
 	case *wire.Refuse:
 		r.link.answered(m.ID)
 		if r.piece != nil && r.piece.ID == m.ID {
@@ -81,11 +83,13 @@ func (r *reader) readMessage(frame byte, length int) error {
 }
 
 func answers(piece *wire.Piece, request *wire.Request) bool {
-	return request != nil && piece.Key == request.Key && (piece.Index == request.Index || request.OrAny)
+	return request != nil && piece.Key == request.Key && (piece.Index == request.Index || request.OrAny) &&
+		(piece.Offset == 0 || (piece.Offset == request.Offset && piece.Index == request.Index))
 }
 
 func (r *reader) readData(length int) error {
-	if r.piece == nil || int64(length) != min(r.left, wire.MaxData) {
+	part := length > 0 && int64(length) < r.left && length%wire.MinData == 0
+	if r.piece == nil || (!part && int64(length) != r.left) {
 		return fmt.Errorf("%w: data that no piece announced", wire.ErrGarbled)
 	}
 	buffer := buffers.Get().(*[bufferLength]byte)

@@ -5,8 +5,15 @@ package transport
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
 
 func limitUnsent(net.Conn) {}
+
+func measurePath(net.Conn) (roundTrip time.Duration, segment int64) { return 0, 0 }
+
+func limitSendBuffer(net.Conn, int64) bool { return false }
+
+func awaitWritable(net.Conn) {}

@@ -27,6 +27,7 @@ type stream struct {
 	io.ReadWriter // plaintext
 	socket        net.Conn
 	header        [wire.HeaderLength]byte
+	window        window       // It belongs to the goroutine that writes.
 	heard         atomic.Int64 // when the last frame began, in Unix nanoseconds
 }
 

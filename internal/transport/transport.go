@@ -166,7 +166,16 @@ type Source func(chunk []byte, offset int64) bool
 // read, the request is refused.
 func Upload(to wire.Link, piece *wire.Piece, data Source) {
 	if l, ok := to.(*link); ok {
-		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, &upload{piece: piece, data: data}) })
+		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, &upload{piece: piece, data: data, sent: piece.Offset}) })
+	}
+}
+
+// Pace says what rate to expect on a link, in bytes a second, or zero if that is unknown. From
+// then on, the link keeps only a moment's worth of data in flight, and sends it in short frames.
+func Pace(on wire.Link, rate int64) {
+	if l, ok := on.(*link); ok {
+		l.rate.Store(rate)
+		l.paced.Store(true)
 	}
 }
 

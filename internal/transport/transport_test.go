@@ -146,6 +146,22 @@ func TestAPieceCrossesALink(t *testing.T) {
 	}
 }
 
+func TestAPacedPieceResumesInShortFrames(t *testing.T) {
+	const offset = 3 * manifest.BlockLength
+	asker, holder := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
+	asker.Dial(holder.cfg.Self, "a", wire.ForPieces).Send(&wire.Request{ID: 1, Key: key, Offset: offset, Paced: true})
+	_, far := expect[*wire.Request](holder)
+	Pace(far, 10_000)
+	Upload(far, &wire.Piece{ID: 1, Key: key, Offset: offset}, func(chunk []byte, offset int64) bool {
+		return len(chunk) < wire.MaxData && counting(chunk, offset)
+	})
+	want := make([]byte, key.Layout().Length(0)-offset)
+	counting(want, offset)
+	if got, _ := expect[committed](asker); !bytes.Equal(got, want) {
+		t.Errorf("got %d bytes, want the last %d of the piece", len(got), len(want))
+	}
+}
+
 func TestAPieceCanEndPartOfTheWayThrough(t *testing.T) {
 	for name, interrupt := range map[string]func(far wire.Link) (readable bool){
 		"cancelled":  func(far wire.Link) bool { Cancel(far, 1); return true },
@@ -171,6 +187,7 @@ func TestOnlyWhatWasAskedForIsTaken(t *testing.T) {
 	for name, piece := range map[string]*wire.Piece{
 		"another request": {ID: 2, Key: key},
 		"another piece":   {ID: 1, Key: key, Index: 1},
+		"another offset":  {ID: 1, Key: key, Offset: manifest.BlockLength},
 		"another file":    {ID: 1, Key: source.Key{Kind: source.URL, Size: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -47,7 +47,7 @@ func (q *queue) overfull() bool {
 type upload struct {
 	piece *wire.Piece
 	data  Source
-	sent  int64
+	sent  int64 // where in the piece the next frame starts
 }
 
 // chunk is one data frame's worth of an upload.
@@ -84,21 +84,21 @@ func (q *queue) refuse(request uint32) {
 	}
 }
 
-// take removes all messages and at most one chunk. With nothing to take, it
+// take removes all messages and at most one chunk of some length. With nothing to take, it
 // marks the writer as gone.
-func (l *link) take() (messages []wire.Message, c chunk, ok bool) {
+func (l *link) take(frameLength int64) (messages []wire.Message, c chunk, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q := &l.queue
 	messages, q.messages, q.weight, q.heaviest = q.messages, nil, 0, 0
 	if len(q.uploads) > 0 {
 		u := q.uploads[0]
-		if u.sent == 0 {
+		if u.sent == u.piece.Offset {
 			messages = append(messages, u.piece)
 		}
 		layout := u.piece.Key.Layout()
 		left := layout.Length(u.piece.Index) - u.sent
-		c = chunk{u, layout.Offset(u.piece.Index) + u.sent, min(left, wire.MaxData)}
+		c = chunk{u, layout.Offset(u.piece.Index) + u.sent, min(left, frameLength)}
 		if u.sent += c.length; c.length == left {
 			q.uploads = slices.Delete(q.uploads, 0, 1)
 		}
@@ -112,7 +112,13 @@ func (l *link) take() (messages []wire.Message, c chunk, ok bool) {
 
 func (l *link) write(s *stream) {
 	for {
-		messages, c, ok := l.take()
+		frameLength := int64(wire.MaxData)
+		if l.paced.Load() {
+			frameLength = s.window.fit(s.socket, l.rate.Load())
+			// Waiting here, and not in the write, lets messages that come meanwhile go first.
+			s.window.awaitRoom(s.socket)
+		}
+		messages, c, ok := l.take(frameLength)
 		if !ok {
 			return
 		}

@@ -22,6 +22,8 @@ const (
 	DataFrame = 0
 	// MaxData bounds a data frame, and so how long a message waits behind one.
 	MaxData = 256 << 10
+	// MinData divides the length of every data frame but the last of a piece.
+	MinData = 4 << 10
 )
 
 // ErrGarbled marks input that no correct peer sends.
@@ -41,6 +43,8 @@ var frames = [...]Message{
 	45: Refuse{}, 46: Piece{}, 47: Complaint{}, 48: Layer{},
 
 	50: Poll{}, 51: SiteStatus{},
+
+	52: Busy{}, 53: Ready{}, 54: Pass{}, 55: Ack{}, 56: LinkRates{},
 
 	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 

@@ -20,7 +20,8 @@ func limit(frame byte) int {
 	}
 	switch prototype(frame).(type) {
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice, ReplicateAck, Withdraw, Recall, Probe,
-		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Survey, Surplus, Keep:
+		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Ack, LinkRates,
+		Survey, Surplus, Keep:
 		return SmallMessage
 	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction:
 		return SmallMessage

@@ -92,6 +92,8 @@ type Report struct {
 	Behind bool `cbor:"6,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
+	// Rates are those of the member's own link.
+	Rates LinkRates `cbor:"20,keyasint,omitzero"`
 }
 
 // State is how far a member has come with a file.
@@ -128,6 +130,9 @@ type Holding struct {
 	Audited int `cbor:"8,keyasint,omitzero"`
 	// Spent is the member's receipt: the highest Lease.Spent that it has had for the file.
 	Spent int64 `cbor:"9,keyasint,omitzero"`
+	// Opening is set until the member has a wanted file open. A disk that has frozen never
+	// gets so far, and a lease on it would hold up the whole site.
+	Opening bool `cbor:"20,keyasint,omitzero"`
 }
 
 // Want describes a member's wish for a file. The zero value is no wish.

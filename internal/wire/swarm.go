@@ -27,13 +27,54 @@ type Have struct {
 	Pieces []int      `cbor:"2,keyasint"`
 }
 
-// Request asks for a piece. It ends with one Piece or one Refuse.
+// Request asks for a piece. It ends with one Piece, one Refuse or one Busy.
 type Request struct {
 	ID    uint32     `cbor:"1,keyasint"`
 	Key   source.Key `cbor:"2,keyasint"`
 	Index int        `cbor:"3,keyasint,omitzero"`
 	// OrAny accepts, instead, any piece that the receiver has yet to pass on.
 	OrAny bool `cbor:"4,keyasint,omitzero"`
+	// Offset is how much of the piece the sender has already, in whole blocks.
+	Offset int64 `cbor:"5,keyasint,omitzero"`
+	// Paced says that the sender takes part in flow control: it accepts Busy and short
+	// data frames, and acknowledges what it gets.
+	Paced bool `cbor:"6,keyasint,omitzero"`
+	// Suppliers is how many other peers are sending to the sender at the moment.
+	Suppliers uint8 `cbor:"7,keyasint,omitzero"`
+}
+
+// Busy ends a request for which the sender's link has no room. The sender has put its
+// peer in line, and a Ready follows when the peer's turn comes.
+type Busy struct {
+	ID uint32 `cbor:"1,keyasint"`
+	// Peers have lately had pieces of the same file from the sender.
+	Peers []Addr `cbor:"2,keyasint,omitempty"`
+}
+
+// Ready says that the sender has reserved room for one request. The answer is a Request or a Pass.
+type Ready struct {
+	// Key, if set, is a file with pieces that the sender has not yet passed on to anyone.
+	Key source.Key `cbor:"1,keyasint,omitzero"`
+	// Again says that others are waiting too. After its request, the peer is back in line,
+	// and should wait for the next Ready.
+	Again bool `cbor:"2,keyasint,omitzero"`
+}
+
+// Pass gives up the room that a Ready reserved, and the sender's place in line.
+type Pass struct{}
+
+// Ack tells a neighbour how far its uploads have come.
+type Ack struct {
+	// Bytes counts all piece data received on the link so far.
+	Bytes int64 `cbor:"1,keyasint,omitzero"`
+	// Ended, if set, is a request whose Piece or Refuse has arrived.
+	Ended uint32 `cbor:"2,keyasint,omitzero"`
+}
+
+// LinkRates is what a node's link has been seen to carry, in bytes a second. Zero means unknown.
+type LinkRates struct {
+	Up   int64 `cbor:"1,keyasint,omitzero"`
+	Down int64 `cbor:"2,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.
@@ -56,6 +97,8 @@ type Piece struct {
 	Start [32]byte `cbor:"5,keyasint,omitzero"`
 	// Owners stand for the repositories that the sender knows to keep the file private.
 	Owners [][16]byte `cbor:"20,keyasint,omitempty"`
+	// Offset is where in the piece the data starts: zero, or the request's offset.
+	Offset int64 `cbor:"6,keyasint,omitzero"`
 }
 
 // Complaint says that a piece did not match its claim, so that an honest sender

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -32,7 +33,7 @@ func valid(m Message) bool {
 			(m.From == Addr{} || validAddr(m.From))
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
-			all(m.Returns, Return.valid) && all(m.Banned, validAddr)
+			m.Rates.valid() && all(m.Returns, Return.valid) && all(m.Banned, validAddr)
 	case *Lease:
 		return m.valid()
 	case *Introduce:
@@ -55,16 +56,6 @@ func valid(m Message) bool {
 		return validListing(m.Listing)
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
-	case *Have:
-		return all(m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
-	case *Request:
-		return inFile(m.Key, m.Index)
-	case *Piece:
-		return inFile(m.Key, m.Index) && len(m.Owners) <= MaxOwners
-	case *Complaint:
-		return inFile(m.Key, m.Index)
-	case *Layer:
-		return m.Key.Valid() && (len(m.Hashes) == 0 || len(m.Hashes) == m.Key.Layout().Pieces())
 	case *Order:
 		return m.Valid()
 	case *JobStatus:
@@ -75,6 +66,28 @@ func valid(m Message) bool {
 		return m.valid()
 	case *Summary:
 		return m.valid()
+	default:
+		return validOnPieceLink(m)
+	}
+}
+
+// validOnPieceLink is the part of valid for the messages that neighbours exchange.
+func validOnPieceLink(m Message) bool {
+	switch m := m.(type) {
+	case *Have:
+		return all(m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
+	case *Request:
+		return inPiece(m.Key, m.Index, m.Offset)
+	case *Piece:
+		return inPiece(m.Key, m.Index, m.Offset) && len(m.Owners) <= MaxOwners
+	case *Busy:
+		return all(m.Peers, validAddr)
+	case *LinkRates:
+		return m.valid()
+	case *Complaint:
+		return inFile(m.Key, m.Index)
+	case *Layer:
+		return m.Key.Valid() && (len(m.Hashes) == 0 || len(m.Hashes) == m.Key.Layout().Pieces())
 	default:
 		return true
 	}
@@ -122,6 +135,13 @@ func validListing(l *source.Listing) bool {
 func inFile(key source.Key, piece int) bool {
 	return key.Valid() && piece >= 0 && piece < key.Layout().Pieces()
 }
+
+// inPiece reports whether an offset is the start of a block of a piece.
+func inPiece(key source.Key, piece int, offset int64) bool {
+	return inFile(key, piece) && offset >= 0 && offset < key.Layout().Length(piece) && offset%manifest.BlockLength == 0
+}
+
+func (r LinkRates) valid() bool { return r.Up >= 0 && r.Down >= 0 }
 
 func all[T any](items []T, ok func(T) bool) bool {
 	return !slices.ContainsFunc(items, func(item T) bool { return !ok(item) })

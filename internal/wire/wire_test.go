@@ -72,6 +72,12 @@ var examples = []Message{
 	&Decline{Key: key},
 	&Have{Key: key, Pieces: []int{1, 0}},
 	&Request{ID: 1, Key: key, Index: 1, OrAny: true},
+	&Request{ID: 1, Key: key, Offset: 16 << 10, Paced: true, Suppliers: 3},
+	&Busy{ID: 1, Peers: []Addr{addr}},
+	&Ready{Key: key, Again: true},
+	&Pass{},
+	&Ack{Bytes: 4096, Ended: 1},
+	&LinkRates{Up: 1e6, Down: 1e8},
 	&Cancel{ID: 1},
 	&Refuse{ID: 1},
 	&Piece{ID: 1, Key: key, Index: 1, Hash: manifest.Hash{3}, Start: [32]byte{4}},
@@ -163,6 +169,9 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 func TestValuesOutOfRangeAreGarbled(t *testing.T) {
 	long := strings.Repeat("x", 3*maxString)
 	for name, m := range map[string]Message{
+		"offset inside a block":  &Request{Key: key, Offset: 1},
+		"offset past the piece":  &Piece{Key: key, Offset: key.Size},
+		"negative rate":          &LinkRates{Up: -1},
 		"piece past the end":     &Request{Key: key, Index: 2},
 		"negative piece":         &Have{Key: key, Pieces: []int{-1}},
 		"key of no kind":         &Report{Holdings: []Holding{{}}},

@@ -144,6 +144,8 @@ type slot struct {
 	file    *file
 	loaded  bool
 	doubted bool
+	// begun is how much has arrived of the pieces that are partly here.
+	begun map[int]int64
 	// busyUntil orders the operations on the file.
 	busyUntil time.Duration
 }
@@ -181,7 +183,7 @@ func (p *process) load(sl *slot, proven bool) {
 
 // Open implements member.Host.
 func (p *process) Open(key source.Key, create bool) {
-	p.slots[key] = &slot{key: key}
+	p.slots[key] = &slot{key: key, begun: map[int]int64{}}
 	takes := diskDelay
 	if f := p.disk.file(key); f != nil && !f.trusted {
 		takes += time.Duration(float64(key.Size) / hashRate * float64(time.Second))

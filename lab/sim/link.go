@@ -32,6 +32,8 @@ type link struct {
 	uploads   []*upload
 	uploading bool
 	progress  int64
+	// window bounds a burst, once the link is paced.
+	window int64
 }
 
 // segment is something on its way to the other end: a message, a piece or the end.

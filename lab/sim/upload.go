@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -16,21 +19,31 @@ type upload struct {
 }
 
 // Upload implements swarm.Host.
-func (p *process) Upload(to wire.Link, request uint32, key source.Key, piece int) {
-	l, f := to.(*link), p.slots[key].file
-	if !f.held.Test(uint(piece)) {
-		l.Send(&wire.Refuse{ID: request})
+func (p *process) Upload(to wire.Link, piece wire.Piece) {
+	l, f := to.(*link), p.slots[piece.Key].file
+	if !f.held.Test(uint(piece.Index)) {
+		l.Send(&wire.Refuse{ID: piece.ID})
 		return
 	}
 	if l.closed {
 		return
 	}
 	l.uploads = append(l.uploads, &upload{
-		Piece: wire.Piece{ID: request, Key: key, Index: piece}, content: f.contents[piece], left: key.Layout().Length(piece),
+		Piece: piece, content: f.contents[piece.Index], left: piece.Key.Layout().Length(piece.Index) - piece.Offset,
 	})
 	if !l.uploading {
 		l.upload()
 	}
+}
+
+// Pace implements swarm.Host.
+func (*process) Pace(to wire.Link, rate int64) {
+	to.(*link).window = max(2*wire.MinData, min(rate/16, minBurst), rate*int64(windowTime)/int64(time.Second))
+}
+
+// Begun implements swarm.Host.
+func (p *process) Begun(key source.Key, piece int) int64 {
+	return p.slots[key].begun[piece] / manifest.BlockLength * manifest.BlockLength
 }
 
 // CancelUpload implements swarm.Host.
@@ -52,13 +65,17 @@ func (l *link) upload() {
 		w.after(pollPause, l.upload)
 		return
 	}
-	sent, through := w.burst(u.left, &l.owner.up, &l.peer.down)
+	sent, through := w.burst(min(u.left, cmp.Or(l.window, u.left)), &l.owner.up, &l.peer.down)
 	w.result.PeerBytes += sent
 	if u.left -= sent; u.left == 0 {
 		l.uploads = l.uploads[1:]
 	}
+	left := u.left
 	w.at(through, func() {
 		l.other.progress += sent
+		if sl := l.other.owner.slots[u.Key]; sl != nil && left > 0 && u.content.sound() {
+			sl.begun[u.Index] = max(sl.begun[u.Index], u.Key.Layout().Length(u.Index)-left)
+		}
 		if u.left == 0 && !l.closed {
 			l.transmit(segment{piece: u})
 		}
@@ -71,9 +88,11 @@ func (p *process) arrive(l *link, u *upload) {
 	switch sl := p.slots[u.Key]; {
 	case sl == nil || !sl.loaded || sl.file.held.Test(uint(u.Index)):
 	case u.content.rotten:
+		delete(sl.begun, u.Index)
 		outcome = swarm.Wrong
 	default:
 		outcome = swarm.Stored
+		delete(sl.begun, u.Index)
 		p.store(sl.file, u.Index, u.content)
 	}
 	p.member.Arrived(l, &u.Piece, outcome)

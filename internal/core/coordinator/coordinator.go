@@ -42,9 +42,6 @@ type Config struct {
 // Coordinator lives for as long as its node leads one roster. It passes each input
 // to the part that it concerns, and decides only when to plan and to dispatch.
 type Coordinator struct {
-	// Strained is as in lease.Situation.
-	Strained bool
-
 	cfg    Config
 	began  time.Time
 	roster *membership.Roster
@@ -71,8 +68,9 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, began: now, now: now, roster: roster, census: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
-		coverage: roster.Coverage(), replicas: replicas{self: cfg.Self, roster: roster},
+		coverage: roster.Coverage(),
 	}
+	c.replicas = replicas{self: cfg.Self, roster: roster, census: c.census}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
@@ -209,7 +207,7 @@ func (c *Coordinator) plan(now time.Time) {
 		c.coverage.ReplicaLost()
 	}
 	c.coverage.Review(now, c.table.Book())
-	situation := lease.Situation{Blocked: c.roster.Blocked(now), Strained: c.Strained, Officers: []wire.Addr{c.cfg.Self}}
+	situation := lease.Situation{Blocked: c.roster.Blocked(now), Officers: []wire.Addr{c.cfg.Self}}
 	for _, m := range successors {
 		situation.Officers = append(situation.Officers, m.Addr)
 	}

@@ -21,6 +21,10 @@ const (
 	// rescuesPerRipening keeps a mesh that is merely slow from being sent, all of
 	// it, to the few who are ahead. One link is enough to join two islands.
 	rescuesPerRipening = 8
+	// crowded is more neighbours than a member looks for by itself.
+	crowded = 20
+	// slowFactor is how many times slower than the best an uplink must be to be passed over.
+	slowFactor = 10
 )
 
 // mesh introduces the members that want a file to those that hold or want it.
@@ -34,7 +38,8 @@ type mesh struct {
 // spread is which pieces of a file everyone ought to be able to get by now.
 type spread struct {
 	ripe, ripening *bitset.BitSet
-	rescues        int // since the last ripening
+	rescues        int   // since the last ripening
+	bestUplink     int64 // of those that hold or want the file
 }
 
 // ripen counts as ripe what the site held at the last ripening, and reports whether
@@ -46,6 +51,9 @@ func (w *mesh) ripen(now time.Time, wanted []*availability.File) bool {
 	files := map[source.Key]*spread{}
 	for _, f := range wanted {
 		s := &spread{ripe: f.None(), ripening: f.Tally().Once}
+		for _, h := range f.Holdings {
+			s.bestUplink = max(s.bestUplink, h.Member.Uplink)
+		}
 		if old := w.files[f.Key]; old != nil {
 			s.ripe = old.ripening
 		}
@@ -104,12 +112,21 @@ func (w *mesh) rescue(m *availability.Member, f *availability.File) {
 	if needed.None() && own.State != wire.Doubted {
 		return
 	}
-	other := w.draw(f, func(h *availability.Holding) bool {
+	supplies := func(h *availability.Holding) bool {
 		if own.State == wire.Doubted {
 			return h.Usable() && h.State == wire.Sealed
 		}
 		return h.Usable() && h.Held().IntersectionCardinality(needed) > 0
+	}
+	// A holder that is far slower than the others, or has its hands full, gains nothing from
+	// another neighbour. Once in a while one is tried anyway, in case its neighbours are useless.
+	other := w.draw(f, func(h *availability.Holding) bool {
+		slow := h.Member.Uplink > 0 && h.Member.Uplink < s.bestUplink/slowFactor
+		return !slow && h.Member.Neighbours < crowded && supplies(h)
 	})
+	if other == nil && s.rescues == 0 {
+		other = w.draw(f, supplies)
+	}
 	if other != nil {
 		s.rescues++
 		other.Neighbours++

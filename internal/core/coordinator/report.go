@@ -13,6 +13,10 @@ func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
 	c.absorb()
 	m := c.census.Member(from.Addr)
 	m.Rack, m.Neighbours, m.Behind, m.Reported = from.Rack, r.Neighbours, r.Behind, c.now
+	m.Uplink = r.Rates.Up
+	if r.Behind {
+		m.Uplink = min(r.Rates.Up, r.Rates.Down) // It cannot pass pieces on faster than it gets them.
+	}
 	if first {
 		c.census.Clear(m)
 		c.forgetSession(m)
@@ -38,7 +42,7 @@ func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
 // no more part in it. A new wish is acted on at once, or told what it waits for.
 func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availability.File {
 	old := m.Holding(h.Key)
-	wish := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven)
+	wish := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven || old.Opening)
 	f := c.census.Update(m, h)
 	if f != nil && wish {
 		c.urgent = c.urgent || c.table.HasRoom()

@@ -68,9 +68,6 @@ func (r *Roster) quorumHeardLately(now time.Time) bool {
 	return r.hasQuorum(func(m *Member) bool { return m.heard.After(since) })
 }
 
-// Deaf reports whether a coordinator that has finished starting has stopped hearing most of its members.
-func (r *Roster) Deaf(now time.Time) bool { return !r.phase.starting() && !r.quorumHeardLately(now) }
-
 // isQuorum reports whether some votes are a quorum in each roster that a member may have: the current one, and the
 // one from before each new voter was added.
 func (r *Roster) isQuorum(votes int, voted func(*Member) bool) bool {

@@ -37,15 +37,14 @@ func (s *Swarm) Backlog() Backlog {
 }
 
 // Behind reports whether the node needs over a second for what it could ask for
-// now, or is hushed. It would be slow to fetch, and slower to pass pieces on.
-func (s *Swarm) Behind() bool {
-	if s.hushed {
-		return true
-	}
-	if s.intake.usual == 0 {
+// now. It would be slow to fetch, and slower to pass pieces on.
+func (s *Swarm) Behind() bool { return s.behind }
+
+func (s *Swarm) isBehind() bool {
+	if s.down.rate == 0 {
 		return false
 	}
 	b := s.Backlog()
 	// With a supplier or two, it is as likely that they are slow.
-	return b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.intake.usual
+	return b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.down.rate
 }

@@ -21,6 +21,7 @@ type rig struct {
 	key                source.Key
 	uploaded, rechecks []int
 	adopted            int
+	begun              map[int]int64
 }
 
 func newRig(pieces, held int, seed uint64) *rig {
@@ -36,13 +37,13 @@ func newRig(pieces, held int, seed uint64) *rig {
 	return r
 }
 
-func (r *rig) Upload(_ wire.Link, _ uint32, _ source.Key, piece int) {
-	r.uploaded = append(r.uploaded, piece)
-}
-func (r *rig) Recheck(_ source.Key, piece int)   { r.rechecks = append(r.rechecks, piece) }
-func (r *rig) Adopt(source.Key, []manifest.Hash) { r.adopted++ }
-func (r *rig) CancelUpload(wire.Link, uint32)    {}
-func (r *rig) SendLayer(wire.Link, source.Key)   {}
+func (r *rig) Upload(_ wire.Link, piece wire.Piece) { r.uploaded = append(r.uploaded, piece.Index) }
+func (r *rig) Begun(_ source.Key, piece int) int64  { return r.begun[piece] }
+func (r *rig) Pace(wire.Link, int64)                {}
+func (r *rig) Recheck(_ source.Key, piece int)      { r.rechecks = append(r.rechecks, piece) }
+func (r *rig) Adopt(source.Key, []manifest.Hash)    { r.adopted++ }
+func (r *rig) CancelUpload(wire.Link, uint32)       {}
+func (r *rig) SendLayer(wire.Link, source.Key)      {}
 
 func (r *rig) run(first, end int) *bitset.BitSet { return wiretest.Run(r.key, first, end) }
 

@@ -7,20 +7,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	// A node looks for more neighbours while it has dialled fewer than minDialled
-	// for a file and has fewer than enough in all.
-	minDialled = 4
-	enough     = 8
-	// One that has fallen behind by wellAhead pieces looks until it has plenty.
-	plenty    = 16
-	wellAhead = 8
-)
-
 // Meet takes an introduction.
 func (s *Swarm) Meet(m *wire.Introduce) {
 	f := s.files[m.Key]
-	if f == nil || !f.wants() || s.hushed {
+	if f == nil || !f.wants() {
 		return
 	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
@@ -54,7 +44,7 @@ func (s *Swarm) prod(n *neighbour) bool {
 	if n.prodded.IsZero() {
 		n.prodded = s.now
 	}
-	if n.heard && s.now.Sub(n.prodded) > stuckAfter && (len(n.requests) == 0 || s.stuck(n)) {
+	if n.heard && s.now.Sub(n.prodded) > firstPatience && (len(n.requests) == 0 || s.stuck(n)) {
 		s.drop(n)
 		return false
 	}
@@ -64,16 +54,19 @@ func (s *Swarm) prod(n *neighbour) bool {
 // Needs says what a file needs from the coordinator.
 func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
 	f := s.files[key]
-	if f == nil || !f.wants() || s.hushed || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
+	if f == nil || !f.wants() || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
 		return false, false
 	}
-	starved = f.held != nil && !slices.ContainsFunc(f.views, func(v *view) bool {
-		if v.has == nil || v.neighbour.foreign || s.stuck(v.neighbour) {
-			return false
-		}
-		return v.sealed || (!f.repair.guided && v.has.DifferenceCardinality(f.held) > 0)
-	})
-	return s.lonely(f, false), starved
+	return s.lonely(f, false), f.held != nil && !slices.ContainsFunc(f.views, s.supplies)
+}
+
+// supplies reports whether a neighbour has pieces of a file that this node lacks, and is fit to send them.
+func (s *Swarm) supplies(v *view) bool {
+	f, n := v.file, v.neighbour
+	if v.has == nil || f.held == nil || n.foreign || n.slow || s.stuck(n) {
+		return false
+	}
+	return v.sealed || (!f.repair.guided && v.has.DifferenceCardinality(f.held) > 0)
 }
 
 // lonely reports whether a file has too few neighbours. The hopeful count takes
@@ -83,7 +76,7 @@ func (s *Swarm) lonely(f *file, hopeful bool) bool {
 	for _, v := range f.views {
 		n := v.neighbour
 		counts := v.has != nil || (hopeful && !n.heard)
-		if !counts || n.foreign || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
+		if !counts || n.foreign || n.slow || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
 			continue
 		}
 		if all = append(all, n.link.Peer()); n.outbound {
@@ -105,17 +98,19 @@ func (f *file) behind() bool {
 	return 2*ahead > len(f.views)
 }
 
-// widen opens another link to a neighbour that has much to give, while there are
-// few others. A link is served by one core at each end, so one that runs at
-// anything like a core's speed is worth repeating further.
-func (s *Swarm) widen(v *view) {
-	const coreRate = 150e6 // bytes a second
-	f, few := v.file, minDialled
-	if pace := v.neighbour.pace; pace > 0 && pace < 1/coreRate {
-		few = enough
+// addConnection opens a second link to a neighbour that has much to give, if the links that
+// are open run so fast that their cores may be the limit.
+func (s *Swarm) addConnection() {
+	if len(s.neighbours) >= enough || s.down.rate < coreRate*float64(len(s.neighbours)) {
+		return
 	}
-	if len(s.neighbours) < few && v.has != nil && !v.neighbour.foreign && f.wants() && f.held != nil &&
-		v.has.DifferenceCardinality(f.held) >= 2*wellAhead {
-		s.dial(v.neighbour.link.Peer(), s.Site)
+	for _, n := range slices.Clone(s.neighbours) {
+		rich := slices.ContainsFunc(n.views, func(v *view) bool {
+			f := v.file
+			return v.has != nil && f.wants() && f.held != nil && v.has.DifferenceCardinality(f.held) >= 2*wellAhead
+		})
+		if rich && s.sound(n) && len(n.requests) > 0 && len(s.neighbours) < enough {
+			s.dial(n.link.Peer(), s.Site)
+		}
 	}
 }

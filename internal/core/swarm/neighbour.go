@@ -7,18 +7,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	// maxNeighbours is a hard bound, far above what introductions lead to.
-	maxNeighbours = 128
-
-	// linger keeps an unused link for the next file of a release.
-	linger = 3 * time.Second
-	// stuckAfter is the least that a link may owe pieces and send nothing before others
-	// are asked; see lull. After dropAfter it is closed.
-	stuckAfter = time.Second
-	dropAfter  = 10 * time.Second
-)
-
 // neighbour is one link, and the peer at its other end.
 type neighbour struct {
 	link     wire.Link
@@ -37,26 +25,26 @@ type neighbour struct {
 	views []*view
 	turn  int // the view to ask from next
 
-	requests []*request // unanswered, oldest first
-	// pace is how long the link takes over a piece once it starts, in seconds a byte.
-	pace     float64
-	started  time.Time // when it could start on its oldest request
-	progress int64     // link.Progress, as of moved
-	moved    time.Time
-	// deprioritised is until when it is asked only for what nobody else has.
-	deprioritised time.Time
+	// rates are its own estimates of its link, and toldRates the last that it has had of ours.
+	rates, toldRates wire.LinkRates
+	// slow is set while its uplink is far slower than those of other neighbours.
+	slow bool
+
+	downloader
+	uploader
 }
 
 // sound reports whether the neighbour can be expected to deliver promptly.
 func (s *Swarm) sound(n *neighbour) bool {
-	return !n.foreign && !s.now.Before(n.deprioritised) && !s.stuck(n)
+	return !n.foreign && !n.slow && !s.now.Before(n.deprioritised) && !s.stuck(n)
 }
 
+// stuck reports whether the neighbour owes an answer or data, and has sent none for too long.
 func (s *Swarm) stuck(n *neighbour) bool {
 	if !n.heard {
-		return s.now.Sub(n.opened) > 2*stuckAfter
+		return s.now.Sub(n.opened) > 2*firstPatience
 	}
-	return len(n.requests) > 0 && s.now.Sub(n.moved) > s.lull.length()
+	return len(n.requests) > 0 && s.now.Sub(n.moved) > max(firstPatience, s.blockPatience(n))
 }
 
 func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
@@ -95,13 +83,20 @@ func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
 }
 
 // makeRoom reports whether there is room for another neighbour. If need be it drops
-// the one that has been idle for longest, so that squatters cannot lock others out.
+// the one that has been idle for longest, so that squatters cannot lock others out. It
+// never breaks off a transfer for that.
 func (s *Swarm) makeRoom() bool {
 	if len(s.neighbours) < maxNeighbours {
 		return true
 	}
-	idlest := slices.MinFunc(s.neighbours, func(a, b *neighbour) int { return a.traded.Compare(b.traded) })
-	if s.now.Sub(idlest.traded) < linger {
+	var idlest *neighbour
+	for _, n := range s.neighbours {
+		active := len(n.requests) > 0 || (len(n.uploads) > 0 && s.now.Sub(n.fed) < dropAfter)
+		if !active && (idlest == nil || n.traded.Before(idlest.traded)) {
+			idlest = n
+		}
+	}
+	if idlest == nil || s.now.Sub(idlest.traded) < linger {
 		return false
 	}
 	s.drop(idlest)
@@ -141,6 +136,17 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		s.Host.CancelUpload(link, m.ID)
 	case *wire.Refuse:
 		s.refused(n, m.ID)
+	case *wire.Busy:
+		s.hearBusy(n, m)
+	case *wire.Ready:
+		n.invitation = m
+	case *wire.Pass:
+		n.invited = false
+		n.queued = time.Time{}
+	case *wire.Ack:
+		s.hearAck(n, m)
+	case *wire.LinkRates:
+		n.rates = *m
 	case *wire.Complaint:
 		if f := s.files[m.Key]; f != nil && f.held != nil && f.held.Test(uint(m.Index)) {
 			s.Host.Recheck(m.Key, m.Index)
@@ -170,39 +176,30 @@ func (s *Swarm) drop(n *neighbour) {
 
 // watch holds a neighbour to its deadlines.
 func (s *Swarm) watch(n *neighbour) {
-	if progress := n.link.Progress(); progress != n.progress || (len(n.requests) == 0 && !n.owesLayer) {
-		if n.heard && !n.foreign && s.stuck(n) {
-			s.falseAlarm()
-		}
-		s.intake.bytes += progress - n.progress
-		n.progress, n.moved = progress, s.now
+	s.noteProgress(n)
+	if len(n.requests) == 0 && !n.owesLayer {
+		n.moved = s.now
 	}
 	unused := len(n.views) == 0 && len(n.requests) == 0 && s.now.Sub(n.used) > linger
-	if unused || s.now.Sub(n.moved) > dropAfter || (!n.heard && s.now.Sub(n.opened) > dropAfter) {
+	silent := s.now.Sub(n.moved) > max(dropAfter, s.blockPatience(n)) || (!n.heard && s.now.Sub(n.opened) > dropAfter)
+	if unused || silent {
 		s.drop(n)
 		return
 	}
 	if !n.deprioritised.IsZero() && !s.now.Before(n.deprioritised) {
 		n.deprioritised = time.Time{}
-		n.moisten()
+		n.invalidatePicks()
 	}
-	s.hedge(n)
-	if len(n.requests) > 0 && len(n.views) > 0 {
-		s.widen(n.views[n.turn%len(n.views)])
+	if len(n.requests) > 0 && n.progress > n.reported && s.now.Sub(n.reportedAt) >= ackPause {
+		s.acknowledge(n, 0)
 	}
+	s.moveLateTransfers(n)
+	s.shareRates(n)
 }
 
-// falseAlarm learns from a stuck link that has delivered again.
-func (s *Swarm) falseAlarm() {
-	s.lull.grow()
-	if s.straggling() {
-		s.choke.resume(s.now)
-	}
-}
-
-// moisten has every view that depends on how sound the neighbour is looked at again.
-func (n *neighbour) moisten() {
+// invalidatePicks has every view that depends on how sound the neighbour is looked at again.
+func (n *neighbour) invalidatePicks() {
 	for _, v := range n.views {
-		v.file.moisten()
+		v.file.invalidatePicks()
 	}
 }

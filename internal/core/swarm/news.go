@@ -18,14 +18,18 @@ const (
 // spreadNews tells the neighbours of gained pieces if it is time to, and else
 // returns when it will be.
 func (s *Swarm) spreadNews() (due time.Time) {
-	pause, news := maxNewsPause, false
+	pause, news, scarce := maxNewsPause, false, false
 	for _, f := range s.order {
 		if f.news {
 			pause, news = min(pause, f.newsPause(s.now)), true
+			scarce = scarce || (f.state != wire.Sealed && f.unsent.Any())
 		}
 	}
 	if !news {
 		return time.Time{}
+	}
+	if !scarce {
+		pause = max(pause, s.affordablePause())
 	}
 	if due = s.told.Add(pause); s.now.Before(due) {
 		return due
@@ -40,6 +44,17 @@ func (s *Swarm) spreadNews() (due time.Time) {
 		f.news = false
 	}
 	return time.Time{}
+}
+
+// affordablePause returns the pause that keeps announcements to a small share of the uplink.
+// On a very thin one they would otherwise hold up the node's own requests.
+func (s *Swarm) affordablePause() time.Duration {
+	const messageBytes, share = 150, 0.05
+	if s.up.rate == 0 {
+		return 0
+	}
+	seconds := float64(len(s.neighbours)) * messageBytes / (share * s.up.rate)
+	return min(time.Duration(seconds*float64(time.Second)), dropAfter)
 }
 
 // nearlyWhole reports whether so few pieces are lacking that every delay counts.

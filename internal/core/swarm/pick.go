@@ -15,8 +15,8 @@ const rarities = 4
 // rest choose among the first 64 that are left, for the whole-file hash to follow.
 const roaming = 1.0 / 3
 
-// pick chooses the piece to ask a neighbour for, and says whether no other sound
-// neighbour has it. The choice depends on:
+// pick chooses the piece to ask a neighbour for, and says how many other sound
+// neighbours have it. The choice depends on:
 //
 //   - what the neighbour has, less what is held or asked for already;
 //   - how many other sound neighbours have each piece: the rarest wins, and chance
@@ -26,18 +26,18 @@ const roaming = 1.0 / 3
 //   - whether the neighbour is sound: if not, it is asked only for what nobody else has;
 //   - whether the file is under repair: then only its guide will do, since
 //     the others may hold the same wrong piece.
-func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
+func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	f, n := v.file, v.neighbour
 	if f.held == nil || v.has == nil || !v.wanted() || f.state != wire.Partial {
-		return 0, false, false
+		return 0, 0, false
 	}
 	if (f.repair.guided && n.link != f.repair.guide) || (n.foreign && !f.repair.guided) {
-		return 0, false, false
+		return 0, 0, false
 	}
 	if f.hastened && s.sound(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {
-		return 0, false, true
+		return 0, 0, true
 	}
-	var buffer [2 * plenty][]uint64
+	var buffer [32][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {
 		if o.has != nil && o.neighbour.link.Peer() != n.link.Peer() && s.sound(o.neighbour) && !f.repair.guided {
@@ -69,7 +69,7 @@ func (s *Swarm) pick(v *view) (piece int, sole, ok bool) {
 			piece = i*64 + nthBit(rarest, draw)
 		}
 	}
-	return piece, best == 0 && !f.repair.guided, ties > 0
+	return piece, best, ties > 0
 }
 
 // rarestIn counts copies for 64 pieces at once. It returns the fewest copies that

@@ -58,9 +58,9 @@ func TestPickAgreesWithCountingOneByOne(t *testing.T) {
 		}
 
 		want, copies := naivePick(has.Difference(f.held).Difference(f.asked), others, sound)
-		piece, sole, ok := r.pick(n.view(r.key))
-		if ok != (len(want) > 0) || (ok && (!want[piece] || sole != (copies == 0))) {
-			t.Fatalf("picked %d (sole %v, ok %v); the rarest, with %d copies, are %v", piece, sole, ok, copies, want)
+		piece, counted, ok := r.pick(n.view(r.key))
+		if ok != (len(want) > 0) || (ok && (!want[piece] || counted != copies)) {
+			t.Fatalf("picked %d (%d copies, ok %v); the rarest, with %d copies, are %v", piece, counted, ok, copies, want)
 		}
 	})
 }

@@ -29,7 +29,7 @@ func (s *Swarm) pursueRepair(f *file) {
 	switch {
 	case r.guided && !slices.ContainsFunc(guides, func(v *view) bool { return v.neighbour.link == r.guide }):
 		r.guided = false
-		f.moisten()
+		f.invalidatePicks()
 	case len(guides) > 0 && !r.guided && s.now.Sub(r.asked) > layerPause:
 		n := guides[s.Rand.IntN(len(guides))].neighbour
 		r.guide, r.asked, n.owesLayer = n.link, s.now, true

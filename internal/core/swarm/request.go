@@ -1,30 +1,46 @@
 package swarm
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-const (
-	// horizon is how much work is queued on a link beyond the piece under way:
-	// enough to cover a round trip, too little to sit on pieces that others could send.
-	horizon   = 20 * time.Millisecond
-	maxWindow = 16
+// maxUseless is how many useless substitutes cost a neighbour its choice of piece.
+const maxUseless = 8
 
-	// maxUseless is how many useless substitutes cost a neighbour its choice of piece.
-	maxUseless = 8
-)
+// downloader is this node's receiving side of one link.
+type downloader struct {
+	requests []*request // unanswered, oldest first
+	// started is when the neighbour could start on the oldest request, and startedFrom the progress then.
+	started     time.Time
+	startedFrom int64
+	// progress is the link's count of bytes, which last grew when moved.
+	progress int64
+	moved    time.Time
+	// reported is the progress in the last Ack, which went out at reportedAt.
+	reported   int64
+	reportedAt time.Time
+
+	// waitingSince is when this node was put in the neighbour's line, or zero if it may ask at will.
+	waitingSince time.Time
+	// invitation is a Ready that has yet to be answered.
+	invitation *wire.Ready
+	// deprioritised is until when the neighbour is asked only for what nobody else has.
+	deprioritised time.Time
+}
 
 // request is a piece asked of a neighbour.
 type request struct {
 	id        uint32
 	file      *file
 	piece     int
-	sent      time.Time
-	overdue   bool // the piece may be asked of another
+	bytes     int64 // that were lacking of the piece
 	cancelled bool
 	job       *importJob
 }
@@ -42,43 +58,124 @@ const (
 	Wrong
 )
 
-// askOne sends a neighbour one more request, and reports whether it did.
-func (s *Swarm) askOne(n *neighbour) bool {
-	if len(n.requests) >= maxWindow || slices.ContainsFunc(n.requests, func(r *request) bool { return r.overdue }) {
+// requestPieces answers the invitations, and then asks whoever may be asked while the link has room.
+func (s *Swarm) requestPieces() {
+	s.weighDownloads()
+	for _, n := range s.neighbours {
+		if n.invitation != nil {
+			s.answerInvitation(n)
+		}
+	}
+	for asked := len(s.neighbours) > 0; asked; {
+		asked = false
+		start := s.Rand.IntN(len(s.neighbours))
+		for i := range s.neighbours {
+			n := s.neighbours[(start+i)%len(s.neighbours)]
+			if s.mayAsk(n) && s.askOne(n, nil) {
+				asked = true
+			}
+		}
+	}
+}
+
+func (s *Swarm) answerInvitation(n *neighbour) {
+	ready := n.invitation
+	n.invitation = nil
+	n.waitingSince = time.Time{}
+	switch {
+	case !s.down.hasRoom(downloadSlots) || !s.askOne(n, n.view(ready.Key)):
+		n.link.Send(&wire.Pass{})
+	case ready.Again:
+		n.waitingSince = s.now
+	}
+}
+
+// mayAsk reports whether to send a neighbour a request without an invitation.
+func (s *Swarm) mayAsk(n *neighbour) bool {
+	// A neighbour that has frozen would keep us in line for ever, so it is asked again now and then.
+	if !n.waitingSince.IsZero() && (len(n.requests) > 0 || s.now.Sub(n.waitingSince) < s.longWait()) {
 		return false
+	}
+	if len(n.requests) == 0 {
+		return s.down.hasRoom(downloadSlots)
 	}
 	var owed int64
 	for _, r := range n.requests {
-		owed += r.file.layout.Length(r.piece)
+		owed += r.bytes
 	}
-	if owed > 0 && (n.pace == 0 || float64(owed)*n.pace > horizon.Seconds()) {
-		return false
+	rate := min(s.down.rate, float64(n.rates.Up))
+	if n.rates.Up == 0 {
+		rate = s.down.rate / uploadSlots
 	}
-	for v := n.nextView(); v != nil && !s.sated(); v = n.nextView() {
-		piece, sole, ok := s.pick(v)
-		if !ok {
-			v.dry = true
-			continue
-		}
-		v.tell()
-		s.ask(n, &request{file: v.file, piece: piece}, sole && v.useless < maxUseless)
-		return true
-	}
-	return false
+	return len(n.requests) < maxRequests && s.sound(n) && float64(owed) < rate*horizon.Seconds()
 }
 
-// nextView returns the view to ask from next, or nil if all are dry. The release
-// nearest to done goes first, and its files take turns.
-func (n *neighbour) nextView() *view {
-	var best *view
-	start := n.turn + 1
-	for i := range n.views {
-		at := (start + i) % len(n.views)
-		if v := n.views[at]; !v.dry && (best == nil || v.file.backlog < best.file.backlog) {
-			best, n.turn = v, at
+// weighDownloads sums up the open requests. Those that were cancelled, and those of a
+// neighbour that is stuck, take no room.
+func (s *Swarm) weighDownloads() {
+	var l load
+	for _, n := range s.neighbours {
+		var all, live int64
+		for _, r := range n.requests {
+			all += r.bytes
+			if !r.cancelled {
+				live += r.bytes
+			}
+		}
+		if n.foreign || all == 0 {
+			continue
+		}
+		if all >= manifest.MinPieceLength/2 && !n.slow {
+			l.peers++
+		}
+		if live > 0 && !s.stuck(n) {
+			l.slots += s.down.slotsFor(n.rates.Up)
+			l.bytes += live
 		}
 	}
-	return best
+	s.down.load = l
+}
+
+// askOne requests a piece of a neighbour, and reports whether it had one worth asking for.
+// The piece is of the suggested file, if that has any and its release is as urgent as the others.
+func (s *Swarm) askOne(n *neighbour, suggested *view) bool {
+	var best *view
+	var piece, copies int
+	for _, v := range n.candidates(suggested) {
+		if best != nil && (copies == 0 || v.file.backlog > best.file.backlog) {
+			break
+		}
+		if p, c, ok := s.pick(v); !ok {
+			v.exhausted = true
+		} else if best == nil || c < copies {
+			best, piece, copies = v, p, c
+		}
+	}
+	if best == nil {
+		return false
+	}
+	best.tell()
+	orAny := copies == 0 && !best.file.repair.guided && !(best.file.hastened && piece == 0) && best.useless < maxUseless
+	n.waitingSince = time.Time{}
+	s.ask(n, &request{file: best.file, piece: piece}, orAny)
+	s.weighDownloads()
+	return true
+}
+
+// candidates returns the views that may have something to ask for. The release nearest
+// to done comes first. Within a release the suggested view does, and the others take turns.
+func (n *neighbour) candidates(suggested *view) (views []*view) {
+	if suggested != nil {
+		views = append(views, suggested)
+	}
+	n.turn++
+	for i := range n.views {
+		if v := n.views[(n.turn+i)%len(n.views)]; !v.exhausted && v != suggested {
+			views = append(views, v)
+		}
+	}
+	slices.SortStableFunc(views, func(a, b *view) int { return cmp.Compare(a.file.backlog, b.file.backlog) })
+	return views
 }
 
 // weighReleases works out how much the node lacks of each file's release.
@@ -96,14 +193,57 @@ func (s *Swarm) weighReleases() {
 
 func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 	if len(n.requests) == 0 {
-		s.intake.bytes += n.link.Progress() - n.progress
-		n.started, n.moved, n.progress = s.now, s.now, n.link.Progress()
+		s.restartClock(n)
+		n.reportedAt = s.now
 	}
-	s.requests++
-	r.id, r.sent, n.traded = s.requests, s.now, s.now
+	s.requests = max(s.requests+1, 1) // An Ack has no way to name request zero.
+	offset := s.Host.Begun(r.file.key, r.piece)
+	r.id = s.requests
+	r.bytes = r.file.layout.Length(r.piece) - offset
+	n.traded = s.now
 	n.requests = append(n.requests, r)
 	r.file.asked.Set(uint(r.piece))
-	n.link.Send(&wire.Request{ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny})
+	// Between sites the leases limit what is in flight, and an invitation would cost a long round trip.
+	n.link.Send(&wire.Request{
+		ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny && offset == 0, Offset: offset, Paced: !n.foreign,
+		Suppliers: uint8(min(s.down.load.peers, math.MaxUint8)),
+	})
+}
+
+// restartClock starts to time the neighbour's next request.
+func (s *Swarm) restartClock(n *neighbour) {
+	s.noteProgress(n)
+	n.started = s.now
+	n.startedFrom = n.progress
+	n.moved = s.now
+}
+
+// noteProgress counts the bytes that have come from a neighbour since the last call.
+func (s *Swarm) noteProgress(n *neighbour) {
+	progress := n.link.Progress()
+	if progress == n.progress {
+		return
+	}
+	if !n.foreign {
+		s.down.bytes += progress - n.progress
+	}
+	if !n.slow {
+		s.supplied = s.now
+	}
+	n.progress = progress
+	n.moved = s.now
+	for _, r := range n.requests {
+		delete(r.file.vigils, n.link.Peer())
+	}
+}
+
+// acknowledge tells a neighbour how far its uploads have come, and of a request that has ended.
+func (s *Swarm) acknowledge(n *neighbour, ended uint32) {
+	if !n.foreign {
+		n.reported = n.link.Progress()
+		n.reportedAt = s.now
+		n.link.Send(&wire.Ack{Bytes: n.reported, Ended: ended})
+	}
 }
 
 func (n *neighbour) request(id uint32) *request {
@@ -123,17 +263,7 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 		r = n.request(piece.ID)
 	}
 	if r != nil {
-		length := float64(piece.Key.Layout().Length(piece.Index))
-		if !r.overdue {
-			s.lull.shrink()
-		}
-		// A short piece measures the round trip, not the link.
-		if length >= wire.MaxData {
-			n.pace = smooth(n.pace, s.now.Sub(n.started).Seconds()/length, 4)
-			if !n.foreign && !r.cancelled {
-				s.pace = smooth(s.pace, s.now.Sub(r.sent).Seconds()/length, 16)
-			}
-		}
+		s.acknowledge(n, r.id)
 		if v := n.view(piece.Key); v != nil && outcome == Unused && piece.Index != r.piece {
 			v.useless++
 		}
@@ -143,7 +273,7 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 		s.acquit(link.Peer())
 	}
 	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) {
-		f.unsent.SetTo(uint(piece.Index), link.Site() != s.Site)
+		f.unsent.SetTo(uint(piece.Index), link.Site() != s.Site || (n != nil && n.slow))
 		f.unchained = f.unchained || piece.Start == sha256x.State{}
 	}
 	if n == nil || (r != nil && outcome != Wrong) {
@@ -158,14 +288,6 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 	s.strike(link.Peer(), piece.Key)
 }
 
-func smooth(mean, sample, span float64) float64 {
-	const fastest = 1e-12 // keeps a known pace from reading as unknown
-	if mean == 0 {
-		return max(sample, fastest)
-	}
-	return max(mean+(sample-mean)/span, fastest)
-}
-
 func (s *Swarm) refused(n *neighbour, id uint32) {
 	r := n.request(id)
 	if r == nil {
@@ -175,32 +297,61 @@ func (s *Swarm) refused(n *neighbour, id uint32) {
 		v.has.Clear(uint(r.piece))
 		v.sealed = false
 	}
+	s.acknowledge(n, r.id)
 	s.finish(n, r, false)
+}
+
+// hearBusy takes a neighbour's word that it has no room. That shows it to be alive, however
+// long the wait. If no other neighbour has anything to give, those that it names may.
+func (s *Swarm) hearBusy(n *neighbour, m *wire.Busy) {
+	r := n.request(m.ID)
+	if r == nil {
+		return
+	}
+	f := r.file
+	s.finish(n, r, false)
+	n.waitingSince = s.now
+	if !n.slow {
+		s.supplied = s.now
+	}
+	delete(f.vigils, n.link.Peer())
+	s.acquit(n.link.Peer())
+	if f.wants() && !slices.ContainsFunc(f.views, func(v *view) bool { return v.neighbour != n && s.supplies(v) }) {
+		s.Meet(&wire.Introduce{Key: f.key, Peers: m.Peers})
+	}
 }
 
 // finish closes a request, which frees its piece to be asked for again.
 func (s *Swarm) finish(n *neighbour, r *request, delivered bool) {
 	n.requests = slices.DeleteFunc(n.requests, func(other *request) bool { return other == r })
-	n.started, n.moved, n.used = s.now, s.now, s.now
-	if !r.overdue {
+	n.used = s.now
+	s.restartClock(n)
+	if !r.cancelled {
 		r.file.asked.Clear(uint(r.piece))
 	}
-	r.file.moisten()
+	r.file.invalidatePicks()
 	if r.job != nil {
 		r.job.answered(r, delivered)
 	}
 }
 
-// cancel withdraws the requests that match. Each still ends with an answer.
+// cancel withdraws the requests that match.
 func (s *Swarm) cancel(match func(*request) bool) {
 	for _, n := range s.neighbours {
 		for _, r := range n.requests {
 			if !r.cancelled && match(r) {
-				r.cancelled = true
-				n.link.Send(&wire.Cancel{ID: r.id})
+				n.cancel(r)
 			}
 		}
 	}
+}
+
+// cancel withdraws a request, which frees its piece at once. The request still ends with an answer.
+func (n *neighbour) cancel(r *request) {
+	r.cancelled = true
+	r.file.asked.Clear(uint(r.piece))
+	r.file.invalidatePicks()
+	n.link.Send(&wire.Cancel{ID: r.id})
 }
 
 // abandon stops asking for a file.

@@ -1,30 +1,256 @@
 package swarm
 
 import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// serve answers a request. Where it may, it sends a piece that is nowhere else
-// rather than repeat one, so a lone holder's link is never spent twice over.
+// A node sends only a few pieces at once, so that each arrives soon and can be passed on.
+// A request for which there is no room is answered with Busy, and its sender waits in line.
+// When a slot comes free, the node sends Ready to the next in line, who only then chooses
+// a piece. So no piece is ever tied up in a queue while another neighbour could send it.
+
+// maxReferrals is how many other sources a Busy names.
+const maxReferrals = 3
+
+// uploader is this node's sending side of one link.
+type uploader struct {
+	// uploads are the paced requests that were accepted, and whose end has not been acknowledged.
+	uploads []upload
+	acked   int64     // the bytes in the neighbour's last Ack
+	fed     time.Time // when its uploads last moved, or it was last invited
+	// queued is when the neighbour joined the line, or zero if it is not in it.
+	queued time.Time
+	// invited is set from a Ready until its answer.
+	invited bool
+	// suppliers is how many others were sending to the neighbour when it last asked.
+	suppliers uint8
+}
+
+type upload struct {
+	id    uint32
+	bytes int64
+}
+
+// serve answers a request.
 func (s *Swarm) serve(n *neighbour, m *wire.Request) {
-	f, piece := s.files[m.Key], uint(m.Index)
-	if f == nil || f.held == nil || !f.held.Test(piece) {
+	invited := n.invited
+	n.invited = false
+	f := s.files[m.Key]
+	if f == nil || f.held == nil || !f.held.Test(uint(m.Index)) {
 		n.link.Send(&wire.Refuse{ID: m.ID})
 		return
 	}
-	if m.OrAny && !f.unsent.Test(piece) && f.unsent.Any() {
-		for _, v := range f.views {
-			if v.has != nil && !v.neighbour.foreign {
-				f.unsent.InPlaceDifference(v.has)
-			}
-		}
-		if other, ok := f.unsent.NextSet(0); ok {
-			piece = other
-		}
-	}
-	if !n.foreign {
-		f.unsent.Clear(piece)
-	}
 	n.traded = s.now
-	s.Host.Upload(n.link, m.ID, m.Key, int(piece))
+	n.suppliers = m.Suppliers
+	if m.Paced && !invited && !s.admits(n, f) {
+		if n.queued.IsZero() {
+			n.queued = s.now
+		}
+		others := slices.DeleteFunc(slices.Clone(f.takers), func(addr wire.Addr) bool { return addr == n.link.Peer() })
+		n.link.Send(&wire.Busy{ID: m.ID, Peers: others})
+		return
+	}
+	piece := wire.Piece{ID: m.ID, Key: m.Key, Index: m.Index, Offset: m.Offset}
+	if m.OrAny && m.Offset == 0 {
+		piece.Index = f.scarcest(m.Index)
+	}
+	if !n.foreign && !n.slow {
+		f.passedOn(piece.Index, n.link.Peer())
+	}
+	if m.Paced {
+		if len(n.uploads) == 0 {
+			n.fed = s.now
+		}
+		n.uploads = append(n.uploads, upload{m.ID, f.layout.Length(piece.Index) - m.Offset})
+		s.pace(n)
+	}
+	s.Host.Upload(n.link, piece)
+}
+
+// admits reports whether a request that was not invited can be served at once.
+func (s *Swarm) admits(n *neighbour, f *file) bool {
+	if s.sparesUplink() && (n.slow || !f.hasUnsent()) {
+		return false
+	}
+	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, func(other *neighbour) bool { return other != n && s.deserves(other) }) {
+		return false
+	}
+	s.weighUploads()
+	return len(n.uploads) > 0 || s.up.hasRoom(uploadSlots)
+}
+
+// sparesUplink reports whether the node sends only the pieces that nobody else may have. A slow
+// uploader does so while good neighbours are sending to it. It could add little, and its
+// uploads would delay its own requests by seconds.
+func (s *Swarm) sparesUplink() bool {
+	return s.isSlow(int64(s.up.rate)) && s.now.Sub(s.supplied) < s.longWait()
+}
+
+// deserves reports whether a neighbour should be invited when there is room.
+func (s *Swarm) deserves(n *neighbour) bool {
+	return n.inLine() && (!s.sparesUplink() || (!n.slow && n.unsentFile() != nil))
+}
+
+// inLine reports whether the neighbour is waiting for a slot, and has none.
+func (n *neighbour) inLine() bool { return !n.queued.IsZero() && !n.invited && len(n.uploads) == 0 }
+
+// pace tells the host what rate to expect on a link. Until the node has measured its
+// own uplink it assumes the worst, so that little is queued on one that turns out thin.
+func (s *Swarm) pace(n *neighbour) {
+	var rate float64
+	if s.up.rate > 0 {
+		rate = slowerOf(s.up.rate, float64(n.rates.Down))
+	}
+	s.Host.Pace(n.link, int64(rate))
+}
+
+// scarcest returns the piece to send to someone who asked for one, and accepts any that
+// this node has yet to pass on. So a lone holder sends every piece before it repeats any.
+func (f *file) scarcest(asked int) int {
+	if f.unsent.Test(uint(asked)) || !f.hasUnsent() {
+		return asked
+	}
+	// Pieces from the origin leave in order, which the whole-file hash needs. Holders
+	// of the whole file start anywhere, so that several do not all send the same pieces.
+	if next, ok := f.unsent.NextSet(uint(asked)); ok && !f.unchained {
+		return int(next)
+	}
+	first, _ := f.unsent.NextSet(0)
+	return int(first)
+}
+
+// hasUnsent reports whether the file has pieces that no good uploader is known to have.
+func (f *file) hasUnsent() bool {
+	if f.held == nil || f.unsent.None() {
+		return false
+	}
+	for _, v := range f.views {
+		if v.has != nil && !v.neighbour.foreign && !v.neighbour.slow {
+			f.unsent.InPlaceDifference(v.has)
+		}
+	}
+	return f.unsent.Any()
+}
+
+// passedOn notes that a piece is going to a peer who can spread it.
+func (f *file) passedOn(piece int, to wire.Addr) {
+	f.unsent.Clear(uint(piece))
+	if !slices.Contains(f.takers, to) {
+		f.takers = append(f.takers[max(0, len(f.takers)-maxReferrals+1):], to)
+	}
+}
+
+// hearAck counts what a neighbour has received, and frees the slot of an upload that has ended.
+func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
+	var sent int64
+	for _, u := range n.uploads {
+		sent += u.bytes
+	}
+	if m.Bytes > n.acked {
+		s.up.bytes += min(m.Bytes-n.acked, sent)
+		n.acked = m.Bytes
+		n.fed = s.now
+	}
+	n.uploads = slices.DeleteFunc(n.uploads, func(u upload) bool { return u.id == m.Ended })
+	if len(n.uploads) > 0 {
+		s.pace(n)
+	}
+}
+
+// weighUploads sums up the uploads and invitations. One that has stalled takes no
+// room, so a frozen neighbour cannot keep a slot from the others.
+func (s *Swarm) weighUploads() {
+	var l load
+	stalledAfter := 2 * max(patience(wire.MinData, s.up.rate), ackPause)
+	for _, n := range s.neighbours {
+		if (!n.invited && len(n.uploads) == 0) || s.now.Sub(n.fed) > stalledAfter {
+			continue
+		}
+		var bytes int64
+		for _, u := range n.uploads {
+			bytes += u.bytes
+		}
+		if bytes >= manifest.MinPieceLength/2 {
+			l.peers++
+		}
+		if n.invited && len(n.views) > 0 {
+			bytes += n.views[0].file.layout.PieceLength
+		}
+		l.slots += s.uploadWeight(n)
+		l.bytes += bytes
+	}
+	s.up.load = l
+}
+
+// uploadWeight returns how many slots the uploads to one neighbour take.
+func (s *Swarm) uploadWeight(n *neighbour) float64 {
+	// An uplink that is slow, or may be, carries one piece at a time, so that this piece gets out.
+	if s.up.rate == 0 || s.isSlow(int64(s.up.rate)) {
+		return uploadSlots
+	}
+	// A neighbour with few other suppliers can take data faster, so it gets a larger share.
+	// That matters most when a file starts to spread.
+	share := max(1, uploadSlots/(2+float64(n.suppliers)))
+	return min(s.up.slotsFor(n.rates.Down)*share, uploadSlots/2)
+}
+
+// invite offers the free upload slots to the neighbours that are waiting for one.
+func (s *Swarm) invite() {
+	for s.weighUploads(); s.up.hasRoom(uploadSlots); s.weighUploads() {
+		n, ready := s.nextInLine()
+		if n == nil {
+			return
+		}
+		n.invited = true
+		n.fed = s.now
+		n.queued = time.Time{}
+		ready.Again = slices.ContainsFunc(s.neighbours, (*neighbour).inLine)
+		if ready.Again {
+			n.queued = s.now
+		}
+		n.link.Send(ready)
+	}
+}
+
+// nextInLine returns the neighbour to invite, or nil. Pieces that only this node has go
+// first, to a neighbour that can pass them on. Otherwise the longest wait wins.
+func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
+	var best *neighbour
+	var scarce *file
+	for _, n := range s.neighbours {
+		if !s.deserves(n) {
+			continue
+		}
+		var f *file
+		if !n.slow && (!s.behind || s.sparesUplink()) {
+			f = n.unsentFile()
+		}
+		better := best == nil || (f != nil && scarce == nil)
+		if !better && (f == nil) == (scarce == nil) {
+			better = n.queued.Before(best.queued)
+		}
+		if better {
+			best, scarce = n, f
+		}
+	}
+	if scarce == nil {
+		return best, &wire.Ready{}
+	}
+	return best, &wire.Ready{Key: scarce.key}
+}
+
+// unsentFile returns a file that the neighbour wants, and of which this node has pieces
+// that it has yet to pass on. Of several it returns the smallest, or nil if there is none.
+func (n *neighbour) unsentFile() *file {
+	var best *file
+	for _, v := range n.views {
+		if f := v.file; v.wants && (best == nil || f.key.Size < best.key.Size) && f.hasUnsent() {
+			best = f
+		}
+	}
+	return best
 }

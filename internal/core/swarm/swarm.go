@@ -1,9 +1,10 @@
 // Package swarm trades pieces with a few neighbours: it decides whom to link to,
 // what to tell them, and which piece to ask of whom.
 //
-// A piece is gained (view.go), told to the neighbours that lack it (news.go), picked
-// by one of them (pick.go), asked for (request.go) and served (serve.go). If it is
-// late, another neighbour is asked as well (hedge.go).
+// A node that gains a piece (view.go) announces it to the neighbours that lack it (news.go).
+// One of them picks it (pick.go) and requests it (request.go), and the node sends it when
+// its link has room (serve.go). A transfer that is late moves to another neighbour (late.go).
+// One estimate of the node's link (capacity.go) decides how much is sent and asked for at once.
 //
 // The package does no I/O and reads no clock.
 package swarm
@@ -23,8 +24,13 @@ import (
 // Host does a swarm's I/O. No method blocks or calls back.
 type Host interface {
 	wire.Dialer
-	// Upload answers a request with a piece, or refuses it.
-	Upload(to wire.Link, request uint32, key source.Key, piece int)
+	// Upload sends a piece from its offset on, or refuses its request. The host adds the piece's hashes.
+	Upload(to wire.Link, piece wire.Piece)
+	// Pace says what rate to expect on a link, in bytes a second, or zero if that is unknown.
+	// The host then keeps only a moment's worth of data in flight there, in short frames.
+	Pace(to wire.Link, rate int64)
+	// Begun returns how much the host has kept of a piece whose transfer was broken off.
+	Begun(key source.Key, piece int) int64
 	// CancelUpload refuses a request, unless its piece has gone out.
 	CancelUpload(to wire.Link, request uint32)
 	// SendLayer sends a sealed file's piece hashes.
@@ -64,12 +70,14 @@ type Swarm struct {
 
 	requests uint32    // the last request ID
 	told     time.Time // when news last went out
-	// pace is how long requests usually take from asking to having, in seconds a byte.
-	pace   float64
-	intake intake
-	lull   lull
-	choke  choke
-	hushed bool // it asks for nothing
+
+	up, down capacity
+	// goodUplink is the upload rate of a good neighbour, or zero; see rankUplinks.
+	goodUplink int64
+	// supplied is when a neighbour that is not slow last sent data, or put this node in its line.
+	supplied time.Time
+	// behind is set if, at the last tick, the neighbours had much more than the node had asked for.
+	behind bool
 }
 
 // file is a file that the node has open, or is opening.
@@ -89,10 +97,12 @@ type file struct {
 	unchained bool
 
 	held *bitset.BitSet // nil until loaded
-	// asked are the pieces with a request that is not overdue.
+	// asked are the pieces with a request that has not been cancelled.
 	asked *bitset.BitSet
 	// unsent are the pieces that no neighbour gave us, and that we have given to none.
 	unsent *bitset.BitSet
+	// takers are the last few neighbours that were given pieces.
+	takers []wire.Addr
 	views  []*view
 	repair repair
 	vigils map[wire.Addr]vigil
@@ -107,7 +117,11 @@ func New(cfg Config) *Swarm {
 }
 
 // Wake sets the time for the inputs that follow. That time stands still while the process is paused.
-func (s *Swarm) Wake(now time.Time) { s.now = now }
+func (s *Swarm) Wake(now time.Time) {
+	s.up.elapse(now.Sub(s.now))
+	s.down.elapse(now.Sub(s.now))
+	s.now = now
+}
 
 // Add makes a file known. Nothing is traded until it is loaded.
 func (s *Swarm) Add(key source.Key) {
@@ -195,10 +209,12 @@ func (s *Swarm) Busy() bool {
 
 // Tick acts on whatever has taken too long.
 func (s *Swarm) Tick() {
+	s.rankUplinks()
+	s.behind = s.isBehind()
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}
-	s.intake.measure(s.now, slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return len(n.requests) > 0 }))
+	s.addConnection()
 	for _, f := range s.order {
 		s.pursueRepair(f)
 	}
@@ -211,12 +227,17 @@ func (s *Swarm) Tick() {
 // holds something back, it returns when to be called again.
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
-	for asked := len(s.neighbours) > 0 && !s.hushed; asked; {
-		asked = false
-		start := s.Rand.IntN(len(s.neighbours))
-		for i := range s.neighbours {
-			asked = s.askOne(s.neighbours[(start+i)%len(s.neighbours)]) || asked
-		}
-	}
+	s.requestPieces()
+	s.invite()
+	s.measure()
 	return s.spreadNews()
+}
+
+// measure updates the estimates of the node's link.
+func (s *Swarm) measure() {
+	for _, n := range s.neighbours {
+		s.noteProgress(n)
+	}
+	s.up.update(s.now)
+	s.down.update(s.now)
 }

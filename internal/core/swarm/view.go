@@ -24,8 +24,8 @@ type view struct {
 	weighed int
 	// useless counts the pieces that it sent in place of those asked for, to no use.
 	useless int
-	// dry is set when there was nothing to ask for, until that may have changed.
-	dry bool
+	// exhausted is set when there was nothing to ask for, until that may have changed.
+	exhausted bool
 }
 
 func (n *neighbour) view(key source.Key) *view {
@@ -48,13 +48,13 @@ func (s *Swarm) dropView(v *view) {
 	v.neighbour.views = slices.DeleteFunc(v.neighbour.views, this)
 	v.neighbour.used = s.now
 	v.file.views = slices.DeleteFunc(v.file.views, this)
-	v.file.moisten()
+	v.file.invalidatePicks()
 }
 
-// moisten has every view of the file looked at again.
-func (f *file) moisten() {
+// invalidatePicks has every view of the file looked at again.
+func (f *file) invalidatePicks() {
 	for _, v := range f.views {
-		v.dry = false
+		v.exhausted = false
 	}
 }
 
@@ -70,7 +70,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 	if f.held == nil {
 		return
 	}
-	v.untold, v.weighed, v.dry = nil, 0, false
+	v.untold, v.weighed, v.exhausted = nil, 0, false
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
 	})
@@ -112,7 +112,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 		v = s.addView(n, f)
 	}
 	v.has, v.sealed, v.wants = m.Held.Unpack(f.layout.Pieces()), m.Sealed, m.Wants
-	f.moisten()
+	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:
 		s.dropView(v)
@@ -120,7 +120,7 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	case fresh || m.Ask:
 		s.offer(v, false)
 	}
-	s.widen(v)
+	s.shareRates(n)
 	s.pursueRepair(f)
 }
 
@@ -132,7 +132,7 @@ func (s *Swarm) hearHave(n *neighbour, m *wire.Have) {
 	for _, piece := range m.Pieces {
 		v.has.Set(uint(piece))
 		if held := v.file.held; held == nil || !held.Test(uint(piece)) {
-			v.dry = false
+			v.exhausted = false
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Member struct {
 	Neighbours int
 	// Behind is set while its link is full with catching up.
 	Behind bool
+	// Uplink is the rate at which it has lately sent pieces, in bytes a second, or zero if that is unknown.
+	Uplink int64
 	// Reported is when its last report came.
 	Reported time.Time
 
@@ -66,6 +68,8 @@ type Holding struct {
 	// Audited and Spent are as in wire.Holding.
 	Audited int
 	Spent   int64
+	// Opening is set until the member has the file open, and could work on a lease.
+	Opening bool
 
 	file       *File
 	held       *bitset.BitSet // in state Partial
@@ -172,6 +176,7 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 	h.countWish(-1)
 	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
 	h.Audited, h.Spent = report.Audited, report.Spent
+	h.Opening = report.Opening
 	if h.Wants() && m.wishes == maxWishes {
 		h.Want = wire.Want{} // It is heard when the member next pleads.
 	}

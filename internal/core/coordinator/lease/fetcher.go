@@ -88,12 +88,13 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 	var best *availability.Member
 	var bestCost [4]int
 	for _, h := range candidates {
-		if !eligible(h) || p.bars(h.Member, len(candidates)) {
+		if !eligible(h) || h.Opening {
 			continue
 		}
 		m, untried := h.Member, p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + n.uploaders.handicap(m, n) +
+				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			unfit(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(untried),
@@ -130,12 +131,6 @@ func (p *plan) loads(n *need) map[*availability.Member]int {
 // wait for the one node that has both the latest accounts and pieces that nobody else has.
 func (p *plan) spares(m *availability.Member, candidates int) bool {
 	return candidates > 2 && p.coordinates(m)
-}
-
-// bars reports whether a member is a strained coordinator, to which everybody else would
-// look worse than itself. It fetches only what nobody else wants, and only while it keeps up.
-func (p *plan) bars(m *availability.Member, candidates int) bool {
-	return p.Strained && p.coordinates(m) && (candidates > 1 || m.Behind)
 }
 
 func (p *plan) coordinates(m *availability.Member) bool {

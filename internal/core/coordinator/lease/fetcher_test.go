@@ -18,21 +18,3 @@ func TestTheCoordinatorFetchesOnlyWhereFewOthersCan(t *testing.T) {
 		}
 	}
 }
-
-func TestAStrainedCoordinatorFetchesOnlyForItselfAndIfItKeepsUp(t *testing.T) {
-	for _, c := range []struct {
-		members         int
-		behind, fetches bool
-	}{{3, true, false}, {2, false, false}, {1, true, false}, {1, false, true}} {
-		s := newSite(c.members)
-		coordinator := s.members[0]
-		s.Officers, s.Strained = []wire.Addr{coordinator.Addr}, true
-		s.want(wiretest.Key(1, 256), s.members...)
-		for _, m := range s.members {
-			m.Behind = c.behind
-		}
-		if s.plan(); (len(coordinator.leases) > 0) != c.fetches || (c.members > 1 && s.asked == 0) {
-			t.Errorf("%+v: the coordinator has %d of %d leases", c, len(coordinator.leases), s.asked)
-		}
-	}
-}

@@ -76,8 +76,7 @@ func (p *plan) nextImport(site *federation.Site, sought func(*need) *bitset.BitS
 // hasImporter reports whether any member may be given an import of the file. One that
 // has none would always be next, since nothing of it runs, and would hold up the rest.
 func (p *plan) hasImporter(n *need) bool {
-	wanters := n.tally.Wanters
-	return slices.ContainsFunc(wanters, func(h *availability.Holding) bool { return filling(h) && !p.bars(h.Member, len(wanters)) })
+	return slices.ContainsFunc(n.tally.Wanters, filling)
 }
 
-func filling(h *availability.Holding) bool { return h.State == wire.Partial }
+func filling(h *availability.Holding) bool { return h.State == wire.Partial && !h.Opening }

@@ -231,6 +231,9 @@ func TestASmallReleaseGoesAlongsideABigOne(t *testing.T) {
 
 func TestTheTinyFilesOfAReleaseDependOnOneFetcher(t *testing.T) {
 	s := newSite(20)
+	for _, m := range s.members {
+		m.Uplink = goodUplink
+	}
 	s.want(key, s.members...)
 	for n := range 5 {
 		tiny := wiretest.Key(1, 1)

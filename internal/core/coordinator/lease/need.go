@@ -30,6 +30,10 @@ type need struct {
 	// pause is set if the origin has throttled the token of everyone who could fetch the file.
 	pause *pause
 
+	uploaders uploaders
+	// exposed counts the bytes that are on their way from the origin, or held by no proven uploader.
+	exposed int64
+
 	// lacking are the pieces that no usable member holds, and no lease is bringing.
 	lacking *bitset.BitSet
 	// unreplicatedPieces are the pieces that sit with a fetcher who is not passing them on, and
@@ -57,7 +61,9 @@ func (p *plan) assess(f *availability.File) *need {
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
-	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers))
+	n.uploaders = judgeUploaders(n.tally.Wanters, p.origin.Throughput()/int64(p.origin.Slots()))
+	n.exposed = f.Bytes(n.uploaders.atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
+	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers, n.uploaders))
 	n.unreplicatedPieces.InPlaceDifference(coming)
 	if n.lacking.IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now

@@ -26,7 +26,7 @@ func (p *plan) grantOrigin() {
 		room := p.HasRoom() && !o.origin.Failing()
 		to := p.choose(o.need, o.tally.Wanters, func(h *availability.Holding) bool {
 			return p.origin.pauses.mayFetch(h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
-				(o.urgency != secondCopy || !p.fetchers.deprioritised(p.now, h.Member))
+				(o.urgency != secondCopy || p.wouldSpread(o, h))
 		})
 		if to == nil {
 			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
@@ -35,6 +35,15 @@ func (p *plan) grantOrigin() {
 		p.origin.bucket.Take(o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 	}
+}
+
+// wouldSpread reports whether a member would pass a second copy on better than its present holders do.
+// A measured uplink outranks a record of late leases, which the hub or the coordinator may have caused.
+func (p *plan) wouldSpread(o *offer, h *availability.Holding) bool {
+	if o.uploaders.weak(h.Member) || h.Held().Test(uint(o.lease.First)) {
+		return false
+	}
+	return o.uploaders.proven(h.Member) || !p.fetchers.deprioritised(p.now, h.Member)
 }
 
 // originLoad returns how many of the origin link's slots are filled, and the members
@@ -99,12 +108,15 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		if o == nil || !p.prudent(n, o.lease) {
 			continue
 		}
-		exposed := n.Bytes(p.leases.pieces(n.File, (*lease).fetches))
+		exposed := n.exposed
+		if n.uploaders.shared && !n.uploaders.anyProven {
+			exposed += n.Layout.PieceLength // A small file waits for a proven uploader, while there is other work.
+		}
 		cost := [...]int64{
 			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
 			p.backlog.rank(n.release, running),
 			int64(o.urgency),
-			int64(flag(!n.budget.AffordsOptional(exposed+n.Layout.PieceLength))) * 1000 * exposed / n.Key.Size,
+			int64(flag(n.overexposed())) * 1000 * exposed / n.Key.Size,
 			n.Bytes(n.lacking),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

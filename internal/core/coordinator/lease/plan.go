@@ -20,8 +20,6 @@ type Situation struct {
 	BudgetUnknown bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
-	// Strained is set while the coordinator's own link may be choked.
-	Strained bool
 	// Officers are the coordinator, and then its successors.
 	Officers []wire.Addr
 }
@@ -110,6 +108,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) {
 	if l.fetches() {
 		l.charged = n.budget.Charge(pieces)
 		l.Spent = n.budget.Spent()
+		n.exposed += l.Bytes()
 	}
 	p.fetchers.of(to)
 	p.supersede(l)

@@ -153,15 +153,16 @@ func TestAnIdleLinkFromAnotherSiteRacesTheOriginOnlyInAPool(t *testing.T) {
 
 func TestAFileThatNobodyMayImportHoldsNoOtherUp(t *testing.T) {
 	p, own := newPair(0), wiretest.Key(2, 16)
-	s, coordinator := p[0], p[0].members[0]
+	s, frozen := p[0], p[0].members[0]
 	s.failure = errcode.New(errcode.Unavailable, "down")
-	s.Officers, s.Strained, coordinator.Behind = []wire.Addr{coordinator.Addr}, true, true
 	p[1].hold(p[1].members[0], key, 0, pieces)
 	p[1].hold(p[1].members[0], own, 0, 16)
 	s.want(key, s.members[1:]...)
-	s.want(own, coordinator)
+	s.want(own, frozen)
+	frozen.cutOff = true
+	frozen.Holding(own).Opening = true
 	s.Hub.Expect(s.now.Add(-time.Minute))
 	if p.pass(30 * time.Second); s.imported != pieces {
-		t.Errorf("beside a strained coordinator's own pull, %d of the others' %d pieces crossed", s.imported, pieces)
+		t.Errorf("beside the pull of a member whose disk is frozen, %d of the others' %d pieces crossed", s.imported, pieces)
 	}
 }

@@ -41,7 +41,7 @@ func (h *unreplicated) follow(now time.Time, l *lease) {
 }
 
 // review returns a new set of the hoarded pieces, and benches the fetchers that sit on them.
-func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
+func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers, u uploaders) *bitset.BitSet {
 	unreplicatedPieces, tally := f.None(), f.Tally()
 	patience := max(time.Second, 4*fs.spread)
 	h.lone = slices.DeleteFunc(h.lone, func(r loneRun) bool {
@@ -66,7 +66,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 		return false
 	})
 	// A second copy is no help if it is on a member as slow as the first.
-	if h.linger(now, withDeprioritisedOnly(now, f, fs)); now.Sub(h.since) > patience {
+	if h.linger(now, heldOnlyBy(f, func(m *availability.Member) bool { return fs.deprioritised(now, m) || (u.shared && u.weak(m)) })); now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
 	return unreplicatedPieces
@@ -83,19 +83,14 @@ func (h *unreplicated) linger(now time.Time, pieces *bitset.BitSet) {
 	}
 }
 
-// withDeprioritisedOnly returns the pieces whose usable holders are all benched.
-func withDeprioritisedOnly(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
-	pieces := f.None()
-	for m := range fs.records {
-		if h := m.Holding(f.Key); h != nil && fs.deprioritised(now, m) && h.Usable() {
-			pieces.InPlaceUnion(h.Held())
-		}
-	}
+// heldOnlyBy returns the pieces whose usable holders all match.
+func heldOnlyBy(f *availability.File, match func(*availability.Member) bool) *bitset.BitSet {
+	pieces := f.Tally().Once.Clone()
 	for _, h := range f.Holdings {
 		if pieces.None() {
 			break
 		}
-		if h.Usable() && !fs.deprioritised(now, h.Member) {
+		if h.Usable() && !match(h.Member) {
 			pieces.InPlaceDifference(h.Held())
 		}
 	}

@@ -1,0 +1,94 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+)
+
+// A lease is worth only what its fetcher passes on. Each member reports how fast it has
+// lately sent pieces, which makes it a proven uploader or a weak one. A member that has
+// sent nothing lately is unproven. Pieces that no proven uploader holds are at risk: if
+// their holders turn out to be weak, they must be fetched again out of the file's slack.
+
+// weakFactor is how many times slower than a good uplink a weak one is.
+const weakFactor = 4
+
+// uploaders judges the uplinks of the members that want one file.
+type uploaders struct {
+	// least is the slowest uplink that is not weak, in bytes a second.
+	least int64
+	// anyProven is set if one of the members is proven.
+	anyProven bool
+	// shared is set if anybody has pieces to pass on to another member.
+	shared bool
+}
+
+// judgeUploaders compares each uplink with the upper quartile. While some members are
+// unproven, and so might do better, an uplink must also keep up with one lease.
+func judgeUploaders(wanters []*availability.Holding, leaseRate int64) uploaders {
+	var rates []int64
+	for _, h := range wanters {
+		if h.Member.Uplink > 0 {
+			rates = append(rates, h.Member.Uplink)
+		}
+	}
+	u := uploaders{shared: len(wanters) > 1}
+	if len(rates) == 0 {
+		return u
+	}
+	slices.Sort(rates)
+	u.least = rates[len(rates)*3/4] / weakFactor
+	// An uplink that is as fast as the whole origin link is good enough, however fast the others are.
+	if leaseRate > 0 {
+		u.least = min(u.least, leaseRate*uplink.MinSlots)
+	}
+	if len(rates) < len(wanters) {
+		u.least = max(u.least, leaseRate)
+	}
+	u.anyProven = rates[len(rates)-1] >= u.least
+	return u
+}
+
+func (u uploaders) proven(m *availability.Member) bool { return m.Uplink > 0 && m.Uplink >= u.least }
+
+func (u uploaders) weak(m *availability.Member) bool { return m.Uplink > 0 && m.Uplink < u.least }
+
+// handicap returns how many leases a member's uplink counts for when a fetcher is chosen.
+// An unproven member gets its turn, unless the file could not afford to lose its work.
+func (u uploaders) handicap(m *availability.Member, n *need) int {
+	switch {
+	case !u.shared || u.proven(m):
+		return 0
+	case u.weak(m):
+		return 2 * uplink.MaxSlots
+	case !u.anyProven:
+		return 0
+	case n.overexposed():
+		return uplink.MaxSlots
+	default:
+		return 1
+	}
+}
+
+// atRisk returns the pieces that are in the site, and that no proven uploader holds.
+func (u uploaders) atRisk(f *availability.File) *bitset.BitSet {
+	if !u.shared {
+		return f.None()
+	}
+	pieces := f.Tally().Once.Clone()
+	for _, h := range f.Holdings {
+		if u.proven(h.Member) && h.Usable() {
+			if pieces.InPlaceDifference(h.Held()); pieces.None() {
+				break
+			}
+		}
+	}
+	return pieces
+}
+
+// overexposed reports whether the slack could not replace what is at risk of the file, and one more piece.
+func (n *need) overexposed() bool { return !n.budget.AffordsOptional(n.exposed + n.Layout.PieceLength) }

@@ -1,0 +1,79 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+const (
+	goodUplink = 100e6
+	weakUplink = 1e6
+)
+
+func TestLeasesGoToGoodUploaders(t *testing.T) {
+	s := newSite(12)
+	for n, m := range s.members {
+		m.Uplink = weakUplink
+		if n >= 8 {
+			m.Uplink = goodUplink
+		}
+	}
+	s.want(key, s.members...)
+	s.plan()
+	for n, m := range s.members {
+		if weak := m.Uplink == weakUplink; weak != (len(m.leases) == 0) {
+			t.Errorf("member %d, which uploads %d bytes a second, has %d leases", n, m.Uplink, len(m.leases))
+		}
+	}
+}
+
+func TestWeakUploadersFetchWhenNobodyElseCan(t *testing.T) {
+	s := newSite(3)
+	s.members[0].Uplink = goodUplink
+	s.members[0].hung = true
+	for _, m := range s.members[1:] {
+		m.Uplink = weakUplink
+	}
+	s.want(key, s.members[1:]...)
+	if s.pass(time.Minute); !s.members[1].held[key].All() {
+		t.Errorf("a weak uploader has only %v", s.members[1].held[key])
+	}
+}
+
+func TestATinyFileWaitsForAProvenUploaderWhileThereIsOtherWork(t *testing.T) {
+	s, tiny := newSite(20), wiretest.Key(1, 1)
+	s.want(key, s.members...)
+	s.want(tiny, s.members...)
+	for _, m := range s.members {
+		m.hung = true
+	}
+	s.plan()
+	proven := s.members[5]
+	for _, m := range s.members {
+		for _, l := range m.leases {
+			if l.Key == tiny {
+				t.Fatal("a file with no slack was leased to a member that has never uploaded")
+			}
+		}
+		m.hung = m == proven
+	}
+	proven.Uplink = goodUplink
+	s.pass(3 * tick)
+	for _, l := range proven.leases {
+		if l.Key == tiny {
+			return
+		}
+	}
+	t.Error("the tiny file did not go to the one proven uploader")
+}
+
+func TestAMemberWhoseDiskIsFrozenGetsNoLease(t *testing.T) {
+	s := newSite(2)
+	s.want(key, s.members...)
+	s.members[0].Holding(key).Opening = true
+	if s.plan(); len(s.members[0].leases) > 0 || len(s.members[1].leases) == 0 {
+		t.Errorf("the frozen member has %d leases, and the other %d", len(s.members[0].leases), len(s.members[1].leases))
+	}
+}

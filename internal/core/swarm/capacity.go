@@ -1,0 +1,151 @@
+package swarm
+
+import (
+	"math"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// capacity estimates what one direction of the node's link can carry. The number of transfers at once,
+// their deadlines and the size of their socket buffers all follow from it.
+//
+// The estimate is the throughput while transfers are under way. That is only a lower bound
+// if the peers at the other ends are the limit. So any sample can raise the estimate, but
+// only one taken with many peers at once can lower it.
+type capacity struct {
+	// rate is in bytes a second, and zero while unknown.
+	rate    float64
+	sampled time.Time
+
+	// load is what the link has been doing since the last call of elapse.
+	load load
+
+	// These make up the current sample. Crowded is the part of busy with enough peers to fill the link.
+	bytes         int64
+	busy, crowded time.Duration
+}
+
+// load sums up the transfers in one direction.
+type load struct {
+	// peers counts the links with a transfer that is large enough to show a rate.
+	peers int
+	// slots is how many slots the transfers take, and bytes how much they have to carry.
+	slots float64
+	bytes int64
+}
+
+// slotsFor returns how many slots a transfer takes, given the rate of the peer's link.
+// A slow peer cannot use a whole share, and a fast one can use more. The square root is
+// there because the peer's estimate may only reflect the share that we have been giving it.
+// In plain proportion, more transfers would mean smaller shares, which would allow still more.
+func (c *capacity) slotsFor(peerRate int64) float64 {
+	const least, most = 1.0 / 8, uploadSlots / 2
+	switch {
+	case c.rate == 0:
+		return uploadSlots / 2
+	case peerRate == 0:
+		return 1
+	default:
+		return min(max(math.Sqrt(float64(peerRate)/c.rate), least), most)
+	}
+}
+
+// hasRoom reports whether the link could finish one more transfer promptly.
+func (c *capacity) hasRoom(slots float64) bool {
+	return c.load.slots+0.5 <= slots || float64(c.load.bytes) < c.rate*horizon.Seconds()
+}
+
+// elapse accounts for time during which the load stayed the same.
+func (c *capacity) elapse(d time.Duration) {
+	if c.load.peers > 0 {
+		c.busy += d
+	}
+	if c.load.peers > 2 || (c.load.peers == 2 && c.load.slots > uploadSlots-1) {
+		c.crowded += d
+	}
+}
+
+// update ends the current sample if it says enough.
+func (c *capacity) update(now time.Time) {
+	// A frame that is partly across has not been counted yet.
+	sample := float64(c.bytes+wire.MinData) / max(c.busy, time.Microsecond).Seconds()
+	wholePiece := c.bytes >= manifest.MinPieceLength
+	crowded := 2*c.crowded > c.busy
+	switch {
+	case wholePiece && float64(c.bytes) > 2*c.rate*sampleTime.Seconds():
+		c.rate = sample
+	case c.busy < sampleTime && (!wholePiece || c.load.peers > 0):
+		if now.Sub(c.sampled) > forgetRateAfter {
+			c.rate = 0
+		}
+		return
+	case c.rate == 0 && (crowded || c.bytes > 0):
+		c.rate = sample
+	case c.bytes < minSampleBytes && (!crowded || sample > c.rate/2):
+		return // So few frames can show that a link has become much slower, but nothing finer.
+	case crowded || sample > c.rate:
+		c.rate = math.Sqrt(c.rate * sample)
+	}
+	*c = capacity{rate: c.rate, sampled: now, load: c.load}
+}
+
+// patience returns how long so many bytes usually take on one of the link's slots, at a rate.
+func patience(bytes int64, rate float64) time.Duration {
+	if rate == 0 {
+		return firstPatience
+	}
+	seconds := 4 * float64(bytes) / rate
+	return max(minPatience, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
+}
+
+// slowerOf returns the lower of two rates, leaving out one that is unknown.
+func slowerOf(a, b float64) float64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// Rates returns the estimates of the node's own link.
+func (s *Swarm) Rates() wire.LinkRates {
+	return wire.LinkRates{Up: int64(s.up.rate), Down: int64(s.down.rate)}
+}
+
+// shareRates tells a neighbour of the estimates, if they have changed enough to matter.
+func (s *Swarm) shareRates(n *neighbour) {
+	differ := func(a, b int64) bool { return 2*max(a, b) > 3*min(a, b) }
+	rates := s.Rates()
+	if !n.foreign && len(n.views) > 0 && (differ(rates.Up, n.toldRates.Up) || differ(rates.Down, n.toldRates.Down)) {
+		n.toldRates = rates
+		n.link.Send(&rates)
+	}
+}
+
+// rankUplinks finds the uplink that others are compared with: that of the second fastest
+// neighbour. Beside the very fastest, who may be a lone server, all would look slow.
+func (s *Swarm) rankUplinks() {
+	var first, second int64
+	known := 0
+	for _, n := range s.neighbours {
+		if up := n.rates.Up; up > 0 {
+			known++
+			second = max(second, min(first, up))
+			first = max(first, up)
+		}
+	}
+	s.goodUplink = second
+	if known <= 2 {
+		s.goodUplink = first
+	}
+	for _, n := range s.neighbours {
+		if slow := s.isSlow(n.rates.Up); slow != n.slow {
+			n.slow = slow
+			n.invalidatePicks()
+		}
+	}
+}
+
+// isSlow reports whether an uplink is known to be far slower than that of a good neighbour.
+func (s *Swarm) isSlow(uplink int64) bool { return uplink > 0 && uplink < s.goodUplink/slowFactor }

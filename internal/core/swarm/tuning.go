@@ -1,0 +1,69 @@
+package swarm
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// How many transfers share a link.
+const (
+	// uploadSlots is how many pieces a node sends at once to peers that are as fast as itself. Fewer
+	// would leave its link idle between requests. More would make every piece slower to spread.
+	uploadSlots = 8.0
+	// downloadSlots is the same for receiving. It is larger, so that a sender that has
+	// room seldom finds the peer that it invites without any.
+	downloadSlots = 10.0
+	// horizon is how much work may be queued on a link whatever the number of slots:
+	// enough to cover a round trip, too little to sit on pieces that others could send.
+	horizon = 20 * time.Millisecond
+	// maxRequests bounds the open requests on one link.
+	maxRequests = 16
+	// coreRate, in bytes a second, is a speed at which a connection may be limited by the
+	// one core that serves each of its ends.
+	coreRate = 150e6
+)
+
+// How many neighbours a node looks for.
+const (
+	// A node looks for more neighbours while it has dialled fewer than minDialled
+	// for a file and has fewer than enough in all.
+	minDialled = 4
+	enough     = 8
+	// One that has fallen behind by wellAhead pieces looks until it has plenty.
+	wellAhead = 8
+	plenty    = 16
+	// maxNeighbours is a hard bound, far above what introductions lead to.
+	maxNeighbours = 128
+)
+
+// How a link is measured.
+const (
+	// sampleTime spans several acknowledgements, and still follows a change within seconds.
+	sampleTime = 500 * time.Millisecond
+	// minSampleBytes is enough frames that one more or less hardly matters.
+	minSampleBytes = 8 * wire.MinData
+	// ackPause spaces the acknowledgements of a piece that is still on its way.
+	ackPause = sampleTime / 2
+	// forgetRateAfter is how long an estimate outlives its last sample. A link that looked
+	// slow is avoided, so only forgetting gives it another chance.
+	forgetRateAfter = 2 * time.Minute
+	// slowFactor is how many times slower than other uplinks one must be to be avoided.
+	slowFactor = 10
+)
+
+// Deadlines.
+const (
+	// minPatience outlasts one retransmission timeout of TCP.
+	minPatience = 300 * time.Millisecond
+	// firstPatience stands in until the link has been measured.
+	firstPatience = time.Second
+	// lateFactor is how many times slower than usual a transfer must be to be moved elsewhere.
+	lateFactor = 4
+	// deprioritiseTime is how long a neighbour is avoided after it was late or sent a wrong piece.
+	deprioritiseTime = 3 * time.Second
+	// dropAfter is how long a link may owe data and send none before it is closed.
+	dropAfter = 10 * time.Second
+	// linger keeps an unused link for the next file of a release.
+	linger = 3 * time.Second
+)
