@@ -54,6 +54,10 @@ func (c *capacity) slotsFor(peerRate int64) float64 {
 
 // hasRoom reports whether the link could finish one more transfer promptly.
 func (c *capacity) hasRoom(slots float64) bool {
+	// Every transfer has two frames in flight at least, and the node's messages queue behind them.
+	if c.rate > 0 && c.load.peers > 0 && float64((c.load.peers+1)*2*wire.MinData) > c.rate*maxQueueing.Seconds() {
+		return false
+	}
 	return c.load.slots+0.5 <= slots || float64(c.load.bytes) < c.rate*horizon.Seconds()
 }
 
