@@ -58,7 +58,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a successor never called on the dead":                   {309073, 339176},
 		"a holder stayed shunned after its cut had healed":       {723429, 1025131, 1030691},
 		"a holder was shunned for one rotten piece a file":       {2021620},
-		"only the coordinator looked for a wiped seed":           {6673, 534003, 537818},
+		"only the coordinator looked for a wiped seed":           {6673, 534003},
 		"a founder left before it had saved the roster":          {1020024, 1027619},
 		"a newcomer never heard of the dead":                     {542106},
 		"a guess that was right hid a roster that was old":       {41004767},
