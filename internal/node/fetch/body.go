@@ -16,6 +16,8 @@ const (
 	// tinyPatience outlasts the time that a node takes to notice that it is cut off. That
 	// is longest for a coordinator that cannot send, since reports keep coming for a while.
 	tinyPatience = 3 * time.Second
+	// probePatience is how long a failed lease is held back to find out whether the link is down.
+	probePatience = 500 * time.Millisecond
 	// maxFruitless is how often in a row a run that has begun is resumed in vain.
 	maxFruitless = 2
 	resumePause  = 50 * time.Millisecond
@@ -108,9 +110,15 @@ func (b *body) worthAwaiting(answered bool) bool {
 	case !answered || b.job.Location.URL != "":
 		return false
 	}
-	ctx, cancel := context.WithTimeout(b.ctx, minPatience)
+	return !b.hubAnswers(minPatience)
+}
+
+// hubAnswers tells a response that hangs by itself from a link that is down. The hub says nothing about the link to a
+// bare server.
+func (b *body) hubAnswers(within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(b.ctx, within)
 	defer cancel()
-	return !b.fetcher.origin.Probe(ctx)
+	return b.job.Location.URL == "" && b.fetcher.origin.Probe(ctx)
 }
 
 // worthResuming reports whether to ask again for the rest of a broken response.
@@ -156,8 +164,10 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	b.hangUp()
 	if stalled {
 		// A link that was working a moment ago may have gone down with bytes on their way. The
-		// origin counts those, so the file's slack must too. A link that was down already carried none.
-		if heard := b.fetcher.heard.Load(); heard != nil && began.Sub(*heard) < minPatience {
+		// origin counts those, so the file's slack must too. A link that was down already carried none,
+		// and one that is up would have delivered them.
+		heard := b.fetcher.heard.Load()
+		if heard != nil && began.Sub(*heard) < minPatience && !b.hubAnswers(probePatience) {
 			b.stranded = min(b.left, wire.MaxData)
 		}
 		b.allStalls++

@@ -232,12 +232,19 @@ func TestWaste(t *testing.T) {
 		}
 	})
 	test(t, "what was on its way when the link went down, but nothing while it stays down", func(r *rig) {
+		r.linkDown = true
 		silent := pauseAfter(0, time.Hour)
 		if ret := r.run(r.Context(), whole, pauseAfter(piece, time.Hour), silent); ret.Wasted != wire.MaxData {
 			r.Errorf("returned %+v as the link went down", ret)
 		}
 		if ret := r.run(r.Context(), wire.Lease{First: 1, Count: 1}, silent); ret.Wasted != 0 {
 			r.Errorf("returned %+v afterwards", ret)
+		}
+	})
+	test(t, "nothing of a response that hangs while the link is up", func(r *rig) {
+		ret := r.run(r.Context(), whole, pauseAfter(piece, time.Hour), pauseAfter(0, time.Hour))
+		if ret.Problem == nil || ret.Wasted != 0 {
+			r.Errorf("returned %+v", ret)
 		}
 	})
 	test(t, "what was on its way when the lease was revoked", func(r *rig) {
