@@ -95,7 +95,9 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Lis
 	if listing, _, err := n.lookUp(ctx, q, "", func(string) {}); err == nil {
 		return listing, true
 	}
-	return n.gate.recall(q) // A coordinator of an older version does not pass the report on, even to this node.
+	// A coordinator of an older version does not pass the report on, even to this node.
+	n.gate.refused(q)
+	return n.gate.pinned(q.Target)
 }
 
 func withPinAdvice(err error, target source.Target) error {

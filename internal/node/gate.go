@@ -71,10 +71,21 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 	if remembered || l.Partial {
 		return
 	}
-	g.warn(g.ledger.SetRefused(access.Caller{Repo: repoOwner(l.Repo), Credential: credential}, false))
-	if !l.Private {
-		g.warn(g.ledger.SetRefused(access.Caller{Repo: repoOwner(l.Repo)}, false))
+	anyone := access.Caller{Repo: repoOwner(l.Repo)}
+	caller := access.Caller{Repo: anyone.Repo, Credential: credential}
+	refused := map[access.Caller]bool{}
+	if l.Private {
+		refused[anyone] = true
+		refused[caller] = false
+	} else {
+		// A public listing is dated, and so is evidence enough. Only a refusal needs taking back.
+		for _, c := range []access.Caller{anyone, caller} {
+			if g.ledger.Verdict(c).Refused {
+				refused[c] = false
+			}
+		}
 	}
+	g.warn(g.ledger.Record(time.Now(), refused))
 }
 
 // permitted returns what the hub has let a caller read by giving it a listing of a commit. A partial listing is
@@ -96,16 +107,33 @@ func (g *gate) askedWithin(q wire.Question, age time.Duration) bool {
 	return g.permissions.has(q.Target, q.Credential, age)
 }
 
-// recall returns the listing that this node remembers for a question, if the caller may have it.
-func (g *gate) recall(q wire.Question) (source.Listing, bool) {
+// recall returns the listing that this node remembers for a question, if the caller may have it, and what the node
+// knows of the caller's access.
+func (g *gate) recall(q wire.Question) *wire.Memory {
+	memory := &wire.Memory{Question: q}
 	if q.Refusal != 0 {
 		g.refused(q)
-		return g.pinned(q.Target)
+	} else if listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) }); ok {
+		memory.Listing = &listing
 	}
-	if listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) }); ok {
-		return listing, true
+	if pinned, ok := g.pinned(q.Target); ok && (memory.Listing == nil || memory.Listing.Commit == pinned.Commit) {
+		memory.Listing = &pinned
+		memory.Pinned = true
 	}
-	return g.pinned(q.Target)
+	if q.Target.Repo != "" && q.Refusal == 0 {
+		repo := repoOwner(q.Target.Repo)
+		memory.Verdicts = wire.Verdicts{
+			Anyone:   g.ledger.Verdict(access.Caller{Repo: repo}),
+			Caller:   g.ledger.Verdict(access.Caller{Repo: repo, Credential: q.Credential}),
+			Revision: g.ledger.Verdict(anyCallerOf(q.Target)),
+		}
+	}
+	return memory
+}
+
+// anyCallerOf stands for everyone who asks for a revision.
+func anyCallerOf(target source.Target) access.Caller {
+	return access.Caller{Repo: access.OwnerOf(strings.ToLower(target.Repo) + "@" + target.Revision)}
 }
 
 // offers reports whether a remembered listing may answer a question.
@@ -114,7 +142,7 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 		return false
 	}
 	if q.Target.ID.IsZero() {
-		return !g.ledger.Refused(callerOf(item, q.Credential))
+		return !g.ledger.Verdict(callerOf(item, q.Credential)).Refused
 	}
 	// The asker will put the commits to the hub, so an old refusal need not hide them. A recent one must, or the
 	// asker would never hear of another repository with the same files.
@@ -134,20 +162,27 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 	return access.Caller{Repo: repoOwner(item.Repo), Credential: credential}
 }
 
-// refused takes the news that the hub has refused some node's question. It is saved only if this node has a listing
-// that it would otherwise offer, so questions about names that never existed leave nothing on the disk.
+// refused takes the news that the hub has refused some node's question. It is saved even if this node has no such
+// listing, because a node that has one may be away.
 func (g *gate) refused(q wire.Question) {
 	g.refusals.add(q.Target, q.Credential)
 	if q.Refusal == wire.RevisionRefused {
+		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{anyCallerOf(q.Target): true}))
 		return
 	}
-	for item := range g.catalog.OfRepo(q.Target.Repo) {
-		if !item.Allows(q.Credential) || (!item.Private && q.Refusal != wire.RepoRefused) {
-			continue
-		}
-		g.warn(g.ledger.SetRefused(callerOf(item, q.Credential), true))
-		g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), repoOwner(item.Repo)))
+	repo := repoOwner(q.Target.Repo)
+	refused := map[access.Caller]bool{{Repo: repo, Credential: q.Credential}: true}
+	if q.Refusal == wire.RepoRefused {
+		refused[access.Caller{Repo: repo}] = true
 	}
+	var guarding []access.Caller
+	for item := range g.catalog.OfRepo(q.Target.Repo) {
+		if caller := callerOf(item, q.Credential); item.Allows(q.Credential) && refused[caller] {
+			guarding = append(guarding, caller)
+			g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), repo))
+		}
+	}
+	g.warn(g.ledger.Record(time.Now(), refused, guarding...))
 }
 
 // pinned returns the listing of a target if it belongs to a release that an operator pinned here while it was public.

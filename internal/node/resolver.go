@@ -141,10 +141,7 @@ func (l *resolver) Recall(q wire.Question) {
 	}
 	l.recalls++
 	l.turns.Take(l.loop.Loop, func() {
-		memory := &wire.Memory{Question: q}
-		if listing, ok := l.gate.recall(q); ok {
-			memory.Listing = &listing
-		}
+		memory := l.gate.recall(q)
 		l.loop.Post(func() {
 			l.recalls--
 			l.loop.member.Send(memory)

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/kettle-swarm/kettle/internal/source"
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
 
 // Refusal says how much the hub took away when it refused a question.
 type Refusal uint8
@@ -14,6 +18,22 @@ const (
 	// RepoRefused means that the repository is closed to this caller, and therefore is not public.
 	RepoRefused
 )
+
+// Verdict is the hub's answer on one matter of access. The zero value means that none is known.
+type Verdict struct {
+	Refused bool `cbor:"1,keyasint,omitzero"`
+	// At is when a node learnt of it, by that node's clock.
+	At time.Time `cbor:"2,keyasint,omitzero"`
+}
+
+// Verdicts are the latest verdicts that bear on one question.
+type Verdicts struct {
+	// Anyone is whether the repository is public, and Caller whether the question's token may read it.
+	Anyone Verdict `cbor:"1,keyasint,omitzero"`
+	Caller Verdict `cbor:"2,keyasint,omitzero"`
+	// Revision is whether the revision exists.
+	Revision Verdict `cbor:"3,keyasint,omitzero"`
+}
 
 // MaxOwners bounds Piece.Owners.
 const MaxOwners = 8

@@ -1,8 +1,8 @@
 // Package access keeps on disk what a node has learnt about who may not have what: which stored files are private,
-// and which callers the hub has refused.
+// and what the hub last said of each caller.
 //
-// The file is a log with one fact on each line. It is compacted when it is opened, and a line that cannot be read is
-// skipped.
+// The file is a log with one fact on each line. It is compacted when it is opened and when it has grown, and a line that
+// cannot be read is skipped.
 package access
 
 import (
@@ -37,6 +37,9 @@ var Added = OwnerOf("(added)")
 // maxOwners is enough to answer the only question that is asked: whether anyone but a given owner keeps a file private.
 const maxOwners = 2
 
+// compactAfter is how many bytes are appended to the log before it is rewritten.
+const compactAfter = 1 << 20
+
 // Caller is the holder of one token, asking about one repository. The zero credential is an anonymous caller.
 type Caller struct {
 	Repo       Owner
@@ -51,16 +54,17 @@ type Ledger struct {
 	// writing serialises changes. It is taken before mu and, unlike mu, is held across fsync.
 	writing   sync.Mutex
 	unwritten []byte
+	appended  int // since the file was last rewritten
 
-	mu      sync.RWMutex
-	owners  map[source.Key][]Owner // The slices are never changed in place.
-	refused map[Caller]bool
+	mu       sync.RWMutex
+	owners   map[source.Key][]Owner // The slices are never changed in place.
+	verdicts map[Caller]verdict
 }
 
 // Open reads the ledger of a data folder, and forgets the files that are no longer stored. IsNew is set if the folder
 // had no ledger.
 func Open(data string, stored func(source.Key) bool) (l *Ledger, isNew bool, err error) {
-	l = &Ledger{path: filepath.Join(data, "access"), owners: map[source.Key][]Owner{}, refused: map[Caller]bool{}}
+	l = &Ledger{path: filepath.Join(data, "access"), owners: map[source.Key][]Owner{}, verdicts: map[Caller]verdict{}}
 	text, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, true, nil
@@ -78,7 +82,7 @@ func Open(data string, stored func(source.Key) bool) (l *Ledger, isNew bool, err
 }
 
 func (l *Ledger) replay(fields []string) {
-	if len(fields) != 3 {
+	if len(fields) < 3 {
 		return
 	}
 	owner, ok := parseHex(fields[1])
@@ -88,10 +92,10 @@ func (l *Ledger) replay(fields []string) {
 	if key, err := source.ParseKey(fields[2]); err == nil && fields[0] == "private" {
 		l.addOwner(key, owner)
 	}
-	if credential, ok := parseHex(fields[2]); ok && fields[0] == "refused" {
-		l.refused[Caller{owner, credential}] = true
-	} else if ok && fields[0] == "allowed" {
-		delete(l.refused, Caller{owner, credential})
+	if credential, ok := parseHex(fields[2]); ok {
+		if v, ok := parseVerdict(fields[0], fields[3:]); ok {
+			l.setVerdict(Caller{owner, credential}, v)
+		}
 	}
 }
 
@@ -107,8 +111,8 @@ func (l *Ledger) encode() (text []byte) {
 			text = appendPrivate(text, key, owner)
 		}
 	}
-	for caller := range l.refused {
-		text = appendCaller(text, "refused", caller)
+	for caller, v := range l.verdicts {
+		text = appendVerdict(text, caller, v)
 	}
 	return text
 }
@@ -116,10 +120,6 @@ func (l *Ledger) encode() (text []byte) {
 // Lines begin with their separator, so that one that was cut short cannot spoil the next.
 func appendPrivate(text []byte, key source.Key, owner Owner) []byte {
 	return fmt.Appendf(text, "\nprivate %x %s", owner, key)
-}
-
-func appendCaller(text []byte, verb string, caller Caller) []byte {
-	return fmt.Appendf(text, "\n%s %x %x", verb, caller.Repo, caller.Credential)
 }
 
 func (l *Ledger) addOwner(key source.Key, owner Owner) (added bool) {
@@ -156,29 +156,6 @@ func (l *Ledger) MarkPrivate(keys []source.Key, owners ...Owner) error {
 	})
 }
 
-// Refused reports whether the hub's last known answer to a caller was a refusal.
-func (l *Ledger) Refused(caller Caller) bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.refused[caller]
-}
-
-// SetRefused durably records the hub's latest answer to a caller.
-func (l *Ledger) SetRefused(caller Caller, refused bool) error {
-	if l.Refused(caller) == refused {
-		return nil
-	}
-	return l.change(func() {
-		if refused {
-			l.refused[caller] = true
-			l.unwritten = appendCaller(l.unwritten, "refused", caller)
-		} else {
-			delete(l.refused, caller)
-			l.unwritten = appendCaller(l.unwritten, "allowed", caller)
-		}
-	})
-}
-
 // change applies a change in memory, and then writes whatever has not been written yet.
 func (l *Ledger) change(apply func()) error {
 	l.writing.Lock()
@@ -189,6 +166,9 @@ func (l *Ledger) change(apply func()) error {
 	if len(l.unwritten) == 0 {
 		return nil
 	}
+	if l.appended > compactAfter && l.rewrite() == nil {
+		return nil
+	}
 	f, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return vfs.Problem(err)
@@ -197,7 +177,18 @@ func (l *Ledger) change(apply func()) error {
 	if err := errors.Join(err, f.Sync(), f.Close(), vfs.OS{}.SyncDir(filepath.Dir(l.path))); err != nil {
 		return vfs.Problem(err)
 	}
+	l.appended += len(l.unwritten)
 	l.unwritten = nil
+	return nil
+}
+
+// rewrite replaces the file with what is in memory. l.writing is held, so that does not change.
+func (l *Ledger) rewrite() error {
+	if err := vfs.Replace(l.path, l.path+".new", l.encode()); err != nil {
+		return err
+	}
+	l.unwritten = nil
+	l.appended = 0
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -14,6 +15,7 @@ var (
 	kept    = source.Key{Kind: source.SHA256, Digest: manifest.Hash{1}, Size: 1}
 	evicted = source.Key{Kind: source.SHA256, Digest: manifest.Hash{2}, Size: 1}
 	owner   = access.OwnerOf("org/private")
+	noon    = time.Date(2027, 1, 1, 12, 0, 0, 1, time.UTC)
 	thief   = access.OwnerOf("thief/bait")
 )
 
@@ -36,10 +38,10 @@ func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 	refused := access.Caller{Repo: owner, Credential: [16]byte{1}}
 	readmitted := access.Caller{Repo: owner}
 	l := open(t, data)
-	must(t, l.SetRefused(refused, true))
+	must(t, l.Record(noon, map[access.Caller]bool{refused: true}))
 	for range 10 { // enough for the file to be compacted
-		must(t, l.SetRefused(readmitted, true))
-		must(t, l.SetRefused(readmitted, false))
+		must(t, l.Record(noon, map[access.Caller]bool{readmitted: true}))
+		must(t, l.Record(noon.Add(-time.Hour), map[access.Caller]bool{readmitted: false}))
 	}
 	path := filepath.Join(data, "access")
 	text, err := os.ReadFile(path)
@@ -49,12 +51,32 @@ func TestFactsSurviveRestartsAndATornWrite(t *testing.T) {
 
 	for range 2 {
 		l = open(t, data)
-		if !l.Refused(refused) || l.Refused(readmitted) {
+		if v := l.Verdict(refused); !v.Refused || !v.At.Equal(noon) || l.Verdict(readmitted).Refused {
 			t.Error("the hub's last answers were lost")
 		}
 		if !l.PrivateElsewhere(kept, thief) || l.PrivateElsewhere(kept, owner) || l.PrivateElsewhere(evicted, thief) {
 			t.Errorf("the owners are %x and %x", l.Owners(kept), l.Owners(evicted))
 		}
+	}
+}
+
+func TestAFloodOfRefusalsIsBoundedAndReopensNothing(t *testing.T) {
+	data := t.TempDir()
+	l := open(t, data)
+	guarding, heard := access.Caller{Repo: owner}, access.Caller{Repo: thief}
+	must(t, l.Record(noon, map[access.Caller]bool{guarding: true, heard: true}, guarding))
+	for round := range byte(100) {
+		junk := map[access.Caller]bool{}
+		for i := range 1000 {
+			junk[access.Caller{Repo: owner, Credential: [16]byte{1, round, byte(i), byte(i >> 8)}}] = true
+		}
+		must(t, l.Record(noon.Add(time.Duration(round)*time.Second), junk))
+	}
+	info, err := os.Stat(filepath.Join(data, "access"))
+	must(t, err)
+	l = open(t, data)
+	if info.Size() > 4<<20 || !l.Verdict(guarding).Refused || l.Verdict(heard).Refused {
+		t.Errorf("the file has %d bytes, with %+v and %+v", info.Size(), l.Verdict(guarding), l.Verdict(heard))
 	}
 }
 

@@ -399,7 +399,8 @@ func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
 	}
 	in.recalling = true
 	began := now
-	d.recall(now, in.Question, in.hub, true, func(now time.Time, l *source.Listing, everyone bool) {
+	d.recall(now, in.Question, in.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
+		l := found.Listing
 		in.recalling, in.nextRecall = false, now.Add(recallTimeout)
 		answer := &wire.Answer{Question: in.Question}
 		byID := in.OfMemory()

@@ -14,6 +14,7 @@ const clockSlack = time.Hour
 type memory struct {
 	listing *source.Listing
 	remote  bool
+	pinned  bool
 	// trusted is set if a single member with a wrong hub cannot be behind the listing.
 	trusted bool
 	// taken is when the origin gave the listing. It is zero if that is in the future, and so unknown.
@@ -26,7 +27,7 @@ func (d *Desk) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, r
 	if m.Listing == nil || !m.Listing.Answers(target) {
 		return memory{}, false
 	}
-	offered := memory{listing: m.Listing, remote: remote}
+	offered := memory{listing: m.Listing, remote: remote, pinned: m.Pinned}
 	if m.Listing.Taken.Before(d.site.WallTime(now).Add(clockSlack)) {
 		offered.taken = m.Listing.Taken
 	}

@@ -206,6 +206,40 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 	}
 }
 
+func TestWhichVerdictsOverruleMemory(t *testing.T) {
+	refused := func(at int64) wire.Verdict { return wire.Verdict{Refused: true, At: time.Unix(at, 0)} }
+	allowed := wire.Verdict{At: time.Unix(7, 0)}
+	type byMember = map[int]wire.Verdicts
+	for name, c := range map[string]struct {
+		private, pinned, standsIn bool
+		verdicts                  byMember
+	}{
+		"a later refusal":            {verdicts: byMember{1: {Anyone: refused(6)}}},
+		"a revision that is gone":    {verdicts: byMember{1: {Revision: refused(6)}}},
+		"any refusal of the token":   {verdicts: byMember{1: {Caller: refused(4)}}, private: true},
+		"not one before the listing": {verdicts: byMember{1: {Anyone: refused(4), Revision: refused(4)}}, standsIn: true},
+		"not a pin":                  {verdicts: byMember{1: {Anyone: refused(6)}}, pinned: true, standsIn: true},
+		"not an odd member's":        {verdicts: byMember{3: {Anyone: refused(6)}}, standsIn: true},
+		"not one from the future":    {verdicts: byMember{1: {Anyone: refused(2e9)}}, standsIn: true},
+		"not one that was taken back": {
+			verdicts: byMember{1: {Caller: allowed}, 2: {Caller: refused(6)}}, private: true, standsIn: true,
+		},
+	} {
+		s := newSite()
+		s.use("hub", "hub", "hub", "other")
+		s.outage(t)
+		listing := commit("one", 5)
+		listing.Private = c.private
+		s.Remembered(s.now, wiretest.Addr(0), &wire.Memory{Question: branch, Listing: listing, Pinned: c.pinned})
+		for n := 1; n < members; n++ {
+			s.Remembered(s.now, wiretest.Addr(n), &wire.Memory{Question: branch, Verdicts: c.verdicts[n]})
+		}
+		if got := s.answer(0); (got.Listing != nil) != c.standsIn {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
 func TestAnotherSiteHearsOnlyTheUsualHub(t *testing.T) {
 	s := newSite()
 	s.use("other", "hub", "hub", "hub")

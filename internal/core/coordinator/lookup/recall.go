@@ -20,9 +20,10 @@ type recall struct {
 	replied  map[wire.Addr]bool
 	everyone bool
 	deadline time.Time
-	best     memory
-	match    source.Match // of best, if the question is an identifier
-	done     func(now time.Time, l *source.Listing, everyone bool)
+	offers   offers
+	verdicts wire.Verdicts
+	match    source.Match // of the one offer, if the question is an identifier
+	done     func(now time.Time, found *wire.Memory, everyone bool)
 }
 
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
@@ -32,14 +33,15 @@ func (d *Desk) Recall(now time.Time, site string, q wire.Question, reply func(*w
 		reply(&wire.Memory{Question: q})
 	} else if len(d.recalls) < maxQuestions {
 		hub := d.hubs.usual()
-		d.recall(now, q, hub, false, func(_ time.Time, l *source.Listing, _ bool) {
-			reply(&wire.Memory{Question: q, Listing: l, Members: d.hubs.count[hub]})
+		d.recall(now, q, hub, false, func(_ time.Time, found *wire.Memory, _ bool) {
+			found.Members = d.hubs.count[hub]
+			reply(found)
 		})
 	}
 }
 
 func (d *Desk) recall(now time.Time, q wire.Question, hub string, remote bool,
-	done func(time.Time, *source.Listing, bool),
+	done func(time.Time, *wire.Memory, bool),
 ) {
 	r := &recall{question: q, hub: hub, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
 	if remote {
@@ -78,13 +80,14 @@ func (d *Desk) replied(now time.Time, from wire.Addr, m *wire.Memory, remote boo
 		if r.question != m.Question || r.replied[from] {
 			continue
 		}
+		d.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			if match := m.Listing.Match(id); match > r.match {
-				r.best = memory{listing: m.Listing}
+				r.offers.public = memory{listing: m.Listing}
 				r.match = match
 			}
-		} else if offered, ok := d.judge(now, r, from, m, remote); ok && offered.outranks(r.best) {
-			r.best = offered
+		} else if offered, ok := d.judge(now, r, from, m, remote); ok {
+			r.offers.add(offered)
 		}
 		if !counted && r.pending > 0 {
 			r.pending--
@@ -106,6 +109,8 @@ func (d *Desk) tickRecalls(now time.Time) {
 		return false
 	})
 	for _, r := range over {
-		r.done(now, r.best.listing, r.everyone && r.pending == 0)
+		best := r.offers.best(r.verdicts)
+		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
+		r.done(now, found, r.everyone && r.pending == 0)
 	}
 }

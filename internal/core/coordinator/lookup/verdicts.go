@@ -1,0 +1,63 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A node that was away when the hub refused a caller still offers that caller its listing. So every node also says what
+// it knows of the caller's access, and a listing stands in only if no refusal is newer than the hub's last permission.
+
+// offers are the best listings that a recall has found, one for each ground on which a listing may be refused.
+type offers struct{ pinned, public, private memory }
+
+func (o *offers) add(m memory) {
+	best := &o.public
+	if m.pinned {
+		best = &o.pinned
+	} else if m.listing.Private {
+		best = &o.private
+	}
+	if m.outranks(*best) {
+		*best = m
+	}
+}
+
+// best returns the best listing that the verdicts leave standing. It may be empty.
+func (o *offers) best(v wire.Verdicts) memory {
+	standing := []memory{o.pinned}
+	if !refusedSince(v.Anyone, o.public.taken) && !refusedSince(v.Revision, o.public.taken) {
+		standing = append(standing, o.public)
+	}
+	// The time of a private listing is that of any caller's last lookup, so it says nothing about this caller.
+	if !v.Caller.Refused && !refusedSince(v.Revision, o.private.taken) {
+		standing = append(standing, o.private)
+	}
+	var best memory
+	for _, m := range standing {
+		if m.listing != nil && m.outranks(best) {
+			best = m
+		}
+	}
+	return best
+}
+
+func refusedSince(v wire.Verdict, since time.Time) bool { return v.Refused && v.At.After(since) }
+
+// weigh adds a reply's verdicts to those of a recall. Only the askers' own hub and the site's usual one can take access
+// away, and a verdict from the future is ignored, since it would outlast every later one.
+func (d *Desk) weigh(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) {
+	if hub := d.hubs.of[from].address; !remote && hub != r.hub && hub != d.hubs.usual() {
+		return
+	}
+	limit := d.site.WallTime(now).Add(clockSlack)
+	keepLater := func(known *wire.Verdict, news wire.Verdict) {
+		if news.At.After(known.At) && news.At.Before(limit) {
+			*known = news
+		}
+	}
+	keepLater(&r.verdicts.Anyone, m.Verdicts.Anyone)
+	keepLater(&r.verdicts.Caller, m.Verdicts.Caller)
+	keepLater(&r.verdicts.Revision, m.Verdicts.Revision)
+}
