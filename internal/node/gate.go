@@ -41,6 +41,13 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		return nil, err
 	}
 	g := &gate{ledger: ledger, catalog: listings, log: log}
+	// A private file is just as private under its other digests.
+	store.OnTwin = func(key, twin source.Key) error {
+		if owners := ledger.Owners(twin); len(owners) > 0 {
+			return ledger.MarkPrivate([]source.Key{key}, owners...)
+		}
+		return nil
+	}
 	if isNew { // An older version kept the fact that a file is private in the catalog alone.
 		private := map[access.Owner][]source.Key{}
 		for item := range listings.All() {

@@ -71,6 +71,10 @@ type Store struct {
 	lock    io.Closer
 	temps   atomic.Int64 // numbers temporary names
 
+	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
+	// not given. Set it before any file is opened.
+	OnTwin func(key, twin source.Key) error
+
 	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
 
 	mu      sync.Mutex // guards the rest; never held during I/O

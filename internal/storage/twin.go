@@ -22,13 +22,30 @@ func (s *Store) twins(sum manifest.Hash, size int64) (keys []source.Key) {
 	return keys
 }
 
+// announceTwins calls OnTwin for each of a key's twins.
+func (s *Store) announceTwins(key source.Key, twins []source.Key) error {
+	for _, twin := range twins {
+		if s.OnTwin == nil || twin == key {
+			continue
+		}
+		if err := s.OnTwin(key, twin); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // borrow gives a key that has no data the data and claims of a twin, to be proven
 // like any others, and reports whether it did.
 func (s *Store) borrow(key source.Key) bool {
 	if key.Kind != source.SHA256 {
 		return false
 	}
-	for _, twin := range s.twins(key.Digest, key.Size) {
+	twins := s.twins(key.Digest, key.Size)
+	if s.announceTwins(key, twins) != nil {
+		return false
+	}
+	for _, twin := range twins {
 		from, err := s.fs.Open(s.path(twin, ledgerSuffix), vfs.Read)
 		if err != nil {
 			continue
