@@ -54,6 +54,7 @@ type revision struct {
 	Commit   string `json:"sha"`
 	Private  *bool  `json:"private"`
 	Gated    any    `json:"gated"` // false, or how access is approved
+	Disabled bool   `json:"disabled"`
 	Siblings []struct {
 		Path string `json:"rfilename"`
 	} `json:"siblings"`
@@ -174,23 +175,32 @@ func (rev revision) within(files []source.Entry) bool {
 // and fails if token's holder is not one of them.
 func (c *Client) restricted(ctx context.Context, listing source.Listing, rev revision, token string) (bool, error) {
 	switch {
-	case rev.Gated != nil && rev.Gated != false:
-		// Anyone may list a gated repository.
+	case rev.Disabled || rev.Gated != nil && rev.Gated != false:
+		// Anyone may list a repository that is gated, or that the hub has taken down.
 		return true, c.proveAccess(ctx, listing, token)
 	case rev.Private != nil:
 		return *rev.Private, nil
-	case token == "":
-		return false, nil
-	default:
-		// A mirror that does not say is taken to be private until shown otherwise.
-		public := c.proveAccess(ctx, listing, "") == nil
-		return !public, ctx.Err()
 	}
+	// A mirror that does not say has to serve a file, since its listing may be open to more callers than its files are.
+	err := c.proveAccess(ctx, listing, "")
+	if token == "" && errcode.Is(err, errcode.FileNotFound) {
+		return false, nil // A file that is missing keeps nobody from the others.
+	}
+	if err == nil || token == "" {
+		return false, err
+	}
+	if err = c.proveAccess(ctx, listing, token); errcode.Is(err, errcode.FileNotFound) {
+		return true, nil
+	}
+	return true, err
 }
 
 // proveAccess resolves the largest file, since a gated repository leaves its
 // small README and licence open to all.
 func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token string) error {
+	if len(listing.Files) == 0 {
+		return nil
+	}
 	loc := listing.Locate(slices.MaxFunc(listing.Files, func(a, b source.Entry) int {
 		return cmp.Compare(a.Key.Size, b.Key.Size)
 	}))

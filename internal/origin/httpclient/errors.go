@@ -96,7 +96,7 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 	switch status {
 	case http.StatusNotFound, http.StatusGone:
 		return r.notFound(r.Missing)
-	case http.StatusUnauthorized, http.StatusForbidden:
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusUnavailableForLegalReasons:
 		return r.denied(host, status)
 	case http.StatusProxyAuthRequired:
 		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
