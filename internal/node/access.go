@@ -28,6 +28,8 @@ const (
 
 	// pinSearchTime is how long the fleet has to find a pin after a refusal.
 	pinSearchTime = 2500 * time.Millisecond
+	// anonymousTime is how long a remembered listing is held back, to ask without a token that the hub has put off.
+	anonymousTime = pinSearchTime + 500*time.Millisecond
 	// maxSources is how many repositories are tried for one identifier.
 	maxSources = 4
 )
@@ -51,6 +53,20 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 ) (listing source.Listing, remembered bool, err error) {
 	q := n.question(target, token)
 	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
+	if err == nil && remembered && token != "" && !listing.Private && n.Throttled(target.Repo, token) {
+		// Anyone can use up a token's quota at will. The listing is offered because it was public, and the hub may be
+		// well able to say whether it still is.
+		brief, cancel := context.WithTimeout(ctx, anonymousTime)
+		defer cancel()
+		public, fromMemory, why := n.resolveRepo(brief, target, "", func(string) {})
+		if why == nil && !fromMemory && public.Commit != listing.Commit {
+			n.gate.asked(n.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token))
+			return public, false, nil
+		}
+		if refusalIn(why, "") != 0 {
+			listing, remembered, err = n.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
+		}
+	}
 	return n.heed(ctx, q, token, listing, remembered, err)
 }
 
