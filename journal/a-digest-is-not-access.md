@@ -45,4 +45,14 @@ after all. Members therefore take turns through the coordinator, which remembers
 of nine pieces, the mirror cost exactly one piece. A new coordinator costs one more. While the hub is down, the root in
 a remembered listing stands for the proof, since a listing gets a root only when the file is delivered under it.
 
-A file of one piece has to be served whole. A shorter range would be cheaper, but most of a small text file is easy to guess.
+At first a file of one piece had to be served whole, because most of a small text file is easy to guess. That cost 2.0
+times the file, and 1.33 times one of three pieces, which breaks the origin bound. The proof is now a sample that fits in
+what the bound leaves: a quarter of a file that has no slack, and otherwise a twentieth, up to a piece. A thief who knows
+all but a few bytes of a small file now passes more often. But such a thief also has the digest, and can try guesses
+against that without us.
+
+## Found later
+
+The marks were kept by key, and the store gives a SHA-256 key the data of a git key with the same content. So a bait that
+listed a private source file's SHA-256 got it with no proof, and passed it on unmarked. The store now tells the ledger before
+it gives one key another's data.

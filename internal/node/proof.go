@@ -21,7 +21,7 @@ import (
 
 // This file makes sure that knowing a digest is not access. Files are stored and swarmed by digest, and anyone can
 // publish a repository that lists any digest. So before a file that is private somewhere else is delivered under a
-// repository's name, that repository has to serve one piece of it.
+// repository's name, that repository has to serve a sample of it.
 //
 // The fact that a file is private travels with each of its pieces, and is on the receiver's disk before the piece is.
 // A node that has any of the bytes therefore knows, in whichever site it is, and without asking anyone.
@@ -62,7 +62,7 @@ func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path 
 		if proven, err := n.awaitTurn(ctx, query); proven || err != nil {
 			return err
 		}
-		err := n.comparePiece(ctx, loc, token, path)
+		err := n.compareSample(ctx, loc, token, path)
 		if err == nil {
 			query.Outcome = wire.ProofPassed
 			return n.loop.Call(func() { n.member.Send(&query) })
@@ -133,23 +133,22 @@ func (r *proofReplies) deliver(reply *wire.ProofReply) {
 	}
 }
 
-// chosenPiece returns the piece of a file that a proof asks for. The fleet key decides, so that an outsider can neither
-// predict it nor get another by trying again. It avoids the first piece, which holds a header that is easy to guess,
-// and the last, which may be very short.
-func (n *Node) chosenPiece(key source.Key) int {
-	pieces := key.Layout().Pieces()
-	if pieces <= 2 {
-		return 0
+// sample returns the bytes of a file that a proof asks for. The fleet key decides, so that an outsider can neither
+// predict them nor get others by trying again. They are at most a piece, and fit in what the origin bound leaves beside
+// the file's slack. They avoid the start, which holds a header that is easy to guess.
+func (n *Node) sample(key source.Key) (offset, length int64) {
+	length = min(key.Size/20, key.Layout().PieceLength)
+	if key.Tiny() { // It has no slack.
+		length = max(key.Size/4, 1)
 	}
 	random := n.cfg.Key.Fingerprint("piece to prove\n" + key.String()) // No token has a line break.
-	return 1 + int(binary.BigEndian.Uint64(random[:])%uint64(pieces-2))
+	first := min(length, key.Size-length)
+	return first + int64(binary.BigEndian.Uint64(random[:])%uint64(key.Size-length-first+1)), length
 }
 
-// comparePiece asks the origin for the chosen piece, and compares it with the sealed file at path.
-func (n *Node) comparePiece(ctx context.Context, loc source.Location, token, path string) error {
-	piece := n.chosenPiece(loc.Key)
-	offset := loc.Key.Layout().Offset(piece)
-	length := loc.Key.Layout().Length(piece)
+// compareSample asks the origin for the sample, and compares it with the sealed file at path.
+func (n *Node) compareSample(ctx context.Context, loc source.Location, token, path string) error {
+	offset, length := n.sample(loc.Key)
 	file, err := os.Open(path)
 	if err != nil {
 		return diskProblem(vfs.Problem(err))

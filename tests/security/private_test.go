@@ -124,8 +124,8 @@ func TestAPrivateAdditionServesOnlyThoseWithAccess(t *testing.T) {
 		t.Error("anyone can read", listed)
 	}
 	me.With("HF_TOKEN="+token).Run(0, "kettle", "pull", "--data", n.Data, gated.Name, "--to", "got", "--include", shard)
-	if sent := c.Hub.Sent(cluster.Site); sent != pieceLength {
-		t.Errorf("the hub sent %d bytes of a file that was added, and not just the piece that proves it has it", sent)
+	if sent := c.Hub.Sent(cluster.Site); sent != sampleLength {
+		t.Errorf("the hub sent %d bytes of a file that was added, and not just the sample that proves it has it", sent)
 	}
 }
 
