@@ -29,7 +29,13 @@ lab's does. So a name like `weights.bin` is a file, and any other is tried as a 
 The obvious design gives `…/blobs/sha256:HEX` the source key of that digest. It would share bytes with the hub's copy,
 and a wrong piece would be repaired. But anyone with a web server could then name a private file's digest and get its
 bytes from peers, or feed wrong pieces into its swarm. So the file keeps its URL key, and the command checks the digest
-before it delivers. The price is that a copy damaged in transit is refused and not repaired.
+before it delivers. The price was that a copy damaged in transit was refused and not repaired, and stayed on every node that had
+it until someone removed it there.
+
+That choice was reversed once a private file's digest had stopped being access: a URL now has to serve a sample of such a
+file, as a repository has. And a web server can feed wrong pieces only if the operator allows it, while any user can do
+that through a repository. A digest in the fragment stays part of the URL inside the fleet, so a wrong one spoils no
+other caller's listing.
 
 ## Datasets
 

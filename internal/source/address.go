@@ -144,6 +144,27 @@ func unescape(text string) string {
 	return text
 }
 
+var digestInPath = regexp.MustCompile(`/sha256(?:[-:/]|%3a)([0-9a-f]{64})$`)
+
+// StatedDigest returns the SHA-256 that a URL gives for its file, or zero if it gives no valid one.
+func StatedDigest(address string) manifest.Hash {
+	address, fragment, _ := strings.Cut(address, "#")
+	digest, err := statedDigest(address, fragment)
+	if err != nil {
+		return manifest.Hash{}
+	}
+	return digest
+}
+
+// Stating returns the target of an HTTP URL with a digest for its file, which may be zero. The digest is part of the
+// URL, so that one caller's mistake is neither shared with those who state none, nor remembered for them.
+func (t Target) Stating(digest manifest.Hash) Target {
+	if t.Origin() == HTTPOrigin && !digest.IsZero() && StatedDigest(t.URL) != digest {
+		t.URL += "#sha256=" + digest.String()
+	}
+	return t
+}
+
 // statedDigest returns the SHA-256 that a URL gives for its file, or zero. Registries put it at the end of the path,
 // and anyone can add #sha256=HEX. A digest earlier in the path names something else, such as a manifest.
 func statedDigest(address, fragment string) (manifest.Hash, error) {
@@ -155,8 +176,7 @@ func statedDigest(address, fragment string) (manifest.Hash, error) {
 		return digest, nil
 	}
 	address, _, _ = strings.Cut(address, "?")
-	pattern := regexp.MustCompile(`/sha256(?:[-:/]|%3a)([0-9a-f]{64})$`)
-	if match := pattern.FindStringSubmatch(strings.ToLower(address)); match != nil {
+	if match := digestInPath.FindStringSubmatch(strings.ToLower(address)); match != nil {
 		return manifest.ParseHash(match[1])
 	}
 	return manifest.Hash{}, nil

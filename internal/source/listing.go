@@ -96,7 +96,11 @@ func (l Listing) Locate(e Entry) Location {
 
 // HasOrigin reports whether anything but a peer can supply the file.
 func (l Location) HasOrigin() bool {
-	return l.Origin() == HubOrigin || (l.Origin() == HTTPOrigin && l.Key.Kind == URL)
+	if l.Origin() == HTTPOrigin {
+		// Without an ETag or a digest, parts that are read now may be of another version.
+		return l.Key.Kind == URL || (l.Key.Kind == SHA256 && l.Key.Digest == StatedDigest(l.URL))
+	}
+	return l.Origin() == HubOrigin
 }
 
 // CheckPaths is manifest.CheckPaths for the paths of some files.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,6 +120,36 @@ func TestOnlyAURLThatStatesItsDigestIsVerified(t *testing.T) {
 			strings.Contains(r.Stderr, "Verified") != (want == "Verified") {
 			t.Errorf("%s exited with %d and left %q; want %q in:\n%s", path, r.Code, contents(to), want, r.Stderr)
 		}
+	}
+}
+
+func TestABitThatFlipsUnderAStatedDigestIsRepaired(t *testing.T) {
+	for name, address := range map[string]string{
+		"in the path": "/blobs/sha256:%x", "in the fragment": "/a.bin#sha256=%x", "with no ETag": "/unversioned/sha256-%x",
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := strings.Repeat("some weights", 300_000)
+			var spoilt atomic.Bool
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !strings.HasPrefix(r.URL.Path, "/unversioned") {
+					w.Header().Set("ETag", `"1"`)
+				}
+				sent := content
+				if r.Method == http.MethodGet && r.Header.Get("Range") != "bytes=0-0" && !spoilt.Swap(true) {
+					sent = strings.ToUpper(content)
+				}
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(sent))
+			}))
+			defer server.Close()
+			c := cluster.New(t, 0)
+			url := server.URL + fmt.Sprintf(address, sha256.Sum256([]byte(content)))
+			for _, n := range c.Serve(2) {
+				r := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", "got", url)
+				if got, err := os.ReadFile(r.Stdout); err != nil || string(got) != content || !spoilt.Load() {
+					t.Errorf("the pull left other bytes (%v)", err)
+				}
+			}
+		})
 	}
 }
 

@@ -18,10 +18,12 @@ const MaxAdditions = 1 << 15
 
 func (x *exchange) pull(ctx context.Context, target source.Target, token string) error {
 	// Parsing again leaves only the targets that a command line can express.
+	digest := source.StatedDigest(target.URL)
 	target, err := source.ParseTarget(target.String())
 	if err != nil {
 		return err
 	}
+	target = target.Stating(digest)
 	target.Confined = target.Origin() != source.HubOrigin && !x.fromOperator()
 	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {
 		if reason != "" {

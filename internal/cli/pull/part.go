@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
@@ -37,14 +38,22 @@ func (r Request) namesFile() bool {
 }
 
 // checkDigest refuses a file that does not have the digest that its URL states. A file's identifier is a hash of its
-// size, its SHA-256 and its root, so the file need not be read again.
+// size, its SHA-256 and its root, so the file need not be read again. The node has checked that already, unless the
+// file is a hub's, has no known size, or was looked up by an older release.
 func (r Request) checkDigest(s local.Sealed) error {
 	if r.SHA256.IsZero() || manifest.FileID(s.Entry.Key.Size, r.SHA256, s.Root) == s.ID {
 		return nil
 	}
-	return errcode.New(errcode.Corrupt, "%s does not have the SHA-256 that its URL states, and was not delivered; "+
-		"check the URL and its server, then use `kettle ls` and `kettle rm` to drop the copies that nodes keep",
-		s.Entry.Path)
+	return errcode.New(errcode.Corrupt, "%s has other content", s.Entry.Path)
+}
+
+// explainMismatch adds to an error that the digest came from the user's URL, since it may be the one at fault.
+func (r Request) explainMismatch(err error) error {
+	if r.SHA256.IsZero() || !errcode.Is(err, errcode.Corrupt) {
+		return err
+	}
+	return fmt.Errorf("the file does not have the SHA-256 that its URL states, and was not delivered; "+
+		"check the URL and its server: %w", err)
 }
 
 // hasDigest reports whether there is a digest to check the files against: the hub's, an identifier, or one in the

@@ -75,7 +75,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			return p.finish(ctx)
 		}
 		if !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts {
-			return Result{}, err
+			return Result{}, p.request.explainMismatch(err)
 		}
 		p.restarts++
 		p.observer.Note("Starting over: " + err.Error())
@@ -84,7 +84,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 
 func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	// The node trusts no listing of ours, so a pinned commit is resolved again.
-	target := p.request.Target
+	target := p.request.Target.Stating(p.request.SHA256)
 	if p.plan.Commit != "" {
 		target.Revision = p.plan.Commit
 	}

@@ -60,7 +60,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		return source.Listing{}, err
 	}
 	listing := source.Listing{URL: address, Private: r.Token != "", Taken: time.Now(), Files: []source.Entry{file}}
-	if file.ETag == "" {
+	if !file.Key.Valid() {
 		return listing, ErrUnversioned
 	}
 	return listing, nil
@@ -91,10 +91,17 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 	if size > source.MaxSize {
 		return source.Entry{}, r.Fail(errcode.Invalid, "the file is over %d TiB; split it", source.MaxSize>>40)
 	}
-	if etag := httpclient.StrongETag(resp.Header); etag != "" && size != httpclient.UnknownLength {
-		file.ETag, file.Unranged = etag, resp.StatusCode == http.StatusOK && size > 0
-		file.Key, err = source.URLKey(address, etag, size)
+	etag, digest := httpclient.StrongETag(resp.Header), source.StatedDigest(address)
+	if size == httpclient.UnknownLength || (etag == "" && digest.IsZero()) {
+		return file, nil
 	}
+	file.Unranged = resp.StatusCode == http.StatusOK && size > 0
+	if !digest.IsZero() { // The file is then checked, and repaired, as a hub's is.
+		file.Key = source.Key{Kind: source.SHA256, Digest: digest, Size: size}
+		return file, nil
+	}
+	file.ETag = etag
+	file.Key, err = source.URLKey(address, etag, size)
 	return file, err
 }
 

@@ -40,7 +40,8 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 		r.Paths[e.Key] = e.Path
 	}
 	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
-		r.Name, r.Version, r.Revisions = cmp.Or(l.URL, l.Files[0].Path), id.String(), nil
+		address, _, _ := strings.Cut(l.URL, "#") // A digest that the URL states is its version.
+		r.Name, r.Version, r.Revisions = cmp.Or(address, l.Files[0].Path), id.String(), nil
 		if l.URL != "" {
 			r.Version = l.Files[0].Key.Digest.String()
 		} else if others := len(l.Files) - 1; others > 0 {
