@@ -29,6 +29,12 @@ The list that went along with a lookup is now ignored. A node reuses only a list
 same token, within the last minute. A late asker's lookup of a known branch is therefore two requests, where it was one. Each
 answer is announced to the site as a sum, so a false list is forgotten even on nodes that never ask.
 
+For a listing of 40 pages that is 41 requests and all their time, for every late asker. Three cures were compared by
+reasoning. Handing on any member's list would let one machine with a wrong DNS entry poison a minute of lookups instead of
+five seconds. Asking for the digests with the commit (`blobs=true`) needs no trust, but mirrors may not have it, and it has
+no pages. So the coordinator hands a list on only after two members have read the same one, and for a minute. Four late
+askers in turn now list a commit twice, where they listed it four times.
+
 At first the node reused its list across tokens. The security tests caught that: a stranger's refusal for a gated repository
 then named a file from another user's listing.
 

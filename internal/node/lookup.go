@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -52,12 +53,13 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 		ctx = l.loop.Context()
 	}
 	l.lookups++
-	known := l.known(q)
+	known := cmp.Or(l.known(q), m.Confirmed)
 	l.loop.Work(func() {
 		answer, downloaded := l.askOrigin(ctx, q, open.token, known)
 		var correction *wire.Correction
 		if q.Target.Origin() == source.HubOrigin && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
+			answer.Handed = known != nil && known == m.Confirmed && known.Commit == correction.Commit
 		}
 		l.loop.Post(func() {
 			open.busy = false

@@ -32,8 +32,8 @@ import (
 type Origin interface {
 	// Lookup asks what a target holds now. Success proves that token gives access to the files.
 	//
-	// known, if not nil, is an earlier result of this client's Lookup, whose files may be reused if they are still
-	// current. Only their names can be checked, so it must never be a listing that came from a peer.
+	// known, if not nil, is an earlier result of Lookup, whose files may be reused if they are still current. Only
+	// their names can be checked, so it must never rest on the word of one peer.
 	Lookup(ctx context.Context, target source.Target, token string, known *source.Listing) (source.Listing, error)
 
 	// Open reads length bytes of a file, from offset. The reader gives exactly that many, of the version that was

@@ -28,6 +28,9 @@ type Lookup struct {
 	// Known is an earlier answer, which older coordinators send. It is ignored, because a file list from a peer
 	// proves nothing.
 	Known *source.Listing `cbor:"2,keyasint,omitzero"`
+	// Confirmed is a listing whose files two members have lately read from this member's hub. They need not be read
+	// again if the revision still names its commit.
+	Confirmed *source.Listing `cbor:"60,keyasint,omitzero"`
 }
 
 // Answer replies to a Lookup. A passing problem is not final: it says what the
@@ -38,6 +41,8 @@ type Answer struct {
 	Problem  *errcode.Error  `cbor:"3,keyasint,omitzero"`
 	// Remembered is set if the listing came from a node, not from the origin.
 	Remembered bool `cbor:"4,keyasint,omitzero"`
+	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
+	Handed bool `cbor:"60,keyasint,omitzero"`
 }
 
 // Withdraw says that the member no longer waits for an answer.

@@ -43,7 +43,7 @@ func valid(m Message) bool {
 	case *Surplus:
 		return len(m.Keys) <= MaxSurplus
 	case *Lookup:
-		return m.Question.Valid() && validListing(m.Known)
+		return m.Question.Valid() && validListing(m.Known) && validListing(m.Confirmed)
 	case *Recall:
 		return m.Question.Valid()
 	case *UsesHub:

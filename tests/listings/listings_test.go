@@ -83,6 +83,27 @@ func TestALongListingIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestLateAskersDoNotListACommitAgain(t *testing.T) {
+	s := newSite(t)
+	s.serve(4)
+	var listings atomic.Int32
+	s.spoil(func(_ http.ResponseWriter, r *http.Request) bool {
+		if isTree(r) {
+			listings.Add(1)
+		}
+		return false
+	})
+	for _, n := range s.Nodes {
+		s.pull(n, repo)
+		s.pull(n, repo) // A member that asks again always has the hub asked.
+	}
+	if listings.Load() != 2 {
+		t.Errorf("the commit was listed %d times", listings.Load())
+	}
+	s.push("second")
+	s.delivers(s.Nodes[3], repo, false)
+}
+
 func TestAStalledLookupGoesOnAndReplacesMemory(t *testing.T) {
 	s := newSite(t)
 	s.serve(2)

@@ -94,6 +94,8 @@ type inquiry struct {
 	answered time.Time
 	fresh    time.Duration
 	told     map[wire.Addr]bool
+
+	witnesses witnesses
 }
 
 // New returns an empty desk, which shares what it learns of the hub.
@@ -278,7 +280,7 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 	}
 	in.agents = append(in.agents, agent)
 	in.hedgeAt = now.Add(hedgeAfter << min(len(in.agents)-1, 5))
-	d.site.Send(agent, &wire.Lookup{Question: in.Question})
+	d.site.Send(agent, &wire.Lookup{Question: in.Question, Confirmed: in.confirmed(now)})
 	if in.ofHub() {
 		d.hub.Expect(now)
 	}
@@ -357,6 +359,7 @@ func (d *Desk) heed(now time.Time, in *inquiry, agent wire.Addr, answer *wire.An
 	in.backoff = 0
 	if in.ofHub() && answer.Listing != nil {
 		correction := wire.NewCorrection(in.Target, answer.Listing)
+		in.witnesses.add(now, agent, correction, answer.Handed)
 		informed := d.history.record(now, in.hub, agent, correction, d.hubs.arrivals)
 		for _, member := range d.hubs.users(in.hub, informed) {
 			d.site.Send(member, correction)

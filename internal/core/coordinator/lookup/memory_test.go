@@ -117,6 +117,38 @@ func TestOnlyTheUsersOfAHubShareItsAnswers(t *testing.T) {
 	}
 }
 
+func TestAFileListIsHandedOnOnlyWhileTwoMembersConfirmIt(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "hub")
+	for i, step := range []struct {
+		after  time.Duration
+		member int
+		reads  string
+		handed bool
+	}{
+		{member: 0, reads: "false"},
+		{member: 0, reads: "false"}, // Saying it again confirms nothing.
+		{member: 1, reads: "true"},
+		{member: 2, reads: "true"},
+		{member: 3, handed: true},
+		{member: 0, handed: true, after: 40 * time.Second},
+		{member: 3, reads: "true", after: 20 * time.Second},
+		{member: 0, handed: true},
+	} {
+		s.now = s.now.Add(6*time.Second + step.after)
+		s.ask(branch, step.member)
+		agent := wiretest.Addr(step.member)
+		listing := wiretest.Take[wire.Lookup](s.links[agent])[0].Confirmed
+		if (listing != nil) != step.handed || step.handed && listing.Files[0].Path != "true" {
+			t.Fatalf("at step %d the agent was handed %+v", i, listing)
+		}
+		if !step.handed {
+			listing = withFile(commit("one", 1), step.reads)
+		}
+		s.Answered(s.now, agent, &wire.Answer{Question: branch, Listing: listing, Handed: step.handed})
+	}
+}
+
 func TestAnAnswerToAnotherQuestionIsNotPassedOn(t *testing.T) {
 	pinned := branch
 	pinned.Target.Revision = strings.Repeat("a", 40)
