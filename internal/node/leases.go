@@ -44,6 +44,9 @@ func (l *leases) Fetch(lease wire.Lease) {
 			if throttled(ret) {
 				ret.Credential = x.credential
 			}
+			if why := ret.Problem; why != nil && why.Kind == errcode.Corrupt {
+				why.Source = ownerOf(x.location)
+			}
 		}
 		cancel()
 		l.loop.Post(func() { l.end(sl, lease, ret) })

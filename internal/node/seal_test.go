@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -55,10 +56,10 @@ func TestProvingAFileThatWasChangedFromOutside(t *testing.T) {
 func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
 	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan grant, 1)
 	w := newWants(nil, new(tally))
-	w.Failed(key, nil) // It was open only for a neighbour.
+	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // It was open only for a neighbour.
 	w.byKey[key] = []*want{{granted: granted}}
-	w.Failed(key, nil)
-	w.Failed(key, nil) // Each of its leases finds the same full disk.
+	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes"))
+	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // Each of its leases finds the same full disk.
 	if got := w.tally.counts.FailedFiles; got != 1 || len(granted) != 1 {
 		t.Errorf("%d files are counted as failed and %d pulls were told, want 1 and 1", got, len(granted))
 	}

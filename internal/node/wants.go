@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -41,6 +42,8 @@ type want struct {
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool
+	// spared is set once another source of the file has turned out to serve other bytes.
+	spared bool
 }
 
 // grant is how a wish ended: with a sealed file, or with a problem.
@@ -117,14 +120,15 @@ func (w *wants) drop(x *want) {
 
 // best returns the want on whose behalf a file is fetched, or nil. Of those with an origin, it is
 // the one whose token the origin will serve soonest, and then the latest, whose token and link are
-// the least likely to have lapsed.
+// the least likely to have lapsed. But a spared want goes before those that came after it, which
+// may be the bad source again.
 func (w *wants) best(key source.Key) *want {
 	var best *want
 	for _, x := range w.byKey[key] {
 		switch {
 		case best == nil:
 			best = x
-		case !x.location.HasOrigin():
+		case !x.location.HasOrigin() || (best.spared && !x.spared):
 		case !best.location.HasOrigin() || !w.throttledUntil[x.credential].After(w.throttledUntil[best.credential]):
 			best = x
 		}
@@ -174,12 +178,22 @@ func (x *want) want() wire.Want {
 // grant ends a file's wishes, and reports whether any was still waiting.
 func (w *wants) grant(key source.Key, g grant) (waited bool) {
 	for _, x := range w.byKey[key] {
-		if !x.done {
-			x.done, g.want, waited = true, x, true
-			x.granted <- g
+		if x.end(g) {
+			waited = true
 		}
 	}
 	return waited
+}
+
+// end gives a want its grant, and reports whether it was still waiting.
+func (x *want) end(g grant) bool {
+	if x.done {
+		return false
+	}
+	x.done = true
+	g.want = x
+	x.granted <- g
+	return true
 }
 
 // sealed grants a file's wishes. Those that are held back will get a seal of their own.
@@ -192,7 +206,15 @@ func (w *wants) sealed(record storage.Record, path string, progress status.File)
 // Failed implements member.Host. The member hears that the file is no longer
 // wanted when the callers drop their wishes.
 func (w *wants) Failed(key source.Key, why *errcode.Error) {
-	if w.grant(key, grant{problem: why}) {
+	var waited bool
+	for _, x := range w.byKey[key] {
+		if why.Source != (access.Owner{}) && why.Source != ownerOf(x.location) && x.location.HasOrigin() {
+			x.spared = true
+		} else if x.end(grant{problem: why}) {
+			waited = true
+		}
+	}
+	if waited {
 		w.tally.counts.FailedFiles++
 	}
 }

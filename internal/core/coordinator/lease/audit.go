@@ -154,6 +154,7 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	case why == nil:
 	case why.Kind == errcode.Corrupt || why.Kind == errcode.Changed:
 		t.fail(l.Key, why)
+		t.fetchers.of(l.to).deprioritise(now) // Another member may want the file from a source that has it.
 	default:
 		a.problem = t.blame(now, l, ret)
 		if a.problem != nil {
