@@ -26,6 +26,18 @@ file had lost little, and had as many responses open at the next cut.
 I did not charge the 4 MiB that a revoked lease is charged. A hub that merely stalls has sent nothing, and eight such charges would take all
 the slack of a 128 MiB file, which would then wait a minute for the next silent fetcher.
 
+## A hung response is not a link that is down
+
+The charge at first fell on every silent response. With a hub that stalls a third of its responses, and sends nothing of
+them, that used up the slack of a 9 MiB file in seconds. The site then ran one lease at a time, and each stall held up
+everyone. `TestAHubThatFailsAtRandom/stall` timed out. A fetcher now probes the hub first, and is charged only if that fails too.
+
+| Worst wait in about 30 runs | Median | Worst |
+|---|---|---|
+| No charge | 12 s | 33 s |
+| Every silent response | 26 s | over 90 s |
+| Only if a probe fails | 11 s | 25 s |
+
 ## What is left
 
 A tiny file's request can reach the hub just before a cut, and its answer be lost whole. That looks like any request into a dead link. Each cut

@@ -46,3 +46,17 @@ A pull by identifier now costs one shared lookup, and with the hub down it waits
 A long pull costs a lookup every 30 s, which the site shares for up to 5 s: so between one and a few requests in 30 s
 for a crowd that began together, and about one in 5 s for a crowd that is spread out. A public release that is deleted
 is no longer served unless it is pinned.
+
+## A node that was away for a refusal
+
+Only the nodes that had a listing saved a refusal of it. So a holder that was down at the time offered the listing again
+in a later outage. So did one that knew the repository by another spelling, and a deleted revision came back likewise.
+These cures were compared by reasoning, and the last was built.
+
+- **Tell a node when it rejoins.** The coordinator would have to keep the refusals, through its own restarts and across sites.
+- **Let any node's refusal veto, until it hears of a permission.** That needs no clock. But people poll for a release before
+  it is public, and one node in 900 that missed the permission would then stop every pull during an outage.
+- **Every node saves each refusal with its time, and the latest word wins.** A wrong clock can only bring back the old
+  behaviour or make a pull wait for the hub. The price is a bounded ledger on every node, with a write for each new refusal.
+
+An owner's lookup that shows a repository to be private counts as a refusal of anonymous callers, which costs nothing more.
