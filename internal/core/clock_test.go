@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,6 +63,37 @@ func TestOurOwnPauseIsNotHeldAgainstANeighbour(t *testing.T) {
 	p.run(2 * time.Minute)
 	if !link.Closed {
 		t.Error("the neighbour was never dropped for its own silence")
+	}
+}
+
+func TestOurOwnPauseDoesNotCountAsStarving(t *testing.T) {
+	coordinator, key := wiretest.Addr(1), wiretest.Key(1, 4)
+	p := newPausable(coordinator)
+	session := p.host.To(coordinator)
+	p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator})
+	p.Receive(session, &wire.Heartbeat{Interval: time.Second})
+	p.Want(key, wire.Want{Release: 1})
+	p.run(100 * time.Millisecond)
+	link := wiretest.NewLink(wiretest.Addr(2), "a", wire.ForPieces)
+	p.Receive(link, &wire.Bitfield{Key: key, Held: wire.Pack(wiretest.Run(key, 0, 4)), Sealed: true})
+	p.run(time.Millisecond)
+	starves := func(d time.Duration) (starved bool) {
+		wiretest.Take[wire.Report](session)
+		for range d / (100 * time.Millisecond) {
+			p.Receive(session, &wire.Heartbeat{Interval: time.Second})
+			p.run(100 * time.Millisecond)
+		}
+		for _, report := range wiretest.Take[wire.Report](session) {
+			starved = starved || slices.ContainsFunc(report.Holdings, func(h wire.Holding) bool { return h.Starved })
+		}
+		return starved
+	}
+	p.pause(30 * time.Second)
+	if starves(200 * time.Millisecond) {
+		t.Error("it asks for another neighbour after its own pause")
+	}
+	if !starves(30 * time.Second) {
+		t.Error("it never asks, though the neighbour sends nothing")
 	}
 }
 

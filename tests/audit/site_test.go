@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/lab/process"
+	"golang.org/x/sys/unix"
 )
 
 var (
@@ -194,9 +194,18 @@ func (n *node) end(signal syscall.Signal) {
 
 func (n *node) kill()   { n.end(syscall.SIGKILL) }
 func (n *node) stop()   { n.end(syscall.SIGTERM) }
-func (n *node) pause()  { n.site.must(process.Send(n.process.Process, syscall.SIGSTOP)) }
 func (n *node) resume() { n.site.must(n.process.Process.Signal(syscall.SIGCONT)) }
 func (n *node) wipe()   { n.kill(); n.site.must(os.RemoveAll(n.data)) }
+
+// pause returns once every thread has stopped. Until then the node could still answer.
+func (n *node) pause() {
+	n.site.must(n.process.Process.Signal(syscall.SIGSTOP))
+	var err error = unix.EINTR
+	for err == unix.EINTR { // WNOWAIT leaves an exit for Wait to collect.
+		err = unix.Waitid(unix.P_PID, n.process.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	}
+	n.site.must(err)
+}
 
 type status struct {
 	Listen, Coordinator string

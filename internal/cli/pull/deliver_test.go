@@ -55,17 +55,33 @@ func TestPlaceCreatesAndReplaces(t *testing.T) {
 		for _, text := range []string{"first", "", strings.Repeat("long", 300_000)} {
 			src := newSource(t, text, mode)
 			for _, want := range methods {
-				if want != Copy {
-					src.Linkable = true
-					src.Handoff = filepath.Join(t.TempDir(), "link")
-					check(t, os.Link(src.File.Name(), src.Handoff))
-				}
+				src.Linkable = true // Even so, a file that can be written to is copied.
+				src.Handoff = filepath.Join(t.TempDir(), "link")
+				check(t, os.Link(src.File.Name(), src.Handoff))
 				got, err := Place(t.Context(), src, dir, "a/b/weights")
 				if check(t, err); got != want && got != Reflink {
 					t.Errorf("placed by %q, want %q", got, want)
 				}
 				wantDelivered(t, dir, "a/b/weights="+text)
 			}
+		}
+	}
+}
+
+func TestPlaceLinksOnlyWhatIsLinkableAndHandedOff(t *testing.T) {
+	for _, linkable := range []bool{false, true} {
+		src, dir := newSource(t, "weights", 0o444), t.TempDir()
+		check(t, os.Link(src.File.Name(), filepath.Join(dir, "a"))) // An earlier release has linked it.
+		src.Linkable = linkable
+		name := "b"
+		if !linkable {
+			src.Handoff = filepath.Join(t.TempDir(), "link")
+			check(t, os.Link(src.File.Name(), src.Handoff))
+			name = "a"
+		}
+		got, err := Place(t.Context(), src, dir, name)
+		if check(t, err); got != Copy && got != Reflink {
+			t.Errorf("linkable: %v; placed by %q", linkable, got)
 		}
 	}
 }
