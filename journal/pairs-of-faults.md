@@ -53,5 +53,23 @@ wrong pieces each auditor would lose its lease between them, and the next would 
 
 - A fetcher that falls silent with a lease, in a file that also has a flipped bit, holds the repair up until `--dead-after`: 71 s for 8 s of download.
   It may hold the right piece, so the bound asks for the wait.
-- A failure of the hub sets aside every fetcher that met it, which makes a known bad uploader look as good as the rest. With a hub
-  that ignored ranges for 3 s, it got enough leases to use up the slack, and the site waited 76 s for its uploads.
+
+## A hub that fails beside a bad uploader
+
+With a fetcher that passed nothing on, and a hub that ignored ranges for 3 s, the site waited 76 s. We blamed the record of
+fetchers: a failure of the hub set aside every one that met it, and the bad uploader then looked as good as the rest. Separating
+the two helped with ordinary errors, and left the 76 s as they were.
+
+The trace showed the larger cause. Each lease from before the failure that finished was taken for a recovery, so every slot was
+filled again, and each ignored range wasted 256 KiB of the slack that the bad uploader's pieces needed. Such a delivery no longer
+counts, and tries for ranges back off faster.
+
+| Worst wait of a healthy node, 64 MiB in 8 s, p90 and worst | Ignored ranges | Errors |
+|---|---|---|
+| Before, 120 runs | 53 s, 121 s | 17 s, 22 s |
+| Records separated, 120 runs | 53 s, 121 s | 10 s, 35 s |
+| Old deliveries ignored, 480 runs | 14 s, 114 s | 17 s, 28 s |
+| Both, 480 runs | 14 s, 73 s | 10 s, 35 s |
+
+Ten of the last 480 runs with ignored ranges still took over 25 s, and 198 of 480 with a file of 16 MiB. In the one that I traced,
+the first round of ignored ranges and the bad uploader's pieces together were more than the slack, so the bound asks for the wait.

@@ -50,3 +50,31 @@ func TestASiteRepairsAFlippedBitOnce(t *testing.T) {
 		t.Errorf("a wrong piece half way cost %.2f times the file, want about 1.5; error: %v", r.WorstRatio, r.Err)
 	}
 }
+
+// Every fetcher meets a failure of the hub, so it must not make them look as bad as one that passes nothing on.
+func TestAHubFailureDoesNotHideABadUploader(t *testing.T) {
+	const size, rate = 64 * sim.MiB, 8 * sim.MiB
+	const failure = 3 * time.Second
+	const limit = size/rate*time.Second + failure + 7*time.Second
+	var pairs [][]sim.Fault
+	for _, kind := range []sim.Kind{sim.IgnoreRange, sim.HubErrors, sim.HubDown, sim.HubStalls} {
+		for _, progress := range []float64{0.001, 0.1, 0.3, 0.5, 0.7} {
+			for _, delay := range []time.Duration{0, time.Second, 2 * time.Second} {
+				pairs = append(pairs, []sim.Fault{
+					{Kind: sim.Hoard, Aim: sim.Fetcher, Count: 1, Progress: progress, For: 2 * time.Minute},
+					{Kind: kind, Aim: sim.Anyone, Progress: progress, Delay: delay, For: failure},
+				})
+			}
+		}
+	}
+	results := sim.RunAll(scaled(len(pairs)), func(i int) sim.Scenario {
+		return sim.Cold(uint64(i), 7, size, rate, pairs[i]...)
+	})
+	for i, r := range results {
+		if r.Err != nil {
+			t.Errorf("%s: %v", pairs[i], r.Err)
+		} else if worst := slices.Max(r.Waits); worst > limit {
+			t.Errorf("%s: a healthy node waited %s, more than %s", pairs[i], worst, limit)
+		}
+	}
+}

@@ -24,10 +24,13 @@ type fetchers struct {
 
 // fetcher is a member's record with leases.
 type fetcher struct {
-	// deprioritised is until when others are preferred: it failed, was slow, or sat on pieces.
+	// deprioritised is until when others are preferred: it was slow, or sat on pieces.
 	deprioritised time.Time
 	spell         time.Duration // its last time on the bench
-	denials       int
+	// resting is until when others get a turn, after a lease of its has failed. That says nothing about how it passes
+	// pieces on, and a failure of the origin leaves every fetcher resting.
+	resting time.Time
+	denials int
 }
 
 func newFetchers() fetchers {
@@ -47,6 +50,11 @@ func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
 	return record != nil && now.Before(record.deprioritised)
 }
 
+func (fs *fetchers) resting(now time.Time, m *availability.Member) bool {
+	record := fs.records[m]
+	return record != nil && now.Before(record.resting)
+}
+
 // deprioritise sets a fetcher aside, for longer each time: a slow machine stays slow, and
 // one more try near the end of a download would be everyone's tail.
 func (f *fetcher) deprioritise(now time.Time) {
@@ -57,11 +65,7 @@ func (f *fetcher) deprioritise(now time.Time) {
 }
 
 // rest gives others a turn after a failure that may be no fault of the fetcher's.
-func (f *fetcher) rest(now time.Time) {
-	if until := now.Add(restTime); until.After(f.deprioritised) {
-		f.deprioritised = until
-	}
-}
+func (f *fetcher) rest(now time.Time) { f.resting = now.Add(restTime) }
 
 // denied notes that the origin refused the fetcher's token, and reports whether it
 // has done so often enough to be believed.
@@ -76,15 +80,9 @@ func (f *fetcher) denied() bool {
 func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool) *availability.Member {
 	load := p.loads(n)
 	unfit := func(m *availability.Member) int { return flag(m.Behind || p.fetchers.deprioritised(p.now, m)) }
-	unfitCount := 0
-	for _, h := range candidates {
-		unfitCount += unfit(h.Member)
-	}
-	// If most are unfit, the fault is not theirs, and the few left must not get all.
-	handicap := uplink.MaxSlots
-	if len(candidates)-unfitCount < min(unfitCount, uplink.MinSlots) {
-		handicap = 1
-	}
+	resting := func(m *availability.Member) int { return flag(p.fetchers.resting(p.now, m)) }
+	handicap := handicapOf(candidates, unfit)
+	restHandicap := handicapOf(candidates, func(m *availability.Member) int { return max(unfit(m), resting(m)) })
 	var best *availability.Member
 	var bestCost [4]int
 	for _, h := range candidates {
@@ -93,9 +91,10 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 		}
 		m, untried := h.Member, p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			handicap*(unfit(m)+flag(p.spares(m, len(candidates)))) + n.uploaders.handicap(m, n) +
+			max(handicap*unfit(m), restHandicap*resting(m)) + restHandicap*flag(p.spares(m, len(candidates))) +
+				n.uploaders.handicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
-			unfit(m),
+			2*unfit(m) + resting(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(untried),
 		}
@@ -104,6 +103,19 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 		}
 	}
 	return best
+}
+
+// handicapOf returns how many leases it counts for to be set aside. If most members are, the fault is not theirs, and the
+// few left must not get all.
+func handicapOf(candidates []*availability.Holding, setAside func(*availability.Member) int) int {
+	count := 0
+	for _, h := range candidates {
+		count += setAside(h.Member)
+	}
+	if len(candidates)-count < min(count, uplink.MinSlots) {
+		return 1
+	}
+	return uplink.MaxSlots
 }
 
 // loads returns how many leases each member has, as it counts for a file. A tiny file

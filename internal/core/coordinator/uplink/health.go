@@ -45,6 +45,9 @@ func (h *Health) Record(now, granted time.Time, l wire.Lease, ret wire.Return) {
 	switch {
 	case ret.Problem != nil:
 		h.failed(now, granted, ret)
+	case !h.unrangedSince.IsZero() && h.failures > 0 && granted.Before(h.since):
+		// This response began before the source ignored Range. Taking it for a recovery would fill every slot with
+		// another request, and each one that is ignored costs the file some of its slack.
 	case ret.Bytes > 0 && l.Whole():
 		*h = Health{until: h.until, crawling: ret.Crawled, unranged: h.unranged, unrangedSince: h.unrangedSince}
 	case ret.Bytes > 0:
@@ -67,6 +70,9 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 	if h.Failing() && !now.Before(h.until) {
 		// It grows slowly, since the whole site sits out whatever of it outlasts the outage.
 		h.backoff = min(max(h.backoff*5/4, 100*time.Millisecond), maxBackoff)
+		if ret.Problem.Kind == errcode.Unranged { // Unlike other failures, each try costs bytes.
+			h.backoff = min(2*h.backoff, maxBackoff)
+		}
 		wait = max(wait, h.backoff)
 	}
 	if until := now.Add(wait); until.After(h.until) {
