@@ -232,9 +232,7 @@ func (s *Swarm) noteProgress(n *neighbour) {
 	}
 	n.progress = progress
 	n.moved = s.now
-	for _, r := range n.requests {
-		delete(r.file.vigils, n.link.Peer())
-	}
+	n.excuse()
 }
 
 // acknowledge tells a neighbour how far its uploads have come, and of a request that has ended.
@@ -314,7 +312,7 @@ func (s *Swarm) hearBusy(n *neighbour, m *wire.Busy) {
 	if !n.slow {
 		s.supplied = s.now
 	}
-	delete(f.vigils, n.link.Peer())
+	n.excuse()
 	s.acquit(n.link.Peer())
 	if f.wants() && !slices.ContainsFunc(f.views, func(v *view) bool { return v.neighbour != n && s.supplies(v) }) {
 		s.Meet(&wire.Introduce{Key: f.key, Peers: m.Peers})

@@ -114,6 +114,25 @@ func TestABusyHolderIsWaitedForAndNeverSuspected(t *testing.T) {
 	}
 }
 
+func TestAHolderThatIsBusyWithOneFileIsNotSuspectedOverAnother(t *testing.T) {
+	r, other := newRig(4, 0, 1), wiretest.Key(2, 1)
+	r.Add(other)
+	r.Want(other, wire.Want{Release: 1})
+	r.Load(other, wire.Partial, wiretest.Run(other, 0, 0))
+	holder := r.meet(1, r.run(0, 4))
+	r.Receive(holder, &wire.Bitfield{Key: other, Held: wire.Pack(wiretest.Run(other, 0, 1)), Sealed: true})
+	r.pass(2*deadAfter, func() {
+		r.Meet(&wire.Introduce{Key: other, Peers: []wire.Addr{holder.Peer()}, Rescue: true})
+		if len(r.Banned()) > 0 {
+			t.Fatal("it was accused")
+		}
+		for _, request := range wiretest.Take[wire.Request](holder) {
+			r.Receive(holder, &wire.Busy{ID: request.ID})
+		}
+		r.Receive(holder, &wire.Ready{Key: r.key})
+	})
+}
+
 func TestALateTransferIsResumedElsewhere(t *testing.T) {
 	r := newRig(4, 3, 1)
 	r.meet(1, r.run(0, 4))

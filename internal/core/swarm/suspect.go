@@ -63,6 +63,14 @@ func (s *Swarm) pursueSuspects() {
 	}
 }
 
+// excuse restarts the wait of every file that is shared with a neighbour. One that is sending, or has said that it is
+// busy, is not asked for the other files meanwhile, so their wait is no sign that it is dead.
+func (n *neighbour) excuse() {
+	for _, v := range n.views {
+		delete(v.file.vigils, n.link.Peer())
+	}
+}
+
 // acquit ends the suspicion of a peer that has given a piece.
 func (s *Swarm) acquit(addr wire.Addr) {
 	if o := s.offenders[addr]; o != nil {
