@@ -19,13 +19,13 @@ import (
 // MaxLength is the most that a frame may decode to.
 const MaxLength = 256 << 10
 
-// The ways in which decoding fails.
-var (
-	// ErrMalformed means that no encoder made the frame.
-	ErrMalformed = errors.New("malformed coded frame")
-	// ErrBase means that the bytes of a base could not be read, or are not the ones that the encoder had.
-	ErrBase = errors.New("the base of a delta is missing or differs from the sender's")
-)
+// ErrMalformed means that no encoder made a frame.
+var ErrMalformed = errors.New("malformed coded frame")
+
+// BaseError means that the bytes of a base could not be read, or are not the ones that the encoder had.
+type BaseError struct{ File uint64 }
+
+func (*BaseError) Error() string { return "the base of a delta is missing or differs from the sender's" }
 
 // method is the first byte of a block. The numbers are part of the protocol.
 type method byte
@@ -72,16 +72,16 @@ func Append(frame, src []byte) []byte {
 }
 
 // AppendDelta is like Append, but codes the differences from base where that is shorter. The base is as long as src,
-// and the decoder will find it at the given place. AppendDelta reports whether it used the base.
-func AppendDelta(frame, src, base []byte, at Ref) (_ []byte, usedBase bool) {
+// and the decoder will find it at the given place.
+func AppendDelta(frame, src, base []byte, at Ref) []byte {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	l := s.guessLayout(src)
 	delta := s.appendDelta(frame, src, base, at, l)
 	if float64(len(delta)-len(frame)) < l.ratio*float64(len(src)) {
-		return delta, true
+		return delta
 	}
-	return s.appendAlone(frame, src, l), false
+	return s.appendAlone(frame, src, l)
 }
 
 func (s *scratch) appendAlone(frame, src []byte, l layout) []byte {
@@ -110,17 +110,18 @@ func appendRaw(frame, src []byte) []byte {
 	return append(appendHeader(frame, methodRaw, len(src)), src...)
 }
 
-// Decode decodes a frame into dst, and returns how many bytes it made. A frame that would not fit is malformed.
-func Decode(dst, frame []byte, readBase ReadBase) (int, error) {
+// Decode fills dst from a frame. A frame of any other length is malformed. The error is ErrMalformed or a *BaseError.
+func Decode(dst, frame []byte, readBase ReadBase) error {
+	if len(dst) > MaxLength {
+		return ErrMalformed
+	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	dst = dst[:min(len(dst), MaxLength)]
 	in := &input{rest: frame}
-	made := 0
-	var baseErr error
 	for len(in.rest) > 0 {
 		m := method(in.byte())
-		out := dst[made:][:in.number(len(dst)-made)]
+		out := dst[:in.number(len(dst))]
+		dst = dst[len(out):]
 		switch {
 		case len(out) == 0 || m > methodXOR:
 			in.fail()
@@ -129,17 +130,15 @@ func Decode(dst, frame []byte, readBase ReadBase) (int, error) {
 		case m == methodPlanes:
 			s.readPlanes(out, in)
 		default:
-			if !s.readDelta(out, in, m, readBase) {
-				baseErr = ErrBase
+			if err := s.readDelta(out, in, m, readBase); err != nil {
+				return err
 			}
 		}
-		if in.failed {
-			return 0, ErrMalformed
-		}
-		made += len(out)
 	}
-	// The length is right even if a base was not, so that the caller can keep its place in a piece.
-	return made, baseErr
+	if in.failed || len(dst) > 0 {
+		return ErrMalformed
+	}
+	return nil
 }
 
 // input is the unread part of a frame. After a failure every read returns nothing, so callers check only at the end.

@@ -64,8 +64,7 @@ func encode(frame, src, base []byte, offset int) []byte {
 	if base == nil {
 		return Append(frame, src[offset:end])
 	}
-	frame, _ = AppendDelta(frame, src[offset:end], base[offset:end], Ref{File: baseFile, Offset: int64(offset)})
-	return frame
+	return AppendDelta(frame, src[offset:end], base[offset:end], Ref{File: baseFile, Offset: int64(offset)})
 }
 
 // roundTrip codes and decodes all of src, and returns how many bytes the frames took.
@@ -74,8 +73,8 @@ func roundTrip(t rapid.TB, src, base []byte) (coded int) {
 	out := make([]byte, min(len(src), MaxLength))
 	for offset := 0; offset < len(src); offset += MaxLength {
 		frame := encode(nil, src, base, offset)
-		n, err := Decode(out, frame, reading(base))
-		if err != nil || !bytes.Equal(out[:n], src[offset:min(offset+MaxLength, len(src))]) {
+		want := src[offset:min(offset+MaxLength, len(src))]
+		if err := Decode(out[:len(want)], frame, reading(base)); err != nil || !bytes.Equal(out[:len(want)], want) {
 			t.Fatalf("the frame at %d did not decode to its bytes: %v", offset, err)
 		}
 		coded += len(frame)
@@ -152,8 +151,9 @@ func TestAWrongOrMissingBaseIsNoticed(t *testing.T) {
 	for _, change := range []weights.Change{weights.Step, weights.FineTune} {
 		frame := encode(nil, checkpoint("a", change), base, 0)
 		for _, other := range [][]byte{rotten, base[:1000], nil} {
-			if n, err := Decode(out, frame, reading(other)); !errors.Is(err, ErrBase) || n != MaxLength {
-				t.Errorf("%s against %d other bytes: got %d bytes and %v", change, len(other), n, err)
+			err := Decode(out, frame, reading(other))
+			if wrong, ok := errors.AsType[*BaseError](err); !ok || wrong.File != baseFile {
+				t.Errorf("%s against %d other bytes: %v", change, len(other), err)
 			}
 		}
 	}
@@ -163,11 +163,14 @@ func TestAFrameThatIsCutShortOrTooLongIsMalformed(t *testing.T) {
 	out := make([]byte, MaxLength)
 	for _, e := range examples() {
 		frame := encode(nil, e.src, e.base, 0)
-		if _, err := Decode(out, frame[:len(frame)-1], reading(e.base)); !errors.Is(err, ErrMalformed) {
+		if err := Decode(out, frame[:len(frame)-1], reading(e.base)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s, cut short: %v", e.name, err)
 		}
-		if _, err := Decode(out[1:], frame, reading(e.base)); !errors.Is(err, ErrMalformed) {
+		if err := Decode(out[1:], frame, reading(e.base)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s, into too small a buffer: %v", e.name, err)
+		}
+		if err := Decode(out, encode(nil, e.src[:1000], e.base, 0), reading(e.base)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s, into too large a buffer: %v", e.name, err)
 		}
 	}
 }
@@ -199,14 +202,14 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		const guard = 64
 		buffer := make([]byte, length+guard)
-		n, err := Decode(buffer[:length], frame, reading(base))
-		if n > length || !bytes.Equal(buffer[length:], make([]byte, guard)) {
+		err := Decode(buffer[:length], frame, reading(base))
+		if !bytes.Equal(buffer[length:], make([]byte, guard)) {
 			t.Fatal("the decoder wrote outside its buffer")
 		}
 		// Working memory is reused, and nothing of an earlier call may show in the result.
 		Append(nil, base)
 		again := bytes.Repeat([]byte{0xff}, length)
-		if m, _ := Decode(again, frame, reading(base)); err == nil && !bytes.Equal(again[:m], buffer[:n]) {
+		if err == nil && (Decode(again, frame, reading(base)) != nil || !bytes.Equal(again, buffer[:length])) {
 			t.Fatal("the same frame decoded to other bytes")
 		}
 	})
@@ -240,8 +243,8 @@ func BenchmarkCodec(b *testing.B) {
 		b.Run("decode/"+e.name, func(b *testing.B) {
 			b.SetBytes(int64(len(e.src)))
 			for b.Loop() {
-				for _, frame := range frames {
-					Decode(out, frame, reading(e.base))
+				for i, frame := range frames {
+					Decode(out[:min(MaxLength, len(e.src)-i*MaxLength)], frame, reading(e.base))
 				}
 			}
 		})

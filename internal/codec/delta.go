@@ -50,16 +50,17 @@ func (s *scratch) appendDelta(frame, src, base []byte, at Ref, l layout) []byte 
 	return appendRaw(frame, src[to:])
 }
 
-// readDelta reads the base into out, and applies a block's changes to it. It reports whether the base was right.
-func (s *scratch) readDelta(out []byte, in *input, m method, readBase ReadBase) bool {
+// readDelta reads the base into out, and applies a block's changes to it.
+func (s *scratch) readDelta(out []byte, in *input, m method, readBase ReadBase) error {
 	file := in.uvarint()
 	offset := in.uvarint()
 	sum := in.uvarint()
 	if in.failed || offset > math.MaxInt64-MaxLength || (m != methodXOR && len(out)%2 != 0) {
-		in.fail()
-		return false
+		return ErrMalformed
 	}
-	right := readBase(out, Ref{File: file, Offset: int64(offset)}) && uint64(checksum(out)) == sum
+	if !readBase(out, Ref{File: file, Offset: int64(offset)}) || uint64(checksum(out)) != sum {
+		return &BaseError{File: file}
+	}
 	switch m {
 	case methodSparse:
 		s.readSparse(out, in)
@@ -70,7 +71,7 @@ func (s *scratch) readDelta(out []byte, in *input, m method, readBase ReadBase) 
 		s.readPlanes(flipped, in)
 		subtle.XORBytes(out, out, flipped)
 	}
-	return right
+	return nil
 }
 
 // ordered maps a 16-bit float to an integer, so that neighbouring floats become neighbouring integers.
