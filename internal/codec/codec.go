@@ -25,7 +25,9 @@ var ErrMalformed = errors.New("malformed coded frame")
 // BaseError means that the bytes of a base could not be read, or are not the ones that the encoder had.
 type BaseError struct{ File uint64 }
 
-func (*BaseError) Error() string { return "the base of a delta is missing or differs from the sender's" }
+func (*BaseError) Error() string {
+	return "the base of a delta is missing or differs from the sender's"
+}
 
 // method is the first byte of a block. The numbers are part of the protocol.
 type method byte

@@ -1,0 +1,152 @@
+// Package coding applies the codecs to the pieces that a node sends and receives, and finds the bases for deltas.
+//
+// Nobody says which checkpoint follows which. The receiver of pieces lists the large files that it stores
+// ([Library.Offer]). The sender looks among those that it stores too for tensors of the same name and type, compares
+// a sample of each with what it has to send, and takes the closest ([Encoder]). Each delta names its base, and the
+// receiver reads that from its own disk ([Library.Decode]).
+//
+// No choice made here affects what is stored, since a piece is checked against its hash after decoding.
+package coding
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/codec"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Store is the part of a [storage.Store] in which bases are found.
+type Store interface {
+	Len() int
+	SealedFiles(minSize int64) []storage.Record
+	Peek(key source.Key, p []byte, offset int64) error
+}
+
+// Library is the stored files that can serve as bases. It is safe for concurrent use.
+type Library struct {
+	store  Store
+	access *access.Ledger
+
+	mu      sync.Mutex // guards what follows, and is never held during I/O
+	listed  time.Time
+	current shelf
+}
+
+// shelf is the bases at one moment. It is never changed.
+type shelf struct {
+	recent []*base // the most recently used first
+	byID   map[uint64]*base
+}
+
+// base is a sealed file.
+type base struct {
+	key   source.Key
+	store Store
+	// failed is when a delta last did not fit this file, or nil.
+	failed atomic.Pointer[time.Time]
+	// tensors is sorted by name, and nil until the file's header has been read.
+	tensors atomic.Pointer[[]tensor]
+}
+
+// NewLibrary returns the library of a store.
+func NewLibrary(store Store, ledger *access.Ledger) *Library {
+	return &Library{store: store, access: ledger}
+}
+
+func idOf(key source.Key) uint64 { return binary.BigEndian.Uint64(key.Digest[:]) }
+
+// ReadAt implements io.ReaderAt.
+func (b *base) ReadAt(p []byte, offset int64) (int, error) {
+	if err := b.store.Peek(b.key, p, offset); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// bases returns the store's bases as of a moment ago.
+func (l *Library) bases() shelf {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.listed) < min(time.Duration(l.store.Len())*relistPerFile, maxRelistPause) {
+		return l.current
+	}
+	// A file that came from a URL has no digest, and the URL may have been a secret.
+	records := slices.DeleteFunc(l.store.SealedFiles(minFileSize), func(r storage.Record) bool {
+		return r.Key.Kind != source.SHA256
+	})
+	slices.SortFunc(records, func(a, b storage.Record) int { return cmp.Or(b.Used.Compare(a.Used), a.Key.Compare(b.Key)) })
+	next := shelf{byID: map[uint64]*base{}}
+	for _, r := range records[:min(len(records), wire.MaxBases)] {
+		b := l.current.byID[idOf(r.Key)]
+		if b == nil || b.key != r.Key {
+			b = &base{key: r.Key, store: l.store}
+		}
+		next.recent = append(next.recent, b)
+		next.byID[idOf(r.Key)] = b
+	}
+	l.current = next
+	l.listed = time.Now()
+	return next
+}
+
+// usable reports whether a base may be used for a caller who may read the private repository of some owner, or none.
+//
+// The size of a delta, and so the time that it takes, tells how much two files have in common. Someone who could have
+// files of their own making sent against a private base could test guesses at its content. So a private base serves
+// only those who may read it. It is not enough that their repository is one of its owners, since anyone can make a
+// private repository that lists any digest.
+func (l *Library) usable(b *base, reader access.Owner) bool {
+	if failed := b.failed.Load(); failed != nil && time.Since(*failed) < distrustTime {
+		return false
+	}
+	return !l.access.PrivateElsewhere(b.key, reader)
+}
+
+// Offer lists the bases for callers who may all read the private repository of some owner. Without an owner, it lists
+// only public files. It does no I/O.
+func (l *Library) Offer(reader access.Owner) []uint64 {
+	var ids []uint64
+	for _, b := range l.bases().recent {
+		if l.usable(b, reader) {
+			ids = append(ids, idOf(b.key))
+		}
+	}
+	return ids
+}
+
+// HasLikelyBase guesses whether Offer lists an earlier version of a file, before any of that file is known: training
+// leaves the size of a shard as it was, but for its header. It does no I/O.
+func (l *Library) HasLikelyBase(key source.Key, reader access.Owner) bool {
+	return key.Size >= minFileSize && slices.ContainsFunc(l.bases().recent, func(b *base) bool {
+		difference := max(b.key.Size-key.Size, key.Size-b.key.Size)
+		return difference <= headerGrowth && b.key != key && l.usable(b, reader)
+	})
+}
+
+// Decode fills chunk from a coded frame, and reports whether that took a base. Its errors are those of [codec.Decode].
+// A base that has been evicted, or differs from the sender's, is left out of the offers that follow.
+func (l *Library) Decode(chunk, frame []byte) (delta bool, err error) {
+	l.mu.Lock()
+	offered := l.current.byID
+	l.mu.Unlock()
+	err = codec.Decode(chunk, frame, func(p []byte, at codec.Ref) bool {
+		delta = true
+		b := offered[at.File]
+		return b != nil && l.store.Peek(b.key, p, at.Offset) == nil
+	})
+	if wrong, ok := errors.AsType[*codec.BaseError](err); ok {
+		if b := offered[wrong.File]; b != nil {
+			b.failed.Store(new(time.Now()))
+		}
+	}
+	return delta, err
+}

@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Len returns how many files are stored, whole or in part. It does no I/O.
+func (s *Store) Len() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.records)
+}
+
+// SealedFiles returns the records of the sealed files of at least some size, in no order. It does no I/O.
+func (s *Store) SealedFiles(minSize int64) []Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var records []Record
+	for key, r := range s.records {
+		if r.Sealed && key.Size >= minSize {
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
+// Peek fills p from a sealed file, open or not. It verifies nothing, so the caller must check whatever it makes of
+// the bytes. It keeps nothing open and does not count as a use, so it never stands in the way of an eviction.
+func (s *Store) Peek(key source.Key, p []byte, offset int64) error {
+	data, err := s.fs.Open(s.path(key, sealedSuffix), vfs.Read)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	if n, err := data.ReadAt(p, offset); n < len(p) {
+		return err
+	}
+	return nil
+}
