@@ -85,6 +85,9 @@ func describeNode(s status.Node) string {
 	row("Successor", "%s", role(s.Successor))
 	row("Received", "%s from the origin, %s from this site, %s from other sites",
 		progress.Size(s.Received.Origin), progress.Size(s.Received.Site), progress.Size(s.Received.Remote))
+	if s.Received.Saved > 0 {
+		row("Saved", "%s of that, by coding and deltas", progress.Size(s.Received.Saved))
+	}
 	row("Sent", "%s of pieces, %s of control", progress.Size(s.Sent), progress.Size(s.Control))
 	underWay := slices.DeleteFunc(slices.Clone(s.Files), func(f status.File) bool { return !f.ID.IsZero() })
 	row("Files", "%d under way", len(underWay))

@@ -145,6 +145,11 @@ func (m *Member) Audited(key source.Key, before int) {
 	}
 }
 
+// Saved says what coding did for the piece that answers a request. It comes before Arrived.
+func (m *Member) Saved(link wire.Link, request uint32, saving swarm.Saving) {
+	m.swarm.Saved(link, request, saving)
+}
+
 // Arrived says what became of a piece from a peer.
 func (m *Member) Arrived(link wire.Link, piece *wire.Piece, outcome swarm.Outcome) {
 	m.swarm.Arrived(link, piece, outcome)

@@ -124,6 +124,7 @@ func (h *strictHost) Recall(q wire.Question) {
 
 func (h *strictHost) SendLayer(_ wire.Link, key source.Key) { h.loaded(key) }
 func (h *strictHost) Recheck(key source.Key, _ int)         { h.loaded(key) }
+func (h *strictHost) AcceptCoded(wire.Link, source.Key)     {}
 func (h *strictHost) CancelUpload(wire.Link, uint32)        {}
 func (h *strictHost) Abort(wire.LeaseID)                    {}
 func (h *strictHost) Answered(*wire.Answer)                 {}

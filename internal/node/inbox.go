@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -17,18 +18,26 @@ import (
 type inbox struct {
 	loop      *memberLoop
 	openFiles *openFiles
+	coded     *codedLinks
 	tally     *tally
 	site      string
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
+	if terms, ok := m.(*wire.Coding); ok {
+		in.loop.Post(func() { in.coded.hear(link, terms) })
+		return
+	}
 	in.loop.Post(func() { in.loop.member.Receive(link, m) })
 }
 
 func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
-	in.loop.Post(func() { in.loop.member.Closed(link, cause) })
+	in.loop.Post(func() {
+		in.coded.forget(link)
+		in.loop.member.Closed(link, cause)
+	})
 }
 
 func (in *inbox) Sink(link wire.Link, piece *wire.Piece) transport.Sink {
@@ -56,6 +65,7 @@ type sink struct {
 	assembly *assembly
 	offset   int64 // of the next chunk, in the piece
 	err      error
+	saving   swarm.Saving
 
 	began   time.Time
 	storing time.Duration
@@ -70,6 +80,16 @@ func (s *sink) Write(chunk []byte) {
 	}
 }
 
+// WriteCoded fails the piece if the blocks cannot be decoded. What came before them is kept, to be resumed.
+func (s *sink) WriteCoded(room, blocks []byte) {
+	saving := swarm.Saving{Bytes: int64(len(room) - len(blocks) - wire.CodedPrefix)}
+	if s.err == nil {
+		saving.Delta, s.err = s.coded.library.Decode(room, blocks)
+	}
+	s.saving.Add(saving)
+	s.Write(room)
+}
+
 // Abort leaves what has arrived in the assembly, for the next transfer of the piece to resume.
 func (s *sink) Abort() {}
 
@@ -81,6 +101,7 @@ func (s *sink) Commit() {
 	s.loop.Post(func() {
 		s.tally.gauge.arriving += arriving
 		s.tally.gauge.storing += s.storing
+		s.loop.member.Saved(s.link, s.piece.ID, s.saving)
 		s.loop.member.Arrived(s.link, s.piece, s.outcome())
 	})
 }
@@ -88,14 +109,19 @@ func (s *sink) Commit() {
 // outcome runs on the loop.
 func (s *sink) outcome() swarm.Outcome {
 	length := s.piece.Key.Layout().Length(s.piece.Index)
+	_, wrongBase := errors.AsType[*codec.BaseError](s.err)
 	switch {
 	case s.err == nil && s.link.Site() == s.site:
 		s.tally.receive(s.slot, status.Bytes{Site: length})
 		return swarm.Stored
 	case s.err == nil:
 		s.tally.receive(s.slot, status.Bytes{Remote: length})
+		s.tally.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
 		return swarm.Stored
-	case errors.Is(s.err, storage.ErrClaim):
+	case wrongBase: // Nobody is blamed: this node may have evicted the base, or either copy may have rotted.
+		s.tally.counts.FailedDeltas++
+		return swarm.Unused
+	case errors.Is(s.err, storage.ErrClaim), errors.Is(s.err, codec.ErrMalformed):
 		s.tally.counts.WrongPieces++
 		return swarm.Wrong
 	case errors.Is(s.err, errMixed):

@@ -32,6 +32,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/coding"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
@@ -116,6 +117,7 @@ type host struct {
 	wire.Dialer
 	*openFiles
 	uploads
+	*codedLinks
 	*wants
 	*leases
 	*resolver
@@ -173,9 +175,11 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.openFiles.private = n.gate.ledger
 	n.gate.pins = n.janitor.Pins
 	n.resolver.gate = n.gate
+	n.wants.bases = coding.NewLibrary(files, n.gate.ledger)
+	coded := newCodedLinks(n.wants.bases, n.wants, cfg.WANRate)
 	n.transport, err = transport.Listen(transport.Config{
-		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Handler: &inbox{loop: n.loop, openFiles: n.openFiles, tally: &n.tally, site: cfg.Site},
-		Version: cfg.Version, UploadRate: cfg.UploadRate,
+		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version, UploadRate: cfg.UploadRate,
+		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: coded, tally: &n.tally, site: cfg.Site},
 	})
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
@@ -184,7 +188,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
 	n.leases = newLeases(n.loop, fetch.New(client), n.openFiles, n.wants, &n.tally, cfg.Log)
 	n.member = core.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.openFiles, uploads{n.openFiles}, n.wants, n.leases, n.resolver, roster, receipts,
+		n.transport, n.openFiles, uploads{n.openFiles, coded}, coded, n.wants, n.leases, n.resolver, roster, receipts,
 	})
 	n.loop.member = n.member
 	n.openFiles.takeStock()

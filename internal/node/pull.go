@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -33,8 +34,10 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	if allowed.Err() != nil {
 		return context.Cause(allowed)
 	}
+	var owner access.Owner
 	if listing.Private && listing.Origin() == source.HubOrigin {
-		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), repoOwner(listing.Repo)))
+		owner = repoOwner(listing.Repo)
+		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), owner))
 	}
 	p := &pull{
 		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,
@@ -42,6 +45,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		granted: make(chan grant, maxWants), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
 		sealed: sealed, note: n.clerk.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
 	}
+	p.owner = owner
 	p.listing.Files = slices.Clone(listing.Files)
 	for i, e := range listing.Files {
 		p.places[e.Path] = i
@@ -108,6 +112,7 @@ type pull struct {
 	listing  source.Listing
 	places   map[string]int // in the listing, by path
 	release  uint64
+	owner    access.Owner // stands for the repository, if that is private
 	update   func(status.File)
 	sealed   func(source.Entry, storage.Record, string) error
 	note     jobs.Note
@@ -125,7 +130,7 @@ func (p *pull) want() {
 	for ; len(p.queue) > 0 && len(p.wants) < maxWants; p.queue = p.queue[1:] {
 		x := &want{
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
-			release: p.release, private: p.listing.Secret(), granted: p.granted,
+			release: p.release, private: p.listing.Secret(), owner: p.owner, granted: p.granted,
 		}
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
@@ -173,8 +178,8 @@ func (p *pull) show() error {
 }
 
 func (p *pull) tell(f status.File) {
-	p.note.Update(f)
-	p.update(f)
+	p.note.Update(p.node.openFiles.shownTo(access.Owner{}, f)) // Anyone may read the live page.
+	p.update(p.node.openFiles.shownTo(p.owner, f))
 }
 
 func (p *pull) deliver(ctx context.Context, g grant) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -24,7 +25,8 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.tally.received
 		s.Quorum = view.Isolated == ""
 		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
-			f, x := n.openFiles.progress(key), n.wants.best(key)
+			f := n.openFiles.shownTo(access.Owner{}, n.openFiles.progress(key))
+			x := n.wants.best(key)
 			if f.Path = x.location.Path; x.private {
 				f = status.File{Key: source.Key{Kind: source.SHA256, Size: key.Size}, Path: "(private)", Held: f.Held, Received: f.Received}
 			}

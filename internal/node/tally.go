@@ -19,6 +19,15 @@ func (t *tally) receive(sl *slot, bytes status.Bytes) {
 	sl.received, t.received = sl.received.Plus(bytes), t.received.Plus(bytes)
 }
 
+// save counts the bytes of an open file that coding kept off a link. Every user may read the node's
+// totals, so they leave private files out.
+func (t *tally) save(sl *slot, bytes int64, private bool) {
+	sl.received.Saved += bytes
+	if !private {
+		t.received.Saved += bytes
+	}
+}
+
 // gaugeSpan is how far back a gauge looks: between once and twice this.
 const gaugeSpan = 2 * time.Second
 

@@ -8,7 +8,10 @@ import (
 
 // uploads sends neighbours what the shelf has. The swarm asks only for loaded
 // files, and the bytes are read on the links' goroutines.
-type uploads struct{ openFiles *openFiles }
+type uploads struct {
+	openFiles *openFiles
+	coded     *codedLinks
+}
 
 // Upload implements swarm.Host.
 func (u uploads) Upload(to wire.Link, piece wire.Piece) {
@@ -27,7 +30,7 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 		}
 		u.openFiles.conclude(sl, func() { u.openFiles.Recheck(piece.Key, piece.Index) })
 		return false
-	})
+	}, u.coded.coder(to, piece.Key, sl.file))
 }
 
 // Pace implements swarm.Host.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/coding"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -18,6 +19,8 @@ import (
 type wants struct {
 	loop  *memberLoop
 	tally *tally
+	// bases says whether a file may come as a delta. It is set last, since it needs the store.
+	bases *coding.Library
 	byKey map[source.Key][]*want
 	// heldBack are the files whose wishes the member will hear of once there is room.
 	heldBack map[source.Key]*roomSearch
@@ -35,6 +38,8 @@ type want struct {
 	credential uint64
 	release    uint64
 	private    bool
+	// owner stands for the repository that let the caller in, if that is a private one.
+	owner access.Owner
 	// before is what had been received of the file when the wish was made.
 	before status.Bytes
 	// batch are the keys that were wished for together. It is shared, and never changed.
@@ -86,7 +91,9 @@ func (w *wants) add(x *want) {
 // tell passes a file's best wish on to the member, unless it is held back.
 func (w *wants) tell(key source.Key) {
 	if w.heldBack[key] == nil {
-		w.loop.member.Want(key, w.best(key).want())
+		want := w.best(key).want()
+		want.HasBase = w.bases.HasLikelyBase(key, w.reader(key))
+		w.loop.member.Want(key, want)
 	}
 }
 

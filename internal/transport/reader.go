@@ -35,6 +35,8 @@ func (r *reader) readFrame() error {
 	switch {
 	case frame == wire.DataFrame:
 		return r.readData(length)
+	case frame == wire.CodedFrame:
+		return r.readCoded(length)
 	case length > wire.SmallMessage && wire.Known(frame):
 		return r.readBulk(frame, length)
 	default:
@@ -87,9 +89,14 @@ func answers(piece *wire.Piece, request *wire.Request) bool {
 		(piece.Offset == 0 || (piece.Offset == request.Offset && piece.Index == request.Index))
 }
 
-func (r *reader) readData(length int) error {
+// expects reports whether so many bytes may come next of the piece under way.
+func (r *reader) expects(length int) bool {
 	part := length > 0 && int64(length) < r.left && length%wire.MinData == 0
-	if r.piece == nil || (!part && int64(length) != r.left) {
+	return r.piece != nil && (part || int64(length) == r.left)
+}
+
+func (r *reader) readData(length int) error {
+	if !r.expects(length) {
 		return fmt.Errorf("%w: data that no piece announced", wire.ErrGarbled)
 	}
 	buffer := buffers.Get().(*[bufferLength]byte)
@@ -98,11 +105,17 @@ func (r *reader) readData(length int) error {
 		return err
 	}
 	r.sink.Write(buffer[:length])
-	if r.left -= int64(length); r.left == 0 {
+	r.advance(int64(length))
+	return nil
+}
+
+// advance ends the piece under way if so many bytes were its last.
+func (r *reader) advance(length int64) {
+	r.left -= length
+	if r.left == 0 {
 		r.sink.Commit()
 		r.piece, r.sink = nil, nil
 	}
-	return nil
 }
 
 func (r *reader) abort() {

@@ -28,6 +28,7 @@ type stream struct {
 	socket        net.Conn
 	header        [wire.HeaderLength]byte
 	window        window       // It belongs to the goroutine that writes.
+	costs         costs        // So does this.
 	heard         atomic.Int64 // when the last frame began, in Unix nanoseconds
 }
 

@@ -42,6 +42,8 @@ type Handler interface {
 // Sink takes one piece. It keeps its failures to itself: the link reads on.
 type Sink interface {
 	Write(chunk []byte)
+	// WriteCoded takes the next chunk as the blocks of a coded frame. Room is as long as the chunk, to decode it in.
+	WriteCoded(room, blocks []byte)
 	// Commit follows the last chunk; Abort comes instead if the piece is cut short.
 	Commit()
 	Abort()
@@ -104,7 +106,7 @@ func (t *Transport) Close() {
 	t.running.Wait()
 }
 
-// Sent returns how many piece bytes, and how many other bytes, have been sent.
+// Sent returns how many piece bytes, as they were before coding, and how many other bytes, have been sent.
 func (t *Transport) Sent() (data, control int64) {
 	return t.sentData.Load(), t.sentControl.Load()
 }
@@ -164,9 +166,10 @@ type Source func(chunk []byte, offset int64) bool
 
 // Upload queues a piece on one of this transport's links. If data cannot be
 // read, the request is refused.
-func Upload(to wire.Link, piece *wire.Piece, data Source) {
+func Upload(to wire.Link, piece *wire.Piece, data Source, coder Coder) {
 	if l, ok := to.(*link); ok {
-		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, &upload{piece: piece, data: data, sent: piece.Offset}) })
+		u := &upload{piece: piece, data: data, coder: coder, sent: piece.Offset}
+		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, u) })
 	}
 }
 

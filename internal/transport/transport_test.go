@@ -53,7 +53,14 @@ type recordingSink struct {
 
 func (s *recordingSink) Write(chunk []byte) { s.data = append(s.data, chunk...) }
 func (s *recordingSink) Commit()            { s.record(event{s.link, s.data}) }
-func (s *recordingSink) Abort()             { s.record(event{s.link, aborted{}}) }
+
+// WriteCoded undoes [firstByte].
+func (s *recordingSink) WriteCoded(room, blocks []byte) {
+	counting(room, int64(blocks[0]))
+	s.Write(room)
+}
+
+func (s *recordingSink) Abort() { s.record(event{s.link, aborted{}}) }
 
 // end is a listening transport and what it hears.
 type end struct {
@@ -137,7 +144,7 @@ func TestAPieceCrossesALink(t *testing.T) {
 		if far.Peer() != asker.cfg.Self || far.Site() != "a" || far.Purpose() != wire.ForPieces {
 			t.Errorf("the holder sees %s of %q, for purpose %d", far.Peer(), far.Site(), far.Purpose())
 		}
-		Upload(far, &wire.Piece{ID: 1, Key: key, Index: piece}, counting)
+		Upload(far, &wire.Piece{ID: 1, Key: key, Index: piece}, counting, Coder{})
 		want := make([]byte, key.Layout().Length(piece))
 		counting(want, key.Layout().Offset(piece))
 		if got, _ := expect[committed](asker); !bytes.Equal(got, want) || near.Progress() != int64(len(want)) {
@@ -154,7 +161,7 @@ func TestAPacedPieceResumesInShortFrames(t *testing.T) {
 	Pace(far, 10_000)
 	Upload(far, &wire.Piece{ID: 1, Key: key, Offset: offset}, func(chunk []byte, offset int64) bool {
 		return len(chunk) < wire.MaxData && counting(chunk, offset)
-	})
+	}, Coder{})
 	want := make([]byte, key.Layout().Length(0)-offset)
 	counting(want, offset)
 	if got, _ := expect[committed](asker); !bytes.Equal(got, want) {
@@ -175,7 +182,7 @@ func TestAPieceCanEndPartOfTheWayThrough(t *testing.T) {
 					return true
 				}
 				return interrupt(far)
-			})
+			}, Coder{})
 			expect[*wire.Have](asker)
 			expect[aborted](asker)
 			expect[*wire.Refuse](asker)
@@ -192,7 +199,7 @@ func TestOnlyWhatWasAskedForIsTaken(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			asker, _, _, far := request(t, 0)
-			Upload(far, piece, counting)
+			Upload(far, piece, counting, Coder{})
 			asker.expectCause(wire.Garbled)
 		})
 	}

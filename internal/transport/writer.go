@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -47,6 +48,7 @@ func (q *queue) overfull() bool {
 type upload struct {
 	piece *wire.Piece
 	data  Source
+	coder Coder
 	sent  int64 // where in the piece the next frame starts
 }
 
@@ -140,7 +142,7 @@ func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 		buffer := buffers.Get().(*[bufferLength]byte)
 		defer buffers.Put(buffer)
 		if frames := buffer[:headroom+c.length]; c.data(frames[headroom:], c.offset) {
-			return l.writeData(s, out, frames)
+			return l.writeChunk(s, out, frames, c)
 		}
 		if err := l.encode(s, out, l.abandon(c.upload)); err != nil {
 			return err
@@ -150,9 +152,28 @@ func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 	return err
 }
 
+// writeChunk sends the messages in out, and then the chunk that follows the headroom of frames, coded or raw.
+func (l *link) writeChunk(s *stream, out *bytes.Buffer, frames []byte, c chunk) error {
+	l.transport.sentData.Add(c.length)
+	if c.coder.Append == nil {
+		return l.writeData(s, out, wire.DataFrame, frames)
+	}
+	buffer := buffers.Get().(*[bufferLength]byte)
+	defer buffers.Put(buffer)
+	kind := byte(wire.DataFrame)
+	if coded := s.code(buffer, c.coder, frames[headroom:], c.offset); coded != nil {
+		kind = wire.CodedFrame
+		frames = coded
+	}
+	began := time.Now()
+	err := l.writeData(s, out, kind, frames)
+	s.costs.wrote(len(frames)-headroom, time.Since(began))
+	return err
+}
+
 // writeData sends the messages in out, and then what follows the headroom of
-// frames as a data frame.
-func (l *link) writeData(s *stream, out *bytes.Buffer, frames []byte) error {
+// frames as a frame of some kind.
+func (l *link) writeData(s *stream, out *bytes.Buffer, kind byte, frames []byte) error {
 	const header = headroom - wire.HeaderLength
 	if out.Len() > header {
 		if _, err := out.WriteTo(s); err != nil {
@@ -161,8 +182,7 @@ func (l *link) writeData(s *stream, out *bytes.Buffer, frames []byte) error {
 	}
 	length, start := len(frames)-headroom, header-out.Len()
 	copy(frames[start:], out.Bytes())
-	wire.PutHeader(frames[header:], wire.DataFrame, length)
-	l.transport.sentData.Add(int64(length))
+	wire.PutHeader(frames[header:], kind, length)
 	if throttle := l.transport.throttle; throttle != nil {
 		return throttle.write(l.ctx, s, frames[start:])
 	}

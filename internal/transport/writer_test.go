@@ -14,7 +14,7 @@ func TestMessagesOfAnyLengthPrecedeTheirData(t *testing.T) {
 		messages, data := bytes.Repeat([]byte{'m'}, length), []byte("data")
 		var sent bytes.Buffer
 		l, frames := link{transport: new(Transport)}, append(make([]byte, headroom), data...)
-		err := l.writeData(&stream{ReadWriter: &sent}, bytes.NewBuffer(messages), frames)
+		err := l.writeData(&stream{ReadWriter: &sent}, bytes.NewBuffer(messages), wire.DataFrame, frames)
 		if want := slices.Concat(messages, []byte{wire.DataFrame, 0, 0, 0, 4}, data); err != nil || !bytes.Equal(sent.Bytes(), want) {
 			t.Errorf("after %d bytes of messages: sent %d bytes, or wrong ones, with error %v", length, sent.Len(), err)
 		}

@@ -51,6 +51,8 @@ var frames = [...]Message{
 	80: Surplus{}, 81: Keep{},
 
 	90: ProofQuery{}, 91: ProofReply{},
+
+	101: Coding{}, // 100 is CodedFrame.
 }
 
 // The options are constants that the library accepts, so neither call can fail.

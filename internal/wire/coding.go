@@ -2,8 +2,9 @@ package wire
 
 const (
 	// CodedFrame is the type of the frames that carry a piece's bytes in fewer. Its body is the number of bytes that
-	// it stands for, big-endian in CodedPrefix bytes, and then blocks as package codec makes them.
-	CodedFrame  = 100
+	// it stands for, big-endian, and then blocks as package codec makes them.
+	CodedFrame = 100
+	// CodedPrefix is the length of that number.
 	CodedPrefix = 4
 
 	// MaxBases bounds the files that a Coding offers.

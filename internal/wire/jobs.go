@@ -200,7 +200,7 @@ func (c *NodeStatus) valid() bool {
 		upTo(MaxReleases, c.Outlines, Outline.valid)
 }
 
-func validBytes(s status.Bytes) bool { return s.Origin >= 0 && s.Site >= 0 && s.Remote >= 0 }
+func validBytes(s status.Bytes) bool { return min(s.Origin, s.Site, s.Remote, s.Saved) >= 0 }
 
 func (j Job) valid() bool {
 	return j.Phase <= Failed && j.Progress.valid() && validBytes(j.Received) && j.Rest >= 0

@@ -15,7 +15,7 @@ const (
 
 // limit returns the longest body that a frame of a type may have.
 func limit(frame byte) int {
-	if frame == DataFrame {
+	if frame == DataFrame || frame == CodedFrame {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
@@ -24,6 +24,8 @@ func limit(frame byte) int {
 		Survey, Surplus, Keep:
 		return SmallMessage
 	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction:
+		return SmallMessage
+	case Coding:
 		return SmallMessage
 	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
 		return 2 << 20

@@ -35,7 +35,7 @@ type Link interface {
 	Purpose() Purpose
 	// Send queues a message, which the caller must not change afterwards.
 	Send(Message)
-	// Progress counts the piece bytes received so far, verified or not.
+	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding.
 	Progress() int64
 	// Close ends the link once what is queued has been sent.
 	Close()

@@ -147,6 +147,9 @@ type Want struct {
 	// Credential is the same nonzero number wherever the file would be fetched with the
 	// same token, or with none. Older members leave it zero.
 	Credential uint64 `cbor:"4,keyasint,omitzero"`
+	// HasBase is set if the member stores a file that may be an earlier version of this one.
+	// Another site might then send it only the differences.
+	HasBase bool `cbor:"70,keyasint,omitzero"`
 }
 
 // Any reports whether the file is wanted.
@@ -198,6 +201,10 @@ type Return struct {
 	Crawled bool `cbor:"7,keyasint,omitzero"`
 	// Credential says, if the origin throttled the lease, which token was used. See [Want].
 	Credential uint64 `cbor:"8,keyasint,omitzero"`
+	// Saved is the part of Bytes that coding kept off the link.
+	Saved int64 `cbor:"70,keyasint,omitzero"`
+	// Delta says that some pieces came as differences from a base.
+	Delta bool `cbor:"71,keyasint,omitzero"`
 }
 
 // Revoke asks for a lease back.

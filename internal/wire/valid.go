@@ -84,6 +84,8 @@ func validOnPieceLink(m Message) bool {
 		return all(m.Peers, validAddr)
 	case *LinkRates:
 		return m.valid()
+	case *Coding:
+		return m.Rate >= 0 && len(m.Bases) <= MaxBases
 	case *Complaint:
 		return inFile(m.Key, m.Index)
 	case *Layer:
@@ -100,7 +102,8 @@ func (l Lease) valid() bool {
 }
 
 func (r Return) valid() bool {
-	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Latency >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize && validProblem(r.Problem)
+	return r.Bytes >= 0 && r.Elapsed >= 0 && r.Latency >= 0 && r.Wasted >= 0 && r.Wasted <= source.MaxSize &&
+		r.Saved >= 0 && validProblem(r.Problem)
 }
 
 func (s Availability) valid() bool {

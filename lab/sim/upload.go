@@ -97,3 +97,6 @@ func (p *process) arrive(l *link, u *upload) {
 	}
 	p.member.Arrived(l, &u.Piece, outcome)
 }
+
+// AcceptCoded does nothing, since simulated pieces have no content to code.
+func (*process) AcceptCoded(wire.Link, source.Key) {}

@@ -59,10 +59,7 @@ func (m *meter) update(f status.File) {
 	if f.Received.Total() < old.Received.Total() {
 		old.Received = status.Bytes{}
 	}
-	added := f.Received.Since(old.Received)
-	m.received.Origin += added.Origin
-	m.received.Site += added.Site
-	m.received.Remote += added.Remote
+	m.received = m.received.Plus(f.Received.Since(old.Received))
 }
 
 func (m *meter) frame(now time.Time) frame {

@@ -41,6 +41,9 @@ func Sources(b status.Bytes) string {
 	if b.Remote > 0 {
 		text += fmt.Sprintf(", %d%% from other sites", 100-upTo(b.Site+b.Origin))
 	}
+	if b.Saved > 0 {
+		text += fmt.Sprintf(", %s saved by coding", Size(b.Saved))
+	}
 	return text
 }
 

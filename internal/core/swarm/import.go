@@ -21,6 +21,30 @@ type importJob struct {
 	pending int
 	bytes   int64
 	failed  bool
+	saving  Saving
+}
+
+// Saving is what coding did for some pieces.
+type Saving struct {
+	// Bytes is how many were kept off the link.
+	Bytes int64
+	// Delta is set if any came as differences from a base.
+	Delta bool
+}
+
+// Add adds another saving.
+func (s *Saving) Add(other Saving) {
+	s.Bytes += other.Bytes
+	s.Delta = s.Delta || other.Delta
+}
+
+// Saved says what coding did for the piece that answers a request. It comes before Arrived.
+func (s *Swarm) Saved(link wire.Link, request uint32, saving Saving) {
+	if n := s.neighbourOn(link); n != nil {
+		if r := n.request(request); r != nil && r.job != nil {
+			r.job.saving.Add(saving)
+		}
+	}
 }
 
 // Import starts on a lease from another site, for a file that is loaded.
@@ -75,6 +99,7 @@ func (s *Swarm) pursueImport(job *importJob) (done bool) {
 		return job.failed
 	}
 	job.asked = true
+	s.Host.AcceptCoded(job.from.link, job.Key)
 	for piece := job.First; piece < job.First+min(job.Count, wire.MaxImport); piece++ {
 		if !v.file.held.Test(uint(piece)) {
 			job.pending++
@@ -93,7 +118,9 @@ func (job *importJob) answered(r *request, delivered bool) {
 }
 
 func (s *Swarm) endImport(job *importJob) {
-	ret := wire.Return{ID: job.ID, Bytes: job.bytes, Elapsed: s.now.Sub(job.began)}
+	ret := wire.Return{
+		ID: job.ID, Bytes: job.bytes, Elapsed: s.now.Sub(job.began), Saved: job.saving.Bytes, Delta: job.saving.Delta,
+	}
 	if job.failed {
 		ret.Problem = errcode.New(errcode.Unavailable, "%s in site %q did not deliver", job.From, job.Site)
 	}

@@ -31,6 +31,9 @@ type Host interface {
 	Pace(to wire.Link, rate int64)
 	// Begun returns how much the host has kept of a piece whose transfer was broken off.
 	Begun(key source.Key, piece int) int64
+	// AcceptCoded comes before requests for a file whose pieces may be sent coded. The host settles
+	// the terms with the peer, and decodes.
+	AcceptCoded(from wire.Link, key source.Key)
 	// CancelUpload refuses a request, unless its piece has gone out.
 	CancelUpload(to wire.Link, request uint32)
 	// SendLayer sends a sealed file's piece hashes.

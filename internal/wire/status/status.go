@@ -47,6 +47,8 @@ type Counts struct {
 	FailedLeases int64 `json:"failed_leases"`
 	WrongPieces  int64 `json:"wrong_pieces"`
 	FailedFiles  int64 `json:"failed_files"`
+	// FailedDeltas counts the pieces that had to be sent again, because their base was gone or had changed.
+	FailedDeltas int64 `json:"failed_deltas"`
 	// EvictedLastCopy is the part of Evicted that the node was the site's keeper of.
 	Evicted         int64 `json:"evicted_bytes"`
 	EvictedLastCopy int64 `json:"evicted_last_copy_bytes"`
@@ -60,17 +62,25 @@ type Bytes struct {
 	Origin int64 `cbor:"1,keyasint,omitzero" json:"origin"`
 	Site   int64 `cbor:"2,keyasint,omitzero" json:"site"`
 	Remote int64 `cbor:"3,keyasint,omitzero" json:"remote"`
+	// Saved is how many of those bytes never crossed a link, because pieces came coded or as deltas.
+	// Of a private file, only the pulls that were let in are told.
+	Saved int64 `cbor:"70,keyasint,omitzero" json:"saved,omitzero"`
 }
 
 // Since returns what has been added to an earlier count. A counter that has
 // started over adds nothing.
 func (b Bytes) Since(earlier Bytes) Bytes {
-	return Bytes{max(0, b.Origin-earlier.Origin), max(0, b.Site-earlier.Site), max(0, b.Remote-earlier.Remote)}
+	return Bytes{
+		Origin: max(0, b.Origin-earlier.Origin),
+		Site:   max(0, b.Site-earlier.Site),
+		Remote: max(0, b.Remote-earlier.Remote),
+		Saved:  max(0, b.Saved-earlier.Saved),
+	}
 }
 
 // Plus returns the sum of two counts.
 func (b Bytes) Plus(c Bytes) Bytes {
-	return Bytes{b.Origin + c.Origin, b.Site + c.Site, b.Remote + c.Remote}
+	return Bytes{b.Origin + c.Origin, b.Site + c.Site, b.Remote + c.Remote, b.Saved + c.Saved}
 }
 
 // Total is the sum of all sources.

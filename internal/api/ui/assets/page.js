@@ -63,7 +63,7 @@ function renderFigures(summaries) {
   const total = (value) => sum(summaries, value);
   const silent = total((s) => s.silent?.length ?? 0), absent = Object.keys(fleet.sites).length - summaries.length;
   const origin = total((s) => s.received.origin), saved = total((s) => fromPeers(s.received));
-  const abroad = total((s) => s.rates.remote);
+  const abroad = total((s) => s.rates.remote), coded = total((s) => s.received.saved ?? 0);
   fill($("#figures"), {
     machines: number(total((s) => s.machines.length) - silent),
     machinesNote: list(`in ${count(summaries.length, "site")}`, silent && `${number(silent)} more silent`,
@@ -71,7 +71,7 @@ function renderFigures(summaries) {
     origin: rate(total((s) => s.rates.origin)),
     originNote: `${size(origin)} since the daemons started`,
     peers: rate(total((s) => fromPeers(s.rates))),
-    peersNote: abroad ? `${rate(abroad)} of it between sites` : "within sites",
+    peersNote: list(abroad ? `${rate(abroad)} of it between sites` : "within sites", coded && `${size(coded)} saved by coding`),
     saved: size(saved),
     savedNote: saved ? `${percent(saved, saved + origin)} of all that machines received` : "nothing shared yet",
   });
@@ -104,7 +104,8 @@ function renderRelease(card, r) {
   const crowd = Math.max(...r.parts.map((p) => p.machines.length)), wanted = query();
   repeat($(".rows", card), "row", r.parts, (row, part) => {
     const n = part.machines.length, done = `${number(part.done)} of ${number(n)} verified`;
-    fill(row, { site: part.site, done, copies: `${(part.received.origin / (part.size || 1)).toFixed(2)}× from the origin` });
+    const copies = `${(part.received.origin / (part.size || 1)).toFixed(2)}× from the origin`;
+    fill(row, { site: part.site, done, copies: list(copies, part.received.saved && `${size(part.received.saved)} saved by coding`) });
     $(".machines", row).ariaLabel = `Machines in ${part.site}: ${done}`;
     drawMachines($(".machines", row), part.machines, crowd, (name) => name.toLowerCase().includes(wanted));
     // A site in which nobody waits sends no map: its finished machines have every piece.

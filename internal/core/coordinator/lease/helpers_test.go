@@ -37,6 +37,8 @@ type site struct {
 	refused map[uint64]*errcode.Error
 	// crawls says that it stalls all through what it does send.
 	crawls bool
+	// code, if set, adds what coding did to the return of each import.
+	code func(*member, *wire.Lease, *wire.Return)
 }
 
 type member struct {
@@ -156,6 +158,9 @@ func (s *site) work(m *member, l *wire.Lease) {
 	if ret.Problem == nil {
 		ret.Bytes = l.Bytes()
 		s.hold(m, l.Key, l.First, l.First+l.Count)
+	}
+	if l.Site != "" && s.code != nil {
+		s.code(m, l, &ret)
 	}
 	ret.Credential = m.credential
 	s.Return(s.now, m.Member, ret)

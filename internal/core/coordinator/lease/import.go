@@ -37,22 +37,30 @@ func (p *plan) grantImport(site *federation.Site) bool {
 		return false
 	}
 	n, pieces := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
+	left := p.lacking
 	if n == nil { // A link that would idle races the origin, whose last leases may be slow.
+		for _, other := range p.needs {
+			left += other.Bytes(other.contested)
+		}
 		n, pieces = p.nextImport(site, func(n *need) *bitset.BitSet { return n.contested })
 	}
 	if n == nil || link.bucket.Empty() {
 		link.Underfilled()
 		return false
 	}
-	limit := min(p.runLength(link.Route, n), link.bucket.Pieces(n.Layout.PieceLength), wire.MaxImport)
+	coded := link.savingsOf(n.release)
+	allowed := link.bucket.Pieces(int64(float64(n.Layout.PieceLength) * coded.ratio))
+	limit := min(p.runLength(link.Route, n, left, coded.ratio), allowed, wire.MaxImport)
 	stock := site.Stock(n.Key)
 	first, _ := pieces.Intersection(stock.Held).NextSet(0)
 	suppliers := slices.DeleteFunc(slices.Clone(stock.Suppliers), func(s federation.Supplier) bool { return !s.Held.Test(first) })
-	supplier := suppliers[p.cfg.Rand.IntN(len(suppliers))]
+	to := p.chooseImporter(n, coded)
+	supplier := p.chooseSupplier(to, suppliers, coded)
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
 	w.From, w.Site = supplier.Addr, site.Name
-	link.bucket.Take(w.Bytes())
-	p.grant(n, w, p.choose(n, n.tally.Wanters, filling))
+	l := p.grant(n, w, to)
+	l.ratio = coded.ratio
+	link.bucket.Take(l.linkBytes())
 	return true
 }
 

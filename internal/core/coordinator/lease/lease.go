@@ -20,6 +20,7 @@ type lease struct {
 	release uint64
 	granted time.Time
 	epoch   uplink.Epoch // none if its time says nothing about the link
+	ratio   float64      // the share of its bytes that was expected to cross the link
 	charged int64        // slack paid in advance
 	// round is set while the lease is a draft, which its holder has not been sent.
 	round   uint64

@@ -47,11 +47,15 @@ type importLink struct {
 	*uplink.Route
 	bucket uplink.Bucket
 	health uplink.Health
+	// savings has an entry for each release that is wanted.
+	savings map[uint64]*savings
 }
 
 func (t *Table) importLink(site string) *importLink {
 	if t.imports[site] == nil {
-		t.imports[site] = &importLink{Route: uplink.New(), bucket: uplink.Bucket{Rate: t.cfg.WANRate}}
+		t.imports[site] = &importLink{
+			Route: uplink.New(), bucket: uplink.Bucket{Rate: t.cfg.WANRate}, savings: map[uint64]*savings{},
+		}
 	}
 	return t.imports[site]
 }

@@ -74,32 +74,37 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 			remote = append(remote, n.Key)
 		}
 	}
-	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool {
+	over := func(release uint64) bool {
 		return !slices.ContainsFunc(p.needs, func(n *need) bool { return n.release == release })
-	})
+	}
+	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
+	for _, link := range t.imports {
+		maps.DeleteFunc(link.savings, func(release uint64, _ *savings) bool { return over(release) })
+	}
 	return remote
 }
 
 // runLength returns how many pieces a route's next lease should have. Runs
-// shrink towards the end of the work, so that the last leases end together, and
-// vary by chance, so that the others do not: the link would idle for a round trip.
-// The slack can replace one run for each slot.
-func (p *plan) runLength(r *uplink.Route, n *need) int {
+// shrink towards the end of the work that is left, so that the last leases end together,
+// and vary by chance, so that the others do not: the link would idle for a round trip.
+// The slack can replace one run for each slot. Of each piece, only some ratio crosses the link.
+func (p *plan) runLength(r *uplink.Route, n *need, left int64, ratio float64) int {
 	bytes, known := r.RunBytes()
 	if !known {
 		bytes = min(n.Key.Size/256, 4*n.Layout.PieceLength)
 	}
-	bytes = min(bytes, p.lacking/int64(2*r.Slots()), budget.Slack(n.Key.Size)/uplink.MinSlots)
+	bytes = min(bytes, budget.Slack(n.Key.Size)/uplink.MinSlots)
+	bytes = min(int64(float64(bytes)/ratio), left/int64(2*r.Slots()))
 	return max(1, int(float64(bytes)/float64(n.Layout.PieceLength)*(0.5+p.cfg.Rand.Float64())))
 }
 
 // grant drafts a lease, and charges the slack for what the origin has sent before.
-func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) {
+func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	if !p.drafted {
 		p.drafted, p.round = true, p.round+1
 	}
 	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
-	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round}
+	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round, ratio: 1}
 	pieces := n.Run(w.First, w.Count)
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)
@@ -113,6 +118,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) {
 	p.fetchers.of(to)
 	p.supersede(l)
 	p.add(l)
+	return l
 }
 
 // supersede revokes the lapsed leases that a new one overlaps. An import leaves

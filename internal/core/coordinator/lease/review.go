@@ -82,15 +82,15 @@ func (p *plan) lateness(l *lease) time.Duration {
 	return p.route(l.Lease).Lateness(p.nextMilestone(l), p.now.Sub(l.granted))
 }
 
-// nextMilestone returns how many bytes a lease is judged by: a usual run, and half of those that it
-// has brought. The first leases of a download can be many times as long as later ones, and a
+// nextMilestone returns how many bytes on its link a lease is judged by: a usual run, and half of those
+// that it has brought. The first leases of a download can be many times as long as later ones, and a
 // fetcher that crawls must not have all the time that such a lease would allow.
 func (p *plan) nextMilestone(l *lease) int64 {
 	run, known := p.route(l.Lease).RunBytes()
 	h, f := l.to.Holding(l.Key), p.cfg.Census.File(l.Key)
-	if !known || h == nil || run >= l.Bytes() || l.Audit {
-		return l.Bytes()
+	if !known || h == nil || run >= l.linkBytes() || l.Audit {
+		return l.linkBytes()
 	}
 	brought := f.Bytes(f.Run(l.First, l.Count).Intersection(h.Held()))
-	return min(l.Bytes(), brought/2+max(run, f.Layout.PieceLength))
+	return min(l.linkBytes(), l.onLink(brought/2)+max(run, l.onLink(f.Layout.PieceLength)))
 }

@@ -130,7 +130,7 @@ func (t *Table) Adopt(now time.Time, m *availability.Member, working []wire.Leas
 	for _, w := range working {
 		switch l, h := t.leases.find(m, w.ID), m.Holding(w.Key); {
 		case l == nil && h != nil:
-			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now})
+			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now, ratio: 1})
 		case l != nil && l.askedBack(): // That may have been lost with the last session.
 			t.cfg.Send(m.Addr, &wire.Revoke{ID: l.ID})
 		}
@@ -183,14 +183,18 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 		ret.Problem = errcode.New(errcode.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
 	}
 	ret.Bytes, ret.Wasted = min(ret.Bytes, l.Bytes()), min(ret.Wasted, l.Bytes()+wire.InFlight)
+	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
-		if slow := t.route(l.Lease).Observe(now, uplink.Sample{Return: ret, Epoch: l.epoch, Scrap: scrap}); slow {
+		sample := uplink.Sample{Return: ret, Epoch: l.epoch, Scrap: scrap}
+		sample.Bytes -= ret.Saved
+		if slow := t.route(l.Lease).Observe(now, sample); slow {
 			t.fetchers.of(l.to).deprioritise(now)
 		}
 	}
 	if l.imports() {
 		t.importLink(l.Site).health.Record(now, l.granted, l.Lease, ret)
+		t.imported(l, ret)
 	} else {
 		t.fetched(now, l, ret)
 	}

@@ -1,0 +1,84 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+const wanRate = 4 << 20
+
+var large = wiretest.Key(7, 4096)
+
+// importing returns two sites, of which the first wants a file that it can get only from the second.
+func importing() pair {
+	p := newPair(wanRate)
+	for _, m := range p[1].members {
+		p[1].hold(m, large, 0, large.Layout().Pieces())
+	}
+	p[0].failure = errcode.New(errcode.Unavailable, "down")
+	p[0].want(large, p[0].members...)
+	return p
+}
+
+func TestTheRateBetweenSitesCountsTheBytesThatCross(t *testing.T) {
+	const seconds = 20
+	for name, ratioOf := range map[string]func(piece int) float64{
+		"raw":            func(int) float64 { return 1 },
+		"coded":          func(int) float64 { return 0.67 },
+		"deltas":         func(int) float64 { return 0.1 },
+		"some unchanged": func(piece int) float64 { return float64(piece/100%2)*0.66 + 0.01 },
+	} {
+		p := importing()
+		var crossed int64
+		p[0].code = func(_ *member, l *wire.Lease, ret *wire.Return) {
+			ret.Saved = int64(float64(ret.Bytes) * (1 - ratioOf(l.First)))
+			crossed += ret.Bytes - ret.Saved
+		}
+		p.pass(seconds * time.Second)
+		if share := float64(crossed) / (wanRate * seconds); share < 0.85 || share > 1.15 {
+			t.Errorf("%s: the link carried %.2f times its rate", name, share)
+		}
+	}
+}
+
+func TestImportsGoBetweenTheNodesThatHaveTheBase(t *testing.T) {
+	for _, expects := range []bool{true, false} {
+		p := importing()
+		importer, supplier := p[0].members[2], p[1].members[1].Addr
+		want := importer.wants[large]
+		want.HasBase = expects
+		importer.wants[large] = want
+		p[0].hold(importer, large, 0, 0)
+		p[0].code = func(m *member, l *wire.Lease, ret *wire.Return) {
+			ret.Saved = ret.Bytes / 3
+			if m == importer && l.From == supplier {
+				ret.Saved = ret.Bytes - ret.Bytes/100
+				ret.Delta = true
+			}
+		}
+		// Without deltas, this would take minutes.
+		p.pass(15 * time.Second)
+		if held := importer.held[large]; !held.All() {
+			t.Errorf("if the importer expects a base (%v), %d of %d pieces arrive", expects, held.Count(), held.Len())
+		}
+	}
+}
+
+func TestAMemberThatWronglyExpectsABaseDoesNotGetEveryImport(t *testing.T) {
+	p := importing()
+	hopeful := p[0].members[2]
+	want := hopeful.wants[large]
+	want.HasBase = true
+	hopeful.wants[large] = want
+	p[0].hold(hopeful, large, 0, 0)
+	leases := map[*member]int{}
+	p[0].code = func(m *member, _ *wire.Lease, _ *wire.Return) { leases[m]++ }
+	p.pass(10 * time.Second)
+	if len(leases) < 2 {
+		t.Errorf("%d members imported", len(leases))
+	}
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"io"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/node/coding"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/transport"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// codedLinks is what this node and its peers have told each other about coded frames.
+type codedLinks struct {
+	// library is safe for concurrent use.
+	library *coding.Library
+	wants   *wants
+	wanRate int64
+	// sent are the terms that this node last sent on a link, and heard those that it last got.
+	sent  map[wire.Link]*wire.Coding
+	heard map[wire.Link]peerTerms
+}
+
+// peerTerms is how to code for one peer.
+type peerTerms struct {
+	encoder *coding.Encoder
+	rate    int64
+}
+
+func newCodedLinks(library *coding.Library, w *wants, wanRate int64) *codedLinks {
+	return &codedLinks{
+		library: library, wants: w, wanRate: wanRate, sent: map[wire.Link]*wire.Coding{}, heard: map[wire.Link]peerTerms{},
+	}
+}
+
+// AcceptCoded implements swarm.Host.
+func (c *codedLinks) AcceptCoded(from wire.Link, key source.Key) {
+	terms := &wire.Coding{Rate: c.wanRate, Owner: c.wants.reader(key)}
+	terms.Bases = c.library.Offer(terms.Owner)
+	if last := c.sent[from]; last == nil || last.Owner != terms.Owner || !slices.Equal(last.Bases, terms.Bases) {
+		c.sent[from] = terms
+		from.Send(terms)
+	}
+}
+
+func (c *codedLinks) hear(link wire.Link, terms *wire.Coding) {
+	c.heard[link] = peerTerms{encoder: c.library.NewEncoder(terms), rate: terms.Rate}
+}
+
+func (c *codedLinks) forget(link wire.Link) {
+	delete(c.sent, link)
+	delete(c.heard, link)
+}
+
+// coder returns how to code a file for a peer. One that has not said that it can decode gets raw frames.
+func (c *codedLinks) coder(to wire.Link, key source.Key, file io.ReaderAt) transport.Coder {
+	terms, accepts := c.heard[to]
+	if !accepts {
+		return transport.Coder{}
+	}
+	return transport.Coder{
+		Append: func(frame, chunk []byte, offset int64) []byte {
+			return terms.encoder.Append(frame, key, file, chunk, offset)
+		},
+		Ceiling: terms.rate / uplink.MinSlots, // A site spreads its rate over at least so many leases.
+	}
+}
+
+// reader returns the private repository through which every caller who waits for a file was let in,
+// or zero if they did not all come through the same one.
+func (w *wants) reader(key source.Key) access.Owner {
+	waiting := w.byKey[key]
+	if len(waiting) == 0 || slices.ContainsFunc(waiting, func(x *want) bool { return x.owner != waiting[0].owner }) {
+		return access.Owner{}
+	}
+	return waiting[0].owner
+}
+
+func (s *openFiles) isPrivate(key source.Key) bool { return len(s.private.Owners(key)) > 0 }
+
+// shownTo returns a file's progress as someone may see it who was let in by the private repository of some owner, or
+// by none. How well a private file codes says something about its content and its base, so others are not told.
+func (s *openFiles) shownTo(reader access.Owner, f status.File) status.File {
+	if s.private.PrivateElsewhere(f.Key, reader) {
+		f.Received.Saved = 0
+	}
+	return f
+}
