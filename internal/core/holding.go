@@ -34,6 +34,7 @@ type holding struct {
 	vouchBy time.Time
 
 	changed bool      // since it was last reported
+	listed  bool      // the coordinator has been told of it in this session
 	pleaded time.Time // when it was last reported lonely or starved
 }
 

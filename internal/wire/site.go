@@ -22,6 +22,8 @@ type CoordinatorInfo struct {
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
+	// Indexes is set if the coordinator takes an Inventory in place of the holdings of stored files.
+	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -69,6 +71,8 @@ type Heartbeat struct {
 	Behind bool `cbor:"16,keyasint,omitzero"`
 	// NoQuorum is set while the coordinator does not have a majority of its site.
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
+	// Indexes is as in CoordinatorInfo. A relayed session may have reached another coordinator than it was told of.
+	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Intake says how pieces are entering the site, so that a member can explain its pace.
@@ -94,6 +98,8 @@ type Report struct {
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// Rates are those of the member's own link.
 	Rates LinkRates `cbor:"20,keyasint,omitzero"`
+	// Inventory takes effect before Holdings.
+	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 }
 
 // State is how far a member has come with a file.
@@ -246,6 +252,8 @@ type ReplicateBudget struct {
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
 	// Round, if set, asks for a ReplicateAck. Leases are waiting for it.
 	Round uint64 `cbor:"4,keyasint,omitzero"`
+	// Stored is set if the stored files, or the members that they cover, have changed.
+	Stored *StoredFiles `cbor:"30,keyasint,omitzero"`
 }
 
 // ReplicateAck confirms a ReplicateBudget.
