@@ -64,6 +64,7 @@ type Member struct {
 
 	holdings  map[source.Key]*holding
 	open      []*holding
+	wanted    int // how many holdings are wanted
 	leases    []*lease
 	questions []wire.Question
 	reporter  reporter
