@@ -29,29 +29,29 @@ func locate(ctx context.Context, node local.Client, settings config.Settings, gi
 		return found, nil
 	}
 	// The URL is a plain file's only if the hub shows no such repository.
-	err = tryResolve(ctx, node, found.Target, waiting)
+	err = tryResolve(ctx, node, found, waiting)
 	problem, refused := errors.AsType[*errcode.Error](err)
 	if !refused || problem.Gated || problem.Kind != errcode.RepoNotFound && problem.Kind != errcode.Denied {
 		return found, err
 	}
-	if err := tryResolve(ctx, node, given.Target, waiting); err != nil {
+	if err := tryResolve(ctx, node, given, waiting); err != nil {
 		return given, fmt.Errorf("%w\nRead as a repository's page, the URL fails too: %s", err, problem.Message)
 	}
 	return given, nil
 }
 
-func tryResolve(ctx context.Context, node local.Client, target source.Target, waiting func(reason string)) error {
-	remote, err := node.Resolve(ctx, target, tokenFor(target), waiting)
+func tryResolve(ctx context.Context, node local.Client, address source.Address, waiting func(reason string)) error {
+	remote, err := node.Resolve(ctx, address.Target, tokenFor(address), waiting)
 	if err == nil {
 		remote.Close()
 	}
 	return err
 }
 
-// tokenFor returns the user's token for the hub, or nothing if the target is on another server.
-func tokenFor(target source.Target) string {
-	if target.Origin() == source.HTTPOrigin {
-		return ""
+// tokenFor returns the user's token for the hub, or for another server the presigned URL, if there is one.
+func tokenFor(address source.Address) string {
+	if address.Origin() == source.HTTPOrigin {
+		return address.Presigned
 	}
 	return origin.Token()
 }

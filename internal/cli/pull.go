@@ -105,7 +105,7 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 			request.Prune = opts.prune
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
-			request.Token = tokenFor(address.Target)
+			request.Token = tokenFor(address)
 			p = pull.New(request, display)
 		}
 		result, err = p.Run(ctx, node)

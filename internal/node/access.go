@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -44,8 +45,25 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 	case source.HubOrigin:
 		return n.resolveRepo(ctx, target, token, waiting)
 	default:
-		return n.lookUp(ctx, n.question(target, token), token, waiting)
+		return n.resolveURL(ctx, target, token, waiting)
 	}
+}
+
+// resolveURL asks an origin other than the hub. Each credential is a question of its own, so the origin itself checks
+// every one, even if the site has the files already.
+func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
+	q := n.question(target, token)
+	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
+	switch {
+	case q.Credential == catalog.Credential{}:
+	case err == nil:
+		n.gate.allowed(listing, q.Credential, remembered)
+	case errcode.Is(err, errcode.Denied):
+		q.Refusal = wire.TokenRefused
+		n.reportRefusal(ctx, q)
+	}
+	return listing, remembered, err
 }
 
 // resolveRepo asks the hub about a repository. Only an operator's pin overrules a refusal.

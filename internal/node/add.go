@@ -76,11 +76,11 @@ func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) err
 func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) {
 	var keys []source.Key
 	if f.URL != "" {
-		target, err := source.ParseTarget(f.URL)
-		if err != nil || target.Origin() != source.HTTPOrigin {
-			return storage.Record{}, errcode.New(errcode.Invalid, "%q is not an HTTP or HTTPS URL", f.URL)
+		address, err := source.ParseAddress(f.URL)
+		if err != nil || address.Origin() != source.HTTPOrigin {
+			return storage.Record{}, errcode.New(errcode.Invalid, "--url must be an HTTP or HTTPS URL")
 		}
-		listing, err := n.resolver.origin.Lookup(ctx, target, "", nil)
+		listing, err := n.resolver.origin.Lookup(ctx, address.Target, address.Presigned, nil)
 		if err != nil {
 			return storage.Record{}, err
 		}

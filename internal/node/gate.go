@@ -66,24 +66,34 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 // repoOwner ignores case, as the hub does.
 func repoOwner(repo string) access.Owner { return access.OwnerOf(strings.ToLower(repo)) }
 
+// ledgerName returns the name under which the ledger keeps the verdicts on a target's repository or URL.
+func ledgerName(target source.Target) access.Owner {
+	if target.Origin() == source.HubOrigin {
+		return repoOwner(target.Repo)
+	}
+	return access.OwnerOf(target.URL)
+}
+
 func (g *gate) warn(err error) {
 	if err != nil {
 		g.log.Warn("cannot save who has access to what; it is kept in memory until the disk takes it", "error", err)
 	}
 }
 
-// allowed notes that a caller has been given a repository's listing.
+// allowed notes that a caller has been given a listing.
 func (g *gate) allowed(l source.Listing, credential catalog.Credential, remembered bool) {
-	g.asked(wire.Question{Target: permitted(source.Target{Repo: l.Repo, Revision: l.Commit}, l), Credential: credential})
+	g.asked(wire.Question{Target: permitted(l.Target(), l), Credential: credential})
 	if remembered || l.Partial {
 		return
 	}
-	anyone := access.Caller{Repo: repoOwner(l.Repo)}
+	anyone := access.Caller{Repo: ledgerName(l.Target())}
 	caller := access.Caller{Repo: anyone.Repo, Credential: credential}
 	refused := map[access.Caller]bool{}
 	if l.Private {
-		refused[anyone] = true
 		refused[caller] = false
+		if l.Origin() == source.HubOrigin { // A URL may be open to all, and be signed all the same.
+			refused[anyone] = true
+		}
 	} else {
 		// A public listing is dated, and so is evidence enough. Only a refusal needs taking back.
 		for _, c := range []access.Caller{anyone, caller} {
@@ -127,8 +137,8 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Listing = &pinned
 		memory.Pinned = true
 	}
-	if q.Target.Repo != "" && q.Refusal == 0 {
-		repo := repoOwner(q.Target.Repo)
+	if q.Target.Origin() != source.NoOrigin && q.Refusal == 0 {
+		repo := ledgerName(q.Target)
 		memory.Verdicts = wire.Verdicts{
 			Anyone:   g.ledger.Verdict(access.Caller{Repo: repo}),
 			Caller:   g.ledger.Verdict(access.Caller{Repo: repo, Credential: q.Credential}),
@@ -166,7 +176,7 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 	if !item.Private {
 		credential = catalog.Credential{}
 	}
-	return access.Caller{Repo: repoOwner(item.Repo), Credential: credential}
+	return access.Caller{Repo: ledgerName(item.Target()), Credential: credential}
 }
 
 // refused takes the news that the hub has refused some node's question. It is saved even if this node has no such
@@ -177,16 +187,18 @@ func (g *gate) refused(q wire.Question) {
 		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{anyCallerOf(q.Target): true}))
 		return
 	}
-	repo := repoOwner(q.Target.Repo)
+	repo := ledgerName(q.Target)
 	refused := map[access.Caller]bool{{Repo: repo, Credential: q.Credential}: true}
 	if q.Refusal == wire.RepoRefused {
 		refused[access.Caller{Repo: repo}] = true
 	}
 	var guarding []access.Caller
-	for item := range g.catalog.OfRepo(q.Target.Repo) {
+	for item := range g.catalog.Named(q.Target) {
 		if caller := callerOf(item, q.Credential); item.Allows(q.Credential) && refused[caller] {
 			guarding = append(guarding, caller)
-			g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), repo))
+			if item.Origin() == source.HubOrigin { // Only a repository can have been public until now.
+				g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), repo))
+			}
 		}
 	}
 	g.warn(g.ledger.Record(time.Now(), refused, guarding...))

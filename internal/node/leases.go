@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -30,12 +31,13 @@ func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
+	hasOrigin := x != nil && x.hasOrigin()
 	l.loop.Work(func() {
 		ret := wire.Return{ID: lease.ID}
 		// Finding out by writing would cost the origin a piece for every full disk.
 		if err := l.openFiles.store.Room(lease.Bytes()); err != nil && !lease.Audit {
 			ret.Problem = errcode.From(err)
-		} else if x != nil && x.location.HasOrigin() {
+		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
 				Fetched: func(piece int) { l.openFiles.conclude(sl, func() { l.fetched(sl, piece) }) },
@@ -45,11 +47,17 @@ func (l *leases) Fetch(lease wire.Lease) {
 				ret.Credential = x.credential
 			}
 			if why := ret.Problem; why != nil && why.Kind == errcode.Corrupt {
-				why.Source = ownerOf(x.location)
+				why.Source = x.source
 			}
 		}
 		cancel()
-		l.loop.Post(func() { l.end(sl, lease, ret) })
+		l.loop.Post(func() {
+			if why := ret.Problem; why != nil && why.Kind == errcode.Denied && source.IsPresigned(x.location.URL, x.token) {
+				l.wants.expire(x, why)
+				ret.Problem = nil // The coordinator would end this node's pull, and it says nothing about the origin.
+			}
+			l.end(sl, lease, ret)
+		})
 	})
 }
 

@@ -51,7 +51,7 @@ func (n *Node) Share(key source.Key, data *os.File, to storage.Recipient, link f
 func (n *Node) Head(loc source.Location) (storage.Excerpt, bool) {
 	key := loc.Key
 	if sl := n.openFiles.loadedSlot(key); sl != nil {
-		if claim, held := sl.file.Claim(0); held && !n.gate.ledger.PrivateElsewhere(key, ownerOf(loc)) {
+		if claim, held := sl.file.Claim(0); held && !n.gate.ledger.PrivateElsewhere(key, n.ownerOf(loc, "")) {
 			return storage.Excerpt{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}
 	}

@@ -102,7 +102,7 @@ func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	listing.Delay = time.Since(began)
 	if errors.Is(err, httpfile.ErrUnversioned) {
 		var record storage.Record
-		record, err = l.download(ctx, q.Target)
+		record, err = l.download(ctx, q.Target, token)
 		if err == nil {
 			listing.Files[0].Key = record.Key
 			downloaded = []storage.Record{record}

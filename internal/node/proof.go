@@ -40,24 +40,21 @@ const (
 
 var errOtherBytes = errors.New("the origin sent other bytes")
 
-// ownerOf returns who vouches for a file: its repository, or else its URL.
-func ownerOf(loc source.Location) access.Owner {
-	if loc.Origin() != source.HubOrigin {
-		return access.OwnerOf(loc.URL)
-	}
-	return repoOwner(loc.Repo)
+// ownerOf returns who vouches for a file.
+func (n *Node) ownerOf(loc source.Location, token string) access.Owner {
+	return access.OwnerOf(n.resolver.origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token))
 }
 
 // needsProof reports whether a sealed file may be delivered from a location only once that has served a piece of it.
 // A listing gets a file's root only when some node delivers the file under it, so a root stands for an earlier proof.
-func (n *Node) needsProof(loc source.Location, record storage.Record) bool {
-	return loc.Root != record.Root && n.gate.ledger.PrivateElsewhere(loc.Key, ownerOf(loc))
+func (n *Node) needsProof(loc source.Location, token string, record storage.Record) bool {
+	return loc.Root != record.Root && n.gate.ledger.PrivateElsewhere(loc.Key, n.ownerOf(loc, token))
 }
 
 // awaitProof returns once some member of the site has seen the location serve a piece of the sealed file at path. It
 // waits out passing failures, and tells waiting what they are.
 func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path string, waiting func(string)) error {
-	query := wire.ProofQuery{ID: rand.Uint64(), Owner: ownerOf(loc), Key: loc.Key}
+	query := wire.ProofQuery{ID: rand.Uint64(), Owner: n.ownerOf(loc, token), Key: loc.Key}
 	for mismatches := 0; ; {
 		if proven, err := n.awaitTurn(ctx, query); proven || err != nil {
 			return err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
@@ -35,8 +36,8 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		return context.Cause(allowed)
 	}
 	var owner access.Owner
-	if listing.Private && listing.Origin() == source.HubOrigin {
-		owner = repoOwner(listing.Repo)
+	if listing.Private && listing.Origin() != source.NoOrigin {
+		owner = n.ownerOf(listing.Locate(source.Entry{}), token)
 		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), owner))
 	}
 	p := &pull{
@@ -132,6 +133,7 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), owner: p.owner, granted: p.granted,
 		}
+		x.source = p.node.ownerOf(x.location, p.token)
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
@@ -158,13 +160,15 @@ func (p *pull) drop(wants []*want) {
 
 func (p *pull) show() error {
 	files := make([]status.File, len(p.wants))
+	var hopeless error
 	err := p.node.loop.Call(func() {
 		for i, x := range p.wants {
 			files[i] = p.node.openFiles.progress(x.location.Key)
 			files[i].Received = files[i].Received.Since(x.before)
+			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != ""))
 		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, hopeless); err != nil {
 		return err
 	}
 	for i, x := range p.wants {
@@ -216,7 +220,7 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 // checkAccess returns nil if the caller may have a sealed file now. The context ends when the hub takes access away.
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	loc := g.want.location
-	if p.node.needsProof(loc, g.record) {
+	if p.node.needsProof(loc, p.token, g.record) {
 		waiting := func(reason string) {
 			p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
 		}

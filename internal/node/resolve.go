@@ -11,8 +11,8 @@ import (
 )
 
 func (n *Node) question(target source.Target, token string) wire.Question {
-	if target.Origin() == source.HTTPOrigin {
-		token = "" // It is never sent to a bare server.
+	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
+		token = "" // The hub's token is never sent to a bare server.
 	}
 	return wire.Question{Target: target, Credential: n.cfg.Key.Fingerprint(token)}
 }
@@ -22,9 +22,10 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 ) (listing source.Listing, remembered bool, err error) {
 	target := q.Target
 	a := &asker{answer: make(chan *wire.Answer, 1)}
-	if target.Confined && target.URL != "" && !n.cfg.Origins.Allows(target.URL) {
+	if server := n.resolver.origin.Owner(target, token); target.Confined && target.URL != "" &&
+		!n.cfg.Origins.Allows(server) {
 		// Asking the site could find an answer that another node's rules let through.
-		return listing, false, httpclient.Forbidden(target.URL)
+		return listing, false, httpclient.Forbidden(server)
 	}
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
@@ -81,7 +82,7 @@ func checkListing(target source.Target, l source.Listing) error {
 // confine takes the URL out of a listing that was found by its identifier, unless
 // the caller could have named that URL itself. Its files then come from peers only.
 func (n *Node) confine(target source.Target, l source.Listing) source.Listing {
-	if target.Confined && target.URL == "" && (l.Signed() || !n.cfg.Origins.Allows(l.URL)) {
+	if target.Confined && target.URL == "" && (l.HasQuery() || !n.cfg.Origins.Allows(l.URL)) {
 		l.URL = ""
 	}
 	return l

@@ -111,12 +111,12 @@ func (l *resolver) Answered(answer *wire.Answer) {
 }
 
 // download takes a file that has no name until it has been read.
-func (l *resolver) download(ctx context.Context, target source.Target) (storage.Record, error) {
+func (l *resolver) download(ctx context.Context, target source.Target, token string) (storage.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
 	defer watchdog.Stop()
-	body, err := l.origin.Files.Download(ctx, target)
+	body, err := l.origin.Files.Download(ctx, target, token)
 	if err != nil {
 		return storage.Record{}, err
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
+// expiredPatience lets the site try the other callers' signatures, and outlasts a change of coordinator.
+const expiredPatience = 5 * time.Second
+
 // wants are the files that local callers are waiting for.
 type wants struct {
 	loop  *memberLoop
@@ -40,6 +43,8 @@ type want struct {
 	private    bool
 	// owner stands for the repository that let the caller in, if that is a private one.
 	owner access.Owner
+	// source stands for whoever listed the file, private or not.
+	source access.Owner
 	// before is what had been received of the file when the wish was made.
 	before status.Bytes
 	// batch are the keys that were wished for together. It is shared, and never changed.
@@ -49,7 +54,14 @@ type want struct {
 	done    bool
 	// spared is set once another source of the file has turned out to serve other bytes.
 	spared bool
+	// expired is the origin's refusal of a presigned URL that it had accepted. From then on only peers can supply the
+	// file, and stuckSince is when the site began to wait for pieces that none of them can get.
+	expired    *errcode.Error
+	stuckSince time.Time
 }
+
+// hasOrigin reports whether the file can be fetched from the origin on this want's behalf.
+func (x *want) hasOrigin() bool { return x.location.HasOrigin() && x.expired == nil }
 
 // grant is how a wish ended: with a sealed file, or with a problem.
 type grant struct {
@@ -135,8 +147,8 @@ func (w *wants) best(key source.Key) *want {
 		switch {
 		case best == nil:
 			best = x
-		case !x.location.HasOrigin() || (best.spared && !x.spared):
-		case !best.location.HasOrigin() || !w.throttledUntil[x.credential].After(w.throttledUntil[best.credential]):
+		case !x.hasOrigin() || (best.spared && !x.spared):
+		case !best.hasOrigin() || !w.throttledUntil[x.credential].After(w.throttledUntil[best.credential]):
 			best = x
 		}
 	}
@@ -160,6 +172,29 @@ func (w *wants) throttled(credential uint64, pause time.Duration) {
 	}
 }
 
+// expire notes that the origin no longer accepts a want's presigned URL. The signature has proven its caller's access
+// already, so the want stays, and the site leaves the fetching to callers whose signatures are still good.
+func (w *wants) expire(x *want, why *errcode.Error) {
+	x.expired = why
+	if !x.done && slices.Contains(w.byKey[x.location.Key], x) {
+		w.tell(x.location.Key)
+	}
+}
+
+// giveUp returns an error once a want has an expired URL and the site has been unable to go on for expiredPatience.
+// Waiting longer would be for a new URL, which only a new pull can bring.
+func (x *want) giveUp(waiting bool) error {
+	switch {
+	case x.expired == nil || !waiting:
+		x.stuckSince = time.Time{}
+	case x.stuckSince.IsZero():
+		x.stuckSince = time.Now()
+	case time.Since(x.stuckSince) > expiredPatience:
+		return x.expired
+	}
+	return nil
+}
+
 // credentialOf shortens a token's fingerprint to the number that wants and returns carry.
 func credentialOf(q wire.Question) uint64 { return binary.BigEndian.Uint64(q.Credential[:]) | 1 }
 
@@ -178,7 +213,7 @@ func (w *wants) companions(key source.Key) []source.Key {
 
 func (x *want) want() wire.Want {
 	return wire.Want{
-		Release: x.release, Origin: x.location.HasOrigin(), Unranged: x.location.Unranged, Credential: x.credential,
+		Release: x.release, Origin: x.hasOrigin(), Unranged: x.location.Unranged, Credential: x.credential,
 	}
 }
 
@@ -215,7 +250,7 @@ func (w *wants) sealed(record storage.Record, path string, progress status.File)
 func (w *wants) Failed(key source.Key, why *errcode.Error) {
 	var waited bool
 	for _, x := range w.byKey[key] {
-		if why.Source != (access.Owner{}) && why.Source != ownerOf(x.location) && x.location.HasOrigin() {
+		if why.Source != (access.Owner{}) && why.Source != x.source && x.location.HasOrigin() {
 			x.spared = true
 		} else if x.end(grant{problem: why}) {
 			waited = true

@@ -43,6 +43,10 @@ type Origin interface {
 	// An origin that ignores Range can only be asked for the whole file. Any other request to it fails with
 	// errcode.Unranged.
 	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
+
+	// Owner names who vouches for a target's files. Files that one owner keeps private are given to the callers of
+	// another only on proof. Except on the hub it is an HTTP URL, by whose server the operator allows the target.
+	Owner(target source.Target, token string) string
 }
 
 // DefaultHub is the hub of a client that is configured with none.
@@ -111,6 +115,14 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		return http.NoBody, nil
 	}
 	return c.kinds[loc.Origin()].Open(ctx, loc, token, offset, length)
+}
+
+// Owner implements Origin. It is empty for an identifier.
+func (c *Client) Owner(target source.Target, token string) string {
+	if kind := c.kinds[target.Origin()]; kind != nil {
+		return kind.Owner(target, token)
+	}
+	return ""
 }
 
 // Probe is [hf.Client.Probe].

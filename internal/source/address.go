@@ -22,6 +22,8 @@ type Address struct {
 	Path string
 	// SHA256, if set, is the digest that a URL states for its file.
 	SHA256 manifest.Hash
+	// Presigned is the whole URL, if it has a signature. It is a secret, and serves as the caller's token.
+	Presigned string
 	// Ambiguous is set when a URL was read as a repository's page, but may be a plain file on the hub's server.
 	Ambiguous bool
 }
@@ -33,12 +35,16 @@ func ParseAddress(text string) (Address, error) {
 		return parseHF(rest)
 	}
 	target, err := ParseTarget(text)
-	if err != nil || target.URL == "" {
+	if err != nil || target.Origin() != HTTPOrigin {
 		return Address{Target: target}, err
 	}
 	_, fragment, _ := strings.Cut(text, "#")
-	digest, err := statedDigest(target.URL, fragment)
-	return Address{Target: target, SHA256: digest}, err
+	address := Address{Target: target}
+	if whole, _ := NormalizeURL(text); whole != target.URL {
+		address.Presigned = whole
+	}
+	address.SHA256, err = statedDigest(target.URL, fragment)
+	return address, err
 }
 
 // parseHF reads what follows hf://, as huggingface_hub's file system does.

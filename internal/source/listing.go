@@ -17,7 +17,7 @@ type Listing struct {
 	Commit string `json:"commit,omitempty"`
 	// URL is set when a bare HTTP server gave it.
 	URL string `json:"url,omitempty"`
-	// Private listings are only for callers whose token the hub has accepted.
+	// Private listings are only for callers whose token the origin has accepted.
 	Private bool `json:"private,omitempty"`
 	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,
 	// and for private files that were added by hand.
@@ -64,11 +64,11 @@ type Location struct {
 	Delay time.Duration
 }
 
-// Signed reports whether the listing's URL has a query, which may be a secret.
-func (l Listing) Signed() bool { return strings.Contains(l.URL, "?") }
+// HasQuery reports whether the listing's URL has a query, which may be a secret of a form that we do not know.
+func (l Listing) HasQuery() bool { return strings.Contains(l.URL, "?") }
 
 // Secret reports whether the names in a listing must be kept from other users.
-func (l Listing) Secret() bool { return l.Private || l.Signed() }
+func (l Listing) Secret() bool { return l.Private || l.HasQuery() }
 
 // Answers reports whether the listing is of the repository or URL that a target names, and of the very commit if the
 // target names one. For an identifier, see Match.
@@ -87,6 +87,14 @@ func (l Listing) Sum() manifest.Hash {
 		_, _ = fmt.Fprintf(sum, "%s\x00%s\n", e.Path, e.Key)
 	}
 	return manifest.Hash(sum.Sum(nil))
+}
+
+// Target returns what to ask the origin about to get the listing again. It is zero for files that were added.
+func (l Listing) Target() Target {
+	if l.Origin() == HubOrigin {
+		return Target{Repo: l.Repo, Revision: l.Commit}
+	}
+	return Target{URL: l.URL}
 }
 
 // Locate returns where the origin keeps one of the listing's files.

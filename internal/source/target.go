@@ -28,10 +28,11 @@ type Target struct {
 }
 
 // ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, or an identifier. Spellings of one target give
-// equal values. Its errors are of kind errcode.Invalid.
+// equal values, and a presigned URL loses its signature. Its errors are of kind errcode.Invalid.
 func ParseTarget(text string) (Target, error) {
 	if strings.Contains(text, "://") {
 		url, err := NormalizeURL(text)
+		url, _ = cutSignature(url)
 		return Target{URL: url}, err
 	}
 	if id, err := manifest.ParseHash(strings.ToLower(text)); err == nil {

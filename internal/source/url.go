@@ -33,7 +33,8 @@ func NormalizeURL(url string) (string, error) {
 		return "", errcode.New(errcode.Invalid, "a URL may not hold a user name or password, since peers see it")
 	}
 	refuse := func(rule any) (string, error) {
-		return "", errcode.New(errcode.Invalid, "URL %q: %v", url, rule)
+		shown, _, _ := strings.Cut(url, "?") // The query may be a secret.
+		return "", errcode.New(errcode.Invalid, "URL %q: %v", shown, rule)
 	}
 	if strings.ContainsFunc(url, isControl) {
 		return refuse("it may not contain a control character")

@@ -82,6 +82,9 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 		return err
 	}
 
+	if r.Presigned && status == http.StatusBadRequest {
+		return r.denied(host, status) // This is how stores say that the credentials behind a signature have expired.
+	}
 	switch resp.Header.Get("X-Error-Code") {
 	case "RepoNotFound":
 		return r.notFound(errcode.RepoNotFound)
@@ -127,7 +130,9 @@ func (r Request) Gated() *errcode.Error {
 
 func (r Request) denied(host string, status int) *errcode.Error {
 	advice := "check that HF_TOKEN holds a valid token that may read it"
-	if r.Bare {
+	if r.Presigned {
+		advice = "the signature is wrong or has expired, so pull again with a new URL; what has arrived is kept"
+	} else if r.Bare {
 		advice = "check that the link is public and has not expired"
 	}
 	return r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)

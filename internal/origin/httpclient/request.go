@@ -34,6 +34,8 @@ type Request struct {
 	Subject string
 	// Bare is set when the origin is not the hub.
 	Bare bool
+	// Presigned is set when the URL's query is the caller's proof of access.
+	Presigned bool
 	// Confined is set when every hop must be to an allowed origin.
 	Confined bool
 	// Missing is what a 404 means when the server does not say.

@@ -26,31 +26,37 @@ type Client struct{ http *httpclient.Client }
 // New returns a client.
 func New(client *httpclient.Client) *Client { return &Client{http: client} }
 
-// bareRequest returns a GET of a URL that the user gave.
-func bareRequest(address, token string, confined bool) (httpclient.Request, error) {
+// newRequest returns a GET of a URL that the user gave. If the token is a presigned URL of it, that is what is asked.
+func newRequest(address, token string, confined bool) (httpclient.Request, error) {
+	r := httpclient.Request{Token: token, Bare: true, Confined: confined, Missing: errcode.FileNotFound}
+	if source.IsPresigned(address, token) {
+		address = token
+		r.Token = ""
+		r.Presigned = true
+	}
 	u, err := httpclient.ParseURL(address)
 	if err != nil {
-		return httpclient.Request{}, err
+		return r, err
 	}
-	return httpclient.Request{
-		URL: u, Token: token, Subject: httpclient.Redact(u), Bare: true, Confined: confined,
-		Missing: errcode.FileNotFound,
-	}, nil
+	r.URL = u
+	r.Subject = httpclient.Redact(u)
+	return r, nil
 }
 
-// Lookup implements origin.Origin. It probes without the token first: a URL on the hub is private exactly if that
-// fails.
+// Lookup implements origin.Origin. A presigned URL is always private. A URL on the hub is probed without the token
+// first, and is private exactly if that fails.
 //
 // For a URL whose content cannot be named, it returns ErrUnversioned along with a listing whose one entry has only a
 // path.
 func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing,
 ) (source.Listing, error) {
 	address := target.URL
-	r, err := bareRequest(address, "", target.Confined)
+	r, err := newRequest(address, token, target.Confined)
 	if err != nil {
 		return source.Listing{}, err
 	}
-	r.Bare = !c.http.OnHub(r.URL)
+	r.Token = ""
+	r.Bare = r.Presigned || !c.http.OnHub(r.URL)
 	file, err := c.probe(ctx, r, address)
 	if withheld(err) && token != "" && !r.Bare {
 		r.Token = token
@@ -59,7 +65,8 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return source.Listing{}, err
 	}
-	listing := source.Listing{URL: address, Private: r.Token != "", Taken: time.Now(), Files: []source.Entry{file}}
+	listing := source.Listing{URL: address, Taken: time.Now(), Files: []source.Entry{file}}
+	listing.Private = r.Presigned || r.Token != ""
 	if !file.Key.Valid() {
 		return listing, ErrUnversioned
 	}
@@ -111,6 +118,9 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 // file is taken to be unranged unless its server says otherwise.
 func (c *Client) glance(ctx context.Context, r httpclient.Request) *http.Response {
 	const small = 64 << 20
+	if r.Presigned {
+		return nil // It is signed for GET alone, and every object store honours Range.
+	}
 	r.Method = http.MethodHead
 	resp, err := c.http.Send(ctx, r)
 	if err != nil {
@@ -146,10 +156,13 @@ func probedSize(r httpclient.Request, resp *http.Response) (int64, error) {
 	return 0, r.Refused(resp)
 }
 
+// Owner implements origin.Origin.
+func (c *Client) Owner(target source.Target, _ string) string { return target.URL }
+
 // Open implements origin.Origin.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
 ) (io.ReadCloser, error) {
-	r, err := bareRequest(loc.URL, token, loc.Confined)
+	r, err := newRequest(loc.URL, token, loc.Confined)
 	if err != nil {
 		return nil, err
 	}
@@ -163,8 +176,8 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 
 // Download reads a whole file with one unranged GET. A cut body is an error,
 // unless the server marks the end only by closing the connection.
-func (c *Client) Download(ctx context.Context, target source.Target) (io.ReadCloser, error) {
-	r, err := bareRequest(target.URL, "", target.Confined)
+func (c *Client) Download(ctx context.Context, target source.Target, token string) (io.ReadCloser, error) {
+	r, err := newRequest(target.URL, token, target.Confined)
 	if err != nil {
 		return nil, err
 	}

@@ -42,11 +42,11 @@ func (c *Catalog) All() iter.Seq[Item] {
 	}
 }
 
-// OfRepo yields the listings that can be recalled by a repository's name. It reads no others.
-func (c *Catalog) OfRepo(repo string) iter.Seq[Item] {
+// Named yields the listings that can be recalled by a target's repository or URL. It reads no others.
+func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		c.mu.Lock()
-		addresses := slices.Collect(maps.Keys(c.shelf(shelfOf(repo, ""))))
+		addresses := slices.Collect(maps.Keys(c.shelf(shelfOf(target.Repo, target.URL))))
 		c.mu.Unlock()
 		for _, at := range addresses {
 			if item, ok := c.item(at); ok && !yield(item) {
