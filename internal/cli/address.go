@@ -41,17 +41,11 @@ func locate(ctx context.Context, node local.Client, settings config.Settings, gi
 }
 
 func tryResolve(ctx context.Context, node local.Client, address source.Address, waiting func(reason string)) error {
-	remote, err := node.Resolve(ctx, address.Target, tokenFor(address), waiting)
-	if err == nil {
-		remote.Close()
-	}
-	return err
-}
-
-// tokenFor returns the user's token for the hub, or for another server the presigned URL, if there is one.
-func tokenFor(address source.Address) string {
-	if address.Origin() == source.HTTPOrigin {
-		return address.Presigned
-	}
-	return origin.Token()
+	return origin.CredentialFor(address).Use(ctx, func(token string) error {
+		remote, err := node.Resolve(ctx, address.Target, token, waiting)
+		if err == nil {
+			remote.Close()
+		}
+		return err
+	})
 }

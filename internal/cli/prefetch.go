@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type prefetchOptions struct {
 func newPrefetchCommand() *cobra.Command {
 	var opts prefetchOptions
 	cmd := &cobra.Command{
-		Use:   "prefetch [datasets/]ORG/NAME[@REV] | ID",
+		Use:   "prefetch [datasets/]ORG/NAME[@REV] | s3://BUCKET/PREFIX | ID",
 		Short: "Get a release onto many machines",
 		Long: `Have the daemons of many machines get one commit of a repository, so that a pull
 there finds it at once. Show their progress, and name those that hold it up.
@@ -41,7 +42,8 @@ trying again may help, else 1. Interrupting the command stops the machines, and
 running it again resumes them.
 
 Only root and the daemon's user may run it. Your token is not sent to other
-machines: for a private repository, each daemon uses its own.`,
+machines: for a private repository, each daemon uses its own. For s3://, each
+daemon uses its own AWS settings and credentials, and yours are not used.`,
 		Example: `  kettle prefetch org/model --site paris
   kettle prefetch org/model@v2 --label 'gpu=h100|b200' --exclude 'original/'
   kettle prefetch org/model@nightly --all --follow`,
@@ -74,13 +76,13 @@ machines: for a private repository, each daemon uses its own.`,
 func (o prefetchOptions) check(target source.Target) error {
 	var mistake string
 	switch chosen := len(o.sites)+len(o.selector) > 0; {
-	case target.URL != "":
+	case target.Origin() == source.HTTPOrigin:
 		mistake = "a URL cannot be pinned to one version; give a repository as [datasets/]ORG/NAME[@REV], " +
 			"or pull this on one machine and prefetch the identifier that is printed"
 	case chosen == o.all:
 		mistake = "choose the machines with --site and --label, or else with --all"
-	case o.follow && target.Repo == "":
-		mistake = "--follow needs a branch of a repository"
+	case o.follow && target.Origin() == source.NoOrigin:
+		mistake = "--follow needs a branch of a repository, or an s3:// prefix"
 	case o.interval <= 0 || o.patience < 0 || o.timeout < 0 || o.expect < 0:
 		mistake = "--interval must be positive, and --patience, --timeout and --expect cannot be negative"
 	default:
@@ -152,8 +154,12 @@ func (p *prefetcher) withDaemon(ctx context.Context, use func(local.Client) erro
 }
 
 func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err error) {
+	var token string
+	if p.target.Origin() != source.S3Origin {
+		token = origin.Token()
+	}
 	err = p.withDaemon(ctx, func(daemon local.Client) error {
-		resolved, err = daemon.ResolveOrder(ctx, p.target, origin.Token(), p.view.Waiting)
+		resolved, err = daemon.ResolveOrder(ctx, p.target, token, p.view.Waiting)
 		return err
 	})
 	return resolved, err
@@ -200,7 +206,8 @@ func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) l
 		}
 		listing := resolved.Listing
 		if resolved.Remembered {
-			p.view.Waiting("the hub is failing, and the newest commit that any node remembers is " + listing.Commit)
+			p.view.Waiting("the origin is failing, and the newest version that any node remembers is " +
+				cmp.Or(listing.Commit, listing.Files[0].ETag))
 			// Memory may be ahead, if a slow lookup ended after the last look. It must never take the fleet back.
 			if !listing.Taken.After(deployed.Taken) || listing.Taken.After(time.Now()) {
 				continue
@@ -208,7 +215,7 @@ func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) l
 		} else {
 			p.view.Waiting("")
 		}
-		if listing.Commit != deployed.Commit {
+		if listing.Commit != deployed.Commit || listing.Sum() != deployed.Sum() {
 			return resolved
 		}
 		deployed.Taken = listing.Taken

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -31,8 +32,12 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
 		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.sites, Selector: p.selector,
 	}
-	if p.target.Origin() == source.HubOrigin {
+	switch p.target.Origin() {
+	case source.HubOrigin:
 		order.Commit = listing.Commit
+	case source.S3Origin:
+		order.Objects = p.target.URL
+		order.Target = source.Target{ID: listing.ObjectsSum()}
 	}
 	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, p.filter.Choose(listing.Files)
 	for _, e := range files {
@@ -42,9 +47,12 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 		return errcode.New(errcode.FileNotFound, "no file of %s matches --include and --exclude; patterns match whole paths", p.target)
 	}
 	if resolved.Remembered {
-		p.view.Note("The hub is not answering. Using commit " + listing.Commit + " from an earlier listing; there may be a newer one.")
+		p.view.Note(pull.RememberedNote(order.Commit))
 	}
 	p.view.Planned(order, len(files), terms.Size)
+	if note := pull.NoDigestNote(p.target, files); note != "" {
+		p.view.Note(note)
+	}
 	limited, cancel, _ := limit(ctx, p.timeout)
 	defer cancel()
 	standing, err := p.campaign(limited, order, terms)

@@ -13,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -28,13 +29,17 @@ type pullOptions struct {
 func newPullCommand() *cobra.Command {
 	var opts pullOptions
 	cmd := &cobra.Command{
-		Use:   "pull [datasets/]ORG/NAME[@REV] | URL | ID",
+		Use:   "pull [datasets/]ORG/NAME[@REV] | URL | s3://BUCKET/PREFIX | ID",
 		Short: "Get a verified copy of a repository or a file",
 		Long: `Get a repository from the hub, a file from any HTTP server, or a file or release
 from peers by its identifier. Print the resulting path.
 
 A URL of the hub, or hf://ORG/NAME[@REV][/PATH], names a repository or a part of
 one. Any other URL is checked only if it ends in sha256:HEX or #sha256=HEX.
+Presigned URLs of one object share a download, and signatures are never shown.
+
+s3://BUCKET/PREFIX is one object, or all those under PREFIX/. The store and the
+credentials are found as the aws command finds them, and stay on this machine.
 
 Without --to, a repository goes into the Hugging Face cache, where
 from_pretrained finds it, and anything else into the current folder.
@@ -93,6 +98,7 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 		display = progress.ForPeople(cmd.ErrOrStderr())
 	}
 	var p *pull.Pull
+	var credential *origin.Credential
 	var result pull.Result
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
 		if p == nil {
@@ -105,11 +111,14 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 			request.Prune = opts.prune
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
-			request.Token = tokenFor(address)
+			credential = origin.CredentialFor(address)
 			p = pull.New(request, display)
 		}
-		result, err = p.Run(ctx, node)
-		return err
+		return credential.Use(ctx, func(token string) error {
+			p.SetToken(token)
+			result, err = p.Run(ctx, node)
+			return err
+		})
 	})
 	if err != nil {
 		return explainEnd(ctx, err, opts.timeout, display.Close())

@@ -221,10 +221,10 @@ func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token str
 	}
 }
 
-// renew asks the hub again about each of a listing's commits whose permission is older than maxAge. It returns an error
-// only if access has been taken away. A branch that was rewritten has lost its old commits, but no access.
+// renew asks the origin again for each of a listing's permissions that is older than maxAge. It returns an error only
+// if access has been taken away. A branch that was rewritten has lost its old commits, but no access.
 func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration) error {
-	for _, commit := range listing.Commits() {
+	for _, commit := range listing.Permissions() {
 		q := n.question(permitted(commit, listing), token)
 		if n.gate.askedWithin(q, maxAge) {
 			continue
@@ -233,7 +233,7 @@ func (n *Node) renew(ctx context.Context, listing source.Listing, token string, 
 		if listing.Partial {
 			_, _, err = n.ResolveFile(ctx, commit, listing.Files[0].Path, token)
 		} else {
-			_, _, err = n.resolveRepo(ctx, commit, token, func(string) {})
+			_, _, err = n.Resolve(ctx, commit, token, func(string) {})
 		}
 		if slices.Contains([]wire.Refusal{wire.TokenRefused, wire.RepoRefused}, refusalIn(err, token)) {
 			return err

@@ -52,7 +52,8 @@ func (l *leases) Fetch(lease wire.Lease) {
 		}
 		cancel()
 		l.loop.Post(func() {
-			if why := ret.Problem; why != nil && why.Kind == errcode.Denied && source.IsPresigned(x.location.URL, x.token) {
+			why := ret.Problem
+			if why != nil && why.Kind == errcode.Denied && source.IsPresigned(x.location.URL, x.token) {
 				l.wants.expire(x, why)
 				ret.Problem = nil // The coordinator would end this node's pull, and it says nothing about the origin.
 			}

@@ -26,7 +26,14 @@ func (n *Node) Usage() (inventory.Usage, error) { return n.janitor.Usage() }
 // is used, as it will be on the other machines.
 func (n *Node) ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	return n.Resolve(ctx, target, cmp.Or(token, origin.Token()), waiting)
+	if token != "" {
+		return n.Resolve(ctx, target, token, waiting)
+	}
+	err = origin.CredentialFor(source.Address{Target: target}).Use(ctx, func(token string) (err error) {
+		listing, remembered, err = n.Resolve(ctx, target, token, waiting)
+		return err
+	})
+	return listing, remembered, err
 }
 
 // Order is [console.Console.Order].

@@ -37,7 +37,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	}
 	var owner access.Owner
 	if listing.Private && listing.Origin() != source.NoOrigin {
-		owner = n.ownerOf(listing.Locate(source.Entry{}), token)
+		owner = access.OwnerOf(n.resolver.origin.Owner(listing.Target(), token))
 		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), owner))
 	}
 	p := &pull{

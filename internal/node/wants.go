@@ -214,6 +214,7 @@ func (w *wants) companions(key source.Key) []source.Key {
 func (x *want) want() wire.Want {
 	return wire.Want{
 		Release: x.release, Origin: x.hasOrigin(), Unranged: x.location.Unranged, Credential: x.credential,
+		Elsewhere: x.location.Origin() != source.HubOrigin,
 	}
 }
 

@@ -2,12 +2,14 @@
 // implements [Origin]:
 //
 //	hf        a Hugging Face-style hub
-//	httpfile  a file on any HTTP server
+//	httpfile  a file on any HTTP server, presigned or not
+//	s3        objects in an S3 bucket
 //
-// A new kind takes a folder beside those, a [source.OriginKind] with the spelling of its targets, and an entry in the
-// table in [New]. The folder httpclient has the HTTP that they share.
+// A new kind takes a folder beside those, a [source.OriginKind] with the spelling of its targets, an entry in the
+// table in [New], and a case in [Credential] that finds the user's token. The folder httpclient has the HTTP that
+// they share.
 //
-// Every error is an [errcode.Error] or the caller's context's error. Nothing here retries, except to renew an expired
+// Every error is an [errcode.Error] or the caller's context's error. A read is not retried, except to renew an expired
 // signed link once: whether the origin is asked again is for the holder of a lease to decide. Tokens and query strings
 // appear in no error, and a token is sent only to the server that it is for.
 package origin
@@ -24,6 +26,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
+	"github.com/kettle-swarm/kettle/internal/origin/s3"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -83,6 +86,7 @@ func New(config Config) (*Client, error) {
 	c.kinds = map[source.OriginKind]Origin{
 		source.HubOrigin:  c.Hub,
 		source.HTTPOrigin: c.Files,
+		source.S3Origin:   s3.New(shared),
 	}
 	return c, nil
 }
@@ -127,6 +131,3 @@ func (c *Client) Owner(target source.Target, token string) string {
 
 // Probe is [hf.Client.Probe].
 func (c *Client) Probe(ctx context.Context) bool { return c.Hub.Probe(ctx) }
-
-// Token is [hf.Token].
-func Token() string { return hf.Token() }

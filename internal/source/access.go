@@ -11,6 +11,15 @@ func (l Listing) Commits() []Target {
 	return append(slices.Clone(l.Requires), Target{Repo: l.Repo, Revision: l.Commit})
 }
 
+// Permissions returns the targets that the origin must go on allowing while the listing's files are fetched. A
+// presigned URL has none: as at the store itself, a download that began in time outlasts its signature.
+func (l Listing) Permissions() []Target {
+	if l.Origin() == S3Origin {
+		return []Target{l.Target()}
+	}
+	return l.Commits()
+}
+
 // Keys returns the source keys of some files.
 func Keys(files []Entry) []Key {
 	keys := make([]Key, len(files))

@@ -12,10 +12,11 @@ import (
 
 // Listing is what a target meant at one moment: a fixed set of files.
 type Listing struct {
-	// Repo and Commit are set when a hub gave the listing.
+	// Repo and Commit are set when a hub gave the listing. A folder in an object store has a Commit too: the start of
+	// its ObjectsSum.
 	Repo   string `json:"repo,omitempty"`
 	Commit string `json:"commit,omitempty"`
-	// URL is set when a bare HTTP server gave it.
+	// URL is set when a bare HTTP server or an object store gave it.
 	URL string `json:"url,omitempty"`
 	// Private listings are only for callers whose token the origin has accepted.
 	Private bool `json:"private,omitempty"`
@@ -48,7 +49,7 @@ type Entry struct {
 	Root manifest.Hash `json:"root,omitzero"`
 	// GitOID is the hub's git object name: of the pointer, for an LFS file.
 	GitOID string `json:"git_oid,omitempty"`
-	// ETag is the strong validator that a URL key was made from.
+	// ETag is the strong validator that a URL key was made from, or that an object in a store was listed with.
 	ETag string `json:"etag,omitempty"`
 	// Unranged is set when the origin is known to ignore Range.
 	Unranged bool `json:"unranged,omitempty"`
@@ -108,7 +109,7 @@ func (l Location) HasOrigin() bool {
 		// Without an ETag or a digest, parts that are read now may be of another version.
 		return l.Key.Kind == URL || (l.Key.Kind == SHA256 && l.Key.Digest == StatedDigest(l.URL))
 	}
-	return l.Origin() == HubOrigin
+	return l.Origin() != NoOrigin
 }
 
 // CheckPaths is manifest.CheckPaths for the paths of some files.

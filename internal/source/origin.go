@@ -1,5 +1,7 @@
 package source
 
+import "strings"
+
 // OriginKind says what kind of server a target, a listing or a location is on. Each has an implementation in package
 // origin. The kind follows from the name, so it is neither stored nor sent.
 type OriginKind uint8
@@ -12,12 +14,16 @@ const (
 	HubOrigin
 	// HTTPOrigin is any HTTP server, which has one file at a URL.
 	HTTPOrigin
+	// S3Origin is an object store, which has one object or a folder of them at an s3:// URL.
+	S3Origin
 )
 
 func originOf(repo, url string) OriginKind {
 	switch {
 	case repo != "":
 		return HubOrigin
+	case strings.HasPrefix(url, s3Scheme):
+		return S3Origin
 	case url != "":
 		return HTTPOrigin
 	default:

@@ -27,10 +27,13 @@ type Target struct {
 	Confined bool `json:"confined,omitempty"`
 }
 
-// ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, or an identifier. Spellings of one target give
-// equal values, and a presigned URL loses its signature. Its errors are of kind errcode.Invalid.
+// ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, s3://BUCKET/PREFIX, or an identifier. Spellings
+// of one target give equal values, and a presigned URL loses its signature. Its errors are of kind
+// errcode.Invalid.
 func ParseTarget(text string) (Target, error) {
-	if strings.Contains(text, "://") {
+	if scheme, rest, ok := strings.Cut(text, "://"); ok && strings.EqualFold(scheme, "s3") {
+		return parseS3(rest)
+	} else if ok {
 		url, err := NormalizeURL(text)
 		url, _ = cutSignature(url)
 		return Target{URL: url}, err
@@ -44,7 +47,8 @@ func ParseTarget(text string) (Target, error) {
 	repo, revision, pinned := strings.Cut(text, "@")
 	if !validRepo(repo) {
 		return Target{}, errcode.New(errcode.Invalid,
-			"%q is not a target: give [datasets/]ORG/NAME[@REV], an http(s) URL or a 64-digit identifier", text)
+			"%q is not a target: give [datasets/]ORG/NAME[@REV], an http(s) URL, s3://BUCKET/PREFIX "+
+				"or a 64-digit identifier", text)
 	}
 	if !pinned {
 		revision = DefaultRevision

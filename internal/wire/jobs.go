@@ -44,6 +44,10 @@ type Order struct {
 	Selector Selector `cbor:"9,keyasint,omitempty" json:"selector,omitempty"`
 	// Withdrawn stops the machines, for good.
 	Withdrawn bool `cbor:"10,keyasint,omitzero" json:"withdrawn,omitempty"`
+	// Objects is set to an s3:// URL for files in an object store, which each machine lists with its daemon's own
+	// credentials. Target.ID is then the ObjectsSum that the listing must have. Earlier releases hang up on an order
+	// whose target is a URL, whereas this way they report that no node knows the identifier.
+	Objects string `cbor:"80,keyasint,omitzero" json:"objects,omitempty"`
 }
 
 // JobStatus is how far one site's machines have come with an order.
@@ -165,6 +169,9 @@ func (o Order) Valid() bool {
 	if strings.Count(o.Target.Repo, "/") > 1 {
 		return false
 	}
+	if o.Objects != "" && (o.Target.ID.IsZero() || o.Pinned().Origin() != source.S3Origin || !short(o.Objects)) {
+		return false
+	}
 	target, err := source.ParseTarget(o.Target.String())
 	pinned, _ := source.ParseTarget(o.Pinned().String())
 	return o.ID != 0 && err == nil && target == o.Target && target.URL == "" && short(target.String()) &&
@@ -173,8 +180,19 @@ func (o Order) Valid() bool {
 		upTo(maxSites, o.Sites, short) && o.Selector.Check() == nil
 }
 
+// Named returns the target as the order's issuer gave it.
+func (o Order) Named() source.Target {
+	if o.Objects != "" {
+		return source.Target{URL: o.Objects}
+	}
+	return o.Target
+}
+
 // Pinned returns the target with the commit for its revision.
 func (o Order) Pinned() source.Target {
+	if o.Objects != "" {
+		return o.Named()
+	}
 	return source.Target{Repo: o.Target.Repo, Revision: o.Commit, ID: o.Target.ID}
 }
 

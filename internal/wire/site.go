@@ -156,6 +156,8 @@ type Want struct {
 	// HasBase is set if the member stores a file that may be an earlier version of this one.
 	// Another site might then send it only the differences.
 	HasBase bool `cbor:"70,keyasint,omitzero"`
+	// Elsewhere is set if the origin is not the hub, so that neither's failures are taken for the other's.
+	Elsewhere bool `cbor:"80,keyasint,omitzero"`
 }
 
 // Any reports whether the file is wanted.

@@ -81,7 +81,7 @@ func (v *Fleet) Planned(order wire.Order, count int, size int64) {
 	defer v.mu.Unlock()
 	v.commit, v.shown = order.Commit, time.Now()
 	v.say("plan", fields{"commit": order.Commit, "files": count, "size": size},
-		fmt.Sprintf("Prefetching %s: %s", order.Target, list(files(count), Size(size), commit(order.Commit))))
+		fmt.Sprintf("Prefetching %s: %s", order.Named(), list(files(count), Size(size), commit(order.Commit))))
 }
 
 // Show shows how an order is going, unless it has just been shown.

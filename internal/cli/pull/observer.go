@@ -49,6 +49,6 @@ type Result struct {
 	// ID identifies the file, or the release made of exactly the files pulled.
 	ID         manifest.Hash `json:"id"`
 	Remembered bool          `json:"remembered,omitempty"`
-	// Verified is set unless the target is a URL that states no digest.
+	// Verified is set unless the target is a URL that states no digest, or the store has none for some object.
 	Verified bool `json:"verified"`
 }

@@ -15,6 +15,7 @@ import (
 // narrow limits the pull to the request's path. Only the listing shows whether that is a file or a folder. A file is
 // delivered alone under its base name, as from any other URL. A folder's files keep their paths in the repository.
 func (p *Pull) narrow(remote *local.Pull) error {
+	p.request.oneObject = p.request.Target.Origin() == source.S3Origin && remote.Listing.Commit == ""
 	path := p.request.Path
 	if path == "" {
 		return nil
@@ -34,7 +35,7 @@ func (p *Pull) narrow(remote *local.Pull) error {
 
 // namesFile reports whether the request is for one file by its address. It is valid after narrow.
 func (r Request) namesFile() bool {
-	return r.Target.Origin() == source.HTTPOrigin || r.Path != "" && r.Filter.Folder == ""
+	return r.Target.Origin() == source.HTTPOrigin || r.oneObject || r.Path != "" && r.Filter.Folder == ""
 }
 
 // checkDigest refuses a file that does not have the digest that its URL states. A file's identifier is a hash of its
@@ -56,8 +57,15 @@ func (r Request) explainMismatch(err error) error {
 		"check the URL and its server: %w", err)
 }
 
-// hasDigest reports whether there is a digest to check the files against: the hub's, an identifier, or one in the
+// hasDigest reports whether there is a digest to check each file against: the origin's, an identifier, or one in the
 // URL. Without one, the bytes rest on the server's word.
-func (r Request) hasDigest() bool {
-	return r.Target.Origin() != source.HTTPOrigin || !r.SHA256.IsZero()
+func (r Request) hasDigest(files []source.Entry) bool {
+	switch r.Target.Origin() {
+	case source.HTTPOrigin:
+		return !r.SHA256.IsZero()
+	case source.S3Origin:
+		return len(withoutDigest(files)) == 0
+	default:
+		return true
+	}
 }

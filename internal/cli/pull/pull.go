@@ -43,6 +43,9 @@ type Request struct {
 	Copy bool
 	// Prune removes the unmodified files that earlier revisions left behind.
 	Prune bool
+
+	// oneObject is set once an object store has shown that the target is an object, and not a folder.
+	oneObject bool
 }
 
 // Pull is one request being carried out.
@@ -65,6 +68,9 @@ type Pull struct {
 func New(request Request, observer Observer) *Pull {
 	return &Pull{request: request, observer: observer}
 }
+
+// SetToken replaces the request's token for later calls of Run.
+func (p *Pull) SetToken(token string) { p.request.Token = token }
 
 // Run carries the pull on through a node. If it fails with
 // control.ErrUnreachable, it may be called again, and goes on with the same commit.
@@ -136,22 +142,25 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 			return nil
 		}
 		// Files of two listings must never be mixed in one folder.
-		if p.request.Target.Origin() != source.HTTPOrigin {
+		if p.request.Target.URL == "" {
 			return errcode.New(errcode.Corrupt, "%s was listed twice with different files; check that --hub is the hub you mean", p.request.Target)
 		}
-		p.observer.Note("The origin has a new version of the file; pulling that.")
+		p.observer.Note("The origin has a new version; pulling that.")
 	}
-	p.plan = Plan{Target: p.request.Target, Commit: resolved.Listing.Commit, Remembered: resolved.Remembered, Files: files}
+	p.plan = Plan{Target: p.request.Target, Remembered: resolved.Remembered, Files: files}
+	if resolved.Listing.Origin() == source.HubOrigin {
+		p.plan.Commit = resolved.Listing.Commit
+	}
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
 	if p.destination, err = openDestination(ctx, p.request, resolved.Listing, files, data, p.observer); err != nil {
 		return err
 	}
 	p.observer.Planned(p.plan)
-	switch {
-	case resolved.Remembered && p.plan.Commit != "":
-		p.observer.Note("The hub is not answering. Using commit " + p.plan.Commit + " from an earlier listing; there may be a newer one.")
-	case resolved.Remembered:
-		p.observer.Note("The origin is not answering. Using the version that was seen earlier; there may be a newer one.")
+	if resolved.Remembered {
+		p.observer.Note(RememberedNote(p.plan.Commit))
+	}
+	if note := NoDigestNote(p.request.Target, files); note != "" {
+		p.observer.Note(note)
 	}
 	return nil
 }
@@ -229,7 +238,7 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 		path = filepath.Join(path, p.plan.Files[0].Path)
 	}
 	result := Result{Path: path, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}
-	result.Verified = p.request.hasDigest()
+	result.Verified = p.request.hasDigest(p.plan.Files)
 	return result, p.destination.finish(ctx)
 }
 

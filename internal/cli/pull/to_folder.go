@@ -32,11 +32,11 @@ type folder struct {
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
 	f := &folder{
-		path: dir, prune: r.Prune, observer: o, own: newRecord(r.Target.Repo, files),
+		path: dir, prune: r.Prune, observer: o, own: newRecord(sourceName(r.Target), files),
 		listed: map[string]source.Key{}, chosen: map[string]bool{},
 	}
 	f.single = r.namesFile() ||
-		r.Target.Origin() != source.HubOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
+		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
 	for _, e := range listing.Files {
 		f.listed[e.Path] = e.Key
 	}
@@ -46,6 +46,14 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	f.inherited = len(loadRecords(dir)) == 0 &&
 		slices.ContainsFunc(files, func(e source.Entry) bool { return f.has(e.Path) })
 	return f
+}
+
+// sourceName returns what a folder's record calls the source of a pull. Pulls of one name are revisions of each other.
+func sourceName(target source.Target) string {
+	if target.Origin() == source.S3Origin {
+		return strings.TrimSuffix(target.URL, "/")
+	}
+	return target.Repo
 }
 
 func isRelease(listing source.Listing, id manifest.Hash) bool {

@@ -64,13 +64,20 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 // reserved, or the last of them, or another release, could evict the first while the
 // errand is reported as done.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
-	// Without need, tokens stay out of it: the hub is asked once for each that differs.
-	var token string
-	if order.Private {
-		if token = origin.Token(); token == "" {
-			return errcode.New(errcode.Denied, "the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
-		}
+	if !order.Private {
+		return c.fetch(ctx, order, "", job) // Tokens stay out of it, since the hub is asked once for each that differs.
 	}
+	return origin.CredentialFor(source.Address{Target: order.Named()}).Use(ctx, func(token string) error {
+		if token == "" {
+			return errcode.New(errcode.Denied,
+				"the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
+		}
+		return c.fetch(ctx, order, token, job)
+	})
+}
+
+// fetch is run, with one token.
+func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job *jobs.Job) error {
 	listing, want, err := c.list(ctx, order, token, job)
 	if err != nil {
 		return err
@@ -78,7 +85,7 @@ func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error
 	release := c.host.Reserve(want)
 	defer release()
 	c.locked(func(now time.Time) { job.Want(now, want) })
-	err = c.host.Fetch(ctx, order.Target, listing, want, token,
+	err = c.host.Fetch(ctx, order.Named(), listing, want, token,
 		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
 		func(e source.Entry, _ storage.Record, _ string) error {
 			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
@@ -98,6 +105,10 @@ func (c *Worker) list(ctx context.Context, order wire.Order, token string, job *
 	})
 	if err != nil {
 		return listing, nil, err
+	}
+	if order.Objects != "" && listing.ObjectsSum() != order.Target.ID {
+		return listing, nil, errcode.New(errcode.Changed, "%s is not as it was when the prefetch began; "+
+			"run it again, and check that every daemon uses the same store", order.Objects)
 	}
 	// The listing will be remembered under the branch, for when the hub is down, and
 	// must not pass for newer than the look at the branch was.

@@ -44,7 +44,7 @@ func (n Note) End(failure error) {
 func (c *Worker) releaseNumber(target source.Target, l source.Listing) uint64 {
 	name := fmt.Sprintln("release", l.Repo, l.Commit)
 	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
-		name = fmt.Sprintln("release", target, l.Files[0].Key)
+		name = fmt.Sprintln("release", target, l.Files[0].Key) + l.Commit
 	}
 	sum := c.cfg.Key.Fingerprint(name)
 	return binary.BigEndian.Uint64(sum[:]) | 1

@@ -70,6 +70,9 @@ func New(config Config) *Client {
 	}
 }
 
+// Allows reports whether confined requests may go to a URL's server.
+func (c *Client) Allows(url string) bool { return c.origins.Allows(url) }
+
 // Proxy returns the host of the proxy that leads to a URL, or nothing.
 func (c *Client) Proxy(to *url.URL) string {
 	if proxy, err := c.transport.Proxy(&http.Request{URL: to}); err == nil && proxy != nil {

@@ -59,7 +59,7 @@ func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error 
 // responses, which may echo the request.
 func (r Request) scrub(at *url.URL, err error) string {
 	text := err.Error()
-	for _, secret := range []string{r.Token, at.RawQuery} {
+	for _, secret := range []string{r.Token, r.Secret, at.RawQuery} {
 		if secret != "" {
 			text = strings.ReplaceAll(text, secret, "…")
 		}

@@ -7,10 +7,17 @@ import (
 
 type progressKey struct{}
 
-// WithProgress returns a context under which Lookup calls progress whenever the hub sends more of a listing. The calls
-// may come from several goroutines.
+// WithProgress returns a context under which Lookup calls progress whenever the origin sends more of a listing. The
+// calls may come from several goroutines.
 func WithProgress(ctx context.Context, progress func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, progress)
+}
+
+// Progress calls the context's progress function, if it has one.
+func Progress(ctx context.Context) {
+	if progress, ok := ctx.Value(progressKey{}).(func()); ok {
+		progress()
+	}
 }
 
 // ReportProgress makes a response's body call the context's progress function, if it has one.

@@ -73,11 +73,11 @@ func checkWhole(r Request, resp *http.Response, file source.Entry, length int64)
 	return nil
 }
 
-// checkVersion holds a response against the ETag that a URL key was made from.
-// Nothing else stops two versions from being stitched together: such a key has
+// checkVersion holds a response against the ETag that a file was listed with.
+// Nothing else stops two versions from being stitched together: a URL key has
 // no digest, and CDNs ignore If-Range.
 func checkVersion(r Request, resp *http.Response, file source.Entry) error {
-	if err := CheckContent(r, resp, file.Path); err != nil || file.Key.Kind != source.URL {
+	if err := CheckContent(r, resp, file.Path); err != nil || !mutable(file) {
 		return err
 	}
 	switch StrongETag(resp.Header) {
@@ -97,7 +97,7 @@ func CheckContent(r Request, resp *http.Response, name string) error {
 	switch {
 	case isErrorPage(resp, name):
 		return r.Garbled(ErrorPage)
-	case isEncoded(resp.Header):
+	case isEncoded(resp.Header) && !r.Presigned: // A store repeats whatever Content-Encoding the uploader set.
 		return r.Garbled("compressed bytes, though asked not to")
 	}
 	return nil
@@ -105,11 +105,14 @@ func CheckContent(r Request, resp *http.Response, name string) error {
 
 // wrongSize reports a file of another size. A URL may change; a commit cannot.
 func wrongSize(r Request, file source.Entry) error {
-	if file.Key.Kind == source.URL {
+	if mutable(file) {
 		return r.Changed()
 	}
 	return r.Garbled("a file that is not of the listed %d bytes", file.Key.Size)
 }
+
+// mutable reports whether a file was listed with an ETag, because its origin can replace it under the same name.
+func mutable(file source.Entry) bool { return file.Key.Kind == source.URL || file.ETag != "" }
 
 // agrees reports whether a server's figure, if it gave one, is the wanted one.
 func agrees(stated, want int64) bool { return stated == UnknownLength || stated == want }

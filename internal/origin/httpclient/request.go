@@ -3,6 +3,7 @@ package httpclient
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -29,6 +30,10 @@ type Request struct {
 	URL    *url.URL
 	Token  string // sent until the first hop that is not the hub
 	Range  string // the Range header, if any
+	// Header has further headers. They may be signed for this one URL, so a request that has any follows no redirect.
+	Header http.Header
+	// Secret is anything in Header that errors must not quote.
+	Secret string
 
 	// Subject names what was asked for, in errors.
 	Subject string
@@ -67,7 +72,7 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 		if err != nil {
 			return nil, r.unreachable(ctx, at, err)
 		}
-		if !IsRedirect(resp) {
+		if !IsRedirect(resp) || r.Header != nil {
 			return resp, nil
 		}
 		at, err = resp.Location()
@@ -85,6 +90,7 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 
 func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Request {
 	header := http.Header{"User-Agent": {"kettle"}, "Accept-Encoding": {"identity"}}
+	maps.Copy(header, r.Header)
 	if token != "" {
 		header.Set("Authorization", "Bearer "+token)
 	}

@@ -43,7 +43,7 @@ func NewRelease(l source.Listing, revisions []string, id manifest.Hash) Release 
 		address, _, _ := strings.Cut(l.URL, "#") // A digest that the URL states is its version.
 		r.Name, r.Version, r.Revisions = cmp.Or(address, l.Files[0].Path), id.String(), nil
 		if l.URL != "" {
-			r.Version = l.Files[0].Key.Digest.String()
+			r.Version = cmp.Or(l.Commit, l.Files[0].Key.Digest.String())
 		} else if others := len(l.Files) - 1; others > 0 {
 			r.Name += fmt.Sprintf(" and %d more", others)
 		}
@@ -154,7 +154,7 @@ func (s *Stock) matches(r Release, name string) bool {
 			ids = append(ids, s.Files[key].ID)
 		}
 	}
-	return name == r.Name || starts(r.Version, name) ||
+	return strings.TrimSuffix(name, "/") == strings.TrimSuffix(r.Name, "/") || starts(r.Version, name) ||
 		slices.ContainsFunc(ids, func(id manifest.Hash) bool { return !id.IsZero() && starts(id.String(), name) })
 }
 

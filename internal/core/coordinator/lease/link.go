@@ -39,8 +39,9 @@ func (o *originLink) health(release uint64) *uplink.Health {
 	return o.releases[release]
 }
 
-// fromHub reports whether a file's origin, if it has one, is the hub and not a bare server.
-func fromHub(key source.Key) bool { return key.Kind != source.URL }
+// fromHub reports whether a wanted file's origin, if it has one, is the hub. Older members do not say, but the only
+// other origin that they know gives URL keys.
+func fromHub(key source.Key, want wire.Want) bool { return key.Kind != source.URL && !want.Elsewhere }
 
 // importLink is the link from another site.
 type importLink struct {

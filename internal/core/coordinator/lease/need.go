@@ -51,7 +51,7 @@ func (p *plan) assess(f *availability.File) *need {
 	want := p.backlog.sponsor(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {
 		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
-		if fromHub(f.Key) && p.cfg.Hub.Lost(p.now) {
+		if fromHub(f.Key, want) && p.cfg.Hub.Lost(p.now) {
 			n.origin.Silence()
 		}
 	}

@@ -207,8 +207,12 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	if ret.Bytes > 0 && l.charged == 0 {
 		t.watch(l.Key).unreplicated.follow(now, l)
 	}
+	var want wire.Want
+	if h := l.to.Holding(l.Key); h != nil {
+		want = h.Want
+	}
 	switch {
-	case !fromHub(l.Key):
+	case !fromHub(l.Key, want):
 	case ret.Bytes > 0:
 		t.cfg.Hub.Heard()
 	case ret.Problem != nil && ret.Problem.Kind == errcode.Unavailable:

@@ -312,7 +312,9 @@ func (d *Desk) Progressed(now time.Time, from wire.Addr, q wire.Question) {
 	if in == nil || !in.sent(from) {
 		return
 	}
-	d.hub.Heard()
+	if in.ofHub() {
+		d.hub.Heard()
+	}
 	in.problem = nil
 	in.moved = now
 	in.touched = now

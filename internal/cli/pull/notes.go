@@ -1,0 +1,38 @@
+package pull
+
+import (
+	"fmt"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// RememberedNote tells the user that a remembered listing stands in for the origin's. Only a hub's has a commit.
+func RememberedNote(commit string) string {
+	if commit == "" {
+		return "The origin is not answering. Using the version that was seen earlier; there may be a newer one."
+	}
+	return "The hub is not answering. Using commit " + commit + " from an earlier listing; there may be a newer one."
+}
+
+// NoDigestNote tells the user which files an object store has no SHA-256 for. It is empty if there are none.
+func NoDigestNote(target source.Target, files []source.Entry) string {
+	bare := withoutDigest(files)
+	if target.Origin() != source.S3Origin || len(bare) == 0 {
+		return ""
+	}
+	which := bare[0]
+	if len(bare) > 1 {
+		which = fmt.Sprintf("%d of the %d files, such as %s", len(bare), len(files), bare[0])
+	}
+	return "The store has no SHA-256 for " + which + ". Such a file is checked only against its ETag and size."
+}
+
+// withoutDigest returns the paths of the files whose source keys say nothing about their content.
+func withoutDigest(files []source.Entry) (paths []string) {
+	for _, e := range files {
+		if e.Key.Kind == source.URL && e.Key.Size > 0 {
+			paths = append(paths, e.Path)
+		}
+	}
+	return paths
+}

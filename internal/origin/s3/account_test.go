@@ -1,0 +1,155 @@
+package s3
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+// issuer is an instance's metadata service, a container's credential service and STS at once.
+func issuer(w http.ResponseWriter, r *http.Request) {
+	const keys = `{"Code": "Success", "AccessKeyId": %q, "SecretAccessKey": "s3cret", "Token": "session"}`
+	const sts = `<%[1]sResponse xmlns="https://sts.amazonaws.com/doc/2011-06-15/"><%[1]sResult><Credentials>` +
+		`<AccessKeyId>%[2]s</AccessKeyId><SecretAccessKey>s3cret</SecretAccessKey><SessionToken>session</SessionToken>` +
+		`</Credentials></%[1]sResult></%[1]sResponse>`
+	switch r.URL.Path {
+	case "/latest/api/token", "/latest/meta-data/iam/security-credentials/":
+		fmt.Fprint(w, "role")
+	case "/latest/meta-data/iam/security-credentials/role":
+		fmt.Fprintf(w, keys, "instance")
+	case "/container":
+		fmt.Fprintf(w, keys, "container")
+	case "/":
+		_, signer, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
+		signer, _, _ = strings.Cut(signer, "/")
+		fmt.Fprintf(w, sts, r.FormValue("Action"), r.FormValue("RoleArn")+"-by-"+signer+r.FormValue("WebIdentityToken"))
+	default:
+		http.NotFound(w, r)
+	}
+}
+
+const configFile = `
+[profile lab]
+region = eu-west-1
+endpoint_url = https://general.example
+services = stores
+s3 =
+  addressing_style = virtual
+[services stores]
+s3 =
+  endpoint_url = https://store.example
+[profile reader]
+role_arn = reader
+source_profile = lab
+[profile machine]
+role_arn = reader
+credential_source = Ec2InstanceMetadata
+[profile loop-a]
+role_arn = a
+source_profile = loop-b
+[profile loop-b]
+role_arn = b
+source_profile = loop-a
+[profile mfa]
+role_arn = admin
+source_profile = lab
+mfa_serial = 1
+[profile program]
+credential_process = cat HOME/issued
+[profile broken]
+credential_process = cat HOME/absent
+[profile sso]
+sso_start_url = https://sso.example
+sso_account_id = 1
+sso_role_name = reader
+`
+
+// home makes a home folder with AWS settings, and an environment without any.
+func home(t *testing.T) string {
+	dir := t.TempDir()
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("HOME", dir)
+	for name, text := range map[string]string{
+		".aws/config":      strings.ReplaceAll(configFile, "HOME", dir),
+		".aws/credentials": "[lab]\naws_access_key_id = lab\naws_secret_access_key = s3cret\n",
+		"issued":           `{"Version": 1, "AccessKeyId": "program", "SecretAccessKey": "s3cret"}`,
+		"pod":              "pod",
+		"garbled":          "[default]\ns3cret\n",
+	} {
+		path := filepath.Join(dir, name)
+		if os.MkdirAll(filepath.Dir(path), 0o700) != nil || os.WriteFile(path, []byte(text), 0o600) != nil {
+			t.Fatal("cannot write", path)
+		}
+	}
+	return dir
+}
+
+func TestTheCredentialChain(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(issuer))
+	defer server.Close()
+	lasting := func(key string) account { return account{AccessKey: key, SecretKey: "s3cret"} }
+	temporary := func(key string) account { return account{AccessKey: key, SecretKey: "s3cret", SessionToken: "session"} }
+	for settings, test := range map[string]struct {
+		want account
+		fail errcode.Kind
+	}{
+		"":                               {want: temporary("instance")},
+		"AWS_EC2_METADATA_DISABLED=true": {},
+		"AWS_EC2_METADATA_SERVICE_ENDPOINT=http://127.0.0.1:1":                  {},
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/container":                      {want: temporary("container")},
+		"AWS_WEB_IDENTITY_TOKEN_FILE=HOME/pod AWS_ROLE_ARN=role":                {want: temporary("role-by-pod")},
+		"AWS_ACCESS_KEY_ID=env AWS_SECRET_ACCESS_KEY=s3cret AWS_PROFILE=broken": {want: lasting("env")},
+		"AWS_PROFILE=lab": {want: account{
+			Endpoint: "https://store.example", VirtualHosts: true, Region: "eu-west-1", AccessKey: "lab", SecretKey: "s3cret",
+		}},
+		"AWS_PROFILE=program AWS_REGION=auto AWS_ENDPOINT_URL=http://a AWS_ENDPOINT_URL_S3=http://b": {want: account{
+			Endpoint: "http://b", Region: "auto", AccessKey: "program", SecretKey: "s3cret",
+		}},
+		"AWS_PROFILE=reader":  {want: temporary("reader-by-lab")},
+		"AWS_PROFILE=machine": {want: temporary("reader-by-instance")},
+
+		// None of these may fall through to the instance's role.
+		"AWS_ACCESS_KEY_ID=env":                         {fail: errcode.Denied},
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/absent": {fail: errcode.Denied},
+		"AWS_PROFILE=broken":                            {fail: errcode.Denied},
+		"AWS_PROFILE=sso":                               {fail: errcode.Denied},
+		"AWS_PROFILE=mfa":                               {fail: errcode.Denied},
+		"AWS_PROFILE=loop-a":                            {fail: errcode.Denied},
+		"AWS_PROFILE=absent":                            {fail: errcode.Invalid},
+		"AWS_SHARED_CREDENTIALS_FILE=HOME/garbled":      {fail: errcode.Invalid},
+		"AWS_ENDPOINT_URL=http://me:s3cret@store":       {fail: errcode.Invalid},
+		"AWS_REGION=evil.example/":                      {fail: errcode.Invalid},
+	} {
+		t.Run(settings, func(t *testing.T) {
+			places := strings.NewReplacer("=HOME", "="+home(t), "=URL", "="+server.URL)
+			t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", server.URL)
+			t.Setenv("AWS_ENDPOINT_URL_STS", server.URL)
+			for setting := range strings.FieldsSeq(settings) {
+				name, value, _ := strings.Cut(places.Replace(setting), "=")
+				t.Setenv(name, value)
+			}
+			token, err := Token(t.Context())
+			if test.fail != "" {
+				if !errcode.Is(err, test.fail) || strings.Contains(err.Error(), "s3cret") {
+					t.Errorf("got %v, want a problem of kind %s that shows no secret", err, test.fail)
+				}
+				return
+			}
+			var got account
+			if err != nil || json.Unmarshal([]byte(token), &got) != nil || got != test.want {
+				t.Errorf("got %s, %v; want %+v", token, err, test.want)
+			}
+		})
+	}
+}

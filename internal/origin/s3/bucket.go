@@ -1,0 +1,150 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/minio/minio-go/v7/pkg/signer"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const (
+	defaultRegion = "us-east-1"
+	// emptyPayload is the SHA-256 of a request without a body.
+	emptyPayload = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+)
+
+// bucket is one bucket as one caller reaches it.
+type bucket struct {
+	account
+	client *Client
+	name   string
+	// address is the bucket's URL, without a final slash. At Amazon it names no region, so that it is the same for
+	// callers who have set different ones.
+	address string
+}
+
+// bucket returns the bucket of an s3:// URL, for the holder of a token.
+func (c *Client) bucket(s3URL, token string, confined bool) (bucket, error) {
+	b := bucket{client: c}
+	b.name, _ = source.SplitS3(s3URL)
+	if json.Unmarshal([]byte(token), &b.account) != nil {
+		return bucket{}, errcode.New(errcode.Invalid, "the request for %s came without S3 settings; "+
+			"check that the command and the daemon are of one release", s3URL)
+	}
+	if err := b.check(); err != nil {
+		return bucket{}, err
+	}
+	switch endpoint, _ := source.NormalizeURL(b.Endpoint); {
+	case b.Endpoint == "":
+		b.address = "https://" + b.name + ".s3." + amazonDomain(b.Region)
+	case b.VirtualHosts:
+		b.address = strings.Replace(strings.TrimRight(endpoint, "/"), "://", "://"+b.name+".", 1)
+	default:
+		b.address = strings.TrimRight(endpoint, "/") + "/" + b.name
+	}
+	if confined && !c.http.Allows(b.address) {
+		return bucket{}, httpclient.Forbidden(b.address)
+	}
+	return b, nil
+}
+
+func amazonDomain(region string) string {
+	if strings.HasPrefix(region, "cn-") {
+		return "amazonaws.com.cn"
+	}
+	return "amazonaws.com"
+}
+
+// addressIn returns the URL to which the bucket's requests go, if it is in the given region.
+func (b bucket) addressIn(region string) string {
+	host := "s3." + region + "." + amazonDomain(region)
+	switch {
+	case b.Endpoint != "":
+		return b.address
+	case strings.ContainsAny(b.name, "._") || b.name != strings.ToLower(b.name):
+		return "https://" + host + "/" + b.name // Amazon's certificate would not cover it as a host name.
+	default:
+		return "https://" + b.name + "." + host
+	}
+}
+
+// objectURL returns the URL from which the source key of an object without a digest is made.
+func (b bucket) objectURL(key string) string { return b.address + "/" + s3utils.EncodePath(key) }
+
+// request returns a request for an object. Its URL is relative to the bucket until it is sent.
+func (b bucket) request(method, key string) httpclient.Request {
+	return httpclient.Request{
+		Method: method, URL: &url.URL{Path: "/" + key}, Header: http.Header{}, Subject: "s3://" + b.name + "/" + key,
+		Bare: true, Missing: errcode.FileNotFound, Secret: b.SessionToken,
+	}
+}
+
+// send returns the response to a request, unless that is a failure. If the store says that the bucket is in another
+// region, it asks there.
+func (b bucket) send(ctx context.Context, r httpclient.Request) (*http.Response, error) {
+	region := b.client.region(b)
+	for moved := false; ; moved = true {
+		resp, err := b.sendIn(ctx, region, r)
+		if err == nil && r.Method == http.MethodHead && !succeeded(resp) && resp.StatusCode < http.StatusNotFound {
+			resp, err = b.repeatAsGet(ctx, region, r, resp)
+		}
+		if err != nil || succeeded(resp) {
+			return resp, err
+		}
+		why := readFailure(resp)
+		if moved || why.Region == region || !validRegion(why.Region) {
+			return nil, b.explain(r, resp, why)
+		}
+		region = why.Region
+		b.client.setRegion(b, region)
+	}
+}
+
+// repeatAsGet returns a failure that has a body, which the answer to a HEAD lacks. Only the body gives the reason, and
+// on some stores the bucket's region. The HEAD's failure stands if the GET succeeds, and a denial also
+// stands if the GET gets no answer: it must not pass for an outage, during which memory would let the caller in.
+func (b bucket) repeatAsGet(ctx context.Context, region string, r httpclient.Request, head *http.Response,
+) (*http.Response, error) {
+	httpclient.Discard(head)
+	r.Method = http.MethodGet
+	r.Range = httpclient.FirstByte
+	resp, err := b.sendIn(ctx, region, r)
+	denied := head.StatusCode == http.StatusForbidden
+	switch {
+	case err != nil && denied:
+		return head, ctx.Err()
+	case err == nil && (succeeded(resp) || denied && resp.StatusCode >= http.StatusInternalServerError):
+		httpclient.Discard(resp)
+		return head, nil
+	}
+	return resp, err
+}
+
+// succeeded takes status 416 for an answer, since it shows that the caller may read the object.
+func succeeded(resp *http.Response) bool {
+	return resp.StatusCode < http.StatusMultipleChoices || resp.StatusCode == http.StatusRequestedRangeNotSatisfiable
+}
+
+// sendIn signs a request for a region, and returns the response whatever its status.
+func (b bucket) sendIn(ctx context.Context, region string, r httpclient.Request) (*http.Response, error) {
+	u, err := httpclient.ParseURL(b.addressIn(region) + s3utils.EncodePath(r.URL.Path))
+	if err != nil {
+		return nil, err
+	}
+	u.RawQuery = r.URL.RawQuery
+	unsigned := http.Request{Method: cmp.Or(r.Method, http.MethodGet), URL: u, Header: r.Header.Clone()}
+	unsigned.Header.Set("X-Amz-Content-Sha256", emptyPayload)
+	signed := signer.SignV4(unsigned, b.AccessKey, b.SecretKey, b.SessionToken, region)
+	r.URL = signed.URL
+	r.Header = signed.Header
+	return b.client.http.Send(ctx, r)
+}

@@ -1,0 +1,88 @@
+package s3
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+)
+
+// Bounds on reading the body of a failure, which only adds detail to its status.
+const (
+	maxFailureSize = 16 << 10
+	failureTimeout = time.Second
+)
+
+// failure is what a store says about a request that it has refused. The rest of its answer is not read, because it may
+// repeat the request's credentials.
+type failure struct {
+	Code   string
+	Region string
+}
+
+// readFailure reads and closes a response that is not a success.
+func readFailure(resp *http.Response) failure {
+	defer resp.Body.Close()
+	var why failure
+	stalled := time.AfterFunc(failureTimeout, func() { _ = resp.Body.Close() })
+	_ = xml.NewDecoder(io.LimitReader(resp.Body, maxFailureSize)).Decode(&why) // The status will do without it.
+	stalled.Stop()
+	if named := resp.Header.Get("X-Amz-Bucket-Region"); named != "" {
+		why.Region = named
+	}
+	notLetter := func(r rune) bool { return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') }
+	if len(why.Code) > 64 || strings.ContainsFunc(why.Code, notLetter) {
+		why.Code = ""
+	}
+	return why
+}
+
+// explain classifies a failure, and says what to do about it.
+func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) *errcode.Error {
+	host, status := resp.Request.URL.Host, resp.StatusCode
+	reason := strings.TrimSpace(fmt.Sprint("status ", status, " ", why.Code))
+	denied := func(advice string) *errcode.Error {
+		return r.Fail(errcode.Denied, "%s denies access (%s); %s", host, reason, advice)
+	}
+	switch why.Code {
+	case "NoSuchBucket":
+		return r.Fail(errcode.RepoNotFound, "%s has no such bucket; check its name and AWS_ENDPOINT_URL", host)
+	case "SlowDown":
+		err := r.Fail(errcode.Throttled, "%s is limiting requests; the pull goes on when it allows", host)
+		err.RetryAfter = time.Second
+		return err
+	case "RequestTimeTooSkewed":
+		return r.Fail(errcode.Unavailable, "%s refuses requests from a machine whose clock is wrong; set it", host)
+	case "RequestTimeout":
+		return r.Garbled("%s", reason)
+	case "ExpiredToken", "InvalidToken", "TokenRefreshRequired":
+		return denied("the AWS credentials have expired, so log in again")
+	case "InvalidAccessKeyId", "SignatureDoesNotMatch":
+		return denied("check the AWS credentials, and that AWS_ENDPOINT_URL names the store that issued them")
+	case "InvalidObjectState":
+		return denied("the object is archived, so restore it first")
+	}
+	switch {
+	case status == http.StatusPreconditionFailed:
+		return r.Changed()
+	case status < http.StatusBadRequest:
+		return r.Fail(errcode.Invalid,
+			"%s says that the bucket is elsewhere (%s); check AWS_REGION and AWS_ENDPOINT_URL",
+			host, reason)
+	case status == http.StatusBadRequest:
+		return r.Fail(errcode.Invalid, "%s rejected the request (%s); check the name, AWS_REGION and AWS_ENDPOINT_URL",
+			host, reason)
+	case status != http.StatusUnauthorized && status != http.StatusForbidden:
+		return r.Refused(resp)
+	case b.AccessKey == "":
+		return denied("no AWS credentials were found, so set AWS_PROFILE, " +
+			"or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	default:
+		return denied("the AWS credentials need s3:GetObject on every object, and s3:ListBucket for a prefix")
+	}
+}

@@ -1,0 +1,91 @@
+// Package s3 is the origin of s3:// targets: Amazon S3, or any store that speaks its API.
+//
+// A caller finds its own credentials, with [Token], and hands them to the node on its machine as it would a hub's
+// token. The credential chain and the request signer are minio-go's. The requests themselves go through httpclient, as
+// those to every origin do.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// maxRegions bounds the buckets whose regions a client remembers.
+const maxRegions = 1024
+
+// Client looks up and reads objects. It is safe for concurrent use.
+type Client struct {
+	http *httpclient.Client
+
+	mu sync.Mutex
+	// regions has, by bucket address, the regions that stores have named in place of the one that was tried.
+	regions map[string]string
+}
+
+// New returns a client.
+func New(client *httpclient.Client) *Client {
+	return &Client{http: client, regions: map[string]string{}}
+}
+
+// Owner implements origin.Origin. It is the bucket's address, since two stores may have buckets of the same name.
+func (c *Client) Owner(target source.Target, token string) string {
+	b, _ := c.bucket(target.URL, token, false) // A bad token has an empty address, and fails every request.
+	return b.address
+}
+
+// Open implements origin.Origin. Every range is asked for on condition that the object still has the listed ETag, and
+// the response is checked against it too, so pieces of two versions cannot meet in one file.
+func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
+) (io.ReadCloser, error) {
+	b, err := c.bucket(loc.URL, token, loc.Confined)
+	if err != nil {
+		return nil, err
+	}
+	_, key := source.SplitS3(loc.URL)
+	if loc.Commit != "" {
+		key = folderPrefix(key) + loc.Path
+	}
+	r := b.request(http.MethodGet, key).ForRange(offset, length)
+	r.Header.Set("If-Match", loc.ETag)
+	resp, err := b.send(ctx, r)
+	if errcode.Is(err, errcode.FileNotFound) {
+		return nil, r.Changed() // It was there when it was listed.
+	} else if err != nil {
+		return nil, err
+	}
+	// These are whatever the uploader set. The ETag shows that the bytes are the object's own.
+	resp.Header.Del("Content-Encoding")
+	resp.Header.Del("Content-Type")
+	return r.ReadRange(resp, loc.Entry, offset, length)
+}
+
+// folderPrefix returns the prefix of the objects in a folder, so that step-1 does not take in step-10.
+func folderPrefix(key string) string {
+	if key == "" || strings.HasSuffix(key, "/") {
+		return key
+	}
+	return key + "/"
+}
+
+func (c *Client) region(b bucket) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.regions[b.address], b.Region, defaultRegion)
+}
+
+func (c *Client) setRegion(b bucket, region string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.regions) == maxRegions {
+		clear(c.regions)
+	}
+	c.regions[b.address] = region
+}

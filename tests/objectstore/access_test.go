@@ -1,0 +1,131 @@
+//go:build linux
+
+package objectstore
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+// answerLife is the longest that a site repeats the store's answer to a question, whether permission or refusal.
+const answerLife = 5 * time.Second
+
+func outage(w http.ResponseWriter, _ *http.Request) bool {
+	return refuse(w, http.StatusInternalServerError, "InternalError")
+}
+
+func TestEachCallerProvesItsAccess(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := s.putCheckpoint()
+	s.addUsers("ann", "bob", "lister", "stranger")
+	s.allow(map[string]string{"ann": "*", "bob": "*", "lister": "*.json"})
+	nodes := s.Serve(2)
+	n := nodes[0]
+	s.pull(s.as(n.User, "ann"), n, checkpoint).ends(0, want)
+	first := s.pull(s.as(n.User, "bob"), n, checkpoint)
+	first.ends(0, want)
+	s.costs(want.size())
+
+	s.pull(s.as(n.User, "stranger"), n, checkpoint).ends(denied, nil)
+	s.says(s.pull(s.as(n.User, "lister"), n, checkpoint).ends(denied, nil), "s3:GetObject on every object")
+	s.pull(n.User, n, n.Run(0, "kettle", "hash", first.dir).Stdout).ends(notFound, nil)
+
+	// During an outage, memory serves only those whom the store last let in, whichever node they ask.
+	s.allow(map[string]string{"ann": "*"})
+	time.Sleep(answerLife)
+	other := nodes[1]
+	s.pull(s.as(other.User, "bob"), other, checkpoint).ends(denied, nil)
+	s.inject(outage)
+	time.Sleep(answerLife)
+	refused := []pull{
+		s.pull(s.as(n.User, "bob"), n, checkpoint, "--timeout", "10s"),
+		s.pull(s.as(n.User, "stranger"), n, checkpoint, "--timeout", "10s"),
+	}
+	s.says(s.pull(s.as(other.User, "ann"), other, checkpoint).ends(0, want), "The origin is not answering")
+	for _, p := range refused {
+		p.ends(timedOut, nil)
+	}
+}
+
+func TestAPullFromPeersEndsWithItsAccess(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	s.put("model.bin", 256*mib, plain)
+	s.addUsers("ann")
+	s.allow(map[string]string{"ann": "*"})
+	holder := s.Me().Serve("--upload-rate", "2MiB")
+	n := s.Me().Serve()
+	s.Settle()
+	s.as(holder.User, "root").Run(0, "kettle", "pull", "--data", holder.Data, "s3://"+bucket+"/model.bin")
+	p := s.pull(s.as(n.User, "ann"), n, "s3://"+bucket+"/model.bin")
+	s.Await("the pull has begun", func() bool {
+		return n.Start("kettle", "ls", "--data", n.Data, "s3://"+bucket+"/model.bin")().Code == 0
+	})
+	s.allow(map[string]string{"ann": "other/*"})
+	p.ends(denied, nil)
+}
+
+// A store of the thief's own has a bucket of the same name, and lists the digest of a file whose bytes it lacks.
+func TestAnotherStoreCannotClaimADigest(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	content := s.put("model.bin", 24*mib, withDigest)
+	bait := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+			return
+		}
+		w.Header().Set("ETag", `"bait"`)
+		w.Header().Set("Content-Length", fmt.Sprint(len(content)))
+		w.Header().Set("X-Amz-Checksum-Sha256", checksum(content))
+	}))
+	defer bait.Close()
+	nodes := s.Serve(2)
+	const target = "s3://" + bucket + "/model.bin"
+	s.pull(s.as(nodes[0].User, "root"), nodes[0], target).ends(0, files{"model.bin": content})
+	for _, n := range nodes {
+		thief := n.With("AWS_ENDPOINT_URL="+bait.URL, "AWS_EC2_METADATA_DISABLED=true")
+		s.says(s.pull(thief, n, target).ends(denied, nil), "the file is private elsewhere")
+	}
+}
+
+func TestOtherUsersNeedTheOperatorsLeave(t *testing.T) {
+	const aliceUID = 61001
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("model.bin", 2*mib, plain)}
+	alice := s.as(s.User(aliceUID), "root")
+	closed := s.Me().Serve()
+	open := s.Me().Serve("--allow-origin", s.URL)
+	s.Settle()
+	s.pull(alice, open, "s3://"+bucket+"/model.bin").ends(0, want)
+	s.says(s.pull(alice, closed, "s3://"+bucket+"/model.bin").ends(denied, nil), "--allow-origin "+s.URL)
+}
+
+func TestAPullGoesOnWithRenewedCredentials(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("model.bin", 96*mib, plain)}
+	s.addUsers("morning", "evening")
+	s.allow(map[string]string{"morning": "*", "evening": "*"})
+	n := s.Serve(1)[0]
+	path := filepath.Join(t.TempDir(), "credentials")
+	logIn := func(user string) {
+		profile := fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", user, secretOf(user))
+		s.Must(os.WriteFile(path, []byte(profile), 0o600))
+	}
+	logIn("morning")
+	s.limit.SetLimit(mib)
+	p := s.pull(s.as(n.User, "").With("AWS_SHARED_CREDENTIALS_FILE="+path), n, "s3://"+bucket+"/model.bin")
+	s.Await("the download has begun", func() bool { return s.sent.Load() > 2*mib })
+	logIn("evening")
+	s.allow(map[string]string{"evening": "*"})
+	s.limit.SetLimit(rate.Inf)
+	p.ends(0, want)
+	s.costs(want.size())
+}

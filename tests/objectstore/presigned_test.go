@@ -1,0 +1,92 @@
+//go:build linux
+
+package objectstore
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func signatureOf(presigned string) string {
+	u, _ := url.Parse(presigned)
+	return u.Query().Get("X-Amz-Signature")
+}
+
+func TestPresignedURLsShareASwarmAndStaySecret(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := files{"a b+c.bin": s.put("run/a b+c.bin", 24*mib, compressed)}
+	nodes := s.Serve(4)
+	var urls []string
+	var pulls []pull
+	for i, n := range nodes {
+		urls = append(urls, s.presign("root", "run/a b+c.bin", time.Duration(i+1)*time.Hour))
+		pulls = append(pulls, s.pull(n.User, n, urls[i], "--json"))
+	}
+	for i, p := range pulls {
+		if strings.Contains(p.ends(0, want), signatureOf(urls[i])) {
+			t.Error("a pull printed its signature")
+		}
+	}
+	s.costs(want.size())
+	for i, n := range nodes {
+		s.keepsSecret(n, signatureOf(urls[i]))
+		if n.Remembers(signatureOf(urls[(i+1)%len(urls)])) {
+			t.Errorf("%s has another machine's signature in its memory", n.Listen)
+		}
+	}
+
+	// Every node has the object now, which must make no difference to who gets it.
+	n := nodes[0]
+	forged := strings.Replace(urls[0], signatureOf(urls[0]), strings.Repeat("0", 64), 1)
+	unsigned, _, _ := strings.Cut(urls[0], "?")
+	s.says(s.pull(n.User, n, forged).ends(denied, nil), "the signature is wrong or has expired")
+	s.pull(n.User, n, unsigned).ends(denied, nil)
+	id := n.Run(0, "kettle", "hash", pulls[0].dir+"/a b+c.bin").Stdout
+	s.pull(n.User, n, id).ends(notFound, nil)
+}
+
+// shortLife is long enough for a pull to start. The store is kept slow until it has passed.
+const shortLife = 8 * time.Second
+
+// startExpiring starts a pull whose URL expires once part of the object has arrived.
+func startExpiring(s *store, n *cluster.Node) (_ pull, awaitExpiry func()) {
+	s.limit.SetLimit(mib)
+	expiry := time.Now().Add(shortLife + time.Second)
+	p := s.pull(n.User, n, s.presign("root", "model.bin", shortLife))
+	s.Await("the download has begun", func() bool { return s.sent.Load() > mib })
+	return p, func() {
+		time.Sleep(time.Until(expiry))
+		s.limit.SetLimit(rate.Inf)
+	}
+}
+
+func TestAPullOutlastsItsSignature(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("model.bin", 96*mib, plain)}
+	nodes := s.Serve(2)
+	first, awaitExpiry := startExpiring(s, nodes[1])
+	second := s.pull(nodes[0].User, nodes[0], s.presign("root", "model.bin", time.Hour))
+	awaitExpiry()
+	first.ends(0, want)
+	second.ends(0, want)
+	s.costs(want.size())
+}
+
+func TestANewSignatureGoesOnFromAnExpiredOne(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("model.bin", 96*mib, plain)}
+	n := s.Serve(1)[0]
+	alone, awaitExpiry := startExpiring(s, n)
+	awaitExpiry()
+	s.says(alone.ends(denied, nil), "pull again with a new URL")
+	s.pull(n.User, n, s.presign("root", "model.bin", time.Hour)).ends(0, want)
+	if extra := s.sent.Load() - int64(want.size()); extra > mib {
+		t.Errorf("%d bytes were fetched twice", extra)
+	}
+}
