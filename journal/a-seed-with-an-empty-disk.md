@@ -31,6 +31,9 @@ The second case has no cure without a setting. The seed has the same flags, the 
 a lone node on its first day, and that node must start. Consul and Nomad have the operator say how many nodes to expect, and I
 took their name for it. It counts only while a node starts a site, so a running site may shrink below it.
 
+The four that are left lose their seeds within a second of the site's very first start. Some nodes have then never met the
+others, and together with the wiped seeds they are as many as the operator expects.
+
 A coordinator that had been paused for longer than `--dead-after` had a similar hole. It counted its seeds again, but did not
 wait to be found by the site that had given it up. It now starts over as if it had restarted.
 

@@ -23,6 +23,10 @@ It also showed three holes, each of which now has a written scenario in `lab/sim
 - A coordinator won ties as soon as it had had a majority for an instant, before anyone had acknowledged its term.
 - The successor of a seed that had never begun to lease did not wait to be found by a running site.
 
+A fourth showed later, when a change of timing moved an old schedule. Half of a site counts as a witness only for about a second
+after it last heard a coordinator. But a minority's own coordinator sends heartbeats too, and those restarted that second. Now
+only a heartbeat from a coordinator with a quorum and no gap does.
+
 ## Persisted terms and a per-disk incarnation
 
 The textbook alternative is that each node saves its term, so that it is still a witness after a restart, and that a number

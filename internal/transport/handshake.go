@@ -31,6 +31,7 @@ func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 	if err != nil {
 		return nil, wire.Hello{}, err
 	}
+	l.socket.Store(&conn)
 	s := secure(conn, tls.Client, t.cfg.TLS)
 	hello, err := t.greet(ctx, s, l.Purpose())
 	if err == nil && hello.Site != l.Site() {

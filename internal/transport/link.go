@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ type link struct {
 	ctx       context.Context // It is the link's lifetime.
 	cancel    context.CancelFunc
 	progress  atomic.Int64
+	socket    atomic.Pointer[net.Conn] // nil until TCP has connected
 	// paced is set once Pace has been called, and rate is what it last said.
 	paced atomic.Bool
 	rate  atomic.Int64
@@ -40,6 +42,15 @@ func (l *link) Peer() wire.Addr       { return l.peer.From }
 func (l *link) Site() string          { return l.peer.Site }
 func (l *link) Purpose() wire.Purpose { return l.peer.Purpose }
 func (l *link) Progress() int64       { return l.progress.Load() }
+
+func (l *link) Delivery() wire.Delivery {
+	socket := l.socket.Load()
+	if socket == nil {
+		return wire.Delivery{}
+	}
+	sent, acknowledged := countDelivered(*socket)
+	return wire.Delivery{Accepted: true, Sent: sent, Acknowledged: acknowledged}
+}
 
 func (l *link) Send(m wire.Message) {
 	l.enqueue(func(q *queue) {

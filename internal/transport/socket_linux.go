@@ -44,6 +44,21 @@ func measurePath(conn net.Conn) (roundTrip time.Duration, segment int64) {
 	return roundTrip, segment
 }
 
+// countDelivered returns how many bytes have been written to a connection, and how many the peer has acknowledged.
+func countDelivered(conn net.Conn) (sent, acknowledged int64) {
+	control(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || info.Bytes_acked == 0 {
+			return
+		}
+		if waiting, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err == nil {
+			acknowledged = int64(info.Bytes_acked)
+			sent = acknowledged + int64(waiting)
+		}
+	})
+	return sent, acknowledged
+}
+
 // limitSendBuffer bounds what a connection holds, sent or not, until the peer has acknowledged it.
 // It reports whether the bound is in force. If the system does not allow so large a buffer,
 // the kernel is left to size it. Kernels before 5.14 could not take that task back, so

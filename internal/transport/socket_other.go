@@ -14,6 +14,8 @@ func limitUnsent(net.Conn) {}
 
 func measurePath(net.Conn) (roundTrip time.Duration, segment int64) { return 0, 0 }
 
+func countDelivered(net.Conn) (sent, acknowledged int64) { return 0, 0 }
+
 func limitSendBuffer(net.Conn, int64) bool { return false }
 
 func awaitWritable(net.Conn) {}

@@ -157,6 +157,7 @@ func (t *Transport) serve(s *stream) {
 	}
 	t.accepted.enter(s)
 	l := t.newLink(hello)
+	l.socket.Store(&s.socket)
 	context.AfterFunc(l.ctx, func() { t.accepted.leave(s) })
 	l.start(s)
 }

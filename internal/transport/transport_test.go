@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -128,6 +129,26 @@ func request(t *testing.T, piece int) (asker, holder *end, near, far wire.Link) 
 	near.Send(&wire.Request{ID: 1, Key: key, Index: piece})
 	_, far = expect[*wire.Request](holder)
 	return asker, holder, near, far
+}
+
+func TestDeliveryIsKnownBeforeTheHandshakeEnds(t *testing.T) {
+	addr := freeAddr(t)
+	mute, err := net.Listen("tcp", addr.String()) // Its kernel accepts connections, and nothing answers them.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mute.Close()
+	link := listen(t, "a", auth.Key{}).Dial(addr, "a", wire.ForSite)
+	const hello = 100 // Every TLS greeting is longer.
+	for deadline := time.Now().Add(handshakeTimeout / 2); ; time.Sleep(time.Millisecond) {
+		d := link.Delivery()
+		if d.Accepted && d.Acknowledged == d.Sent && (d.Sent > hello || runtime.GOOS != "linux") {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the link's delivery is %+v", d)
+		}
+	}
 }
 
 // counting is a file in which each byte tells where it is.

@@ -23,7 +23,7 @@ func limit(frame byte) int {
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Ack, LinkRates,
 		Survey, Surplus, Keep:
 		return SmallMessage
-	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction, InventoryRequest:
+	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction:
 		return SmallMessage
 	case Coding:
 		return SmallMessage

@@ -37,8 +37,20 @@ type Link interface {
 	Send(Message)
 	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding.
 	Progress() int64
+	// Delivery says what the peer's machine has acknowledged so far.
+	Delivery() Delivery
 	// Close ends the link once what is queued has been sent.
 	Close()
+}
+
+// Delivery is what TCP knows of a link. The peer's kernel acknowledges data even while its process is busy or paused,
+// so this tells a slow network from a slow peer.
+type Delivery struct {
+	// Accepted is set once the peer's machine has accepted the connection, which may be long before the handshake ends.
+	Accepted bool
+	// Sent counts the bytes that have been written to the connection, and Acknowledged those that have arrived. Both
+	// stay zero where the system does not tell.
+	Sent, Acknowledged int64
 }
 
 // Dialer opens links. A link can be used at once: messages wait for the handshake.

@@ -16,14 +16,12 @@ type CoordinatorInfo struct {
 	Coordinator Addr `cbor:"2,keyasint,omitzero"`
 	// Members is the size of that coordinator's following.
 	Members int `cbor:"3,keyasint,omitzero"`
-	// Eligible is set if the sender would coordinate when its turn came.
+	// Eligible is set if the sender would coordinate when its turn came, and not only as a last resort.
 	Eligible bool `cbor:"4,keyasint,omitzero"`
 	// Syncing is set while the sender's roster may be old or empty, and it heeds a Remind.
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
-	// Indexes is set if the coordinator takes an Inventory in place of the holdings of stored files.
-	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -45,6 +43,8 @@ type Join struct {
 	// Behind is set from the member's start until it has had a Heartbeat with a term and without Behind. Until then
 	// it may have forgotten a later term, and is no witness that there was none.
 	Behind bool `cbor:"6,keyasint,omitzero"`
+	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
+	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }
 
 // Goodbye says that the member is leaving, so nobody need wait for it.
@@ -71,9 +71,12 @@ type Heartbeat struct {
 	Behind bool `cbor:"16,keyasint,omitzero"`
 	// NoQuorum is set while the coordinator does not have a majority of its site.
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
-	// Indexes is as in CoordinatorInfo. A relayed session may have reached another coordinator than it was told of.
-	Indexes bool `cbor:"30,keyasint,omitzero"`
+	// Slow are the members near the head of the line of succession whose uplinks are slow. They move to its end.
+	Slow []Addr `cbor:"27,keyasint,omitempty"`
 }
+
+// MaxSlow bounds Heartbeat.Slow.
+const MaxSlow = 16
 
 // Intake says how pieces are entering the site, so that a member can explain its pace.
 type Intake struct {
@@ -98,8 +101,6 @@ type Report struct {
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// Rates are those of the member's own link.
 	Rates LinkRates `cbor:"20,keyasint,omitzero"`
-	// Inventory takes effect before Holdings.
-	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 }
 
 // State is how far a member has come with a file.
@@ -254,8 +255,6 @@ type ReplicateBudget struct {
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
 	// Round, if set, asks for a ReplicateAck. Leases are waiting for it.
 	Round uint64 `cbor:"4,keyasint,omitzero"`
-	// Stored is set if the stored files, or the members that they cover, have changed.
-	Stored *StoredFiles `cbor:"30,keyasint,omitzero"`
 }
 
 // ReplicateAck confirms a ReplicateBudget.

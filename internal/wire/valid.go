@@ -30,7 +30,7 @@ func valid(m Message) bool {
 		return all(m.Roster, validAddr)
 	case *Heartbeat:
 		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) &&
-			(m.From == Addr{} || validAddr(m.From))
+			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
 			m.Rates.valid() && all(m.Returns, Return.valid) && all(m.Banned, validAddr)
@@ -40,8 +40,6 @@ func valid(m Message) bool {
 		return all(m.Peers, validAddr)
 	case *ReplicateBudget:
 		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 })
-	case *InventoryRequest:
-		return len(m.Keys) <= MaxInventoryKeys
 	case *Surplus:
 		return len(m.Keys) <= MaxSurplus
 	case *Lookup:

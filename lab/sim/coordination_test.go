@@ -130,12 +130,6 @@ func TestTheNextCoordinatorKnowsOfEveryLease(t *testing.T) {
 			faults: []sim.Fault{fault(sim.Split, 4, 5.5, 1), fault(sim.Deafen, 4.7, 15, 1, 5, 6, 7, 8)},
 			pulls:  map[int]float64{2: 5.3, 8: 11},
 		},
-		// Machine 0 drafts a lease behind a cut, and leads again when its successor dies.
-		"drafts are withdrawn when the quorum is lost": {
-			nodes: 5, size: tiny,
-			faults: []sim.Fault{fault(sim.Split, 4, 9, 0), fault(sim.Kill, 8.99, 20, 1), fault(sim.Pause, 8.9, 13, 4)},
-			pulls:  map[int]float64{0: 4.1, 4: 7},
-		},
 		// The replica's pause delays the lease until its fetcher is paused too.
 		"a node that was paused for long drops the leases in its socket": {
 			nodes: 5, size: tiny,

@@ -156,13 +156,8 @@ func (p *process) takeStock() {
 		if f.sealed && f.trusted {
 			state = wire.Sealed
 		}
-		var id manifest.Hash
-		if f.sealed {
-			id = manifest.Hash{1}
-		}
-		p.member.Stored(f.key, state, id)
+		p.member.Stored(f.key, state, manifest.Hash{})
 	}
-	p.storeOldFiles()
 }
 
 // operate runs an operation on an open file, unless it is closed first.

@@ -15,7 +15,12 @@ const (
 	firstSynRetry    = time.Second
 	firstRetransmit  = 200 * time.Millisecond
 	maxRetransmit    = 2 * time.Minute
+	// maxQueue is how far behind an uplink may be before it drops the answers to new connections.
+	maxQueue = 2 * time.Second
 )
+
+// handshakeBytes is what each end sends to open a link.
+const handshakeBytes = 1000
 
 // link is one end of a connection.
 type link struct {
@@ -32,6 +37,7 @@ type link struct {
 	uploads   []*upload
 	uploading bool
 	progress  int64
+	delivery  wire.Delivery
 	// window bounds a burst, once the link is paced.
 	window int64
 }
@@ -41,12 +47,15 @@ type segment struct {
 	due     time.Duration
 	message wire.Message
 	piece   *upload
+	bytes   int64 // of the message
 }
 
 func (l *link) Peer() wire.Addr       { return l.peer.addr }
 func (l *link) Site() string          { return l.peer.site.name }
 func (l *link) Purpose() wire.Purpose { return l.purpose }
 func (l *link) Progress() int64       { return l.progress }
+
+func (l *link) Delivery() wire.Delivery { return l.delivery }
 
 func (p *process) newLink(peer *machine, purpose wire.Purpose) *link {
 	l := &link{owner: p, peer: peer, purpose: purpose}
@@ -74,14 +83,18 @@ func (l *link) connect(deadline, retry time.Duration) {
 	case l.closed:
 	case w.now >= deadline:
 		l.end(wire.Broken)
-	case !w.network.joins(l.owner.machine, l.peer):
+	case !w.network.joins(l.owner.machine, l.peer), l.peer.up.busyUntil > w.now+maxQueue:
 		again(retry, 2*retry)
 	case host == nil:
 		l.end(wire.Refused)
 	case !host.running() || !l.owner.running():
+		l.delivery.Accepted = true
 		again(pollPause, retry)
 	default:
-		w.after((2*handshakeTrips-2)*w.latency(l.owner.machine, l.peer), func() { l.establish(host) })
+		l.delivery.Accepted = true
+		trips := (2*handshakeTrips - 2) * w.latency(l.owner.machine, l.peer)
+		sending := max(w.send(l.owner.machine, l.peer, handshakeBytes), w.send(l.peer, l.owner.machine, handshakeBytes))
+		w.after(trips+sending, func() { l.establish(host) })
 	}
 }
 
@@ -145,7 +158,10 @@ func (l *link) transmit(s segment) {
 	w := l.owner.world
 	s.due = w.now + w.latency(l.owner.machine, l.peer)
 	if s.message != nil {
-		s.due += w.queueing(l.owner.machine, l.peer, s.message)
+		// A message takes about half as many bytes on the wire as in memory.
+		s.bytes = int64(wire.Weight(s.message) / 2)
+		s.due += w.send(l.owner.machine, l.peer, packetOverhead+s.bytes)
+		l.delivery.Sent += s.bytes
 	}
 	l.outbox = append(l.outbox, s)
 	if l.other != nil && !l.pumping {
@@ -173,6 +189,7 @@ func (l *link) pump() {
 			l.end(wire.Broken) // The peer's kernel resets the connection.
 		}
 		l.outbox, l.backoff = l.outbox[1:], 0
+		l.delivery.Acknowledged += s.bytes
 		l.other.receive(s)
 	}
 	l.pumping = false

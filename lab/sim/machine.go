@@ -116,7 +116,7 @@ func (m *machine) boot() {
 	}
 	w := m.world
 	w.say(m.name, "boots")
-	if m.amnesiac() {
+	if w.BootstrapExpect == 0 && m.amnesiac() {
 		r := m.site.openRift(w.now)
 		r.long, r.amnesia = true, true
 	}
@@ -132,7 +132,6 @@ func (m *machine) boot() {
 		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
-	cfg.InventoryPage = w.InventoryPage
 	for _, other := range w.sites {
 		if other != m.site {
 			cfg.Remotes[other.name] = other.seeds

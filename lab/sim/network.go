@@ -97,13 +97,10 @@ func (p *pipe) enqueue(now time.Duration, bytes int64) time.Duration {
 	return p.busyUntil - now
 }
 
-// queueing returns how long a message waits behind other traffic, first on its sender's
-// link and then on its receiver's.
-func (w *world) queueing(from, to *machine, m wire.Message) time.Duration {
+// send returns how long some bytes wait behind other traffic, first on their sender's link and then on their receiver's.
+func (w *world) send(from, to *machine, bytes int64) time.Duration {
 	if from == to {
 		return 0
 	}
-	// A message takes about half as many bytes on the wire as in memory.
-	size := int64(packetOverhead + wire.Weight(m)/2)
-	return from.up.enqueue(w.now, size) + to.down.enqueue(w.now, size)
+	return from.up.enqueue(w.now, bytes) + to.down.enqueue(w.now, bytes)
 }

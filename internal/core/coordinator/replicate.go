@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -13,11 +12,6 @@ import (
 const (
 	// replicaCount is how many members keep a copy of the budget.
 	replicaCount = 3
-	// replicaChoices is how many members, from the head of the line, the replicas are chosen from.
-	replicaChoices = 8
-	// slowReplicaFactor is how many times slower than the best of those a link must be to be passed over. It is wide,
-	// because every change of replica costs a new term.
-	slowReplicaFactor = 30
 	// confirmWait is how long a replica may hold up the site's leases. It is longer than a replica that is cut off
 	// takes to fall silent.
 	confirmWait = 3 * time.Second
@@ -31,7 +25,6 @@ const (
 type replicas struct {
 	self   wire.Addr
 	roster *membership.Roster
-	census *availability.Census
 
 	sent    budget.Copy // exactly what every replica has been sent
 	asked   uint64      // the latest round that they have been asked to confirm
@@ -52,21 +45,9 @@ func (rs *replicas) candidates() []*membership.Member {
 	rs.unresponsive = slices.DeleteFunc(rs.unresponsive, func(link wire.Link) bool {
 		return rs.roster.Sender(link) == nil
 	})
-	members := slices.DeleteFunc(rs.roster.Present(replicaChoices+len(rs.unresponsive)), func(m *membership.Member) bool {
+	members := slices.DeleteFunc(rs.roster.Present(replicaCount+1+len(rs.unresponsive)), func(m *membership.Member) bool {
 		return m.Addr == rs.self || slices.Contains(rs.unresponsive, m.Link)
 	})
-	// Every lease waits for every replica, so a member on a far slower link than the others comes last.
-	var best int64
-	for _, m := range members {
-		best = max(best, rs.census.Member(m.Addr).Uplink)
-	}
-	slow := func(m *membership.Member) int {
-		if uplink := rs.census.Member(m.Addr).Uplink; uplink > 0 && uplink < best/slowReplicaFactor {
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(members, func(a, b *membership.Member) int { return slow(a) - slow(b) })
 	return members[:min(len(members), replicaCount)]
 }
 
@@ -90,27 +71,17 @@ func (rs *replicas) dismiss(candidates []*membership.Member) bool {
 // update sends the replicas what is new in an update, and the whole budget to the candidates that have no copy yet.
 func (rs *replicas) update(now time.Time, candidates []*membership.Member, update *wire.ReplicateBudget) {
 	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !rs.sent.Lacks(a) })
-	changed := len(update.Accounts) > 0 || update.Stored != nil ||
-		update.Term != rs.sent.Term() || update.Round > rs.asked
+	changed := len(update.Accounts) > 0 || update.Term != rs.sent.Term() || update.Round > rs.asked
 	rs.sent.Update(update)
 	rs.asked = max(rs.asked, update.Round)
 	for _, m := range candidates {
 		if !slices.ContainsFunc(rs.members, func(r replica) bool { return r.link == m.Link }) {
 			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
-			rs.send(m, &wire.ReplicateBudget{
-				Reset: true, Term: update.Term, Accounts: rs.sent.List(), Stored: rs.sent.Stored(), Round: update.Round,
-			})
+			m.Link.Send(&wire.ReplicateBudget{Reset: true, Term: update.Term, Accounts: rs.sent.List(), Round: update.Round})
 		} else if changed {
-			rs.send(m, update)
+			m.Link.Send(update)
 		}
 	}
-}
-
-func (rs *replicas) send(to *membership.Member, update *wire.ReplicateBudget) {
-	if !rs.census.Member(to.Addr).Indexed() {
-		update = rs.sent.ForEarlierRelease(update)
-	}
-	to.Link.Send(update)
 }
 
 func (rs *replicas) confirm(now time.Time, link wire.Link, round uint64) {

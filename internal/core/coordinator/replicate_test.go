@@ -129,3 +129,23 @@ func TestAMinorityLeasesNothing(t *testing.T) {
 		t.Errorf("the wait is not explained: the warnings are %q", o.Roster().Warnings)
 	}
 }
+
+func TestDraftsAreWithdrawnWhenTheQuorumIsLost(t *testing.T) {
+	o := newOffice(5)
+	asker, away := o.members[4], o.members[1:4]
+	for _, m := range away {
+		m.silent = true
+	}
+	o.report(asker, wanting)
+	o.pass(3 * time.Second)
+
+	// The others have had a coordinator of their own meanwhile, and have fetched the file.
+	for _, m := range away {
+		m.silent = false
+		o.report(m, sealed)
+	}
+	o.pass(3 * time.Second)
+	if asker.leased() > 0 {
+		t.Errorf("%d pieces were leased from drafts that were made before the split", asker.leased())
+	}
+}

@@ -108,7 +108,7 @@ func TestAMemberBringsWordOfALaterTerm(t *testing.T) {
 
 func TestAGapBeginsAtThePredecessorsLastHeartbeat(t *testing.T) {
 	o := succeed(t, 3)
-	o.Roster = newRoster(o.now, o.cfg, &o.dialer, rosterOf(0, 1, 2), &session{coordinator: everyone[2], confirmed: o.now.Add(-time.Hour)})
+	o.Roster = newRoster(o.now, o.cfg, &o.dialer, rosterOf(0, 1, 2), &session{coordinator: everyone[2], informed: o.now.Add(-time.Hour)})
 	o.join(lastTerm, 0, 1)
 	o.wantNoGap("with a majority, an hour later", false)
 }

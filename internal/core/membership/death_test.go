@@ -94,3 +94,12 @@ func TestOnlyAMajorityGivesUpMembersThatHaveAnotherKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberThatAnswersProbesIsAlive(t *testing.T) {
+	o := running(t, 3)
+	for range 3 {
+		o.pass(o.cfg.DeadAfter/2, 0, 1)
+		o.hearInfo(o.now, o.dialer.To(everyone[2]), &wire.CoordinatorInfo{Eligible: true})
+	}
+	o.wantAlive("although it has not managed to join", 2, true)
+}

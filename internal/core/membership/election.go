@@ -20,6 +20,8 @@ type Election struct {
 	search *search // while the node looks for a coordinator
 	roster *Roster // while the node coordinates
 
+	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
+
 	askers []wire.Link // nodes that want to be told when this one follows another coordinator
 	probes probes      // to missing seeds
 	relays relays
@@ -123,6 +125,9 @@ func (e *Election) Tick(now time.Time) {
 	switch {
 	case e.roster != nil:
 		e.roster.tick(now)
+		if e.roster.reviewUplinks(now) {
+			e.stepDown(now)
+		}
 	case e.search != nil || e.session.silent(now):
 		e.seek(now)
 	}
@@ -164,7 +169,7 @@ func (e *Election) loseSession(now time.Time) {
 // know of a coordinator.
 func (e *Election) seek(now time.Time, hints ...wire.Addr) {
 	if e.search == nil {
-		e.search = newSearch(now, e.cfg, e.dialer, &e.memory.line, e.eligible())
+		e.search = newSearch(now, e.cfg, e.dialer, e.ahead(), replyTimeout(e.memory.line.size()), e.session.jitter)
 		e.search.setLast(now, &e.session)
 		for _, addr := range hints {
 			e.search.hint(addr)
@@ -183,7 +188,9 @@ func (e *Election) advance(now time.Time) {
 		if found.info.Coordinator != found.addr {
 			link.Send(&wire.Relay{})
 		}
+		lag := e.search.quickest
 		e.follow(now, link, found.info)
+		e.session.jitter = max(e.session.jitter, min(lag, maxLag))
 	case lead && e.eligible():
 		e.roster = newRoster(now, e.cfg, e.dialer, &e.memory, &e.session)
 		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.info())
@@ -195,6 +202,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 	link.Send(&wire.Join{
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
+		SteppedDown: now.Sub(e.steppedDown) < stepDownFor,
 	})
 	e.endSearch()
 }

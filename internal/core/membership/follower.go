@@ -13,7 +13,6 @@ type session struct {
 	link        wire.Link
 	coordinator wire.Addr // kept after the link has closed
 	referral    wire.Addr // whom the coordinator last named: itself, or a rival to which it is yielding
-	indexes     bool      // as in wire.CoordinatorInfo
 
 	heartbeat wire.Heartbeat // the last one, without its changes to the roster
 	heard     time.Time      // when it came; a new session starts with some extra time
@@ -22,6 +21,8 @@ type session struct {
 	// confirmed is the last time at which the coordinator is known to have been running. It differs from heard after a
 	// pause of this node's, when the heartbeats that are read until drained may have waited in the socket.
 	confirmed, drained time.Time
+	// informed is the last such time at which the coordinator was also sure that no other was granting leases.
+	informed time.Time
 }
 
 // interval is how often the coordinator wants a report.
@@ -33,7 +34,6 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.close()
 	s.link = link
 	s.coordinator = theirs.Coordinator
-	s.indexes = theirs.Indexes
 	s.referral = wire.Addr{}
 	s.heartbeat.Members = theirs.Members
 	s.heard = now.Add(grace)
@@ -58,9 +58,12 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	}
 	s.heard = now
 	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
-	s.indexes = heartbeat.Indexes
-	if !now.Before(s.drained) {
-		s.confirmed = now
+	if now.Before(s.drained) {
+		return
+	}
+	s.confirmed = now
+	if s.informed.IsZero() || (!heartbeat.Behind && !heartbeat.NoQuorum) {
+		s.informed = now
 	}
 }
 
@@ -69,6 +72,7 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 func (s *session) woke(now time.Time, pause time.Duration) {
 	if !s.confirmed.IsZero() {
 		s.confirmed = s.confirmed.Add(-pause)
+		s.informed = s.informed.Add(-pause)
 	}
 	if pause > silenceTimeout(s.interval())/2 {
 		s.drained = now.Add(retryPause)
@@ -81,5 +85,5 @@ func (s *session) silent(now time.Time) bool {
 	return now.Sub(s.heard) > silenceTimeout(s.interval())+2*s.jitter
 }
 
-// leaderlessSince returns the last time at which this node knew who was coordinating.
-func (s *session) leaderlessSince(now time.Time) time.Time { return cmp.Or(s.confirmed, now) }
+// leaderlessSince returns the time from which another coordinator may have granted leases without this node knowing.
+func (s *session) leaderlessSince(now time.Time) time.Time { return cmp.Or(s.informed, now) }

@@ -14,17 +14,14 @@ func (e *Election) Info() *wire.CoordinatorInfo {
 	case e.roster != nil:
 		return e.roster.info()
 	case e.search != nil:
-		return &wire.CoordinatorInfo{Eligible: e.eligible(), Members: 1, Syncing: e.mayBootstrap()}
+		// Nodes may disagree on who is slow. None must wait for this one while this one waits for them.
+		slow := slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
+		return &wire.CoordinatorInfo{Eligible: e.eligible() && !slow, Members: 1, Syncing: e.mayBootstrap()}
 	default:
 		members := e.session.heartbeat.Members
-		return &wire.CoordinatorInfo{
-			Eligible: true, Coordinator: e.session.coordinator, Members: members, Indexes: e.session.indexes,
-		}
+		return &wire.CoordinatorInfo{Eligible: true, Coordinator: e.session.coordinator, Members: members}
 	}
 }
-
-// CoordinatorIndexes reports whether the coordinator is known to keep an index of stored files.
-func (e *Election) CoordinatorIndexes() bool { return e.session.indexes }
 
 // Seeking reports whether the node is looking for a coordinator.
 func (e *Election) Seeking() bool { return e.search != nil }
@@ -49,7 +46,7 @@ func (e *Election) Unanswered(now time.Time) bool {
 // Successor returns who is next in line, if anyone.
 func (e *Election) Successor() wire.Addr {
 	for _, r := range e.memory.line.order {
-		if r.addr != e.session.coordinator {
+		if r.addr != e.session.coordinator && !slices.Contains(e.session.heartbeat.Slow, r.addr) {
 			return r.addr
 		}
 	}
@@ -71,7 +68,7 @@ func (e *Election) Intake() wire.Intake { return e.session.heartbeat.Intake }
 // probing hangs up as soon as it has the answer.
 func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
 	e.remind(link, theirs)
-	e.probes.finish(link)
+	e.probes.answered(now, link)
 	if theirs.Ask {
 		if !slices.Contains(e.askers, link) {
 			e.askers = append(e.askers, link)
@@ -84,6 +81,7 @@ func (e *Election) hearInfo(now time.Time, link wire.Link, theirs *wire.Coordina
 			e.roster.refer(theirs.Coordinator)
 			e.resign()
 			e.seek(now, link.Peer())
+			e.search.bePatient()
 		}
 	case e.search != nil:
 		e.search.hear(now, link, theirs)

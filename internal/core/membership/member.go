@@ -55,6 +55,7 @@ type Member struct {
 	presence Presence
 	heard    time.Time
 	refusals refusals
+	uplink   uplink
 
 	nextHeartbeat time.Time // the earliest time for the next one; zero until the session's first report
 	cursor        int       // how much of the changelog it has been sent

@@ -8,12 +8,16 @@ import (
 )
 
 // probes are short-lived links on which a node tells another whom it follows, and asks the same in return. Each ends
-// with the answer, or after probeTimeout.
+// with the answer, or after probeTimeout if the other machine has not even accepted the connection.
+//
+// Each probe costs its target a handshake, and many nodes may be probing one seed. If they kept starting afresh, a
+// target with a thin uplink would never finish any handshake, nor get to join the site. So a probe that has been
+// accepted is left to finish, and the longer it takes, the longer the next one waits.
 type probes struct {
 	cfg    Config
 	dialer wire.Dialer
 	open   []probe
-	tried  map[wire.Addr]time.Time
+	tried  map[wire.Addr]time.Time // from when the pause before the next probe counts
 }
 
 type probe struct {
@@ -25,12 +29,16 @@ func newProbes(cfg Config, dialer wire.Dialer) probes {
 	return probes{cfg: cfg, dialer: dialer, tried: map[wire.Addr]time.Time{}}
 }
 
-func (ps *probes) full() bool { return len(ps.open) >= maxProbes }
+// full reports whether no more probes may start just now. If many are overdue, this node's own uplink may be the slow
+// one. A few still start, in case the overdue ones have only gone to nodes that are paused.
+func (ps *probes) full(now time.Time) bool {
+	return len(ps.open) >= maxProbes && now.Sub(ps.open[len(ps.open)-minProbes].began) <= probeTimeout
+}
 
 // compareTurns puts first the address that has waited longest for a probe.
 func (ps *probes) compareTurns(a, b wire.Addr) int { return ps.tried[a].Compare(ps.tried[b]) }
 
-// forget drops the record of an address that will not be probed again.
+// forget drops the record of an address that need not be probed any more.
 func (ps *probes) forget(addr wire.Addr) { delete(ps.tried, addr) }
 
 // start probes an address, unless a probe of it is under way or was started within the pause.
@@ -43,7 +51,7 @@ func (ps *probes) start(now time.Time, addr wire.Addr, pause time.Duration, ours
 		overlap = discoveryWait / 2
 	}
 	underWay := slices.ContainsFunc(ps.open, func(p probe) bool {
-		return p.link.Peer() == addr && now.Sub(p.began) <= overlap
+		return p.link.Peer() == addr && (now.Sub(p.began) <= overlap || p.link.Delivery().Accepted)
 	})
 	if underWay || now.Sub(ps.tried[addr]) < pause {
 		return
@@ -55,17 +63,31 @@ func (ps *probes) start(now time.Time, addr wire.Addr, pause time.Duration, ours
 	ps.tried[addr] = now
 }
 
-// expire ends the probes that have timed out, and returns them.
-func (ps *probes) expire(now time.Time) (expired []probe) {
+// expire ends the probes that have timed out. It returns those and the others that are overdue.
+func (ps *probes) expire(now time.Time) (overdue []probe) {
 	ps.open = slices.DeleteFunc(ps.open, func(p probe) bool {
-		over := now.Sub(p.began) > probeTimeout
-		if over {
-			p.link.Close()
-			expired = append(expired, p)
+		age := now.Sub(p.began)
+		if age <= probeTimeout {
+			return false
 		}
-		return over
+		overdue = append(overdue, p)
+		if age <= acceptedProbeTimeout && p.link.Delivery().Accepted {
+			return false
+		}
+		p.link.Close()
+		return true
 	})
-	return expired
+	return overdue
+}
+
+// answered ends the probe on a link, if there is one, and holds the next back by a few times as long as it took.
+func (ps *probes) answered(now time.Time, link wire.Link) {
+	for _, p := range ps.open {
+		if p.link == link {
+			ps.tried[link.Peer()] = now.Add(min(4*now.Sub(p.began), acceptedProbeTimeout))
+		}
+	}
+	ps.finish(link)
 }
 
 // finish ends the probe on a link, and reports whether there was one.
@@ -93,20 +115,25 @@ func (r *Roster) probeAbsent(now time.Time) {
 			m.mayBeRunning()
 		}
 	}
-	if r.probes.full() {
+	for _, seed := range r.missingSeeds() {
+		if seed != r.cfg.Self {
+			r.probe(now, seed)
+		}
+	}
+	if r.probes.full(now) {
 		return
 	}
 	absent := r.absent(now)
 	slices.SortStableFunc(absent, r.probes.compareTurns)
 	for _, addr := range absent {
-		if !r.probes.full() {
+		if !r.probes.full(now) {
 			r.probe(now, addr)
 		}
 	}
 }
 
 func (r *Roster) absent(now time.Time) []wire.Addr {
-	sought := slices.Concat([]wire.Addr{r.predecessor, r.rival.addr}, r.cfg.Seeds, r.tombstones)
+	sought := slices.Concat([]wire.Addr{r.predecessor, r.rival.addr}, r.tombstones)
 	// In a coordinator's first moments its members are on their way to it anyway.
 	if r.present < len(r.members) && (!r.phase.starting() || now.Sub(r.began) > retryPause) {
 		sought = append(sought, r.line.addrs()...)

@@ -29,7 +29,9 @@ func (e *Election) probeSeeds(now time.Time) {
 	// This is sooner than the coordinator counts as lost, which would be after a seed's discoveryWait.
 	late := e.search != nil || now.Sub(e.session.confirmed) > 2*e.Interval()
 	for _, seed := range e.cfg.Seeds {
-		if seed != e.cfg.Self && !e.probes.full() && (late || slices.Contains(e.session.heartbeat.Missing, seed)) {
+		if !late && !slices.Contains(e.session.heartbeat.Missing, seed) {
+			e.probes.forget(seed)
+		} else if seed != e.cfg.Self && !e.probes.full(now) {
 			e.probes.start(now, seed, probePause, *e.Info())
 		}
 	}

@@ -27,9 +27,12 @@ func (rv *rival) confirmed(now time.Time, from wire.Addr, theirs *wire.Coordinat
 
 // hearInfo takes another node's word on whom it follows, and reports whether this coordinator should yield to that one.
 func (r *Roster) hearInfo(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) (yield bool) {
-	r.probes.finish(link)
+	r.probes.answered(now, link)
 	if m := r.members[link.Peer()]; m != nil {
 		m.mayBeRunning()
+		if !m.Present() { // It is alive, although its link may be too slow for it to join just now.
+			m.heard = now
+		}
 	}
 	if !theirs.Coordinator.IsValid() || theirs.Coordinator == r.cfg.Self {
 		return false

@@ -27,6 +27,7 @@ type Roster struct {
 	lackedQuorum time.Time // the last time that no quorum was present
 	coverage     Coverage
 
+	uplinks    uplinks
 	probes     probes
 	tombstones tombstones
 	rival      rival
@@ -61,15 +62,17 @@ func (r *Roster) Coverage() *Coverage { return &r.coverage }
 // Member returns the member with the given address, or nil.
 func (r *Roster) Member(addr wire.Addr) *Member { return r.members[addr] }
 
-// Present returns up to limit present members in order of succession.
+// Present returns up to limit present members in order of succession, in which those with slow uplinks come last.
 func (r *Roster) Present(limit int) []*Member {
 	var found []*Member
-	for m := range r.all {
-		if len(found) == limit {
-			break
-		}
-		if m.Present() {
-			found = append(found, m)
+	for _, slow := range []bool{false, true} {
+		for m := range r.all {
+			if len(found) == limit {
+				return found
+			}
+			if m.Present() && m.uplink.slow == slow {
+				found = append(found, m)
+			}
 		}
 	}
 	return found
@@ -119,7 +122,7 @@ func (r *Roster) Blocked(now time.Time) string {
 func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: r.awaitedDigest(), Indexes: true,
+		Syncing: r.phase.syncing(), Roster: r.awaitedDigest(),
 	}
 }
 

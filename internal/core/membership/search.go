@@ -14,6 +14,11 @@ type search struct {
 	dialer  wire.Dialer
 	began   time.Time
 	timeout time.Duration
+	// lag is how late heartbeats were before the search. If this node's own link is the cause, every answer will be as
+	// late, and asking more nodes sooner would only fill the link further.
+	lag time.Duration
+	// quickest is the least time that any candidate has taken to answer, or zero.
+	quickest time.Duration
 
 	ahead []wire.Addr // the nodes that would coordinate before this node
 	hints []wire.Addr // nodes that may know of a coordinator
@@ -38,17 +43,43 @@ type candidate struct {
 	since   time.Time             // when info first named its coordinator
 }
 
-// newSearch lines up the roster and the seeds. A node that is not eligible comes last.
-func newSearch(now time.Time, cfg Config, dialer wire.Dialer, roster *line, eligible bool) *search {
-	candidates := line{order: slices.Clone(roster.order)}
-	candidates.add(cfg.Seeds...)
-	ahead := candidates.addrs()
-	if place, _ := candidates.place(cfg.Self); eligible {
-		ahead = ahead[:place]
-	}
+func newSearch(now time.Time, cfg Config, dialer wire.Dialer, ahead []wire.Addr, timeout, lag time.Duration) *search {
 	return &search{
-		cfg: cfg, dialer: dialer, began: now, timeout: replyTimeout(roster.size()),
+		cfg: cfg, dialer: dialer, began: now, timeout: timeout + 2*lag, lag: lag,
 		ahead: ahead, byAddr: map[wire.Addr]*candidate{},
+	}
+}
+
+// succession lines up the roster and the seeds. The nodes that the coordinator has found slow come last.
+func (e *Election) succession() []wire.Addr {
+	candidates := line{order: slices.Clone(e.memory.line.order)}
+	candidates.add(e.cfg.Seeds...)
+	candidates.add(e.cfg.Self)
+	var fast, slow []wire.Addr
+	for _, addr := range candidates.addrs() {
+		if slices.Contains(e.session.heartbeat.Slow, addr) {
+			slow = append(slow, addr)
+		} else {
+			fast = append(fast, addr)
+		}
+	}
+	return append(fast, slow...)
+}
+
+// ahead returns the nodes that would coordinate before this one. If this one is not eligible, that is all of them.
+func (e *Election) ahead() []wire.Addr {
+	order := e.succession()
+	if !e.eligible() {
+		return without(order, e.cfg.Self)
+	}
+	return order[:slices.Index(order, e.cfg.Self)]
+}
+
+// bePatient is for a search that knows of a running coordinator. If the answers are late, it is probably this node's
+// own link that is slow, and it would gain nothing by leading again.
+func (s *search) bePatient() {
+	if s != nil {
+		s.timeout *= 4
 	}
 }
 
@@ -106,7 +137,7 @@ func (s *search) onlyRoute(now time.Time, c *candidate) bool {
 // walk asks the nodes ahead of this one, and reports whether all of them have failed or are not eligible. It waits for
 // one silent node at a time at first, and for twice as many after each retryPause.
 func (s *search) walk(now time.Time) bool {
-	width := 1 << min(now.Sub(s.began)/retryPause, maxDoublings)
+	width := 1 << min(now.Sub(s.began)/(retryPause+2*s.lag), maxDoublings)
 	waiting := 0
 	for _, addr := range s.ahead {
 		switch c := s.candidate(now, addr); {
@@ -138,7 +169,7 @@ func (s *search) maintain(now time.Time, c *candidate) {
 	switch {
 	case !c.pending && waited > retryPause*time.Duration(1+len(s.candidates)/16):
 		s.ask(now, c)
-	case c.pending && waited > 4*s.timeout:
+	case c.pending && waited > 4*s.timeout && (waited > acceptedProbeTimeout || !c.shakingHands()):
 		// TCP backs off during a network cut, so a new connection finds out sooner that the cut has healed.
 		c.link.Close()
 		s.closed(now, c.link, wire.Broken)
@@ -166,6 +197,9 @@ func (s *search) hear(now time.Time, link wire.Link, m *wire.CoordinatorInfo) {
 	if c.info == nil || c.info.Coordinator != m.Coordinator {
 		c.since = now
 	}
+	if took := now.Sub(c.asked); c.pending && (s.quickest == 0 || took < s.quickest) {
+		s.quickest = took
+	}
 	c.info = m
 	c.pending = false
 	c.failed = false
@@ -176,6 +210,10 @@ func (s *search) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		*c = candidate{addr: c.addr, asked: now, failed: true, cause: cause}
 	}
 }
+
+// shakingHands reports whether the candidate's machine has accepted the link, and has yet to answer on it. Starting
+// again would only add to its load.
+func (c *candidate) shakingHands() bool { return c.since.IsZero() && c.link.Delivery().Accepted }
 
 // take hands the candidate's link over, so that ending the search leaves it open.
 func (c *candidate) take() wire.Link {

@@ -23,9 +23,14 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	if m.role == presumedVoter {
 		m.role = voter
 	}
+	if join.SteppedDown {
+		m.uplink.steppedDown = now
+	}
+	r.probes.forget(m.Addr)
 	m.mayBeRunning()
 	m.heard = now
 	m.Link = link
+	m.uplink.delivery = wire.Delivery{}
 	m.Rack = join.Rack
 	m.nextHeartbeat = time.Time{}
 	m.cursor = noCursor
@@ -38,18 +43,20 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 // Sender returns the member whose session the link is, or nil.
 func (r *Roster) Sender(link wire.Link) *Member { return r.sessions[link] }
 
-// Reported takes a member's report and the term in it, and answers with a heartbeat if one is due. It returns whether
+// Reported takes a member's report, and answers with a heartbeat if one is due. It returns whether
 // the report is the first of its session, which replaces all that is known of the member.
-func (r *Roster) Reported(now time.Time, m *Member, term uint64) (first bool) {
+func (r *Roster) Reported(now time.Time, m *Member, report *wire.Report) (first bool) {
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
 	m.heard = now
-	r.coverage.hearReport(m, term, first)
+	m.uplink.rate = report.Rates.Up
+	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if first {
 		r.review(now)
 	}
 	if !now.Before(m.nextHeartbeat) {
+		r.sampleDelivery(m)
 		r.sendHeartbeat(m)
 		m.nextHeartbeat = now.Add(r.interval() / 2)
 	}
@@ -60,7 +67,7 @@ func (r *Roster) sendHeartbeat(m *Member) {
 	heartbeat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
 		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
-		Indexes: true,
+		Slow: r.uplinks.slowAtHead,
 	}
 	if r.cfg.Self.IsValid() {
 		r.addRosterChanges(heartbeat, m)

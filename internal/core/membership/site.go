@@ -16,6 +16,8 @@
 //	death.go     when a member is declared dead
 //	rival.go     which of two coordinators yields
 //
+// A coordinator whose link cannot carry its sessions hands over to another node; see uplink.go.
+//
 // The package does no I/O and reads no clock. The time that it is given stands still while the process is paused.
 package membership
 

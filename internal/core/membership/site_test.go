@@ -121,7 +121,7 @@ func (n *node) receive(link wire.Link, m wire.Message) {
 	case *wire.Goodbye:
 		n.Roster().Left(n.net.now, n.Roster().Sender(link))
 	case *wire.Report:
-		n.Roster().Reported(n.net.now, n.Roster().Sender(link), m.Term)
+		n.Roster().Reported(n.net.now, n.Roster().Sender(link), m)
 	}
 }
 

@@ -54,7 +54,7 @@ func TestASuccessorThatMayHaveBeenGivenUpWaitsToBeFound(t *testing.T) {
 	cfg := config(0, 1)
 	for away, waits := range map[time.Duration]bool{cfg.DeadAfter - step: false, cfg.DeadAfter + step: true} {
 		o := lead(t, cfg, nil, wire.Addr{})
-		o.Roster = newRoster(o.now, cfg, &o.dialer, rosterOf(0, 1, 2), &session{coordinator: everyone[2], confirmed: o.now.Add(-away)})
+		o.Roster = newRoster(o.now, cfg, &o.dialer, rosterOf(0, 1, 2), &session{coordinator: everyone[2], informed: o.now.Add(-away)})
 		o.join(lastTerm, 0, 1, 2)
 		o.pass(discoveryWait-step, 0, 1, 2)
 		o.wantLeasing("with all that it knows of", !waits)
@@ -103,7 +103,7 @@ func TestASuccessorThatNeverCaughtUpWaitsToBeFound(t *testing.T) {
 	o := lead(t, config(0), nil, wire.Addr{})
 	known := rosterOf(0, 1, 2)
 	known.trust = guessed
-	o.Roster = newRoster(o.now, o.cfg, &o.dialer, known, &session{coordinator: everyone[2], confirmed: o.now})
+	o.Roster = newRoster(o.now, o.cfg, &o.dialer, known, &session{coordinator: everyone[2], informed: o.now})
 	o.join(0, 0, 1)
 	o.pass(discoveryWait-step, 0, 1)
 	o.wantLeasing("a moment before", false)

@@ -20,14 +20,19 @@ const (
 	// probeTimeout is how long a probe waits for an answer. TCP repeats a lost handshake after a second, so a new
 	// probe is as good as a longer wait.
 	probeTimeout = time.Second
+	// acceptedProbeTimeout replaces it once the other machine has accepted the connection.
+	acceptedProbeTimeout = 10 * time.Second
+	// maxLag bounds what a node concludes about its own link from answers that came late.
+	maxLag = 3 * time.Second
 )
 
 const (
 	// seedProbers is how many members, from the head of the line, probe missing seeds. The coordinator alone is not
 	// enough, because it may be the node that is paused or cut off.
 	seedProbers = 16
-	// maxProbes is how many probes one node has open at a time.
+	// maxProbes is how many probes one node has open at a time. Beyond that it starts minProbes in each probeTimeout.
 	maxProbes = 16
+	minProbes = 2
 	// maxTombstones is how many dead members are still probed. Reaching any one of them is enough to join two sides
 	// of a split that have declared each other dead.
 	maxTombstones = 16
@@ -38,6 +43,23 @@ const (
 	maxMembers   = 1 << 16
 	maxHints     = 64
 	maxChangelog = 4096
+)
+
+// These decide when an uplink is too slow for a coordinator; see uplink.go.
+const (
+	// slowFactor is how many times slower than the site's median an uplink must be. The measurements are rough, and
+	// every change of coordinator or replica costs a new term.
+	slowFactor = 20
+	// uplinkReviewPause is the time between two reviews of the uplinks.
+	uplinkReviewPause = 750 * time.Millisecond
+	// minSessionBytes is the least that a session must be able to carry for each heartbeat. It is about three of them.
+	minSessionBytes = 256
+	// stepDownFor is how long a node that has stepped down stays at the end of the line. Its link may have recovered.
+	stepDownFor = 10 * time.Minute
+	// maxSteppedDown ends the search for a better coordinator in a site whose links are all too slow.
+	maxSteppedDown = 6
+	// lineHead is how many members can matter in a takeover: the coordinator, its replicas and a spare.
+	lineHead = 5
 )
 
 // reportInterval is how often each member reports. It grows with the site, so that the coordinator receives a

@@ -35,6 +35,7 @@ type Link struct {
 	Sent   []wire.Message
 	Bytes  int64 // what Progress returns
 	Closed bool
+	TCP    wire.Delivery // what Delivery returns
 }
 
 // NewLink returns a link to a peer.
@@ -53,6 +54,9 @@ func (l *Link) Purpose() wire.Purpose { return l.Hello.Purpose }
 
 // Progress implements wire.Link.
 func (l *Link) Progress() int64 { return l.Bytes }
+
+// Delivery implements wire.Link.
+func (l *Link) Delivery() wire.Delivery { return l.TCP }
 
 // Close implements wire.Link.
 func (l *Link) Close() { l.Closed = true }

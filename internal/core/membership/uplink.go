@@ -1,0 +1,125 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The coordinator's uplink must carry a heartbeat to every member, and every lease waits for a message from each
+// replica. So these roles should go to machines with ordinary links, but the line of succession is only a hash.
+//
+// The coordinator therefore moves members with slow uplinks to the end of the line, and names them in its heartbeats.
+// If its own uplink is slow, it does the same to itself and steps down. Who coordinates never affects the origin
+// bound, so a wrong verdict costs only the moment that a takeover takes.
+//
+// There are two kinds of evidence. Once pieces are moving, every member reports the rate at which it has sent them.
+// Before that, the coordinator can still see its own heartbeats pile up in its sockets.
+
+// uplink is what the coordinator knows of one member's link.
+type uplink struct {
+	rate        int64         // in bytes a second, as the member last reported it; zero if unknown
+	steppedDown time.Time     // when it last said that it had stepped down
+	delivery    wire.Delivery // of its session, just before the last heartbeat
+	slow        bool          // as of the last review
+}
+
+// uplinks is the coordinator's view of the site's links, and of its own.
+type uplinks struct {
+	reviewed time.Time
+	// current is being collected, and previous ended at the last review.
+	current, previous backlog
+	// slowAtHead are the slow members that would otherwise be near the head of the line.
+	slowAtHead []wire.Addr
+}
+
+// backlog sums up how the coordinator's sessions were doing whenever a heartbeat was due.
+type backlog struct {
+	samples int
+	late    int   // the samples in which even the heartbeat before the last had not arrived
+	bytes   int64 // that arrived between samples
+}
+
+// congested reports whether most sessions are behind, although they have little to carry. It takes most of them,
+// because a few members may have slow links of their own. Large messages, such as a listing for every member, can put
+// any link behind for a while, and do not count.
+func (b backlog) congested() bool {
+	const fewest = 4
+	return b.samples >= fewest && 3*b.late > 2*b.samples && b.bytes < int64(b.samples)*minSessionBytes
+}
+
+// sampleDelivery notes whether a session is behind. It is called when the member has just reported, so a member that is
+// cut off gives no samples.
+func (r *Roster) sampleDelivery(m *Member) {
+	if m.Addr == r.cfg.Self {
+		return
+	}
+	last := m.uplink.delivery
+	m.uplink.delivery = m.Link.Delivery()
+	if last.Sent == 0 {
+		return
+	}
+	b := &r.uplinks.current
+	b.samples++
+	b.bytes += m.uplink.delivery.Acknowledged - last.Acknowledged
+	if m.uplink.delivery.Acknowledged < last.Sent {
+		b.late++
+	}
+}
+
+// reviewUplinks decides from time to time which members are slow. It reports whether the coordinator should step down.
+func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
+	u := &r.uplinks
+	if now.Sub(u.reviewed) < uplinkReviewPause {
+		return false
+	}
+	congested := u.current.congested() && u.previous.congested()
+	*u = uplinks{reviewed: now, previous: u.current}
+
+	least := r.medianUplink() / slowFactor
+	steppedDown, fast := 0, 0
+	for m := range r.all {
+		m.uplink.slow = m.uplink.rate > 0 && m.uplink.rate < least
+		if now.Sub(m.uplink.steppedDown) < stepDownFor {
+			m.uplink.slow = true
+			steppedDown++
+		}
+		if m.Addr == r.cfg.Self {
+			m.uplink.slow = m.uplink.slow || congested
+			stepDown = m.uplink.slow
+		}
+		switch {
+		case !m.uplink.slow && m.Present() && m.role != nonVoter:
+			fast++
+		case m.uplink.slow && fast < lineHead && len(u.slowAtHead) < wire.MaxSlow:
+			u.slowAtHead = append(u.slowAtHead, m.Addr)
+		}
+	}
+	// With only one other member, there is no telling whose link is the slow one.
+	return stepDown && fast > 0 && r.present > 2 && steppedDown < maxSteppedDown
+}
+
+// medianUplink returns the median of the rates that present members have reported, or zero if there are none.
+func (r *Roster) medianUplink() int64 {
+	var rates []int64
+	for _, m := range r.members {
+		if m.Present() && m.uplink.rate > 0 {
+			rates = append(rates, m.uplink.rate)
+		}
+	}
+	if len(rates) == 0 {
+		return 0
+	}
+	slices.Sort(rates)
+	return rates[(len(rates)-1)/2]
+}
+
+// stepDown hands the site over to the next node in line.
+func (e *Election) stepDown(now time.Time) {
+	e.steppedDown = now
+	slow := e.roster.uplinks.slowAtHead
+	e.resign()
+	e.session.heartbeat.Slow = append(slices.Clone(slow), e.cfg.Self)
+	e.seek(now)
+}
