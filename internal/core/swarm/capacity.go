@@ -73,6 +73,11 @@ func (c *capacity) elapse(d time.Duration) {
 
 // update ends the current sample if it says enough.
 func (c *capacity) update(now time.Time) {
+	// These bytes came from a transfer that had stalled, or was too small or too slow to be timed. Counting them
+	// would make the link look infinitely fast, and every healthy neighbour slow beside it.
+	if c.busy == 0 {
+		c.bytes = 0
+	}
 	// A frame that is partly across has not been counted yet.
 	sample := float64(c.bytes+wire.MinData) / max(c.busy, time.Microsecond).Seconds()
 	wholePiece := c.bytes >= manifest.MinPieceLength
