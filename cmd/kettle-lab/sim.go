@@ -31,11 +31,14 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
 	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
 	unequal := cmd.Flags().Bool("unequal", false, "draw thin and unequal links without faults, and also judge the worst wait")
-	cmd.MarkFlagsMutuallyExclusive("amnesia", "pairs", "unequal")
+	stored := cmd.Flags().Bool("stored", false, "draw only schedules in which a release that the site stores is pulled under faults")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "unequal")
 	return func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
 			return sim.DrawAmnesia(seed)
+		case *stored:
+			return sim.DrawStored(seed)
 		case *pairs:
 			return sim.DrawPair(seed)
 		case *unequal:
@@ -101,6 +104,7 @@ func newSimReplayCommand() *cobra.Command {
 
 func newSimScaleCommand() *cobra.Command {
 	var sizes []int
+	var oldFiles int
 	cmd := &cobra.Command{
 		Use:   "scale",
 		Short: "Simulate one cold release in ever larger sites",
@@ -109,13 +113,16 @@ health, and once losing the coordinator and a fetcher half way. Processors are
 not simulated, so it shows the cost of the protocol alone. 10,000 nodes take some
 minutes and about 20 GB.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return simulateScale(cmd.OutOrStdout(), sizes) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return simulateScale(cmd.OutOrStdout(), sizes, oldFiles)
+		},
 	}
 	cmd.Flags().IntSliceVar(&sizes, "nodes", []int{10, 30, 100, 300, 1000, 3000, 10_000}, "the sizes of site")
+	cmd.Flags().IntVar(&oldFiles, "old-files", 0, "how many other files each node stores; each takes about 300 bytes here")
 	return cmd
 }
 
-func simulateScale(out io.Writer, sizes []int) error {
+func simulateScale(out io.Writer, sizes []int, oldFiles int) error {
 	const size, rate = 48 * sim.MiB, 3 * sim.MiB / 2
 	const floor = size / rate * time.Second
 	if slices.Min(sizes) < 3 {
@@ -129,7 +136,9 @@ func simulateScale(out io.Writer, sizes []int) error {
 			{Kind: sim.Kill, Aim: sim.Coordinator, Count: 1, Progress: 0.5, For: sim.Forever},
 			{Kind: sim.Kill, Aim: sim.Fetcher, Count: 1, Progress: 0.5, For: sim.Forever},
 		}} {
-			r := sim.Run(sim.Cold(1, nodes, size, rate, faults...), nil)
+			scenario := sim.Cold(1, nodes, size, rate, faults...)
+			scenario.OldFiles = oldFiles
+			r := sim.Run(scenario, nil)
 			if r.Err != nil {
 				return fmt.Errorf("%d nodes: %w", nodes, r.Err)
 			}

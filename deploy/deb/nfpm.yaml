@@ -23,6 +23,7 @@ contents:
   - { src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/kettle.fish }
   - { src: "docs/*.md", dst: /usr/share/doc/kettle/ }
   - { src: deploy/prometheus/alerts.yml, dst: /usr/share/doc/kettle/examples/alerts.yml }
+  - { src: deploy/profile.d/kettle.sh, dst: /usr/share/kettle/profile.d/kettle.sh }
   - { src: LICENSE, dst: /usr/share/doc/kettle/copyright }
 scripts:
   postinstall: deploy/deb/postinst

@@ -34,6 +34,7 @@ type holding struct {
 	vouchBy time.Time
 
 	changed bool      // since it was last reported
+	listed  bool      // the coordinator has been told of it in this session
 	pleaded time.Time // when it was last reported lonely or starved
 }
 
@@ -62,9 +63,17 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 	if h.state == wire.Gone && want.Any() {
 		h.state = wire.Partial
 	}
+	if h.want.Any() {
+		m.wanted--
+	}
+	if want.Any() {
+		m.wanted++
+	}
 	h.want, h.used = want, m.now
 	h.vouch = nil // A new wish needs a new seal.
-	m.touch(h, h.state != wire.Sealed)
+	// The end of the node's last download is reported at once. The next pull may evict, and keepers are chosen among
+	// the copies that the coordinator knows to be sealed.
+	m.touch(h, h.state != wire.Sealed || m.wanted == 0)
 	if want.Any() {
 		m.openFile(h, true)
 	}

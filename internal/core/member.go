@@ -42,6 +42,9 @@ type Config struct {
 	Correct func(*wire.Correction)
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
+	// InventoryPage is how many stored files the member lists at a time. Zero means the default. A simulation makes it
+	// small, so that a few files take as long to list as a year's.
+	InventoryPage int
 }
 
 const busyTick = 100 * time.Millisecond
@@ -61,6 +64,7 @@ type Member struct {
 
 	holdings  map[source.Key]*holding
 	open      []*holding
+	wanted    int // how many holdings are wanted
 	leases    []*lease
 	questions []wire.Question
 	reporter  reporter
@@ -192,6 +196,9 @@ func (m *Member) reconcile() {
 		m.reporter = reporter{session: session, first: true}
 		if session != nil {
 			if handover := m.replica.Handover(); handover != nil && m.office == nil {
+				if !m.election.CoordinatorIndexes() {
+					handover = m.replica.ForEarlierRelease(handover)
+				}
 				session.Send(handover)
 			}
 			m.replica = budget.Copy{}
@@ -210,6 +217,8 @@ func (m *Member) obey(msg wire.Message) {
 		m.swarm.Meet(msg)
 	case *wire.Prove:
 		m.EnsureOpen(msg.Key)
+	case *wire.InventoryRequest:
+		m.requestInventory(msg)
 	case *wire.Notice:
 		m.notice(msg)
 	case *wire.Keep:

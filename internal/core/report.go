@@ -1,7 +1,6 @@
 package core
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +20,8 @@ type reporter struct {
 	term    uint64    // as last reported
 	changed []*holding
 	returns []wire.Return
+
+	inventory inventory
 }
 
 // touch puts a holding in the next report, which goes at once if urgent is set.
@@ -51,17 +52,15 @@ func (m *Member) report() {
 	if term != r.term {
 		report.Term = term
 	}
+	if r.first || (r.inventory.used && !m.election.CoordinatorIndexes()) {
+		m.reportEverything()
+	}
 	if r.first {
-		r.changed = nil
-		for _, key := range slices.SortedFunc(maps.Keys(m.holdings), source.Key.Compare) {
-			h := m.holdings[key]
-			h.changed, h.waiting, h.pleaded = false, "", time.Time{}
-			m.touch(h, false)
-		}
 		for _, l := range m.leases {
 			report.Leases = append(report.Leases, l.Lease)
 		}
 	}
+	report.Inventory = m.describeInventory()
 	for _, h := range m.open {
 		if lonely, starved := m.needs(h); lonely || starved {
 			m.touch(h, false)
@@ -69,6 +68,7 @@ func (m *Member) report() {
 	}
 	for _, h := range r.changed {
 		report.Holdings = append(report.Holdings, m.describe(h))
+		h.listed = true
 		if h.changed = false; h.state == wire.Gone && !h.open {
 			delete(m.holdings, h.key)
 			m.receipts.drop(h.key)
@@ -84,7 +84,28 @@ func (m *Member) report() {
 	if r.first && m.cfg.Clerk != nil { // The coordinator needs the labels even if this node falls silent.
 		r.session.Send(m.cfg.Clerk.Card(&wire.JobPoll{}))
 	}
-	*r = reporter{session: r.session, sent: now, term: term}
+	*r = reporter{session: r.session, sent: now, term: term, inventory: r.inventory}
+}
+
+// reportEverything puts every holding in the next report, except those that can be left to the inventory. It is called
+// as a session starts, and again if the coordinator turns out to be of a release that ignores inventories.
+func (m *Member) reportEverything() {
+	r := &m.reporter
+	r.changed = nil
+	indexes := m.election.CoordinatorIndexes()
+	r.inventory = inventory{used: indexes, due: indexes}
+	for _, h := range m.holdings {
+		h.changed = false
+		h.listed = false
+		h.waiting = ""
+		h.pleaded = time.Time{}
+		if indexes && m.onlyStored(h) {
+			r.inventory.unlisted = append(r.inventory.unlisted, h)
+		} else {
+			m.touch(h, false)
+		}
+	}
+	sortByKey(r.changed)
 }
 
 func (m *Member) needs(h *holding) (lonely, starved bool) {

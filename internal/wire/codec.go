@@ -48,7 +48,7 @@ var frames = [...]Message{
 
 	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 
-	80: Surplus{}, 81: Keep{},
+	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{},
 
 	90: ProofQuery{}, 91: ProofReply{},
 

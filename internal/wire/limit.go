@@ -23,7 +23,7 @@ func limit(frame byte) int {
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Ack, LinkRates,
 		Survey, Surplus, Keep:
 		return SmallMessage
-	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction:
+	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction, InventoryRequest:
 		return SmallMessage
 	case Coding:
 		return SmallMessage

@@ -22,6 +22,8 @@ type CoordinatorInfo struct {
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
+	// Indexes is set if the coordinator takes an Inventory in place of the holdings of stored files.
+	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -73,6 +75,8 @@ type Heartbeat struct {
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
 	// Slow are the members near the head of the line of succession whose uplinks are slow. They move to its end.
 	Slow []Addr `cbor:"27,keyasint,omitempty"`
+	// Indexes is as in CoordinatorInfo. A relayed session may have reached another coordinator than it was told of.
+	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // MaxSlow bounds Heartbeat.Slow.
@@ -101,6 +105,8 @@ type Report struct {
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// Rates are those of the member's own link.
 	Rates LinkRates `cbor:"20,keyasint,omitzero"`
+	// Inventory takes effect before Holdings.
+	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 }
 
 // State is how far a member has come with a file.
@@ -255,6 +261,8 @@ type ReplicateBudget struct {
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
 	// Round, if set, asks for a ReplicateAck. Leases are waiting for it.
 	Round uint64 `cbor:"4,keyasint,omitzero"`
+	// Stored is set if the stored files, or the members that they cover, have changed.
+	Stored *StoredFiles `cbor:"30,keyasint,omitzero"`
 }
 
 // ReplicateAck confirms a ReplicateBudget.

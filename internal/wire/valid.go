@@ -40,6 +40,8 @@ func valid(m Message) bool {
 		return all(m.Peers, validAddr)
 	case *ReplicateBudget:
 		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 })
+	case *InventoryRequest:
+		return len(m.Keys) <= MaxInventoryKeys
 	case *Surplus:
 		return len(m.Keys) <= MaxSurplus
 	case *Lookup:

@@ -3,6 +3,7 @@ package hub
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"path"
 	"slices"
@@ -62,10 +63,20 @@ func (x *exchange) serveRevision(r *repo, c *commit) {
 	if r.policy.Load().access == Gated {
 		gated = "manual"
 	}
-	x.replyJSON(http.StatusOK, map[string]any{
-		"id": r.name, "modelId": r.name, "sha": c.sha,
+	id := r.name
+	if kind, name, _ := strings.Cut(id, "/"); isKind(kind) {
+		id = name
+	}
+	info := map[string]any{
+		"id": id, "modelId": id, "sha": c.sha,
 		"private": r.policy.Load().access == Private, "gated": gated, "siblings": siblings,
-	})
+	}
+	maps.Copy(info, r.info)
+	if asked := x.r.URL.Query()["expand"]; len(asked) > 0 {
+		asked = append(asked, "id", "_id")
+		maps.DeleteFunc(info, func(field string, _ any) bool { return !slices.Contains(asked, field) })
+	}
+	x.replyJSON(http.StatusOK, info)
 }
 
 func (x *exchange) serveTree(tree []treeEntry, dir string) {

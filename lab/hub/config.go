@@ -55,6 +55,8 @@ type Repo struct {
 	// Tokens are those that may read a private or gated repository.
 	Tokens []string
 	Files  []File
+	// Info has further fields of its description, such as "tags".
+	Info map[string]any
 }
 
 // Access says who may read a repository.

@@ -41,7 +41,7 @@ func (x *exchange) route() handler {
 	if rest, ok := cutPrefix(parts, "api", "models"); ok {
 		return handler{history.API, func() { x.serveAPI(rest) }}
 	}
-	if _, ok := cutPrefix(parts, "api", "datasets"); ok {
+	if len(parts) > 2 && parts[0] == "api" && isKind(parts[1]) {
 		return handler{history.API, func() { x.serveAPI(parts[1:]) }}
 	}
 	if rest, ok := cutPrefix(parts, "api", "resolve-cache", "models"); ok {
@@ -155,7 +155,7 @@ func (x *exchange) fail(status int, code, message string) {
 // cutRepo takes a repository's name, of one element or two, off a path.
 func (x *exchange) cutRepo(parts []string) (name string, rest []string) {
 	n := min(2, len(parts))
-	if len(parts) > 2 && parts[0] == "datasets" {
+	if len(parts) > 2 && isKind(parts[0]) {
 		n = 3
 	}
 	if n == 2 && x.hub.repos[parts[0]+"/"+parts[1]] == nil &&
@@ -164,6 +164,9 @@ func (x *exchange) cutRepo(parts []string) (name string, rest []string) {
 	}
 	return strings.Join(parts[:n], "/"), parts[n:]
 }
+
+// isKind reports whether a word starts the names of repositories that are not models.
+func isKind(word string) bool { return word == "datasets" || word == "kernels" }
 
 // splitPath splits before it unescapes, because a revision may hold a slash.
 func splitPath(u *url.URL) []string {

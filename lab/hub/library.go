@@ -49,6 +49,7 @@ func (r recipe) blob(seed uint64) *blob {
 
 type repo struct {
 	name   string
+	info   map[string]any
 	policy atomic.Pointer[policy]
 	// revisions holds, for each branch and each commit, what it has meant, oldest first.
 	revisions map[string][]*commit
@@ -82,7 +83,7 @@ func newLibrary(cfg Config) (*library, error) {
 		if l.repos[r.Name] != nil {
 			return nil, fmt.Errorf("repository %s is defined twice", r.Name)
 		}
-		l.repos[r.Name] = &repo{name: r.Name, revisions: map[string][]*commit{}}
+		l.repos[r.Name] = &repo{name: r.Name, info: r.Info, revisions: map[string][]*commit{}}
 		l.SetAccess(r.Name, r.Access, r.Tokens...)
 		for _, f := range r.Files {
 			recipes = append(recipes, f.recipe(r.Name))

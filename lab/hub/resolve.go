@@ -47,7 +47,7 @@ func (x *exchange) signedLink(e entry) string {
 		query.Set("Range", bound)
 	}
 	// The query is not in canonical form, so a client that encodes it anew breaks it.
-	link := fmt.Sprintf("/xet-bridge/%s/%s?response-content-disposition=inline%%3b%%20filename&%s",
+	link := fmt.Sprintf("/xet-bridge/%s/%s?response-content-disposition=inline%%3B%%20filename&%s",
 		e.blob.sha256, escapePath(e.Path), query.Encode())
 	return "http://" + x.cdnHost() + link + signatureField + x.site.signer.sign(link)
 }

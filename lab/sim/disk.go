@@ -156,8 +156,13 @@ func (p *process) takeStock() {
 		if f.sealed && f.trusted {
 			state = wire.Sealed
 		}
-		p.member.Stored(f.key, state, manifest.Hash{})
+		var id manifest.Hash
+		if f.sealed {
+			id = manifest.Hash{1}
+		}
+		p.member.Stored(f.key, state, id)
 	}
+	p.storeOldFiles()
 }
 
 // operate runs an operation on an open file, unless it is closed first.

@@ -201,6 +201,8 @@ func (w *world) drawVictims(s *place, f Fault) []*machine {
 		switch {
 		case f.Aim == Coordinator && m == coordinator, f.Aim == Seed && slices.Contains(s.seeds, m.addr):
 			return 0
+		case f.Aim == Holder && slices.ContainsFunc(m.disk.files, func(f *file) bool { return f.sealed }):
+			return 0
 		case m.process == nil:
 		case f.Aim == Coordinator, f.Aim == Successor && m != coordinator:
 			return membership.Rank(m.addr)

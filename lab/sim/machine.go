@@ -132,6 +132,7 @@ func (m *machine) boot() {
 		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
+	cfg.InventoryPage = w.InventoryPage
 	for _, other := range w.sites {
 		if other != m.site {
 			cfg.Remotes[other.name] = other.seeds

@@ -33,6 +33,8 @@ type Scenario struct {
 	Ordered bool
 	// MaxWait, if set, fails a run in which a machine that no fault touched waits longer.
 	MaxWait time.Duration
+	// OldFiles is how many files each machine stores besides those that it pulls. InventoryPage is as in core.Config.
+	OldFiles, InventoryPage int
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }
@@ -137,6 +139,7 @@ const (
 	Successor   Role = "successor"
 	Seed        Role = "seed"
 	Fetcher     Role = "fetcher"
+	Holder      Role = "holder" // of a sealed file
 )
 
 // String describes the scenario in a few lines.
@@ -148,6 +151,9 @@ func (s Scenario) String() string {
 		fmt.Fprintf(&b, "site %s: %+v\n", siteName(i), site)
 	}
 	fmt.Fprintf(&b, "releases: %v, %d pulls\n", s.Releases, len(s.Pulls))
+	if s.OldFiles > 0 || s.InventoryPage > 0 {
+		fmt.Fprintf(&b, "old files: %d on each machine, listed %d at a time\n", s.OldFiles, s.InventoryPage)
+	}
 	for _, f := range s.Faults {
 		fmt.Fprintf(&b, "fault: %s\n", f)
 	}

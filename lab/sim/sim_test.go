@@ -71,6 +71,33 @@ func TestSeedsThatReturnToATroubledSite(t *testing.T) {
 	}
 }
 
+// All the seeds return with empty disks while the only other members are deaf, and then the coordinator is cut off too.
+// It must have reached them within one tick and a handshake, at whatever moment of its tick they start.
+func TestTheCoordinatorFindsWipedSeedsWithinATick(t *testing.T) {
+	const ms = time.Millisecond
+	scenario := func(i int) sim.Scenario {
+		away := 6400*ms + time.Duration(i)*2*ms
+		s := sim.Cold(1801, 6, 8*sim.MiB, 8*sim.MiB,
+			sim.Fault{Kind: sim.Wipe, Aim: sim.Seed, Count: 3, Delay: 3000 * ms, For: away},
+			sim.Fault{Kind: sim.Deafen, Aim: sim.Successor, Count: 2, Delay: 8700 * ms, For: 2800 * ms},
+			sim.Fault{Kind: sim.Split, Aim: sim.Successor, Count: 1, Delay: 3000*ms + away + 125*ms, For: 1500 * ms})
+		s.RestartGrace = 5 * time.Second
+		s.Sites[0].Latency = 2 * ms
+		for node := range s.Pulls {
+			s.Pulls[node].At = 0
+			if node < 3 {
+				s.Pulls[node].At = 3000*ms + away
+			}
+		}
+		return s
+	}
+	for i, r := range sim.RunAll(scaled(50), scenario) {
+		if r.Err != nil {
+			t.Errorf("%s%v", scenario(i), r.Err)
+		}
+	}
+}
+
 func TestAFirstBootDoesNotWaitForSeedsThatAreNotStarted(t *testing.T) {
 	scenario := func(i int) sim.Scenario {
 		s := sim.Cold(uint64(i), 8, sim.MiB, 8*sim.MiB, sim.Fault{Kind: sim.Kill, Aim: sim.Seed, Count: 1 + i%2, For: 12 * time.Second})

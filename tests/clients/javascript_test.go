@@ -27,8 +27,8 @@ var model = hub.Repo{Name: "org/model", Files: []hub.File{
 	{Path: "onnx/caf\u00e9 #1.onnx", Size: 300 << 10},
 }}
 
-// javascript starts the npm client against a node.
-func javascript(c *cluster.Cluster, n *cluster.Node, token string, args ...string) (wait func() cluster.Result) {
+// javascript starts the npm client against an endpoint.
+func javascript(c *cluster.Cluster, endpoint, token string, args ...string) (wait func() cluster.Result) {
 	c.Helper()
 	_, noNode := exec.LookPath("node")
 	if _, err := os.Stat("node_modules/@huggingface/hub"); err != nil || noNode != nil {
@@ -36,7 +36,7 @@ func javascript(c *cluster.Cluster, n *cluster.Node, token string, args ...strin
 	}
 	driver, err := filepath.Abs("hub_driver.js")
 	c.Must(err)
-	return c.Me().With("HF_ENDPOINT="+n.URL, "HF_TOKEN="+token).Start("node", append([]string{driver}, args...)...)
+	return c.Me().With("HF_ENDPOINT="+endpoint, "HF_TOKEN="+token).Start("node", append([]string{driver}, args...)...)
 }
 
 // snapshot starts a download of the model. Its check ends the test unless that succeeds.
@@ -45,7 +45,7 @@ func snapshot(c *cluster.Cluster, n *cluster.Node) (check func()) {
 }
 
 func snapshotInto(c *cluster.Cluster, n *cluster.Node, cache string) (check func()) {
-	wait := javascript(c, n, "", "snapshot", model.Name, cache)
+	wait := javascript(c, n.URL, "", "snapshot", model.Name, cache)
 	return func() {
 		c.Helper()
 		r := wait()
@@ -82,7 +82,7 @@ func TestJavaScriptOnAColdSite(t *testing.T) {
 	}
 	want := fmt.Sprintf(`{"commit":%q,"files":["config.json","empty",%q,"onnx",%q],"slice":"%x","exists":[true,false],"missing":null}`,
 		release.Commit, shard, model.Files[3].Path, slice)
-	if r := javascript(c, c.Nodes[0], "", "tour", model.Name, shard)(); r.Stdout != want {
+	if r := javascript(c, c.Nodes[0].URL, "", "tour", model.Name, shard)(); r.Stdout != want {
 		t.Errorf("got  %s\nwant %s\n%s", r.Stdout, want, r.Stderr)
 	}
 }
@@ -123,7 +123,7 @@ func TestJavaScriptWhenTheCoordinatorIsKilled(t *testing.T) {
 		}
 	}
 	cache := t.TempDir()
-	victim := javascript(c, nodes[0], "", "snapshot", model.Name, cache)
+	victim := javascript(c, nodes[0].URL, "", "snapshot", model.Name, cache)
 	first, second := snapshot(c, nodes[1]), snapshot(c, nodes[2])
 	awaitMidShard(c)
 	lift := c.Inject(hub.Fault{Kind: hub.Stall})
@@ -135,7 +135,7 @@ func TestJavaScriptWhenTheCoordinatorIsKilled(t *testing.T) {
 	nodes[0].Boot()
 	first()
 	second()
-	again := javascript(c, nodes[0], "", "snapshot", model.Name, cache)()
+	again := javascript(c, nodes[0].URL, "", "snapshot", model.Name, cache)()
 	c.Holds(again.Stdout, model.Name)
 }
 
@@ -144,8 +144,27 @@ func TestJavaScriptNeedsTheToken(t *testing.T) {
 	private.Access, private.Tokens = hub.Private, []string{"hf_good"}
 	c := cluster.New(t, 0, private)
 	n := c.Serve(1)[0]
-	c.Holds(javascript(c, n, "hf_good", "snapshot", model.Name, t.TempDir())().Stdout, model.Name)
-	if r := javascript(c, n, "", "snapshot", model.Name, t.TempDir())(); !strings.HasPrefix(r.Stderr, "401") {
+	c.Holds(javascript(c, n.URL, "hf_good", "snapshot", model.Name, t.TempDir())().Stdout, model.Name)
+	if r := javascript(c, n.URL, "", "snapshot", model.Name, t.TempDir())(); !strings.HasPrefix(r.Stderr, "401") {
 		t.Errorf("without a token: %+v", r)
+	}
+}
+
+func TestTwentyClientsCostOneCopy(t *testing.T) {
+	for _, name := range []string{"org/model", "datasets/org/data"} {
+		t.Run(name, func(t *testing.T) {
+			c := cluster.New(t, 16<<20, hub.Repo{Name: name, Files: model.Files})
+			nodes := c.Serve(4)
+			var waits []func() cluster.Result
+			for i := range 20 {
+				waits = append(waits, javascript(c, nodes[i%len(nodes)].URL, "", "snapshot", name, t.TempDir()))
+			}
+			for _, wait := range waits {
+				c.Holds(wait().Stdout, name)
+			}
+			if sent := c.Hub.Sent(cluster.Site); sent > shardSize*13/10 {
+				t.Errorf("the hub sent %d bytes for a shard of %d", sent, shardSize)
+			}
+		})
 	}
 }

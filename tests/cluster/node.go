@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // Node is a daemon.
@@ -74,6 +75,12 @@ func (n *Node) Boot() {
 func (n *Node) Kill() {
 	_ = n.process.Process.Kill()
 	_ = n.process.Wait()
+}
+
+// Stop ends the daemon as a service manager does, and waits until it has gone.
+func (n *Node) Stop() {
+	n.c.Must(n.process.Process.Signal(syscall.SIGTERM))
+	n.c.Must(n.process.Wait())
 }
 
 // Status returns the daemon's status as JSON.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // pollPause is how often a waiting request looks for something that has no signal.
@@ -25,6 +26,8 @@ type exchange struct {
 	r *http.Request
 	// begun is set once the status is out, after which only a cut can report an error.
 	begun bool
+	// asked is the target by which the hub was asked for the listing that the response rests on.
+	asked source.Target
 	// stopping is the mirror's signal to stop waiting, for the requests that clients repeat. It is nil for the others.
 	stopping <-chan struct{}
 	// sentAway is set once the client has been told to come back after a restart.

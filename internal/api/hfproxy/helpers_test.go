@@ -3,8 +3,11 @@ package hfproxy
 import (
 	"context"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -36,15 +39,24 @@ type world struct {
 	data   string
 	timing timing
 
-	url  string
-	stop func()
+	url    string
+	mirror *Mirror
+	stop   func()
+
+	// front is the hub's address as the node knows it. It passes requests on to the lab's hub, unless they are for
+	// a pattern that the test has added to routes.
+	front  *httptest.Server
+	routes *http.ServeMux
+	behind http.Handler
 }
 
 func newWorld(t *testing.T, adjust ...func(*hub.Config, *timing)) *world {
 	t.Parallel()
 	w := &world{T: t, data: t.TempDir(), timing: usualTiming}
 	cfg := hub.Config{Sites: []hub.Site{{Name: site}}, Repos: []hub.Repo{
-		{Name: "org/model", Files: files},
+		{Name: "org/model", Files: files, Info: map[string]any{"tags": []string{"base_model:mistralai/x"}}},
+		{Name: "datasets/org/data", Files: files},
+		{Name: "kernels/org/kernel", Files: files},
 		{Name: "gpt2", Files: files[:1]},
 		{Name: "org/private", Files: files, Access: hub.Private, Tokens: []string{"good"}},
 		{Name: "org/gated", Files: files, Access: hub.Gated, Tokens: []string{"good"}},
@@ -56,18 +68,29 @@ func newWorld(t *testing.T, adjust ...func(*hub.Config, *timing)) *world {
 	w.hub, err = hub.Start(cfg)
 	w.must(err)
 	t.Cleanup(w.hub.Close)
+	lab, err := url.Parse(w.hub.URL(site))
+	w.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(lab)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	w.behind = proxy
+	w.routes = http.NewServeMux()
+	w.routes.Handle("/", proxy)
+	w.front = httptest.NewServer(w.routes)
+	t.Cleanup(w.front.Close)
 	w.start()
 	return w
 }
 
 func (w *world) start() {
-	n, err := node.Open(node.Config{Data: w.data, Hub: w.hub.URL(site)})
+	n, err := node.Open(node.Config{Data: w.data, Hub: w.front.URL})
 	w.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- n.Run(ctx) }()
-	m := New(n, Config{Data: w.data, Hub: w.hub.URL(site)})
+	m := New(n, Config{Data: w.data, Hub: w.front.URL})
 	m.timing = w.timing
+	w.mirror = m
 	server := httptest.NewServer(m)
 	w.url, w.stop = server.URL, sync.OnceFunc(func() {
 		server.CloseClientConnections()

@@ -36,6 +36,8 @@ type answer struct {
 	listing    source.Listing
 	remembered bool
 	err        error
+	// asked is the target that was looked up. For a question about a commit, it may be the branch that led there.
+	asked source.Target
 }
 
 // lookUp pins a revision to the listing that the caller's token may see.
@@ -117,6 +119,7 @@ func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 	if sh.value.remembered || x.r.URL.Query().Has(rememberedParameter) {
 		x.set(rememberedHeader, "true")
 	}
+	x.asked = sh.value.asked
 	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }
 
@@ -144,7 +147,7 @@ func (m *Mirror) resolve(q question) work[answer] {
 		if !isFinal(err) {
 			return err
 		}
-		a := answer{listing: listing, remembered: remembered, err: err}
+		a := answer{listing: listing, remembered: remembered, err: err, asked: q.target}
 		if err == nil && q.target.Repo != "" && listing.Commit != q.target.Revision {
 			// The client's next requests will name the commit.
 			q.target.Revision = listing.Commit

@@ -41,6 +41,9 @@ func (x *exchange) serveFile(p place) error {
 		t.span = whole(t.span.size)
 	}
 	if target.Revision == listing.Commit {
+		// The node remembers a listing under the name by which its files are fetched. In an outage, the next client will
+		// ask for the branch again.
+		t.target = x.asked
 		return t.run()
 	}
 	return t.pin(filePath(listing, path))

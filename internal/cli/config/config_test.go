@@ -125,3 +125,22 @@ func TestMarkerOutlivesTheSettings(t *testing.T) {
 		t.Error("a marked folder belongs to no site")
 	}
 }
+
+func TestTheNodesOwnEndpointIsNotTakenForTheHub(t *testing.T) {
+	t.Setenv("HF_ENDPOINT", "http://"+DefaultEndpoint)
+	if got, err := load(t, ""); err != nil || got.Hub != DefaultHub {
+		t.Errorf("the hub is %q (%v)", got.Hub, err)
+	}
+}
+
+func TestNetworksThatMayWrite(t *testing.T) {
+	const want = "10.42.0.0/16,10.1.2.3/32"
+	fromFile, err := load(t, `allow-writes-from = ["10.42.0.0/16", "10.1.2.3"]`)
+	fromFlag, _ := load(t, "", "--allow-writes-from", "10.42.0.0/16,10.1.2.3")
+	if fromFile.WritesFrom.String() != want || fromFlag.WritesFrom.String() != want {
+		t.Errorf("got %v and %v (%v)", fromFile.WritesFrom, fromFlag.WritesFrom, err)
+	}
+	if _, err := load(t, `allow-writes-from = "everyone"`); err == nil {
+		t.Error("a word was taken for a network")
+	}
+}

@@ -70,18 +70,25 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		cfg: cfg, began: now, now: now, roster: roster, census: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
 		coverage: roster.Coverage(),
 	}
-	c.replicas = replicas{self: cfg.Self, roster: roster}
+	c.replicas = replicas{self: cfg.Self, roster: roster, census: c.census}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
 	})
 	if handover := inherited.Handover(); handover != nil {
-		c.coverage.Inherit(now, handover, c.table.Book())
+		c.inherit(handover)
 	}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proof]time.Time{}}
 	c.desk, c.board = lookup.New(canvassed{c}, &c.hub), newBoard(c)
 	return c
+}
+
+// inherit takes a copy of the budget that some member kept as a replica.
+func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
+	if c.coverage.Inherit(c.now, replica, c.table.Book()) {
+		c.census.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
+	}
 }
 
 // Roster returns the roster that this coordinator leads.
@@ -112,7 +119,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Report:
 		c.report(from, m)
 	case *wire.ReplicateBudget:
-		c.coverage.Inherit(now, m, c.table.Book())
+		c.inherit(m)
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
 	case *wire.Goodbye:
@@ -150,8 +157,10 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.probe(now)
 	c.desk.Tick(now)
 	c.board.Tick(now)
+	c.census.RequestPages(c.send)
 	if c.mesh.ripen(now, c.census.Wanted()) {
 		c.prover.expire(now)
+		c.table.Book().ReviewStored()
 	}
 	first, _ := c.table.Drafts()
 	c.replicas.skipUnresponsive(now, first != 0)
@@ -185,6 +194,7 @@ func (c *Coordinator) Flush(now time.Time) {
 		c.urgent = false
 		c.plan(now)
 	}
+	c.census.SendRequests(c.send)
 	c.dispatch(now)
 }
 
@@ -213,6 +223,7 @@ func (c *Coordinator) plan(now time.Time) {
 	}
 	situation.BudgetUnknown = situation.Blocked == "" && !c.coverage.Current()
 	situation.Awaiting = c.coverage.Awaited() > 0
+	c.census.Review(now, availability.Situation{ForeignTerm: c.coverage.ForeignTerm(), Awaiting: situation.Awaiting})
 	for _, f := range c.census.Wanted() {
 		c.prover.ask(now, f)
 	}
@@ -220,6 +231,8 @@ func (c *Coordinator) plan(now time.Time) {
 	c.roster.Intake = c.table.Intake(now)
 
 	_, round := c.table.Drafts()
-	update := &wire.ReplicateBudget{Term: c.coverage.Covered(), Accounts: c.table.Changed(), Round: round}
+	update := &wire.ReplicateBudget{
+		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.census.StoredChanges(), Round: round,
+	}
 	c.replicas.update(now, successors, update)
 }

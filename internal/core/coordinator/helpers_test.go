@@ -9,6 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -38,8 +39,12 @@ type member struct {
 	term   uint64
 	copy   budget.Copy
 	leases []*wire.Lease
+	asked  []source.Key // in any InventoryRequest
 	// A deaf member goes on reporting, and hears nothing. A silent one does neither.
 	deaf, silent bool
+	// unlisted are the stored files that it has yet to list, and inventory goes with its next report.
+	unlisted  wire.Fingerprints
+	inventory *wire.Inventory
 }
 
 // newOffice returns a site that has settled.
@@ -74,7 +79,8 @@ func gather(members int) *office {
 }
 
 func (o *office) report(m *member, holdings ...wire.Holding) {
-	o.Receive(o.now, m.Link, &wire.Report{Holdings: holdings, Term: m.term})
+	o.Receive(o.now, m.Link, &wire.Report{Holdings: holdings, Term: m.term, Inventory: m.inventory})
+	m.inventory = nil
 }
 
 func (o *office) pass(d time.Duration) {
@@ -102,6 +108,9 @@ func (o *office) listen(m *member) {
 		if m.copy.Update(update); update.Round != 0 {
 			o.Receive(o.now, m.Link, &wire.ReplicateAck{Round: update.Round})
 		}
+	}
+	for _, request := range wiretest.Take[wire.InventoryRequest](m.Link) {
+		m.answer(request)
 	}
 	m.leases = append(m.leases, wiretest.Take[wire.Lease](m.Link)...)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -14,16 +15,16 @@ const maxAlarms = 8
 
 // checkIdentifier raises the alarm when one URL key has two manifests. With no
 // digest from the origin, nothing says which is right. A member that waits to
-// deliver the file is told either way.
-func (c *Coordinator) checkIdentifier(from wire.Addr, f *availability.File, sealed wire.Holding) {
+// deliver the file is told either way. Asked is set if the report answers a request for a stored copy's identifier.
+func (c *Coordinator) checkIdentifier(from *availability.Member, f *availability.File, sealed wire.Holding, asked bool) {
 	if f.Key.Kind != source.URL || sealed.State != wire.Sealed {
 		return
 	}
-	i := slices.IndexFunc(f.Holdings, func(h *availability.Holding) bool { return h.State == wire.Sealed && h.ID != sealed.ID })
+	i := slices.IndexFunc(f.Holdings, func(h *availability.Holding) bool {
+		return h.State == wire.Sealed && !h.FromIndex && h.ID != sealed.ID
+	})
 	if i < 0 {
-		if sealed.Want.Any() {
-			c.send(from, &wire.Notice{Key: f.Key, Agreed: sealed.ID})
-		}
+		c.agree(f, sealed.ID, func(m *availability.Member) bool { return m == from || asked })
 		return
 	}
 	why := errcode.New(errcode.Corrupt,
@@ -37,6 +38,19 @@ func (c *Coordinator) checkIdentifier(from wire.Addr, f *availability.File, seal
 	for _, h := range f.Holdings {
 		if h.Want.Any() {
 			c.send(h.Member.Addr, &wire.Notice{Key: f.Key, Problem: why})
+		}
+	}
+}
+
+// agree tells the members that wait to deliver a file that no other identifier is known for it. If a member that stores
+// the file has been asked for its identifier, that is left until it has answered.
+func (c *Coordinator) agree(f *availability.File, id manifest.Hash, concerns func(*availability.Member) bool) {
+	if slices.ContainsFunc(f.Tally().Sealed, func(h *availability.Holding) bool { return h.FromIndex }) {
+		return
+	}
+	for _, h := range f.Holdings {
+		if h.State == wire.Sealed && h.Want.Any() && concerns(h.Member) {
+			c.send(h.Member.Addr, &wire.Notice{Key: f.Key, Agreed: id})
 		}
 	}
 }

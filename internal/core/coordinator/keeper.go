@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -20,19 +18,31 @@ func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
 	c.send(addr, keep)
 }
 
-// keeps reports whether no usable member has a better claim to keep a file. A
-// census with gaps, such as a successor's, errs towards more keepers.
+// keeps reports whether no usable member has a better claim to keep a file. A sealed copy has a better claim than any
+// other. While some members' files are not known yet, this errs towards more keepers.
 func (c *Coordinator) keeps(m *availability.Member, key source.Key) bool {
-	own := m.Holding(key)
-	if own == nil {
+	// A member that has not listed the file yet is taken to have it sealed, so that it yields to sealed copies only.
+	known := !m.Listed()
+	sealed := true
+	for other := range c.census.Copies(key) {
+		if other.Member == m {
+			known = true
+			sealed = other.Sealed
+			break
+		}
+	}
+	if !known {
 		return true
 	}
 	rank := evict.Rank(m.Rank, key)
-	return !slices.ContainsFunc(c.census.File(key).Holdings, func(h *availability.Holding) bool {
-		sealed := h.State == wire.Sealed
-		if sealed != (own.State == wire.Sealed) {
-			return sealed && h.Usable()
+	for other := range c.census.Copies(key) {
+		better := other.Sealed
+		if other.Sealed == sealed {
+			better = evict.Rank(other.Member.Rank, key) < rank
 		}
-		return h.Usable() && evict.Rank(h.Member.Rank, key) < rank
-	})
+		if better && other.Usable {
+			return false
+		}
+	}
+	return true
 }

@@ -55,7 +55,7 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 	blocked := c.roster.Blocked(c.now) != ""
 	answered := map[*availability.File]bool{}
 	for _, key := range poll.Keys {
-		f := c.census.File(key)
+		f := c.census.Lookup(c.now, key)
 		if f == nil || answered[f] {
 			continue
 		}
@@ -63,7 +63,7 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 		c.prover.ask(c.now, f)
 		b.Files = append(b.Files, wire.Availability{
 			Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
-			Pooling: !blocked && c.table.Pooling(c.now, f), Proving: len(f.Tally().Unproven) > 0,
+			Pooling: !blocked && c.table.Pooling(c.now, f), Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
 		})
 	}
 	return b

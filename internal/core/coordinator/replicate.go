@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -25,6 +26,7 @@ const (
 type replicas struct {
 	self   wire.Addr
 	roster *membership.Roster
+	census *availability.Census
 
 	sent    budget.Copy // exactly what every replica has been sent
 	asked   uint64      // the latest round that they have been asked to confirm
@@ -71,17 +73,27 @@ func (rs *replicas) dismiss(candidates []*membership.Member) bool {
 // update sends the replicas what is new in an update, and the whole budget to the candidates that have no copy yet.
 func (rs *replicas) update(now time.Time, candidates []*membership.Member, update *wire.ReplicateBudget) {
 	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !rs.sent.Lacks(a) })
-	changed := len(update.Accounts) > 0 || update.Term != rs.sent.Term() || update.Round > rs.asked
+	changed := len(update.Accounts) > 0 || update.Stored != nil ||
+		update.Term != rs.sent.Term() || update.Round > rs.asked
 	rs.sent.Update(update)
 	rs.asked = max(rs.asked, update.Round)
 	for _, m := range candidates {
 		if !slices.ContainsFunc(rs.members, func(r replica) bool { return r.link == m.Link }) {
 			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
-			m.Link.Send(&wire.ReplicateBudget{Reset: true, Term: update.Term, Accounts: rs.sent.List(), Round: update.Round})
+			rs.send(m, &wire.ReplicateBudget{
+				Reset: true, Term: update.Term, Accounts: rs.sent.List(), Stored: rs.sent.Stored(), Round: update.Round,
+			})
 		} else if changed {
-			m.Link.Send(update)
+			rs.send(m, update)
 		}
 	}
+}
+
+func (rs *replicas) send(to *membership.Member, update *wire.ReplicateBudget) {
+	if !rs.census.Member(to.Addr).Indexed() {
+		update = rs.sent.ForEarlierRelease(update)
+	}
+	to.Link.Send(update)
 }
 
 func (rs *replicas) confirm(now time.Time, link wire.Link, round uint64) {

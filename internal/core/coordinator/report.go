@@ -3,6 +3,7 @@ package coordinator
 import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -18,14 +19,19 @@ func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
 		m.Uplink = min(r.Rates.Up, r.Rates.Down) // It cannot pass pieces on faster than it gets them.
 	}
 	if first {
-		c.census.Clear(m)
+		c.census.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
 		c.forgetSession(m)
 	}
 	c.census.Accuse(m, r.Banned)
+	if c.census.UpdateInventory(m, r.Inventory) {
+		c.urgent = true
+	}
 	var met []*availability.Member
 	for _, h := range r.Holdings {
+		old := m.Holding(h.Key)
+		fromIndex := old != nil && old.FromIndex
 		if f := c.record(m, h); f != nil {
-			c.checkIdentifier(m.Addr, f, h)
+			c.checkIdentifier(m, f, h, fromIndex)
 			met = c.mesh.introduce(m, f, h, met)
 		}
 	}
@@ -44,6 +50,10 @@ func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availabili
 	old := m.Holding(h.Key)
 	wish := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven || old.Opening)
 	f := c.census.Update(m, h)
+	// A member that has the file needs no other copy, except to compare identifiers.
+	if f != nil && wish && (h.State != wire.Sealed || h.Key.Kind == source.URL) {
+		c.census.Need(c.now, f, m)
+	}
 	if f != nil && wish {
 		c.urgent = c.urgent || c.table.HasRoom()
 		if waiting := c.table.Waiting(h.Key); waiting != "" {

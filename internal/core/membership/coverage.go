@@ -89,6 +89,9 @@ func (c *Coverage) Current() bool { return c.basis != notCurrent }
 // Covered returns the term with which to label copies of the budget.
 func (c *Coverage) Covered() uint64 { return c.covered }
 
+// ForeignTerm returns the latest term that another coordinator is known to have opened.
+func (c *Coverage) ForeignTerm() uint64 { return c.foreign }
+
 // Awaited counts the members that have not reported since the last gap. One whose process has exited counts, because
 // it may be restarting. A seed that is only presumed counts at a first boot, because it may have started the site.
 func (c *Coverage) Awaited() int {
@@ -96,15 +99,16 @@ func (c *Coverage) Awaited() int {
 	return c.roster.count(func(m *Member) bool { return !c.hasReported(m) && (m.role != presumedVoter || firstBoot) })
 }
 
-// Inherit takes a copy of the budget that some member kept as a replica.
-func (c *Coverage) Inherit(now time.Time, replica *wire.ReplicateBudget, budget Budget) {
+// Inherit takes a copy of the budget that some member kept as a replica, and reports whether it was of any use.
+func (c *Coverage) Inherit(now time.Time, replica *wire.ReplicateBudget, budget Budget) bool {
 	ours := c.foreign < replica.Term && replica.Term <= c.latest
 	if ours || (c.basis == allReported && replica.Term <= c.covered) {
-		return
+		return false
 	}
 	c.hearTerm(now, replica.Term)
 	budget.Inherit(replica.Accounts)
 	c.covered = max(c.covered, replica.Term)
+	return true
 }
 
 // ReplicaLost says that a member no longer gets updates to its copy of the budget. It could take over and trust that

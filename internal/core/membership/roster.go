@@ -122,7 +122,7 @@ func (r *Roster) Blocked(now time.Time) string {
 func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: r.awaitedDigest(),
+		Syncing: r.phase.syncing(), Roster: r.awaitedDigest(), Indexes: true,
 	}
 }
 

@@ -67,7 +67,8 @@ func (r *Roster) sendHeartbeat(m *Member) {
 	heartbeat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
 		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
-		Slow: r.uplinks.slowAtHead,
+		Slow:    r.uplinks.slowAtHead,
+		Indexes: true,
 	}
 	if r.cfg.Self.IsValid() {
 		r.addRosterChanges(heartbeat, m)

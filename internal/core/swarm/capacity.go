@@ -71,6 +71,14 @@ func (c *capacity) elapse(d time.Duration) {
 	}
 }
 
+// count adds bytes that have crossed the link to the sample, unless the time that they took was left out of it. That is
+// so for small pieces, and for a transfer that had seemed to be stalled.
+func (c *capacity) count(bytes int64) {
+	if c.load.peers > 0 {
+		c.bytes += bytes
+	}
+}
+
 // update ends the current sample if it says enough.
 func (c *capacity) update(now time.Time) {
 	// These bytes came from a transfer that had stalled, or was too small or too slow to be timed. Counting them

@@ -225,7 +225,7 @@ func (s *Swarm) noteProgress(n *neighbour) {
 		return
 	}
 	if !n.foreign {
-		s.down.bytes += progress - n.progress
+		s.down.count(progress - n.progress)
 	}
 	if !n.slow {
 		s.supplied = s.now

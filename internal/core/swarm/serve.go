@@ -151,7 +151,7 @@ func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
 		sent += u.bytes
 	}
 	if m.Bytes > n.acked {
-		s.up.bytes += min(m.Bytes-n.acked, sent)
+		s.up.count(min(m.Bytes-n.acked, sent))
 		n.acked = m.Bytes
 		n.fed = s.now
 	}

@@ -1,5 +1,9 @@
 // Package availability is the coordinator's knowledge of who holds and wants what. It
 // is built from reports alone, so a successor can build it again.
+//
+// A file that is in use has a [Holding] for each member that has a part in it. The many files that are only stored are
+// in a compact index instead (index.go), move between the two as they are needed (stored.go), and are learned in the
+// background (inventory.go, requests.go).
 package availability
 
 import (
@@ -29,6 +33,25 @@ type Census struct {
 	files   map[source.Key]*File
 	wanted  []*File
 	changed map[source.Key]struct{}
+
+	order        []*Member // in order of arrival
+	fingerprints map[wire.Fingerprint]*File
+	index        index
+	// active are the files that the site has needed, or that a member with an inventory has reported, and that have not
+	// been idle since. Swept is when they were last searched for idle ones.
+	active []*File
+	swept  time.Time
+
+	situation Situation
+	// learning are the members whose inventories are incomplete. Present and silent sum them up, as of the last review.
+	learning        []*Member
+	present, silent unanswered
+	// earlier are the files that the site was known to have before those members' sessions began. The value says
+	// whether some member may have had the whole file.
+	earlier map[wire.Fingerprint]bool
+	// coverageChanged is set if the replicas have yet to be told which members are covered now.
+	coverageChanged bool
+	requests
 }
 
 // Member is a node of the site.
@@ -51,6 +74,8 @@ type Member struct {
 	holdings map[source.Key]*Holding
 	// pieces and wishes are sums over holdings.
 	pieces, wishes int
+	stored         row
+	inventory
 }
 
 // Present reports whether the member can be reached.
@@ -70,6 +95,8 @@ type Holding struct {
 	Spent   int64
 	// Opening is set until the member has the file open, and could work on a lease.
 	Opening bool
+	// FromIndex is set if the holding was made from the index, and the member has not reported it since. It has no ID.
+	FromIndex bool
 
 	file       *File
 	held       *bitset.BitSet // in state Partial
@@ -102,6 +129,7 @@ func (h *Holding) Held() *bitset.BitSet {
 func New() *Census {
 	return &Census{
 		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
+		fingerprints: map[wire.Fingerprint]*File{}, index: newIndex(), earlier: map[wire.Fingerprint]bool{},
 	}
 }
 
@@ -111,11 +139,12 @@ func (c *Census) Member(addr wire.Addr) *Member {
 	if m == nil {
 		m = &Member{Addr: addr, Rank: membership.Rank(addr), holdings: map[source.Key]*Holding{}}
 		c.members[addr] = m
+		c.order = append(c.order, m)
 	}
 	return m
 }
 
-// File returns a file that someone holds or wants, or nil.
+// File returns a file that has holdings or is needed, or nil. One that is only in the index takes [Census.Lookup].
 func (c *Census) File(key source.Key) *File { return c.files[key] }
 
 // Keys returns the keys of all such files, in order.
@@ -150,19 +179,29 @@ func (c *Census) Clear(m *Member) {
 	for _, h := range m.holdings {
 		c.remove(h)
 	}
+	c.index.clear(&m.stored)
 }
 
 // Bury forgets a member.
 func (c *Census) Bury(m *Member) {
 	c.Clear(m)
 	m.present = false
+	c.setState(m, unreported)
 	delete(c.members, m.Addr)
+	c.order = slices.DeleteFunc(c.order, func(other *Member) bool { return other == m })
 }
 
 // Update records one holding from a report. It returns the file, or nil if the
 // member has no more part in it.
 func (c *Census) Update(m *Member, report wire.Holding) *File {
 	h := m.holdings[report.Key]
+	if h == nil && m.indexed {
+		fingerprint := wire.FingerprintOf(report.Key)
+		if indexable(m, report.State, report.Want, report.Spent) && c.index.add(&m.stored, fingerprint, true) {
+			return nil
+		}
+		c.index.remove(&m.stored, fingerprint)
+	}
 	switch {
 	case report.State == wire.Gone && h != nil:
 		c.remove(h)
@@ -173,10 +212,14 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 		h = c.add(m, report.Key)
 	}
 	f := h.file
+	if m.indexed {
+		c.activate(f)
+	}
 	h.countWish(-1)
 	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
 	h.Audited, h.Spent = report.Audited, report.Spent
 	h.Opening = report.Opening
+	h.FromIndex = false
 	if h.Wants() && m.wishes == maxWishes {
 		h.Want = wire.Want{} // It is heard when the member next pleads.
 	}
@@ -191,12 +234,24 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 	return f
 }
 
-func (c *Census) add(m *Member, key source.Key) *Holding {
+func (c *Census) open(key source.Key) *File {
 	f := c.files[key]
 	if f == nil {
-		f = &File{Key: key, Layout: key.Layout()}
+		f = &File{Key: key, Layout: key.Layout(), census: c, fingerprint: wire.FingerprintOf(key)}
 		c.files[key] = f
+		c.fingerprints[f.fingerprint] = f
 	}
+	return f
+}
+
+func (c *Census) close(f *File) {
+	delete(c.files, f.Key)
+	delete(c.fingerprints, f.fingerprint)
+	c.touch(f)
+}
+
+func (c *Census) add(m *Member, key source.Key) *Holding {
+	f := c.open(key)
 	h := &Holding{Member: m, file: f}
 	m.pieces += f.Layout.Pieces()
 	m.holdings[key], f.Holdings = h, append(f.Holdings, h)
@@ -205,14 +260,19 @@ func (c *Census) add(m *Member, key source.Key) *Holding {
 
 func (c *Census) remove(h *Holding) {
 	f := h.file
-	h.countWish(-1)
-	h.Member.pieces -= f.Layout.Pieces()
+	c.detach(h)
 	f.Holdings = slices.DeleteFunc(f.Holdings, func(other *Holding) bool { return other == h })
-	delete(h.Member.holdings, f.Key)
 	if len(f.Holdings) == 0 {
-		delete(c.files, f.Key)
+		c.close(f)
 	}
-	c.touch(f)
+}
+
+// detach takes a holding away from its member.
+func (c *Census) detach(h *Holding) {
+	h.countWish(-1)
+	h.Member.pieces -= h.file.Layout.Pieces()
+	delete(h.Member.holdings, h.file.Key)
+	c.touch(h.file)
 }
 
 func (c *Census) touch(f *File) {

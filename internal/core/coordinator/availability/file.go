@@ -1,6 +1,8 @@
 package availability
 
 import (
+	"time"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -18,6 +20,13 @@ type File struct {
 	listed  bool // in Census.wanted
 	all     *bitset.BitSet
 	tally   *Tally // nil when out of date
+
+	census      *Census
+	fingerprint wire.Fingerprint
+	active      bool      // in Census.active
+	needed      time.Time // when the site last used the file
+	asked       uint64    // the InventoryRequest that named it, or zero
+	mayBeStored bool
 }
 
 // Tally sums up a file's holdings, less the discounted. Twice ⊆ Once ⊆ Paid.

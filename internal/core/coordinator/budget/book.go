@@ -37,6 +37,8 @@ type Book struct {
 	inheritance int
 	// touched are the keys whose accounts changed other than through the census.
 	touched []source.Key
+	// stored are the accounts that are open only because slack was spent on a file that a member may still store.
+	stored map[source.Key]struct{}
 }
 
 // account is what no member can report of a file.
@@ -52,7 +54,7 @@ type account struct {
 // NewBook returns an empty book. Leased returns a new set of a file's pieces that
 // are under leases on the origin, lapsed ones included; call Touch when that changes.
 func NewBook(c *availability.Census, leased func(*availability.File) *bitset.BitSet) *Book {
-	return &Book{census: c, leased: leased, accounts: map[source.Key]*account{}}
+	return &Book{census: c, leased: leased, accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}}
 }
 
 func (b *Book) open(key source.Key) *account {
@@ -134,6 +136,16 @@ func (b *Book) Reconstruct() {
 	}
 }
 
+// ReviewStored has the next call of Changed close the accounts of stored files that have since left the site.
+func (b *Book) ReviewStored() {
+	for key := range b.stored {
+		if b.census.File(key) != nil || !b.census.MayStore(key) {
+			delete(b.stored, key)
+			b.Touch(key)
+		}
+	}
+}
+
 // Changed returns the accounts that may have changed since the last call, in order.
 func (b *Book) Changed() []wire.Account {
 	keys := append(b.census.Changed(), b.touched...)
@@ -147,6 +159,9 @@ func (b *Book) Changed() []wire.Account {
 			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: b.open(key).spent})
 		case a != nil && a.inherited != nil:
 			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent})
+		case a != nil && a.spent > 0 && b.census.MayStore(key):
+			b.stored[key] = struct{}{}
+			accounts = append(accounts, wire.Account{Key: key, Spent: a.spent})
 		default: // The site has no trace of the file, so its next fetch starts afresh.
 			delete(b.accounts, key)
 			accounts = append(accounts, wire.Account{Key: key})
@@ -158,6 +173,9 @@ func (b *Book) Changed() []wire.Account {
 // paid returns the pieces that a member who is not dead may hold.
 func (b *Book) paid(f *availability.File) *bitset.BitSet {
 	a, paid := b.open(f.Key), b.leased(f)
+	if f.MayBeStored() {
+		return paid.SetAll()
+	}
 	for _, pieces := range []*bitset.BitSet{f.Tally().Paid, a.inherited, a.trail.seen} {
 		if pieces != nil {
 			paid.InPlaceUnion(pieces)

@@ -12,6 +12,7 @@ import (
 const (
 	maxAccounts  = 1 << 18
 	maxPaidWords = 1 << 21
+	maxStored    = 3 << 20 // They fit in one message.
 )
 
 // Copy is a successor's copy of the coordinator's accounts. The zero value is no copy.
@@ -19,12 +20,19 @@ type Copy struct {
 	term     uint64
 	accounts map[source.Key]wire.Account
 	words    int // in the accounts' Paid
+
+	// These are as in wire.StoredFiles.
+	stored             map[wire.Fingerprint]bool
+	covered, uncovered []wire.Addr
 }
 
 // Update applies the coordinator's latest changes.
 func (c *Copy) Update(m *wire.ReplicateBudget) {
 	if m.Reset || c.accounts == nil {
-		c.accounts, c.words = map[source.Key]wire.Account{}, 0
+		*c = Copy{accounts: map[source.Key]wire.Account{}, stored: map[wire.Fingerprint]bool{}}
+	}
+	if m.Stored != nil {
+		c.updateStored(m.Stored)
 	}
 	c.term = m.Term
 	for _, a := range m.Accounts {
@@ -36,12 +44,46 @@ func (c *Copy) Update(m *wire.ReplicateBudget) {
 	}
 }
 
+func (c *Copy) updateStored(update *wire.StoredFiles) {
+	for f := range update.Removed.All() {
+		delete(c.stored, f)
+	}
+	for f, whole := range update.Added.All() {
+		if _, known := c.stored[f]; known || len(c.stored) < maxStored {
+			c.stored[f] = whole
+		}
+	}
+	c.covered = update.Covered
+	c.uncovered = update.Uncovered
+}
+
+// Stored returns the copy's stored files.
+func (c *Copy) Stored() *wire.StoredFiles {
+	files := &wire.StoredFiles{Covered: c.covered, Uncovered: c.uncovered}
+	for _, f := range slices.Sorted(maps.Keys(c.stored)) {
+		files.Added.Add(f, c.stored[f])
+	}
+	return files
+}
+
+// ForEarlierRelease returns a message of this copy's as it may be sent to a node that knows nothing of stored files.
+// Such a node takes the accounts for all that the site holds. If they are not, the message has no term, so that as
+// coordinator the node waits for every member to report.
+func (c *Copy) ForEarlierRelease(m *wire.ReplicateBudget) *wire.ReplicateBudget {
+	plain := *m
+	plain.Stored = nil
+	if len(c.stored)+len(c.uncovered) > 0 {
+		plain.Term = 0
+	}
+	return &plain
+}
+
 // Handover returns the copy as a message for a new coordinator, or nil if there is none.
 func (c *Copy) Handover() *wire.ReplicateBudget {
 	if c.term == 0 && len(c.accounts) == 0 {
 		return nil
 	}
-	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List()}
+	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List(), Stored: c.Stored()}
 }
 
 // Term returns the last term in which the copy covers every member.

@@ -97,14 +97,15 @@ func level(p wire.Progress) byte {
 func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
 	var total int64
 	for _, f := range outline.Files {
-		if b.cfg.Census.File(f.Key) != nil {
+		if b.cfg.Census.Lookup(b.began, f.Key) != nil {
 			total += f.Key.Size
 		}
 	}
 	for _, outlined := range outline.Files {
 		if f := b.cfg.Census.File(outlined.Key); f != nil && f.Key.Size > 0 {
 			cells := min(max(int(wire.MaxCells*f.Key.Size/total), 1), f.Layout.Pieces())
-			files = append(files, wire.FileMap{Path: outlined.Path, Size: f.Key.Size, Cells: copies(f, b.cfg.Site.Fetching(f), cells)})
+			counts := copies(f, b.cfg.Census.StoredCopies(f), b.cfg.Site.Fetching(f), cells)
+			files = append(files, wire.FileMap{Path: outlined.Path, Size: f.Key.Size, Cells: counts})
 		}
 	}
 	return files
@@ -113,10 +114,11 @@ func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
 // copies counts one piece of each cell. Counting them all would take the
 // coordinator members × pieces steps, and only the rarest need to be exact: the
 // census already knows which those are.
-func copies(f *availability.File, fetching *bitset.BitSet, cells int) []int {
+func copies(f *availability.File, stored int, fetching *bitset.BitSet, cells int) []int {
 	counts, samples, pieces := make([]int, cells), make([]uint, cells), f.Layout.Pieces()
 	for cell := range cells {
 		samples[cell] = uint(cell * pieces / cells)
+		counts[cell] = stored
 	}
 	for _, h := range f.Holdings {
 		if held := h.Held(); h.Member.Present() {

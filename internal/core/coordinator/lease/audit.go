@@ -35,7 +35,7 @@ type audit struct {
 // arrangeAudit starts the search for a doubted file's wrong claim, and ends it.
 func (p *plan) arrangeAudit(n *need) {
 	a := &n.watch.audit
-	if !n.doubted() || n.tally.SilentSealed {
+	if !n.doubted() || n.tally.SilentSealed || n.MayBeStored() {
 		for _, l := range p.leases {
 			if l.Audit && l.Key == n.Key && !l.imports() && !l.draft() && len(n.tally.Sealed) > 0 {
 				p.revoke(p.now, l)

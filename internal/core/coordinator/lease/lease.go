@@ -27,6 +27,14 @@ type lease struct {
 	revoked time.Time // zero until it is asked back
 	// lapsed is set once its holder has gone silent, maybe with the pieces.
 	lapsed bool
+	// milestone moves each time the holder has brought another usual run.
+	milestone milestone
+}
+
+// milestone is how much a lease had brought at some time.
+type milestone struct {
+	bytes   int64
+	reached time.Time
 }
 
 func (l *lease) draft() bool     { return l.round != 0 }

@@ -83,7 +83,9 @@ func (p *plan) assess(f *availability.File) *need {
 func (p *plan) underway(n *need) bool { return p.leases.pieces(n.File, (*lease).brings).Any() }
 
 // proving reports whether a member's disk may yet turn up what is lacking.
-func (n *need) proving() bool { return len(n.tally.Unproven) > 0 && len(n.tally.Sealed) == 0 }
+func (n *need) proving() bool {
+	return (len(n.tally.Unproven) > 0 || n.Searching()) && len(n.tally.Sealed) == 0
+}
 
 // doubted reports whether members have every piece, and none has them right.
 func (n *need) doubted() bool { return len(n.tally.Doubted) > 0 && len(n.tally.Sealed) == 0 }

@@ -55,6 +55,9 @@ func (p *plan) hopeless(n *need) bool {
 	if n.origin == nil || !n.origin.Failing() || !errcode.Is(n.origin.Obstacle(p.now), errcode.Changed) || n.proving() {
 		return false
 	}
+	if n.MayBeStored() {
+		return false
+	}
 	lost := n.All().Difference(n.tally.Paid)
 	for _, site := range p.cfg.Sites {
 		stock := site.Stock(n.Key)
@@ -85,6 +88,8 @@ func (p *plan) obstacle(n *need) string {
 	switch {
 	case p.Blocked != "":
 		why = p.Blocked
+	case n.proving() && len(n.tally.Unproven) == 0:
+		why = "the coordinator is asking which nodes store the file"
 	case n.proving():
 		why = fmt.Sprintf("%s is checking its copy", n.tally.Unproven[0].Member.Addr)
 	case importing || (remote && p.mayImport(n)):

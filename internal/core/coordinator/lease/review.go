@@ -78,19 +78,20 @@ func (p *plan) takeBack(n *need) {
 	}
 }
 
+// lateness returns how overdue a lease is. One that is longer than a usual run, as the first leases of a download can
+// be, is judged one run at a time. A fetcher that begins to crawl then gets no credit for its earlier speed.
 func (p *plan) lateness(l *lease) time.Duration {
-	return p.route(l.Lease).Lateness(p.nextMilestone(l), p.now.Sub(l.granted))
-}
-
-// nextMilestone returns how many bytes on its link a lease is judged by: a usual run, and half of those
-// that it has brought. The first leases of a download can be many times as long as later ones, and a
-// fetcher that crawls must not have all the time that such a lease would allow.
-func (p *plan) nextMilestone(l *lease) int64 {
-	run, known := p.route(l.Lease).RunBytes()
+	route := p.route(l.Lease)
+	late := route.Lateness(l.linkBytes(), p.now.Sub(l.granted))
+	run, known := route.RunBytes()
+	run = max(run, l.onLink(l.Key.Layout().PieceLength))
 	h, f := l.to.Holding(l.Key), p.cfg.Census.File(l.Key)
 	if !known || h == nil || run >= l.linkBytes() || l.Audit {
-		return l.linkBytes()
+		return late
 	}
-	brought := f.Bytes(f.Run(l.First, l.Count).Intersection(h.Held()))
-	return min(l.linkBytes(), l.onLink(brought/2)+max(run, l.onLink(f.Layout.PieceLength)))
+	brought := l.onLink(f.Bytes(f.Run(l.First, l.Count).Intersection(h.Held())))
+	if brought >= l.milestone.bytes+run {
+		l.milestone = milestone{bytes: brought, reached: p.now}
+	}
+	return max(late, route.Lateness(run, min(p.now.Sub(l.granted), p.now.Sub(l.milestone.reached))))
 }

@@ -1,0 +1,183 @@
+package availability
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A member's copy of a file is recorded either as a Holding or in the index, never as both. This file moves copies from
+// one to the other as the site starts and stops using a file.
+
+const (
+	// minSuppliers is how many stored copies of a file are made holdings when the site needs it. With many members
+	// waiting for the file it is suppliersPerWanter for each, so the cost follows demand and not the number of copies.
+	minSuppliers       = 8
+	suppliersPerWanter = 2
+	// idleAfter is how long a file keeps its holdings after it was last needed.
+	idleAfter = 10 * time.Second
+	// sweepPause spaces the searches for idle files.
+	sweepPause = time.Second
+	// maxLookedUp bounds the files that Lookup keeps, since another site may ask about any number of them.
+	maxLookedUp = 1 << 16
+)
+
+// Lookup returns a file with enough holdings to supply it, or nil if the site neither has nor wants it. Use it for a
+// file that no member may be waiting for, such as one that another site asks about.
+func (c *Census) Lookup(now time.Time, key source.Key) *File {
+	f := c.files[key]
+	if f == nil {
+		if len(c.active) >= maxLookedUp || (len(c.learning) == 0 && !c.MayStore(key)) {
+			return nil
+		}
+		f = c.open(key)
+	}
+	c.Need(now, f, nil)
+	return f
+}
+
+// Need says that the site is using a file. It makes holdings of some of the stored copies, if possible in the rack of
+// the member that needs them, which may be nil. It also asks the members whose inventories are not complete.
+func (c *Census) Need(now time.Time, f *File, by *Member) {
+	f.needed = now
+	c.activate(f)
+	c.ask(f)
+	slot, stored := c.index.slots[f.fingerprint]
+	if !stored {
+		return
+	}
+	tally := f.Tally()
+	short := max(minSuppliers, suppliersPerWanter*len(tally.Wanters)) - len(tally.Sealed) - len(tally.Unproven)
+	// One member is given the same suppliers for all of its files, so that one link serves a whole release.
+	start := uint64(f.fingerprint)
+	if by != nil {
+		start = by.Rank
+	}
+	start %= uint64(len(c.order))
+	promote := func(state wire.State, sameRack bool) {
+		for i := 0; i < len(c.order) && short > 0; i++ {
+			m := c.order[(int(start)+i)%len(c.order)]
+			if m.present && m.stored.state(slot) == state && (!sameRack || m.Rack == by.Rack) && m.hasRoom(f.Key) {
+				c.promote(m, f, state)
+				short--
+			}
+		}
+	}
+	if by != nil && by.Rack != "" {
+		promote(wire.Sealed, true)
+	}
+	promote(wire.Sealed, false)
+	promote(wire.Unproven, false)
+}
+
+// promote makes a holding of a stored copy.
+func (c *Census) promote(m *Member, f *File, state wire.State) {
+	c.index.remove(&m.stored, f.fingerprint)
+	h := c.add(m, f.Key)
+	h.State = state
+	h.FromIndex = true
+	c.touch(f)
+	if f.Key.Kind == source.URL && state == wire.Sealed {
+		// Copies of a URL's file are compared by identifier, which the index does not have.
+		c.wantIdentifier(m, f.Key)
+	}
+}
+
+// indexable reports whether the index can record all that matters of a member's holding.
+func indexable(m *Member, state wire.State, want wire.Want, spent int64) bool {
+	return m.indexed && state == wire.Sealed && !want.Any() && spent == 0
+}
+
+func (c *Census) activate(f *File) {
+	if !f.active {
+		f.active = true
+		c.active = append(c.active, f)
+	}
+}
+
+// sweep moves the holdings of idle files into the index, and forgets the files that have none left.
+func (c *Census) sweep(now time.Time) {
+	if now.Sub(c.swept) < sweepPause {
+		return
+	}
+	c.swept = now
+	c.active = slices.DeleteFunc(c.active, func(f *File) bool {
+		if c.files[f.Key] != f {
+			return true // It lost its last holding, and has been forgotten already.
+		}
+		if f.needed.IsZero() {
+			f.needed = now
+		}
+		if f.wanters > 0 || now.Sub(f.needed) <= idleAfter {
+			return false
+		}
+		c.deactivate(f)
+		return true
+	})
+}
+
+func (c *Census) deactivate(f *File) {
+	f.active = false
+	f.needed = time.Time{}
+	f.asked = 0
+	c.setMayBeStored(f, false)
+	f.Holdings = slices.DeleteFunc(f.Holdings, c.demote)
+	if len(f.Holdings) == 0 {
+		c.close(f)
+	}
+}
+
+// demote moves a holding into the index if it can, and reports whether it did. The caller takes it out of its file.
+func (c *Census) demote(h *Holding) bool {
+	if !h.FromIndex && !indexable(h.Member, h.State, h.Want, h.Spent) {
+		return false
+	}
+	if !c.index.add(&h.Member.stored, h.file.fingerprint, h.State == wire.Sealed) {
+		return false
+	}
+	c.detach(h)
+	return true
+}
+
+// Copy is a member's copy of a file.
+type Copy struct {
+	Member *Member
+	Sealed bool
+	// Usable is as for a Holding.
+	Usable bool
+}
+
+// Copies yields every known copy of a file, whole or not, without making holdings of the stored ones.
+func (c *Census) Copies(key source.Key) iter.Seq[Copy] {
+	return func(yield func(Copy) bool) {
+		if f := c.files[key]; f != nil {
+			for _, h := range f.Holdings {
+				if !yield(Copy{h.Member, h.State == wire.Sealed, h.Usable()}) {
+					return
+				}
+			}
+		}
+		slot, stored := c.index.slots[wire.FingerprintOf(key)]
+		for i := 0; stored && i < len(c.order); i++ {
+			m := c.order[i]
+			if state := m.stored.state(slot); state != wire.Gone && !yield(Copy{m, state == wire.Sealed, m.present}) {
+				return
+			}
+		}
+	}
+}
+
+// StoredCopies counts the sealed copies that present members have beyond the file's holdings.
+func (c *Census) StoredCopies(f *File) int {
+	n := 0
+	slot, stored := c.index.slots[f.fingerprint]
+	for i := 0; stored && i < len(c.order); i++ {
+		if m := c.order[i]; m.present && m.stored.state(slot) == wire.Sealed {
+			n++
+		}
+	}
+	return n
+}

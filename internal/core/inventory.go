@@ -1,0 +1,104 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// defaultInventoryPage makes a page 32 KiB, which holds up a heartbeat for 13 ms on a link of 20 Mbit/s.
+	defaultInventoryPage = 4096
+	// firstPageShare is the part of a page that may go with a session's first report. A new coordinator reads the first
+	// reports of the whole site before it can work, so a longer inventory waits until it is asked for.
+	firstPageShare = 16
+)
+
+// inventory is a member's progress in listing its stored files to the coordinator.
+type inventory struct {
+	// used is set if this session's coordinator is believed to take inventories.
+	used bool
+	// unlisted are the files that were only stored when the session began. Some may have been reported since.
+	unlisted []*holding
+	sorted   bool
+
+	// These say what the next report has to answer.
+	due      bool
+	request  uint64
+	keys     []source.Key
+	nextPage bool
+}
+
+// onlyStored reports whether a fingerprint says all that the coordinator needs to know of a holding: the file is whole,
+// or was when it was last open, nobody is using it, and it has no receipt.
+func (m *Member) onlyStored(h *holding) bool {
+	whole := h.state == wire.Sealed || (h.state == wire.Unproven && !h.id.IsZero())
+	return whole && !h.open && !h.want.Any() && m.receipts.spent[h.key] == 0
+}
+
+func (m *Member) requestInventory(request *wire.InventoryRequest) {
+	inv := &m.reporter.inventory
+	inv.due = true
+	inv.request = request.ID
+	inv.nextPage = inv.nextPage || request.NextPage
+	for _, key := range request.Keys {
+		if m.holdings[key] != nil && len(inv.keys) < len(m.holdings)+wire.MaxInventoryKeys {
+			inv.keys = append(inv.keys, key)
+		}
+	}
+	m.reporter.urgent = true
+}
+
+// describeInventory returns the inventory for the report that is being made, or nil if none is due.
+func (m *Member) describeInventory() *wire.Inventory {
+	inv := &m.reporter.inventory
+	if !inv.due {
+		return nil
+	}
+	answer := &wire.Inventory{Answers: inv.request}
+	for _, key := range inv.keys {
+		switch h := m.holdings[key]; {
+		case h == nil:
+		case key.Kind == source.URL && h.state == wire.Sealed && h.listed:
+			m.touch(h, false) // The coordinator knows of the file, so it is asking for the identifier.
+		default:
+			m.list(h, answer)
+		}
+	}
+	page := cmp.Or(m.cfg.InventoryPage, defaultInventoryPage)
+	if inv.nextPage || (m.reporter.first && len(inv.unlisted) <= page/firstPageShare) {
+		if !inv.sorted {
+			sortByKey(inv.unlisted) // so that a simulation replays exactly
+			inv.sorted = true
+		}
+		page = min(page, len(inv.unlisted))
+		for _, h := range inv.unlisted[:page] {
+			m.list(h, answer)
+		}
+		inv.unlisted = inv.unlisted[page:]
+	}
+	answer.More = len(inv.unlisted) > 0
+	if !answer.More {
+		inv.unlisted = nil // An empty slice would keep the whole array in memory.
+	}
+	*inv = inventory{used: inv.used, unlisted: inv.unlisted, sorted: inv.sorted}
+	return answer
+}
+
+// list tells the coordinator of a file, unless it knows of it already.
+func (m *Member) list(h *holding, inv *wire.Inventory) {
+	switch {
+	case h.listed:
+	case m.onlyStored(h):
+		h.listed = true
+		inv.Files.Add(wire.FingerprintOf(h.key), h.state == wire.Sealed)
+	default:
+		m.touch(h, false)
+	}
+}
+
+func sortByKey(holdings []*holding) {
+	slices.SortFunc(holdings, func(a, b *holding) int { return a.key.Compare(b.key) })
+}
