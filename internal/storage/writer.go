@@ -138,9 +138,11 @@ func (w *Writer) Commit() (Claim, error) {
 	if err != nil {
 		return Claim{}, w.finish(err)
 	}
+	f.hold(w.piece, found) // A cache frees a piece that is neither owned nor held, so this comes first.
 	_ = w.finish(ErrHeld)
-	f.hold(w.piece, found)
-	f.store.reserve(f.key, f.layout.Size-f.table.bytes)
+	if f.store != nil { // A cache has none.
+		f.store.reserve(f.key, f.layout.Size-f.table.bytes)
+	}
 	signal(f.dirty)
 	return found.Claim, nil
 }

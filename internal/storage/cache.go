@@ -1,0 +1,131 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Cache holds some pieces of a file in memory, for a node that fetches them only to pass them on. It belongs to no
+// store and leaves nothing on disk. It is safe for concurrent use.
+type Cache struct {
+	file   *File
+	memory *memory
+	// copying makes sure that a piece is in the other file by the time that any call of CopyTo returns.
+	copying sync.Mutex
+}
+
+// NewCache returns an empty cache for a file.
+func NewCache(key source.Key) *Cache {
+	layout := key.Layout()
+	data := &memory{layout: layout, pieces: map[int][]byte{}}
+	f := &File{
+		key: key, layout: layout, data: data, ledger: ledger{File: noLedger{}}, table: newTable(layout),
+		owners: map[int]*Writer{}, record: Record{Key: key},
+	}
+	f.ctx, f.stop = context.WithCancelCause(context.Background())
+	f.closing = func() error {
+		f.stop(ErrClosed)
+		return nil
+	}
+	return &Cache{file: f, memory: data}
+}
+
+// File returns the file through which pieces are written and read. It cannot be sealed, repaired or admitted.
+func (c *Cache) File() *File { return c.file }
+
+// Drop gives up some pieces. It also frees whatever abandoned writers have left.
+func (c *Cache) Drop(pieces *bitset.BitSet) {
+	f := c.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for piece := range pieces.Intersection(f.table.held).EachSet() {
+		f.table.drop(int(piece))
+	}
+	c.memory.keep(func(piece int) bool { return f.table.has(piece) || f.owners[piece] != nil })
+}
+
+// CopyTo adds the cached pieces to a file of the store, unless it has them.
+func (c *Cache) CopyTo(ctx context.Context, to *File) error {
+	c.copying.Lock()
+	defer c.copying.Unlock()
+	for piece := range c.file.Held().Difference(to.Held()).EachSet() {
+		err := c.copyPiece(ctx, to, int(piece))
+		if err != nil && !errors.Is(err, ErrHeld) && !errors.Is(err, ErrSuperseded) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cache) copyPiece(ctx context.Context, to *File, piece int) error {
+	claim, _ := c.file.Claim(piece)
+	w := to.Write(piece, &claim)
+	defer w.Abort()
+	if err := streamPiece(ctx, w, c.file, c.file.layout, piece); err != nil {
+		return err
+	}
+	_, err := w.Commit()
+	return err
+}
+
+// memory is a cache's data. It has only the methods of a vfs.File that writing and reading pieces need, and no write
+// may cross the end of a piece.
+type memory struct {
+	vfs.File
+	layout manifest.Layout
+
+	mu     sync.Mutex // guards the map; a piece's bytes belong to its writer until it is held
+	pieces map[int][]byte
+}
+
+func (m *memory) Stat() (vfs.Info, error) { return vfs.Info{Size: m.layout.Size}, nil }
+
+func (m *memory) WriteAt(p []byte, offset int64) (int, error) {
+	piece := int(offset / m.layout.PieceLength)
+	within := offset - m.layout.Offset(piece)
+	m.mu.Lock()
+	if within == 0 { // A reader may still have the bytes of an earlier copy.
+		m.pieces[piece] = make([]byte, m.layout.Length(piece))
+	}
+	data := m.pieces[piece]
+	m.mu.Unlock()
+	if data == nil {
+		return 0, ErrMissing
+	}
+	return copy(data[within:], p), nil
+}
+
+func (m *memory) ReadAt(p []byte, offset int64) (n int, err error) {
+	for n < len(p) {
+		at := offset + int64(n)
+		piece := int(at / m.layout.PieceLength)
+		m.mu.Lock()
+		data := m.pieces[piece]
+		m.mu.Unlock()
+		if data == nil {
+			return n, ErrMissing
+		}
+		n += copy(p[n:], data[at-m.layout.Offset(piece):])
+	}
+	return n, nil
+}
+
+// keep frees the pieces that are not needed.
+func (m *memory) keep(needed func(piece int) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.pieces, func(piece int, _ []byte) bool { return !needed(piece) })
+}
+
+// noLedger discards a cache's claims, which a ledger would keep for the next start.
+type noLedger struct{ vfs.File }
+
+func (noLedger) WriteAt(p []byte, _ int64) (int, error) { return len(p), nil }
