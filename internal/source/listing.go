@@ -58,6 +58,8 @@ type Entry struct {
 // Location is where the origin keeps one file.
 type Location struct {
 	Repo, Commit, URL string
+	// Link is set instead of those for a private file that is fetched for another node. It is the hub's signed link.
+	Link string
 	Entry
 	// Confined is as in Target.
 	Confined bool

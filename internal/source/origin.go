@@ -38,4 +38,9 @@ func (t Target) Origin() OriginKind { return originOf(t.Repo, t.URL) }
 func (l Listing) Origin() OriginKind { return originOf(l.Repo, l.URL) }
 
 // Origin returns the kind of server that listed the file.
-func (l Location) Origin() OriginKind { return originOf(l.Repo, l.URL) }
+func (l Location) Origin() OriginKind {
+	if l.Link != "" {
+		return HubOrigin
+	}
+	return originOf(l.Repo, l.URL)
+}

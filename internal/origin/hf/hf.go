@@ -47,7 +47,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	}
 	r = r.ForRange(offset, length)
 	var resp *http.Response
-	if loc.Key.Kind == source.SHA256 {
+	if loc.Key.Kind == source.SHA256 && !r.Handed {
 		resp, err = c.sendByLink(ctx, r, loc.Key)
 	} else {
 		resp, err = c.http.Send(ctx, r)
@@ -60,6 +60,9 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 
 // fileRequest returns a GET of a file at the hub.
 func (c *Client) fileRequest(loc source.Location, token string) (httpclient.Request, error) {
+	if loc.Link != "" {
+		return handedRequest(loc.Link)
+	}
 	u, err := c.resolveURL(loc.Repo, loc.Commit, loc.Path)
 	subject := loc.Repo + "/" + loc.Path
 	return httpclient.Request{URL: u, Token: token, Subject: subject, Missing: errcode.FileNotFound}, err

@@ -42,6 +42,8 @@ type Request struct {
 	Presigned bool
 	// Confined is set when every hop must be to an allowed origin.
 	Confined bool
+	// Handed is set when a peer supplied the URL, so that no hop may lead to an internal server.
+	Handed bool
 	// Missing is what a 404 means when the server does not say.
 	Missing errcode.Kind
 	// StopAt, if set, picks a redirect to return instead of following it.
@@ -59,6 +61,11 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 	for range maxRedirects {
 		if server := at.Scheme + "://" + at.Host; r.Confined && !c.origins.Allows(server) {
 			return nil, r.Fail(errcode.Denied, "%v", Forbidden(server))
+		}
+		if r.Handed {
+			if err := c.checkHanded(ctx, r, at); err != nil {
+				return nil, err
+			}
 		}
 		if !c.OnHub(at) {
 			token = ""
