@@ -32,11 +32,14 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
 	unequal := cmd.Flags().Bool("unequal", false, "draw thin and unequal links without faults, and also judge the worst wait")
 	stored := cmd.Flags().Bool("stored", false, "draw only schedules in which a release that the site stores is pulled under faults")
-	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "unequal")
+	helpers := cmd.Flags().Bool("helpers", false, "draw members that fetch for others: gateways, and sites that lend their links")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "unequal", "helpers")
 	return func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
 			return sim.DrawAmnesia(seed)
+		case *helpers:
+			return sim.DrawHelpers(seed)
 		case *stored:
 			return sim.DrawStored(seed)
 		case *pairs:

@@ -39,7 +39,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 	return node.Config{
 		Data: s.Data, Site: s.Site, Rack: s.Rack, Labels: s.Labels, Hub: s.Hub, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
-		Key: key, OldKeys: oldKeys,
+		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor().Adjust,

@@ -79,6 +79,9 @@ func describeNode(s status.Node) string {
 		return cmp.Or(address, "none")
 	}
 	row("Node", "%s, with %s and %s", s.Listen, count(s.Neighbours, "neighbour", "neighbours"), count(s.Leases, "lease", "leases"))
+	if s.Helping > 0 {
+		row("Helping", "with %s that only other machines have asked for", count(s.Helping, "file", "files"))
+	}
 	row("Version", "%s", s.Version)
 	row("Site", "%s, %s", s.Site, count(s.Members, "live node", "live nodes"))
 	row("Coordinator", "%s", role(s.Coordinator))

@@ -69,7 +69,7 @@ func newAdversary(seed uint64, script []byte) *adversary {
 	a.host = &strictHost{files: map[source.Key]*file{}, wrongDigest: func() bool { return a.choose(2) == 0 }}
 	cfg := core.Config{
 		Site:    membership.Config{Self: self, Name: "a", DeadAfter: time.Minute, SplitWait: time.Minute, RestartGrace: time.Second},
-		Remotes: map[string][]wire.Addr{"b": {addrs[3]}}, WANRate: int64(a.choose(2)) << 20, Rand: rand.New(rand.NewPCG(seed, 1)),
+		Remotes: map[string][]wire.Addr{"b": {addrs[3]}}, HelperCache: 1 << 20, WANRate: int64(a.choose(2)) << 20, Rand: rand.New(rand.NewPCG(seed, 1)),
 	}
 	if seed%3 == 0 {
 		cfg.Site.Seeds = addrs[1:2]

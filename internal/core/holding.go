@@ -25,6 +25,10 @@ type holding struct {
 	want    wire.Want
 	audited int // while it is doubted
 
+	helping wire.Helping
+	storing bool // its cached pieces are moving into the store
+	copying bool // it is taking the whole file from its peers, as Help.Store asks
+
 	open    bool
 	sealing bool
 	used    time.Time
@@ -47,7 +51,11 @@ func (m *Member) holding(key source.Key) *holding {
 
 // Stored says what the disk has of a file that is not open: Unproven, Sealed or Gone.
 func (m *Member) Stored(key source.Key, state wire.State, id manifest.Hash) {
-	if h := m.holding(key); !h.open {
+	h := m.holding(key)
+	if h.helping == wire.Cached && state != wire.Gone {
+		m.stopHelping(h)
+	}
+	if !h.open {
 		h.state, h.id, h.bits = state, id, nil
 		m.touch(h, true)
 	}
@@ -74,12 +82,12 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 	// The end of the node's last download is reported at once. The next pull may evict, and keepers are chosen among
 	// the copies that the coordinator knows to be sealed.
 	m.touch(h, h.state != wire.Sealed || m.wanted == 0)
-	if want.Any() {
+	if want.Any() && h.helping == wire.Cached {
+		m.storeCached(h)
+	} else if want.Any() {
 		m.openFile(h, true)
 	}
-	if h.open {
-		m.swarm.Want(key, want)
-	}
+	m.tellSwarm(h)
 	if want.Any() && h.state == wire.Sealed && m.swarm.Held(key) != nil {
 		m.seal(h)
 	}
@@ -133,6 +141,10 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 		return
 	}
 	m.swarm.Load(key, state, held)
+	if h.storing {
+		h.storing = false
+		m.tellSwarm(h)
+	}
 	if !h.sealing && !proven && state == wire.Sealed && h.want.Any() {
 		m.seal(h)
 	}
@@ -142,6 +154,9 @@ func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, i
 
 // Fetched says that a piece from the origin is held.
 func (m *Member) Fetched(key source.Key, piece int) {
+	if slices.ContainsFunc(m.leases, func(l *lease) bool { return l.Key == key && l.Lent }) {
+		m.noteLent(key, piece)
+	}
 	m.swarm.Fetched(key, piece)
 	m.gained(key)
 }
@@ -175,6 +190,9 @@ func (m *Member) gained(key source.Key) {
 }
 
 func (m *Member) sealIfWhole(h *holding) {
+	if h.helping == wire.Cached || h.storing {
+		return
+	}
 	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial && !h.sealing && held.All() {
 		m.seal(h)
 	}
@@ -191,6 +209,12 @@ func (m *Member) closeIdle() {
 		leased := slices.ContainsFunc(m.leases, func(l *lease) bool { return l.Key == h.key })
 		if held == nil || leased || h.sealing || h.want.Any() || m.swarm.Shared(h.key) {
 			h.used = m.now
+		}
+		if h.helping != wire.NotHelping {
+			if m.now.Sub(h.used) > helpAbandonedAfter {
+				m.stopHelping(h)
+			}
+			continue
 		}
 		if m.now.Sub(h.used) < closeAfter {
 			continue
@@ -219,7 +243,10 @@ func (m *Member) Use(key source.Key) (wanted, traded bool) {
 func (m *Member) Close(key source.Key) bool {
 	h := m.holdings[key]
 	if h != nil && h.open && !h.want.Any() {
-		m.closeFile(h)
+		m.stopHelping(h)
+		if h.open {
+			m.closeFile(h)
+		}
 	}
 	return h == nil || !h.open
 }
@@ -231,6 +258,9 @@ func (m *Member) closeFile(h *holding) {
 		}
 	}
 	h.open, h.sealing = false, false
+	h.helping = wire.NotHelping
+	h.storing = false
+	h.copying = false
 	m.open = slices.DeleteFunc(m.open, func(other *holding) bool { return other == h })
 	m.swarm.Remove(h.key)
 	m.host.Close(h.key)

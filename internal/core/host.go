@@ -1,6 +1,8 @@
 package core
 
 import (
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -17,8 +19,16 @@ type Host interface {
 	Open(key source.Key, create bool)
 	// Seal proves a file whose pieces are all held. Loaded follows.
 	Seal(key source.Key)
-	// Close closes a file.
+	// Close closes a file, or empties the cache of it.
 	Close(key source.Key)
+
+	// OpenCache has a file's pieces kept in the helper's cache, with effect at once. If Open follows without a Close,
+	// the cached pieces move into the store, and are served from the cache until then.
+	OpenCache(key source.Key)
+	// DropCached removes pieces from the cache, with effect at once.
+	DropCached(key source.Key, pieces *bitset.BitSet)
+	// Locate finds out where a helper could get a wanted file. Send follows, with the Source.
+	Locate(key source.Key)
 
 	// Fetch works a lease from the origin. Fetched follows for each piece, then Returned.
 	Fetch(lease wire.Lease)

@@ -28,6 +28,7 @@ type strictHost struct {
 type file struct {
 	held   *bitset.BitSet
 	loaded bool
+	cached bool
 }
 
 func (h *strictHost) loaded(key source.Key) *file {
@@ -52,14 +53,40 @@ func (h *strictHost) load(key source.Key, state wire.State, proven bool) {
 }
 
 func (h *strictHost) Open(key source.Key, _ bool) {
-	if h.files[key] != nil {
-		panic(fmt.Sprintf("%s is open already", key))
+	if f := h.files[key]; f != nil && f.cached {
+		f.cached = false
+	} else {
+		h.add(key)
 	}
-	h.files[key] = &file{held: wiretest.Run(key, 0, 0)}
 	h.later(key, func(f *file) {
 		f.loaded = true
 		h.load(key, wire.Partial, false)
 	})
+}
+
+func (h *strictHost) add(key source.Key) *file {
+	if h.files[key] != nil {
+		panic(fmt.Sprintf("%s is open already", key))
+	}
+	h.files[key] = &file{held: wiretest.Run(key, 0, 0)}
+	return h.files[key]
+}
+
+func (h *strictHost) OpenCache(key source.Key) {
+	f := h.add(key)
+	f.loaded = true
+	f.cached = true
+}
+
+func (h *strictHost) DropCached(key source.Key, pieces *bitset.BitSet) {
+	if !h.loaded(key).cached {
+		panic(fmt.Sprintf("%s is not cached", key))
+	}
+	h.files[key].held.InPlaceDifference(pieces)
+}
+
+func (h *strictHost) Locate(key source.Key) {
+	h.pending = append(h.pending, func() { h.member.Send(&wire.Source{Key: key, Repo: "org/model"}) })
 }
 
 func (h *strictHost) Close(key source.Key) {

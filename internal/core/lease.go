@@ -14,13 +14,22 @@ type lease struct {
 
 func (m *Member) accept(granted wire.Lease) {
 	h := m.holdings[granted.Key]
-	if h == nil || !h.want.Any() || (granted.Site == "" && !h.want.Origin) || len(m.leases) == wire.MaxLeases {
+	if h == nil || !h.takes(granted) || len(m.leases) == wire.MaxLeases ||
+		(h.helping == wire.Cached && !m.cacheHasRoom(granted)) {
 		m.Returned(wire.Return{ID: granted.ID})
 		return
 	}
 	m.receipts.raise(granted.Key, granted.Spent)
 	m.leases = append(m.leases, &lease{Lease: granted})
 	m.startLeases(h)
+}
+
+// takes reports whether the node has a reason to work a lease on the file, and knows where to get the pieces.
+func (h *holding) takes(l wire.Lease) bool {
+	if l.Source != nil {
+		return h.helping != wire.NotHelping && l.Source.Usable() && (!l.Audit || h.state == wire.Doubted)
+	}
+	return h.want.Any() && !h.storing && (l.Site != "" || h.want.Origin)
 }
 
 // startLeases starts the leases that were waiting for their file to open.

@@ -40,6 +40,10 @@ type Config struct {
 	Hub string
 	// Correct, if set, is told what that hub has just said of a revision to another member.
 	Correct func(*wire.Correction)
+	// HelperCache is how many bytes the node will hold for others. If it is zero, the node is never a helper.
+	HelperCache int64
+	// NoLending keeps the node from fetching for other sites, and its whole site while it coordinates.
+	NoLending bool
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
 	// InventoryPage is how many stored files the member lists at a time. Zero means the default. A simulation makes it
@@ -69,6 +73,8 @@ type Member struct {
 	questions []wire.Question
 	reporter  reporter
 	receipts  receipts
+	// lentRecords has the pieces that the node has fetched for other sites.
+	lentRecords map[source.Key]*lentRecord
 }
 
 // New returns a member that has begun to look for its site. Tell it what is on
@@ -76,6 +82,7 @@ type Member struct {
 func New(now time.Time, cfg Config, host Host) *Member {
 	m := &Member{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	m.receipts = newReceipts(cfg.Receipts)
+	m.lentRecords = map[source.Key]*lentRecord{}
 	m.swarm = swarm.New(swarm.Config{
 		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, EnsureOpen: m.EnsureOpen, Returned: m.Returned,
 	})
@@ -188,8 +195,9 @@ func (m *Member) reconcile() {
 	if m.office == nil && roster != nil {
 		m.office = coordinator.New(m.now, coordinator.Config{
 			Self: m.cfg.Site.Self, Site: m.cfg.Site.Name, Remotes: m.cfg.Remotes, WANRate: m.cfg.WANRate,
-			Dialer: m.host, Rand: m.cfg.Rand, OriginRate: m.cfg.OriginRate,
-			WallTime: func(t time.Time) time.Time { return m.clock.host(t) },
+			Dialer: m.host, Rand: m.cfg.Rand, OriginRate: m.cfg.OriginRate, NoLending: m.cfg.NoLending,
+			DeadAfter: m.cfg.Site.DeadAfter,
+			WallTime:  func(t time.Time) time.Time { return m.clock.host(t) },
 		}, roster, m.replica)
 	}
 	if session := m.election.Session(); session != m.reporter.session {
@@ -217,6 +225,10 @@ func (m *Member) obey(msg wire.Message) {
 		m.swarm.Meet(msg)
 	case *wire.Prove:
 		m.EnsureOpen(msg.Key)
+	case *wire.Help:
+		m.help(msg)
+	case *wire.Locate:
+		m.host.Locate(msg.Key)
 	case *wire.InventoryRequest:
 		m.requestInventory(msg)
 	case *wire.Notice:

@@ -59,6 +59,7 @@ func (m *Member) report() {
 		for _, l := range m.leases {
 			report.Leases = append(report.Leases, l.Lease)
 		}
+		report.Lent = m.listLent()
 	}
 	report.Inventory = m.describeInventory()
 	for _, h := range m.open {
@@ -76,7 +77,7 @@ func (m *Member) report() {
 	}
 	r.session.Send(report)
 	if r.first {
-		r.session.Send(&wire.UsesHub{Address: m.cfg.Hub})
+		r.session.Send(&wire.UsesHub{Address: m.cfg.Hub, Cache: m.cfg.HelperCache, Lends: !m.cfg.NoLending})
 		for _, q := range m.questions {
 			r.session.Send(&wire.Lookup{Question: q})
 		}
@@ -120,7 +121,8 @@ func (m *Member) describe(h *holding) wire.Holding {
 	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)
 	}
-	d.Opening = h.want.Any() && m.swarm.Held(h.key) == nil
+	d.Opening = h.storing || (h.want.Any() && m.swarm.Held(h.key) == nil)
+	d.Helping = h.helping
 	if h.key.Kind == source.URL {
 		d.ID = h.id
 	}

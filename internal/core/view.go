@@ -9,6 +9,8 @@ type View struct {
 	Coordinator, Successor      wire.Addr
 	Members, Leases, Neighbours int
 	Warnings                    []string
+	// Helping counts the files that the member is fetching or holding only for others.
+	Helping int
 	// Isolated says why the member is not part of a majority of its site, or is empty.
 	Isolated string
 }
@@ -20,6 +22,7 @@ func (m *Member) View() View {
 		Coordinator: info.Coordinator, Successor: m.election.Successor(), Members: max(info.Members, 1),
 		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
 	}
+	view.Helping = m.helping()
 	view.Isolated = m.election.Isolated()
 	for _, addr := range m.swarm.Banned() {
 		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")

@@ -29,18 +29,20 @@ func newLeases(l *memberLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *tally
 // Fetch implements member.Host.
 func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
+	if lease.Source != nil {
+		x = &want{location: helperLocation(lease.Source)} // A helper sends no token, not even its own callers'.
+	}
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
 	hasOrigin := x != nil && x.hasOrigin()
 	l.loop.Work(func() {
 		ret := wire.Return{ID: lease.ID}
-		// Finding out by writing would cost the origin a piece for every full disk.
-		if err := l.openFiles.store.Room(lease.Bytes()); err != nil && !lease.Audit {
+		if err := l.prepare(sl, lease); err != nil {
 			ret.Problem = errcode.From(err)
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
-				Fetched: func(piece int) { l.openFiles.conclude(sl, func() { l.fetched(sl, piece) }) },
+				Fetched: func(piece int) { l.fetchedInto(sl, piece) },
 				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.member.Audited(sl.key, before) }) },
 			})
 			if throttled(ret) {
@@ -77,7 +79,7 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 			l.openFiles.broke(sl, why)
 		}
 	}
-	if throttled(ret) {
+	if throttled(ret) && lease.Source == nil {
 		l.wants.throttled(ret.Credential, ret.Problem.RetryAfter)
 	}
 	if lease.Audit && l.openFiles.slots[sl.key] == sl {

@@ -39,10 +39,14 @@ type readListing struct {
 	at         time.Time
 }
 
-// Lookup implements core.Host. A node looks up only what its own callers ask. The lookup of a repository goes on when
-// they have been given a remembered listing or have left, so that even a very slow hub gets to correct the memory.
+// Lookup implements core.Host. A token is sent only for its own caller. The lookup of a repository goes on when the
+// callers have been given a remembered listing or have left, so that even a very slow hub gets to correct the memory.
 func (l *resolver) Lookup(m *wire.Lookup) {
 	q := m.Question
+	if m.ForOthers {
+		l.lookUpForOthers(q)
+		return
+	}
 	open := l.questions[q]
 	if open == nil || open.busy {
 		return

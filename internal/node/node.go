@@ -66,6 +66,10 @@ type Config struct {
 	Quota, KeepFree int64
 	// UploadRate limits this node, and OriginRate its site, in bytes a second. Zero means none.
 	UploadRate, OriginRate int64
+	// HelperCache is how many bytes of memory the node offers for fetching what only others want.
+	HelperCache int64
+	// NoLending keeps the node, and its site while it coordinates, from fetching for other sites.
+	NoLending bool
 	// Version is the release of Kettle.
 	Version string
 	// These define dead; see membership.Config. Zero means the default.
@@ -206,6 +210,7 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 		},
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
 		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
+		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		ProofReplied: n.proofReplies.deliver,
 		Clerk:        musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -43,6 +44,12 @@ type slot struct {
 	// assemblies are the pieces that are partly here. The links' goroutines use them too.
 	assemblies assemblies
 
+	// cache is set if the pieces are only in memory, for others. When the file moves to the store, successor is the
+	// slot that takes this one's place, and copyTo is its file as soon as that is open.
+	cache     *storage.Cache
+	successor *slot
+	copyTo    atomic.Pointer[storage.File]
+
 	loaded     bool
 	doubted    bool
 	rechecking bool
@@ -67,7 +74,7 @@ func (s *openFiles) takeStock() {
 // imported tells the member of files that the store has sealed by itself.
 func (s *openFiles) imported(records []storage.Record) {
 	for _, r := range records {
-		if s.slots[r.Key] != nil {
+		if sl := s.slots[r.Key]; sl != nil && sl.cache == nil {
 			s.Seal(r.Key)
 		}
 		s.loop.member.Stored(r.Key, wire.Sealed, r.ID)
@@ -82,9 +89,12 @@ func (s *openFiles) loadedSlot(key source.Key) *slot {
 }
 
 // operate runs an operation on an open file, and then its result on the loop,
-// unless the file has been closed meanwhile.
+// unless the file has been closed meanwhile. A cache has no operations.
 func (s *openFiles) operate(key source.Key, op func(sl *slot) (result func())) {
 	sl := s.slots[key]
+	if sl.cache != nil {
+		return
+	}
 	s.turns[key].Take(s.loop.Loop, func() {
 		if sl.file != nil && sl.ctx.Err() == nil {
 			s.conclude(sl, op(sl))
@@ -102,32 +112,42 @@ func (s *openFiles) conclude(sl *slot, result func()) {
 
 // Open implements member.Host.
 func (s *openFiles) Open(key source.Key, create bool) {
+	if cached := s.slots[key]; cached != nil {
+		s.storeCached(cached)
+		return
+	}
 	sl := &slot{key: key}
 	sl.ctx, sl.cancel = context.WithCancel(s.loop.Context())
 	s.slots[key] = sl
-	if s.turns[key] == nil {
-		s.turns[key] = &loop.Turns{}
-	}
 	open := s.store.Reopen
 	if create {
 		open = s.janitor.Open
 	}
-	s.turns[key].Take(s.loop.Loop, func() {
+	s.turnsOf(key).Take(s.loop.Loop, func() {
 		var err error
 		sl.file, err = open(sl.ctx, key)
-		s.conclude(sl, func() {
-			switch {
-			case err == nil:
-				sl.loaded = true
-				s.loaded.Store(key, sl)
-				s.load(sl, false)
-			case create:
-				s.refuse(sl, errcode.From(err))
-			default:
-				s.discard(sl)
-			}
-		})
+		s.conclude(sl, func() { s.opened(sl, create, err) })
 	})
+}
+
+func (s *openFiles) opened(sl *slot, create bool, err error) {
+	switch {
+	case err == nil:
+		sl.loaded = true
+		s.loaded.Store(sl.key, sl)
+		s.load(sl, false)
+	case create:
+		s.refuse(sl, errcode.From(err))
+	default:
+		s.discard(sl)
+	}
+}
+
+func (s *openFiles) turnsOf(key source.Key) *loop.Turns {
+	if s.turns[key] == nil {
+		s.turns[key] = &loop.Turns{}
+	}
+	return s.turns[key]
 }
 
 // refuse ends the wishes for a file that could not be opened for writing. What the store
@@ -146,6 +166,9 @@ func (s *openFiles) Close(key source.Key) {
 	sl.cancel()
 	delete(s.slots, key)
 	s.loaded.Delete(key)
+	if sl.successor != nil {
+		sl = sl.successor
+	}
 	s.inTurn(key, func() {
 		if sl.file == nil {
 			return
@@ -158,11 +181,7 @@ func (s *openFiles) Close(key source.Key) {
 
 // inTurn runs a job on a closed file, before any later opening.
 func (s *openFiles) inTurn(key source.Key, job func()) {
-	t := s.turns[key]
-	if t == nil {
-		t = &loop.Turns{}
-		s.turns[key] = t
-	}
+	t := s.turnsOf(key)
 	done := t.Take(s.loop.Loop, job)
 	s.loop.Work(func() {
 		<-done

@@ -47,6 +47,8 @@ type resolver struct {
 	lookups     int
 	read        []readListing
 	corrections int // waiting their turn
+	// locating are the private files whose links are being asked for, on behalf of helpers.
+	locating map[source.Key]bool
 }
 
 // question is the local callers who wait for one answer.
@@ -64,7 +66,10 @@ type asker struct {
 }
 
 func newResolver(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *openFiles, t *tally, log *slog.Logger) *resolver {
-	return &resolver{loop: l, origin: o, catalog: c, openFiles: s, tally: t, log: log, questions: map[wire.Question]*question{}}
+	return &resolver{
+		loop: l, origin: o, catalog: c, openFiles: s, tally: t, log: log,
+		questions: map[wire.Question]*question{}, locating: map[source.Key]bool{},
+	}
 }
 
 func (l *resolver) ask(q wire.Question, token string, a *asker) {

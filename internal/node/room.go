@@ -24,7 +24,7 @@ func (s *openFiles) want(x *want) {
 // may lack pieces. It stays open for peers meanwhile, and also if there is no room.
 func (s *openFiles) seekRoom(key source.Key) {
 	sl := s.slots[key]
-	if sl == nil || sl.loaded && sl.file.Held().All() {
+	if sl == nil || sl.cache != nil || sl.loaded && sl.file.Held().All() {
 		return
 	}
 	// The search ends with its wishes, so that nothing is evicted for nobody.

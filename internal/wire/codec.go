@@ -52,6 +52,8 @@ var frames = [...]Message{
 
 	90: ProofQuery{}, 91: ProofReply{},
 
+	95: Help{}, 96: Locate{}, 97: Source{},
+
 	101: Coding{}, // 100 is CodedFrame.
 }
 

@@ -25,7 +25,7 @@ func limit(frame byte) int {
 		return SmallMessage
 	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction, InventoryRequest:
 		return SmallMessage
-	case Coding:
+	case Help, Locate, Source, Coding:
 		return SmallMessage
 	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
 		return 2 << 20

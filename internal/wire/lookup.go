@@ -31,6 +31,8 @@ type Lookup struct {
 	// Confirmed is a listing whose files two members have lately read from this member's hub. They need not be read
 	// again if the revision still names its commit.
 	Confirmed *source.Listing `cbor:"60,keyasint,omitzero"`
+	// ForOthers has a member put a question that it did not ask, with no token.
+	ForOthers bool `cbor:"40,keyasint,omitzero"`
 }
 
 // Answer replies to a Lookup. A passing problem is not final: it says what the
@@ -75,6 +77,10 @@ type Probe struct{}
 type UsesHub struct {
 	// Address is the hub's URL, with the proxy through which the member reaches it, if any.
 	Address string `cbor:"1,keyasint"`
+	// Cache is how many bytes the member will hold for others. If it is zero, the member is never a helper.
+	Cache int64 `cbor:"40,keyasint,omitzero"`
+	// Lends is set if it will also be a helper for other sites.
+	Lends bool `cbor:"41,keyasint,omitzero"`
 }
 
 // LookupProgress says that the hub has just sent a member more of the answer to a question.

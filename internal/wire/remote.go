@@ -6,6 +6,8 @@ import "github.com/kettle-swarm/kettle/internal/source"
 // site replies with its CoordinatorInfo.
 type Poll struct {
 	Keys []source.Key `cbor:"1,keyasint,omitempty"`
+	// Borrows ask the site to fetch some of those files, if it does not want them itself.
+	Borrows []Borrow `cbor:"40,keyasint,omitempty"`
 }
 
 // SiteStatus replies to a Poll.
@@ -28,6 +30,8 @@ type Availability struct {
 	Fetching Bits `cbor:"4,keyasint,omitempty"`
 	// Proving is set if the site may have more once it has checked its disks.
 	Proving bool `cbor:"5,keyasint,omitzero"`
+	// Unsure is set if a member may hold more: one that is silent, has yet to report, or doubts its copy.
+	Unsure bool `cbor:"40,keyasint,omitzero"`
 }
 
 // Supplier is a member that another site may take pieces from.

@@ -107,6 +107,8 @@ type Report struct {
 	Rates LinkRates `cbor:"20,keyasint,omitzero"`
 	// Inventory takes effect before Holdings.
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
+	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
+	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
 }
 
 // State is how far a member has come with a file.
@@ -146,6 +148,8 @@ type Holding struct {
 	// Opening is set until the member has a wanted file open. A disk that has frozen never
 	// gets so far, and a lease on it would hold up the whole site.
 	Opening bool `cbor:"20,keyasint,omitzero"`
+	// Helping is set from a Help until its end.
+	Helping Helping `cbor:"40,keyasint,omitzero"`
 }
 
 // Want describes a member's wish for a file. The zero value is no wish.
@@ -188,6 +192,10 @@ type Lease struct {
 	// Spent is the file's slack that is used up, this lease included. The member
 	// keeps it on disk, for a coordinator that has lost the accounts.
 	Spent int64 `cbor:"8,keyasint,omitzero"`
+	// Source is set in a helper's lease, since a helper has no pull that would tell it where the file is.
+	Source *Source `cbor:"40,keyasint,omitzero"`
+	// Lent is set if the pieces are fetched for another site.
+	Lent bool `cbor:"41,keyasint,omitzero"`
 }
 
 // Bytes returns the length of the run.

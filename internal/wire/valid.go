@@ -33,7 +33,8 @@ func valid(m Message) bool {
 			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
-			m.Rates.valid() && all(m.Returns, Return.valid) && all(m.Banned, validAddr)
+			m.Rates.valid() && all(m.Returns, Return.valid) && all(m.Banned, validAddr) &&
+			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *Lease:
 		return m.valid()
 	case *Introduce:
@@ -49,7 +50,15 @@ func valid(m Message) bool {
 	case *Recall:
 		return m.Question.Valid()
 	case *UsesHub:
-		return len(m.Address) <= maxString
+		return len(m.Address) <= maxString && m.Cache >= 0
+	case *Help:
+		return m.Key.Valid()
+	case *Locate:
+		return m.Key.Valid()
+	case *Source:
+		return m.Valid()
+	case *Poll:
+		return len(m.Borrows) <= MaxBorrows && all(m.Borrows, Borrow.valid)
 	case *Correction:
 		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:
@@ -97,9 +106,14 @@ func validOnPieceLink(m Message) bool {
 	}
 }
 
-func (h Holding) valid() bool { return h.Key.Valid() && h.State <= Sealed && h.Spent >= 0 }
+func (h Holding) valid() bool {
+	return h.Key.Valid() && h.State <= Sealed && h.Spent >= 0 && h.Helping <= Stored
+}
 
 func (l Lease) valid() bool {
+	if s := l.Source; s != nil && (!s.Valid() || s.Key != l.Key || l.Site != "") {
+		return false
+	}
 	return (l.Site != "") == validAddr(l.From) && inFile(l.Key, l.First) && l.Count > 0 && l.Count <= l.Key.Layout().Pieces()-l.First
 }
 

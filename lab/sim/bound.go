@@ -31,12 +31,18 @@ type bill struct {
 	begun *bitset.BitSet
 	// lost are the pieces whose last live holder has gone. Each may be sent once more.
 	lost *bitset.BitSet
+	// stored are the pieces that have ever been on a disk of the site, and loans those that it has lent.
+	stored *bitset.BitSet
+	loans  map[int]*loan
 }
 
 func (s *place) bill(key source.Key) *bill {
 	if s.bills[key] == nil {
 		pieces := uint(key.Layout().Pieces())
-		s.bills[key] = &bill{key: key, entered: bitset.New(pieces), begun: bitset.New(pieces), lost: bitset.New(pieces)}
+		s.bills[key] = &bill{
+			key: key, entered: bitset.New(pieces), begun: bitset.New(pieces), lost: bitset.New(pieces),
+			stored: bitset.New(pieces), loans: map[int]*loan{},
+		}
 	}
 	return s.bills[key]
 }
@@ -47,8 +53,15 @@ func (f *fetch) beginPiece(piece int) {
 	b, known := f.site.bill(f.Key), f.began-silenceMargin
 	again := b.begun.Test(uint(piece))
 	b.begun.Set(uint(piece))
+	if f.lapsedLoan(piece) {
+		b.lost.Set(uint(piece))
+	}
+	delete(b.loans, piece)
+	if f.Lent {
+		b.loans[piece] = &loan{helper: f.process, at: f.world.now, offered: f.world.now}
+	}
 	if again && b.lost.Test(uint(piece)) && !slices.ContainsFunc(f.site.machines, func(m *machine) bool {
-		own := m.disk.file(f.Key)
+		own := m.copyOf(f.Key)
 		return m.holds(f.Key, uint(piece)) && max(m.life.revived, own.contents[piece].written) < min(known, m.life.heard-silenceMargin)
 	}) {
 		b.lost.Clear(uint(piece))
@@ -58,7 +71,7 @@ func (f *fetch) beginPiece(piece int) {
 
 // holds reports whether a machine is alive and has a piece right.
 func (m *machine) holds(key source.Key, piece uint) bool {
-	f := m.disk.file(key)
+	f := m.copyOf(key)
 	return !m.life.dead && f != nil && f.held.Test(piece) && f.contents[piece].sound()
 }
 
@@ -240,6 +253,7 @@ func (m *machine) die() {
 		m.site.lose(f.key, f.held)
 	}
 	if m.process != nil {
+		m.process.loseCaches()
 		for _, f := range m.process.fetches {
 			m.site.lose(f.Key, bitset.New(f.file.held.Len()).FlipRange(uint(f.First), uint(f.First+f.Count)))
 		}

@@ -109,6 +109,9 @@ func (m *machine) store(f *file, piece int, c content) {
 	c.written = m.world.now
 	f.held.Set(uint(piece))
 	f.contents[piece] = c
+	if f == m.disk.file(f.key) {
+		m.site.bill(f.key).stored.Set(uint(piece))
+	}
 	m.world.enter(m.site, f.key, piece)
 }
 
@@ -144,6 +147,7 @@ type slot struct {
 	file    *file
 	loaded  bool
 	doubted bool
+	cached  bool // the file is in memory, and not on the disk
 	// begun is how much has arrived of the pieces that are partly here.
 	begun map[int]int64
 	// busyUntil orders the operations on the file.
@@ -188,6 +192,10 @@ func (p *process) load(sl *slot, proven bool) {
 
 // Open implements member.Host.
 func (p *process) Open(key source.Key, create bool) {
+	if p.slots[key] != nil {
+		p.storeCached(key)
+		return
+	}
 	p.slots[key] = &slot{key: key, begun: map[int]int64{}}
 	takes := diskDelay
 	if f := p.disk.file(key); f != nil && !f.trusted {
@@ -215,6 +223,9 @@ func (p *process) Close(key source.Key) {
 		if f.Key == key {
 			p.Abort(f.ID)
 		}
+	}
+	if sl := p.slots[key]; sl.cached {
+		p.DropCached(key, sl.file.held.Clone())
 	}
 	delete(p.slots, key)
 }

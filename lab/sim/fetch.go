@@ -58,6 +58,7 @@ func (f *fetch) keep(piece int, c content) {
 		f.kept += f.Key.Layout().Length(piece)
 		f.store(f.file, piece, c)
 		f.member.Fetched(f.Key, piece)
+		f.checkCache()
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	maxPatience = time.Minute
 	// lookupPatience is how long it may be silent on a lookup.
 	lookupPatience = 10 * time.Second
+	// dialTimeout ends the request of a machine that has never had a connection to the hub.
+	dialTimeout = 10 * time.Second
 )
 
 // hub is the origin as one site sees it.
@@ -26,7 +28,9 @@ type hub struct {
 }
 
 // hubSilent reports whether nothing from the hub reaches the machine.
-func (m *machine) hubSilent() bool { return m.site.hub.faults[HubStalls] > 0 || m.hubCuts > 0 }
+func (m *machine) hubSilent() bool {
+	return m.site.hub.faults[HubStalls] > 0 || m.hubCuts > 0 || m.firewalled
+}
 
 // refusal returns the hub's answer to a request, if that is an error.
 func (w *world) refusal(h *hub) *errcode.Error {
@@ -88,7 +92,7 @@ func (r *response) stalls(again func()) bool {
 	switch w := r.world; {
 	case !r.hubSilent():
 		return false
-	case w.now-r.moved > r.patience:
+	case w.now-r.moved > r.patience, r.firewalled && w.now-r.moved > dialTimeout:
 		r.patience = min(max(r.patience, 2*(w.now-r.moved-pollPause)), maxPatience)
 		r.finish(stalled())
 	default:

@@ -32,6 +32,7 @@ type place struct {
 }
 
 func (w *world) newPlace(index int, s Site) *place {
+	s.HelperCache = cmp.Or(s.HelperCache, 512*MiB)
 	p := &place{Site: s, index: index, name: siteName(index), bills: map[source.Key]*bill{}}
 	p.hub = hub{link: pipe{rate: s.Origin}, faults: map[Kind]int{}, throttled: map[uint64]time.Duration{}}
 	for i, addr := range w.addresses(index, s.Nodes) {
@@ -39,6 +40,7 @@ func (w *world) newPlace(index int, s Site) *place {
 			world: w, site: p, name: fmt.Sprint(p.name, i), addr: addr,
 			up: pipe{rate: s.Link}, down: pipe{rate: s.Link}, disk: newDisk(),
 		}
+		m.firewalled = s.Gateways > 0 && i < s.Nodes-s.Gateways
 		m.credential = uint64(1 + i%max(w.Tokens, 1))
 		if s.IsWeak(i) {
 			m.up.rate = s.WeakUp
@@ -79,6 +81,8 @@ type machine struct {
 	pulls    []*pull
 	// credential stands for the token of all its pulls.
 	credential uint64
+	// firewalled is set if it never reaches the hub.
+	firewalled bool
 
 	process *process // nil while none runs
 	off     bool     // it has no power
@@ -129,10 +133,14 @@ func (m *machine) boot() {
 			BootstrapExpect: w.BootstrapExpect,
 		},
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
+		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending,
 		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	cfg.InventoryPage = w.InventoryPage
+	if m.site.Gateways > 0 { // A member makes lookups only for those that name the same hub.
+		cfg.Hub = "https://hub"
+	}
 	for _, other := range w.sites {
 		if other != m.site {
 			cfg.Remotes[other.name] = other.seeds
@@ -167,6 +175,7 @@ func (m *machine) stop(how Kind) {
 	}
 	m.life.exited = how != PowerOff
 	m.process, p.ended, p.unplugged = nil, true, how == PowerOff
+	p.loseCaches()
 	for _, l := range slices.Clone(p.links) {
 		l.Close()
 	}

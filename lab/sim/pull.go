@@ -23,7 +23,7 @@ func newRelease(index int, sizes []int64) *release {
 	repo := fmt.Sprint("org/r", index)
 	r := &release{
 		question: wire.Question{Target: source.Target{Repo: repo, Revision: source.DefaultRevision}},
-		listing:  &source.Listing{Repo: repo, Commit: "c0ffee"},
+		listing:  &source.Listing{Repo: repo, Commit: "c0ffee", Taken: epoch},
 		want:     wire.Want{Release: uint64(index + 1), Origin: true},
 	}
 	for i, size := range sizes {
@@ -147,8 +147,8 @@ func (p *process) Failed(key source.Key, why *errcode.Error) {
 
 // Lookup implements member.Host.
 func (p *process) Lookup(m *wire.Lookup) {
-	i := slices.IndexFunc(p.pulls, func(pull *pull) bool { return pull.asking && pull.question == m.Question })
-	if i < 0 {
+	asks := slices.ContainsFunc(p.pulls, func(pull *pull) bool { return pull.asking && pull.question == m.Question })
+	if !asks && !m.ForOthers {
 		return
 	}
 	answer, takes := &wire.Answer{Question: m.Question, Problem: p.world.refusal(&p.site.hub)}, p.site.HubDelay
@@ -156,7 +156,8 @@ func (p *process) Lookup(m *wire.Lookup) {
 		answer.Problem, takes = stalled(), lookupPatience
 	}
 	if answer.Problem == nil {
-		answer.Listing = p.pulls[i].listing
+		i := slices.IndexFunc(p.world.releases, func(r *release) bool { return r.question == m.Question })
+		answer.Listing = p.world.releases[i].listing
 	}
 	p.later(takes, func() { p.member.Send(answer) })
 }

@@ -52,6 +52,12 @@ type Site struct {
 	Holders int
 	// Latency is one way between two machines; HubDelay is a request's round trip.
 	Latency, HubDelay time.Duration
+	// Gateways, if set, is how many machines can reach the hub: the last ones.
+	Gateways int
+	// HelperCache is what each machine will hold for others; zero means the daemon's default. NoLending keeps that
+	// for the site's own use.
+	HelperCache int64
+	NoLending   bool
 }
 
 // IsWeak reports whether a machine is one of those that upload badly. The last never is.

@@ -28,6 +28,15 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+func TestRandomFaultsAmongHelpers(t *testing.T) {
+	runs := scaled(50 * runtime.GOMAXPROCS(0))
+	for seed, r := range sim.RunAll(runs, func(i int) sim.Scenario { return sim.DrawHelpers(uint64(i)) }) {
+		if r.Err != nil {
+			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --helpers %d", r.Err, seed)
+		}
+	}
+}
+
 // Each of these schedules once broke the core. They mean the same only while Draw does. The rules of membership
 // and of the budget have written scenarios instead, in coordination_test.go.
 func TestSchedulesThatOnceFailed(t *testing.T) {

@@ -64,6 +64,9 @@ func (w *world) describe(l *wire.Lease) string {
 	if l.Site != "" {
 		text += " from " + w.nameOf(l.From)
 	}
+	if l.Lent {
+		text += ", for another site"
+	}
 	if l.Audit {
 		text += ", to audit"
 	}

@@ -13,6 +13,7 @@ const watchPause = 100 * time.Millisecond
 func (w *world) watch() {
 	for _, s := range w.sites {
 		w.reviewLives(s)
+		w.reviewLoans(s)
 	}
 	if w.waiting > 0 {
 		w.result.Busy += watchPause

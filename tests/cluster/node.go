@@ -83,6 +83,13 @@ func (n *Node) Stop() {
 	n.c.Must(n.process.Wait())
 }
 
+// Restart kills the daemon, and starts it again with more flags.
+func (n *Node) Restart(flags ...string) {
+	n.Kill()
+	n.args = append(n.args, flags...)
+	n.Boot()
+}
+
 // Status returns the daemon's status as JSON.
 func (n *Node) Status() string {
 	return n.Run(0, "kettle", "status", "--json", "--data", n.Data).Stdout

@@ -86,6 +86,7 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	gauge("is_coordinator", "Whether the node coordinates its site.", one(s.Coordinator == s.Listen))
 	gauge("warnings", "Warnings in kettle status.", int64(len(s.Warnings)))
 	gauge("leases", "Leases that the node is working on.", int64(s.Leases))
+	gauge("helping_files", "Files that the node is fetching or holding only for others.", int64(s.Helping))
 	gauge("neighbours", "Links on which the node trades pieces.", int64(s.Neighbours))
 
 	var pending, lacking int64

@@ -45,6 +45,9 @@ type Settings struct {
 	// Origins are the servers whose URLs any user may pull.
 	Origins []string
 	WANRate Rate
+	// HelperCache is the memory for pieces that only others want, and NoLending keeps it for this site's use.
+	HelperCache Size
+	NoLending   bool
 	// Zero limits are none.
 	Quota, KeepFree        Size
 	UploadRate, OriginRate Rate
@@ -59,6 +62,9 @@ type Settings struct {
 	LogLevel, LogFormat     string
 	Pprof                   string
 }
+
+// DefaultHelperCache holds two seconds of a 2 Gbit/s origin link, so that a single gateway can keep such a link busy.
+const DefaultHelperCache = 512 << 20
 
 const (
 	fileFlag = "config"
@@ -83,6 +89,9 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB, or bits, such as 1Gbit; pools the origin links")
+	f.BoolVar(&s.NoLending, "no-lending", false, "do not fetch for other sites what this site has not asked for; give every node the same")
+	s.HelperCache = DefaultHelperCache
+	f.Var(&s.HelperCache, "helper-cache", "most memory for pieces that this node fetches only for others; 0 keeps it from doing so")
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
 	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
 	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")

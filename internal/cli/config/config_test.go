@@ -55,7 +55,7 @@ func TestFlagsBeatVariablesBeatTheFile(t *testing.T) {
 		Data: "/file", Site: "flag", Rack: "variable", KeyFile: "/key", Hub: "http://mirror",
 		Join: []string{"a:1", "b:1", "c:1"}, Remotes: []string{"east=e:1,e:2", "west=w:1"},
 		WANRate: 100 << 20, DeadAfter: 90 * time.Second, SplitWait: Forever,
-		LogLevel: "info", LogFormat: "text",
+		LogLevel: "info", LogFormat: "text", HelperCache: DefaultHelperCache,
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)

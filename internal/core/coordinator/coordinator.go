@@ -32,6 +32,9 @@ type Config struct {
 	Remotes map[string][]wire.Addr
 	// OriginRate and WANRate are as in lease.Config.
 	OriginRate, WANRate int64
+	// NoLending and DeadAfter are as in lease.Config.
+	NoLending bool
+	DeadAfter time.Duration
 
 	Dialer wire.Dialer
 	Rand   *rand.Rand
@@ -48,7 +51,6 @@ type Coordinator struct {
 	census *availability.Census
 	sites  federation.Sites
 	hub    uplink.Contact
-	probes int // sent so far
 
 	table    *lease.Table
 	coverage *membership.Coverage
@@ -73,7 +75,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.replicas = replicas{self: cfg.Self, roster: roster, census: c.census}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
-		Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
+		NoLending: cfg.NoLending, DeadAfter: cfg.DeadAfter, Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
 	})
 	if handover := inherited.Handover(); handover != nil {
 		c.inherit(handover)
@@ -125,7 +127,10 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Goodbye:
 		c.roster.Left(now, from)
 	case *wire.UsesHub:
-		c.desk.UsesHub(from.Addr, m.Address)
+		c.usesHub(from.Addr, m)
+	case *wire.Source:
+		c.table.Located(now, c.census.Member(from.Addr), m)
+		c.urgent = true
 	case *wire.LookupProgress:
 		c.desk.Progressed(now, from.Addr, m.Question)
 	case *wire.Lookup:
@@ -143,7 +148,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Memory:
 		c.desk.Remembered(now, from.Addr, m)
 	case *wire.Probe:
-		c.hub.Heard()
+		c.hub.Reached(now, from.Addr)
 	case *wire.NodeStatus:
 		c.board.Card(from.Addr, m)
 	case *wire.Order, *wire.Survey:
@@ -167,19 +172,6 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.desk.Warnings(now), c.alarms)
 	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > gatherNotice {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
-	}
-}
-
-// probe has the members take turns to try a hub that owes an answer, so that one
-// machine's bad route is not taken for the site's.
-func (c *Coordinator) probe(now time.Time) {
-	if !c.hub.Probe(now) {
-		return
-	}
-	present, _ := c.roster.Size()
-	if members := c.roster.Present(present); len(members) > 0 {
-		members[c.probes%len(members)].Link.Send(&wire.Probe{})
-		c.probes++
 	}
 }
 

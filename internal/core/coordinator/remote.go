@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -14,6 +14,8 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	polled := c.sites.On(link)
 	switch m := m.(type) {
 	case *wire.Poll:
+		c.table.Lend(now, link.Site(), m.Borrows)
+		c.urgent = c.urgent || len(m.Borrows) > 0
 		link.Send(c.bulletin(m))
 	case *wire.Recall:
 		c.desk.Recall(now, link.Site(), m.Question, func(memory *wire.Memory) { link.Send(memory) })
@@ -53,17 +55,24 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 		b.Successors = append(b.Successors, m.Addr)
 	}
 	blocked := c.roster.Blocked(c.now) != ""
-	answered := map[*availability.File]bool{}
+	unsure := blocked || c.coverage.Awaited() > 0
+	answered := map[source.Key]bool{}
 	for _, key := range poll.Keys {
-		f := c.census.Lookup(c.now, key)
-		if f == nil || answered[f] {
+		f, lending := c.census.Lookup(c.now, key), !blocked && c.table.Lending(c.now, key)
+		if (f == nil && !lending && !unsure) || answered[key] || !key.Valid() {
 			continue
 		}
-		answered[f] = true
+		answered[key] = true
+		if f == nil { // Its helpers, or its holders, have yet to report.
+			b.Files = append(b.Files, wire.Availability{Key: key, Pooling: lending, Unsure: unsure})
+			continue
+		}
 		c.prover.ask(c.now, f)
 		b.Files = append(b.Files, wire.Availability{
 			Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
-			Pooling: !blocked && c.table.Pooling(c.now, f), Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
+			Pooling: lending || (!blocked && c.table.Pooling(c.now, f)),
+			Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
+			Unsure:  unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid),
 		})
 	}
 	return b

@@ -32,11 +32,17 @@ func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
 		fromIndex := old != nil && old.FromIndex
 		if f := c.record(m, h); f != nil {
 			c.checkIdentifier(m, f, h, fromIndex)
+			if h.Helping != wire.NotHelping && c.table.Helps(c.now, m, f) {
+				c.urgent = true
+			}
 			met = c.mesh.introduce(m, f, h, met)
 		}
 	}
 	if first {
 		c.table.Adopt(c.now, m, r.Leases)
+	}
+	for _, lent := range r.Lent {
+		c.table.NoteLent(c.now, lent.Key, lent.Pieces.Unpack(lent.Key.Layout().Pieces()))
 	}
 	for _, ret := range r.Returns {
 		c.table.Return(c.now, m, ret)
@@ -80,11 +86,13 @@ func (c *Coordinator) absorb() {
 			c.census.SetPresent(m, false)
 			c.table.Lapse(c.now, m)
 			c.desk.Silent(m.Addr)
+			c.hub.Silent(m.Addr)
 			c.urgent = true
 		case membership.Dead:
 			c.table.Bury(m)
 			c.census.Bury(m)
 			c.board.Forget(m.Addr)
+			c.hub.Forget(m.Addr)
 			c.forgetSession(m)
 		}
 	}

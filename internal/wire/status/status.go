@@ -23,6 +23,8 @@ type Node struct {
 	Successor string `json:"successor,omitempty"`
 	// Leases counts the leases that this node is working on.
 	Leases int `json:"leases"`
+	// Helping counts the files that this node is fetching or holding only for others.
+	Helping int `json:"helping"`
 	// Neighbours counts the peers that it trades pieces with.
 	Neighbours int `json:"neighbours"`
 	// Received and Sent count piece bytes since the daemon started.

@@ -97,6 +97,7 @@ type Holding struct {
 	Opening bool
 	// FromIndex is set if the holding was made from the index, and the member has not reported it since. It has no ID.
 	FromIndex bool
+	Helping   wire.Helping
 
 	file       *File
 	held       *bitset.BitSet // in state Partial
@@ -220,6 +221,7 @@ func (c *Census) Update(m *Member, report wire.Holding) *File {
 	h.Audited, h.Spent = report.Audited, report.Spent
 	h.Opening = report.Opening
 	h.FromIndex = false
+	h.Helping = report.Helping
 	if h.Wants() && m.wishes == maxWishes {
 		h.Want = wire.Want{} // It is heard when the member next pleads.
 	}

@@ -52,7 +52,8 @@ type account struct {
 }
 
 // NewBook returns an empty book. Leased returns a new set of a file's pieces that
-// are under leases on the origin, lapsed ones included; call Touch when that changes.
+// are under leases on the origin, lapsed ones included, or were lent to another site;
+// call Touch when that changes.
 func NewBook(c *availability.Census, leased func(*availability.File) *bitset.BitSet) *Book {
 	return &Book{census: c, leased: leased, accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}}
 }

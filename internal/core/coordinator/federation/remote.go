@@ -32,6 +32,8 @@ type Site struct {
 	Name string
 	// Rate is what its origin link achieves, in bytes a second; zero if unknown.
 	Rate int64
+	// Borrows, if set, returns what the next poll should ask the site to fetch.
+	Borrows func() []wire.Borrow
 
 	dialer    wire.Dialer
 	seeds     []wire.Addr
@@ -52,6 +54,7 @@ type Stock struct {
 	Held, Fetching *bitset.BitSet
 	Pooling        bool
 	Proving        bool
+	Unsure         bool
 }
 
 // Supplier is a node of another site, and what it holds.
@@ -126,7 +129,11 @@ func (s *Site) poll(now time.Time, keys []source.Key) {
 }
 
 func (s *Site) ask(now time.Time, keys []source.Key) {
-	s.link.Send(&wire.Poll{Keys: keys})
+	poll := &wire.Poll{Keys: keys}
+	if s.Borrows != nil {
+		poll.Borrows = s.Borrows()
+	}
+	s.link.Send(poll)
 	s.asked, s.pending, s.polled = now, true, keys
 }
 
@@ -177,6 +184,7 @@ func readStock(w wire.Availability) *Stock {
 	pieces := w.Key.Layout().Pieces()
 	stock := &Stock{
 		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,
+		Unsure: w.Unsure,
 	}
 	for _, supplier := range w.Suppliers {
 		held := supplier.Held.Unpack(pieces)

@@ -64,10 +64,34 @@ func (p *plan) arrangeAudit(n *need) {
 	if !remote && (p.mayBeRight(n) || p.maySeal(n)) {
 		return
 	}
-	able := func(h *availability.Holding) bool { return h.Wants() && (remote || p.origin.pauses.mayFetch(h)) }
+	if !remote && n.source != nil {
+		p.auditByHelper(n, w)
+		return
+	}
+	able := func(h *availability.Holding) bool { return h.Wants() && (remote || p.mayAudit(n, h)) }
 	if to := p.choose(n, n.tally.Doubted, able); to != nil {
 		p.grant(n, w, to)
+		if !remote && n.ofHub { // An audit is too patient to show soon that its member cannot reach the hub.
+			p.cfg.Hub.Doubt(p.now, to.Addr)
+		}
 	}
+}
+
+// auditByHelper gives a helper the audit of a file whose askers cannot reach the hub. An audit ends when the file
+// seals, so the helper must first have all of it.
+func (p *plan) auditByHelper(n *need, w wire.Lease) {
+	i := slices.IndexFunc(n.fetchers, func(h *availability.Holding) bool { return h.State == wire.Doubted })
+	if i < 0 {
+		p.storeOnHelper(n)
+	} else if !p.now.Before(p.helpers.pausedUntil) {
+		w.Source = n.source
+		p.grant(n, w, n.fetchers[i].Member)
+	}
+}
+
+// mayAudit reports whether a member can compare a file with the origin. If none reaches the hub, all go on trying.
+func (p *plan) mayAudit(n *need, h *availability.Holding) bool {
+	return p.origin.pauses.mayFetch(h) && (n.cutOff || !n.ofHub || p.cfg.Hub.Reaches(h.Member.Addr))
 }
 
 // followAudit notes how far the audit has come, and takes it from a member that is much slower than
@@ -148,6 +172,7 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 		}
 		return
 	}
+	t.noteContact(now, l, ret)
 	w.auditedAt = now
 	a.problem = nil
 	switch why := ret.Problem; {

@@ -44,6 +44,15 @@ func (l *lease) imports() bool   { return l.Site != "" }
 // fetches reports whether the lease takes pieces from the origin. An audit only compares them.
 func (l *lease) fetches() bool { return !l.imports() && !l.Audit }
 
+// onHub reports whether the lease reads from the hub, and not from another origin or site.
+func (l *lease) onHub() bool {
+	var want wire.Want
+	if h := l.to.Holding(l.Key); h != nil {
+		want = h.Want
+	}
+	return !l.imports() && (l.Source != nil || fromHub(l.Key, want))
+}
+
 // brings reports whether the lease can be expected to bring its pieces into the site.
 func (l *lease) brings() bool { return !l.lapsed && !l.Audit }
 

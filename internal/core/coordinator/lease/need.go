@@ -27,12 +27,18 @@ type need struct {
 	release  uint64
 	origin   *uplink.Health
 	unranged bool
+	ofHub    bool // the origin is the hub
 	// pause is set if the origin has throttled the token of everyone who could fetch the file.
 	pause *pause
 
 	uploaders uploaders
 	// exposed counts the bytes that are on their way from the origin, or held by no proven uploader.
 	exposed int64
+	// fetchers are the members that may take it from the origin. If they are helpers, source is where they get it.
+	fetchers []*availability.Holding
+	source   *wire.Source
+	// cutOff is set if none of those who want it can reach the hub, and lent if only other sites want it.
+	cutOff, lent bool
 
 	// lacking are the pieces that no usable member holds, and no lease is bringing.
 	lacking *bitset.BitSet
@@ -42,20 +48,26 @@ type need struct {
 	// contested are the pieces that only the origin is bringing, if the sites pool their
 	// links. Another site may have them sooner, and asking it costs no origin bytes.
 	contested *bitset.BitSet
+	// returnable are the pieces that the site once lent, and takes back from other sites instead of the origin.
+	returnable *bitset.BitSet
 	// pool is nil unless the sites pool their origin links.
 	pool *pool
 }
 
 func (p *plan) assess(f *availability.File) *need {
-	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key), budget: p.book.Budget(p.now, f, p.sight())}
+	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key)}
+	n.returnable = p.reviewLent(f, n.watch)
+	n.budget = p.book.Budget(p.now, f, p.sight())
 	want := p.backlog.sponsor(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {
 		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
-		if fromHub(f.Key, want) && p.cfg.Hub.Lost(p.now) {
+		n.ofHub = fromHub(f.Key, want)
+		if n.ofHub && p.cfg.Hub.Lost(p.now) {
 			n.origin.Silence()
 		}
 	}
 	n.pause = p.origin.pauses.blocking(n.tally.Wanters)
+	p.chooseFetchers(n)
 	// While the origin is down, the one lease that tests it holds nothing back.
 	down := n.origin != nil && n.origin.Down(p.now)
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
@@ -65,7 +77,7 @@ func (p *plan) assess(f *availability.File) *need {
 	n.exposed = f.Bytes(n.uploaders.atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
 	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers, n.uploaders))
 	n.unreplicatedPieces.InPlaceDifference(coming)
-	if n.lacking.IntersectionCardinality(n.budget.Paid) == 0 {
+	if n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now
 	}
 	n.contested = f.None()

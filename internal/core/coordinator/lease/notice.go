@@ -96,10 +96,15 @@ func (p *plan) obstacle(n *need) string {
 		return ""
 	case n.origin == nil:
 		why = "no node that answers has them, and there is no origin to ask"
+	case p.cutOffAdvice(n) != "":
+		why = p.cutOffAdvice(n)
 	case n.pause != nil:
 		why = "no node that answers has them, and " + n.pause.String()
 	case n.origin.Obstacle(p.now) != nil:
 		why = "no node that answers has them, and " + n.origin.Obstacle(p.now).Message
+	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n) && !n.watch.lentMissing.IsZero():
+		why = "this site once fetched them for another, which does not answer, and fetching them again would pass " +
+			"the origin bound; waiting for it to answer, or for --dead-after to pass"
 	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n):
 		why = "only a silent node may have them, and fetching them again would pass the origin bound; " +
 			"waiting for it to answer, or for --dead-after to pass"

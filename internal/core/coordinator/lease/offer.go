@@ -48,6 +48,7 @@ func (p *plan) offer(n *need) *offer {
 		limit = 1
 	}
 	o, pieces, from := &offer{need: n}, p.wanting(n), uint(0)
+	pieces.InPlaceDifference(n.returnable)
 	if n.pool != nil && pieces.Any() {
 		if pieces, o.urgency = n.pool.narrow(pieces); o.urgency != ownShare {
 			from = p.cfg.Rand.UintN(pieces.Len()) // Other sites are after the same pieces.
@@ -75,12 +76,12 @@ func (p *plan) wanting(n *need) *bitset.BitSet {
 	if !n.budget.Affords(n.Layout.PieceLength) || (fresh.Any() && p.now.Sub(n.watch.strandedSince) <= strandedWait) {
 		return fresh
 	}
-	return n.budget.Permitted(n.lacking)
+	return n.budget.Permitted(n.lacking.Clone())
 }
 
 // wholeOnly reports whether the file has to come in one response, from its start.
 func (p *plan) wholeOnly(n *need) bool {
-	if (!n.unranged && !n.origin.IgnoresRange(p.now)) || n.lacking.None() || p.underway(n) {
+	if (!n.unranged && !n.origin.IgnoresRange(p.now)) || n.lent || n.lacking.None() || p.underway(n) {
 		return false
 	}
 	paid := n.budget.Paid

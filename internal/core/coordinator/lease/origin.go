@@ -10,10 +10,10 @@ import (
 // grantOrigin fills the origin link's free slots.
 func (p *plan) grantOrigin() {
 	p.origin.bucket.Refill(p.now)
-	if len(p.needs) == 0 {
+	if len(p.needs)+len(p.lent) == 0 {
 		p.origin.Idle()
 	}
-	needs, slots := slices.Clone(p.needs), float64(p.origin.Slots())
+	needs, slots := slices.Concat(p.needs, p.lent), float64(p.origin.Slots())
 	for {
 		load, laggards := p.originLoad()
 		o := p.bestOffer(needs, load >= slots)
@@ -24,14 +24,18 @@ func (p *plan) grantOrigin() {
 			return
 		}
 		room := p.HasRoom() && !o.origin.Failing()
-		to := p.choose(o.need, o.tally.Wanters, func(h *availability.Holding) bool {
-			return p.origin.pauses.mayFetch(h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
+			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
 				(o.urgency != secondCopy || p.wouldSpread(o, h))
 		})
 		if to == nil {
+			if o.source != nil && p.wholeOnly(o.need) {
+				p.storeOnHelper(o.need)
+			}
 			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
 			continue
 		}
+		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 	}
@@ -69,7 +73,8 @@ func (p *plan) originLoad() (load float64, laggards map[*availability.Member]boo
 // has recovered. One that drags on cannot, since the fault may be its fetcher's own.
 func (p *plan) testing(release uint64) int {
 	return p.leases.running(func(l *lease) bool {
-		return l.fetches() && l.release == release && !p.origin.Drags(l.Bytes(), p.now.Sub(l.granted))
+		drags := p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)) || p.lateness(l) > 0
+		return l.fetches() && l.release == release && !drags
 	})
 }
 
@@ -92,16 +97,16 @@ func (p *plan) throttle(o *offer) bool {
 // slack could replace, unless the link would otherwise idle: then the least exposed does.
 func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
-	var bestCost [5]int64
+	var bestCost [6]int64
 	for _, n := range needs {
 		if n.origin == nil || n.pause != nil || n.proving() {
 			continue
 		}
-		if (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) {
+		if (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) || p.aheadOfAskers(n) {
 			continue
 		}
 		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
-		if (full && running > 0) || !n.origin.Allows(p.now, p.testing(n.release)) {
+		if (full && (running > 0 || n.lent)) || !n.origin.Allows(p.now, p.testing(n.release)) {
 			continue
 		}
 		o := p.offer(n)
@@ -113,6 +118,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 			exposed += n.Layout.PieceLength // A small file waits for a proven uploader, while there is other work.
 		}
 		cost := [...]int64{
+			int64(flag(n.lent)),
 			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
 			p.backlog.rank(n.release, running),
 			int64(o.urgency),

@@ -41,9 +41,14 @@ type plan struct {
 	Situation
 	now     time.Time
 	needs   []*need
+	lent    []*need // the files that only other sites want
 	backlog backlog
 	lacking int64 // bytes, summed over the needs
 	drafted bool
+
+	// These are worked out when first needed; see volunteers and cacheUse.
+	volunteering []*availability.Member
+	cached       map[*availability.Member]int64
 }
 
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
@@ -62,7 +67,9 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 			p.needs, p.lacking = append(p.needs, n), p.lacking+n.Bytes(n.lacking)
 		}
 	}
+	p.assessLoans()
 	p.review()
+	p.tendCaches()
 	if s.Blocked == "" {
 		p.grantImports()
 		p.grantOrigin()
@@ -74,8 +81,9 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 			remote = append(remote, n.Key)
 		}
 	}
+	p.arrangeBorrowing()
 	over := func(release uint64) bool {
-		return !slices.ContainsFunc(p.needs, func(n *need) bool { return n.release == release })
+		return !slices.ContainsFunc(slices.Concat(p.needs, p.lent), func(n *need) bool { return n.release == release })
 	}
 	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
 	for _, link := range t.imports {

@@ -15,53 +15,66 @@ const stripes = 128
 // works it out alone. Where they disagree, a piece is fetched twice or is taken
 // up as another's share: nothing waits for agreement.
 type pool struct {
+	partners       []partner      // in order of name
 	share          *bitset.BitSet // this site's
 	held, fetching *bitset.BitSet // by other sites
+	pooled         *bitset.BitSet // those of held that came over a partner's origin link, or may have
+}
+
+// partner is a site that takes a share of the origin's work, and the rate of its origin link.
+type partner struct {
+	name string
+	rate float64
 }
 
 // divide gives each site that takes part a share in proportion to its origin link.
 func (p *plan) divide(n *need) *pool {
-	type partner struct {
-		name string
-		rate float64
-	}
-	pl := &pool{share: n.None(), held: n.None(), fetching: n.None()}
-	partners := []partner{{p.cfg.Site, float64(p.Throughput())}}
+	pl := &pool{held: n.None(), fetching: n.None(), pooled: n.None()}
+	pl.partners = []partner{{p.cfg.Site, float64(p.Throughput())}}
 	for _, site := range p.cfg.Sites {
 		stock := site.Stock(n.Key)
 		if stock != nil {
 			pl.held.InPlaceUnion(stock.Held)
 			pl.fetching.InPlaceUnion(stock.Fetching)
 		}
+		if stock != nil && stock.Pooling {
+			pl.pooled.InPlaceUnion(stock.Held)
+		}
 		// A release usually lands everywhere at once, so a site that has not been
 		// asked yet is taken to want it.
 		if site.Reachable() && (stock == nil || stock.Pooling) {
-			partners = append(partners, partner{site.Name, float64(site.Rate)})
+			pl.partners = append(pl.partners, partner{site.Name, float64(site.Rate)})
 		}
 	}
-	slices.SortFunc(partners, func(a, b partner) int { return cmp.Compare(a.name, b.name) })
-	unknown := slices.ContainsFunc(partners, func(s partner) bool { return s.rate == 0 })
+	slices.SortFunc(pl.partners, func(a, b partner) int { return cmp.Compare(a.name, b.name) })
+	pl.share = pl.shareOf(n, p.cfg.Site)
+	return pl
+}
+
+// shareOf returns a new set of the pieces that fall to a site.
+func (pl *pool) shareOf(n *need, site string) *bitset.BitSet {
+	unknown := slices.ContainsFunc(pl.partners, func(s partner) bool { return s.rate == 0 })
 	var low, high, total float64
-	for _, s := range partners {
+	for _, s := range pl.partners {
 		if unknown {
 			s.rate = 1
 		}
-		if s.name == p.cfg.Site {
+		if s.name == site {
 			low, high = total, total+s.rate
 		}
 		total += s.rate
 	}
 	// Multiples of the golden ratio fill [0, 1) evenly at every length, so all
 	// sites advance through the file together, and a change of rates moves few stripes.
-	pieces := n.Layout.Pieces()
+	share, pieces := n.None(), n.Layout.Pieces()
 	width := max(1, pieces/stripes)
 	for first := 0; first < pieces; first += width {
 		_, at := math.Modf(float64(first/width+int(n.Key.Digest[0])) * math.Phi)
 		if at*total >= low && at*total < high {
-			pl.share.FlipRange(uint(first), uint(min(first+width, pieces)))
+			share.FlipRange(uint(first), uint(min(first+width, pieces)))
 		}
 	}
-	return pl
+	return share
 }
 
 // narrow returns the most urgent of some pieces. It never returns none of them,

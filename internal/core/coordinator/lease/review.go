@@ -62,14 +62,19 @@ func (p *plan) takeBack(n *need) {
 		if l.Key != n.Key || !l.brings() || l.draft() || l.askedBack() {
 			continue
 		}
-		switch late := p.lateness(l); {
+		late := p.lateness(l)
+		cutOff := l.onHub() && !p.cfg.Hub.Reaches(l.to.Addr)
+		if late > 0 && l.onHub() {
+			p.cfg.Hub.Doubt(l.granted, l.to.Addr)
+		}
+		switch {
 		case l.imports():
 			if late > 0 || !p.reachable(l.Site) {
 				p.revoke(p.now, l)
 			}
-		case late > 0 && len(n.tally.Wanters) > 1:
+		case late > 0 && (len(n.fetchers) > 1 || cutOff):
 			// Nobody does better with a failing origin, and a slow answer must get its chance.
-			helps := !l.Whole() && (n.origin == nil || !n.origin.Failing())
+			helps := cutOff || (!l.Whole() && (n.origin == nil || !n.origin.Failing()))
 			if risked += l.abandonCost(); late > hungAfter || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
 				p.fetchers.of(l.to).deprioritise(p.now)

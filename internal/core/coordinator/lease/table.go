@@ -37,8 +37,12 @@ type Config struct {
 	// WANRate, if set, does the same for each other site, and has the sites pool
 	// their origin links.
 	WANRate int64
-	Rand    *rand.Rand
-	Send    func(wire.Addr, wire.Message)
+	// NoLending keeps the site from fetching for other sites what it does not want itself.
+	NoLending bool
+	// DeadAfter is how long the site waits for another that has fallen silent with pieces that this one lent it.
+	DeadAfter time.Duration
+	Rand      *rand.Rand
+	Send      func(wire.Addr, wire.Message)
 }
 
 // Table is a site's leases.
@@ -50,6 +54,14 @@ type Table struct {
 	watches  map[source.Key]*watch
 	origin   originLink
 	imports  map[string]*importLink
+	helpers  helpers
+	// loans are what other sites ask this one to fetch, and lentRecords what it has fetched for them.
+	loans       []*loan
+	lentRecords map[source.Key]*lentRecord
+	// As of the last round, ownDemand says that the site's own pulls had work for the origin link, and unstaffed has
+	// the borrowed files for which no helper could be found.
+	ownDemand bool
+	unstaffed map[source.Key]bool
 	// round numbers the plans that have granted something.
 	round uint64
 }
@@ -59,6 +71,8 @@ type Table struct {
 type watch struct {
 	// strandedSince is when the site last lacked no piece that is paid.
 	strandedSince time.Time
+	// lentMissing is since when no other site has offered some piece that this one lent, or zero.
+	lentMissing time.Time
 	// auditedAt is when the last audit at the origin came back.
 	auditedAt    time.Time
 	unreplicated unreplicated
@@ -71,9 +85,20 @@ func New(cfg Config) *Table {
 	t := &Table{
 		cfg: cfg, fetchers: newFetchers(), watches: map[source.Key]*watch{},
 		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
+		helpers: newHelpers(), lentRecords: map[source.Key]*lentRecord{}, unstaffed: map[source.Key]bool{},
 	}
-	t.book = budget.NewBook(cfg.Census, func(f *availability.File) *bitset.BitSet { return t.leases.pieces(f, (*lease).fetches) })
+	t.book = budget.NewBook(cfg.Census, t.outstanding)
 	return t
+}
+
+// outstanding returns a new set of the pieces that count as paid even if no member holds them: those under leases on
+// the origin, and those that were lent.
+func (t *Table) outstanding(f *availability.File) *bitset.BitSet {
+	pieces := t.leases.pieces(f, (*lease).fetches)
+	if record := t.lentRecords[f.Key]; record != nil {
+		pieces.InPlaceUnion(record.pieces)
+	}
+	return pieces
 }
 
 // Book returns the accounts that the table keeps to.
@@ -154,6 +179,7 @@ func (t *Table) Lapse(now time.Time, m *availability.Member) {
 func (t *Table) Bury(m *availability.Member) {
 	t.writeOff(func(l *lease) bool { return l.to == m })
 	delete(t.fetchers.records, m)
+	delete(t.helpers.offers, m)
 }
 
 // Return ends a lease, and learns from how it went.
@@ -207,17 +233,7 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	if ret.Bytes > 0 && l.charged == 0 {
 		t.watch(l.Key).unreplicated.follow(now, l)
 	}
-	var want wire.Want
-	if h := l.to.Holding(l.Key); h != nil {
-		want = h.Want
-	}
-	switch {
-	case !fromHub(l.Key, want):
-	case ret.Bytes > 0:
-		t.cfg.Hub.Heard()
-	case ret.Problem != nil && ret.Problem.Kind == errcode.Unavailable:
-		t.cfg.Hub.Expect(now)
-	}
+	t.noteContact(now, l, ret)
 	if ret.Problem != nil {
 		ret.Problem = t.blame(now, l, ret)
 		if ret.Problem == nil {
@@ -227,10 +243,25 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	t.origin.health(l.release).Record(now, l.granted, l.Lease, ret)
 }
 
+// noteContact learns from a lease on the origin whether its holder reaches the hub.
+func (t *Table) noteContact(now time.Time, l *lease, ret wire.Return) {
+	switch {
+	case !l.onHub():
+	case ret.Bytes > 0:
+		t.cfg.Hub.Reached(now, l.to.Addr)
+	case ret.Problem != nil && ret.Problem.Kind == errcode.Unavailable:
+		t.cfg.Hub.Expect(now)
+		t.cfg.Hub.Doubt(l.granted, l.to.Addr)
+	}
+}
+
 // blame acts on the part of a failure at the origin that concerns only one member, or one token.
 // It returns what counts against the origin itself, and so against every member, or nil.
 func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 	t.fetchers.of(l.to).rest(now)
+	if l.Source != nil {
+		return t.blameHelper(now, l, ret.Problem)
+	}
 	if ret.Problem.Local {
 		t.cfg.Send(l.to.Addr, &wire.Notice{Key: l.Key, Problem: ret.Problem})
 		return nil
@@ -272,6 +303,9 @@ func (t *Table) writeOff(gone func(*lease) bool) {
 
 func (t *Table) add(l *lease) {
 	t.leases = append(t.leases, l)
+	if f := t.cfg.Census.File(l.Key); f != nil && l.Lent {
+		t.NoteLent(l.granted, l.Key, f.Run(l.First, l.Count))
+	}
 	t.book.Touch(l.Key)
 }
 

@@ -76,6 +76,7 @@ type inquiry struct {
 
 	agents  []wire.Addr // those who are asking the origin for the members that wait
 	late    []wire.Addr // those who are still asking it, although memory has stood in
+	helpers []wire.Addr // those of either that were sent without having asked
 	turn    int
 	hedgeAt time.Time // when another agent joins those that are asking
 
@@ -85,6 +86,8 @@ type inquiry struct {
 	failingSince time.Time
 	retryAt      time.Time
 	backoff      time.Duration
+	// needsToken is set, until the wait ends, once the hub has hidden the answer from a helper.
+	needsToken *errcode.Error
 
 	recalling  bool
 	nextRecall time.Time
@@ -151,6 +154,7 @@ func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
 	}
 	if len(in.waiting) == 0 {
 		in.moved = now
+		in.needsToken = nil
 		if !now.Before(in.retryAt) {
 			in.problem = nil
 			in.failingSince = time.Time{}
@@ -189,6 +193,14 @@ func (d *Desk) makeRoom(from wire.Addr) bool {
 		d.inquiries = slices.Delete(d.inquiries, idle, idle+1)
 	}
 	return own < maxEach && len(d.inquiries) < maxQuestions
+}
+
+// Askers returns the members that wait for an answer, once for each question.
+func (d *Desk) Askers() (members []wire.Addr) {
+	for _, in := range d.inquiries {
+		members = append(members, in.waiting...)
+	}
+	return members
 }
 
 // Withdraw takes a member off one question.
@@ -269,20 +281,21 @@ func (d *Desk) pursue(now time.Time, in *inquiry) {
 	if (byID || slow || failed) && !in.recalling && !now.Before(in.nextRecall) && !in.throttledBriefly(now) {
 		d.recallFor(now, in, nil)
 	}
-	if byID || len(in.waiting) == 0 || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
+	if byID || len(in.waiting) == 0 || d.askHelper(now, in) || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
 		(len(in.agents) > 0 && in.Target.Origin() == source.HTTPOrigin) {
 		return
 	}
-	in.turn++
-	agent := in.waiting[in.turn%len(in.waiting)]
+	agent := d.nextAgent(in)
 	if slices.Contains(in.agents, agent) {
 		return
 	}
 	in.agents = append(in.agents, agent)
+	in.helpers = without(in.helpers, agent)
 	in.hedgeAt = now.Add(hedgeAfter << min(len(in.agents)-1, 5))
 	d.site.Send(agent, &wire.Lookup{Question: in.Question, Confirmed: in.confirmed(now)})
 	if in.ofHub() {
 		d.hub.Expect(now)
+		d.hub.Doubt(now, agent)
 	}
 }
 
@@ -313,7 +326,7 @@ func (d *Desk) Progressed(now time.Time, from wire.Addr, q wire.Question) {
 		return
 	}
 	if in.ofHub() {
-		d.hub.Heard()
+		d.hub.Reached(now, from)
 	}
 	in.problem = nil
 	in.moved = now
@@ -336,11 +349,14 @@ func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 		answer = &wire.Answer{Question: in.Question, Problem: errcode.New(errcode.Unavailable,
 			"%s answered with a listing of something else; check that node", from)}
 	}
-	why := answer.Problem
-	if in.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
-		d.hub.Heard()
+	if why := answer.Problem; in.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
+		d.hub.Reached(now, from)
 	}
-	switch {
+	if slices.Contains(in.helpers, from) {
+		in.helpers = without(in.helpers, from)
+		answer = d.screen(in, from, answer)
+	}
+	switch why := answer.Problem; {
 	case why == nil:
 		d.heed(now, in, from, answer)
 	case why.Passing():
@@ -394,6 +410,9 @@ func (d *Desk) retry(now time.Time, in *inquiry, answer *wire.Answer) {
 		}
 	}
 	in.problem = why
+	if in.needsToken != nil && why.Kind == errcode.Unavailable {
+		in.problem = in.needsToken
+	}
 }
 
 // recallFor has memory stand in for the origin. If a bare server has said that the

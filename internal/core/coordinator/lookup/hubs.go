@@ -23,7 +23,8 @@ type hubs struct {
 // user is one member's use of a hub.
 type user struct {
 	address string
-	arrival int // counted from 1
+	arrival int  // counted from 1
+	helps   bool // it will put questions for others
 }
 
 func newHubs() hubs { return hubs{of: map[wire.Addr]user{}, count: map[string]int{}} }

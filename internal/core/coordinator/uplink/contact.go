@@ -15,6 +15,7 @@ const (
 type Contact struct {
 	// missed is since when an answer has been owed, or zero.
 	missed, probed time.Time
+	reach
 }
 
 // Expect says that the hub has been asked something, and has not answered.
@@ -25,7 +26,7 @@ func (c *Contact) Expect(now time.Time) {
 }
 
 // Heard says that the hub has answered some member, whatever it said.
-func (c *Contact) Heard() { *c = Contact{} }
+func (c *Contact) Heard() { c.missed = time.Time{} }
 
 // Lost reports whether the hub has answered nobody for LostAfter, probes included.
 func (c *Contact) Lost(now time.Time) bool {

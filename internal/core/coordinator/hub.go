@@ -1,0 +1,50 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// usesHub takes which hub a member asks, and what it will ask there for others.
+func (c *Coordinator) usesHub(member wire.Addr, m *wire.UsesHub) {
+	c.desk.UsesHub(member, m.Address)
+	if m.Cache > 0 {
+		c.desk.Helps(member)
+	}
+	c.table.Offered(c.census.Member(member), lease.Offer{Hub: m.Address, Cache: m.Cache, Lends: m.Lends})
+}
+
+// probe has members try the hub when it is in doubt who can reach it, so that one machine's bad route is not taken
+// for the site's.
+func (c *Coordinator) probe(now time.Time) {
+	busy := len(c.census.Wanted()) > 0 || len(c.desk.Askers()) > 0
+	for _, member := range c.hub.Review(now, busy, c.askersFirst) {
+		c.send(member, &wire.Probe{})
+	}
+}
+
+// askersFirst returns the members that are present, starting with those that wait for a listing or a file.
+func (c *Coordinator) askersFirst() []wire.Addr {
+	asks := map[wire.Addr]bool{}
+	for _, member := range c.desk.Askers() {
+		asks[member] = true
+	}
+	for _, f := range c.census.Wanted() {
+		for _, h := range f.Tally().Wanters {
+			asks[h.Member.Addr] = true
+		}
+	}
+	var askers, others []wire.Addr
+	present, _ := c.roster.Size()
+	for _, m := range c.roster.Present(present) {
+		if asks[m.Addr] {
+			askers = append(askers, m.Addr)
+		} else {
+			others = append(others, m.Addr)
+		}
+	}
+	return slices.Concat(askers, others)
+}

@@ -1,0 +1,157 @@
+package lease
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The coordinator decides what leaves a helper's cache, because only it knows who else has a piece.
+//
+// Invariant: while anybody waits for a file, a cached piece is dropped only if a member that is present has it on
+// disk, or if only other sites wanted it and all of them have it. A full cache stops leases, and loses nothing.
+
+const (
+	// tendPause spaces the looks at the caches.
+	tendPause = 50 * time.Millisecond
+	// keptShare is the part of a cache that may fill before delivered pieces are dropped. Until then they serve
+	// latecomers, and stand in for an asker that fails.
+	keptShare = 4
+	// keepUndelivered is how long helpers keep pieces that nobody else has, once nobody waits for them.
+	keepUndelivered = 5 * time.Minute
+)
+
+// cacheUse returns how many bytes each helper holds in its cache.
+func (p *plan) cacheUse() map[*availability.Member]int64 {
+	if p.cached == nil {
+		p.cached = map[*availability.Member]int64{}
+		for key := range p.helpers.teams {
+			f := p.cfg.Census.File(key)
+			for _, h := range helpersOf(f) {
+				if h.Helping == wire.Cached {
+					p.cached[h.Member] += f.Bytes(h.Held())
+				}
+			}
+		}
+	}
+	return p.cached
+}
+
+// room returns how many more bytes of a file a helper can be leased.
+func (p *plan) room(h *availability.Holding) int64 {
+	if h.Helping != wire.Cached {
+		return math.MaxInt64
+	}
+	return p.helpers.offers[h.Member].Cache - p.committed(h.Member)
+}
+
+// committed returns the bytes that are in a helper's cache, or on their way there.
+func (p *plan) committed(m *availability.Member) int64 {
+	bytes := p.cacheUse()[m]
+	for _, l := range p.leases {
+		if h := m.Holding(l.Key); l.to == m && l.Source != nil && h != nil {
+			f := p.cfg.Census.File(l.Key)
+			bytes += f.Bytes(f.Run(l.First, l.Count).Difference(h.Held()))
+		}
+	}
+	return bytes
+}
+
+// tendCaches has helpers drop the pieces that have been delivered, and dismisses those of files that nobody waits for.
+func (p *plan) tendCaches() {
+	if len(p.helpers.teams) == 0 || p.now.Sub(p.helpers.tended) < tendPause {
+		return
+	}
+	p.helpers.tended = p.now
+	for _, key := range p.helpers.keys() {
+		team, f := p.helpers.teams[key], p.cfg.Census.File(key)
+		maps.DeleteFunc(team.barred, func(_ *availability.Member, until time.Time) bool { return p.now.After(until) })
+		// A silent asker still counts, and so may a member that has yet to report.
+		if p.Blocked != "" || p.Awaiting || p.borrowed(key) || (f != nil && wanted(f)) {
+			team.needed = p.now
+		}
+		if idle := p.now.Sub(team.needed); idle > helpLinger && (idle > keepUndelivered || !p.worthKeeping(f)) {
+			p.dismiss(key, f)
+		} else if f != nil {
+			p.tend(f)
+		}
+	}
+}
+
+func wanted(f *availability.File) bool {
+	return slices.ContainsFunc(f.Holdings, (*availability.Holding).Wants)
+}
+
+// worthKeeping reports whether the caches have the site's only copy of some piece of a file that nobody waits for, and
+// room to spare for it. An asker that comes back would otherwise cost the origin that piece again.
+func (p *plan) worthKeeping(f *availability.File) (worth bool) {
+	if f == nil {
+		return false
+	}
+	delivered := p.delivered(f)
+	for _, h := range helpersOf(f) {
+		if h.Helping != wire.Cached || delivered.IsSuperSet(h.Held()) {
+			continue
+		}
+		if len(p.needs)+len(p.lent) > 0 && p.room(h) < p.helpers.offers[h.Member].Cache/keptShare {
+			return false
+		}
+		worth = true
+	}
+	return worth
+}
+
+// dismiss ends the help with a file. A helper that does not hear of it brings the team back with its next report.
+func (p *plan) dismiss(key source.Key, f *availability.File) {
+	delete(p.helpers.teams, key)
+	if f == nil {
+		return
+	}
+	for _, h := range f.Holdings {
+		if h.Helping != wire.NotHelping {
+			p.cfg.Send(h.Member.Addr, &wire.Help{Key: key, End: true})
+		}
+	}
+	// Pieces that no asker ever took were fetched in vain.
+	p.book.WriteOff(f, f.Tally().Once.Difference(p.delivered(f)))
+}
+
+// tend makes room in the caches that hold pieces of a file.
+func (p *plan) tend(f *availability.File) {
+	var delivered *bitset.BitSet
+	for _, h := range helpersOf(f) {
+		if h.Helping != wire.Cached || !h.Member.Present() {
+			continue
+		}
+		if p.committed(h.Member) <= p.helpers.offers[h.Member].Cache/keptShare {
+			continue
+		}
+		if delivered == nil {
+			delivered = p.delivered(f)
+		}
+		if drop := delivered.Intersection(h.Held()); drop.Any() {
+			p.cfg.Send(h.Member.Addr, &wire.Help{Key: f.Key, Drop: wire.Pack(drop)})
+		}
+	}
+}
+
+// delivered returns the pieces of a file that no cache needs to keep.
+func (p *plan) delivered(f *availability.File) *bitset.BitSet {
+	pieces := stored(f)
+	if wanted(f) || p.Blocked != "" || p.Awaiting {
+		return pieces
+	}
+	if lacks := p.lackedRemotely(f); lacks != nil {
+		pieces.InPlaceUnion(f.All().Difference(lacks))
+	} else if record := p.lentRecords[f.Key]; record != nil {
+		pieces.InPlaceUnion(record.pieces) // Its borrowers have finished.
+	}
+	return pieces
+}

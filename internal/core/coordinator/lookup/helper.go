@@ -1,0 +1,74 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// When none of the members that ask a question can reach the hub, a helper puts it: a member that reaches the same hub
+// and did not ask. The askers' token stays on their machines, so the helper asks with none. What the hub shows to
+// anybody is a good answer for every token. Anything else is an answer only for askers that have no token either.
+
+// Helps says that a member is ready to put questions for others. It holds until the member's next UsesHub.
+func (d *Desk) Helps(member wire.Addr) {
+	if u, known := d.hubs.of[member]; known {
+		u.helps = true
+		d.hubs.of[member] = u
+	}
+}
+
+// nextAgent returns the asker whose turn it is to put a question, passing over those that cannot reach the hub
+// unless that is all of them.
+func (d *Desk) nextAgent(in *inquiry) wire.Addr {
+	in.turn++
+	for i := range in.waiting {
+		if agent := in.waiting[(in.turn+i)%len(in.waiting)]; !in.ofHub() || d.hub.Reaches(agent) {
+			return agent
+		}
+	}
+	return in.waiting[in.turn%len(in.waiting)]
+}
+
+// askHelper has a helper put a question if no asker can, and reports whether one is doing so.
+func (d *Desk) askHelper(now time.Time, in *inquiry) bool {
+	if !in.ofHub() || in.needsToken != nil || !d.hub.Divided() || slices.ContainsFunc(in.waiting, d.hub.Reaches) {
+		return false
+	}
+	asking := slices.ContainsFunc(in.agents, func(agent wire.Addr) bool { return slices.Contains(in.helpers, agent) })
+	if now.Before(in.retryAt) || (asking && now.Before(in.hedgeAt)) {
+		return asking
+	}
+	able := slices.DeleteFunc(d.hub.Reaching(), func(member wire.Addr) bool {
+		u := d.hubs.of[member]
+		return !u.helps || u.address != in.hub || slices.Contains(in.agents, member)
+	})
+	if len(able) == 0 {
+		return asking
+	}
+	in.turn++
+	helper := able[in.turn%len(able)]
+	in.agents = append(in.agents, helper)
+	in.helpers = append(without(in.helpers, helper), helper)
+	in.hedgeAt = now.Add(hedgeAfter)
+	d.site.Send(helper, &wire.Lookup{Question: in.Question, ForOthers: true})
+	d.hub.Doubt(now, helper)
+	return true
+}
+
+// screen returns what a helper's answer means for the askers.
+func (d *Desk) screen(in *inquiry, helper wire.Addr, answer *wire.Answer) *wire.Answer {
+	why := answer.Problem
+	hidden := (why != nil && !why.Passing()) || (why == nil && answer.Listing.Private)
+	if !hidden || in.Credential == [16]byte{} || (why != nil && why.Kind == errcode.RevisionNotFound) {
+		return answer
+	}
+	in.needsToken = errcode.New(errcode.Unavailable,
+		"this machine cannot reach the hub, and others cannot ask for it: the hub shows %s only to a token, if at all, "+
+			"and a token never leaves its machine; pull it once with the same token on a machine that reaches the hub, "+
+			"such as %s, or give this daemon a way there with HTTPS_PROXY", in.Target.Repo, helper)
+	in.problem = nil // The askers are told again.
+	return &wire.Answer{Question: in.Question, Problem: in.needsToken}
+}

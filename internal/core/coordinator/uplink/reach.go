@@ -1,0 +1,192 @@
+package uplink
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// In some sites only a few machines can reach the hub. This file finds out which, with no setting.
+//
+// A member that gets nothing from the hub is probed. It is cut off if the hub ignores that probe too, and answers
+// somebody else meanwhile. In an outage nobody is answered, so nobody counts as cut off.
+
+const (
+	// searchGrowth is how many times more members are probed each round, until the search ends.
+	searchGrowth = 4
+	// searchAgain is how long a member that has ignored a probe is left out of the search. A gateway that was probed
+	// during an outage must get another turn.
+	searchAgain = 30 * time.Second
+)
+
+// reach is what is known of each member's own way to the hub.
+type reach struct {
+	ways map[wire.Addr]*way
+	// heard is when the hub last answered any member.
+	heard time.Time
+	// reaching and cutOff count the members of each kind, as of the last round.
+	reaching, cutOff int
+	// batch is how many members the last round of the search probed.
+	batch int
+	round time.Time // when the last round was
+}
+
+// way is one member's way to the hub.
+type way struct {
+	answered bool
+	// doubted is since when the hub has owed the member an answer, or zero.
+	doubted time.Time
+	// probed and lastProbed are the member's first and latest probes since then, or zero.
+	probed, lastProbed time.Time
+	cutOff             bool
+}
+
+func (w *way) reaches() bool { return w != nil && w.answered && w.probed.IsZero() }
+
+func (r *reach) way(member wire.Addr) *way {
+	if r.ways == nil {
+		r.ways = map[wire.Addr]*way{}
+	}
+	if r.ways[member] == nil {
+		r.ways[member] = &way{}
+	}
+	return r.ways[member]
+}
+
+// Reached says that the hub has answered a member, whatever it said.
+func (c *Contact) Reached(now time.Time, member wire.Addr) {
+	if !c.missed.IsZero() && now.Sub(c.missed) > probePause {
+		// This may be the end of an outage, so the probes that were ignored say little. All are due again.
+		for _, w := range c.ways {
+			w.lastProbed = time.Time{}
+		}
+		c.batch = MinSlots / searchGrowth
+		c.round = time.Time{}
+	}
+	c.Heard()
+	c.heard = now
+	*c.way(member) = way{answered: true}
+}
+
+// Doubt says that a member has asked the hub something, and has had no answer. It is probed unless one comes soon.
+func (c *Contact) Doubt(now time.Time, member wire.Addr) {
+	if w := c.way(member); w.doubted.IsZero() {
+		w.doubted = now
+	}
+}
+
+// Silent stops counting on a member to reach the hub. If it was cut off, it is taken to stay so.
+func (c *Contact) Silent(member wire.Addr) {
+	if w := c.ways[member]; w != nil && !w.cutOff {
+		delete(c.ways, member)
+	}
+}
+
+// Forget drops what is known of a member that is dead.
+func (c *Contact) Forget(member wire.Addr) { delete(c.ways, member) }
+
+// Reaches reports whether a member can be expected to reach the hub. One that has not tried is taken to be like most
+// of those that have.
+func (c *Contact) Reaches(member wire.Addr) bool {
+	switch w := c.ways[member]; {
+	case !c.Divided() || w.reaches():
+		return true
+	case w != nil && w.cutOff:
+		return false
+	default:
+		return c.reaching > c.cutOff
+	}
+}
+
+// Divided reports whether some members reach the hub and others do not.
+func (c *Contact) Divided() bool { return c.cutOff > 0 && c.reaching > 0 }
+
+// Reaching returns the members that the hub is known to answer, in order.
+func (c *Contact) Reaching() []wire.Addr {
+	members := slices.SortedFunc(maps.Keys(c.ways), wire.Addr.Compare)
+	return slices.DeleteFunc(members, func(member wire.Addr) bool { return !c.ways[member].reaches() })
+}
+
+// Review decides who is cut off, and returns the members that should probe the hub now. Members lists those that are
+// present, with the ones that wait for something first. It is called only when a probe may be due.
+func (c *Contact) Review(now time.Time, busy bool, members func() []wire.Addr) (probes []wire.Addr) {
+	c.reaching = 0
+	c.cutOff = 0
+	doubted, ignored := false, false
+	for _, w := range c.ways {
+		w.cutOff = w.cutOff || (!w.probed.IsZero() && now.Sub(w.probed) >= probePause && c.heard.After(w.probed))
+		switch {
+		case w.cutOff:
+			c.cutOff++
+		case w.reaches():
+			c.reaching++
+		}
+		doubted = doubted || w.suspect(now)
+		ignored = ignored || (!w.cutOff && !w.probed.IsZero() && now.Sub(w.probed) >= probePause)
+	}
+	owed := c.Probe(now)
+	if !owed && (now.Sub(c.round) < probePause || !c.missed.IsZero() && now.Sub(c.missed) < probePause) {
+		return nil
+	}
+	// While somebody waits, the search goes on as long as the hub answers nobody, a probe has been ignored for no
+	// known reason, or most of those who have tried are cut off.
+	searching := busy && (owed || ignored || (c.cutOff > 0 && c.cutOff >= c.reaching))
+	if !searching {
+		c.batch = 0
+	}
+	if !searching && !owed && !doubted && (!busy || c.cutOff == 0) {
+		return nil
+	}
+	c.round = now
+	return c.choose(now, members(), searching)
+}
+
+// suspect reports whether the member has waited long enough for an answer to be given its first probe.
+func (w *way) suspect(now time.Time) bool {
+	return !w.doubted.IsZero() && w.probed.IsZero() && now.Sub(w.doubted) >= probePause
+}
+
+// choose returns one round's probes: the members in doubt, the next ones of the search, and the one that has gone
+// longest without a probe, so that a hub or a route that has come back is noticed.
+func (c *Contact) choose(now time.Time, members []wire.Addr, searching bool) (probes []wire.Addr) {
+	room := 0
+	if searching {
+		c.batch = min(max(1, searchGrowth*c.batch), len(members))
+		room = c.batch
+	}
+	var longest wire.Addr
+	for _, member := range members {
+		w := c.way(member)
+		unknown := !w.reaches() || !c.missed.IsZero()
+		switch {
+		case w.suspect(now):
+			probes = append(probes, member)
+		case room > 0 && unknown && now.Sub(w.lastProbed) > searchAgain:
+			room--
+			probes = append(probes, member)
+		case (w.cutOff || !c.missed.IsZero()) && (!longest.IsValid() || c.ways[member].sooner(c.ways[longest])):
+			longest = member
+		}
+	}
+	if longest.IsValid() && (len(probes) == 0 || c.ways[longest].answered) {
+		probes = append(probes, longest)
+	}
+	for _, member := range probes {
+		w := c.ways[member]
+		if w.probed.IsZero() {
+			w.probed = now
+		}
+		w.lastProbed = now
+	}
+	return probes
+}
+
+// sooner reports whether a member's turn to be probed again comes before another's. Those that are cut off come last.
+func (w *way) sooner(other *way) bool {
+	if w.cutOff != other.cutOff {
+		return other.cutOff
+	}
+	return w.lastProbed.Before(other.lastProbed)
+}

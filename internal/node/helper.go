@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file is the node's part as a helper, which fetches a file for others, and its part as an asker that tells
+// helpers where a file is.
+
+// OpenCache implements core.Host. The slot is never marked as loaded, so peers cannot write to it.
+func (s *openFiles) OpenCache(key source.Key) {
+	sl := &slot{key: key, cache: storage.NewCache(key)}
+	sl.file = sl.cache.File()
+	sl.ctx, sl.cancel = context.WithCancel(s.loop.Context())
+	s.slots[key] = sl
+}
+
+// DropCached implements core.Host.
+func (s *openFiles) DropCached(key source.Key, pieces *bitset.BitSet) {
+	s.slots[key].cache.Drop(pieces)
+}
+
+// storeCached opens a file in the store for a cached slot, because a local caller now wants it. The cached slot goes
+// on serving peers until its pieces have been copied, and then the new one takes its place.
+func (s *openFiles) storeCached(cached *slot) {
+	key := cached.key
+	sl := &slot{key: key, ctx: cached.ctx, cancel: cached.cancel}
+	cached.successor = sl
+	s.turnsOf(key).Take(s.loop.Loop, func() {
+		var err error
+		if sl.file, err = s.janitor.Open(sl.ctx, key); err == nil {
+			cached.copyTo.Store(sl.file)
+			err = cached.cache.CopyTo(sl.ctx, sl.file)
+		}
+		s.conclude(cached, func() {
+			s.slots[key] = sl
+			s.opened(sl, true, err)
+		})
+	})
+}
+
+// fetchedInto passes on a piece that a lease has added to a slot. A lease that began on a cache goes on writing there
+// after the file has moved to the store, so its pieces are copied over. It runs on the lease's goroutine.
+func (l *leases) fetchedInto(sl *slot, piece int) {
+	var err error
+	if file := sl.copyTo.Load(); file != nil {
+		err = sl.cache.CopyTo(sl.ctx, file)
+	}
+	l.loop.Post(func() {
+		current := l.openFiles.slots[sl.key]
+		if current == nil || (current != sl && current != sl.successor) {
+			return
+		}
+		if err != nil {
+			l.openFiles.broke(current, err)
+		} else if _, held := current.file.Claim(piece); held {
+			l.fetched(current, piece)
+		}
+	})
+}
+
+// helperLocation returns where a helper's lease is fetched from.
+func helperLocation(s *wire.Source) source.Location {
+	return source.Location{
+		Repo: s.Repo, Commit: s.Commit, Link: s.Link, Entry: source.Entry{Path: s.Path, Key: s.Key}, Delay: s.Delay,
+	}
+}
+
+// prepare returns an error if a lease cannot be started on a slot. It may wait for the disk.
+func (l *leases) prepare(sl *slot, lease wire.Lease) error {
+	// As for a piece from a peer, the fact that a file is private is saved before any byte of it.
+	if lease.Source != nil && len(lease.Source.Owners) > 0 {
+		if err := l.openFiles.private.MarkPrivate([]source.Key{lease.Key}, lease.Source.Owners...); err != nil {
+			return err
+		}
+	}
+	if sl.cache != nil || lease.Audit {
+		return nil
+	}
+	// Finding out by writing would cost the origin a piece for every full disk.
+	return l.openFiles.store.Room(lease.Bytes())
+}
+
+// Locate implements core.Host. A public file is named, and a helper asks its own hub for it. For a private file this
+// node gets the hub's signed link with its caller's token, and hands over only the link.
+func (l *resolver) Locate(key source.Key) {
+	x := l.openFiles.wants.best(key)
+	if x == nil || l.locating[key] {
+		return
+	}
+	loc := x.location
+	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), Delay: loc.Delay}
+	if loc.Origin() != source.HubOrigin || !x.private {
+		found.Repo = loc.Repo // Only a file of the hub has one.
+		found.Commit = loc.Commit
+		found.Path = loc.Path
+		l.loop.Post(func() { l.sendSource(found) })
+		return
+	}
+	l.locating[key] = true
+	l.loop.Work(func() {
+		var err error
+		found.Link, found.Life, err = l.origin.Hub.SignedLink(l.loop.Context(), loc, x.token)
+		if err != nil {
+			l.log.Debug("no link to a private file for helpers", "error", errcode.From(err))
+		}
+		l.loop.Post(func() {
+			delete(l.locating, key)
+			l.sendSource(found)
+		})
+	})
+}
+
+func (l *resolver) sendSource(s *wire.Source) {
+	if !s.Valid() { // Its path or link is too long for a message.
+		s = &wire.Source{Key: s.Key}
+	}
+	l.loop.member.Send(s)
+}
+
+// lookUpForOthers puts a question for members that cannot reach the hub. It sends no token, and saves nothing.
+func (l *resolver) lookUpForOthers(q wire.Question) {
+	if q.Target.Origin() != source.HubOrigin || l.lookups >= maxDetached {
+		return
+	}
+	l.lookups++
+	anonymous := wire.Question{Target: q.Target}
+	known := l.known(anonymous)
+	l.loop.Work(func() {
+		answer, _ := l.askOrigin(l.loop.Context(), q, "", known)
+		l.loop.Post(func() {
+			l.lookups--
+			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {
+				l.keepRead(anonymous, listing, listing.Sum())
+			}
+			if answer.Problem == nil || !answer.Problem.Local { // This node's own settings are no answer for others.
+				l.loop.member.Send(answer)
+			}
+		})
+	})
+}

@@ -1,0 +1,3 @@
+// Package helping tests, on real processes, the members that fetch what they did not ask for: gateways to the hub, and
+// sites that lend their origin links.
+package helping
