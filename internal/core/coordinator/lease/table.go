@@ -240,7 +240,13 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 			return
 		}
 	}
-	t.origin.health(l.release).Record(now, l.granted, l.Lease, ret)
+	health := t.origin.health(l.release)
+	wasFailing := health.Failing()
+	health.Record(now, l.granted, l.Lease, ret)
+	if health.Failing() && !wasFailing {
+		// Drafts pile up behind a slow replica. A failing origin gets one lease at a time, and each may cost slack.
+		t.retract(now, func(other *lease) bool { return other.fetches() && other.release == l.release })
+	}
 }
 
 // noteContact learns from a lease on the origin whether its holder reaches the hub.
