@@ -17,6 +17,8 @@ const (
 	exitNoSpace     = 6
 	exitDisk        = 7
 	exitCorrupt     = 8
+	exitCannotRun   = 126 // as in a shell, like the next
+	exitNoCommand   = 127
 	exitInterrupted = 130
 )
 

@@ -36,28 +36,33 @@ func newManageCommands() []*cobra.Command {
 
 FREES is the disk space that their files would give back. A file that was
 delivered by hard link or reflink frees nothing until that copy is deleted too.
+NOTES says who holds a release, and whose copies share its blocks.
 Only root and the daemon's own user see the names of private releases.`+nameHelp)
 	rm, rmOpts := newManageCommand(inventory.Remove, "NAME...", "Remove releases from this machine's store", `.
 
-Delivered copies stay, and so do files that a pull on this machine is using or
-that are part of another release. Unlike eviction, this neither waits for
+Delivered copies stay, and so do files that are held, in use by a pull on this
+machine or part of another release. Unlike eviction, this neither waits for
 neighbours that are reading a file nor spares the site's last copy.`+nameHelp+operatorHelp)
 	pin, _ := newManageCommand(inventory.Pin, "NAME...", "Keep releases from being evicted", `.
 
 A pin holds the commits that NAME means now. It does not follow a branch, and
 it downloads nothing.`+nameHelp+operatorHelp)
 	unpin, _ := newManageCommand(inventory.Unpin, "NAME...", "Let pinned releases be evicted again", "."+nameHelp+operatorHelp)
+	unhold, _ := newManageCommand(inventory.Unhold, "NAME...", "End holds that kettle path made, before their time", `.
+
+Their folders go, unless a running job or a mounted volume still has them. Root
+and the daemon's own user end everyone's holds, and other users their own.`+nameHelp)
 	verify, _ := newManageCommand(inventory.Verify, "[NAME]...", "Hash stored files again", `, and drop the pieces that have gone bad.
 
-Exit 8 if any had. The next pull fetches just those pieces.`+nameHelp+operatorHelp)
+Exit 8 if any had. A pull with --force-download fetches just those pieces.`+nameHelp+operatorHelp)
 	gc, gcOpts := newManageCommand(inventory.Collect, "", "Remove abandoned downloads, and whatever is over the limits", `.
 
-Files that are pinned or in use stay.`+operatorHelp)
+Files that are pinned, held or in use stay.`+operatorHelp)
 
 	gc.Flags().Var((*config.Age)(&gcOpts.request.UnusedFor), "unused-for", "also remove files not pulled for this long, such as 36h or 30d, last copies included")
 	gc.Flags().BoolVar(&gcOpts.request.DryRun, "dry-run", false, "only say how much would be removed")
 	rm.Flags().BoolVar(&rmOpts.request.DryRun, "dry-run", false, "only say how much would be removed")
-	return []*cobra.Command{ls, rm, pin, unpin, verify, gc}
+	return []*cobra.Command{ls, rm, pin, unpin, unhold, verify, gc}
 }
 
 func newManageCommand(action inventory.Action, arguments, short, more string) (*cobra.Command, *manageOptions) {
@@ -101,9 +106,15 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	} else {
 		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeReport(opts.request, report)))
 	}
+	held := report.Spared[inventory.OnHold]
 	switch inUse := report.Spared[inventory.InUse]; {
 	case len(report.Damaged) > 0:
-		return errcode.New(errcode.Corrupt, "%s gone bad; pull again to repair, which also replaces delivered copies", count(len(report.Damaged), "file has", "files have"))
+		return errcode.New(errcode.Corrupt,
+			"%s gone bad; pull again with --force-download to repair, which also replaces delivered copies",
+			count(len(report.Damaged), "file has", "files have"))
+	case held.Files > 0 && opts.request.Action == inventory.Remove:
+		return errcode.New(errcode.Unavailable, "%s held; `kettle ls` says by whom, and `kettle unhold` ends a hold's time",
+			count(held.Files, "file is", "files are"))
 	case inUse.Files > 0 && opts.request.Action == inventory.Remove:
 		return errcode.New(errcode.Unavailable, "%s in use by a pull on this machine; try again when it ends", count(inUse.Files, "file is", "files are"))
 	}

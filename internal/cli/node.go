@@ -75,6 +75,8 @@ type controlled struct{ *node.Node }
 var (
 	_ local.Manager    = controlled{}
 	_ local.Dispatcher = controlled{}
+	_ local.Holder     = controlled{}
+	_ local.Recorder   = controlled{}
 	_ local.HubUser    = controlled{}
 )
 

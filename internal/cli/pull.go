@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
@@ -17,20 +19,31 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-type pullOptions struct {
-	filter  source.Filter
-	to      string
-	copy    bool
-	prune   bool
+// fetchOptions are the options of every command that pulls.
+type fetchOptions struct {
+	// request lacks what comes from the target.
+	request pull.Request
+	hub     hubOptions
 	timeout time.Duration
 	json    bool
 }
 
+func (o *fetchOptions) addFlags(f *pflag.FlagSet) {
+	filter := &o.request.Filter
+	f.StringArrayVar(&filter.Include, "include", nil, "take only paths that match `GLOB`, in which * also matches /; repeatable")
+	f.StringArrayVar(&filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
+	f.DurationVar(&o.timeout, "timeout", 0, "stop waiting for the files after this long (default never)")
+	o.hub.addFlags(f)
+	config.AddClientFlags(f)
+}
+
 func newPullCommand() *cobra.Command {
-	var opts pullOptions
+	var opts fetchOptions
+	var dryRun bool
 	cmd := &cobra.Command{
-		Use:   "pull [datasets/]ORG/NAME[@REV] | URL | s3://BUCKET/PREFIX | ID",
-		Short: "Get a verified copy of a repository or a file",
+		Use:     "pull [datasets/]ORG/NAME[@REV] [FILE]... | URL | s3://BUCKET/PREFIX | ID",
+		Aliases: []string{"download"},
+		Short:   "Get a verified copy of a repository or a file",
 		Long: `Get a repository from the hub, a file from any HTTP server, or a file or release
 from peers by its identifier. Print the resulting path.
 
@@ -42,7 +55,8 @@ s3://BUCKET/PREFIX is one object, or all those under PREFIX/. The store and the
 credentials are found as the aws command finds them, and stay on this machine.
 
 Without --to, a repository goes into the Hugging Face cache, where
-from_pretrained finds it, and anything else into the current folder.
+from_pretrained finds it, and anything else into the current folder. Files that
+are already right are left alone. The arguments of "hf download" work here too.
 
 Weights share the node's copy where that is safe, and are then read-only. Root
 can write to them all the same, so use --copy if anything will save over them.
@@ -54,10 +68,12 @@ from HF_TOKEN or from "hf auth login".
 ` + exitHelp,
 		Example: `  kettle pull openai-community/gpt2
   kettle pull org/model@v2 --include '*.safetensors' --include '*.json' --to model
+  kettle pull org/model config.json model.safetensors --revision v2 --local-dir model
   kettle pull https://example.com/weights.gguf --timeout 10m`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			err := runPull(cmd, opts, args[0])
+			opts.request.Filter.Paths = args[1:]
+			err := runPull(cmd, opts, args[0], dryRun)
 			if err != nil && opts.json {
 				progress.WriteError(cmd.OutOrStdout(), kindOf(err), err.Error(), exitCode(err))
 			}
@@ -65,19 +81,69 @@ from HF_TOKEN or from "hf auth login".
 		},
 	}
 	f := cmd.Flags()
-	f.StringArrayVar(&opts.filter.Include, "include", nil, "pull only paths that match `GLOB`, in which * also matches /; repeatable")
-	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
-	f.StringVar(&opts.to, "to", "", "put the files directly under `DIR`")
-	f.BoolVar(&opts.copy, "copy", false, "make every file your own and writable, weights included")
-	f.BoolVar(&opts.prune, "prune", false, "remove the unmodified files that earlier revisions left")
-	f.DurationVar(&opts.timeout, "timeout", 0, "give up after this long (default never)")
+	opts.addFlags(f)
+	f.StringVar(&opts.request.To, "to", "", "put the files directly under `DIR`")
+	f.StringVar(&opts.request.Cache, "cache-dir", "", "use the Hugging Face cache in `DIR`")
+	f.BoolVar(&opts.request.Copy, "copy", false, "make every file your own and writable, weights included")
+	f.BoolVar(&opts.request.Prune, "prune", false, "remove the unmodified files that earlier revisions left")
+	f.BoolVar(&opts.request.Force, "force-download", false, "check every byte of the files that are there already")
+	f.BoolVar(&dryRun, "dry-run", false, "only list the files, and say which are there already")
 	f.BoolVar(&opts.json, "json", false, "print one JSON event a line instead of progress and the path")
-	config.AddClientFlags(f)
+	addDownloadFlags(f, &opts)
 	return cmd
 }
 
-func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
-	given, err := source.ParseAddress(argument)
+func runPull(cmd *cobra.Command, opts fetchOptions, argument string, dryRun bool) error {
+	if opts.request.To != "" && opts.request.Cache != "" {
+		return errcode.New(errcode.Invalid, "give either --to (or --local-dir) or --cache-dir, not both")
+	}
+	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	if dryRun {
+		return runPreview(ctx, cmd, opts, argument)
+	}
+	_, result, err := fetch(ctx, cmd, opts, argument)
+	if err == nil && !opts.json {
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), result.Path)
+	}
+	return err
+}
+
+// fetch carries out a pull, and shows its progress.
+func fetch(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argument string) (pull.Held, pull.Result, error) {
+	var held pull.Held
+	var result pull.Result
+	display := opts.newDisplay(cmd)
+	err := withPull(ctx, cmd, opts, argument, display, func(p *pull.Pull, node local.Client) (err error) {
+		result, err = p.Run(ctx, node)
+		held = p.Held()
+		return err
+	})
+	if err != nil {
+		return held, result, explainEnd(ctx, err, opts.timeout, display.Close())
+	}
+	display.Succeed(result)
+	return held, result, nil
+}
+
+func (o fetchOptions) newDisplay(cmd *cobra.Command) *progress.Display {
+	switch {
+	case o.json:
+		return progress.ForPrograms(cmd.OutOrStdout())
+	case o.hub.quiet:
+		return progress.ForPeople(io.Discard)
+	}
+	return progress.ForPeople(cmd.ErrOrStderr())
+}
+
+// withPull is withNode for a pull of what the user typed. Every call of use gets the same pull.
+func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argument string, display *progress.Display,
+	use func(*pull.Pull, local.Client) error,
+) error {
+	given, err := opts.hub.parse(argument)
 	if err != nil {
 		return err
 	}
@@ -85,49 +151,29 @@ func runPull(cmd *cobra.Command, opts pullOptions, argument string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
-	if err != nil {
-		return err
-	}
-	defer cancel()
-
-	var display *progress.Display
-	if opts.json {
-		display = progress.ForPrograms(cmd.OutOrStdout())
-	} else {
-		display = progress.ForPeople(cmd.ErrOrStderr())
-	}
 	var p *pull.Pull
 	var credential *origin.Credential
-	var result pull.Result
-	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
+	return withNode(ctx, settings, display.Waiting, func(node local.Client) error {
 		if p == nil {
 			address, err := locate(ctx, node, settings, given, display.Waiting)
 			if err != nil {
 				return err
 			}
-			request := pull.Request{Target: address.Target, Filter: opts.filter, To: opts.to}
-			request.Copy = opts.copy
-			request.Prune = opts.prune
+			request := opts.request
+			request.Target = address.Target
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
 			credential = origin.CredentialFor(address)
+			if opts.hub.token != "" && address.Origin() == source.HubOrigin {
+				credential = origin.FixedCredential(opts.hub.token)
+			}
 			p = pull.New(request, display)
 		}
 		return credential.Use(ctx, func(token string) error {
 			p.SetToken(token)
-			result, err = p.Run(ctx, node)
-			return err
+			return use(p, node)
 		})
 	})
-	if err != nil {
-		return explainEnd(ctx, err, opts.timeout, display.Close())
-	}
-	display.Succeed(result)
-	if !opts.json {
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), result.Path)
-	}
-	return err
 }
 
 // limit applies --timeout, where zero means none.

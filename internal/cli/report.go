@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 func describeReport(request inventory.Request, r inventory.Report) string {
@@ -19,7 +21,13 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 	switch request.Action {
 	case inventory.List:
 		describeReleases(&b, r.Releases)
+		describeDeliveries(&b, r.Releases)
 		fmt.Fprintln(&b, describeUsage(r.Usage))
+		describeSpace(&b, r.Space)
+	case inventory.Unhold:
+		for _, s := range r.Releases {
+			fmt.Fprintf(&b, "%s@%.12s: %s\n", s.Name, s.Version, cmp.Or(strings.Join(describeHolds(s.Holds), ", "), "not held"))
+		}
 	case inventory.Pin, inventory.Unpin:
 		verb := map[bool]string{true: "Pinned", false: "Unpinned"}
 		for _, s := range r.Releases {
@@ -32,6 +40,9 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 		fmt.Fprintf(&b, "Checked %s: %d damaged\n", describeCount(r.Done), len(r.Damaged))
 	default:
 		describeRemoval(&b, r, request.DryRun)
+		if request.Action == inventory.Collect {
+			describeSpace(&b, r.Space)
+		}
 	}
 	return b.String()
 }
@@ -61,8 +72,12 @@ func notes(s inventory.Summary) (notes []string) {
 	if s.Pinned {
 		notes = append(notes, "pinned")
 	}
-	if s.InUse {
+	notes = append(notes, describeHolds(s.Holds)...)
+	if s.InUse && len(s.Holds) == 0 {
 		notes = append(notes, "in use")
+	}
+	if s.Delivered > 0 {
+		notes = append(notes, "delivered")
 	}
 	if s.Private {
 		notes = append(notes, "private")
@@ -71,6 +86,58 @@ func notes(s inventory.Summary) (notes []string) {
 		notes = append(notes, fmt.Sprintf("%d unfinished", s.Unfinished))
 	}
 	return notes
+}
+
+func describeHolds(holds []inventory.Hold) (notes []string) {
+	for _, h := range holds {
+		var terms []string
+		if h.Running {
+			terms = append(terms, "for a job")
+		}
+		if h.Volumes > 0 {
+			terms = append(terms, "for "+count(h.Volumes, "volume", "volumes"))
+		}
+		if !h.Until.IsZero() {
+			terms = append(terms, "until "+h.Until.Local().Format("2 Jan 15:04"))
+		}
+		notes = append(notes, fmt.Sprintf("held by %s %s", vfs.UserName(h.UID), strings.Join(terms, " and ")))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(notes)))
+}
+
+// describeDeliveries says where to look for the copies that keep a release's blocks on the disk.
+func describeDeliveries(b *strings.Builder, releases []inventory.Summary) {
+	start := b.Len()
+	for _, s := range releases {
+		if s.Delivered == 0 {
+			continue
+		}
+		var places []string
+		for _, d := range s.Deliveries {
+			if len(d.Folders) == 0 {
+				places = append(places, vfs.UserName(d.UID))
+			}
+			for _, folder := range d.Folders {
+				places = append(places, vfs.UserName(d.UID)+": "+folder)
+			}
+		}
+		if len(places) == 0 {
+			places = []string{"no pull is on record; they may be files that were added, or links made by hand"}
+		}
+		fmt.Fprintf(b, "%s shares %s with delivered copies:\n", s.Name, progress.Size(s.Delivered))
+		for _, place := range slices.Compact(slices.Sorted(slices.Values(places))) {
+			fmt.Fprintln(b, "   ", place)
+		}
+	}
+	if b.Len() > start {
+		fmt.Fprintln(b)
+	}
+}
+
+func describeSpace(b *strings.Builder, space inventory.Space) {
+	if obstacles := space.Obstacles(vfs.UserName); obstacles != "" {
+		fmt.Fprintln(b, "Eviction cannot free", obstacles)
+	}
 }
 
 func describeRemoval(b *strings.Builder, r inventory.Report, dryRun bool) {

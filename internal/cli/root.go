@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -38,6 +39,9 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	if err == nil {
 		return exitOK
 	}
+	if status, ok := errors.AsType[commandStatus](err); ok {
+		return int(status)
+	}
 	fmt.Fprintf(stderr, "kettle: %s\n", progress.Printable(err.Error()))
 	if !parsed {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
@@ -57,7 +61,8 @@ crosses each site's link to the hub about once.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Getting and sharing files:", newPullCommand(), newPrefetchCommand(), newAddCommand())
+	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(),
+		newPrefetchCommand(), newAddCommand())
 	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newDoctorCommand())
 	addGroup(root, "Managing this machine's store:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())

@@ -86,6 +86,7 @@ func setUp(env *testscript.Env) error {
 			{Name: "org/one", Files: []hub.File{{Path: "one.bin", Size: 1 << 20}}},
 			{Name: "org/two", Files: []hub.File{{Path: "two.bin", Size: 1 << 20}}},
 			{Name: "org/three", Files: []hub.File{{Path: "three.bin", Size: 1 << 20}}},
+			{Name: "datasets/org/data", Files: []hub.File{{Path: "rows.parquet", Size: 1 << 10}}},
 			{Name: "org/private", Files: files, Access: hub.Private, Tokens: []string{"good"}},
 			{Name: "org/gated", Files: files, Access: hub.Gated, Tokens: []string{"good"}},
 		},

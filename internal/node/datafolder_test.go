@@ -30,7 +30,7 @@ func FuzzDataFolder(f *testing.F) {
 		n.start()
 		n.pull(model, 2)
 		eventually(t, "the release is listed, and can be pinned", func() bool {
-			_, err := n.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, true)
+			_, err := n.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true})
 			return err == nil
 		})
 		n.stop()
@@ -47,7 +47,7 @@ func FuzzDataFolder(f *testing.F) {
 		n.pull(model, 2)
 		for _, action := range []inventory.Action{inventory.List, inventory.Verify, inventory.Collect} {
 			// Pins cannot be learnt again, so damage to them is reported and not passed over.
-			_, err := n.Manage(t.Context(), inventory.Request{Action: action}, true)
+			_, err := n.Manage(t.Context(), inventory.Request{Action: action}, inventory.Caller{Operator: true})
 			if err != nil && (filepath.Base(path) != "pins" || !errcode.Is(err, errcode.Disk)) {
 				t.Errorf("%s: %v", action, err)
 			}

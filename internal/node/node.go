@@ -176,6 +176,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 	}, janitorHost{n.openFiles, n.resolver})
 	n.openFiles.janitor = n.janitor
+	n.wants.onHold = n.janitor.Holds().Has
 	n.openFiles.private = n.gate.ledger
 	n.gate.pins = n.janitor.Pins
 	n.resolver.gate = n.gate
@@ -223,6 +224,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
 		n.loop.Work(func() { n.janitor.Patrol(n.loop.Context()) })
 	}
+	n.loop.Work(func() { n.janitor.Holds().Expire(n.loop.Context()) })
 	n.loop.Run(ctx, n.member, func(now time.Time) {
 		watcher.observe(now, n.member)
 		n.leases.fetcher.SetCutOff(n.member.CutOff())

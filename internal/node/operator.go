@@ -6,14 +6,23 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // Manage is [janitor.Janitor.Manage].
-func (n *Node) Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error) {
-	return n.janitor.Manage(ctx, r, operator)
+func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
+	return n.janitor.Manage(ctx, r, caller)
+}
+
+// Holds returns the folders that the node keeps for its users.
+func (n *Node) Holds() *hold.Set { return n.janitor.Holds() }
+
+// NoteDelivery is [gc.Janitor.NoteDelivery].
+func (n *Node) NoteDelivery(uid int, folder string, files []source.Entry) {
+	n.janitor.NoteDelivery(uid, folder, files)
 }
 
 // Hub returns the URL of the hub that the node uses.

@@ -66,6 +66,30 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	return err
 }
 
+// NoteRelease marks some files of a listing as used now, and records them as one release that peers can pull by its
+// identifier. Fetch does both for the files that it gets, but a caller does not ask it for those that it has already.
+func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry,
+	token string,
+) {
+	chosen := map[string]bool{}
+	for _, e := range files {
+		chosen[e.Path] = true
+		_ = n.openFiles.store.Touch(ctx, e.Key) // At worst it is evicted early.
+	}
+	listing.Files = slices.Clone(listing.Files)
+	ids := map[string]manifest.Hash{}
+	for i, e := range listing.Files {
+		record, _ := n.openFiles.store.Record(e.Key)
+		if chosen[e.Path] && record.Sealed && !n.needsProof(listing.Locate(e), token, record) {
+			listing.Files[i].Root = record.Root
+			ids[e.Path] = record.ID
+		}
+	}
+	if len(ids) == len(chosen) {
+		n.loop.Post(func() { n.resolver.save(n.question(target, token), listing, ids) })
+	}
+}
+
 // await delivers each file as it is granted, and shows the progress of the rest.
 func (p *pull) await(ctx context.Context) error {
 	ticker := time.NewTicker(progressPause)

@@ -29,6 +29,8 @@ type wants struct {
 	heldBack map[source.Key]*roomSearch
 	// reserved counts the errands that answer for a file's being on the disk.
 	reserved map[source.Key]int
+	// onHold reports whether a user's hold keeps a file on the disk. It must not block.
+	onHold func(source.Key) bool
 	// throttledUntil says, by credential, when the origin's last pause for a token ends.
 	throttledUntil map[uint64]time.Time
 }
@@ -88,10 +90,10 @@ func (w *wants) reserve(files []source.Entry, change int) {
 	}
 }
 
-// use is member.Use, with reserved and held back files counted as wanted.
+// use is member.Use, with files that are reserved, held back or on hold counted as wanted.
 func (w *wants) use(key source.Key) (wanted, traded bool) {
 	wanted, traded = w.loop.member.Use(key)
-	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil, traded
+	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.onHold(key), traded
 }
 
 func (w *wants) add(x *want) {

@@ -27,6 +27,11 @@ type Credential struct {
 // CredentialFor returns the calling process's credential for an address.
 func CredentialFor(address source.Address) *Credential { return &Credential{address: address} }
 
+// FixedCredential returns a credential that is always the given token.
+func FixedCredential(token string) *Credential {
+	return &Credential{token: token, found: true, renewals: maxRenewals}
+}
+
 // Use calls use with the token. Temporary credentials can expire in the middle of a download, so after a denial it
 // looks for a newer token, and calls use again if there is one.
 func (c *Credential) Use(ctx context.Context, use func(token string) error) (err error) {

@@ -11,11 +11,17 @@ type Filter struct {
 	Include, Exclude []string
 	// Folder, if set, leaves out every file that is not under it. It is never sent to other nodes.
 	Folder string `cbor:"-" json:"-"`
+	// Paths, if set, leaves out every file that is not one of them or under one of them. It is never sent either.
+	Paths []string `cbor:"-" json:"-"`
 }
 
 // Match reports whether the path is chosen.
 func (f Filter) Match(path string) bool {
 	if f.Folder != "" && !strings.HasPrefix(path, f.Folder+"/") {
+		return false
+	}
+	names := func(p string) bool { return path == p || strings.HasPrefix(path, strings.TrimSuffix(p, "/")+"/") }
+	if len(f.Paths) > 0 && !slices.ContainsFunc(f.Paths, names) {
 		return false
 	}
 	matches := func(pattern string) bool {

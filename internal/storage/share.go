@@ -27,13 +27,15 @@ type Recipient struct {
 	UID int
 	// Private is set if the file is only for users whom its origin has let in.
 	Private bool
+	// ReadOnlyMount is set if the link will be reached only through a read-only mount, which binds root too.
+	ReadOnlyMount bool
 }
 
 // audience names the recipients with whom r may share an inode.
 func (r Recipient) audience() string {
 	who, access := "readers", "public"
 	// Root ignores a file's mode, and the node's own user can change it.
-	if r.UID == 0 || r.UID == os.Geteuid() {
+	if !r.ReadOnlyMount && (r.UID == 0 || r.UID == os.Geteuid()) {
 		who = fmt.Sprintf("user-%d", r.UID)
 	}
 	if r.Private {

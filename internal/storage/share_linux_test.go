@@ -50,8 +50,8 @@ func TestWithoutACLsOnlyTheOwnerLinksPrivateFiles(t *testing.T) {
 	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
 	check(t, err)
 	link := filepath.Join(dir, "link")
-	wantError(t, share(t, store, small.key, Recipient{alice, true}, link), errors.ErrUnsupported)
-	check(t, share(t, store, small.key, Recipient{os.Geteuid(), true}, link))
+	wantError(t, share(t, store, small.key, Recipient{UID: alice, Private: true}, link), errors.ErrUnsupported)
+	check(t, share(t, store, small.key, Recipient{UID: os.Geteuid(), Private: true}, link))
 	if info, err := os.Stat(link); err != nil || info.Mode() != 0o400 {
 		t.Errorf("the owner's link: %v, %v", info, err)
 	}

@@ -116,11 +116,48 @@ func (s *Store) Has(key source.Key) bool {
 	return stored
 }
 
+// Record returns what the store knows of a file. It does no I/O.
+func (s *Store) Record(key source.Key) (r Record, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, found = s.records[key]
+	return r, found
+}
+
 // Inventory returns what the disk says it has, in key order. It does no I/O.
 func (s *Store) Inventory() []Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.SortedFunc(maps.Values(s.records), func(a, b Record) int { return a.Key.Compare(b.Key) })
+}
+
+// Touch records that a file was used now, without reading its data. An unknown key is no error.
+func (s *Store) Touch(ctx context.Context, key source.Key) error {
+	f, err := s.acquire(ctx, key)
+	if err != nil {
+		return err
+	}
+	if f != nil {
+		return f.Touch()
+	}
+	defer s.release(key, nil)
+	record, found := s.Record(key)
+	if !found {
+		return nil
+	}
+	record.Used = now()
+	s.mu.Lock()
+	s.records[key] = record
+	s.mu.Unlock()
+	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Update)
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	if h, intact := (ledger{file}).header(); intact {
+		h.used = record.Used
+		err = ledger{file}.putHeader(h)
+	}
+	return vfs.Problem(errors.Join(err, file.Close()))
 }
 
 // Remove deletes a file that is not open. Delivered copies are not affected.

@@ -9,6 +9,7 @@
 package hfcache
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/hex"
@@ -47,6 +48,9 @@ func Root() (string, error) {
 
 // Snapshot is one commit of one repository in a cache.
 type Snapshot struct {
+	// Temporary is set for a cache that need not outlive a crash, so that nothing waits for the disk.
+	Temporary bool
+
 	root, repo, commit string
 }
 
@@ -56,7 +60,7 @@ func NewSnapshot(root, repo, commit string) (Snapshot, error) {
 		return Snapshot{}, errcode.New(errcode.Invalid, "the hub gave %q as the commit of %s", commit, repo)
 	}
 	kind, name := source.SplitRepo(repo)
-	return Snapshot{root, kind + "--" + strings.ReplaceAll(name, "/", "--"), commit}, nil
+	return Snapshot{root: root, repo: kind + "--" + strings.ReplaceAll(name, "/", "--"), commit: commit}, nil
 }
 
 // Dir returns the folder that holds the snapshot's files under their own paths.
@@ -101,7 +105,20 @@ func (s Snapshot) WriteTree(files []source.Entry) error {
 func (s Snapshot) Link(e source.Entry) error {
 	name := path.Join("snapshots", s.commit, e.Path)
 	blob := strings.Repeat("../", strings.Count(name, "/")) + "blobs/" + BlobName(e)
-	return s.replace(name, func(temp string) error { return os.Symlink(blob, temp) })
+	return s.symlink(name, blob)
+}
+
+// LinkBlob makes a file's blob a symbolic link to a path outside the cache.
+func (s Snapshot) LinkBlob(e source.Entry, target string) error {
+	return s.symlink(path.Join("blobs", BlobName(e)), target)
+}
+
+func (s Snapshot) symlink(name, target string) error {
+	final := filepath.Join(s.root, s.repo, name)
+	if old, err := os.Readlink(final); err == nil && old == target {
+		return s.makeDurable(final)
+	}
+	return s.replace(name, func(temp string) error { return os.Symlink(target, temp) })
 }
 
 // WriteRef points a branch or tag at the snapshot. A commit needs no ref.
@@ -113,13 +130,20 @@ func (s Snapshot) WriteRef(revision string) error {
 }
 
 func (s Snapshot) writeFile(name string, content []byte) error {
+	final := filepath.Join(s.root, s.repo, name)
+	if old, err := os.ReadFile(final); err == nil && bytes.Equal(old, content) {
+		return s.makeDurable(final)
+	}
 	return s.replace(name, func(temp string) error {
 		f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err != nil {
 			return err
 		}
 		_, err = f.Write(content)
-		return cmp.Or(err, f.Sync(), f.Close())
+		if err == nil && !s.Temporary {
+			err = f.Sync()
+		}
+		return cmp.Or(err, f.Close())
 	})
 }
 
@@ -142,7 +166,14 @@ func (s Snapshot) replace(name string, create func(temp string) error) error {
 		_ = os.Remove(temp)
 		return vfs.Problem(err)
 	}
-	return vfs.Problem(syncAncestors(final))
+	return s.makeDurable(final)
+}
+
+func (s Snapshot) makeDurable(name string) error {
+	if s.Temporary {
+		return nil
+	}
+	return vfs.Problem(syncAncestors(name))
 }
 
 // syncAncestors makes a whole path durable. Any folder on it may be new, except

@@ -77,6 +77,10 @@ type Pull struct {
 	Resolved
 	// NoLinks, if set before Fetch, asks for no hard links. An unused one would keep other users from sharing the file.
 	NoLinks bool
+	// Folder, if set before Fetch, is where the files will share the node's blocks. `kettle ls` shows it.
+	Folder string
+	// Have, if set before Fetch, has the ascending indexes of the files that belong to the pull but need no fetching.
+	Have []int
 
 	call *call
 	data string
@@ -115,11 +119,12 @@ func (p *Pull) Only(index int) {
 // Fetch gets the files at the given indexes of the listing, which must ascend.
 // It calls sealed once for each, with a read-only file that sealed must close.
 func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
-	indexes := make([]int, len(want))
-	for i, index := range want {
-		indexes[i] = p.first + index
+	p.call.tell(request{Want: p.indexes(want), Have: p.indexes(p.Have), NoLinks: p.NoLinks, Folder: p.Folder}, nil)
+	if len(want) == 0 && len(p.Have) > 0 {
+		_, _, _ = p.call.next() // The node hangs up once it has taken note. The caller needs nothing from it.
+	} else if len(want) == 0 {
+		return errUnexpected
 	}
-	p.call.tell(request{Want: indexes, NoLinks: p.NoLinks}, nil)
 	for left := len(want); left > 0; {
 		r, file, err := p.call.next()
 		switch {
@@ -139,6 +144,14 @@ func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *
 		}
 	}
 	return nil
+}
+
+// indexes turns indexes of Listing into those of the node's listing.
+func (p *Pull) indexes(ours []int) (nodes []int) {
+	for _, index := range ours {
+		nodes = append(nodes, p.first+index)
+	}
+	return nodes
 }
 
 // Close ends the pull. It may be called during Fetch, and more than once.
@@ -180,10 +193,10 @@ func (c *call) tell(r request, file *os.File) {
 	}
 }
 
-// next returns the next reply, with a file exactly if the reply is Sealed.
+// next returns the next reply, with a file if the reply is Sealed, or Held for a job.
 func (c *call) next() (r reply, file *os.File, err error) {
 	file, err = c.receive(&r)
-	if r.Sealed != nil && file != nil {
+	if (r.Sealed != nil || r.Held != nil) && file != nil {
 		return r, file, nil
 	}
 	closeIfAny(file)

@@ -9,9 +9,8 @@ import (
 
 // Manager is a Node whose stored files can be managed.
 type Manager interface {
-	// Manage acts on stored files. Operator is set if the kernel says that the
-	// caller is root or the node's own user.
-	Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error)
+	// Manage acts on stored files. The kernel has said who the caller is.
+	Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error)
 }
 
 // Manage lists, removes, pins or verifies the node's files.
@@ -31,7 +30,11 @@ func (x *exchange) manage(ctx context.Context, r inventory.Request) error {
 	if !ok {
 		return errUnexpected
 	}
-	report, err := manager.Manage(ctx, r, x.fromOperator())
+	uid, err := x.user()
+	if err != nil {
+		return err
+	}
+	report, err := manager.Manage(ctx, r, inventory.Caller{UID: uid, Operator: x.fromOperator()})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,9 @@
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
 //	    then want         → progress and sealed, until every file is sealed
+//	    or want and hold  → progress and placed, until every file is placed
+//	        then keep     → held
+//	volumes               → volumes
 //	resolve order         → waiting…, listing
 //	order                 → turnout…
 //
@@ -28,6 +31,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -37,7 +41,7 @@ import (
 // fields do not need that.
 const version = 1
 
-// request is a message from a command. One field besides Version and NoLinks is set.
+// request is a message from a command. One field is set, besides Version and those that come with Want.
 type request struct {
 	Version      int                `json:"version"`
 	Status       bool               `json:"status,omitempty"`
@@ -46,6 +50,11 @@ type request struct {
 	Resolve      *resolveRequest    `json:"resolve,omitempty"`
 	Want         []int              `json:"want,omitempty"`     // indexes into the listing
 	NoLinks      bool               `json:"no_links,omitempty"` // comes with Want: the caller has no use for hard links
+	Have         []int              `json:"have,omitempty"`     // comes with Want, or in its place: the files that the caller has already
+	Folder       string             `json:"folder,omitempty"`   // comes with Want: where the caller says that its copies will share blocks
+	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
+	Keep         bool               `json:"keep,omitempty"`
+	Volumes      *volumesRequest    `json:"volumes,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
 	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
@@ -73,6 +82,9 @@ type reply struct {
 	Resolved *Resolved         `json:"resolved,omitempty"`
 	Progress *status.File      `json:"progress,omitempty"`
 	Sealed   *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	Placed   *Sealed           `json:"placed,omitempty"`
+	Held     *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
+	Volumes  *volumesReply     `json:"volumes,omitempty"`
 	ID       manifest.Hash     `json:"id,omitzero"`
 	Turnout  *turnout          `json:"turnout,omitempty"`
 }

@@ -148,6 +148,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:
 		return x.dispatch(ctx, r.request)
+	case r.Volumes != nil:
+		return x.volumes(*r.Volumes)
 	case r.Hub:
 		return x.hub()
 	case r.Status:

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,14 @@ import (
 
 // MaxAdditions bounds the descriptors that one caller can make the node hold.
 const MaxAdditions = 1 << 15
+
+// Recorder is a Node that keeps notes on what its callers have pulled.
+type Recorder interface {
+	// NoteDelivery records that a user's copies of some files may share the node's blocks.
+	NoteDelivery(uid int, folder string, files []source.Entry)
+	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
+	NoteRelease(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string)
+}
 
 func (x *exchange) pull(ctx context.Context, target source.Target, token string) error {
 	// Parsing again leaves only the targets that a command line can express.
@@ -39,9 +48,29 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	if err != nil {
 		return err
 	}
-	want, err := wanted(r.request, listing)
-	if err != nil {
-		return err
+	want, wantErr := chosen(r.Want, listing)
+	have, haveErr := chosen(r.Have, listing)
+	if wantErr != nil || haveErr != nil || len(want) == 0 && (len(have) == 0 || r.Hold != nil) {
+		return errUnexpected
+	}
+	fetch := func(sealed func(Sealed, string) error) error {
+		return x.node.Fetch(ctx, target, listing, want, token, func(f status.File) { x.tell(reply{Progress: &f}) }, sealed)
+	}
+	if r.Hold != nil {
+		return x.hold(ctx, listing, want, *r.Hold, fetch)
+	}
+	recorder, records := x.node.(Recorder)
+	noteRelease := func() {
+		if records && len(have) > 0 {
+			recorder.NoteRelease(ctx, target, listing, slices.Concat(have, want), token)
+		}
+	}
+	if len(want) == 0 {
+		noteRelease()
+		return nil
+	}
+	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
+		recorder.NoteDelivery(uid, r.Folder, slices.Concat(have, want))
 	}
 	var links *handoff
 	if !r.NoLinks {
@@ -49,32 +78,31 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 		defer links.close()
 	}
 	var sent atomic.Int64
-	update := func(f status.File) { x.tell(reply{Progress: &f}) }
-	return x.node.Fetch(ctx, target, listing, want, token, update, func(s Sealed, path string) error {
+	return fetch(func(s Sealed, path string) error {
+		last := sent.Add(1) == int64(len(want))
+		if last {
+			noteRelease()
+		}
 		if err := x.sendSealed(s, path, links, listing.Private); err != nil {
 			return err
 		}
 		// Returning would remove the handoff, so the last call lasts until the caller leaves.
-		if sent.Add(1) == int64(len(want)) {
+		if last {
 			<-ctx.Done()
 		}
 		return nil
 	})
 }
 
-// wanted reads the caller's choice from the listing.
-func wanted(r request, listing source.Listing) ([]source.Entry, error) {
-	var want []source.Entry
-	for i, index := range r.Want {
-		if index < 0 || index >= len(listing.Files) || i > 0 && index <= r.Want[i-1] {
+// chosen reads a caller's choice from the listing.
+func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ error) {
+	for i, index := range indexes {
+		if index < 0 || index >= len(listing.Files) || i > 0 && index <= indexes[i-1] {
 			return nil, errUnexpected
 		}
-		want = append(want, listing.Files[index])
+		files = append(files, listing.Files[index])
 	}
-	if len(want) == 0 {
-		return nil, errUnexpected
-	}
-	return want, nil
+	return files, nil
 }
 
 func (x *exchange) sendSealed(s Sealed, path string, links *handoff, private bool) error {

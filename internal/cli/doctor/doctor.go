@@ -16,6 +16,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -68,12 +69,12 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	findings := []Finding{e.checkDaemon(ctx)}
 	if _, inSite := settings.InSite(); !inSite && e.daemon == nil && settings.Listen == "" {
 		alone := find("daemon", Warning, "none is set up, so each pull goes to the hub by itself; to join a site, see `kettle serve --help`")
-		return []Finding{alone, e.checkHub(ctx), e.checkDisk(ctx)}
+		return append([]Finding{alone, e.checkHub(ctx)}, e.checkStorage(ctx)...)
 	}
 	var err error
 	if e.config, err = settings.Daemon(ctx, net.DefaultResolver); err != nil {
 		findings = append(findings, find("settings", Failed, "%v", err))
-		return append(findings, e.checkHub(ctx), e.checkDisk(ctx))
+		return append(append(findings, e.checkHub(ctx)), e.checkStorage(ctx)...)
 	}
 	findings = append(findings, e.checkKey())
 	var hub Finding
@@ -84,7 +85,7 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 		findings = append(findings, e.checkPeers(ctx)...)
 	}
 	wait.Wait()
-	return append(findings, hub, e.checkDisk(ctx))
+	return append(append(findings, hub), e.checkStorage(ctx)...)
 }
 
 func (e *exam) checkDaemon(ctx context.Context) Finding {
@@ -180,6 +181,22 @@ func (e *exam) checkHub(ctx context.Context) Finding {
 	return find("hub", Failed, "%v; until it answers, only what the fleet holds can be pulled", err)
 }
 
+// checkStorage checks the disk, and warns of folders that are on a file server.
+func (e *exam) checkStorage(ctx context.Context) []Finding {
+	findings := []Finding{e.checkDisk(ctx)}
+	if kind := vfs.FilesystemType(e.Data); vfs.IsNetwork(kind) {
+		findings = append(findings, find("data", Warning, "%s is on a network filesystem (%s), so every piece crosses "+
+			"the network again; give each machine a --data on a disk of its own", e.Data, kind))
+	}
+	cache, err := hfcache.Root()
+	if kind := vfs.FilesystemType(cache); err == nil && vfs.IsNetwork(kind) {
+		findings = append(findings, find("cache", Warning, "this user's Hugging Face cache, %s, is on a network "+
+			"filesystem (%s), so a pull copies each model to the file server and every job reads it from there; "+
+			"`kettle run` and `kettle path` use this machine's own copy", cache, kind))
+	}
+	return findings
+}
+
 func (e *exam) checkDisk(ctx context.Context) Finding {
 	dir := e.Data
 	free, err := vfs.OS{}.Free(dir)
@@ -204,15 +221,19 @@ func (e *exam) checkDisk(ctx context.Context) Finding {
 	}
 	size := func(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 	stored := report.Usage.Bytes
+	finding := find("disk", OK, "%s free in %s", size(free), dir)
 	switch {
 	case free < int64(e.KeepFree):
-		return find("disk", Warning, "%s free is below --keep-free; see what `kettle ls` says is pinned or frees nothing", size(free))
+		finding = find("disk", Warning, "%s free is below --keep-free", size(free))
 	case e.daemon != nil && int64(e.Quota) > free+stored:
-		return find("disk", Warning, "the disk fills before the --quota of %s: %s is stored and %s free", size(int64(e.Quota)), size(stored), size(free))
+		finding = find("disk", Warning, "the disk fills before the --quota of %s: %s is stored and %s free", size(int64(e.Quota)), size(stored), size(free))
 	case e.Quota == 0 && e.KeepFree == 0:
-		return find("disk", Warning, "%s free, and nothing keeps the store from filling it; set --quota or --keep-free", size(free))
+		finding = find("disk", Warning, "%s free, and nothing keeps the store from filling it; set --quota or --keep-free", size(free))
 	}
-	return find("disk", OK, "%s free in %s", size(free), dir)
+	if obstacles := report.Space.Obstacles(vfs.UserName); obstacles != "" {
+		finding.Message += "\neviction cannot free " + obstacles + "; see `kettle ls`"
+	}
+	return finding
 }
 
 func tryWrite(dir string) error {

@@ -78,7 +78,7 @@ type daemon struct {
 
 func (d daemon) Status(context.Context) (status.Node, error) { return d.status, nil }
 
-func (daemon) Manage(context.Context, inventory.Request, bool) (inventory.Report, error) {
+func (daemon) Manage(context.Context, inventory.Request, inventory.Caller) (inventory.Report, error) {
 	return inventory.Report{}, nil
 }
 

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,6 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -29,7 +32,7 @@ type Method string
 
 // The methods, from best to worst.
 const (
-	Present  Method = "present" // the path already led to the stored inode
+	Present  Method = "present" // the path had the right file already
 	Reflink  Method = "reflink"
 	HardLink Method = "hard link"
 	Copy     Method = "copy" // the only one that takes space
@@ -56,6 +59,14 @@ type Source struct {
 	Linkable bool
 	// Private closes the delivery to other users, whatever the umask.
 	Private bool
+
+	// Key, Root and ID name the content in its stamp.
+	Key      source.Key
+	Root, ID manifest.Hash
+	// Distrust has a file that is already there compared, whatever its stamp says.
+	Distrust bool
+	// Waiting, if set, is called while another pull is copying the same file to the same path.
+	Waiting func()
 }
 
 // mayLink reports whether the delivery may have the file's own permissions. The node sees to
@@ -84,7 +95,7 @@ func (s Source) check() (fs.FileInfo, error) {
 }
 
 // Place makes the slash-separated relPath under dir a copy of src, by the
-// cheapest method that works, creating directories and replacing any file that is
+// cheapest method that works, creating directories and replacing any other file that is
 // there. It never leaves dir, and follows no symbolic link below it.
 func Place(ctx context.Context, src Source, dir, relPath string) (Method, error) {
 	if !fs.ValidPath(relPath) || relPath == "." {
@@ -121,60 +132,178 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 		return "", errcode.New(errcode.Disk,
 			"a folder is in the way; move it, use --prune if an earlier revision left it, or choose another target")
 	}
-	if existing == nil || !os.SameFile(existing, info) || !src.mayKeepLink(info) {
-		if method, err = parent.put(ctx, src, name, info); err != nil {
-			return "", err
-		}
+	if existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info) {
+		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
+		parent.stampNew(src, name, info)
+	} else {
+		method, err = parent.put(ctx, src, name, info)
 	}
-	return method, parent.file.Sync()
+	if err == nil {
+		err = parent.clearClaims(ctx, name)
+	}
+	return method, cmp.Or(err, parent.file.Sync())
 }
 
-// put gives src's content a name.
+// put gives src's content a name. A large file that is right but has blocks of its own is replaced if they can be
+// shared, which gives their space back.
 func (f parent) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
+	if src.Size < minStamped && f.keep(ctx, src, name) {
+		return Present, nil
+	}
+	err := f.write(src, name, func(draft *os.File) error {
+		if vfs.Reflink(draft, src.File) != nil {
+			return errNoReflink
+		}
+		return nil
+	})
+	if !errors.Is(err, errNoReflink) {
+		return Reflink, err
+	}
+	if src.mayLink(info) && f.take(src.Handoff, info, name) {
+		err := src.File.Sync() // for its link count and permissions
+		if err == nil {
+			f.stampNew(src, name, info)
+		}
+		return HardLink, err
+	}
+	// A small file on the node's own filesystem is copied in less time than a claim takes.
+	if dir, err := f.file.Stat(); err == nil && src.Size < minStamped && device(dir) == device(info) {
+		return Copy, f.copy(ctx, src, name)
+	}
+	return f.copyOnce(ctx, src, name)
+}
+
+var errNoReflink = errors.New("no reflink can be made")
+
+func device(info fs.FileInfo) any { return info.Sys().(*syscall.Stat_t).Dev }
+
+// copyOnce copies a file, unless it is there already or another pull copies it first.
+func (f parent) copyOnce(ctx context.Context, src Source, name string) (Method, error) {
+	for {
+		before, _ := f.root.Lstat(name)
+		if f.keep(ctx, src, name) {
+			return Present, nil
+		}
+		turn, err := f.claim(ctx, name, src.Waiting)
+		if err != nil {
+			return "", err
+		}
+		if turn == nil {
+			continue
+		}
+		// Another pull may have finished between the look and the claim.
+		if now, err := f.root.Lstat(name); err == nil && (before == nil || !sameVersion(now, before)) {
+			turn.release()
+			continue
+		}
+		err = f.copy(ctx, src, name)
+		// A pull that took over while this one was paused has removed its draft.
+		if lost := turn.release(); err == nil || !lost {
+			return Copy, err
+		}
+	}
+}
+
+// keep reports whether a name leads to a durable copy of src that can stay.
+func (f parent) keep(ctx context.Context, src Source, name string) bool {
+	file, before, err := f.openRegular(name)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	if _, _, stamped := f.readStamp(src, name, before); stamped {
+		return true
+	}
+	settled := time.Since(before.ModTime()) >= clockTick
+	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || !vfs.SameBytes(ctx, file, src.File, src.Size) {
+		return false
+	}
+	if _, err := src.check(); err != nil || file.Sync() != nil {
+		return false
+	}
+	after, err := f.root.Lstat(name)
+	if err != nil || !sameVersion(before, after) || !vfs.ChangeTime(before).Equal(vfs.ChangeTime(after)) {
+		return false
+	}
+	if settled {
+		f.stamp(src, name, after)
+	}
+	return true
+}
+
+// mayKeepCopy reports whether a file's owner and mode would do for a copy of src.
+func (f parent) mayKeepCopy(src Source, info fs.FileInfo) bool {
+	file := info.Sys().(*syscall.Stat_t)
+	if file.Nlink != 1 || info.Mode()&^fs.ModePerm != 0 || src.Private && info.Mode()&0o077 != 0 {
+		return false
+	}
+	if int(file.Uid) == os.Geteuid() {
+		return src.Linkable || info.Mode()&0o200 != 0
+	}
+	// Weights may be another user's where that user could replace ours anyway, as in a team's folder.
+	var dir unix.Stat_t
+	return src.Linkable && !src.Private && unix.Fstat(int(f.file.Fd()), &dir) == nil &&
+		(dir.Uid == file.Uid || dir.Mode&0o022 != 0 && dir.Mode&unix.S_ISVTX == 0)
+}
+
+func (f parent) copy(ctx context.Context, src Source, name string) error {
+	return f.write(src, name, func(draft *os.File) error { return copyAll(ctx, draft, src.File, src.Size) })
+}
+
+// write gives a name to a new inode, once fill has put src's content in it.
+func (f parent) write(src Source, name string, fill func(draft *os.File) error) error {
 	mode := ordinaryMode
 	if src.Private {
 		mode = privateMode
 	}
-	draft, draftName, err := f.draft(mode)
+	draft, draftName, err := f.draft(claimPrefix(name)+"-"+rand.Text(), mode)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer f.discard(draft, draftName)
-
-	method := Reflink
-	if vfs.Reflink(draft, src.File) != nil {
-		if src.mayLink(info) && f.take(src.Handoff, info, name) {
-			return HardLink, src.File.Sync() // for its link count and permissions
-		}
-		method = Copy
-		if err := copyAll(ctx, draft, src.File, src.Size); err != nil {
-			return "", err
-		}
+	if err := fill(draft); err != nil {
+		return err
 	}
+	stampable := src.Size >= minStamped && backdate(draft) == nil
 	if err := draft.Sync(); err != nil {
-		return "", err
+		return err
 	}
 	if _, err := src.check(); err != nil {
-		return "", err
+		return err
+	}
+	written, err := draft.Stat()
+	if err != nil {
+		return err
 	}
 	if draftName != "" {
-		return method, f.root.Rename(draftName, name)
+		err = f.root.Rename(draftName, name)
+	} else {
+		err = cmp.Or(f.link(draft, name), draft.Sync()) // for its link count
 	}
-	if err := f.link(draft, name); err != nil {
-		return "", err
+	if err == nil && stampable {
+		f.stampNew(src, name, written)
 	}
-	return method, draft.Sync() // for its link count
+	return err
+}
+
+// backdate moves a file's modification time back, so that even a write that follows at once changes it.
+func backdate(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	then := unix.NsecToTimeval(info.ModTime().Add(-clockTick).UnixNano())
+	return unix.Futimes(int(file.Fd()), []unix.Timeval{then, then})
 }
 
 // draft creates a file that has no name, so that a kill leaves nothing behind.
-// Where the filesystem cannot do that, the file has the name returned.
-func (f parent) draft(mode fs.FileMode) (file *os.File, name string, err error) {
+// Where the filesystem cannot do that, the file gets the fallback name, which is returned.
+func (f parent) draft(fallback string, mode fs.FileMode) (file *os.File, name string, err error) {
 	if file, err = vfs.CreateUnnamed(f.file, mode); err == nil {
 		return file, "", nil
 	}
-	name = tempName()
-	file, err = f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
-	return file, name, err
+	file, err = f.root.OpenFile(fallback, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	return file, fallback, err
 }
 
 func (f parent) discard(draft *os.File, name string) {

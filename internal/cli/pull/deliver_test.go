@@ -2,6 +2,7 @@ package pull
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"testing/fstest"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 func check(t *testing.T, err error) {
@@ -31,7 +33,8 @@ func newSource(t *testing.T, text string, mode fs.FileMode) Source {
 	t.Cleanup(func() { _ = file.Close() })
 	info, err := file.Stat()
 	check(t, err)
-	return Source{File: file, Size: info.Size(), Modified: info.ModTime()}
+	key := source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(text)), Size: info.Size()}
+	return Source{File: file, Key: key, Size: info.Size(), Modified: info.ModTime()}
 }
 
 func wantDelivered(t *testing.T, dir string, want ...string) {
@@ -50,7 +53,7 @@ func wantDelivered(t *testing.T, dir string, want ...string) {
 }
 
 func TestPlaceCreatesAndReplaces(t *testing.T) {
-	for mode, methods := range map[fs.FileMode][]Method{0o444: {HardLink, Present}, 0o644: {Copy, Copy}} {
+	for mode, methods := range map[fs.FileMode][]Method{0o444: {HardLink, Present}, 0o644: {Copy, Present}} {
 		dir := filepath.Join(t.TempDir(), "new", "folder")
 		for _, text := range []string{"first", "", strings.Repeat("long", 300_000)} {
 			src := newSource(t, text, mode)

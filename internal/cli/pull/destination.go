@@ -3,7 +3,6 @@ package pull
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
-	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -20,8 +18,12 @@ import (
 // destination is where a pull's files go: a plain folder, or a snapshot in the
 // Hugging Face cache.
 type destination interface {
-	// place makes one file durable. It may be called concurrently.
-	place(ctx context.Context, e source.Entry, src Source) (Method, error)
+	// contentPath is where a file's bytes go under contentDir.
+	contentPath(e source.Entry) string
+	// open makes the destination ready for files. It fails now if they could not be delivered later.
+	open(ctx context.Context, listing source.Listing, files []source.Entry, data string) error
+	// place makes one file durable, calling put for its bytes. It may be called concurrently.
+	place(e source.Entry, put func() (Method, error)) (Method, error)
 	// dir is the folder in which the files are found under their paths.
 	dir() string
 	// contentDir is the folder that holds the files' bytes.
@@ -30,22 +32,19 @@ type destination interface {
 	finish(ctx context.Context) error
 }
 
-// openDestination fails now if the files could not be delivered later.
-func openDestination(ctx context.Context, r Request, listing source.Listing, files []source.Entry, data string,
-	o Observer,
-) (destination, error) {
+// newDestination chooses where a pull's files go. It writes nothing.
+func newDestination(r Request, listing source.Listing, files []source.Entry, o Observer) (destination, error) {
 	if r.To != "" || r.Target.Origin() != source.HubOrigin || r.namesFile() {
 		dir, err := filepath.Abs(cmp.Or(r.To, "."))
 		if err != nil {
 			return nil, vfs.Problem(err)
 		}
-		if err := checkFolder(dir, files, func(e source.Entry) string { return e.Path }, data); err != nil {
-			return nil, err
-		}
-		f := newFolder(dir, r, listing, files, o)
-		return f, f.clearWay(ctx)
+		return newFolder(dir, r, listing, files, o), nil
 	}
 	root, err := hfcache.Root()
+	if r.Cache != "" {
+		root, err = filepath.Abs(r.Cache)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -53,20 +52,7 @@ func openDestination(ctx context.Context, r Request, listing source.Listing, fil
 	if err != nil {
 		return nil, err
 	}
-	if err := checkFolder(snapshot.BlobDir(), files, hfcache.BlobName, data); err != nil {
-		return nil, err
-	}
-	c := &cache{snapshot: snapshot, revision: r.Target.Revision, prune: r.Prune, observer: o}
-	return c, c.begin(ctx, listing)
-}
-
-// deliverTo places a file that the node has sealed.
-func deliverTo(ctx context.Context, d destination, s local.Sealed, src Source) (File, error) {
-	method, err := d.place(ctx, s.Entry, src)
-	if errors.Is(err, ErrChanged) {
-		err = errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", s.Entry.Path)
-	}
-	return File{s.Entry.Path, filepath.Join(d.dir(), s.Entry.Path), s.Entry.Key.Size, s.ID, method}, err
+	return &cache{snapshot: snapshot, revision: r.Target.Revision, prune: r.Prune, observer: o}, nil
 }
 
 // nearestExisting returns dir, or its nearest ancestor that exists.
@@ -83,9 +69,10 @@ func sameFilesystem(dir, data string) bool {
 	return unix.Stat(nearestExisting(dir), &ours) == nil && unix.Stat(data, &nodes) == nil && ours.Dev == nodes.Dev
 }
 
-// checkFolder fails if dir cannot be written, or has no room for the copies
+// checkFolder fails if a destination cannot be written, or has no room for the copies
 // that another filesystem than the node's needs. The node watches its own.
-func checkFolder(dir string, files []source.Entry, name func(source.Entry) string, data string) error {
+func checkFolder(d destination, files []source.Entry, data string) error {
+	dir := d.contentDir()
 	if err := CheckPaths(dir); err != nil {
 		return err
 	}
@@ -94,12 +81,13 @@ func checkFolder(dir string, files []source.Entry, name func(source.Entry) strin
 	}
 	var need int64
 	for _, e := range files {
-		if _, err := os.Lstat(filepath.Join(dir, name(e))); err != nil {
+		if _, err := os.Lstat(filepath.Join(dir, d.contentPath(e))); err != nil {
 			need += e.Key.Size
 		}
 	}
 	if free, err := (vfs.OS{}).Free(nearestExisting(dir)); err == nil && free < need {
-		return errcode.New(errcode.NoSpace, "the files need %s in %s, which has %s free; free some space, or choose another folder with --to",
+		return errcode.New(errcode.NoSpace, "the files need %s in %s, which has %s free; "+
+			"free some space, choose another folder with --to, or use `kettle path`, which makes no copy",
 			humanize.IBytes(uint64(need)), dir, humanize.IBytes(uint64(free)))
 	}
 	return nil

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"unicode"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -33,7 +35,7 @@ func probe(dir string) error {
 		return err
 	}
 	defer f.close()
-	draft, name, err := f.draft(privateMode)
+	draft, name, err := f.draft(tempName(), privateMode)
 	if err == nil {
 		f.discard(draft, name)
 	}
@@ -44,6 +46,8 @@ func probe(dir string) error {
 type parent struct {
 	root *os.Root
 	file *os.File
+	// path is where it was found, and is used only for hints, such as stamps.
+	path string
 }
 
 func openParent(root *os.Root, err error) (parent, error) {
@@ -54,7 +58,7 @@ func openParent(root *os.Root, err error) (parent, error) {
 	if err != nil {
 		_ = root.Close()
 	}
-	return parent{root, file}, err
+	return parent{root: root, file: file, path: root.Name()}, err
 }
 
 func (f parent) close() { _, _ = f.file.Close(), f.root.Close() }
@@ -89,6 +93,7 @@ func walk(dir, rel string, step func(f parent, name string) (parent, error)) (pa
 		if err != nil {
 			return parent{}, err
 		}
+		child.path = filepath.Join(f.path, name)
 		f = child
 	}
 	return f, nil
@@ -129,6 +134,24 @@ func (f parent) enter(name string) (parent, error) {
 		return parent{}, err
 	}
 	return openParent(f.root.OpenRoot(name))
+}
+
+// openRegular opens a regular file for reading. That also makes a network filesystem fetch its attributes afresh.
+func (f parent) openRegular(name string) (*os.File, fs.FileInfo, error) {
+	named, err := f.root.Lstat(name)
+	if err != nil || !named.Mode().IsRegular() {
+		return nil, nil, cmp.Or(err, fs.ErrInvalid)
+	}
+	file, err := f.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := file.Stat()
+	if err != nil || !os.SameFile(named, info) {
+		_ = file.Close()
+		return nil, nil, cmp.Or(err, fs.ErrInvalid)
+	}
+	return file, info, nil
 }
 
 // find describes what has the name, or returns nil if nothing does.

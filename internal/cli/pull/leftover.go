@@ -89,6 +89,7 @@ func (l leftover) removeIfUnmodified(ctx context.Context, dir string) (removed b
 	if err := ignoreAbsent(parent.root.Remove(name)); err != nil {
 		return false, err
 	}
+	parent.removeStamp(name)
 	return true, parent.file.Sync()
 }
 

@@ -34,11 +34,11 @@ type Plan struct {
 type File struct {
 	// Path is its path in the listing, and Local its path on this machine.
 	Path  string        `json:"path"`
-	Local string        `json:"local"`
+	Local string        `json:"local,omitempty"`
 	Size  int64         `json:"size"`
 	ID    manifest.Hash `json:"id"`
-	// Method says how it got there from the node's copy.
-	Method Method `json:"method"`
+	// Method says how it got there from the node's copy. A held file has neither a Method nor a Local.
+	Method Method `json:"method,omitempty"`
 }
 
 // Result is a finished pull.

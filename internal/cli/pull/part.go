@@ -20,6 +20,10 @@ func (p *Pull) narrow(remote *local.Pull) error {
 	if path == "" {
 		return nil
 	}
+	if p.request.Hold != nil { // A held file keeps its path in the repository.
+		p.request.Filter.Paths = []string{path}
+		return nil
+	}
 	for i, e := range remote.Listing.Files {
 		if e.Path == path {
 			remote.Only(i)
@@ -30,7 +34,11 @@ func (p *Pull) narrow(remote *local.Pull) error {
 			return nil
 		}
 	}
-	return errcode.New(errcode.FileNotFound, "%s has no file or folder %q; check the path", p.request.Target, path)
+	return p.request.noSuchPath(path)
+}
+
+func (r Request) noSuchPath(path string) error {
+	return errcode.New(errcode.FileNotFound, "%s has no file or folder %q; check the path", r.Target, path)
 }
 
 // namesFile reports whether the request is for one file by its address. It is valid after narrow.

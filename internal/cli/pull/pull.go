@@ -6,6 +6,7 @@ package pull
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 const (
@@ -39,6 +42,12 @@ type Request struct {
 	// To is the folder for the files. If it is empty, a repository goes to the
 	// Hugging Face cache, and anything else to the current folder.
 	To string
+	// Cache, if set, is the Hugging Face cache to use in place of the user's.
+	Cache string
+	// Hold, if set, has the node keep the files in a read-only folder of its own. Nothing is delivered.
+	Hold *hold.Terms
+	// Force compares the files that are already there byte by byte, even if they seem unchanged.
+	Force bool
 	// Copy gives every file an inode of its own, weights included.
 	Copy bool
 	// Prune removes the unmodified files that earlier revisions left behind.
@@ -54,6 +63,8 @@ type Pull struct {
 	observer Observer
 	restarts int
 	copyNote sync.Once
+	waitNote sync.Once
+	held     Held
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -88,7 +99,8 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	}
 }
 
-func (p *Pull) attempt(ctx context.Context, node local.Client) error {
+// resolve asks the node for the listing. The caller must close the result.
+func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, error) {
 	// The node trusts no listing of ours, so a pinned commit is resolved again.
 	target := p.request.Target.Stating(p.request.SHA256)
 	if p.plan.Commit != "" {
@@ -105,30 +117,77 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 		p.observer.Waiting(reason)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer remote.Close()
 	p.observer.Waiting("")
-	if err := p.narrow(remote); err != nil {
-		return err
-	}
-	if err := p.adopt(ctx, remote.Resolved, node.Data); err != nil {
-		return err
-	}
 	if remote.Remembered && trouble != "" {
 		p.observer.Note("The lookup failed: " + trouble)
 	}
+	if err := p.narrow(remote); err != nil {
+		remote.Close()
+		return nil, err
+	}
+	return remote, nil
+}
+
+func (p *Pull) attempt(ctx context.Context, node local.Client) error {
+	remote, err := p.resolve(ctx, node)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	if err := p.adopt(ctx, remote.Resolved, node.Data); err != nil {
+		return err
+	}
+	if p.request.Hold != nil {
+		return p.hold(remote)
+	}
 	var want []int
 	for i, e := range remote.Listing.Files {
-		if _, placed := p.placed[e.Path]; !placed && p.request.Filter.Match(e.Path) {
+		if !p.request.Filter.Match(e.Path) {
+			continue
+		}
+		placed, err := p.isPlaced(e, remote.Listing.Private)
+		switch {
+		case err != nil:
+			return err
+		case placed:
+			remote.Have = append(remote.Have, i)
+		default:
 			want = append(want, i)
 		}
 	}
-	if len(want) == 0 {
-		return nil
+	near := sameFilesystem(p.destination.contentDir(), node.Data)
+	remote.NoLinks = p.request.Copy || !near
+	if near {
+		remote.Folder = p.destination.dir()
 	}
-	remote.NoLinks = p.request.Copy || !sameFilesystem(p.destination.contentDir(), node.Data)
 	return p.fetch(ctx, remote, want)
+}
+
+// source describes how a file is to be delivered, without what only the node can say.
+func (p *Pull) source(e source.Entry, private bool) Source {
+	weights := local.IsWeights(e)
+	return Source{
+		Key: e.Key, Size: e.Key.Size, Linkable: weights && !p.request.Copy, Private: weights && private,
+		Distrust: p.request.Force,
+	}
+}
+
+// isPlaced reports whether this pull has placed a file, or an earlier one has and the file is unchanged. The node is
+// not asked for such a file, since it would hash its own copy, or fetch one.
+func (p *Pull) isPlaced(e source.Entry, private bool) (bool, error) {
+	if _, placed := p.placed[e.Path]; placed {
+		return true, nil
+	}
+	root, id, stamped := findStamped(p.source(e, private), p.destination.contentDir(), p.destination.contentPath(e))
+	s := local.Sealed{Entry: e, ID: id, Root: root}
+	// A pull by identifier holds each file to the root in its listing, and leaves any doubt to the node.
+	if !stamped || !e.Root.IsZero() && e.Root != root || p.request.checkDigest(s) != nil {
+		return false, nil
+	}
+	p.observer.Progress(status.File{Path: e.Path, Key: e.Key, Held: e.Key.Size})
+	return true, p.deliver(s, func() (Method, error) { return Present, nil })
 }
 
 // adopt plans the pull from a listing, unless it matches the plan under way.
@@ -137,7 +196,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if err != nil {
 		return err
 	}
-	if p.destination != nil {
+	if p.placed != nil {
 		if slices.EqualFunc(files, p.plan.Files, func(a, b source.Entry) bool { return a.Path == b.Path && a.Key == b.Key }) {
 			return nil
 		}
@@ -152,8 +211,14 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		p.plan.Commit = resolved.Listing.Commit
 	}
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
-	if p.destination, err = openDestination(ctx, p.request, resolved.Listing, files, data, p.observer); err != nil {
-		return err
+	if p.request.Hold == nil {
+		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
+		if err == nil {
+			err = p.destination.open(ctx, resolved.Listing, files, data)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	p.observer.Planned(p.plan)
 	if resolved.Remembered {
@@ -170,6 +235,11 @@ func (p *Pull) choose(listing source.Listing) ([]source.Entry, error) {
 	chosen := p.request.Filter.Choose(listing.Files)
 	if len(listing.Files) == 0 {
 		return nil, errcode.New(errcode.FileNotFound, "%s has no files", p.request.Target)
+	}
+	for _, name := range p.request.Filter.Paths {
+		if len(source.Filter{Paths: []string{name}}.Choose(listing.Files)) == 0 {
+			return nil, p.request.noSuchPath(name)
+		}
 	}
 	if len(chosen) == 0 {
 		return nil, errcode.New(errcode.FileNotFound,
@@ -201,31 +271,58 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 	return fetchErr
 }
 
-func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private bool) error {
+// checkSealed refuses a file that is not the one asked for.
+func (p *Pull) checkSealed(s local.Sealed) error {
 	if !slices.ContainsFunc(p.plan.Files, func(e source.Entry) bool { return e.Path == s.Entry.Path && e.Key == s.Entry.Key }) {
 		return errcode.New(errcode.Corrupt, "the node sent %q, which was not asked for", s.Entry.Path)
 	}
-	if err := p.request.checkDigest(s); err != nil {
+	return p.request.checkDigest(s)
+}
+
+func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private bool) error {
+	if err := p.checkSealed(s); err != nil {
 		return err
 	}
-	weights := local.IsWeights(s.Entry)
-	src := Source{
-		File: file, Size: s.Entry.Key.Size, Modified: s.Modified, Handoff: s.Handoff,
-		Linkable: weights && !p.request.Copy, Private: weights && private,
+	src := p.source(s.Entry, private)
+	src.File = file
+	src.Modified = s.Modified
+	src.Handoff = s.Handoff
+	src.Root = s.Root
+	src.ID = s.ID
+	src.Waiting = func() {
+		p.waitNote.Do(func() { p.observer.Note("Another pull is copying some of the files to this folder; waiting for it.") })
 	}
-	placed, err := deliverTo(ctx, p.destination, s, src)
-	if err != nil {
-		return err
+	return p.deliver(s, func() (Method, error) {
+		method, err := Place(ctx, src, p.destination.contentDir(), p.destination.contentPath(s.Entry))
+		if errors.Is(err, ErrChanged) {
+			err = errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", s.Entry.Path)
+		}
+		if method == Copy && src.Linkable {
+			p.noteCopying(cmp.Or(s.NoHandoff,
+				"sharing needs this folder and the node's on one filesystem, under one mount; `kettle path` makes no copy"))
+		}
+		return method, err
+	})
+}
+
+// deliver gives a file its place in the destination, calling put for its bytes.
+func (p *Pull) deliver(s local.Sealed, put func() (Method, error)) error {
+	method, err := p.destination.place(s.Entry, put)
+	if err == nil {
+		p.record(s, File{s.Entry.Path, filepath.Join(p.destination.dir(), s.Entry.Path), s.Entry.Key.Size, s.ID, method})
 	}
+	return err
+}
+
+func (p *Pull) record(s local.Sealed, placed File) {
 	p.mu.Lock()
 	p.placed[s.Entry.Path] = s
 	p.mu.Unlock()
-	if placed.Method == Copy && src.Linkable {
-		reason := cmp.Or(s.NoHandoff, "sharing needs this folder and the node's on one filesystem, under one mount")
-		p.copyNote.Do(func() { p.observer.Note("Copying the files, which takes their space twice: " + reason + ".") })
-	}
 	p.observer.Placed(placed)
-	return nil
+}
+
+func (p *Pull) noteCopying(reason string) {
+	p.copyNote.Do(func() { p.observer.Note("Copying the files, which takes their space twice: " + reason + ".") })
 }
 
 func (p *Pull) finish(ctx context.Context) (Result, error) {
@@ -233,12 +330,15 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	path := p.destination.dir()
-	if oneFile {
-		path = filepath.Join(path, p.plan.Files[0].Path)
-	}
-	result := Result{Path: path, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}
+	result := Result{Path: p.held.Folder, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}
 	result.Verified = p.request.hasDigest(p.plan.Files)
+	if p.request.Hold != nil {
+		return result, nil
+	}
+	result.Path = p.destination.dir()
+	if oneFile || slices.Equal(p.request.Filter.Paths, []string{p.plan.Files[0].Path}) {
+		result.Path = filepath.Join(result.Path, p.plan.Files[0].Path)
+	}
 	return result, p.destination.finish(ctx)
 }
 

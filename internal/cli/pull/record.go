@@ -120,9 +120,11 @@ func loadRecords(dir string) (records []record) {
 	return records
 }
 
-// recordStore keeps one folder's records by name. A put is atomic.
+// recordStore keeps one folder's records and stamps by name. A put is atomic.
 type recordStore interface {
 	all() map[string][]byte
+	// get returns a small entry, such as a stamp, or nothing.
+	get(name string) []byte
 	put(name string, packed []byte) error
 	remove(name string) error
 }
@@ -160,6 +162,15 @@ func (a attributes) all() map[string][]byte {
 	return found
 }
 
+func (a attributes) get(name string) []byte {
+	buffer := make([]byte, 256)
+	size, err := unix.Getxattr(string(a), attributePrefix+name, buffer)
+	if err != nil {
+		return nil
+	}
+	return buffer[:size]
+}
+
 func (a attributes) put(name string, packed []byte) error {
 	return unix.Setxattr(string(a), attributePrefix+name, packed, 0)
 }
@@ -180,6 +191,11 @@ func (s stateFolder) all() map[string][]byte {
 		}
 	}
 	return found
+}
+
+func (s stateFolder) get(name string) []byte {
+	value, _ := os.ReadFile(filepath.Join(string(s), name))
+	return value
 }
 
 func (s stateFolder) put(name string, packed []byte) error {

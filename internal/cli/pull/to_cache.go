@@ -28,8 +28,11 @@ type cache struct {
 	lock *os.File
 }
 
-// begin takes the lock and writes the snapshot's tree.
-func (c *cache) begin(ctx context.Context, listing source.Listing) (err error) {
+// open takes the lock and writes the snapshot's tree.
+func (c *cache) open(ctx context.Context, listing source.Listing, files []source.Entry, data string) (err error) {
+	if err := checkFolder(c, files, data); err != nil {
+		return err
+	}
 	if err := makeAll(c.contentDir()); err != nil {
 		return vfs.Problem(err)
 	}
@@ -53,13 +56,15 @@ func (c *cache) tryLock(how int) bool {
 	return !errors.Is(unix.Flock(int(c.lock.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
-func (c *cache) place(ctx context.Context, e source.Entry, src Source) (Method, error) {
-	method, err := Place(ctx, src, c.contentDir(), hfcache.BlobName(e))
+func (c *cache) place(e source.Entry, put func() (Method, error)) (Method, error) {
+	method, err := put()
 	if err != nil {
 		return "", err
 	}
 	return method, c.snapshot.Link(e)
 }
+
+func (c *cache) contentPath(e source.Entry) string { return hfcache.BlobName(e) }
 
 func (c *cache) dir() string { return c.snapshot.Dir() }
 

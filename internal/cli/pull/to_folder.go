@@ -65,6 +65,15 @@ func (f *folder) dir() string { return f.path }
 
 func (f *folder) contentDir() string { return f.path }
 
+func (f *folder) contentPath(e source.Entry) string { return e.Path }
+
+func (f *folder) open(ctx context.Context, _ source.Listing, files []source.Entry, data string) error {
+	if err := checkFolder(f, files, data); err != nil {
+		return err
+	}
+	return f.clearWay(ctx)
+}
+
 // has reports whether anything but a folder is at a path. It follows no symbolic link.
 func (f *folder) has(rel string) bool {
 	parent, err := openExisting(f.path, path.Dir(rel))
@@ -101,9 +110,9 @@ func (f *folder) clearWay(ctx context.Context) error {
 	return err
 }
 
-func (f *folder) place(ctx context.Context, e source.Entry, src Source) (Method, error) {
+func (f *folder) place(_ source.Entry, put func() (Method, error)) (Method, error) {
 	f.saving.Do(f.saveRecord)
-	return Place(ctx, src, f.path, e.Path)
+	return put()
 }
 
 // saveRecord cannot fail the pull, whose files are right without it.

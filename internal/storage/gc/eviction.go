@@ -18,6 +18,7 @@ func (j *Janitor) survey() (files []evict.File, traded map[source.Key]bool, err 
 	if err != nil {
 		return nil, nil, err
 	}
+	j.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
 	pinned, frees := inventory.Keys(pins), j.cfg.Store.Frees()
 	var keys []source.Key
 	for _, r := range j.cfg.Store.Inventory() {

@@ -131,7 +131,7 @@ func (m *machine) pull(names ...string) error {
 }
 
 func (m *machine) run(action inventory.Action, names ...string) inventory.Report {
-	return must(m.Manage(m.t.Context(), inventory.Request{Action: action, Names: names}, true))
+	return must(m.Manage(m.t.Context(), inventory.Request{Action: action, Names: names}, inventory.Caller{Operator: true}))
 }
 
 func (m *machine) patrol(d time.Duration) {

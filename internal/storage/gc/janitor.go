@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -37,7 +41,7 @@ const (
 
 // Config is a janitor's settings.
 type Config struct {
-	// Data is the node's data folder, which holds the pins.
+	// Data is the node's data folder, which has the pins, the holds and the notes on deliveries.
 	Data string
 	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
 	Quota, KeepFree int64
@@ -57,6 +61,9 @@ type Janitor struct {
 	pins  pinFile // guarded by duty
 	asked uint64  // guarded by duty; the last Surplus's ID
 
+	holds      *hold.Set
+	deliveries deliveryNotes
+
 	keeps                    chan *wire.Keep
 	nudge                    chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
@@ -67,9 +74,13 @@ func New(cfg Config, host Host) *Janitor {
 	cfg.Store.SetQuota(cfg.Quota)
 	return &Janitor{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
+		holds: hold.Open(cfg.Data, cfg.Store, cfg.Log), deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
 }
+
+// Holds returns the node's holds. The host must count their files as wanted.
+func (j *Janitor) Holds() *hold.Set { return j.holds }
 
 // Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
 func (j *Janitor) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedLastCopy.Load() }
@@ -183,6 +194,7 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 	if err := j.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}
+	j.holds.List() // Holds that have ended may have copies of their own.
 	need, err := j.shortage(keys...)
 	if err != nil || !need.Any() {
 		return false, err
@@ -197,7 +209,7 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 		}
 	}
 	if _, lacking := evict.Choose(files, need); lacking.Any() {
-		why := noRoom(refusal, files, lacking)
+		why := j.noRoom(refusal, files, lacking)
 		for i, f := range files {
 			files[i].InUse = f.InUse && !traded[f.Key]
 		}
@@ -211,21 +223,17 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 	return false, j.evict(ctx, chosen, need)
 }
 
-func noRoom(refusal error, files []evict.File, lacking evict.Room) error {
-	var pinned, inUse, shared uint64
-	for _, f := range evict.Distinct(files) {
-		switch size := uint64(f.Key.Size); {
-		case f.Pinned:
-			pinned += size
-		case f.InUse:
-			inUse += size
-		case f.Frees == 0 && lacking.Disk > 0:
-			shared += size
-		}
+// noRoom adds to a refusal what keeps the space that eviction could not free.
+func (j *Janitor) noRoom(refusal error, files []evict.File, lacking evict.Room) error {
+	space := inventory.DivideSpace(files, j.holds.List(), j.deliveries.current(files))
+	if lacking.Disk <= 0 { // The quota does not mind users' copies.
+		space.Delivered = 0
 	}
-	return errcode.New(errcode.NoSpace,
-		"%v; eviction would leave this pull %s short, with %s pinned, %s in use and %s shared with delivered copies (see `kettle ls`)",
-		refusal, humanize.IBytes(uint64(max(lacking.Quota, lacking.Disk))), humanize.IBytes(pinned), humanize.IBytes(inUse), humanize.IBytes(shared))
+	text := "eviction would leave this pull " + humanize.IBytes(uint64(max(lacking.Quota, lacking.Disk))) + " short"
+	if obstacles := space.Obstacles(vfs.UserName); obstacles != "" {
+		text += ", with " + obstacles
+	}
+	return errcode.New(errcode.NoSpace, "%v; %s (see `kettle ls`)", refusal, text)
 }
 
 // offer sends a value if there is room for it.

@@ -48,7 +48,7 @@ func TestAPullThatCannotFitEvictsNothing(t *testing.T) {
 		m.store("a", "b")
 		m.use("b", gc.Use{Wanted: true})
 		began := time.Now()
-		wantProblem(t, m.pull("x", "y"), errcode.NoSpace, "1.0 MiB short, with 0 B pinned, 1.0 MiB in use")
+		wantProblem(t, m.pull("x", "y"), errcode.NoSpace, "1.0 MiB short, with 1.0 MiB in use")
 		m.wantFiles("a", "b")
 		if time.Since(began) > 0 {
 			t.Error("it waited for room that cannot come")
@@ -151,7 +151,7 @@ func TestOnlyAPullEvictsWithoutACoordinator(t *testing.T) {
 		m.store("a", "b", "c")
 		m.unheard = math.MaxInt
 		m.patrol(time.Minute)
-		_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Collect}, true)
+		_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Collect}, inventory.Caller{Operator: true})
 		wantProblem(t, err, errcode.Unavailable, "no coordinator")
 		m.wantFiles("a", "b", "c")
 

@@ -13,22 +13,25 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
-// Manage lists, removes, pins or verifies stored files. Only an operator may do
-// more than list them, or see the names of private ones.
-func (j *Janitor) Manage(ctx context.Context, r inventory.Request, operator bool) (inventory.Report, error) {
-	if !operator && r.Action != inventory.List {
+// Manage lists, removes, pins or verifies stored files. Users who are not operators may only list them,
+// without the names of private ones, and end their own holds.
+func (j *Janitor) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
+	if !caller.Operator && r.Action != inventory.List && r.Action != inventory.Unhold {
 		return inventory.Report{}, errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
 	}
 	c := &chore{Janitor: j, request: r, counted: map[fate]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
 	err := j.onDuty(ctx, func() error {
-		if err := c.takeStock(operator); err != nil {
+		if err := c.takeStock(caller); err != nil {
 			return err
 		}
 		return c.act(ctx)
 	})
 	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.
 		err = c.verify(ctx)
+	}
+	if err == nil {
+		err = j.onDuty(ctx, c.divideSpace)
 	}
 	if err == nil {
 		c.report.Usage, err = j.Usage()
@@ -60,7 +63,7 @@ type chore struct {
 // the disk: they can get the pieces elsewhere, and in a busy site one of them is always reading.
 func (c *chore) forced() bool { return c.request.Action == inventory.Remove }
 
-func (c *chore) takeStock(operator bool) error {
+func (c *chore) takeStock(caller inventory.Caller) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := c.host.AwaitListings(); err != nil {
 		return err
@@ -69,6 +72,9 @@ func (c *chore) takeStock(operator bool) error {
 	if err != nil {
 		return err
 	}
+	c.stock.Caller = caller
+	c.stock.Holds = c.holds.List()
+	c.stock.Deliveries = c.deliveries.current(files)
 	c.stock.Files = map[source.Key]inventory.File{}
 	for _, f := range files {
 		if c.forced() && traded[f.Key] {
@@ -91,8 +97,11 @@ func (c *chore) takeStock(operator bool) error {
 	for _, pin := range c.pinned {
 		c.stock.Add(pin)
 	}
+	for _, h := range c.stock.Holds {
+		c.stock.Add(h.Release)
+	}
 	c.stock.FindTwins()
-	c.chosen, err = c.stock.Select(c.request.Names, operator)
+	c.chosen, err = c.stock.Select(c.request.Names, caller.Operator)
 	c.report.Releases = c.stock.Summarise(c.chosen)
 	return err
 }
@@ -107,9 +116,40 @@ func (c *chore) act(ctx context.Context) error {
 		return c.removeChosen(ctx)
 	case (action == inventory.Pin || action == inventory.Unpin) && len(c.request.Names) > 0:
 		return c.pin(action == inventory.Pin)
+	case action == inventory.Unhold && len(c.request.Names) > 0:
+		return c.unhold()
 	default:
 		return errcode.New(errcode.Invalid, "the daemon does not understand this %q; run the same kettle as the daemon", action)
 	}
+}
+
+// divideSpace looks at the store again if the action may have changed it.
+func (c *chore) divideSpace() (err error) {
+	var files []evict.File
+	if c.request.Action == inventory.List {
+		for _, f := range c.stock.Files {
+			files = append(files, f.File)
+		}
+	} else {
+		files, _, err = c.survey()
+	}
+	c.report.Space = inventory.DivideSpace(files, c.holds.List(), c.stock.Deliveries)
+	return err
+}
+
+// unhold makes the time of the caller's holds run out, or of everyone's for an operator.
+func (c *chore) unhold() error {
+	caller := c.stock.Caller
+	for _, h := range c.stock.Holds {
+		if slices.ContainsFunc(c.chosen, h.Release.Same) && (caller.Operator || h.UID == caller.UID) {
+			if err := c.holds.EndTime(h.ID); err != nil {
+				return err
+			}
+		}
+	}
+	c.stock.Holds = c.holds.List()
+	c.report.Releases = c.stock.Summarise(c.chosen)
+	return nil
 }
 
 func (c *chore) pin(pinned bool) error {
@@ -142,7 +182,8 @@ func (c *chore) removeChosen(ctx context.Context) error {
 			return err
 		}
 	}
-	if c.report.Spared[inventory.InUse].Files > 0 { // It keeps its name, for a second try.
+	// A release that could not be removed keeps its name, for a second try.
+	if c.report.Spared[inventory.InUse].Files+c.report.Spared[inventory.OnHold].Files > 0 {
 		return nil
 	}
 	return c.forget(func(r inventory.Release) bool { return slices.ContainsFunc(c.chosen, r.Same) })
@@ -217,6 +258,10 @@ func (c *chore) filesOf(releases []inventory.Release) (files []inventory.File) {
 func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
 	if f.Pinned {
 		c.spare(f, inventory.Pinned)
+		return nil
+	}
+	if c.holds.Has(f.Key) {
+		c.spare(f, inventory.OnHold)
 		return nil
 	}
 	removed := !f.InUse

@@ -62,7 +62,7 @@ func TestRequestsThatRemoveNothing(t *testing.T) {
 			{[]string{"org/a", "org/b"}, true, errcode.Invalid, "unpin"},
 			{[]string{"org/a", "org/typo"}, true, errcode.FileNotFound, "org/typo"},
 		} {
-			_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: c.names}, c.operator)
+			_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: c.names}, inventory.Caller{Operator: c.operator})
 			wantProblem(t, err, c.kind, c.says)
 			m.wantFiles("a", "b")
 		}
@@ -94,7 +94,7 @@ func TestDamagedPinsStopAllRemoval(t *testing.T) {
 		m.patrol(time.Minute)
 		wantProblem(t, m.pull("x"), errcode.Disk, "pin again")
 		for _, action := range []inventory.Action{inventory.Remove, inventory.Collect, inventory.Pin} {
-			_, err := m.Manage(t.Context(), inventory.Request{Action: action, Names: []string{"org/model"}}, true)
+			_, err := m.Manage(t.Context(), inventory.Request{Action: action, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
 			wantProblem(t, err, errcode.Disk, "pin again")
 		}
 		m.wantFiles("a", "b")
@@ -115,15 +115,17 @@ func TestCollectingDoesWhatItsDryRunSays(t *testing.T) {
 		m.run(inventory.Pin, "org/pinned")
 
 		request := inventory.Request{Action: inventory.Collect, UnusedFor: 7 * 24 * time.Hour, DryRun: true}
-		dry := must(m.Manage(t.Context(), request, true))
+		dry := must(m.Manage(t.Context(), request, inventory.Caller{Operator: true}))
 		m.wantFiles("abandoned", "excess", "fresh", "pinned", "pulling", "stale")
 		m.wantListings("org/fresh", "org/pinned", "org/stale")
 
 		request.DryRun = false
-		done := must(m.Manage(t.Context(), request, true))
+		done := must(m.Manage(t.Context(), request, inventory.Caller{Operator: true}))
 		m.wantFiles("fresh", "pinned", "pulling")
 		m.wantListings("org/fresh", "org/pinned")
-		if dry.Usage = done.Usage; !reflect.DeepEqual(dry, done) {
+		dry.Usage = done.Usage // These two describe the store as each run leaves it.
+		dry.Space = done.Space
+		if !reflect.DeepEqual(dry, done) {
 			t.Errorf("the dry run said\n%+v, and the real one\n%+v", dry, done)
 		}
 	})

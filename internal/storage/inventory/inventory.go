@@ -1,5 +1,5 @@
 // Package inventory sees a node's files as people do: as releases with names.
-// It is the vocabulary of kettle ls, rm, pin, unpin, verify and gc.
+// It is the vocabulary of kettle ls, rm, pin, unpin, unhold, verify and gc.
 //
 // The package does no I/O and reads no clock.
 package inventory
@@ -17,6 +17,7 @@ const (
 	Remove  Action = "rm"
 	Pin     Action = "pin"
 	Unpin   Action = "unpin"
+	Unhold  Action = "unhold"
 	Verify  Action = "verify"
 	Collect Action = "gc"
 )
@@ -45,6 +46,8 @@ type Report struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// Usage describes the whole store afterwards.
 	Usage Usage `json:"usage"`
+	// Space says what keeps the store's bytes on the disk afterwards.
+	Space Space `json:"space"`
 }
 
 // Reason is why a file was not removed.
@@ -54,8 +57,16 @@ type Reason string
 const (
 	InUse  Reason = "in use"
 	Pinned Reason = "pinned"
+	OnHold Reason = "held"
 	Shared Reason = "part of another release"
 )
+
+// Caller is the user who asks for an action.
+type Caller struct {
+	UID int
+	// Operator is set for root and the node's own user.
+	Operator bool
+}
 
 // Count is a number of files and their total size.
 type Count struct {
@@ -88,6 +99,10 @@ type Summary struct {
 	Used   time.Time `json:"used,omitzero"`
 	Pinned bool      `json:"pinned,omitempty"`
 	InUse  bool      `json:"in_use,omitempty"`
+	Holds  []Hold    `json:"holds,omitempty"`
+	// Delivered is the size of its files that share their blocks with users' copies. Deliveries says whose those may be.
+	Delivered  int64      `json:"delivered,omitempty"`
+	Deliveries []Delivery `json:"deliveries,omitempty"`
 }
 
 // Title is what a release is called.

@@ -62,8 +62,12 @@ type File struct {
 
 // Stock is a node's files and releases at one moment.
 type Stock struct {
-	Files    map[source.Key]File
-	Releases []Release
+	Files      map[source.Key]File
+	Releases   []Release
+	Holds      []Held
+	Deliveries []Delivery
+	// Caller is the user to whom the stock is shown.
+	Caller Caller
 }
 
 // Add takes in a release, merging it with an earlier value of the same.
@@ -114,13 +118,13 @@ func (s *Stock) Has(r Release) bool {
 //	HASH            the start of a version or an identifier
 //
 // No names choose everything, files that no release lists included. Unless
-// private is set, private releases have no name and show only as one sum.
+// private is set, private releases that the caller does not hold have no name and show only as one sum.
 func (s *Stock) Select(names []string, private bool) ([]Release, error) {
 	hidden := Release{Title: Title{Name: privateName, Private: true}, Paths: map[source.Key]string{}}
 	var visible []Release
 	for _, r := range s.Releases {
 		switch {
-		case r.Private && !private:
+		case r.Private && !private && !s.heldByCaller(r):
 			for key := range r.Paths {
 				if _, stored := s.Files[key]; stored {
 					hidden.Paths[key] = ""
@@ -204,6 +208,7 @@ func (s *Stock) Summarise(releases []Release) []Summary {
 		for _, key := range r.Twins {
 			summaries[i].Frees += s.Files[key].Frees
 		}
+		s.describeUse(r, &summaries[i])
 	}
 	slices.SortStableFunc(summaries, func(a, b Summary) int { return b.Used.Compare(a.Used) })
 	return summaries

@@ -62,4 +62,12 @@ func AddReader(f *os.File, uid int) error {
 	return err
 }
 
+// AdmitUser closes a folder to everyone but its owner, root and one user, who may enter it.
+func AdmitUser(dir string, uid int) error {
+	if uid == 0 || uid == os.Geteuid() {
+		return os.Chmod(dir, 0o700)
+	}
+	return setFolderACL(dir, uid)
+}
+
 func isOurs(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }

@@ -24,8 +24,10 @@ const (
 	aclMask      = 0x10
 	aclOthers    = 0x20
 
-	aclRead = 4
-	aclNoID = math.MaxUint32
+	aclRead   = 4
+	aclWrite  = 2
+	aclSearch = 1
+	aclNoID   = math.MaxUint32
 )
 
 type aclEntry struct {
@@ -54,6 +56,26 @@ func addToACL(f *os.File, uids ...int) error {
 	}
 	entries = append(entries,
 		aclEntry{aclGroup, 0, aclNoID}, aclEntry{aclMask, aclRead, aclNoID}, aclEntry{aclOthers, 0, aclNoID})
+	return setACL(f, entries)
+}
+
+// setFolderACL lets only a folder's owner change it, and only the owner and one user enter it.
+func setFolderACL(dir string, uid int) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }()
+	return setACL(f, []aclEntry{
+		{aclOwner, aclRead | aclWrite | aclSearch, aclNoID},
+		{aclNamedUser, aclSearch, uint32(uid)},
+		{aclGroup, 0, aclNoID},
+		{aclMask, aclSearch, aclNoID},
+		{aclOthers, 0, aclNoID},
+	})
+}
+
+func setACL(f *os.File, entries []aclEntry) error {
 	value, err := binary.Append(binary.LittleEndian.AppendUint32(nil, aclVersion), binary.LittleEndian, entries)
 	if err == nil {
 		err = unix.Fsetxattr(int(f.Fd()), aclAttribute, value, 0)

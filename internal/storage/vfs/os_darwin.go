@@ -32,3 +32,5 @@ func (OS) Cloned(string) bool { return false }
 func removeACL(*os.File) error { return nil }
 
 func addToACL(*os.File, ...int) error { return errors.ErrUnsupported }
+
+func setFolderACL(string, int) error { return errors.ErrUnsupported }

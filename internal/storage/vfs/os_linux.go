@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -28,6 +29,10 @@ func LinkOpen(f, dir *os.File, name string) error {
 func CreateUnnamed(dir *os.File, mode os.FileMode) (*os.File, error) {
 	if _, err := os.Stat("/proc/self/fd"); err != nil {
 		return nil, err // LinkOpen would fail
+	}
+	var filesystem unix.Statfs_t
+	if unix.Fstatfs(int(dir.Fd()), &filesystem) == nil && filesystem.Type == unix.FUSE_SUPER_MAGIC {
+		return nil, errors.ErrUnsupported // Some FUSE servers make such a file, and then cannot name it.
 	}
 	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, uint32(mode))
 	if err != nil {

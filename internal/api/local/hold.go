@@ -1,0 +1,157 @@
+package local
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// maxHeldCopy is the size above which a hold links even a text file, such as a dataset's. Smaller ones get an inode of
+// their own, as in any delivery, since root can write to them and many repositories have the same.
+const maxHeldCopy = 64 << 20
+
+// Holder is a Node that keeps folders of its own for callers.
+type Holder interface {
+	Holds() *hold.Set
+}
+
+// Hold is a read-only folder of the node's.
+type Hold struct {
+	// Folder is absolute. The node sends it relative to the data folder.
+	Folder string `json:"folder"`
+	// Lock is set for a job. The hold lasts until it is closed.
+	Lock *os.File `json:"-"`
+}
+
+// volumesRequest asks for the names of all volumes, after ending one if End is set.
+type volumesRequest struct {
+	End string `json:"end,omitempty"`
+}
+
+type volumesReply struct {
+	Names []string `json:"names"`
+}
+
+var errNoHolds = errcode.New(errcode.Invalid, "the daemon is too old to hold folders; upgrade it, or use `kettle pull`")
+
+// Hold has the node put the files at the given indexes of the listing, which must ascend, into a folder of its own.
+// It calls placed once for each. If that fails, the folder is not kept.
+func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), placed func(Sealed) error) (Hold, error) {
+	p.call.tell(request{Want: p.indexes(want), Hold: &terms, NoLinks: true}, nil)
+	for left := len(want); ; {
+		r, file, err := p.call.next()
+		switch {
+		case err != nil:
+			return Hold{}, err
+		case r.Progress != nil:
+			update(*r.Progress)
+		case r.Sealed != nil:
+			closeIfAny(file)
+			return Hold{}, errNoHolds
+		case r.Placed != nil:
+			if err := placed(*r.Placed); err != nil {
+				return Hold{}, err
+			}
+			left--
+			if left == 0 {
+				p.call.tell(request{Keep: true}, nil)
+			}
+		case r.Held != nil:
+			folder, err := filepath.Abs(filepath.Join(p.data, r.Held.Folder))
+			return Hold{Folder: folder, Lock: file}, err
+		}
+	}
+}
+
+// Volumes returns the names of the volumes that have holds. Only root and the daemon's user may ask.
+func (c Client) Volumes(ctx context.Context) ([]string, error) {
+	r, err := c.ask(ctx, request{Volumes: &volumesRequest{}})
+	if err != nil || r.Volumes == nil {
+		return nil, err
+	}
+	return r.Volumes.Names, nil
+}
+
+// EndVolume ends the holds of a volume that is no longer mounted. Only root and the daemon's user may.
+func (c Client) EndVolume(ctx context.Context, name string) error {
+	_, err := c.ask(ctx, request{Volumes: &volumesRequest{End: name}})
+	return err
+}
+
+// holdsFor returns the node's holds. Volumes are for operators: they never expire, and their files are shared with
+// ordinary users on the caller's word that the mount is read-only.
+func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {
+	node, ok := x.node.(Holder)
+	if !ok {
+		return nil, errNoHolds
+	}
+	if volume && !x.fromOperator() {
+		return nil, errcode.New(errcode.Denied, "only root and the daemon's own user may manage volumes")
+	}
+	return node.Holds(), nil
+}
+
+// fetcher is Node.Fetch for the files that a caller has chosen.
+type fetcher func(sealed func(s Sealed, path string) error) error
+
+func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Entry, terms hold.Terms, fetch fetcher) error {
+	holds, err := x.holdsFor(terms.Volume != "")
+	if err != nil {
+		return err
+	}
+	uid, err := x.user()
+	if err != nil {
+		return err
+	}
+	draft, err := holds.Begin(uid, l, want, terms)
+	if err != nil {
+		return err
+	}
+	// The draft is closed before the reply, so that a job which ends at once leaves nothing held.
+	held, err := x.fill(ctx, draft, fetch)
+	draft.Close()
+	if err != nil {
+		return err
+	}
+	defer closeIfAny(held.Lock)
+	return x.send(reply{Held: &held}, held.Lock)
+}
+
+func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (held Hold, err error) {
+	err = fetch(func(s Sealed, path string) (err error) {
+		s.NoHandoff, err = draft.Put(ctx, s.Entry, path, s.Modified, IsWeights(s.Entry) || s.Entry.Key.Size > maxHeldCopy)
+		if err != nil {
+			return err
+		}
+		return x.send(reply{Placed: &s}, nil)
+	})
+	if err != nil {
+		return Hold{}, err
+	}
+	r, err := x.next(ctx)
+	closeIfAny(r.file)
+	if err != nil {
+		return Hold{}, err
+	}
+	if !r.Keep {
+		return Hold{}, errUnexpected
+	}
+	held.Folder, held.Lock, err = draft.Keep()
+	return held, err
+}
+
+func (x *exchange) volumes(r volumesRequest) error {
+	holds, err := x.holdsFor(true)
+	if err == nil && r.End != "" {
+		err = holds.EndVolume(r.End)
+	}
+	if err != nil {
+		return err
+	}
+	return x.send(reply{Volumes: &volumesReply{holds.Volumes()}}, nil)
+}

@@ -1,0 +1,46 @@
+package pull
+
+import (
+	"os"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Held is what a pull with [Request.Hold] has been given.
+type Held struct {
+	// Folder belongs to the node, and is read-only.
+	Folder string
+	// Lock is set for a job. The hold lasts until it is closed, or the process ends.
+	Lock    *os.File
+	Target  source.Target
+	Listing source.Listing
+	// Files are those of the listing that the folder has.
+	Files []source.Entry
+}
+
+// Held describes the hold once Run has succeeded.
+func (p *Pull) Held() Held { return p.held }
+
+// hold has the node put the chosen files into a folder of its own. A node that has restarted may have dropped an
+// unfinished folder, so every attempt asks for them all.
+func (p *Pull) hold(remote *local.Pull) error {
+	var want []int
+	for i, e := range remote.Listing.Files {
+		if p.request.Filter.Match(e.Path) {
+			want = append(want, i)
+		}
+	}
+	held, err := remote.Hold(want, *p.request.Hold, p.observer.Progress, func(s local.Sealed) error {
+		if err := p.checkSealed(s); err != nil {
+			return err
+		}
+		if s.NoHandoff != "" {
+			p.noteCopying(s.NoHandoff)
+		}
+		p.record(s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
+		return nil
+	})
+	p.held = Held{held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files}
+	return err
+}

@@ -1,0 +1,71 @@
+package pull
+
+import (
+	"context"
+	"path"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Preview is what a pull would do.
+type Preview struct {
+	// Folder is where the files would be found.
+	Folder     string        `json:"folder"`
+	Commit     string        `json:"commit,omitempty"`
+	Remembered bool          `json:"remembered,omitempty"`
+	Files      []PreviewFile `json:"files"`
+}
+
+// PreviewFile is one of the chosen files.
+type PreviewFile struct {
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// Present is set if the destination is known to have the file. A large one without a stamp is not read to find out.
+	Present bool `json:"present"`
+}
+
+// Preview lists the files that Run would deliver. It fetches and writes nothing.
+func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) {
+	remote, err := p.resolve(ctx, node)
+	if err != nil {
+		return Preview{}, err
+	}
+	defer remote.Close()
+	files, err := p.choose(remote.Listing)
+	if err != nil {
+		return Preview{}, err
+	}
+	d, err := newDestination(p.request, remote.Listing, files, p.observer)
+	if err != nil {
+		return Preview{}, err
+	}
+	preview := Preview{Folder: d.dir(), Remembered: remote.Remembered}
+	if remote.Listing.Origin() == source.HubOrigin {
+		preview.Commit = remote.Listing.Commit
+	}
+	for _, e := range files {
+		_, _, present := findStamped(p.source(e, remote.Listing.Private), d.contentDir(), d.contentPath(e))
+		if e.Key.Size < minStamped {
+			present = hasFile(ctx, d.contentDir(), d.contentPath(e), e.Key)
+		}
+		preview.Files = append(preview.Files, PreviewFile{e.Path, e.Key.Size, present})
+	}
+	return preview, nil
+}
+
+// hasFile reports whether the file at relPath under dir hashes to a key.
+func hasFile(ctx context.Context, dir, relPath string, key source.Key) bool {
+	parent, err := openExisting(dir, path.Dir(relPath))
+	if err != nil {
+		return false
+	}
+	defer parent.close()
+	file, info, err := parent.openRegular(path.Base(relPath))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	same, _ := hasContent(ctx, file, info.Size(), []source.Key{key})
+	return same
+}

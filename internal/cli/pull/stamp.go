@@ -1,0 +1,121 @@
+package pull
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file lets a pull know, without reading it, that a large file is still as an earlier pull left it.
+//
+// A stamp says that a file had certain content while it had a certain inode, size, modification time and change
+// time. Any write moves the change time, which no program can put back. A stamp that is missing or does not match
+// only costs a comparison of the bytes. Stamps are kept where the folder's records are.
+
+const (
+	// minStamped is the size below which reading a file costs too little to be worth a stamp.
+	minStamped = 1 << 20
+	// clockTick is the coarsest step of a filesystem's timestamps. A write within the same step as the one before
+	// leaves them as they were, so only files with an older modification time than this are stamped.
+	clockTick = 2 * time.Second
+	// fingerprintSize is short because ext4 has 4 KiB for all of a folder's attributes.
+	fingerprintSize = 12
+)
+
+// stampName includes the user, since a file that is right for one may have the wrong owner or mode for another.
+func stampName(name string) string {
+	return "ok" + shortHash(fmt.Append(nil, os.Geteuid(), "/", name))[:12]
+}
+
+// fingerprint leaves out the device, whose number differs between the machines that mount one filesystem.
+func (s Source) fingerprint(info fs.FileInfo) []byte {
+	sum := sha256.Sum256(fmt.Appendln(nil, s.Key, s.Linkable, s.Private,
+		info.Sys().(*syscall.Stat_t).Ino, info.Size(), info.ModTime().UnixNano(), vfs.ChangeTime(info).UnixNano()))
+	return sum[:fingerprintSize]
+}
+
+// stamp records that the file with a name has src's content. A failure only costs the next pull some time.
+func (f parent) stamp(src Source, name string, info fs.FileInfo) {
+	if src.Size < minStamped {
+		return
+	}
+	value := slices.Concat(src.fingerprint(info), src.Root[:])
+	if src.Key.Kind != source.SHA256 { // Otherwise the identifier follows from the key and the root.
+		value = append(value, src.ID[:]...)
+	}
+	for _, store := range recordStores(f.path) {
+		if store.put(stampName(name), value) == nil {
+			return
+		}
+	}
+}
+
+// stampNew stamps a file that has just been given its name, which moved its change time.
+func (f parent) stampNew(src Source, name string, placed fs.FileInfo) {
+	if info, err := f.root.Lstat(name); err == nil && sameVersion(info, placed) {
+		f.stamp(src, name, info)
+	}
+}
+
+// readStamp returns the hashes in the stamp of a file, if the file is unchanged and is what src asks for.
+func (f parent) readStamp(src Source, name string, info fs.FileInfo) (root, id manifest.Hash, ok bool) {
+	if src.Size < minStamped || src.Distrust {
+		return root, id, false
+	}
+	for _, store := range recordStores(f.path) {
+		hashes, matches := bytes.CutPrefix(store.get(stampName(name)), src.fingerprint(info))
+		switch {
+		case matches && len(hashes) == len(root):
+			root = manifest.Hash(hashes)
+			return root, manifest.FileID(src.Size, src.Key.Digest, root), true
+		case matches && len(hashes) == len(root)+len(id):
+			return manifest.Hash(hashes), manifest.Hash(hashes[len(root):]), true
+		}
+	}
+	return root, id, false
+}
+
+func (f parent) removeStamp(name string) {
+	for _, store := range recordStores(f.path) {
+		_ = store.remove(stampName(name)) // there is usually none
+	}
+}
+
+// findStamped returns the hashes of the file at relPath under dir, if a stamp shows that it needs no delivery. It
+// uses only the fields of src that do not come from the node.
+func findStamped(src Source, dir, relPath string) (root, id manifest.Hash, ok bool) {
+	if src.Size < minStamped {
+		return root, id, false
+	}
+	parent, err := openExisting(dir, path.Dir(relPath))
+	if err != nil {
+		return root, id, false
+	}
+	defer parent.close()
+	name := path.Base(relPath)
+	// A claim shows that the pull which made the stamp has not finished with the file.
+	if parent.isClaimed(name) {
+		return root, id, false
+	}
+	file, info, err := parent.openRegular(name)
+	if err != nil {
+		return root, id, false
+	}
+	_ = file.Close()
+	return parent.readStamp(src, name, info)
+}
+
+// sameVersion reports whether two descriptions are of one inode, which has had no ordinary write in between.
+func sameVersion(a, b fs.FileInfo) bool {
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}

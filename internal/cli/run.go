@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/cli/job"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
+)
+
+// commandStatus is an exit code that kettle passes on without a message of its own.
+type commandStatus int
+
+func (s commandStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
+
+func newRunCommand() *cobra.Command {
+	var opts fetchOptions
+	cmd := &cobra.Command{
+		Use:   "run TARGET... -- COMMAND...",
+		Short: "Hold releases while a command runs",
+		Long: `Get each target as "kettle path" does, run the command, and keep the files from
+being evicted until it ends, however it ends.
+
+KETTLE_PATH is the first target's read-only folder, and KETTLE_PATH_1,
+KETTLE_PATH_2 and so on are each one's. HF_HUB_CACHE is a temporary cache of
+symbolic links, so from_pretrained("ORG/NAME") finds the same files, online or
+offline. It also shows the other repositories in your own cache. A repository
+that is in neither is downloaded into it, and deleted when the command ends.
+
+Signals are passed on, and the exit code is the command's. If the command is
+never started, the code is one of those of "kettle pull", 126 if it cannot be
+run, or 127 if it is not found.`,
+		Example: `  kettle run org/model -- python train.py
+  kettle run org/model datasets/org/data -- sh -c 'train --model $KETTLE_PATH_1 --data $KETTLE_PATH_2'`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); dash < 1 || dash == len(args) {
+				return errors.New("give at least one target, then --, then the command")
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return runJob(cmd, opts, args[:cmd.ArgsLenAtDash()], args[cmd.ArgsLenAtDash():])
+		},
+	}
+	opts.addFlags(cmd.Flags())
+	return cmd
+}
+
+func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) error {
+	// A slip of the finger should not wait for the downloads.
+	if _, err := exec.LookPath(command[0]); err != nil {
+		return cannotRun(cmd, err)
+	}
+	for _, target := range targets {
+		if _, err := opts.hub.parse(target); err != nil {
+			return err
+		}
+	}
+	ctx, cancel, err := limit(cmd.Context(), opts.timeout)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	opts.request.Hold = &hold.Terms{Job: true}
+	var holds []pull.Held
+	defer func() {
+		for _, held := range holds {
+			_ = held.Lock.Close() // it was only locked
+		}
+	}()
+	for _, target := range targets {
+		held, _, err := fetch(ctx, cmd, opts, target)
+		if err != nil {
+			return err
+		}
+		holds = append(holds, held)
+	}
+	variables, cleanUp, err := job.Prepare(holds)
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
+	child := exec.Command(command[0], command[1:]...)
+	child.Env = append(os.Environ(), variables...)
+	child.Stdin = cmd.InOrStdin()
+	child.Stdout = cmd.OutOrStdout()
+	child.Stderr = cmd.ErrOrStderr()
+	status, err := job.Run(cmd.Context(), child)
+	switch {
+	case err != nil && cmd.Context().Err() != nil:
+		return errInterrupted
+	case err != nil:
+		return cannotRun(cmd, err)
+	}
+	return commandStatus(status)
+}
+
+func cannotRun(cmd *cobra.Command, err error) error {
+	cmd.PrintErrln("kettle:", err)
+	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return commandStatus(exitNoCommand)
+	}
+	return commandStatus(exitCannotRun)
+}

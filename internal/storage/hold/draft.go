@@ -1,0 +1,264 @@
+package hold
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// This file fills a hold's folder.
+
+const (
+	// nextName is where a file is made before it is renamed into the release's folder.
+	nextName = ".next"
+	// copyChunk is how much is copied between looks at whether the caller is still there.
+	copyChunk = 64 << 20
+)
+
+// Terms say how long a caller wants a hold. They can make it last longer, and never shorter.
+type Terms struct {
+	For time.Duration `json:"for,omitempty"`
+	// Job asks for a lock, which keeps the hold until the caller closes it or dies.
+	Job bool `json:"job,omitempty"`
+	// Volume names a read-only mount of the folder. The hold lasts until [Set.EndVolume].
+	Volume string `json:"volume,omitempty"`
+}
+
+// Draft is one caller's work on a hold. The files count as held from Begin to Close, whether or not it is kept.
+type Draft struct {
+	set       *Set
+	hold      *hold
+	terms     Terms
+	recipient storage.Recipient
+	folder    string
+	// dirs are the folder and all that are under it.
+	dirs map[string]bool
+}
+
+// Begin starts a user's hold of some files of a listing, or joins the same hold if it exists. The caller has checked
+// that the user may have them, and must call Close.
+func (s *Set) Begin(uid int, listing source.Listing, files []source.Entry, terms Terms) (*Draft, error) {
+	if err := source.CheckPaths(files); err != nil {
+		return nil, errcode.New(errcode.Invalid, "the listing is unsafe: %v", err)
+	}
+	releaseID, _ := listing.ReleaseID() // only a listing without a name needs one
+	release := inventory.NewRelease(listing, nil, releaseID)
+	release.Paths = map[source.Key]string{}
+	for _, e := range files {
+		release.Paths[e.Key] = e.Path
+	}
+	mounted := terms.Volume != ""
+	sum := sha256.Sum256(fmt.Appendln(nil,
+		uid, mounted, release.Private, release.Name, release.Version, source.Listing{Files: files}.Sum()))
+	id := hex.EncodeToString(sum[:12])
+
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	h := s.holds[id]
+	if h == nil {
+		h = s.add(id, record{UID: uid, Release: release})
+	} else if len(h.Release.Paths) == 0 { // Its record was lost.
+		h.UID = uid
+		h.Release = release
+		s.count(release, 1)
+	}
+	// Any user of a container must be able to read a volume's files, so only the hold's subfolder keeps those private.
+	recipient := storage.Recipient{UID: uid, Private: release.Private && !mounted, ReadOnlyMount: mounted}
+	d := &Draft{set: s, hold: h, terms: terms, recipient: recipient, folder: filepath.Join(h.dir, folderName(listing))}
+	if err := d.makeSubfolder(); err != nil {
+		return nil, vfs.Problem(err)
+	}
+	d.dirs = map[string]bool{d.folder: true}
+	for _, e := range files {
+		for dir := path.Dir(e.Path); dir != "."; dir = path.Dir(dir) {
+			d.dirs[filepath.Join(d.folder, dir)] = true
+		}
+	}
+	h.drafts++
+	return d, nil
+}
+
+// folderName is the repository's own, because programs name caches and served models after a model's folder.
+func folderName(listing source.Listing) string {
+	if name := path.Base(listing.Repo); name[0] != '.' {
+		return name
+	}
+	return "files"
+}
+
+// makeSubfolder makes the hold's subfolder, and closes it to other users if the release is private.
+func (d *Draft) makeSubfolder() error {
+	if err := os.MkdirAll(d.hold.dir, 0o700); err != nil {
+		return err
+	}
+	if err := os.Chmod(d.set.dir, 0o711); err != nil {
+		return err
+	}
+	if !d.hold.Release.Private {
+		return os.Chmod(d.hold.dir, 0o711)
+	}
+	if err := vfs.AdmitUser(d.hold.dir, d.hold.UID); err != nil {
+		return errcode.New(errcode.Disk, "%v; use `kettle pull --to`, or give the daemon a filesystem with ACLs", err)
+	}
+	return nil
+}
+
+// Put gives the folder a file that has just been verified at a path in the store, with the given modification time.
+// It makes a hard link if link is set and the store allows it. If the store does not, and there are no reflinks
+// either, it returns why the file was copied.
+func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, modified time.Time, link bool) (string, error) {
+	select {
+	case d.hold.placing <- struct{}{}:
+		defer func() { <-d.hold.placing }()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	data, err := os.Open(stored)
+	if err != nil {
+		return "", vfs.Problem(err)
+	}
+	defer func() { _ = data.Close() }()
+	checkUnchanged := func() error {
+		if info, err := data.Stat(); err != nil || info.Size() != e.Key.Size || !info.ModTime().Equal(modified) {
+			return errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", e.Path)
+		}
+		return nil
+	}
+	final := filepath.Join(d.folder, e.Path)
+	if matches(ctx, final, data) {
+		return "", checkUnchanged()
+	}
+	next := filepath.Join(d.hold.dir, nextName)
+	_ = os.Remove(next) // a crash may have left one
+	defer func() { _ = os.Remove(next) }()
+	var refusal error
+	if link {
+		refusal = d.set.store.Share(e.Key, data, d.recipient, func() error { return vfs.LinkOpen(data, nil, next) })
+	}
+	var copied bool
+	if link && refusal == nil {
+		err = data.Sync() // for its link count and permissions
+	} else {
+		copied, err = d.copy(ctx, data, next, e.Key.Size)
+	}
+	if err != nil && refusal != nil {
+		return "", fmt.Errorf("%s needs a second copy, because %s: %w", e.Path, refusal.Error(), vfs.Problem(err))
+	}
+	if err == nil {
+		err = checkUnchanged()
+	}
+	if err == nil {
+		err = d.edit(filepath.Dir(final), func() error { return os.Rename(next, final) })
+	}
+	if copied && refusal != nil {
+		return refusal.Error(), vfs.Problem(err)
+	}
+	return "", vfs.Problem(err)
+}
+
+// matches reports whether the file at a path is data itself, or has the same bytes. Root may have written to a copy.
+func matches(ctx context.Context, path string, data *os.File) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	have, errHave := file.Stat()
+	want, errWant := data.Stat()
+	if errHave != nil || errWant != nil || have.Size() != want.Size() {
+		return false
+	}
+	return os.SameFile(have, want) || vfs.SameBytes(ctx, file, data, want.Size())
+}
+
+// copy makes a read-only reflink if it can, and otherwise reports that it had to copy the bytes.
+func (d *Draft) copy(ctx context.Context, data *os.File, to string, size int64) (copied bool, err error) {
+	file, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = file.Close() }()
+	copied = vfs.Reflink(file, data) != nil
+	if copied {
+		err = d.set.store.Room(size)
+		for left := size; left > 0 && err == nil; left -= copyChunk {
+			_, err = io.CopyN(file, data, min(left, copyChunk))
+			err = cmp.Or(err, ctx.Err())
+		}
+	}
+	return copied, cmp.Or(err, file.Chmod(0o444), file.Sync())
+}
+
+// edit makes one of the read-only folders if need be, and lets change write to it.
+func (d *Draft) edit(dir string, change func() error) error {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		create := func() error { return os.Mkdir(dir, 0o755) }
+		if dir == d.folder {
+			err = create()
+		} else {
+			err = d.edit(filepath.Dir(dir), create)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := os.Chmod(dir, 0o755); err != nil {
+		return err
+	}
+	return errors.Join(change(), os.Chmod(dir, 0o555))
+}
+
+// Keep makes the hold durable on the draft's terms, once every file has been put. It returns the release's folder,
+// relative to the data folder. For a job it also returns the lock, which the caller must close.
+func (d *Draft) Keep() (folder string, lock *os.File, err error) {
+	s := d.set
+	for dir := range d.dirs {
+		err = errors.Join(err, vfs.OS{}.SyncDir(dir))
+	}
+	err = errors.Join(err, vfs.OS{}.SyncDir(s.dir), vfs.OS{}.SyncDir(filepath.Dir(s.dir)))
+	if err != nil {
+		return "", nil, vfs.Problem(err)
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	r := d.hold.record
+	// Round drops the monotonic reading, so that the hold ends at the same time with or without a restart.
+	if until := time.Now().Add(d.terms.For).Round(0); d.terms.For > 0 && until.After(r.Until) {
+		r.Until = until
+	}
+	if d.terms.Volume != "" && !slices.Contains(r.Volumes, d.terms.Volume) {
+		r.Volumes = append(slices.Clone(r.Volumes), d.terms.Volume)
+	}
+	if err := d.hold.save(r); err != nil {
+		return "", nil, err
+	}
+	if d.terms.Job {
+		lock, err = d.hold.lock(unix.LOCK_SH)
+	}
+	return filepath.Join(Folder, filepath.Base(d.hold.dir), filepath.Base(d.folder)), lock, vfs.Problem(err)
+}
+
+// Close ends the draft. A hold that nobody has kept ends with its last draft.
+func (d *Draft) Close() {
+	d.set.changing.Lock()
+	defer d.set.changing.Unlock()
+	d.hold.drafts--
+}

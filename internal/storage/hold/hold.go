@@ -1,0 +1,257 @@
+// Package hold keeps read-only folders of releases inside the node's data folder, so that jobs can use the node's
+// own copy of each file.
+//
+// A hold is one user's folder for one choice of files. The files are hard links into the store, and are not evicted
+// while the hold lasts. It lasts while any of these is true:
+//
+//   - its time has not run out;
+//   - a process has a shared lock on its lock file. The kernel ends that when the process dies;
+//   - it is mounted as a volume, by a driver that will say when it is not.
+//
+// None of them needs a running node, so holds outlive restarts.
+package hold
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Folder is the folder in the data folder that has a subfolder for each hold.
+const Folder = "holds"
+
+// A hold's subfolder has these two files beside the folder of the release. No repository's name starts with a dot.
+const (
+	recordName = ".record"
+	lockName   = ".lock"
+)
+
+// expiryPause is how often the folders of holds that have ended are looked for.
+const expiryPause = 2 * time.Second
+
+// record is what the disk says about a hold.
+type record struct {
+	UID int `json:"uid"`
+	// Release has only the files that are held.
+	Release inventory.Release `json:"release"`
+	Until   time.Time         `json:"until,omitzero"`
+	Volumes []string          `json:"volumes,omitempty"`
+}
+
+type hold struct {
+	record
+	dir string
+	// drafts counts the callers who are filling the folder.
+	drafts int
+	// placing lets one of them at a time change the folder. It is a channel so that a caller can give up.
+	placing chan struct{}
+}
+
+// Set is all the holds of a node. It is safe for concurrent use.
+type Set struct {
+	dir   string
+	store *storage.Store
+	log   *slog.Logger
+	added chan struct{}
+
+	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
+	holds    map[string]*hold
+
+	mu   sync.Mutex // guards keys; never held during I/O
+	keys map[source.Key]int
+}
+
+// Open reads the holds in a data folder. One whose record is missing or damaged lasts only while a job has its lock.
+func Open(data string, store *storage.Store, log *slog.Logger) *Set {
+	s := &Set{
+		dir: filepath.Join(data, Folder), store: store, log: log,
+		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
+	}
+	entries, _ := os.ReadDir(s.dir)
+	for _, e := range entries {
+		var r record
+		text, err := os.ReadFile(filepath.Join(s.dir, e.Name(), recordName))
+		if err != nil || json.Unmarshal(text, &r) != nil {
+			r = record{}
+		}
+		s.add(e.Name(), r)
+	}
+	return s
+}
+
+// Has reports whether a file is held. It does no I/O.
+func (s *Set) Has(key source.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keys[key] > 0
+}
+
+// List removes the holds that have ended, and describes the rest.
+func (s *Set) List() (holds []inventory.Held) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.holds)) {
+		h := s.holds[id]
+		state := inventory.Hold{UID: h.UID, Running: h.drafts > 0 || h.locked(), Volumes: len(h.Volumes)}
+		if h.Until.After(time.Now()) {
+			state.Until = h.Until
+		}
+		if state.Running || state.Volumes > 0 || !state.Until.IsZero() {
+			holds = append(holds, inventory.Held{Hold: state, ID: id, Release: h.Release})
+		} else {
+			s.remove(id)
+		}
+	}
+	return holds
+}
+
+// Expire removes the folders of holds as they end, until ctx does.
+func (s *Set) Expire(ctx context.Context) {
+	for ctx.Err() == nil {
+		var next <-chan time.Time
+		if len(s.List()) > 0 {
+			next = time.After(expiryPause)
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.added:
+		case <-next:
+		}
+	}
+}
+
+// EndTime makes a hold's time run out now. Running jobs and volumes still keep it.
+func (s *Set) EndTime(id string) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	h := s.holds[id]
+	if h == nil || h.Until.IsZero() {
+		return nil
+	}
+	r := h.record
+	r.Until = time.Time{}
+	return h.save(r)
+}
+
+// Volumes returns the names of all volumes.
+func (s *Set) Volumes() (names []string) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, h := range s.holds {
+		names = append(names, h.Volumes...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// EndVolume ends a volume's claim on its holds. An unknown name is no error.
+func (s *Set) EndVolume(name string) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, h := range s.holds {
+		if i := slices.Index(h.Volumes, name); i >= 0 {
+			r := h.record
+			r.Volumes = slices.Delete(slices.Clone(r.Volumes), i, i+1)
+			if err := h.save(r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Set) add(id string, r record) *hold {
+	h := &hold{record: r, dir: filepath.Join(s.dir, id), placing: make(chan struct{}, 1)}
+	s.holds[id] = h
+	s.count(r.Release, 1)
+	select {
+	case s.added <- struct{}{}:
+	default:
+	}
+	return h
+}
+
+func (s *Set) remove(id string) {
+	h := s.holds[id]
+	_ = filepath.WalkDir(h.dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() {
+			_ = os.Chmod(path, 0o700) // RemoveAll reports what this leaves in its way
+		}
+		return nil
+	})
+	if err := os.RemoveAll(h.dir); err != nil {
+		s.log.Warn("cannot remove the folder of a hold that has ended", "error", err)
+	}
+	delete(s.holds, id)
+	s.count(h.Release, -1)
+}
+
+func (s *Set) count(r inventory.Release, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key := range r.Paths {
+		s.keys[key] += change
+		if s.keys[key] == 0 {
+			delete(s.keys, key)
+		}
+	}
+}
+
+// save replaces the record durably.
+func (h *hold) save(r record) error {
+	path := filepath.Join(h.dir, recordName)
+	text, err := json.Marshal(r)
+	if err == nil {
+		err = vfs.Replace(path, path+".new", text)
+	}
+	if err == nil {
+		err = vfs.OS{}.SyncDir(h.dir)
+	}
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	h.Until = r.Until
+	h.Volumes = r.Volumes
+	return nil
+}
+
+// lock returns the open lock file with a lock of the given kind. Only the node can open it.
+func (h *hold) lock(how int) (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(h.dir, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), how|unix.LOCK_NB); err != nil {
+		_ = file.Close()
+		return nil, &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
+	}
+	return file, nil
+}
+
+// locked reports whether a job may have the lock. A failure to find out, such as a shortage of descriptors, must
+// not take the files from under it.
+func (h *hold) locked() bool {
+	if _, err := os.Lstat(filepath.Join(h.dir, lockName)); errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	file, err := h.lock(unix.LOCK_EX)
+	if err == nil {
+		_ = file.Close()
+	}
+	return err != nil
+}
