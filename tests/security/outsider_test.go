@@ -239,6 +239,22 @@ func TestASpentTokenGetsNoMoreThanNoToken(t *testing.T) {
 	}
 }
 
+func TestAHugeTokenDoesNotPassForAnOutage(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	address := front(c, func(_ http.ResponseWriter, r *http.Request) bool {
+		if len(r.Header.Get("Authorization")) > 8<<10 {
+			panic(http.ErrAbortHandler)
+		}
+		return false
+	}, nil)
+	n := c.Me().Serve("--hub", address)
+	wantPulls(c, n, map[attempt]bool{{"", public.Name}: true})
+	c.Hub.SetAccess(public.Name, hub.Private)
+	if r := pulls(c, n, strings.Repeat("x", 10<<10), public.Name); r.Code != invalid {
+		t.Errorf("the pull ended with %+v", r)
+	}
+}
+
 func TestAProofStaysWithinTheOriginBound(t *testing.T) {
 	for _, size := range []int64{100, pieceLength + 1, 3 * pieceLength} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxRedirects = 10
+	maxRedirects   = 10
+	maxTokenLength = 4 << 10
 	// FirstByte is the Range that asks about a file at the least cost.
 	FirstByte = "bytes=0-0"
 
@@ -56,6 +57,10 @@ type Request struct {
 func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 	if strings.ContainsFunc(r.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errcode.New(errcode.Invalid, "the hub token has characters that no token has; check HF_TOKEN")
+	}
+	// Servers hang up on a huge header. That would pass for an outage, and get the caller a listing from memory.
+	if len(r.Token) > maxTokenLength {
+		return nil, errcode.New(errcode.Invalid, "the hub token is longer than any token; check HF_TOKEN")
 	}
 	at, token := r.URL, r.Token
 	for range maxRedirects {
