@@ -9,6 +9,8 @@ type Backlog struct {
 	Lacking, Offered int64
 	// Asked counts the offered bytes that are on their way.
 	Asked int64
+	// Unasked counts the offered pieces that are not.
+	Unasked int
 	// Suppliers counts the neighbours that have any of them.
 	Suppliers int
 }
@@ -31,6 +33,7 @@ func (s *Swarm) Backlog() Backlog {
 		b.Lacking += int64(f.held.Len()-f.held.Count()) * f.layout.PieceLength
 		b.Offered += int64(obtainable.Count()-f.held.Count()) * f.layout.PieceLength
 		b.Asked += int64(f.asked.IntersectionCardinality(obtainable)) * f.layout.PieceLength
+		b.Unasked += int(obtainable.DifferenceCardinality(f.held.Union(f.asked)))
 	}
 	b.Suppliers = len(suppliers)
 	return b
@@ -40,11 +43,12 @@ func (s *Swarm) Backlog() Backlog {
 // now. It would be slow to fetch, and slower to pass pieces on.
 func (s *Swarm) Behind() bool { return s.behind }
 
-func (s *Swarm) isBehind() bool {
-	if s.down.rate == 0 {
-		return false
+func (s *Swarm) weighBacklog() {
+	var b Backlog
+	if s.down.rate > 0 {
+		b = s.Backlog()
 	}
-	b := s.Backlog()
 	// With a supplier or two, it is as likely that they are slow.
-	return b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.down.rate
+	s.behind = b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.down.rate
+	s.undersupplied = b.Unasked >= wellAhead && s.down.hasRoom(downloadSlots*2/3)
 }

@@ -18,6 +18,8 @@ type capacity struct {
 	// rate is in bytes a second, and zero while unknown.
 	rate    float64
 	sampled time.Time
+	// reached is set if the link has been seen full. Until then the rate is only a lower bound.
+	reached bool
 
 	// load is what the link has been doing since the last call of elapse.
 	load load
@@ -29,7 +31,10 @@ type capacity struct {
 
 // load sums up the transfers in one direction.
 type load struct {
-	// peers counts the links with a transfer that is large enough to show a rate.
+	// open is set if any transfer is large enough to show a rate, and crowded if there are
+	// enough of them that the link, and not the peers, must be the limit.
+	open, crowded bool
+	// peers counts the links with a transfer.
 	peers int
 	// slots is how many slots the transfers take, and bytes how much they have to carry.
 	slots float64
@@ -55,7 +60,7 @@ func (c *capacity) slotsFor(peerRate int64) float64 {
 // hasRoom reports whether the link could finish one more transfer promptly.
 func (c *capacity) hasRoom(slots float64) bool {
 	// Every transfer has two frames in flight at least, and the node's messages queue behind them.
-	if c.rate > 0 && c.load.peers > 0 && float64((c.load.peers+1)*2*wire.MinData) > c.rate*maxQueueing.Seconds() {
+	if c.reached && c.load.peers > 0 && float64((c.load.peers+1)*2*wire.MinData) > c.rate*maxQueueing.Seconds() {
 		return false
 	}
 	return c.load.slots+0.5 <= slots || float64(c.load.bytes) < c.rate*horizon.Seconds()
@@ -63,29 +68,24 @@ func (c *capacity) hasRoom(slots float64) bool {
 
 // elapse accounts for time during which the load stayed the same.
 func (c *capacity) elapse(d time.Duration) {
-	if c.load.peers > 0 {
+	if c.load.open {
 		c.busy += d
 	}
-	if c.load.peers > 2 || (c.load.peers == 2 && c.load.slots > uploadSlots-1) {
+	if c.load.crowded {
 		c.crowded += d
 	}
 }
 
 // count adds bytes that have crossed the link to the sample, unless the time that they took was left out of it. That is
-// so for small pieces, and for a transfer that had seemed to be stalled.
+// so for small pieces, and for those from a slow neighbour.
 func (c *capacity) count(bytes int64) {
-	if c.load.peers > 0 {
+	if c.load.open {
 		c.bytes += bytes
 	}
 }
 
 // update ends the current sample if it says enough.
 func (c *capacity) update(now time.Time) {
-	// These bytes came from a transfer that had stalled, or was too small or too slow to be timed. Counting them
-	// would make the link look infinitely fast, and every healthy neighbour slow beside it.
-	if c.busy == 0 {
-		c.bytes = 0
-	}
 	// A frame that is partly across has not been counted yet.
 	sample := float64(c.bytes+wire.MinData) / max(c.busy, time.Microsecond).Seconds()
 	wholePiece := c.bytes >= manifest.MinPieceLength
@@ -93,9 +93,10 @@ func (c *capacity) update(now time.Time) {
 	switch {
 	case wholePiece && float64(c.bytes) > 2*c.rate*sampleTime.Seconds():
 		c.rate = sample
-	case c.busy < sampleTime && (!wholePiece || c.load.peers > 0):
+	case c.busy < sampleTime && (!wholePiece || c.load.open):
 		if now.Sub(c.sampled) > forgetRateAfter {
 			c.rate = 0
+			c.reached = false
 		}
 		return
 	case c.rate == 0 && (crowded || c.bytes > 0):
@@ -105,7 +106,7 @@ func (c *capacity) update(now time.Time) {
 	case crowded || sample > c.rate:
 		c.rate = math.Sqrt(c.rate * sample)
 	}
-	*c = capacity{rate: c.rate, sampled: now, load: c.load}
+	*c = capacity{rate: c.rate, sampled: now, reached: c.reached || crowded, load: c.load}
 }
 
 // patience returns how long so many bytes usually take on one of the link's slots, at a rate.
@@ -115,6 +116,17 @@ func patience(bytes int64, rate float64) time.Duration {
 	}
 	seconds := 4 * float64(bytes) / rate
 	return max(minPatience, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
+}
+
+// sendDelay returns how long a message may wait behind this node's own uploads.
+func (s *Swarm) sendDelay() time.Duration {
+	if s.up.load.slots == 0 {
+		return 0
+	}
+	if s.up.rate == 0 {
+		return firstPatience
+	}
+	return time.Duration(4 * wire.MinData / s.up.rate * float64(time.Second))
 }
 
 // slowerOf returns the lower of two rates, leaving out one that is unknown.
@@ -130,12 +142,16 @@ func (s *Swarm) Rates() wire.LinkRates {
 	return wire.LinkRates{Up: int64(s.up.rate), Down: int64(s.down.rate)}
 }
 
-// shareRates tells a neighbour of the estimates, if they have changed enough to matter.
+// shareRates tells a neighbour of the estimates, if they have changed enough to matter. The
+// rate of the downlink matters only to a neighbour that is sending.
 func (s *Swarm) shareRates(n *neighbour) {
 	differ := func(a, b int64) bool { return 2*max(a, b) > 3*min(a, b) }
 	rates := s.Rates()
-	if !n.foreign && len(n.views) > 0 && (differ(rates.Up, n.toldRates.Up) || differ(rates.Down, n.toldRates.Down)) {
+	changed := differ(rates.Up, n.toldRates.Up) || (len(n.requests) > 0 && differ(rates.Down, n.toldRates.Down))
+	due := n.toldRates.Up == 0 && rates.Up > 0 || s.now.Sub(n.toldAt) >= s.affordablePause()
+	if changed && due && !n.foreign && len(n.views) > 0 {
 		n.toldRates = rates
+		n.toldAt = s.now
 		n.link.Send(&rates)
 	}
 }
@@ -160,6 +176,7 @@ func (s *Swarm) rankUplinks() {
 		if slow := s.isSlow(n.rates.Up); slow != n.slow {
 			n.slow = slow
 			n.invalidatePicks()
+			n.takeBackScarce()
 		}
 	}
 }

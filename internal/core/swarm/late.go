@@ -31,8 +31,9 @@ func (s *Swarm) late(n *neighbour) bool {
 	r := n.requests[0]
 	usual := patience(r.file.layout.PieceLength, s.usualRate())
 	done := float64(n.progress-n.startedFrom) / float64(r.file.layout.PieceLength)
-	deadline := min(usual, firstPatience) + time.Duration(lateFactor*done*float64(usual))
-	return s.now.Sub(n.started) > deadline || s.now.Sub(n.moved) > min(usual, firstPatience) || n.slow
+	grace := min(usual, firstPatience) + s.sendDelay()
+	deadline := grace + time.Duration(lateFactor*done*float64(usual))
+	return s.now.Sub(n.started) > deadline || s.now.Sub(n.moved) > grace || n.slow
 }
 
 // usualRate returns the rate between this node and a good neighbour with nothing else to do.

@@ -83,19 +83,7 @@ func (s *Swarm) lonely(f *file, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	return (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && f.behind())
-}
-
-// behind reports whether most neighbours are well ahead. Either this node's link
-// is full, and more neighbours cost little, or theirs are, and more will help.
-func (f *file) behind() bool {
-	ahead := 0
-	for _, v := range f.views {
-		if f.held != nil && v.has != nil && v.has.DifferenceCardinality(f.held) >= wellAhead {
-			ahead++
-		}
-	}
-	return 2*ahead > len(f.views)
+	return (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && s.undersupplied)
 }
 
 // addConnection opens a second link to a neighbour that has much to give, if the links that

@@ -27,6 +27,7 @@ type neighbour struct {
 
 	// rates are its own estimates of its link, and toldRates the last that it has had of ours.
 	rates, toldRates wire.LinkRates
+	toldAt           time.Time
 	// slow is set while its uplink is far slower than those of other neighbours.
 	slow bool
 
@@ -44,7 +45,7 @@ func (s *Swarm) stuck(n *neighbour) bool {
 	if !n.heard {
 		return s.now.Sub(n.opened) > 2*firstPatience
 	}
-	return len(n.requests) > 0 && s.now.Sub(n.moved) > max(firstPatience, s.blockPatience(n))
+	return len(n.requests) > 0 && s.now.Sub(n.moved) > max(firstPatience, s.blockPatience(n))+s.sendDelay()
 }
 
 func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
@@ -194,6 +195,7 @@ func (s *Swarm) watch(n *neighbour) {
 		s.acknowledge(n, 0)
 	}
 	s.moveLateTransfers(n)
+	s.withdrawUploads(n)
 	s.shareRates(n)
 }
 

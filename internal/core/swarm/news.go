@@ -37,7 +37,7 @@ func (s *Swarm) spreadNews() (due time.Time) {
 	s.told = s.now
 	for _, f := range s.order {
 		for _, v := range f.views {
-			if f.news && v.needsNews() {
+			if f.news && v.needsNews() && !(s.sparesUplink() && !f.hasUnsent()) {
 				v.tell()
 			}
 		}

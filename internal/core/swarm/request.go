@@ -93,7 +93,11 @@ func (s *Swarm) answerInvitation(n *neighbour) {
 // mayAsk reports whether to send a neighbour a request without an invitation.
 func (s *Swarm) mayAsk(n *neighbour) bool {
 	// A neighbour that has frozen would keep us in line for ever, so it is asked again now and then.
-	if !n.waitingSince.IsZero() && (len(n.requests) > 0 || s.now.Sub(n.waitingSince) < s.longWait()) {
+	wait := s.longWait()
+	if n.slow {
+		wait *= lateFactor // Even its answers are a burden on its uplink.
+	}
+	if !n.waitingSince.IsZero() && (len(n.requests) > 0 || s.now.Sub(n.waitingSince) < wait) {
 		return false
 	}
 	if len(n.requests) == 0 {
@@ -114,6 +118,7 @@ func (s *Swarm) mayAsk(n *neighbour) bool {
 // neighbour that is stuck, take no room.
 func (s *Swarm) weighDownloads() {
 	var l load
+	large := 0
 	for _, n := range s.neighbours {
 		var all, live int64
 		for _, r := range n.requests {
@@ -126,13 +131,19 @@ func (s *Swarm) weighDownloads() {
 			continue
 		}
 		if all >= manifest.MinPieceLength/2 && !n.slow {
+			l.open = true
 			l.peers++
+			// A request that has yet to leave this node says nothing about its downlink.
+			if n.progress > n.startedFrom || s.now.Sub(n.started) > 2*s.sendDelay() {
+				large++
+			}
 		}
 		if live > 0 && !s.stuck(n) {
 			l.slots += s.down.slotsFor(n.rates.Up)
 			l.bytes += live
 		}
 	}
+	l.crowded = 2*large > l.peers && (large > 2 || (large == 2 && l.slots > uploadSlots-1))
 	s.down.load = l
 }
 
@@ -154,7 +165,9 @@ func (s *Swarm) askOne(n *neighbour, suggested *view) bool {
 	if best == nil {
 		return false
 	}
-	best.tell()
+	if !s.sparesUplink() {
+		best.tell()
+	}
 	orAny := copies == 0 && !best.file.repair.guided && !(best.file.hastened && piece == 0) && best.useless < maxUseless
 	n.waitingSince = time.Time{}
 	s.ask(n, &request{file: best.file, piece: piece}, orAny)
@@ -203,6 +216,7 @@ func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 	n.traded = s.now
 	n.requests = append(n.requests, r)
 	r.file.asked.Set(uint(r.piece))
+	s.shareRates(n)
 	// Between sites the leases limit what is in flight, and an invitation would cost a long round trip.
 	n.link.Send(&wire.Request{
 		ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny && offset == 0, Offset: offset, Paced: !n.foreign,

@@ -33,6 +33,8 @@ type uploader struct {
 type upload struct {
 	id    uint32
 	bytes int64
+	// scarce is set if no good uploader was known to have the piece.
+	scarce bool
 }
 
 // serve answers a request.
@@ -58,14 +60,15 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 	if m.OrAny && m.Offset == 0 {
 		piece.Index = f.scarcest(m.Index)
 	}
+	scarce := f.hasUnsent() && f.unsent.Test(uint(piece.Index))
 	if !n.foreign && !n.slow {
-		f.passedOn(piece.Index, n.link.Peer())
+		f.passedOn(piece.Index, n)
 	}
 	if m.Paced {
 		if len(n.uploads) == 0 {
 			n.fed = s.now
 		}
-		n.uploads = append(n.uploads, upload{m.ID, f.layout.Length(piece.Index) - m.Offset})
+		n.uploads = append(n.uploads, upload{id: m.ID, bytes: f.layout.Length(piece.Index) - m.Offset, scarce: scarce})
 		s.pace(n)
 	}
 	s.Host.Upload(n.link, piece)
@@ -74,6 +77,10 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 // admits reports whether a request that was not invited can be served at once.
 func (s *Swarm) admits(n *neighbour, f *file) bool {
 	if s.sparesUplink() && (n.slow || !f.hasUnsent()) {
+		return false
+	}
+	// An uplink that carries one piece at a time starts with the smallest file, which the origin cannot send again.
+	if scarce := n.unsentFile(); s.sendsSingly() && scarce != nil && scarce != f && scarce.key.Tiny() {
 		return false
 	}
 	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, func(other *neighbour) bool { return other != n && s.deserves(other) }) {
@@ -137,10 +144,34 @@ func (f *file) hasUnsent() bool {
 }
 
 // passedOn notes that a piece is going to a peer who can spread it.
-func (f *file) passedOn(piece int, to wire.Addr) {
+func (f *file) passedOn(piece int, n *neighbour) {
+	if v := n.view(f.key); v != nil && f.unsent.Test(uint(piece)) {
+		v.entrusted = append(v.entrusted, piece)
+	}
 	f.unsent.Clear(uint(piece))
-	if !slices.Contains(f.takers, to) {
+	if to := n.link.Peer(); !slices.Contains(f.takers, to) {
 		f.takers = append(f.takers[max(0, len(f.takers)-maxReferrals+1):], to)
+	}
+}
+
+// takeBackScarce counts as unsent again the pieces that went only to a neighbour that has turned out slow.
+func (n *neighbour) takeBackScarce() {
+	for _, v := range n.views {
+		for _, piece := range v.entrusted {
+			v.file.unsent.SetTo(uint(piece), v.file.held.Test(uint(piece)))
+		}
+		v.entrusted = nil
+		v.file.takers = slices.DeleteFunc(v.file.takers, func(addr wire.Addr) bool { return addr == n.link.Peer() })
+	}
+}
+
+// withdrawUploads ends the uploads that began before the node knew that it should spare its uplink.
+// Their receivers keep what they have, and get the rest sooner from someone else.
+func (s *Swarm) withdrawUploads(n *neighbour) {
+	for _, u := range n.uploads {
+		if s.sparesUplink() && (!u.scarce || n.slow) {
+			s.Host.CancelUpload(n.link, u.id)
+		}
 	}
 }
 
@@ -165,17 +196,20 @@ func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
 // room, so a frozen neighbour cannot keep a slot from the others.
 func (s *Swarm) weighUploads() {
 	var l load
+	large := 0
 	stalledAfter := 2 * max(patience(wire.MinData, s.up.rate), ackPause)
 	for _, n := range s.neighbours {
-		if (!n.invited && len(n.uploads) == 0) || s.now.Sub(n.fed) > stalledAfter {
-			continue
-		}
 		var bytes int64
 		for _, u := range n.uploads {
 			bytes += u.bytes
 		}
+		l.open = l.open || bytes >= manifest.MinPieceLength/2
+		if (!n.invited && len(n.uploads) == 0) || s.now.Sub(n.fed) > stalledAfter {
+			continue
+		}
+		l.peers++
 		if bytes >= manifest.MinPieceLength/2 {
-			l.peers++
+			large++
 		}
 		if n.invited && len(n.views) > 0 {
 			bytes += n.views[0].file.layout.PieceLength
@@ -183,13 +217,17 @@ func (s *Swarm) weighUploads() {
 		l.slots += s.uploadWeight(n)
 		l.bytes += bytes
 	}
+	l.crowded = large > 2 || (large == 2 && l.slots > uploadSlots-1)
 	s.up.load = l
 }
 
+// sendsSingly reports whether the uplink is slow, or may be. It then carries one piece at a time, so
+// that this piece gets out.
+func (s *Swarm) sendsSingly() bool { return s.up.rate == 0 || s.isSlow(int64(s.up.rate)) }
+
 // uploadWeight returns how many slots the uploads to one neighbour take.
 func (s *Swarm) uploadWeight(n *neighbour) float64 {
-	// An uplink that is slow, or may be, carries one piece at a time, so that this piece gets out.
-	if s.up.rate == 0 || s.isSlow(int64(s.up.rate)) {
+	if s.sendsSingly() {
 		return uploadSlots
 	}
 	// A neighbour with few other suppliers can take data faster, so it gets a larger share.

@@ -148,7 +148,7 @@ func TestALateTransferIsResumedElsewhere(t *testing.T) {
 func TestOnlyACrowdLowersTheEstimateOfALink(t *testing.T) {
 	for peers, falls := range map[int]bool{1: false, 4: true} {
 		now := time.Unix(1e9, 0)
-		c := capacity{rate: 100 * testRate, sampled: now, load: load{peers: peers}}
+		c := capacity{rate: 100 * testRate, sampled: now, load: load{open: true, crowded: peers > 2}}
 		for range 10 {
 			now = now.Add(time.Second)
 			c.elapse(time.Second)

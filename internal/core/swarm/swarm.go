@@ -81,6 +81,8 @@ type Swarm struct {
 	supplied time.Time
 	// behind is set if, at the last tick, the neighbours had much more than the node had asked for.
 	behind bool
+	// undersupplied is set if, at the last tick, its downlink had room for those pieces, but their holders had none.
+	undersupplied bool
 }
 
 // file is a file that the node has open, or is opening.
@@ -213,7 +215,7 @@ func (s *Swarm) Busy() bool {
 // Tick acts on whatever has taken too long.
 func (s *Swarm) Tick() {
 	s.rankUplinks()
-	s.behind = s.isBehind()
+	s.weighBacklog()
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}

@@ -17,6 +17,10 @@ type view struct {
 
 	has           *bitset.BitSet // nil until the neighbour's offer arrives
 	sealed, wants bool
+	// offered is set once the neighbour has been sent this node's pieces.
+	offered bool
+	// entrusted are the pieces that this node has passed on to this neighbour and to no other.
+	entrusted []int
 
 	// untold are the pieces gained since the neighbour was last told. The first
 	// weighed of them are known to be of no use to it.
@@ -71,6 +75,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 		return
 	}
 	v.untold, v.weighed, v.exhausted = nil, 0, false
+	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
 	})
@@ -111,13 +116,15 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	if fresh {
 		v = s.addView(n, f)
 	}
+	// Where the two first offers have crossed, ours is the answer to its question.
+	answered := v.has == nil && v.offered
 	v.has, v.sealed, v.wants = m.Held.Unpack(f.layout.Pieces()), m.Sealed, m.Wants
 	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:
 		s.dropView(v)
 		return
-	case fresh || m.Ask:
+	case fresh || (m.Ask && !answered):
 		s.offer(v, false)
 	}
 	s.shareRates(n)

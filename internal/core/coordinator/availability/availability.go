@@ -298,3 +298,6 @@ func (h *Holding) countWish(delta int) {
 		h.Member.wishes += delta
 	}
 }
+
+// Size returns how many members the census knows.
+func (c *Census) Size() int { return len(c.members) }

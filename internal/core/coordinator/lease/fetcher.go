@@ -31,6 +31,8 @@ type fetcher struct {
 	// pieces on, and a failure of the origin leaves every fetcher resting.
 	resting time.Time
 	denials int
+	// granted counts its leases.
+	granted int
 }
 
 func newFetchers() fetchers {
@@ -43,6 +45,13 @@ func (fs *fetchers) of(m *availability.Member) *fetcher {
 		fs.records[m] = &fetcher{}
 	}
 	return fs.records[m]
+}
+
+func (fs *fetchers) granted(m *availability.Member) int {
+	if record := fs.records[m]; record != nil {
+		return record.granted
+	}
+	return 0
 }
 
 func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
@@ -92,8 +101,8 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 		m, untried := h.Member, p.fetchers.records[h.Member] == nil
 		cost := [...]int{
 			max(handicap*unfit(m), restHandicap*resting(m)) + restHandicap*flag(p.spares(m, len(candidates))) +
-				n.uploaders.handicap(m, n) +
-				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
+				p.uploadHandicap(m, n) +
+				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots() && !n.probing()) + load[m],
 			2*unfit(m) + resting(m),
 			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
 			flag(untried),

@@ -57,6 +57,11 @@ func (p *plan) offer(n *need) *offer {
 	affords := n.budget.Affords
 	if pieces.None() {
 		pieces, o.urgency = n.unreplicatedPieces, secondCopy
+		// Holders send their earliest pieces first, so those are the ones that will get out by themselves.
+		last, _ := pieces.PreviousSet(pieces.Len() - 1)
+		for from = last; from > 0 && last-from+1 < uint(limit) && pieces.Test(from-1); {
+			from--
+		}
 		affords = func(bytes int64) bool { return n.affordsAfter(p.now.Sub(n.watch.unreplicated.since), bytes) }
 	}
 	if pieces.None() {

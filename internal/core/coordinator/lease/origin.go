@@ -113,16 +113,12 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		if o == nil || !p.prudent(n, o.lease) {
 			continue
 		}
-		exposed := n.exposed
-		if n.uploaders.shared && !n.uploaders.anyProven {
-			exposed += n.Layout.PieceLength // A small file waits for a proven uploader, while there is other work.
-		}
 		cost := [...]int64{
 			int64(flag(n.lent)),
 			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
 			p.backlog.rank(n.release, running),
 			int64(o.urgency),
-			int64(flag(n.overexposed())) * 1000 * exposed / n.Key.Size,
+			p.risk(n),
 			n.Bytes(n.lacking),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {

@@ -123,7 +123,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 		l.Spent = n.budget.Spent()
 		n.exposed += l.Bytes()
 	}
-	p.fetchers.of(to)
+	p.fetchers.of(to).granted++
 	p.supersede(l)
 	p.add(l)
 	return l

@@ -23,7 +23,7 @@ type uploaders struct {
 	least int64
 	// anyProven is set if one of the members is proven.
 	anyProven bool
-	// shared is set if anybody has pieces to pass on to another member.
+	// shared is set if several members want the file, and so wait for each other's pieces.
 	shared bool
 }
 
@@ -57,28 +57,33 @@ func (u uploaders) proven(m *availability.Member) bool { return m.Uplink > 0 && 
 
 func (u uploaders) weak(m *availability.Member) bool { return m.Uplink > 0 && m.Uplink < u.least }
 
-// handicap returns how many leases a member's uplink counts for when a fetcher is chosen.
+// uploadHandicap returns how many leases a member's uplink counts for when a fetcher is chosen.
 // An unproven member gets its turn, unless the file could not afford to lose its work.
-func (u uploaders) handicap(m *availability.Member, n *need) int {
-	switch {
+func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
+	switch u := n.uploaders; {
 	case !u.shared || u.proven(m):
 		return 0
 	case u.weak(m):
 		return 2 * uplink.MaxSlots
+	case n.probing():
+		return min(p.fetchers.granted(m), uplink.MinSlots) // If some turn out weak, each is left with little.
 	case !u.anyProven:
 		return 0
 	case n.overexposed():
-		return uplink.MaxSlots
+		return uplink.MinSlots / 2
 	default:
 		return 1
 	}
 }
 
+// probing reports whether leases should go to members that have had none, to find a good uploader
+// before more of the file is at risk than its slack could replace.
+func (n *need) probing() bool {
+	return !n.uploaders.anyProven && !n.budget.AffordsOptional(2*n.exposed)
+}
+
 // atRisk returns the pieces that are in the site, and that no proven uploader holds.
 func (u uploaders) atRisk(f *availability.File) *bitset.BitSet {
-	if !u.shared {
-		return f.None()
-	}
 	pieces := f.Tally().Once.Clone()
 	for _, h := range f.Holdings {
 		if u.proven(h.Member) && h.Usable() {
@@ -92,3 +97,20 @@ func (u uploaders) atRisk(f *availability.File) *bitset.BitSet {
 
 // overexposed reports whether the slack could not replace what is at risk of the file, and one more piece.
 func (n *need) overexposed() bool { return !n.budget.AffordsOptional(n.exposed + n.Layout.PieceLength) }
+
+// risk ranks a file by how much more of it would be out of the slack's reach with one more lease. Lower is better.
+func (p *plan) risk(n *need) int64 {
+	const whole = 1000
+	exposed := n.exposed
+	if !n.uploaders.anyProven {
+		exposed += n.Layout.PieceLength // So a small file waits for a proven uploader, while there is other work.
+	}
+	switch {
+	case !n.overexposed() || p.cfg.Census.Size() == 1:
+		return 0
+	case !n.uploaders.shared && !n.Key.Tiny():
+		return whole - 1 // The others may never ask, so a lone asker finishes its files one by one from here on.
+	default:
+		return whole * exposed / n.Key.Size
+	}
+}
