@@ -3,6 +3,7 @@ package node
 import (
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/node/coding"
@@ -13,15 +14,27 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
+// offerLife is how long a list of bases stands on a link. Every file that is sealed changes the list, and a release
+// of thousands of files must not send it for each.
+const offerLife = 10 * time.Second
+
 // codedLinks is what this node and its peers have told each other about coded frames.
 type codedLinks struct {
 	// library is safe for concurrent use.
 	library *coding.Library
 	wants   *wants
+	site    string
 	wanRate int64
 	// sent are the terms that this node last sent on a link, and heard those that it last got.
-	sent  map[wire.Link]*wire.Coding
+	sent  map[wire.Link]sentTerms
 	heard map[wire.Link]peerTerms
+	// changed is when a pull last began, or a base last failed.
+	changed time.Time
+}
+
+type sentTerms struct {
+	*wire.Coding
+	at time.Time
 }
 
 // peerTerms is how to code for one peer.
@@ -30,21 +43,33 @@ type peerTerms struct {
 	rate    int64
 }
 
-func newCodedLinks(library *coding.Library, w *wants, wanRate int64) *codedLinks {
+func newCodedLinks(library *coding.Library, w *wants, site string, wanRate int64) *codedLinks {
 	return &codedLinks{
-		library: library, wants: w, wanRate: wanRate, sent: map[wire.Link]*wire.Coding{}, heard: map[wire.Link]peerTerms{},
+		library: library, wants: w, site: site, wanRate: wanRate,
+		sent: map[wire.Link]sentTerms{}, heard: map[wire.Link]peerTerms{},
 	}
 }
 
 // AcceptCoded implements swarm.Host.
 func (c *codedLinks) AcceptCoded(from wire.Link, key source.Key) {
-	terms := &wire.Coding{Rate: c.wanRate, Owner: c.wants.reader(key)}
+	terms := &wire.Coding{Owner: c.wants.reader(key)}
+	last := c.sent[from]
+	current := last.at.After(c.changed) && time.Since(last.at) < offerLife
+	if current && last.Owner == terms.Owner {
+		return
+	}
+	if from.Site() != c.site {
+		terms.Rate = c.wanRate
+	}
 	terms.Bases = c.library.Offer(terms.Owner)
-	if last := c.sent[from]; last == nil || last.Owner != terms.Owner || !slices.Equal(last.Bases, terms.Bases) {
-		c.sent[from] = terms
+	if last.Coding == nil || last.Owner != terms.Owner || !slices.Equal(last.Bases, terms.Bases) {
 		from.Send(terms)
 	}
+	c.sent[from] = sentTerms{Coding: terms, at: time.Now()}
 }
+
+// review has the bases listed again before the next request on each link.
+func (c *codedLinks) review() { c.changed = time.Now() }
 
 func (c *codedLinks) hear(link wire.Link, terms *wire.Coding) {
 	c.heard[link] = peerTerms{encoder: c.library.NewEncoder(terms), rate: terms.Rate}

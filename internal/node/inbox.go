@@ -113,6 +113,7 @@ func (s *sink) outcome() swarm.Outcome {
 	switch {
 	case s.err == nil && s.link.Site() == s.site:
 		s.tally.receive(s.slot, status.Bytes{Site: length})
+		s.tally.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
 		return swarm.Stored
 	case s.err == nil:
 		s.tally.receive(s.slot, status.Bytes{Remote: length})
@@ -120,6 +121,7 @@ func (s *sink) outcome() swarm.Outcome {
 		return swarm.Stored
 	case wrongBase: // Nobody is blamed: this node may have evicted the base, or either copy may have rotted.
 		s.tally.counts.FailedDeltas++
+		s.coded.review()
 		return swarm.Unused
 	case errors.Is(s.err, storage.ErrClaim), errors.Is(s.err, codec.ErrMalformed):
 		s.tally.counts.WrongPieces++

@@ -94,6 +94,7 @@ type Node struct {
 	member    *core.Member
 	transport *transport.Transport
 	leases    *leases
+	coded     *codedLinks
 	tally     tally
 
 	openFiles *openFiles
@@ -181,10 +182,10 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.gate.pins = n.janitor.Pins
 	n.resolver.gate = n.gate
 	n.wants.bases = coding.NewLibrary(files, n.gate.ledger)
-	coded := newCodedLinks(n.wants.bases, n.wants, cfg.WANRate)
+	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version, UploadRate: cfg.UploadRate,
-		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: coded, tally: &n.tally, site: cfg.Site},
+		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, tally: &n.tally, site: cfg.Site},
 	})
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
@@ -193,7 +194,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
 	n.leases = newLeases(n.loop, fetch.New(client), n.openFiles, n.wants, &n.tally, cfg.Log)
 	n.member = core.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.openFiles, uploads{n.openFiles, coded}, coded, n.wants, n.leases, n.resolver, roster, receipts,
+		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, roster, receipts,
 	})
 	n.loop.member = n.member
 	n.openFiles.takeStock()

@@ -52,6 +52,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		p.places[e.Path] = i
 	}
 	defer func() { p.drop(p.wants) }()
+	n.loop.Post(n.coded.review)
 	p.want()
 	n.loop.Post(func() { n.resolver.save(p.question, listing, nil) })
 	err := p.await(allowed)
@@ -137,7 +138,7 @@ type pull struct {
 	listing  source.Listing
 	places   map[string]int // in the listing, by path
 	release  uint64
-	owner    access.Owner // stands for the repository, if that is private
+	owner    access.Owner // stands for the repository or bucket, if that is private
 	update   func(status.File)
 	sealed   func(source.Entry, storage.Record, string) error
 	note     jobs.Note
@@ -155,9 +156,12 @@ func (p *pull) want() {
 	for ; len(p.queue) > 0 && len(p.wants) < maxWants; p.queue = p.queue[1:] {
 		x := &want{
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
-			release: p.release, private: p.listing.Secret(), owner: p.owner, granted: p.granted,
+			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
 		x.source = p.node.ownerOf(x.location, p.token)
+		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.
+			x.owner = p.owner
+		}
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}

@@ -43,7 +43,7 @@ type want struct {
 	credential uint64
 	release    uint64
 	private    bool
-	// owner stands for the repository that let the caller in, if that is a private one.
+	// owner stands for the hub's repository that let the caller in, if that is a private one.
 	owner access.Owner
 	// source stands for whoever listed the file, private or not.
 	source access.Owner

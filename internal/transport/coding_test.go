@@ -76,8 +76,9 @@ func TestFramesAreCodedUnlessTheLinkIsFasterThanTheCoder(t *testing.T) {
 		"a thin link":                 {coder: 1e9, link: 10e6, coded: true},
 		"a fast link":                 {coder: 1e9, link: 3e9},
 		"a fast link under a ceiling": {coder: 1e9, link: 3e9, ceiling: 100e6, coded: true},
+		"a receiver short of CPU":     {coder: 700e6, link: 250e6},
 		"a base on a slow disk":       {coder: 50e6, link: 200e6},
-		"a process that was paused":   {coder: 1e9, link: 200e6, pause: time.Minute, coded: true},
+		"a process that was paused":   {coder: 1e9, link: 100e6, pause: time.Minute, coded: true},
 	} {
 		var costs costs
 		coded := 0
@@ -86,10 +87,10 @@ func TestFramesAreCodedUnlessTheLinkIsFasterThanTheCoder(t *testing.T) {
 			if costs.worthCoding(c.ceiling) {
 				coded++
 				bytes = length * 2 / 3
-				costs.coded(length, took(length, c.coder))
+				costs.coded(length, bytes, took(length, c.coder))
 			}
 			if i == frames/2 && c.pause > 0 {
-				costs.coded(length, c.pause)
+				costs.coded(length, bytes, c.pause)
 			}
 			costs.wrote(bytes, took(bytes, c.link))
 		}

@@ -75,6 +75,8 @@ type Transport struct {
 	throttle             *throttle
 
 	sentData, sentControl atomic.Int64
+	// pacedWriters counts the paced links that have something to send.
+	pacedWriters atomic.Int64
 }
 
 // Listen binds the node's address.

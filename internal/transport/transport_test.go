@@ -304,7 +304,7 @@ func TestTheQuietestLinkMakesRoom(t *testing.T) {
 // FuzzReader feeds a link any bytes. Only the requested pieces may reach a sink,
 // each once and whole, and the link must end once and leave nothing reserved.
 func FuzzReader(f *testing.F) {
-	small := source.Key{Kind: source.SHA256, Size: 3}
+	small := source.Key{Kind: source.SHA256, Size: 8}
 	frames := func(messages ...wire.Message) []byte {
 		var buf bytes.Buffer
 		for _, m := range messages {
@@ -312,10 +312,11 @@ func FuzzReader(f *testing.F) {
 		}
 		return buf.Bytes()
 	}
-	piece, data := frames(&wire.Piece{ID: 1, Key: small}), []byte("\x00\x00\x00\x00\x03abc")
+	piece, data := frames(&wire.Piece{ID: 1, Key: small}), []byte("\x00\x00\x00\x00\x08abcdefgh")
 	f.Add(slices.Concat(piece, frames(&wire.Have{Key: small}), data, piece, data))
 	f.Add(slices.Concat(piece, frames(&wire.Refuse{ID: 1}), data))
 	f.Add(slices.Concat(frames(&wire.Piece{ID: 2, Key: small}), []byte("\xc8\x00\x00\x00\x01x"), data[:6]))
+	f.Add(slices.Concat(piece, []byte("\x64\x00\x00\x00\x05\x00\x00\x00\x08a")))
 	f.Add([]byte("\x0f\x00\x10\x00\x00\xa0"))
 
 	f.Fuzz(func(t *testing.T, input []byte) {

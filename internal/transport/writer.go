@@ -113,12 +113,18 @@ func (l *link) take(frameLength int64) (messages []wire.Message, c chunk, ok boo
 }
 
 func (l *link) write(s *stream) {
+	if l.paced.Load() {
+		l.transport.pacedWriters.Add(1)
+		defer l.transport.pacedWriters.Add(-1)
+	}
 	for {
 		frameLength := int64(wire.MaxData)
 		if l.paced.Load() {
 			frameLength = s.window.fit(s.socket, l.rate.Load())
 			// Waiting here, and not in the write, lets messages that come meanwhile go first.
+			began := time.Now()
 			s.window.awaitRoom(s.socket)
+			s.costs.waited(l.ownTime(began))
 		}
 		messages, c, ok := l.take(frameLength)
 		if !ok {
@@ -167,7 +173,7 @@ func (l *link) writeChunk(s *stream, out *bytes.Buffer, frames []byte, c chunk) 
 	}
 	began := time.Now()
 	err := l.writeData(s, out, kind, frames)
-	s.costs.wrote(len(frames)-headroom, time.Since(began))
+	s.costs.wrote(len(frames)-headroom, l.ownTime(began))
 	return err
 }
 

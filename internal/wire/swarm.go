@@ -69,6 +69,8 @@ type Ack struct {
 	Bytes int64 `cbor:"1,keyasint,omitzero"`
 	// Ended, if set, is a request whose Piece or Refuse has arrived.
 	Ended uint32 `cbor:"2,keyasint,omitzero"`
+	// Shrank says that its piece came coded, in far fewer bytes than Bytes counts for it.
+	Shrank bool `cbor:"70,keyasint,omitzero"`
 }
 
 // LinkRates is what a node's link has been seen to carry, in bytes a second. Zero means unknown.

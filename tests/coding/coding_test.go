@@ -40,24 +40,25 @@ func filesOf(c weights.Checkpoint) (files []hub.File) {
 	return files
 }
 
-// sites is two sites of one node each. The far one uses the hub, and the near one takes pieces from the far one.
-type sites struct {
+// pair is two nodes. The far one uses the hub, and the near one takes pieces from the far one.
+type pair struct {
 	*cluster.Cluster
 	near, far *cluster.Node
 }
 
-func start(t *testing.T, repos ...hub.Repo) sites {
+// start returns a pair in two sites.
+func start(t *testing.T, repos ...hub.Repo) pair {
 	c := cluster.New(t, 0, repos...)
-	s := sites{Cluster: c, far: c.Serve(1)[0]}
+	s := pair{Cluster: c, far: c.Serve(1)[0]}
 	// An origin rate this low gives the near site one piece from the hub, and no more.
 	s.near = c.NewSite().Me().Serve("--site", "near", "--remote", cluster.Site+"="+s.far.Listen,
 		"--wan-rate", "16MiB", "--origin-rate", "1KiB")
 	return s
 }
 
-// pull has the far site pull a repository and then the near one, and checks the files. It returns the share
-// of the bytes from the other site that crossed the link, as the near site's user is told.
-func (s sites) pull(repo string, env ...string) (ratio float64) {
+// pull has the far node pull a repository and then the near one, and checks the files. It returns the share
+// of the bytes from the far node that crossed the link, as the near node's user is told.
+func (s pair) pull(repo string, env ...string) (ratio float64) {
 	s.Helper()
 	user := s.Me().With(env...)
 	versions := s.Hub.Versions(repo, hub.DefaultBranch)
@@ -75,25 +76,26 @@ func (s sites) pull(repo string, env ...string) (ratio float64) {
 	for event := range strings.Lines(events) { // Only progress events have the field.
 		s.Must(json.Unmarshal([]byte(event), &last))
 	}
-	if last.Received.Remote < first.Size/2 {
-		s.Fatalf("little of %s came from the other site: %+v", repo, last.Received)
+	fromFar := last.Received.Remote + last.Received.Site
+	if fromFar < first.Size/2 {
+		s.Fatalf("little of %s came from the far node: %+v", repo, last.Received)
 	}
-	return 1 - float64(last.Received.Saved)/float64(last.Received.Remote)
+	return 1 - float64(last.Received.Saved)/float64(fromFar)
 }
 
-func (s sites) wantRatio(what string, got, want float64) {
+func (s pair) wantRatio(what string, got, want float64) {
 	s.Helper()
 	if got < want-0.02 || got > want+0.02 {
 		s.Errorf("%s crossed at %.3f of its size, want about %.3f", what, got, want)
 	}
 }
 
-func (s sites) status() (node status.Node) {
+func (s pair) status() (node status.Node) {
 	s.Must(json.Unmarshal([]byte(s.near.Status()), &node))
 	return node
 }
 
-func (s sites) get(path string) string {
+func (s pair) get(path string) string {
 	resp, err := http.Get(s.near.URL + path)
 	s.Must(err)
 	defer resp.Body.Close()
@@ -166,7 +168,7 @@ func TestADamagedBaseCostsOnlyTime(t *testing.T) {
 }
 
 // storedFile returns where a node keeps a file.
-func storedFile(s sites, n *cluster.Node, digest string, size int64) string {
+func storedFile(s pair, n *cluster.Node, digest string, size int64) string {
 	paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "*", "*"+digest+"*"))
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil && info.Size() == size {
@@ -193,4 +195,15 @@ func TestAPrivateBaseRevealsNothingToOthers(t *testing.T) {
 		t.Errorf("the status tells every user that private files saved %d bytes", saved)
 	}
 	s.wantRatio("a public guess", s.pull("snoop/public"), 0.67)
+}
+
+func TestANeighbourOnAThinLinkSendsDeltas(t *testing.T) {
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: filesOf(first)}, hub.Repo{Name: "org/next", Files: filesOf(step)})
+	s := pair{Cluster: c, far: c.Me().Serve("--upload-rate", "8MiB"), near: c.Me().Serve()}
+	c.Settle()
+	s.wantRatio("the first checkpoint", s.pull("org/model"), 1)
+	// The sender takes a few frames to find that its link is slow.
+	if ratio := s.pull("org/next"); ratio > 0.5 {
+		t.Errorf("a step crossed at %.3f of its size", ratio)
+	}
 }

@@ -1,2 +1,2 @@
-// Package coding sends made-up checkpoints between two sites of real daemons, coded and as deltas.
+// Package coding sends made-up checkpoints between real daemons, coded and as deltas.
 package coding

@@ -44,9 +44,11 @@ func site(name string, machines int) *wire.Summary {
 	addr, all := netip.MustParseAddrPort("10.0.0.1:7400"), int64(machines)
 	s := &wire.Summary{
 		Site: name, Coordinator: addr, Silent: []int{2},
-		Rates: status.Bytes{Origin: 240 << 20, Site: all * 200 << 20}, Received: status.Bytes{Origin: size, Site: all * size},
+		Rates:    status.Bytes{Origin: 240 << 20, Site: all * 200 << 20},
+		Received: status.Bytes{Origin: size, Site: all * size, Saved: 40 << 30},
 	}
 	moving := wire.Release{ID: 1, Name: "org/model", Commit: "c0ffee0123", Size: size, Held: all * size / 2, Wanted: all * size, Rate: all * 200 << 20}
+	moving.Received = status.Bytes{Origin: size / 5, Saved: 12 << 30}
 	finished := wire.Release{ID: 2, Size: size, Held: all * size, Wanted: all * size, Longest: 10 * time.Minute, Rest: time.Minute}
 	for i := range machines {
 		s.Machines = append(s.Machines, fmt.Sprintf("%s-%04d (10.0.%d.%d:7400)", name, i, i/256, i%256))
@@ -157,6 +159,8 @@ func TestAThousandMachinesInABrowser(t *testing.T) {
 
 	b.shows("#figures", "1,038")
 	b.shows(".release", "of 1,038 machines verified")
+	b.shows("#figures", "80 GiB saved by coding")
+	b.shows(".release", "24 GiB saved by coding")
 	b.shows("#history", "Private release")
 	b.shows(".stragglers tr", "failed: "+hostile)
 	b.do(chromedp.Click(".stragglers button"))

@@ -20,6 +20,9 @@ type capacity struct {
 	sampled time.Time
 	// reached is set if the link has been seen full. Until then the rate is only a lower bound.
 	reached bool
+	// inflated is set once coded pieces have counted toward the rate. They count at their full length, which
+	// suits the rest of their release, but may be far more than the link can carry of the next one.
+	inflated bool
 
 	// load is what the link has been doing since the last call of elapse.
 	load load
@@ -94,9 +97,11 @@ func (c *capacity) update(now time.Time) {
 	case wholePiece && float64(c.bytes) > 2*c.rate*sampleTime.Seconds():
 		c.rate = sample
 	case c.busy < sampleTime && (!wholePiece || c.load.open):
-		if now.Sub(c.sampled) > forgetRateAfter {
+		age := now.Sub(c.sampled)
+		if age > forgetRateAfter || (c.inflated && !c.load.open && age > forgetInflatedAfter) {
 			c.rate = 0
 			c.reached = false
+			c.inflated = false
 		}
 		return
 	case c.rate == 0 && (crowded || c.bytes > 0):
@@ -106,7 +111,7 @@ func (c *capacity) update(now time.Time) {
 	case crowded || sample > c.rate:
 		c.rate = math.Sqrt(c.rate * sample)
 	}
-	*c = capacity{rate: c.rate, sampled: now, reached: c.reached || crowded, load: c.load}
+	*c = capacity{rate: c.rate, sampled: now, reached: c.reached || crowded, inflated: c.inflated, load: c.load}
 }
 
 // patience returns how long so many bytes usually take on one of the link's slots, at a rate.

@@ -20,7 +20,7 @@ type rig struct {
 	wiretest.Dialer
 	key                source.Key
 	uploaded, rechecks []int
-	adopted            int
+	adopted, accepted  int
 	begun              map[int]int64
 }
 
@@ -42,7 +42,7 @@ func (r *rig) Begun(_ source.Key, piece int) int64  { return r.begun[piece] }
 func (r *rig) Pace(wire.Link, int64)                {}
 func (r *rig) Recheck(_ source.Key, piece int)      { r.rechecks = append(r.rechecks, piece) }
 func (r *rig) Adopt(source.Key, []manifest.Hash)    { r.adopted++ }
-func (r *rig) AcceptCoded(wire.Link, source.Key)    {}
+func (r *rig) AcceptCoded(wire.Link, source.Key)    { r.accepted++ }
 func (r *rig) CancelUpload(wire.Link, uint32)       {}
 func (r *rig) SendLayer(wire.Link, source.Key)      {}
 

@@ -24,29 +24,6 @@ type importJob struct {
 	saving  Saving
 }
 
-// Saving is what coding did for some pieces.
-type Saving struct {
-	// Bytes is how many were kept off the link.
-	Bytes int64
-	// Delta is set if any came as differences from a base.
-	Delta bool
-}
-
-// Add adds another saving.
-func (s *Saving) Add(other Saving) {
-	s.Bytes += other.Bytes
-	s.Delta = s.Delta || other.Delta
-}
-
-// Saved says what coding did for the piece that answers a request. It comes before Arrived.
-func (s *Swarm) Saved(link wire.Link, request uint32, saving Saving) {
-	if n := s.neighbourOn(link); n != nil {
-		if r := n.request(request); r != nil && r.job != nil {
-			r.job.saving.Add(saving)
-		}
-	}
-}
-
 // Import starts on a lease from another site, for a file that is loaded.
 func (s *Swarm) Import(l wire.Lease) {
 	job := &importJob{Lease: l, from: s.neighbourAt(l.From, l.Site), began: s.now}

@@ -29,6 +29,8 @@ type downloader struct {
 
 	// waitingSince is when this node was put in the neighbour's line, or zero if it may ask at will.
 	waitingSince time.Time
+	// codes is set once the neighbour has been told that it may send coded frames.
+	codes bool
 	// invitation is a Ready that has yet to be answered.
 	invitation *wire.Ready
 	// deprioritised is until when the neighbour is asked only for what nobody else has.
@@ -42,6 +44,7 @@ type request struct {
 	piece     int
 	bytes     int64 // that were lacking of the piece
 	cancelled bool
+	shrank    bool // its piece came in far fewer bytes
 	job       *importJob
 }
 
@@ -217,6 +220,9 @@ func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 	n.requests = append(n.requests, r)
 	r.file.asked.Set(uint(r.piece))
 	s.shareRates(n)
+	if r.job == nil {
+		s.allowCoding(n, r.file)
+	}
 	// Between sites the leases limit what is in flight, and an invitation would cost a long round trip.
 	n.link.Send(&wire.Request{
 		ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny && offset == 0, Offset: offset, Paced: !n.foreign,
@@ -254,7 +260,8 @@ func (s *Swarm) acknowledge(n *neighbour, ended uint32) {
 	if !n.foreign {
 		n.reported = n.link.Progress()
 		n.reportedAt = s.now
-		n.link.Send(&wire.Ack{Bytes: n.reported, Ended: ended})
+		r := n.request(ended)
+		n.link.Send(&wire.Ack{Bytes: n.reported, Ended: ended, Shrank: r != nil && r.shrank})
 	}
 }
 

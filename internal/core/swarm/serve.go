@@ -186,6 +186,7 @@ func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
 		n.acked = m.Bytes
 		n.fed = s.now
 	}
+	s.up.inflated = s.up.inflated || m.Shrank
 	n.uploads = slices.DeleteFunc(n.uploads, func(u upload) bool { return u.id == m.Ended })
 	if len(n.uploads) > 0 {
 		s.pace(n)

@@ -94,6 +94,8 @@ type file struct {
 	backlog int64     // the bytes lacking of that release, as of the last tick
 	began   time.Time // when it was last wanted anew
 	news    bool      // a piece has been gained since the neighbours were told
+	// hasBase is set if the node may store an earlier version, so that neighbours could send it deltas.
+	hasBase bool
 	// hastened is set if somebody waits for the first piece alone.
 	hastened bool
 	// unchained is set once a piece may be held without the whole-file hash's state
@@ -168,6 +170,7 @@ func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f := s.files[key]
 	before := f.wants()
+	f.hasBase = want.HasBase
 	if f.release = want.Release; f.wants() != before {
 		clear(f.vigils)
 		f.began = s.now

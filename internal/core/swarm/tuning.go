@@ -51,6 +51,8 @@ const (
 	// forgetRateAfter is how long an estimate outlives its last sample. A link that looked
 	// slow is avoided, so only forgetting gives it another chance.
 	forgetRateAfter = 2 * time.Minute
+	// forgetInflatedAfter is the same for an estimate that includes coded pieces: a pause between releases.
+	forgetInflatedAfter = 2 * sampleTime
 	// slowFactor is how many times slower than other uplinks one must be to be avoided.
 	slowFactor = 10
 )

@@ -54,6 +54,7 @@ function join(id, parts) {
     rate: total((p) => p.rate),
     origin: total((p) => p.received.origin),
     saved: total((p) => fromPeers(p.received)),
+    coded: total((p) => p.received.saved ?? 0),
     machines: total((p) => p.machines.length),
     done: total((p) => p.done),
     late: total((p) => p.machines.filter((m) => m.level > Level.done).length),

@@ -97,15 +97,14 @@ function renderRelease(card, r) {
     commit: r.commit,
     size: size(r.size),
     pace: list(`${number(r.done)} of ${count(r.machines, "machine")} verified`, r.rate && rate(r.rate),
-      timeLeft(r), complete && `longest wait ${duration(seconds(r.longest))}`),
+      r.coded && `${size(r.coded)} saved by coding`, timeLeft(r), complete && `longest wait ${duration(seconds(r.longest))}`),
     percent: complete ? "100%" : percent(Math.min(r.held, r.wanted - 1), r.wanted),
   });
   $("progress", card).value = r.wanted ? r.held / r.wanted : 0;
   const crowd = Math.max(...r.parts.map((p) => p.machines.length)), wanted = query();
   repeat($(".rows", card), "row", r.parts, (row, part) => {
     const n = part.machines.length, done = `${number(part.done)} of ${number(n)} verified`;
-    const copies = `${(part.received.origin / (part.size || 1)).toFixed(2)}× from the origin`;
-    fill(row, { site: part.site, done, copies: list(copies, part.received.saved && `${size(part.received.saved)} saved by coding`) });
+    fill(row, { site: part.site, done, copies: `${(part.received.origin / (part.size || 1)).toFixed(2)}× from the origin` });
     $(".machines", row).ariaLabel = `Machines in ${part.site}: ${done}`;
     drawMachines($(".machines", row), part.machines, crowd, (name) => name.toLowerCase().includes(wanted));
     // A site in which nobody waits sends no map: its finished machines have every piece.
