@@ -9,7 +9,7 @@ ARCHES ?= amd64 arm64
 # The last tag and what came since, in a form that sorts as a Debian version.
 VERSION ?= $(or $(shell git describe --tags --match 'v*' 2>/dev/null | sed 's/^v//; s/-/+/g'),0.0.0+$(shell git rev-list --count HEAD).g$(shell git rev-parse --short HEAD))
 
-.PHONY: build dist deb test lint format fuzz bench audit
+.PHONY: build dist deb test lint format fuzz bench audit helm chart
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -18,6 +18,8 @@ dist: ## Build static Linux binaries for ARCHES into dist/
 	set -e; for arch in $(ARCHES); do \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/kettle-linux-$$arch \
 			-ldflags '-s -w -X github.com/kettle-swarm/kettle/internal/cli.release=$(VERSION)' ./cmd/kettle; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/kettle-csi-linux-$$arch \
+			-ldflags '-s -w' ./cmd/kettle-csi; \
 	done
 
 deb: dist ## Build Debian packages for ARCHES into dist/
@@ -31,6 +33,12 @@ test: ## Run every test; add flags with, say, TESTFLAGS=-race
 
 lint: ## Check formatting, layering and likely bugs
 	$(LINT) run
+
+helm: ## Build Helm into bin/, for the chart's tests
+	go build -modfile=tools/helm.mod -o bin/ helm.sh/helm/v4/cmd/helm
+
+chart: helm ## Check the Helm chart and the volume driver; needs root
+	PATH="$(CURDIR)/bin:$$PATH" $(GOTEST) $(TESTFLAGS) ./tests/kubernetes
 
 format: ## Format the code
 	$(LINT) fmt

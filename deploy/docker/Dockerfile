@@ -4,6 +4,7 @@
 FROM alpine:3
 ARG TARGETARCH
 COPY kettle-linux-${TARGETARCH} /usr/bin/kettle
+COPY kettle-csi-linux-${TARGETARCH} /usr/bin/kettle-csi
 RUN mkdir /var/lib/kettle && chown 7400:7400 /var/lib/kettle
 USER 7400:7400
 VOLUME /var/lib/kettle

@@ -23,7 +23,7 @@ type Target struct {
 	URL      string        `json:"url,omitempty"`
 	ID       manifest.Hash `json:"id,omitzero"`
 	// Confined is set by the node on a URL or an identifier that an ordinary user asks
-	// for. Requests on its behalf go only to the origins that the operator allows.
+	// for, or that a caller sends with it set. Requests on its behalf go only to the origins that the operator allows.
 	Confined bool `json:"confined,omitempty"`
 }
 

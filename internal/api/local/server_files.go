@@ -27,13 +27,14 @@ type Recorder interface {
 
 func (x *exchange) pull(ctx context.Context, target source.Target, token string) error {
 	// Parsing again leaves only the targets that a command line can express.
+	confined := target.Confined || !x.fromOperator() // An operator may be asking for someone else.
 	digest := source.StatedDigest(target.URL)
 	target, err := source.ParseTarget(target.String())
 	if err != nil {
 		return err
 	}
 	target = target.Stating(digest)
-	target.Confined = target.Origin() != source.HubOrigin && !x.fromOperator()
+	target.Confined = target.Origin() != source.HubOrigin && confined
 	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {
 		if reason != "" {
 			x.tell(reply{Waiting: reason})

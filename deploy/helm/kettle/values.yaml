@@ -1,0 +1,62 @@
+# The cluster is one site: machines that share a link to the hub.
+site: ""
+
+# The name of a Secret in the release's namespace whose key "fleet.key" came from `kettle keygen`.
+keySecret: kettle-fleet-key
+
+# Built from deploy/docker/Dockerfile. The tag defaults to the chart's appVersion.
+image:
+  repository: kettle
+  tag: ""
+  pullPolicy: IfNotPresent
+imagePullSecrets: []
+
+# The folder on each machine for the weights. Put it on a local disk with room for them.
+dataDir: /var/lib/kettle
+
+# Further flags of `kettle serve`, by name. A list repeats its flag, and a map gives KEY=VALUE pairs:
+#   remote: {oslo: "10.1.0.1:7400,10.1.0.2:7400"}
+settings:
+  # Keep this above the kubelet's threshold, or it evicts pods before Kettle evicts files.
+  keep-free: 200GiB
+  background: true
+  log-format: json
+
+# Further variables of the daemon, such as HTTPS_PROXY.
+env: []
+
+# The daemon uses these ports of its machine.
+ports:
+  peers: 7400
+  endpoint: 7480
+  metrics: 7490
+
+# Set this if the machines' own addresses are IPv6.
+ipv6: false
+clusterDomain: cluster.local
+
+seeds:
+  # Only machines with this label are seeds. With none, all are, which is too many beyond a few dozen machines.
+  nodeLabel: ""
+
+# A Service that leads each pod to the hub endpoint on its own machine. The endpoint then listens on the machine's
+# address, without a key or encryption, and not just on loopback.
+endpoint:
+  enabled: true
+
+csi:
+  enabled: true
+  kubeletDir: /var/lib/kubelet
+  registrarImage: registry.k8s.io/sig-storage/csi-node-driver-registrar:v2.13.0
+  resources:
+    requests: { cpu: 10m, memory: 32Mi }
+
+resources:
+  requests: { cpu: 100m, memory: 128Mi }
+# Keep this well under half. Daemons with a wrong key that made up a majority would count as ready.
+maxUnavailable: 10%
+priorityClassName: ""
+nodeSelector:
+  kubernetes.io/os: linux
+tolerations:
+  - { key: nvidia.com/gpu, operator: Exists, effect: NoSchedule }

@@ -1,0 +1,188 @@
+package csi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+const (
+	// redial is the pause between attempts to reach a daemon that is not there.
+	redial = 200 * time.Millisecond
+	// replyTime is how long before a call's deadline the driver answers that a volume is not ready.
+	replyTime = 2 * time.Second
+)
+
+// download has the daemon get and hold one volume's files. It is that pull's observer.
+type download struct {
+	volume volume
+	log    *slog.Logger
+	cancel context.CancelFunc
+	// lastAsked is guarded by the volume's lock.
+	lastAsked time.Time
+
+	// done is closed when result or err is set.
+	done   chan struct{}
+	result pull.Result
+	err    error
+
+	mu      sync.Mutex // guards the rest
+	waiting string
+	planned []source.Entry
+	files   map[source.Key]status.File
+}
+
+func startDownload(daemon local.Client, path string, v volume, log *slog.Logger) *download {
+	ctx, cancel := context.WithCancel(context.Background())
+	d := &download{
+		volume: v, log: log.With("path", path), cancel: cancel, done: make(chan struct{}), files: map[source.Key]status.File{},
+	}
+	go func() {
+		defer close(d.done)
+		d.result, d.err = d.run(ctx, daemon, path)
+	}()
+	return d
+}
+
+// run outlasts restarts of the daemon, and keeps to the commit that it began with.
+func (d *download) run(ctx context.Context, daemon local.Client, path string) (pull.Result, error) {
+	var p *pull.Pull
+	for {
+		var result pull.Result
+		hub, err := daemon.Hub(ctx)
+		if err == nil {
+			if p == nil {
+				p = pull.New(d.volume.request(hub, path), d)
+			}
+			result, err = p.Run(ctx, daemon)
+		}
+		if !errors.Is(err, local.ErrUnreachable) {
+			return result, err
+		}
+		d.Waiting("the Kettle daemon on this machine does not answer in " + daemon.Data)
+		select {
+		case <-ctx.Done():
+			return result, ctx.Err()
+		case <-time.After(redial):
+		}
+	}
+}
+
+func (v volume) request(hub, path string) pull.Request {
+	address := v.address.OnHub(hub)
+	request := pull.Request{
+		Target: address.Target, Path: address.Path, SHA256: address.SHA256, Filter: v.filter, Token: v.token,
+		Hold: &hold.Terms{Volume: path},
+	}
+	// The driver is root, but it asks for whoever can create a pod. They get an ordinary user's rights.
+	request.Target.Confined = true
+	if address.Origin() == source.HTTPOrigin {
+		request.Token = address.Presigned // The hub's token is not for other servers.
+	}
+	return request
+}
+
+// wait reports whether the download has ended. It gives up a little before ctx does, so that the caller's answer
+// still reaches the kubelet.
+func (d *download) wait(ctx context.Context) (ended bool) {
+	defer func() { d.lastAsked = time.Now() }()
+	var nearlyOver <-chan time.Time
+	if deadline, ok := ctx.Deadline(); ok {
+		left := time.Until(deadline)
+		nearlyOver = time.After(left - min(left/4, replyTime))
+	}
+	select {
+	case <-d.done:
+		return true
+	case <-nearlyOver:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (d *download) stop() {
+	d.cancel()
+	<-d.done
+}
+
+// describe says how far the download is, and what it is waiting for.
+func (d *download) describe() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.planned == nil {
+		return d.waiting
+	}
+	var held, size int64
+	waiting := d.waiting
+	for _, e := range d.planned {
+		held += d.files[e.Key].Held
+		size += e.Key.Size
+		if waiting == "" {
+			waiting = d.files[e.Key].Waiting
+		}
+	}
+	text := fmt.Sprintf("this machine has %s of %s", humanize.IBytes(uint64(held)), humanize.IBytes(uint64(size)))
+	if waiting != "" {
+		text += "; " + waiting
+	}
+	return text
+}
+
+// Waiting implements pull.Observer.
+func (d *download) Waiting(reason string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiting = reason
+}
+
+// Note implements pull.Observer.
+func (d *download) Note(text string) { d.log.Info(text) }
+
+// Planned implements pull.Observer.
+func (d *download) Planned(plan pull.Plan) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.planned = plan.Files
+}
+
+// Progress implements pull.Observer.
+func (d *download) Progress(f status.File) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files[f.Key] = f
+}
+
+// Placed implements pull.Observer.
+func (*download) Placed(pull.File) {}
+
+// statusOf turns a pull's error into the driver's.
+func statusOf(err error) error {
+	code := codes.Internal
+	switch errcode.From(err).Kind {
+	case errcode.Invalid:
+		code = codes.InvalidArgument
+	case errcode.RepoNotFound, errcode.RevisionNotFound, errcode.FileNotFound:
+		code = codes.NotFound
+	case errcode.Denied:
+		return grpcstatus.Errorf(codes.PermissionDenied, "%v (a volume's token comes from its nodePublishSecretRef)", err)
+	case errcode.NoSpace:
+		code = codes.ResourceExhausted
+	case errcode.Throttled, errcode.Unavailable:
+		code = codes.Unavailable
+	}
+	return grpcstatus.Error(code, err.Error())
+}

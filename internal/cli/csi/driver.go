@@ -1,0 +1,238 @@
+package csi
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"time"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/moby/sys/mountinfo"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+)
+
+const (
+	// sweepPause is how often the driver looks for holds whose volumes are gone.
+	sweepPause = 5 * time.Second
+	// daemonPatience bounds the calls to the daemon that the next sweep would repeat.
+	daemonPatience = 3 * time.Second
+	// kubeletPatience is how long a download goes on with no call for it. The kubelet calls every few minutes.
+	kubeletPatience = 10 * time.Minute
+)
+
+// driver is the CSI node service.
+type driver struct {
+	spec.UnimplementedNodeServer
+	daemon local.Client
+	nodeID string
+	log    *slog.Logger
+
+	mu sync.Mutex // guards the maps, whose keys are the paths of mounts
+	// busy has the volumes that a call or the sweep is working on. The channel is closed when that ends.
+	busy map[string]chan struct{}
+	// downloads has the volumes that have been asked for, and are not mounted yet.
+	downloads map[string]*download
+}
+
+func newDriver(daemon local.Client, nodeID string, log *slog.Logger) *driver {
+	return &driver{
+		daemon: daemon, nodeID: nodeID, log: log, busy: map[string]chan struct{}{}, downloads: map[string]*download{},
+	}
+}
+
+func (d *driver) NodeGetInfo(context.Context, *spec.NodeGetInfoRequest) (*spec.NodeGetInfoResponse, error) {
+	return &spec.NodeGetInfoResponse{NodeId: d.nodeID}, nil
+}
+
+func (*driver) NodeGetCapabilities(context.Context, *spec.NodeGetCapabilitiesRequest,
+) (*spec.NodeGetCapabilitiesResponse, error) {
+	return &spec.NodeGetCapabilitiesResponse{}, nil
+}
+
+// NodePublishVolume mounts a release once the daemon has all of it. The kubelet gives a call two minutes, which is
+// less than a large download takes. So the download goes on between calls, and each call says how far it has come.
+func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolumeRequest,
+) (*spec.NodePublishVolumeResponse, error) {
+	wanted, err := parseVolume(r)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	path := filepath.Clean(r.TargetPath)
+	unlock, err := d.lock(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if mounted, err := isMounted(path); mounted || err != nil {
+		return &spec.NodePublishVolumeResponse{}, internal(err)
+	}
+	download := d.download(path, wanted)
+	if !download.wait(ctx) {
+		return nil, status.Errorf(codes.Unavailable, "%s is not ready yet: %s", wanted.address.Target, download.describe())
+	}
+	d.endDownload(path)
+	if download.err != nil {
+		d.log.Warn("cannot get a volume's files", "path", path, "error", download.err)
+		return nil, statusOf(download.err)
+	}
+	if err := mountReadOnly(download.result.Path, path); err != nil {
+		return nil, internal(err)
+	}
+	d.log.Info("mounted a volume", "path", path, "commit", download.result.Commit, "id", download.result.ID)
+	return &spec.NodePublishVolumeResponse{}, nil
+}
+
+// NodeUnpublishVolume unmounts a volume, or ends its download. It does not need the daemon, so that pods can be
+// deleted while that is down.
+func (d *driver) NodeUnpublishVolume(ctx context.Context, r *spec.NodeUnpublishVolumeRequest,
+) (*spec.NodeUnpublishVolumeResponse, error) {
+	if r.VolumeId == "" || !filepath.IsAbs(r.TargetPath) {
+		return nil, status.Error(codes.InvalidArgument, "the volume's ID or its absolute target path is missing")
+	}
+	path := filepath.Clean(r.TargetPath)
+	unlock, err := d.lock(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	d.endDownload(path)
+	mounted, err := isMounted(path)
+	if mounted {
+		err = unmount(path)
+	}
+	if err == nil {
+		err = os.Remove(path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, internal(err)
+	}
+	d.endHold(ctx, path)
+	d.log.Info("unmounted a volume", "path", path)
+	return &spec.NodeUnpublishVolumeResponse{}, nil
+}
+
+// tryLock takes a volume for the caller alone and returns nil, or returns a channel that says when to try again.
+func (d *driver) tryLock(path string) (taken <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if done := d.busy[path]; done != nil {
+		return done
+	}
+	d.busy[path] = make(chan struct{})
+	return nil
+}
+
+func (d *driver) unlock(path string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	close(d.busy[path])
+	delete(d.busy, path)
+}
+
+func (d *driver) lock(ctx context.Context, path string) (unlock func(), err error) {
+	for taken := d.tryLock(path); taken != nil; taken = d.tryLock(path) {
+		select {
+		case <-taken:
+		case <-ctx.Done():
+			return nil, status.Error(codes.Aborted, "another call for this volume is under way")
+		}
+	}
+	return func() { d.unlock(path) }, nil
+}
+
+// download returns a locked volume's download. It starts a new one if the volume's Secret has changed.
+func (d *driver) download(path string, wanted volume) *download {
+	found := d.findDownload(path)
+	if found == nil || !reflect.DeepEqual(found.volume, wanted) {
+		d.endDownload(path)
+		found = startDownload(d.daemon, path, wanted, d.log)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.downloads[path] = found
+	}
+	return found
+}
+
+func (d *driver) findDownload(path string) *download {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.downloads[path]
+}
+
+// endDownload stops and forgets a locked volume's download, if it has one.
+func (d *driver) endDownload(path string) {
+	if found := d.findDownload(path); found != nil {
+		found.stop()
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.downloads, path)
+	}
+}
+
+// endHold leaves a failure to the next sweep.
+func (d *driver) endHold(ctx context.Context, path string) {
+	ctx, cancel := context.WithTimeout(ctx, daemonPatience)
+	defer cancel()
+	if err := d.daemon.EndVolume(ctx, path); err != nil {
+		d.log.Warn("cannot end a volume's hold yet", "path", path, "error", err)
+	}
+}
+
+// sweepUntil ends the holds and downloads that no pod needs: those of volumes that were unmounted while the daemon
+// was down, that a reboot has unmounted, or that the kubelet has stopped asking for.
+func (d *driver) sweepUntil(ctx context.Context) {
+	for ctx.Err() == nil {
+		listing, cancel := context.WithTimeout(ctx, daemonPatience)
+		paths, _ := d.daemon.Volumes(listing) // A daemon that is down evicts nothing.
+		cancel()
+		d.mu.Lock()
+		for path := range d.downloads {
+			paths = append(paths, path)
+		}
+		d.mu.Unlock()
+		for _, path := range paths {
+			d.sweep(ctx, path)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(sweepPause):
+		}
+	}
+}
+
+func (d *driver) sweep(ctx context.Context, path string) {
+	if d.tryLock(path) != nil {
+		return
+	}
+	defer d.unlock(path)
+	if found := d.findDownload(path); found != nil && time.Since(found.lastAsked) < kubeletPatience {
+		return
+	}
+	d.endDownload(path)
+	if mounted, err := isMounted(path); err == nil && !mounted {
+		d.endHold(ctx, path)
+	}
+}
+
+func isMounted(path string) (bool, error) {
+	mounted, err := mountinfo.Mounted(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return mounted, err
+}
+
+func internal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.Internal, err.Error())
+}

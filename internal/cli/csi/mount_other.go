@@ -1,0 +1,9 @@
+//go:build !linux
+
+package csi
+
+import "errors"
+
+func mountReadOnly(_, _ string) error { return errors.ErrUnsupported }
+
+func unmount(string) error { return errors.ErrUnsupported }
