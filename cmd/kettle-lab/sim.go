@@ -33,11 +33,14 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	unequal := cmd.Flags().Bool("unequal", false, "draw thin and unequal links without faults, and also judge the worst wait")
 	stored := cmd.Flags().Bool("stored", false, "draw only schedules in which a release that the site stores is pulled under faults")
 	helpers := cmd.Flags().Bool("helpers", false, "draw members that fetch for others: gateways, and sites that lend their links")
-	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "unequal", "helpers")
+	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "unequal", "helpers", "real-size")
 	return func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
 			return sim.DrawAmnesia(seed)
+		case *realSize:
+			return sim.DrawRealSize(seed)
 		case *helpers:
 			return sim.DrawHelpers(seed)
 		case *stored:
