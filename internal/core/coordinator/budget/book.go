@@ -1,14 +1,13 @@
-// Package budget keeps the origin bound: what each file has cost a site, and what
-// more it may.
+// Package budget keeps a site within the origin bound. It records what each file has cost the origin, and decides what
+// more it may cost.
 //
-// A piece is paid while a member that is not dead may hold it. The rest are fresh,
-// and fetched freely. Everything else that costs origin bytes is charged to the
-// file's slack, and stops when the slack is spent:
+// A piece is paid while a member that is not dead may hold it. Any other piece may be fetched for free. Fetching a paid
+// piece again, and any byte that is wasted, is charged to the file's slack, and stops when the slack is spent:
 //
 //	origin bytes ≤ size + spent,  spent ≤ size/4 + size/25 < 0.3 × size
 //
-// A coordinator keeps the [Book], plans by each file's [Budget], and has its
-// successors keep a [Copy]. The package does no I/O and reads no clock.
+// A coordinator keeps the [Book], which has an account for each file, and plans its leases by each file's [Budget].
+// Its replicas keep a [Copy] of the book for the next coordinator. The package does no I/O and reads no clock.
 package budget
 
 import (
@@ -21,30 +20,30 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Any member may hand accounts over, so what they can cost is bounded, in pieces.
+// Any member can send a new coordinator a copy, so the memory that copies may take is limited. It is counted in pieces.
 const (
 	maxInheritance = 1 << 27
 	minAccountCost = 1 << 9
 )
 
-// Book is a site's accounts. One stays open for as long as the census or an
-// inheritance has any trace of its file.
+// Book holds a site's accounts. An account stays open for as long as any member reports its file, or an inherited copy
+// lists it.
 type Book struct {
 	census   *availability.Census
 	leased   func(*availability.File) *bitset.BitSet
 	accounts map[source.Key]*account
-	// inheritance is the cost of the inherited accounts; see maxInheritance.
+	// inheritance is the memory that the inherited accounts take; see maxInheritance.
 	inheritance int
-	// touched are the keys whose accounts changed other than through the census.
+	// touched are the files whose accounts have changed for another reason than a member's report.
 	touched []source.Key
 	// stored are the accounts that are open only because slack was spent on a file that a member may still store.
 	stored map[source.Key]struct{}
 }
 
-// account is what no member can report of a file.
+// account is what the coordinator knows of a file that its members' reports cannot tell it.
 type account struct {
 	spent int64
-	// certain is what was spent when the coordinator last knew of all spending.
+	// certain is the value that spent had when the budget was last known to be current.
 	certain int64
 	// inherited are the pieces that the last coordinator counted as paid, or nil.
 	inherited *bitset.BitSet
@@ -68,16 +67,17 @@ func (b *Book) open(key source.Key) *account {
 // Touch has a file's account listed by the next call of Changed.
 func (b *Book) Touch(key source.Key) { b.touched = append(b.touched, key) }
 
-// Settle corrects what a lease was charged in advance, once it has ended.
+// Settle takes the end of a lease. It refunds what was charged for bytes that never came, and charges for waste.
 func (b *Book) Settle(key source.Key, charged int64, ret wire.Return) {
-	a, refund := b.open(key), max(0, charged-ret.Bytes)
+	a := b.open(key)
+	refund := max(0, charged-ret.Bytes)
 	// The account may have been closed and opened again since the lease was charged.
 	a.spent = max(0, a.spent+ret.Wasted-refund)
 	b.Touch(key)
 }
 
-// WriteOff charges for pieces that the origin may have sent to a fetcher who will
-// never say. It may also have passed them on, so they stay paid for a while.
+// WriteOff charges for pieces that the origin may have sent to a fetcher that will never report on them. The fetcher
+// may have passed them on, so they stay paid for a while.
 func (b *Book) WriteOff(f *availability.File, pieces *bitset.BitSet) {
 	a := b.open(f.Key)
 	a.spent += f.Bytes(pieces)
@@ -96,18 +96,21 @@ func (b *Book) Inherit(accounts []wire.Account) {
 			}
 			b.inheritance += cost
 		}
-		a, paid := b.open(inherited.Key), inherited.Paid.Unpack(pieces)
+		a := b.open(inherited.Key)
+		paid := inherited.Paid.Unpack(pieces)
 		if a.inherited != nil {
 			paid.InPlaceUnion(a.inherited)
 		}
 		spent := min(inherited.Spent, source.MaxSize)
-		a.spent, a.certain, a.inherited = max(a.spent, spent), max(a.certain, spent), paid
+		a.spent = max(a.spent, spent)
+		a.certain = max(a.certain, spent)
+		a.inherited = paid
 		b.Touch(inherited.Key)
 	}
 }
 
-// Disinherit says that every member has reported or died, so the census alone
-// now says what is paid.
+// Disinherit says that every member has reported or died. From then on their reports say which pieces are paid, and the
+// inherited lists are dropped.
 func (b *Book) Disinherit() {
 	b.inheritance = 0
 	for key, a := range b.accounts {
@@ -118,12 +121,13 @@ func (b *Book) Disinherit() {
 	}
 }
 
-// Reconstruct says that the last coordinator's accounts are lost for good, and that
-// every member has reported. Each file is charged the highest of its fetchers' receipts.
-// The last fetcher may be dead, so one that is under way keeps its blind slack at most.
+// Reconstruct estimates the slack that was spent, when every member has reported and none had the latest copy of the
+// budget. Each fetcher keeps a receipt of what had been spent when it got its lease, and a file is charged the highest
+// of them. The fetcher with the latest receipt may be dead, so an unfinished file keeps only unknownBudgetSlack.
 func (b *Book) Reconstruct() {
 	for _, key := range b.census.Keys() {
-		f, lost := b.census.File(key), int64(0)
+		f := b.census.File(key)
+		var lost int64
 		if tally := f.Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
 			lost = Slack(key.Size) - unknownBudgetSlack(key.Size)
 		}
@@ -173,7 +177,8 @@ func (b *Book) Changed() []wire.Account {
 
 // paid returns the pieces that a member who is not dead may hold.
 func (b *Book) paid(f *availability.File) *bitset.BitSet {
-	a, paid := b.open(f.Key), b.leased(f)
+	a := b.open(f.Key)
+	paid := b.leased(f)
 	if f.MayBeStored() {
 		return paid.SetAll()
 	}

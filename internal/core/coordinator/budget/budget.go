@@ -8,29 +8,28 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 )
 
-// Slack is the most that a file may be charged. It stops short of the promised
-// 0.3, because the origin also counts bytes that nobody sees arrive.
+// Slack is the most that a file may be charged. It is less than the promised 0.3, because the origin also counts bytes
+// that were still on their way when a response was abandoned.
 func Slack(size int64) int64 { return size / 4 }
 
-// unknownBudgetSlack is what a blind coordinator may add to the charges that it knows of.
-// Its predecessor may have spent all of the slack, so this has to fit on top.
+// unknownBudgetSlack is what a coordinator may spend while its budget is not current. An earlier coordinator may have
+// spent all of the slack, so this has to fit on top of it.
 func unknownBudgetSlack(size int64) int64 { return size / 25 }
 
 // promised is the most that a file may cost beyond its size.
 func promised(size int64) int64 { return size / 10 * 3 }
 
-// Sight is how much a coordinator knows of what the origin has sent.
-type Sight uint8
+// Knowledge is how much a coordinator knows of what the origin has sent.
+type Knowledge uint8
 
-// The degrees of sight.
+// The degrees of knowledge.
 const (
-	// Clear means that the book and the census cover every member.
-	Clear Sight = iota
-	// BudgetUnknown means that a member may be running whose holdings nobody knows. Every
-	// piece then counts as paid.
-	BudgetUnknown
-	// Untested means that the coordinator may not lease, and so cannot tell.
-	Untested
+	// Known means that the budget accounts for every member.
+	Known Knowledge = iota
+	// Unknown means that a member may be running whose pieces nobody knows of. Every piece then counts as paid.
+	Unknown
+	// Undecided means that the coordinator may not grant leases just now, and so has not found out.
+	Undecided
 )
 
 // Budget is one file's account, for one round of decisions.
@@ -38,26 +37,27 @@ type Budget struct {
 	// Paid are the pieces that would cost slack, as the round began. The caller must not change them.
 	Paid *bitset.BitSet
 
-	file          *availability.File
-	account       *account
-	budgetUnknown bool
-	limit         int64 // the most that may have been spent
+	file    *availability.File
+	account *account
+	unknown bool
+	limit   int64 // the most that may have been spent
 }
 
 // Budget brings a file's account up to date, and returns it for planning.
-func (b *Book) Budget(now time.Time, f *availability.File, sight Sight) Budget {
+func (b *Book) Budget(now time.Time, f *availability.File, knowledge Knowledge) Budget {
 	a := b.open(f.Key)
 	if a.trail.follow(now, f) {
 		b.Touch(f.Key)
 	}
 	budget := Budget{Paid: b.paid(f), file: f, account: a, limit: Slack(f.Key.Size)}
-	switch sight {
-	case Clear:
+	switch knowledge {
+	case Known:
 		a.certain = a.spent
-	case BudgetUnknown:
-		budget.Paid, budget.budgetUnknown = f.All(), true
+	case Unknown:
+		budget.Paid = f.All()
+		budget.unknown = true
 		budget.limit = min(budget.limit, a.certain+unknownBudgetSlack(f.Key.Size))
-	case Untested:
+	case Undecided:
 	}
 	return budget
 }
@@ -78,21 +78,21 @@ func (b Budget) Charge(pieces *bitset.BitSet) int64 {
 // Affords reports whether the slack covers so many more bytes.
 func (b Budget) Affords(bytes int64) bool { return b.account.spent+bytes <= b.limit }
 
-// AffordsOptional is Affords for spending that only saves time. It leaves half the
-// slack for pieces that cannot be had in any other way.
+// AffordsOptional is like Affords, for spending that only saves time. It leaves half of the slack for pieces that
+// cannot be had in any other way.
 func (b Budget) AffordsOptional(bytes int64) bool {
 	return b.Affords(bytes) && b.account.spent+bytes <= Slack(b.file.Key.Size)/2
 }
 
-// Survives reports whether the promise would hold if so many more bytes were lost.
-// Unlike spending, loss is not stopped by the end of the slack.
+// Survives reports whether the origin bound would hold if so many more bytes were lost. A piece that is lost with its
+// fetcher has to be fetched again even when no slack is left, so the caller must leave room for that.
 func (b Budget) Survives(loss int64) bool { return b.account.spent+loss <= promised(b.file.Key.Size) }
 
-// Permitted returns those of some pieces that the origin may be asked for, slack allowing.
-// For a blind coordinator that is only the file's last, up to the blind slack. As they
-// are the same for all, any number that know nothing of each other spend it once.
+// Permitted returns those of the given pieces that the origin may be asked for, if the slack covers them. While the
+// budget is unknown, that is only the end of the file, up to unknownBudgetSlack. Every coordinator picks the same
+// pieces, so a series of them that know nothing of each other spend that amount only once.
 func (b Budget) Permitted(pieces *bitset.BitSet) *bitset.BitSet {
-	if !b.budgetUnknown {
+	if !b.unknown {
 		return pieces
 	}
 	size, layout := b.file.Key.Size, b.file.Layout

@@ -8,14 +8,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// These bound what a coordinator can make a successor remember.
+// These bound what a coordinator can make a replica remember.
 const (
 	maxAccounts  = 1 << 18
 	maxPaidWords = 1 << 21
 	maxStored    = 3 << 20 // They fit in one message.
 )
 
-// Copy is a successor's copy of the coordinator's accounts. The zero value is no copy.
+// Copy is a replica's copy of the coordinator's accounts. The zero value is no copy.
 type Copy struct {
 	term     uint64
 	accounts map[source.Key]wire.Account
@@ -38,8 +38,10 @@ func (c *Copy) Update(m *wire.ReplicateBudget) {
 	for _, a := range m.Accounts {
 		c.words -= len(c.accounts[a.Key].Paid)
 		delete(c.accounts, a.Key)
-		if open := a.Paid != nil || a.Spent != 0; open && len(c.accounts) < maxAccounts && c.words+len(a.Paid) <= maxPaidWords {
-			c.accounts[a.Key], c.words = a, c.words+len(a.Paid)
+		open := a.Paid != nil || a.Spent != 0
+		if open && len(c.accounts) < maxAccounts && c.words+len(a.Paid) <= maxPaidWords {
+			c.accounts[a.Key] = a
+			c.words += len(a.Paid)
 		}
 	}
 }
@@ -86,7 +88,7 @@ func (c *Copy) Handover() *wire.ReplicateBudget {
 	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List(), Stored: c.Stored()}
 }
 
-// Term returns the last term in which the copy covers every member.
+// Term returns the latest term whose leases the copy accounts for.
 func (c *Copy) Term() uint64 { return c.term }
 
 // Lacks reports whether an account differs from the copy's.

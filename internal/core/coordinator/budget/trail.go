@@ -10,27 +10,28 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// landingTime is how long a piece that has been sent may take to be held.
+// landingTime is how long a piece that has been sent may take to be verified and stored by its receiver.
 const landingTime = 250 * time.Millisecond
 
-// trail follows the pieces that have been in the site. The census is always a report
-// behind, so a piece whose last known holder is gone may have been passed on. It
-// stays paid until everyone who could have received it has reported again.
+// trail remembers the pieces that have been in the site. Reports are always a little out of date, so when a piece's
+// last known holder is gone, it may already have passed the piece on. The piece therefore stays paid until every member
+// that could have received it has reported again.
 type trail struct {
 	seen *bitset.BitSet
-	// gone are those of seen that nobody is known to hold, the latest since a time.
+	// gone are the pieces of seen that no member is known to hold, and since is when the latest of them went.
 	gone  *bitset.BitSet
 	since time.Time
 }
 
 func (t *trail) add(pieces *bitset.BitSet) {
 	if t.seen == nil {
-		t.seen, t.gone = bitset.New(pieces.Len()), bitset.New(pieces.Len())
+		t.seen = bitset.New(pieces.Len())
+		t.gone = bitset.New(pieces.Len())
 	}
 	t.seen.InPlaceUnion(pieces)
 }
 
-// follow brings the trail up to date, and reports whether it let go of any pieces.
+// follow brings the trail up to date, and reports whether any pieces have stopped being paid.
 func (t *trail) follow(now time.Time, f *availability.File) (released bool) {
 	t.add(f.Tally().Once)
 	gone := t.seen.Difference(f.Tally().Paid)

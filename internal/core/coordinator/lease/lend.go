@@ -161,7 +161,7 @@ func (p *plan) assessLoan(first *loan) *need {
 		return nil
 	}
 	n.watch = p.watch(key)
-	n.budget = p.book.Budget(p.now, f, p.sight())
+	n.budget = p.book.Budget(p.now, f, p.knowledge())
 	n.lacking.InPlaceDifference(n.budget.Paid) // The slack is for the site's own pulls.
 	if p.Awaiting {                            // A member that has yet to report may have lent any of the pieces.
 		n.lacking.ClearAll()

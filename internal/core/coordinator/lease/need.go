@@ -57,7 +57,7 @@ type need struct {
 func (p *plan) assess(f *availability.File) *need {
 	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key)}
 	n.returnable = p.reviewLent(f, n.watch)
-	n.budget = p.book.Budget(p.now, f, p.sight())
+	n.budget = p.book.Budget(p.now, f, p.knowledge())
 	want := p.backlog.sponsor(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {
 		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
@@ -77,7 +77,8 @@ func (p *plan) assess(f *availability.File) *need {
 	n.exposed = f.Bytes(n.uploaders.atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
 	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers, n.uploaders))
 	n.unreplicatedPieces.InPlaceDifference(coming)
-	if n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {
+	// A new coordinator also waits before it fetches stranded pieces, because their holders are probably joining it.
+	if n.watch.strandedSince.IsZero() || n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now
 	}
 	n.contested = f.None()

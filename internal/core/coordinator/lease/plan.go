@@ -24,14 +24,14 @@ type Situation struct {
 	Officers []wire.Addr
 }
 
-func (s Situation) sight() budget.Sight {
+func (s Situation) knowledge() budget.Knowledge {
 	switch {
 	case s.BudgetUnknown:
-		return budget.BudgetUnknown
+		return budget.Unknown
 	case s.Blocked != "":
-		return budget.Untested
+		return budget.Undecided
 	default:
-		return budget.Clear
+		return budget.Known
 	}
 }
 

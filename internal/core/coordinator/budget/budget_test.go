@@ -40,8 +40,8 @@ func half() wire.Holding {
 	return wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, 0, pieces/2))}
 }
 
-func (s *site) budget(sight budget.Sight) budget.Budget {
-	return s.Budget(start, s.census.File(key), sight)
+func (s *site) budget(knowledge budget.Knowledge) budget.Budget {
+	return s.Budget(start, s.census.File(key), knowledge)
 }
 
 // left returns how many pieces the slack still covers.
@@ -54,7 +54,7 @@ func left(b budget.Budget) (n int64) {
 
 func TestOnlyPaidPiecesAndWasteAreCharged(t *testing.T) {
 	s := newSite(half())
-	b := s.budget(budget.Clear)
+	b := s.budget(budget.Known)
 	charged := b.Charge(wiretest.Run(key, 40, 60))
 	if charged != 10*length || left(b) != 15 {
 		t.Errorf("ten paid pieces and ten fresh cost %d bytes, and leave %d pieces", charged, left(b))
@@ -66,17 +66,17 @@ func TestOnlyPaidPiecesAndWasteAreCharged(t *testing.T) {
 
 func TestAPieceStaysPaidUntilThoseWhoMayHaveItHaveReported(t *testing.T) {
 	s := newSite(half())
-	s.budget(budget.Clear)
-	if s.census.Bury(s.holder); s.budget(budget.Clear).Paid.Count() != pieces/2 {
+	s.budget(budget.Known)
+	if s.census.Bury(s.holder); s.budget(budget.Known).Paid.Count() != pieces/2 {
 		t.Error("a dead holder's pieces were fresh at once")
 	}
-	if s.wanter.Reported = start.Add(time.Second); s.budget(budget.Clear).Paid.Any() {
+	if s.wanter.Reported = start.Add(time.Second); s.budget(budget.Known).Paid.Any() {
 		t.Error("they are still paid, though nobody has them")
 	}
 }
 
-func TestABlindCoordinatorMayFetchOnlyTheLastPieces(t *testing.T) {
-	b := newSite(half()).budget(budget.BudgetUnknown)
+func TestACoordinatorWithAnUnknownBudgetMayFetchOnlyTheLastPieces(t *testing.T) {
+	b := newSite(half()).budget(budget.Unknown)
 	permitted := b.Permitted(wiretest.Run(key, 0, pieces))
 	if !b.Paid.All() || left(b) != 4 || !permitted.Equal(wiretest.Run(key, 96, pieces)) {
 		t.Errorf("%d pieces are paid, and it may fetch %d of %v", b.Paid.Count(), left(b), permitted)
@@ -96,19 +96,19 @@ func TestLostAccountsAreReconstructed(t *testing.T) {
 	} {
 		c.holding.Spent = c.receipt * length
 		s := newSite(c.holding)
-		if s.Reconstruct(); left(s.budget(budget.Clear)) != c.left {
-			t.Errorf("%s: the slack covers %d pieces, want %d", name, left(s.budget(budget.Clear)), c.left)
+		if s.Reconstruct(); left(s.budget(budget.Known)) != c.left {
+			t.Errorf("%s: the slack covers %d pieces, want %d", name, left(s.budget(budget.Known)), c.left)
 		}
 	}
 }
 
 func TestACopyFollowsItsBookUntilTheFileIsGone(t *testing.T) {
 	s, next := newSite(half()), newSite(wire.Holding{})
-	s.budget(budget.Clear).Charge(wiretest.Run(key, 0, 10))
+	s.budget(budget.Known).Charge(wiretest.Run(key, 0, 10))
 	var kept budget.Copy
 	kept.Update(&wire.ReplicateBudget{Term: 1, Accounts: s.Changed()})
 	next.Inherit(kept.Handover().Accounts)
-	if b := next.budget(budget.Clear); left(b) != 15 || !slices.Equal(wire.Pack(b.Paid), half().Held) {
+	if b := next.budget(budget.Known); left(b) != 15 || !slices.Equal(wire.Pack(b.Paid), half().Held) {
 		t.Errorf("the successor has %d pieces of slack, and %v paid", left(b), b.Paid)
 	}
 
