@@ -27,6 +27,18 @@ A fourth showed later, when a change of timing moved an old schedule. Half of a 
 after it last heard a coordinator. But a minority's own coordinator sends heartbeats too, and those restarted that second. Now
 only a heartbeat from a coordinator with a quorum and no gap does.
 
+The rules now have tests that fail when they are switched off, one at a time, instead of random seeds whose meaning drifted. Of
+18 rules that I switched off against the old seeds, only 3 were noticed. One rule still has no such test: a coordinator that
+yields hands its budget to the next.
+
+| Membership and the replicas, without tests | Lines | Flags in structs | Timestamps in structs |
+|---|---:|---:|---:|
+| At `4c99ebf` | 2,239 | 18 | 21 |
+| With `Coverage` and explicit states | 2,487 | 2 | 20 |
+| With [slow uplinks](a-coordinator-on-a-thin-uplink.md) and the index of stored files | about 2,770 | 4 | 23 |
+
+So the flags are gone, but the code did not shrink. Some of the new lines are comments that were missing.
+
 ## Persisted terms and a per-disk incarnation
 
 The textbook alternative is that each node saves its term, so that it is still a witness after a restart, and that a number

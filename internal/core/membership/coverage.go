@@ -131,22 +131,24 @@ func (c *Coverage) Review(now time.Time, budget Budget) {
 	if c.roster.authority == incumbent {
 		c.roster.phase = c.roster.phase.afterFirstBoot()
 	}
-	hasLatestCopy := c.covered != 0 && c.covered >= c.foreign
 	switch {
 	case c.basis == allReported:
 	case c.Awaited() == 0:
 		c.basis = allReported
 		budget.Disinherit()
-		if !hasLatestCopy {
+		if !c.hasLatestCopy() {
 			budget.Reconstruct()
 		}
-	case hasLatestCopy:
+	case c.hasLatestCopy():
 		c.basis = latestCopy
 	default:
 		return
 	}
 	c.covered = c.latest
 }
+
+// hasLatestCopy reports whether the budget covers every term of another coordinator's that this one has heard of.
+func (c *Coverage) hasLatestCopy() bool { return c.covered != 0 && c.covered >= c.foreign }
 
 // TermAcknowledged reports whether a quorum knows of the coordinator's term, so that leases may be sent. Call it only
 // when leases are waiting: it tells the members of the term at once, instead of in their next heartbeats.

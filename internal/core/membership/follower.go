@@ -19,11 +19,11 @@ type session struct {
 	heard     time.Time      // when it came; a new session starts with some extra time
 	jitter    time.Duration  // the most that a heartbeat has lately been late by
 
-	// confirmed is the last time at which the coordinator is known to have been running. It differs from heard after a
-	// pause of this node's, when the heartbeats that are read until drained may have waited in the socket.
-	confirmed, drained time.Time
-	// informed is the last such time at which the coordinator was also sure that no other was granting leases.
+	// informed is the last time at which a coordinator is known to have been running, and sure that no other was
+	// granting leases.
 	informed time.Time
+	// Heartbeats that are read between a pause of this node's and drained may have waited in the socket.
+	drained time.Time
 }
 
 // interval is how often the coordinator wants a report.
@@ -40,6 +40,7 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.heartbeat.Members = theirs.Members
 	s.heard = now.Add(grace)
 	s.jitter /= 2
+	s.heartbeat.Behind = false
 	s.heartbeat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
 }
 
@@ -64,7 +65,6 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	if now.Before(s.drained) {
 		return
 	}
-	s.confirmed = now
 	if s.informed.IsZero() || (!heartbeat.Behind && !heartbeat.NoQuorum) {
 		s.informed = now
 	}
@@ -73,8 +73,7 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 // woke takes a pause of this node's. Another coordinator may have taken over during it, so it adds to the age of the
 // last heartbeat.
 func (s *session) woke(now time.Time, pause time.Duration) {
-	if !s.confirmed.IsZero() {
-		s.confirmed = s.confirmed.Add(-pause)
+	if !s.informed.IsZero() {
 		s.informed = s.informed.Add(-pause)
 	}
 	if pause > silenceTimeout(s.interval())/2 {
@@ -86,6 +85,15 @@ func (s *session) woke(now time.Time, pause time.Duration) {
 // longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
 	return now.Sub(s.heard) > silenceTimeout(s.interval())+2*s.jitter
+}
+
+// late reports whether two heartbeats have been missed. That is sooner than the coordinator counts as silent.
+func (s *session) late(now time.Time) bool {
+	last := s.informed
+	if s.heartbeat.Behind {
+		last = s.heard
+	}
+	return now.Sub(last) > 2*s.interval()
 }
 
 // leaderlessSince returns the time from which another coordinator may have granted leases without this node knowing.

@@ -26,8 +26,8 @@ func (e *Election) probeSeeds(now time.Time) {
 	if ahead, listed := e.memory.line.place(e.cfg.Self); !listed || ahead >= seedProbers || e.roster != nil {
 		return
 	}
-	// This is sooner than the coordinator counts as lost, which would be after a seed's discoveryWait.
-	late := e.search != nil || now.Sub(e.session.confirmed) > 2*e.Interval()
+	// Waiting until the coordinator counts as silent would take longer than a seed's discoveryWait.
+	late := e.search != nil || e.session.late(now)
 	for _, seed := range e.cfg.Seeds {
 		if !late && !slices.Contains(e.session.heartbeat.Missing, seed) {
 			e.probes.forget(seed)

@@ -55,7 +55,7 @@ func TestWhoIsReminded(t *testing.T) {
 		"a node that is syncing":            {member, wire.CoordinatorInfo{Syncing: true}, true},
 		"not one with the same roster":      {member, wire.CoordinatorInfo{Syncing: true, Roster: member.memory.line.digest}, false},
 		"not one that has finished syncing": {member, wire.CoordinatorInfo{}, false},
-		"nobody, of a founder's guess":      {early, wire.CoordinatorInfo{Syncing: true}, false},
+		"nobody, of a guessed roster":       {early, wire.CoordinatorInfo{Syncing: true}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := wiretest.Take[wire.Remind](c.node.hear(1, &c.theirs)); (len(got) == 1) != c.reminded {
@@ -66,7 +66,7 @@ func TestWhoIsReminded(t *testing.T) {
 }
 
 func TestASeedWithAnEmptyDiskCatchesUpAndSavesWhatItLearns(t *testing.T) {
-	for name, seeds := range map[string][]int{"as a founder": {0}, "while it seeks": {0, 1}} {
+	for name, seeds := range map[string][]int{"while it bootstraps": {0}, "while it seeks": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			n := startNode(config(0, seeds...))
 			if !n.Info().Syncing {

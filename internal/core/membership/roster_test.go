@@ -181,8 +181,8 @@ func (o *coordinator) wantAlive(when string, node int, want bool) {
 func (o *coordinator) copyOf(node int) *memory {
 	var known memory
 	for _, m := range o.links[node].Sent {
-		if beat, ok := m.(*wire.Heartbeat); ok {
-			known.hear(beat)
+		if heartbeat, ok := m.(*wire.Heartbeat); ok {
+			known.hear(heartbeat)
 		}
 	}
 	return &known

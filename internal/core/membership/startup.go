@@ -6,7 +6,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A new coordinator grants no lease until its members have had time to join it.
+// A new coordinator grants no lease until its members have had time to join it, or a quorum of them has shown that its
+// copy of the budget is the latest.
 //
 // Unless it is taking over from a coordinator that it heard recently, it cannot know whether the site is running
 // without it, among nodes that its roster does not list. It then counts every seed as a voter, and waits for a moment
@@ -135,13 +136,17 @@ func (r *Roster) startAgain(now time.Time) {
 	r.presumeSeeds(now)
 }
 
-// waitIsOver reports whether a starting coordinator has a quorum, and everyone else has joined it or had time to.
+// waitIsOver reports whether a starting coordinator has a quorum, and need not wait for anyone else.
 func (r *Roster) waitIsOver(now time.Time) bool {
 	if !r.quorumPresent() || r.tooSmall() {
 		return false
 	}
 	if r.phase != takingOver && now.Sub(r.began) < discoveryWait {
 		return false
+	}
+	// The copy lists what the absent members may hold, so the other pieces can be leased without hearing from them.
+	if r.phase == takingOver && r.coverage.hasLatestCopy() && r.coverage.closeGap(now) {
+		return true
 	}
 	expected := r.voters()
 	if m := r.members[r.predecessor]; m != nil && !m.Present() && !m.exited() {

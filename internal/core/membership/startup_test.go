@@ -59,7 +59,7 @@ func TestASuccessorThatMayHaveBeenGivenUpWaitsToBeFound(t *testing.T) {
 		o.pass(discoveryWait-step, 0, 1, 2)
 		o.wantLeasing("with all that it knows of", !waits)
 		o.pass(step, 0, 1, 2)
-		o.wantLeasing("after a founder's wait", true)
+		o.wantLeasing("after the discovery wait", true)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestSilentSeedsMayHaveFoundedTheSite(t *testing.T) {
 	o.wantNoGap("with two", false)
 }
 
-func TestAFounderSyncsUntilItHasHeardOfEverySeedOrOfARoster(t *testing.T) {
+func TestABootstrappingNodeSyncsUntilItHasHeardOfEverySeedOrOfARoster(t *testing.T) {
 	o := found(t, config(0, 0, 1, 2))
 	o.join(0, 1)
 	if o.pass(time.Second, 0, 1); !o.phase.syncing() {
@@ -109,4 +109,15 @@ func TestASuccessorThatNeverCaughtUpWaitsToBeFound(t *testing.T) {
 	o.wantLeasing("a moment before", false)
 	o.pass(step, 0, 1)
 	o.wantLeasing("after the wait", true)
+}
+
+func TestASuccessorWithTheLatestCopyWaitsOnlyForAQuorum(t *testing.T) {
+	for term, leases := range map[uint64]bool{lastTerm: true, lastTerm - 1: false} {
+		o := succeed(t, 5)
+		o.coverage.Inherit(o.now, &wire.ReplicateBudget{Term: term}, &o.budget)
+		o.join(lastTerm, 1)
+		o.wantLeasing("with two of five", false)
+		o.join(lastTerm, 2)
+		o.wantLeasing("with three of five, and one still to come", leases)
+	}
 }
