@@ -28,8 +28,7 @@ after it last heard a coordinator. But a minority's own coordinator sends heartb
 only a heartbeat from a coordinator with a quorum and no gap does.
 
 The rules now have tests that fail when they are switched off, one at a time, instead of random seeds whose meaning drifted. Of
-18 rules that I switched off against the old seeds, only 3 were noticed. One rule still has no such test: a coordinator that
-yields hands its budget to the next.
+18 rules that I switched off against the old seeds, only 3 were noticed.
 
 | Membership and the replicas, without tests | Lines | Flags in structs | Timestamps in structs |
 |---|---:|---:|---:|
