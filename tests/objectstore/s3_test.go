@@ -3,11 +3,13 @@
 package objectstore
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -90,6 +92,26 @@ func TestObjectsAndOtherCommands(t *testing.T) {
 
 	s.allow(map[string]string{"*": "x/*"})
 	s.pull(s.as(n.User, ""), n, "s3://"+bucket+"/x/").ends(0, twice)
+}
+
+func TestPathAndRunTakeObjects(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := s.putCheckpoint()
+	n := s.Serve(1)[0]
+	root := s.as(n.User, "root")
+	s.says(root.Run(0, "kettle", "pull", "--data", n.Data, checkpoint, "--dry-run").Stdout, "optimizer/state-0.pt")
+	s.holds(root.Run(0, "kettle", "path", "--data", n.Data, checkpoint).Stdout, want)
+	s.as(n.User, "").Run(denied, "kettle", "path", "--data", n.Data, checkpoint)
+	for _, target := range []string{checkpoint, s.presign("root", "run/step-1/config.json", time.Hour)} {
+		const script = `env; sha256sum "$KETTLE_PATH/config.json"`
+		job := root.Run(0, "kettle", "run", "--data", n.Data, target, "--", "sh", "-c", script)
+		s.says(job.Stdout, fmt.Sprintf("%x", sha256.Sum256(want["config.json"])))
+		if strings.Contains(job.Stdout+job.Stderr, "X-Amz") {
+			t.Errorf("a job was shown its signature:\n%s\n%s", job.Stdout, job.Stderr)
+		}
+	}
+	s.costs(want.size())
+	n.Run(0, "kettle", "unhold", "--data", n.Data, checkpoint)
 }
 
 func TestAPrefixOfManyPages(t *testing.T) {

@@ -4,26 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"net/http"
 	"os"
 	"strings"
-	"time"
-
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
-)
-
-const (
-	// credentialTimeout bounds a request to a service that issues credentials. Most machines have no metadata service,
-	// and a request to its address may get no answer at all, so that one gets less.
-	credentialTimeout = 30 * time.Second
-	metadataTimeout   = 2 * time.Second
-	// maxRoles bounds a chain of profiles that each assume a role, which may be a loop.
-	maxRoles = 8
 )
 
 // account says which store a caller uses, and as whom. As JSON it is the caller's token.
@@ -93,85 +78,4 @@ func Token(ctx context.Context) (string, error) {
 	a.SessionToken = keys.SessionToken
 	token, err := json.Marshal(a)
 	return string(token), err
-}
-
-// chain asks the library's providers in turn. The library's own chain would pass over one that fails, and so use
-// another identity than the one that was asked for.
-type chain struct {
-	profiles profiles
-	region   string
-}
-
-func (c chain) find(ctx context.Context, profile string) (credentials.Value, error) {
-	keys, _ := (&credentials.EnvAWS{}).RetrieveWithCredContext(nil) // It cannot fail.
-	if (keys.AccessKeyID == "") != (keys.SecretAccessKey == "") {
-		return keys, errors.New("set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither")
-	} else if keys.AccessKeyID != "" {
-		return keys, nil
-	}
-	keys, err := c.ofProfile(ctx, profile, maxRoles)
-	if err != nil || keys.AccessKeyID != "" {
-		return keys, err
-	}
-	return ofMachine(ctx)
-}
-
-// ofProfile returns the keys that a profile has, gets by single sign-on or from a program, or gets by assuming a role.
-// They are empty if it says nothing about credentials.
-func (c chain) ofProfile(ctx context.Context, name string, rolesLeft int) (keys credentials.Value, err error) {
-	role, from := c.profiles.get(name, "role_arn"), c.profiles.get(name, "source_profile")
-	switch {
-	case len(c.profiles.sections(name)) == 0:
-		return keys, nil
-	case role == "" || from == name:
-		keys, err = retrieve(ctx, &credentials.FileAWSCredentials{Profile: name}, credentialTimeout)
-	case rolesLeft == 0:
-		return keys, errors.New("the source_profile settings form a loop")
-	case from != "":
-		keys, err = c.ofProfile(ctx, from, rolesLeft-1)
-	case c.profiles.get(name, "credential_source") != "":
-		keys, err = ofMachine(ctx)
-	}
-	if err != nil {
-		return keys, fmt.Errorf("profile %q: %w", name, err)
-	} else if role == "" {
-		return keys, nil
-	}
-	if keys.AccessKeyID == "" || c.profiles.get(name, "mfa_serial") != "" {
-		return keys, fmt.Errorf("profile %q names a role that Kettle cannot assume by itself; "+
-			"run `eval $(aws configure export-credentials --format env)` first", name)
-	}
-	amazon := "https://sts." + c.region + "." + amazonDomain(c.region)
-	return retrieve(ctx, &credentials.STSAssumeRole{
-		STSEndpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_STS"), amazon),
-		Options: credentials.STSAssumeRoleOptions{
-			AccessKey: keys.AccessKeyID, SecretKey: keys.SecretAccessKey, SessionToken: keys.SessionToken,
-			Location: c.region, RoleARN: role, ExternalID: c.profiles.get(name, "external_id"),
-			RoleSessionName: cmp.Or(c.profiles.get(name, "role_session_name"), "kettle"),
-		},
-	}, credentialTimeout)
-}
-
-// ofMachine returns the keys of the pod's, container's or instance's role. They are empty if there is none.
-func ofMachine(ctx context.Context) (credentials.Value, error) {
-	switch {
-	case os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "":
-		return retrieve(ctx, &credentials.IAM{Endpoint: os.Getenv("AWS_ENDPOINT_URL_STS")}, credentialTimeout)
-	case os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")+os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI") != "":
-		return retrieve(ctx, &credentials.IAM{}, credentialTimeout)
-	case strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true"):
-		return credentials.Value{}, nil
-	}
-	instance := &credentials.IAM{
-		Endpoint: strings.TrimRight(os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), "/"),
-		Client:   &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, // No proxy can reach the service.
-	}
-	keys, _ := retrieve(ctx, instance, metadataTimeout) // A failure means that this is no instance with a role.
-	return keys, nil
-}
-
-func retrieve(ctx context.Context, provider credentials.Provider, timeout time.Duration) (credentials.Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return provider.RetrieveWithCredContext(&credentials.CredContext{Context: ctx, Client: http.DefaultClient})
 }

@@ -20,13 +20,20 @@ func issuer(w http.ResponseWriter, r *http.Request) {
 		`<AccessKeyId>%[2]s</AccessKeyId><SecretAccessKey>s3cret</SecretAccessKey><SessionToken>session</SessionToken>` +
 		`</Credentials></%[1]sResult></%[1]sResponse>`
 	switch r.URL.Path {
-	case "/latest/api/token", "/latest/meta-data/iam/security-credentials/":
+	case "/latest/api/token":
+		w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "60")
+		fmt.Fprint(w, "token")
+	case "/latest/meta-data/iam/security-credentials/":
 		fmt.Fprint(w, "role")
 	case "/latest/meta-data/iam/security-credentials/role":
 		fmt.Fprintf(w, keys, "instance")
 	case "/container":
-		fmt.Fprintf(w, keys, "container")
+		fmt.Fprintf(w, keys, "container"+r.Header.Get("Authorization"))
 	case "/":
+		if r.FormValue("RoleArn") == "forbidden" {
+			http.Error(w, "<ErrorResponse><Error><Code>AccessDenied</Code></Error></ErrorResponse>", http.StatusForbidden)
+			return
+		}
 		_, signer, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
 		signer, _, _ = strings.Cut(signer, "/")
 		fmt.Fprintf(w, sts, r.FormValue("Action"), r.FormValue("RoleArn")+"-by-"+signer+r.FormValue("WebIdentityToken"))
@@ -65,10 +72,14 @@ mfa_serial = 1
 credential_process = cat HOME/issued
 [profile broken]
 credential_process = cat HOME/absent
+[profile chatty]
+credential_process = echo s3cret
 [profile sso]
 sso_start_url = https://sso.example
 sso_account_id = 1
 sso_role_name = reader
+[profile logged-out]
+sso_account_id = 2
 `
 
 // home makes a home folder with AWS settings, and an environment without any.
@@ -80,15 +91,18 @@ func home(t *testing.T) string {
 		}
 	}
 	t.Setenv("HOME", dir)
+	t.Setenv("PATH", dir+"/bin:"+os.Getenv("PATH"))
 	for name, text := range map[string]string{
 		".aws/config":      strings.ReplaceAll(configFile, "HOME", dir),
 		".aws/credentials": "[lab]\naws_access_key_id = lab\naws_secret_access_key = s3cret\n",
 		"issued":           `{"Version": 1, "AccessKeyId": "program", "SecretAccessKey": "s3cret"}`,
-		"pod":              "pod",
-		"garbled":          "[default]\ns3cret\n",
+		"bin/aws": `#!/bin/sh
+[ "$*" = "configure export-credentials --profile=sso" ] && cat "$HOME/issued"`,
+		"pod":     "pod",
+		"garbled": "[default]\ns3cret\n",
 	} {
 		path := filepath.Join(dir, name)
-		if os.MkdirAll(filepath.Dir(path), 0o700) != nil || os.WriteFile(path, []byte(text), 0o600) != nil {
+		if os.MkdirAll(filepath.Dir(path), 0o700) != nil || os.WriteFile(path, []byte(text), 0o700) != nil {
 			t.Fatal("cannot write", path)
 		}
 	}
@@ -116,20 +130,26 @@ func TestTheCredentialChain(t *testing.T) {
 		"AWS_PROFILE=program AWS_REGION=auto AWS_ENDPOINT_URL=http://a AWS_ENDPOINT_URL_S3=http://b": {want: account{
 			Endpoint: "http://b", Region: "auto", AccessKey: "program", SecretKey: "s3cret",
 		}},
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/container AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE=HOME/pod": {
+			want: temporary("containerpod"),
+		},
+		"AWS_PROFILE=sso":     {want: lasting("program")},
 		"AWS_PROFILE=reader":  {want: temporary("reader-by-lab")},
 		"AWS_PROFILE=machine": {want: temporary("reader-by-instance")},
 
 		// None of these may fall through to the instance's role.
-		"AWS_ACCESS_KEY_ID=env":                         {fail: errcode.Denied},
-		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/absent": {fail: errcode.Denied},
-		"AWS_PROFILE=broken":                            {fail: errcode.Denied},
-		"AWS_PROFILE=sso":                               {fail: errcode.Denied},
-		"AWS_PROFILE=mfa":                               {fail: errcode.Denied},
-		"AWS_PROFILE=loop-a":                            {fail: errcode.Denied},
-		"AWS_PROFILE=absent":                            {fail: errcode.Invalid},
-		"AWS_SHARED_CREDENTIALS_FILE=HOME/garbled":      {fail: errcode.Invalid},
-		"AWS_ENDPOINT_URL=http://me:s3cret@store":       {fail: errcode.Invalid},
-		"AWS_REGION=evil.example/":                      {fail: errcode.Invalid},
+		"AWS_ACCESS_KEY_ID=env":                                       {fail: errcode.Denied},
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/absent":               {fail: errcode.Denied},
+		"AWS_PROFILE=broken":                                          {fail: errcode.Denied},
+		"AWS_PROFILE=logged-out":                                      {fail: errcode.Denied},
+		"AWS_PROFILE=chatty":                                          {fail: errcode.Denied},
+		"AWS_WEB_IDENTITY_TOKEN_FILE=HOME/pod AWS_ROLE_ARN=forbidden": {fail: errcode.Denied},
+		"AWS_PROFILE=mfa":                                             {fail: errcode.Denied},
+		"AWS_PROFILE=loop-a":                                          {fail: errcode.Denied},
+		"AWS_PROFILE=absent":                                          {fail: errcode.Invalid},
+		"AWS_SHARED_CREDENTIALS_FILE=HOME/garbled":                    {fail: errcode.Invalid},
+		"AWS_ENDPOINT_URL=http://me:s3cret@store":                     {fail: errcode.Invalid},
+		"AWS_REGION=evil.example/":                                    {fail: errcode.Invalid},
 	} {
 		t.Run(settings, func(t *testing.T) {
 			places := strings.NewReplacer("=HOME", "="+home(t), "=URL", "="+server.URL)

@@ -1,15 +1,16 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
-	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
@@ -78,7 +79,10 @@ func (b bucket) addressIn(region string) string {
 }
 
 // objectURL returns the URL from which the source key of an object without a digest is made.
-func (b bucket) objectURL(key string) string { return b.address + "/" + s3utils.EncodePath(key) }
+func (b bucket) objectURL(key string) string { return b.address + "/" + escapeKey(key) }
+
+// escapeKey escapes every byte of a key but slashes and the unreserved ones, as a signature requires.
+func escapeKey(key string) string { return httpbinding.EscapePath(key, false) }
 
 // request returns a request for an object. Its URL is relative to the bucket until it is sent.
 func (b bucket) request(method, key string) httpclient.Request {
@@ -136,15 +140,21 @@ func succeeded(resp *http.Response) bool {
 
 // sendIn signs a request for a region, and returns the response whatever its status.
 func (b bucket) sendIn(ctx context.Context, region string, r httpclient.Request) (*http.Response, error) {
-	u, err := httpclient.ParseURL(b.addressIn(region) + s3utils.EncodePath(r.URL.Path))
+	u, err := httpclient.ParseURL(b.addressIn(region) + escapeKey(r.URL.Path))
 	if err != nil {
 		return nil, err
 	}
 	u.RawQuery = r.URL.RawQuery
-	unsigned := http.Request{Method: cmp.Or(r.Method, http.MethodGet), URL: u, Header: r.Header.Clone()}
-	unsigned.Header.Set("X-Amz-Content-Sha256", emptyPayload)
-	signed := signer.SignV4(unsigned, b.AccessKey, b.SecretKey, b.SessionToken, region)
-	r.URL = signed.URL
-	r.Header = signed.Header
+	r.URL = u
+	r.Header = r.Header.Clone()
+	if b.AccessKey != "" {
+		r.Header.Set("X-Amz-Content-Sha256", emptyPayload)
+		keys := aws.Credentials{AccessKeyID: b.AccessKey, SecretAccessKey: b.SecretKey, SessionToken: b.SessionToken}
+		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }) // It is escaped already.
+		request := &http.Request{Method: r.Method, URL: r.URL, Header: r.Header}
+		if err := signer.SignHTTP(ctx, keys, request, emptyPayload, "s3", region, time.Now()); err != nil {
+			return nil, r.Fail(errcode.Invalid, "cannot sign the request: %v", err)
+		}
+	}
 	return b.client.http.Send(ctx, r)
 }

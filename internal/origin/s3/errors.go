@@ -35,17 +35,22 @@ func readFailure(resp *http.Response) failure {
 	if named := resp.Header.Get("X-Amz-Bucket-Region"); named != "" {
 		why.Region = named
 	}
-	notLetter := func(r rune) bool { return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') }
-	if len(why.Code) > 64 || strings.ContainsFunc(why.Code, notLetter) {
-		why.Code = ""
-	}
 	return why
+}
+
+// describeFailure spells a status and a server's code. A code that is not a plain word is left out: it may be anything.
+func describeFailure(status int, code string) string {
+	notLetter := func(r rune) bool { return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') }
+	if code == "" || len(code) > 64 || strings.ContainsFunc(code, notLetter) {
+		return fmt.Sprint("status ", status)
+	}
+	return fmt.Sprint("status ", status, " ", code)
 }
 
 // explain classifies a failure, and says what to do about it.
 func (b bucket) explain(r httpclient.Request, resp *http.Response, why failure) *errcode.Error {
 	host, status := resp.Request.URL.Host, resp.StatusCode
-	reason := strings.TrimSpace(fmt.Sprint("status ", status, " ", why.Code))
+	reason := describeFailure(status, why.Code)
 	denied := func(advice string) *errcode.Error {
 		return r.Fail(errcode.Denied, "%s denies access (%s); %s", host, reason, advice)
 	}

@@ -14,8 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// profiles are the two files in which the aws command keeps its settings. The library reads the keys in them, but not
-// the region, the endpoint or a role.
+// profiles are the two files in which the aws command keeps its settings.
 type profiles struct{ config, credentials *ini.File }
 
 func loadProfiles() (p profiles, err error) {
@@ -38,7 +37,7 @@ func loadFile(variable, name string) (*ini.File, error) {
 	}
 	file, err := ini.LoadSources(ini.LoadOptions{AllowNestedValues: true, SpaceBeforeInlineComment: true}, text)
 	if err != nil {
-		// The library's message quotes the line, which may hold a key.
+		// The parser's message quotes the line, which may hold a key.
 		return nil, errcode.New(errcode.Invalid,
 			"%s has a line that is neither [SECTION] nor NAME = VALUE; correct it", path)
 	}

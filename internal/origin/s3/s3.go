@@ -1,8 +1,8 @@
 // Package s3 is the origin of s3:// targets: Amazon S3, or any store that speaks its API.
 //
 // A caller finds its own credentials, with [Token], and hands them to the node on its machine as it would a hub's
-// token. The credential chain and the request signer are minio-go's. The requests themselves go through httpclient, as
-// those to every origin do.
+// token. The providers of credentials and the request signer are the AWS SDK's. The requests themselves go through
+// httpclient, as those to every origin do.
 package s3
 
 import (
