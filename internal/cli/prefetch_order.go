@@ -37,6 +37,7 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 		order.Commit = listing.Commit
 	case source.S3Origin:
 		order.Objects = p.target.URL
+		order.Private = false // An earlier release would ask for a token of the hub.
 		order.Target = source.Target{ID: listing.ObjectsSum()}
 	}
 	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, p.filter.Choose(listing.Files)

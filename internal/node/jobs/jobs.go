@@ -64,7 +64,7 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 // reserved, or the last of them, or another release, could evict the first while the
 // errand is reported as done.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
-	if !order.Private {
+	if !order.Private && order.Objects == "" {
 		return c.fetch(ctx, order, "", job) // Tokens stay out of it, since the hub is asked once for each that differs.
 	}
 	return origin.CredentialFor(source.Address{Target: order.Named()}).Use(ctx, func(token string) error {

@@ -49,6 +49,7 @@ type member struct {
 	notice wire.Notice
 	// credential is its token, for the files that it comes to want.
 	credential uint64
+	elsewhere  bool // its origin is not the hub
 	// wrong says that the file it has put together does not match its digest.
 	wrong bool
 	// receipt is kept for all files together.
@@ -86,7 +87,9 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 // want has members wish for a file, which is a release of its own.
 func (s *site) want(key source.Key, members ...*member) {
 	for _, m := range members {
-		m.wants[key] = wire.Want{Release: uint64(key.Digest[0]), Origin: true, Credential: m.credential}
+		m.wants[key] = wire.Want{
+			Release: uint64(key.Digest[0]), Origin: true, Credential: m.credential, Elsewhere: m.elsewhere,
+		}
 		s.hold(m, key, 0, 0)
 	}
 }

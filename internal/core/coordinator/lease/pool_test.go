@@ -59,11 +59,13 @@ func TestEachSiteFetchesForItselfWhileItsOriginWorks(t *testing.T) {
 func TestANewReleaseDoesNotWaitForAHubThatIsOutOfReach(t *testing.T) {
 	for name, c := range map[string]struct {
 		kind          source.Kind
+		elsewhere     bool
 		back, crosses bool
 	}{
-		"a file of the hub":     {kind: source.SHA256, crosses: true},
-		"once the hub is back":  {kind: source.SHA256, back: true},
-		"a file of another URL": {kind: source.URL},
+		"a file of the hub":       {kind: source.SHA256, crosses: true},
+		"once the hub is back":    {kind: source.SHA256, back: true},
+		"a file of another URL":   {kind: source.URL},
+		"an object with a digest": {kind: source.SHA256, elsewhere: true},
 	} {
 		p, key := newPair(0), key
 		key.Kind = c.kind
@@ -74,6 +76,7 @@ func TestANewReleaseDoesNotWaitForAHubThatIsOutOfReach(t *testing.T) {
 		}
 		for _, m := range p[0].members {
 			m.hung = true // so that no lease tells the table anything
+			m.elsewhere = c.elsewhere
 		}
 		p[0].want(key, p[0].members...)
 		p.pass(time.Second)
