@@ -31,7 +31,8 @@ func issuer(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, keys, "container"+r.Header.Get("Authorization"))
 	case "/":
 		if r.FormValue("RoleArn") == "forbidden" {
-			http.Error(w, "<ErrorResponse><Error><Code>AccessDenied</Code></Error></ErrorResponse>", http.StatusForbidden)
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(w, "<ErrorResponse><Error><Code>AccessDenied</Code></Error></ErrorResponse>")
 			return
 		}
 		_, signer, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
