@@ -26,7 +26,8 @@ const redial = 50 * time.Millisecond
 func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
 	attempt := func() error {
 		client := local.Client{Data: settings.Data}
-		if err := client.Reach(ctx); err != nil {
+		// This never blocks, and a timeout must be able to say that the daemon is missing.
+		if err := client.Reach(context.WithoutCancel(ctx)); err != nil {
 			return err
 		}
 		return use(client)

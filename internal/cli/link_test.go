@@ -35,3 +35,14 @@ func TestAMissingDaemonStaysTheReasonForWaiting(t *testing.T) {
 		}
 	}
 }
+
+// On a busy machine a short timeout can pass before the first attempt.
+func TestAMissingDaemonIsNamedEvenIfTheTimeIsUpAlready(t *testing.T) {
+	ctx, timeOut := context.WithCancel(t.Context())
+	timeOut()
+	var reason string
+	err := withNode(ctx, config.Settings{Data: t.TempDir(), Site: "paris"}, func(r string) { reason = r }, nil)
+	if !errors.Is(err, context.Canceled) || !strings.Contains(reason, "belongs to a site") {
+		t.Errorf("got %v, for the reason %q", err, reason)
+	}
+}
