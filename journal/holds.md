@@ -29,6 +29,11 @@ it will stay for a while.
 `exec` the command with the lock open. But then any daemon that the job leaves behind, such as an `ssh-agent`, holds
 140 GB for ever, and a command that closes its descriptors loses its files.
 
+Staying as the parent has a cost, which only a real Slurm showed. Version 22.05 signals every process of a step, so the
+program got `USR1` twice. A Go program cannot see who sent a signal, and not passing it on would lose it wherever only
+the parent is signalled. The cure would be to `exec` the command, and leave the lock with a watcher process. But the hold
+would then end a moment after the command, and at once if the watcher alone were killed. I kept the parent, and the guide warns.
+
 ## How unchanged code finds it
 
 The endpoint cannot do it: Python makes its own copy, and refuses a file over 50 GB. Links in the user's own cache
