@@ -4,7 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -91,6 +94,7 @@ func (s *Store) takeInventory() error {
 	for _, name := range names {
 		present[name] = true
 	}
+	var found []Record
 	for _, name := range names {
 		suffix := filepath.Ext(name)
 		stem := name[:len(name)-len(suffix)]
@@ -99,13 +103,31 @@ func (s *Store) takeInventory() error {
 		switch {
 		case suffix != tempSuffix && err != nil: // not ours
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
-			s.records[key] = s.readRecord(key, sealed)
+			found = append(found, Record{Key: key, Sealed: sealed})
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
 			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
 	}
+	s.readRecords(found)
 	return nil
+}
+
+// readRecords fills in the records of some files, of which only the key and the name's suffix are known. It reads
+// several at once, since a disk with a cold cache spends most of the time waiting.
+func (s *Store) readRecords(found []Record) {
+	const readers, batchSize = 16, 256
+	var group errgroup.Group
+	group.SetLimit(readers)
+	for batch := range slices.Chunk(found, batchSize) {
+		group.Go(func() error {
+			for _, r := range batch {
+				s.remember(s.readRecord(r.Key, r.Sealed))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
 }
 
 func (s *Store) readRecord(key source.Key, sealed bool) Record {
@@ -132,7 +154,7 @@ func (s *Store) erase(key source.Key) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.records, key)
+	s.records.remove(key)
 	return nil
 }
 

@@ -9,7 +9,7 @@ import (
 func (s *Store) Len() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.records)
+	return len(s.records.byKey)
 }
 
 // SealedFiles returns the records of the sealed files of at least some size, in no order. It does no I/O.
@@ -17,9 +17,9 @@ func (s *Store) SealedFiles(minSize int64) []Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var records []Record
-	for key, r := range s.records {
-		if r.Sealed && key.Size >= minSize {
-			records = append(records, r)
+	for key, packed := range s.records.byKey {
+		if !packed.sum.IsZero() && key.Size >= minSize {
+			records = append(records, packed.unpack(key))
 		}
 	}
 	return records

@@ -80,7 +80,7 @@ func (s *Store) namesOf(key source.Key, inode vfs.Info) (names []source.Key) {
 	candidates := []source.Key{key}
 	if inode.Links > 1 {
 		s.mu.Lock()
-		sum := s.records[key].SHA256
+		sum := s.records.byKey[key].sum
 		s.mu.Unlock()
 		candidates = s.twins(sum, key.Size)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -29,14 +28,10 @@ func (s *Store) Size() (files int, bytes int64) {
 }
 
 func (s *Store) size() (files int, bytes int64) {
-	seen := map[manifest.Hash]bool{}
-	for key, r := range s.records {
-		if !r.Sealed || r.SHA256.IsZero() || !seen[r.SHA256] {
-			seen[r.SHA256], files, bytes = true, files+1, bytes+key.Size
-		}
-	}
+	files = s.records.files
+	bytes = s.records.bytes
 	for key := range s.reserved {
-		if _, counted := s.records[key]; !counted {
+		if !s.records.has(key) {
 			files, bytes = files+1, bytes+key.Size
 		}
 	}
@@ -50,8 +45,7 @@ func (s *Store) overQuota(keys ...source.Key) int64 {
 	}
 	_, bytes := s.size()
 	for i, key := range keys {
-		_, stored := s.records[key]
-		if _, open := s.reserved[key]; !stored && !open && !slices.Contains(keys[:i], key) {
+		if _, open := s.reserved[key]; !s.records.has(key) && !open && !slices.Contains(keys[:i], key) {
 			bytes += key.Size
 		}
 	}
@@ -60,7 +54,7 @@ func (s *Store) overQuota(keys ...source.Key) int64 {
 
 // checkQuota lets a file that is stored in part be finished. The caller holds mu.
 func (s *Store) checkQuota(key source.Key) error {
-	if _, stored := s.records[key]; stored || !key.Valid() || s.overQuota(key) <= 0 {
+	if s.records.has(key) || !key.Valid() || s.overQuota(key) <= 0 {
 		return nil
 	}
 	return errcode.New(errcode.NoSpace, "%s more would pass the --quota of %s",

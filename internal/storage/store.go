@@ -80,7 +80,7 @@ type Store struct {
 	mu      sync.Mutex // guards the rest; never held during I/O
 	closed  bool
 	quota   int64
-	records map[source.Key]Record
+	records records
 	open    map[source.Key]*File
 	// busy has the keys whose files are being opened, closed, imported or
 	// removed. The channel is closed when that ends.
@@ -94,7 +94,7 @@ type Store struct {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
 		fs:       fs,
-		records:  map[source.Key]Record{},
+		records:  newRecords(),
 		open:     map[source.Key]*File{},
 		busy:     map[source.Key]chan struct{}{},
 		reserved: map[source.Key]int64{},
@@ -112,23 +112,25 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 func (s *Store) Has(key source.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, stored := s.records[key]
-	return stored
+	return s.records.has(key)
 }
 
 // Record returns what the store knows of a file. It does no I/O.
 func (s *Store) Record(key source.Key) (r Record, found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r, found = s.records[key]
-	return r, found
+	packed, found := s.records.byKey[key]
+	if !found {
+		return Record{}, false
+	}
+	return packed.unpack(key), true
 }
 
 // Inventory returns what the disk says it has, in key order. It does no I/O.
 func (s *Store) Inventory() []Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.SortedFunc(maps.Values(s.records), func(a, b Record) int { return a.Key.Compare(b.Key) })
+	return slices.SortedFunc(s.records.all(), func(a, b Record) int { return a.Key.Compare(b.Key) })
 }
 
 // Touch records that a file was used now, without reading its data. An unknown key is no error.
@@ -146,9 +148,7 @@ func (s *Store) Touch(ctx context.Context, key source.Key) error {
 		return nil
 	}
 	record.Used = now()
-	s.mu.Lock()
-	s.records[key] = record
-	s.mu.Unlock()
+	s.remember(record)
 	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Update)
 	if err != nil {
 		return vfs.Problem(err)
@@ -290,8 +290,7 @@ func (s *Store) reserve(key source.Key, bytes int64) {
 func (s *Store) remember(r Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r.Modified = time.Time{}
-	s.records[r.Key] = r
+	s.records.put(r)
 }
 
 // classify turns an error of the filesystem into a problem, and lets through

@@ -11,15 +11,10 @@ import (
 
 // twins returns the keys that were sealed with the given content. Their data is
 // unproven.
-func (s *Store) twins(sum manifest.Hash, size int64) (keys []source.Key) {
+func (s *Store) twins(sum manifest.Hash, size int64) []source.Key {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key := range s.records {
-		if key.Size == size && s.records[key].Sealed && s.records[key].SHA256 == sum {
-			keys = append(keys, key)
-		}
-	}
-	return keys
+	return s.records.twins(contentKey(sum, size))
 }
 
 // announceTwins calls OnTwin for each of a key's twins.

@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// records is what the store knows of every file without I/O. A node keeps tens of thousands, so each is kept small,
+// and no question about one file looks at the others.
+type records struct {
+	byKey map[source.Key]packedRecord
+	// aliases are the sealed keys that do not state their content's SHA-256, by the key that would.
+	aliases map[source.Key][]source.Key
+	// files and bytes are totals, in which twins count once.
+	files int
+	bytes int64
+}
+
+// packedRecord is a Record without the parts that can be worked out.
+type packedRecord struct {
+	sum, root manifest.Hash // zero unless it is sealed
+	used      int64         // in nanoseconds since 1970, or zero
+	proven    bool
+}
+
+func (p packedRecord) unpack(key source.Key) Record {
+	h := header{sum: p.sum, root: p.root}
+	if p.used != 0 {
+		h.used = time.Unix(0, p.used)
+	}
+	r := h.record(key)
+	r.Proven = p.proven
+	return r
+}
+
+func newRecords() records {
+	return records{byKey: map[source.Key]packedRecord{}, aliases: map[source.Key][]source.Key{}}
+}
+
+func (rs *records) has(key source.Key) bool {
+	_, stored := rs.byKey[key]
+	return stored
+}
+
+func (rs *records) all() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for key, packed := range rs.byKey {
+			if !yield(packed.unpack(key)) {
+				return
+			}
+		}
+	}
+}
+
+func (rs *records) put(r Record) {
+	rs.remove(r.Key)
+	packed := packedRecord{proven: r.Proven}
+	if r.Sealed {
+		packed.sum = r.SHA256
+		packed.root = r.Root
+	}
+	if !r.Used.IsZero() {
+		packed.used = r.Used.UnixNano()
+	}
+	content := contentKey(packed.sum, r.Key.Size)
+	if len(rs.twins(content)) == 0 {
+		rs.files++
+		rs.bytes += r.Key.Size
+	}
+	rs.byKey[r.Key] = packed
+	if !packed.sum.IsZero() && r.Key != content {
+		rs.aliases[content] = append(rs.aliases[content], r.Key)
+	}
+}
+
+func (rs *records) remove(key source.Key) {
+	packed, stored := rs.byKey[key]
+	if !stored {
+		return
+	}
+	delete(rs.byKey, key)
+	content := contentKey(packed.sum, key.Size)
+	others := slices.DeleteFunc(rs.aliases[content], func(other source.Key) bool { return other == key })
+	if len(others) > 0 {
+		rs.aliases[content] = others
+	} else {
+		delete(rs.aliases, content)
+	}
+	if len(rs.twins(content)) == 0 {
+		rs.files--
+		rs.bytes -= key.Size
+	}
+}
+
+// twins returns the keys that were sealed with the content that a SHA-256 key names.
+func (rs *records) twins(content source.Key) []source.Key {
+	if content.Digest.IsZero() {
+		return nil
+	}
+	keys := slices.Clone(rs.aliases[content])
+	if rs.byKey[content].sum == content.Digest {
+		keys = append(keys, content)
+	}
+	return keys
+}
+
+func contentKey(sum manifest.Hash, size int64) source.Key {
+	return source.Key{Kind: source.SHA256, Digest: sum, Size: size}
+}
