@@ -26,7 +26,7 @@ type File struct {
 	active      bool      // in Census.active
 	needed      time.Time // when the site last used the file
 	asked       uint64    // the InventoryRequest that named it, or zero
-	mayBeStored bool
+	mayBeStored bool      // when it was last reviewed as wanted
 }
 
 // Tally sums up a file's holdings, less the discounted. Twice ⊆ Once ⊆ Paid.

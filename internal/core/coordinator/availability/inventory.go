@@ -147,15 +147,11 @@ func (c *Census) Review(now time.Time, s Situation) {
 			c.silent.add(m.answered, c.covered(m))
 		}
 	}
-	for _, f := range c.active {
-		c.setMayBeStored(f, c.mayStore(f.fingerprint, f.asked))
-	}
-}
-
-func (c *Census) setMayBeStored(f *File, stored bool) {
-	if stored != f.mayBeStored {
-		f.mayBeStored = stored
-		c.changed[f.Key] = struct{}{}
+	for _, f := range c.Wanted() {
+		if stored := f.MayBeStored(); stored != f.mayBeStored {
+			f.mayBeStored = stored
+			c.changed[f.Key] = struct{}{}
+		}
 	}
 }
 
@@ -199,7 +195,7 @@ func (c *Census) MayStore(key source.Key) bool {
 
 // MayBeStored reports whether, as of the last review, a member may have the whole file although it has no holding. If
 // the file is needed and too few usable members have it, that member is silent.
-func (f *File) MayBeStored() bool { return f.mayBeStored }
+func (f *File) MayBeStored() bool { return f.census.mayStore(f.fingerprint, f.asked) }
 
 // Searching reports whether, as of the last review, a present member may have the file and has yet to say.
 func (f *File) Searching() bool {

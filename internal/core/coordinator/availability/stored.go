@@ -123,7 +123,6 @@ func (c *Census) deactivate(f *File) {
 	f.active = false
 	f.needed = time.Time{}
 	f.asked = 0
-	c.setMayBeStored(f, false)
 	f.Holdings = slices.DeleteFunc(f.Holdings, c.demote)
 	if len(f.Holdings) == 0 {
 		c.close(f)
