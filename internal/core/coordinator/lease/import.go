@@ -7,8 +7,12 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
+
+// minImportShare is the least part of a slot that an import fills, which bounds the number of leases.
+const minImportShare = 1.0 / 32
 
 // mayImport reports whether pieces of the file may cross between sites.
 func (p *plan) mayImport(n *need) bool {
@@ -33,7 +37,7 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	link := p.importLink(site.Name)
 	link.bucket.Refill(p.now)
 	running := p.leases.running(func(l *lease) bool { return l.Site == site.Name })
-	if running >= link.Slots() || !link.health.Allows(p.now, running) {
+	if p.importLoad(site.Name) > float64(link.Slots())-minImportShare || !link.health.Allows(p.now, running) {
 		return false
 	}
 	n, pieces := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
@@ -64,17 +68,35 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	return true
 }
 
+// importLoad returns how many of the slots of the link from a site are filled. A lease on a small file spends nearly all
+// its time on round trips, so several share a slot, up to one piece's worth.
+func (p *plan) importLoad(site string) (load float64) {
+	for _, l := range p.leases {
+		if l.Site == site && !l.lapsed {
+			load += min(max(float64(l.Bytes())/manifest.MinPieceLength, minImportShare), 1)
+		}
+	}
+	return load
+}
+
 // nextImport returns the file to take from a site next, and its pieces of the kind that
 // is sought. It shares the link between releases as the origin's is.
 func (p *plan) nextImport(site *federation.Site, sought func(*need) *bitset.BitSet) (best *need, pieces *bitset.BitSet) {
 	var bestCost []int64
+	running := map[uint64]int{}
+	for _, l := range p.leases {
+		running[l.release] += flag(l.Site == site.Name && !l.lapsed)
+	}
 	for _, n := range p.needs {
+		if sought(n).None() {
+			continue
+		}
 		stock := site.Stock(n.Key)
 		if stock == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(stock.Held) == 0 || !p.hasImporter(n) {
 			continue
 		}
-		running := p.leases.running(func(l *lease) bool { return l.Site == site.Name && l.release == n.release })
-		if cost := []int64{p.backlog.rank(n.release, running), n.Bytes(n.lacking)}; best == nil || slices.Compare(cost, bestCost) < 0 {
+		cost := []int64{p.backlog.rank(n.release, running[n.release]), n.Bytes(n.lacking)}
+		if best == nil || slices.Compare(cost, bestCost) < 0 {
 			best, pieces, bestCost = n, sought(n), cost
 		}
 	}

@@ -98,6 +98,9 @@ func (p *plan) throttle(o *offer) bool {
 func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost [6]int64
+	// A release may have hundreds of wanted files, so its leases are counted once.
+	type count struct{ running, testing int }
+	counts := map[uint64]count{}
 	for _, n := range needs {
 		if n.origin == nil || n.pause != nil || n.proving() {
 			continue
@@ -105,8 +108,13 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		if (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) || p.aheadOfAskers(n) {
 			continue
 		}
-		running := p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
-		if (full && (running > 0 || n.lent)) || !n.origin.Allows(p.now, p.testing(n.release)) {
+		leases, counted := counts[n.release]
+		if !counted {
+			leases.running = p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
+			leases.testing = p.testing(n.release)
+			counts[n.release] = leases
+		}
+		if (full && (leases.running > 0 || n.lent)) || !n.origin.Allows(p.now, leases.testing) {
 			continue
 		}
 		o := p.offer(n)
@@ -116,7 +124,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		cost := [...]int64{
 			int64(flag(n.lent)),
 			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
-			p.backlog.rank(n.release, running),
+			p.backlog.rank(n.release, leases.running),
 			int64(o.urgency),
 			p.risk(n),
 			n.Bytes(n.lacking),

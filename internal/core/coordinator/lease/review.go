@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
 const (
@@ -87,7 +88,11 @@ func (p *plan) takeBack(n *need) {
 // be, is judged one run at a time. A fetcher that begins to crawl then gets no credit for its earlier speed.
 func (p *plan) lateness(l *lease) time.Duration {
 	route := p.route(l.Lease)
-	late := route.Lateness(l.linkBytes(), p.now.Sub(l.granted))
+	bytes := l.linkBytes()
+	if l.imports() { // Small imports share a slot, so each may take as long as a piece.
+		bytes = max(bytes, l.onLink(manifest.MinPieceLength))
+	}
+	late := route.Lateness(bytes, p.now.Sub(l.granted))
 	run, known := route.RunBytes()
 	run = max(run, l.onLink(l.Key.Layout().PieceLength))
 	h, f := l.to.Holding(l.Key), p.cfg.Census.File(l.Key)

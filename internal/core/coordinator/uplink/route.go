@@ -111,6 +111,9 @@ func (r *Route) Load(bytes int64) float64 {
 		flowing := float64(bytes) / r.rate
 		share = flowing / (flowing + r.gap().Seconds())
 	}
+	if bytes < wire.MaxData { // A small file is nearly all round trips, so it takes many to fill the link.
+		return max(share, float64(MinSlots)/MaxSlots)
+	}
 	return max(share, 1.0/maxOverlap)
 }
 
