@@ -12,9 +12,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// closeAfter is how long a file stays open with nobody using it.
-const closeAfter = 10 * time.Second
-
 // holding is a file that the node has on disk, or wants.
 type holding struct {
 	key   source.Key
@@ -30,6 +27,7 @@ type holding struct {
 	copying bool // it is taking the whole file from its peers, as Help.Store asks
 
 	open    bool
+	queued  bool // to be opened for another node
 	sealing bool
 	used    time.Time
 	waiting string // the coordinator's last notice
@@ -95,14 +93,6 @@ func (m *Member) Want(key source.Key, want wire.Want) {
 
 // Hasten says that somebody waits for the first piece of a wanted file.
 func (m *Member) Hasten(key source.Key) { m.swarm.Hasten(key) }
-
-// EnsureOpen opens a file that the node has, or keeps it open a while longer, for
-// another node or for a verification.
-func (m *Member) EnsureOpen(key source.Key) {
-	if h := m.holdings[key]; h != nil && h.state != wire.Gone {
-		m.openFile(h, false)
-	}
-}
 
 func (m *Member) openFile(h *holding, create bool) {
 	h.used = m.now
@@ -201,32 +191,6 @@ func (m *Member) sealIfWhole(h *holding) {
 func (m *Member) seal(h *holding) {
 	h.sealing = true
 	m.host.Seal(h.key)
-}
-
-func (m *Member) closeIdle() {
-	for _, h := range slices.Clone(m.open) {
-		held := m.swarm.Held(h.key)
-		leased := slices.ContainsFunc(m.leases, func(l *lease) bool { return l.Key == h.key })
-		if held == nil || leased || h.sealing || h.want.Any() || m.swarm.Shared(h.key) {
-			h.used = m.now
-		}
-		if h.helping != wire.NotHelping {
-			if m.now.Sub(h.used) > helpAbandonedAfter {
-				m.stopHelping(h)
-			}
-			continue
-		}
-		if m.now.Sub(h.used) < closeAfter {
-			continue
-		}
-		if h.state == wire.Partial {
-			if h.bits = wire.Pack(held); h.bits == nil {
-				h.state = wire.Gone
-				m.touch(h, false)
-			}
-		}
-		m.closeFile(h)
-	}
 }
 
 // Use says who is using a file: a caller on this machine, or the swarm.

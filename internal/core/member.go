@@ -46,6 +46,8 @@ type Config struct {
 	NoLending bool
 	// Clerk is nil for a member that takes no part in orders and surveys.
 	Clerk Clerk
+	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no limit.
+	MaxOpenFiles int
 	// InventoryPage is how many stored files the member lists at a time. Zero means the default. A simulation makes it
 	// small, so that a few files take as long to list as a year's.
 	InventoryPage int
@@ -68,7 +70,8 @@ type Member struct {
 
 	holdings  map[source.Key]*holding
 	open      []*holding
-	wanted    int // how many holdings are wanted
+	queued    []*holding // to be opened for other nodes
+	wanted    int        // how many holdings are wanted
 	leases    []*lease
 	questions []wire.Question
 	reporter  reporter
@@ -115,6 +118,7 @@ func (m *Member) Flush() time.Time {
 	if roster, changed := m.election.Unsaved(); changed {
 		m.host.Remember(roster)
 	}
+	m.openQueued()
 	due := m.swarm.Flush()
 	m.report()
 	m.saveReceipts()

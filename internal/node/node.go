@@ -213,6 +213,7 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
 		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
+		MaxOpenFiles: maxOpenFiles(),
 		ProofReplied: n.proofReplies.deliver,
 		Clerk:        musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.

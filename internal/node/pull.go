@@ -18,12 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-const (
-	progressPause = 500 * time.Millisecond
-	// maxWishes is how many of a pull's files are under way at once. Every node
-	// takes them in the same order, so they still meet in the same swarms.
-	maxWants = 128
-)
+const progressPause = 500 * time.Millisecond
 
 // Fetch gets the wanted files of a listing. It calls update as they progress, and
 // sealed for each as soon as it is proven, with a path that is valid during the call.
@@ -43,7 +38,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	p := &pull{
 		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,
 		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
-		granted: make(chan grant, maxWants), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
+		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
 		sealed: sealed, note: n.clerk.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
 	}
 	p.owner = owner
@@ -150,10 +145,11 @@ type pull struct {
 	ids     map[string]manifest.Hash
 }
 
-// want starts as many queued files as there is room for.
+// want starts as many queued files as there is room for. Every node takes them in the same order, so they still meet
+// in the same swarms.
 func (p *pull) want() {
 	var added []*want
-	for ; len(p.queue) > 0 && len(p.wants) < maxWants; p.queue = p.queue[1:] {
+	for ; len(p.queue) > 0 && len(p.wants) < cap(p.granted); p.queue = p.queue[1:] {
 		x := &want{
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,

@@ -60,6 +60,10 @@ func (c *capacity) slotsFor(peerRate int64) float64 {
 	}
 }
 
+// slotShare returns how much of its slots a transfer of some bytes uses. Small files spend their time on round trips,
+// so several go at once. Together they are then large enough to show the link's rate.
+func slotShare(bytes int64) float64 { return min(1, float64(bytes)/(manifest.MinPieceLength/2)) }
+
 // hasRoom reports whether the link could finish one more transfer promptly.
 func (c *capacity) hasRoom(slots float64) bool {
 	// Every transfer has two frames in flight at least, and the node's messages queue behind them.

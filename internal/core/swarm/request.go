@@ -114,7 +114,7 @@ func (s *Swarm) mayAsk(n *neighbour) bool {
 	if n.rates.Up == 0 {
 		rate = s.down.rate / uploadSlots
 	}
-	return len(n.requests) < maxRequests && s.sound(n) && float64(owed) < rate*horizon.Seconds()
+	return len(n.requests) < maxRequests && s.sound(n) && (float64(owed) < rate*horizon.Seconds() || slotShare(owed) < 1)
 }
 
 // weighDownloads sums up the open requests. Those that were cancelled, and those of a
@@ -142,7 +142,7 @@ func (s *Swarm) weighDownloads() {
 			}
 		}
 		if live > 0 && !s.stuck(n) {
-			l.slots += s.down.slotsFor(n.rates.Up)
+			l.slots += s.down.slotsFor(n.rates.Up) * slotShare(live)
 			l.bytes += live
 		}
 	}

@@ -46,6 +46,7 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 		n.link.Send(&wire.Refuse{ID: m.ID})
 		return
 	}
+	f.requested = s.now
 	n.traded = s.now
 	n.suppliers = m.Suppliers
 	if m.Paced && !invited && !s.admits(n, f) {
@@ -79,8 +80,8 @@ func (s *Swarm) admits(n *neighbour, f *file) bool {
 	if s.sparesUplink() && (n.slow || !f.hasUnsent()) {
 		return false
 	}
-	// An uplink that carries one piece at a time starts with the smallest file, which the origin cannot send again.
-	if scarce := n.unsentFile(); s.sendsSingly() && scarce != nil && scarce != f && scarce.key.Tiny() {
+	// An uplink that carries one piece at a time starts with the tiny files, which the origin cannot send again.
+	if scarce := n.unsentFile(); s.sendsSingly() && scarce != nil && scarce.key.Tiny() && !f.key.Tiny() {
 		return false
 	}
 	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, func(other *neighbour) bool { return other != n && s.deserves(other) }) {
@@ -215,7 +216,7 @@ func (s *Swarm) weighUploads() {
 		if n.invited && len(n.views) > 0 {
 			bytes += n.views[0].file.layout.PieceLength
 		}
-		l.slots += s.uploadWeight(n)
+		l.slots += s.uploadWeight(n) * slotShare(bytes)
 		l.bytes += bytes
 	}
 	l.crowded = large > 2 || (large == 2 && l.slots > uploadSlots-1)

@@ -96,6 +96,8 @@ type file struct {
 	news    bool      // a piece has been gained since the neighbours were told
 	// hasBase is set if the node may store an earlier version, so that neighbours could send it deltas.
 	hasBase bool
+	// requested is when a neighbour last asked for a piece, or the file was loaded.
+	requested time.Time
 	// hastened is set if somebody waits for the first piece alone.
 	hastened bool
 	// unchained is set once a piece may be held without the whole-file hash's state
@@ -159,6 +161,7 @@ func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 	if f.held == nil {
 		f.asked, f.unsent = bitset.New(held.Len()), held.Clone()
 		f.unchained = held.Any()
+		f.requested = s.now
 	}
 	f.state, f.held = state, held
 	f.unsent.InPlaceIntersection(held)
@@ -206,6 +209,9 @@ func (s *Swarm) Held(key source.Key) *bitset.BitSet {
 func (s *Swarm) Shared(key source.Key) bool {
 	return s.files[key] != nil && len(s.files[key].views) > 0
 }
+
+// LastRequest returns when a neighbour last asked for a piece of a loaded file, or else when it was loaded.
+func (s *Swarm) LastRequest(key source.Key) time.Time { return s.files[key].requested }
 
 // Neighbours returns how many links the swarm has.
 func (s *Swarm) Neighbours() int { return len(s.neighbours) }
