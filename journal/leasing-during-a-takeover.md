@@ -37,3 +37,6 @@ constants, and were not committed.
 
 Six of the 16 runs of the first scenario are still over 1.10. What is left is mostly the second that it takes to notice a silent
 coordinator or replica, several times over.
+
+Real processes agree. Three runs of `cold-60-random-faults`, on a machine that other work kept about half busy, took 1.06, 1.15 and
+1.12 times the floor, with at most 1.01 times the bytes. The three in the benchmarks before this change took 1.18, 1.25 and 1.18.
