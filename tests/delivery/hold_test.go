@@ -215,9 +215,8 @@ func TestLsAndGcSayWhoseLinksKeepTheSpace(t *testing.T) {
 		t.Errorf("another user sees:\n%s", seen)
 	}
 	m.Must(os.RemoveAll(dir))
-	if seen := root.Run(0, "kettle", "ls").Stdout; strings.Contains(seen, name) {
-		t.Errorf("after she has deleted them:\n%s", seen)
-	}
+	// XFS frees a deleted file's blocks in the background.
+	m.Await("ls no longer names her", func() bool { return !strings.Contains(root.Run(0, "kettle", "ls").Stdout, name) })
 }
 
 func TestTheSlurmScriptRunsEveryTaskOnItsMachinesCopy(t *testing.T) {
