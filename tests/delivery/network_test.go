@@ -8,6 +8,7 @@ import (
 
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -24,7 +25,11 @@ func mountShared(c *cluster.Cluster, exported, dir string) {
 	if err != nil {
 		c.Skip("this test needs root and FUSE:", err)
 	}
-	c.Cleanup(func() { _ = server.Unmount() })
+	c.Cleanup(func() {
+		if server.Unmount() != nil { // After a failure, pulls may still be using it.
+			_ = unix.Unmount(dir, unix.MNT_DETACH)
+		}
+	})
 }
 
 func TestMachinesWriteEachFileOnceOnAFileServerWithoutLocks(t *testing.T) {
