@@ -70,6 +70,10 @@ func (c *capacity) hasRoom(slots float64) bool {
 	if c.reached && c.load.peers > 0 && float64((c.load.peers+1)*2*wire.MinData) > c.rate*maxQueueing.Seconds() {
 		return false
 	}
+	// On a very fast link each transfer is limited by its core, so the usual number would not fill it.
+	if float64(max(c.load.peers+1, uploadSlots))*coreRate < c.rate && c.load.peers < maxConnections {
+		return true
+	}
 	return c.load.slots+0.5 <= slots || float64(c.load.bytes) < c.rate*horizon.Seconds()
 }
 
@@ -100,6 +104,8 @@ func (c *capacity) update(now time.Time) {
 	switch {
 	case wholePiece && float64(c.bytes) > 2*c.rate*sampleTime.Seconds():
 		c.rate = sample
+	case c.clearlyFaster(sample):
+		c.rate = sample
 	case c.busy < sampleTime && (!wholePiece || c.load.open):
 		age := now.Sub(c.sampled)
 		if age > forgetRateAfter || (c.inflated && !c.load.open && age > forgetInflatedAfter) {
@@ -116,6 +122,12 @@ func (c *capacity) update(now time.Time) {
 		c.rate = math.Sqrt(c.rate * sample)
 	}
 	*c = capacity{rate: c.rate, sampled: now, reached: c.reached || crowded, inflated: c.inflated, load: c.load}
+}
+
+// clearlyFaster reports whether a short sample already shows that a fast link carries more than its estimate.
+// Bytes are counted in lumps of up to a whole transfer, so the sample must be several times what is under way.
+func (c *capacity) clearlyFaster(sample float64) bool {
+	return sample > max(1.25*c.rate, 2*coreRate) && c.busy >= horizon && c.bytes >= max(4*c.load.bytes, fastSampleBytes)
 }
 
 // patience returns how long so many bytes usually take on one of the link's slots, at a rate.

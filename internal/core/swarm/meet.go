@@ -86,19 +86,23 @@ func (s *Swarm) lonely(f *file, hopeful bool) bool {
 	return (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && s.undersupplied)
 }
 
-// addConnection opens a second link to a neighbour that has much to give, if the links that
-// are open run so fast that their cores may be the limit.
-func (s *Swarm) addConnection() {
-	if len(s.neighbours) >= enough || s.down.rate < coreRate*float64(len(s.neighbours)) {
+// addConnections opens more links to the neighbours that have much to give, if the links that
+// are open run so fast that their cores may be the limit. One core decrypts, hashes and stores all
+// that comes over a link, so more links are the way to use more cores.
+func (s *Swarm) addConnections() {
+	wanted := min(int(s.down.rate/coreRate)+1, maxConnections)
+	if len(s.neighbours) >= wanted {
 		return
 	}
-	for _, n := range slices.Clone(s.neighbours) {
-		rich := slices.ContainsFunc(n.views, func(v *view) bool {
+	rich := slices.DeleteFunc(slices.Clone(s.neighbours), func(n *neighbour) bool {
+		return !s.sound(n) || len(n.requests) == 0 || !slices.ContainsFunc(n.views, func(v *view) bool {
 			f := v.file
 			return v.has != nil && f.wants() && f.held != nil && v.has.DifferenceCardinality(f.held) >= 2*wellAhead
 		})
-		if rich && s.sound(n) && len(n.requests) > 0 && len(s.neighbours) < enough {
-			s.dial(n.link.Peer(), s.Site)
+	})
+	for i := range min(wanted-len(s.neighbours), maxNewConnections*len(rich)) {
+		if n := s.dial(rich[i%len(rich)].link.Peer(), s.Site); n != nil {
+			n.extra = true
 		}
 	}
 }

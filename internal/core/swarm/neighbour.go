@@ -12,6 +12,7 @@ type neighbour struct {
 	link     wire.Link
 	outbound bool
 	foreign  bool // in another site
+	extra    bool // opened beside another link to the same peer
 	opened   time.Time
 	heard    bool
 	used     time.Time // when it last had a view

@@ -40,7 +40,10 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	var buffer [32][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {
-		if o.has != nil && o.neighbour.link.Peer() != n.link.Peer() && s.sound(o.neighbour) && !f.repair.guided {
+		if o.has == nil || o.neighbour.extra || f.repair.guided {
+			continue
+		}
+		if o.neighbour.link.Peer() != n.link.Peer() && s.sound(o.neighbour) {
 			others = append(others, o.has.Words())
 		}
 	}

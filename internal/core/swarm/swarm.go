@@ -228,7 +228,7 @@ func (s *Swarm) Tick() {
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}
-	s.addConnection()
+	s.addConnections()
 	for _, f := range s.order {
 		s.pursueRepair(f)
 	}
@@ -253,5 +253,9 @@ func (s *Swarm) measure() {
 		s.noteProgress(n)
 	}
 	s.up.update(s.now)
+	before := s.down.rate
 	s.down.update(s.now)
+	if s.down.rate > before {
+		s.addConnections()
+	}
 }

@@ -25,6 +25,10 @@ const (
 	// coreRate, in bytes a second, is a speed at which a connection may be limited by the
 	// one core that serves each of its ends.
 	coreRate = 150e6
+	// maxConnections bounds the links that are opened for the sake of more cores, and
+	// maxNewConnections those that are opened at once beside each link that is working.
+	maxConnections    = 24
+	maxNewConnections = 3
 )
 
 // How many neighbours a node looks for.
@@ -46,6 +50,8 @@ const (
 	sampleTime = 500 * time.Millisecond
 	// minSampleBytes is enough frames that one more or less hardly matters.
 	minSampleBytes = 8 * wire.MinData
+	// fastSampleBytes is more than any burst that a shaper lets through.
+	fastSampleBytes = 32 << 20
 	// ackPause spaces the acknowledgements of a piece that is still on its way.
 	ackPause = sampleTime / 2
 	// forgetRateAfter is how long an estimate outlives its last sample. A link that looked
