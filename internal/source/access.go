@@ -3,9 +3,9 @@ package source
 import "slices"
 
 // Commits returns the commits that the hub must let a caller read before it gets any of the listing's files. There are
-// none for a URL, or for files that were added and are not known as private.
+// none for a URL, a published name, or files that were added and are not known as private.
 func (l Listing) Commits() []Target {
-	if l.Repo == "" {
+	if l.Repo == "" || l.Published != nil {
 		return l.Requires
 	}
 	return append(slices.Clone(l.Requires), Target{Repo: l.Repo, Revision: l.Commit})

@@ -26,6 +26,9 @@ type Address struct {
 	Presigned string
 	// Ambiguous is set when a URL was read as a repository's page, but may be a plain file on the hub's server.
 	Ambiguous bool
+	// ShortID is set if the text was the start of an identifier, which only a node can complete. The target is then a
+	// repository of that name, which hf://NAME still reaches.
+	ShortID string
 }
 
 // ParseAddress reads everything that ParseTarget does, and hf://REPO[@REV][/PATH]. Only the node knows which server
@@ -35,6 +38,9 @@ func ParseAddress(text string) (Address, error) {
 		return parseHF(rest)
 	}
 	target, err := ParseTarget(text)
+	if short := strings.ToLower(text); IsShortID(short) {
+		return Address{Target: target, ShortID: short}, err
+	}
 	if err != nil || target.Origin() != HTTPOrigin {
 		return Address{Target: target}, err
 	}

@@ -36,6 +36,9 @@ type Listing struct {
 	// Partial is set on a listing of one file that the hub's resolver described. It says nothing about the commit's
 	// other files, so it never leaves the node and is never remembered.
 	Partial bool `cbor:"-" json:"-"`
+	// Published is set if Repo is a name in one of the fleet's own namespaces. The hub must not hear of it, and only
+	// peers have the files. Such a listing never leaves the machine.
+	Published *Publication `cbor:"-" json:"published,omitempty"`
 }
 
 // MaxInfo bounds Listing.Info.
@@ -102,6 +105,9 @@ func (l Listing) Target() Target {
 
 // Locate returns where the origin keeps one of the listing's files.
 func (l Listing) Locate(e Entry) Location {
+	if l.Published != nil {
+		return Location{Entry: e}
+	}
 	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Entry: e, Delay: l.Delay}
 }
 

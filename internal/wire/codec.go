@@ -55,6 +55,8 @@ var frames = [...]Message{
 	95: Help{}, 96: Locate{}, 97: Source{},
 
 	101: Coding{}, // 100 is CodedFrame.
+
+	115: NameRequest{}, 116: NameReply{},
 }
 
 // The options are constants that the library accepts, so neither call can fail.

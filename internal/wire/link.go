@@ -22,6 +22,8 @@ const (
 	ForPieces
 	// ForRemote links let one site's coordinator question another's.
 	ForRemote
+	// ForNames links carry calls about published names, between any two nodes of the fleet.
+	ForNames
 )
 
 // Link is an ordered, reliable conversation with one peer. No method blocks,

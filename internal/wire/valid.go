@@ -75,8 +75,8 @@ func valid(m Message) bool {
 		return m.valid()
 	case *NodeStatus:
 		return m.valid()
-	case *Summary:
-		return m.valid()
+	case *Summary, *NameRequest, *NameReply:
+		return m.(interface{ valid() bool }).valid()
 	default:
 		return validOnPieceLink(m)
 	}

@@ -1,0 +1,68 @@
+package source
+
+import (
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+// MinShortID is the fewest digits of an identifier that stand for it. It keeps a slip of the finger from matching.
+const MinShortID = 7
+
+// LatestTag means the same as no tag, in a published name.
+const LatestTag = "latest"
+
+// Publication says how a published name was resolved.
+type Publication struct {
+	Tag string `json:"tag"`
+	// Unanswered are the sites that could not be asked. They may know of a later tag, or of a conflict.
+	Unanswered []string `json:"unanswered,omitempty"`
+}
+
+// IsShortID reports whether text could be the start of an identifier, and is not a whole one.
+func IsShortID(text string) bool {
+	const wholeID = 64
+	return len(text) >= MinShortID && len(text) < wholeID && consistsOf(text, "0123456789abcdef")
+}
+
+// Namespace returns the organisation of a repository's name, or nothing if it has none. It is in lower case, because
+// the hub ignores case, and another spelling must not lead there.
+func Namespace(repo string) string {
+	_, name := SplitRepo(repo)
+	if namespace, _, ok := strings.Cut(name, "/"); ok {
+		return strings.ToLower(namespace)
+	}
+	return ""
+}
+
+// CheckNamespace returns an error unless names can be published under a namespace.
+func CheckNamespace(namespace string) error {
+	if !validName(namespace) || Namespace(strings.ToLower(namespace)+"/name") == "" || namespace == modelKind {
+		return errcode.New(errcode.Invalid, "%q cannot be a namespace; use up to %d letters, digits, dots, dashes and "+
+			"underscores, and not a kind of repository such as datasets", namespace, maxNameLength)
+	}
+	return nil
+}
+
+// MeansLatest reports whether a revision of a published name stands for its latest tag.
+func MeansLatest(revision string) bool {
+	return revision == DefaultRevision || revision == LatestTag || revision == "HEAD"
+}
+
+// ParsePublished reads NAMESPACE/NAME@TAG. The tag becomes the target's revision.
+func ParsePublished(text string) (Target, error) {
+	repo, tag, _ := strings.Cut(text, "@")
+	target := Target{Repo: repo, Revision: tag}
+	switch {
+	case !validRepo(repo) || Namespace(repo) == "" || !validName(tag):
+		return Target{}, errcode.New(errcode.Invalid, "%q is not NAMESPACE/NAME@TAG, such as team/policy@step-900; "+
+			"each part is up to %d letters, digits, dots, dashes and underscores", text, maxNameLength)
+	case MeansLatest(tag):
+		return Target{}, errcode.New(errcode.Invalid,
+			"%q always means the tag that was published last; give a tag of its own, such as step-900", tag)
+	case target.NamesCommit():
+		return Target{}, errcode.New(errcode.Invalid,
+			"hub clients would take a tag of 40 hexadecimal digits for a commit; shorten it, or add a prefix such as git-")
+	}
+	return target, nil
+}

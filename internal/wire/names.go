@@ -1,0 +1,193 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// NameBuckets is how many parts a table of bindings has. Two nodes exchange only the parts in which they differ.
+const NameBuckets = 64
+
+// Binding ties a published name and tag to some content.
+type Binding struct {
+	Name string        `cbor:"1,keyasint" json:"name"`
+	Tag  string        `cbor:"2,keyasint" json:"tag"`
+	ID   manifest.Hash `cbor:"3,keyasint" json:"id"`
+	// Sum is the source.Listing.Sum of the files, so that their list can be taken from any node.
+	Sum manifest.Hash `cbor:"4,keyasint" json:"sum"`
+	// Sequence orders the tags of a name. It is zero in a proposal, which is not bound yet.
+	Sequence uint64 `cbor:"5,keyasint,omitzero" json:"sequence"`
+	// Generation rises with every publish, to an even number, and with every unpublish, to an odd one.
+	Generation uint64 `cbor:"6,keyasint,omitzero" json:"generation"`
+}
+
+// Live reports whether the binding is published at present.
+func (b Binding) Live() bool { return b.Generation%2 == 0 }
+
+// String returns NAME@TAG.
+func (b Binding) String() string { return b.Name + "@" + b.Tag }
+
+// Commit is what stands for the content where hub clients expect a commit: the start of its identifier.
+func (b Binding) Commit() string {
+	const digits = 40
+	return b.ID.String()[:digits]
+}
+
+// NameRequest is a call on a ForNames link. It sets one of the fields after Hops, and gets one NameReply.
+type NameRequest struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// Hops counts the nodes that have passed the request on towards their registrar.
+	Hops   int         `cbor:"2,keyasint,omitzero"`
+	Sync   *NameSync   `cbor:"3,keyasint,omitzero"`
+	Search *NameSearch `cbor:"4,keyasint,omitzero"`
+	// Bind asks the receiver's registrar to bind a proposal.
+	Bind *Binding  `cbor:"5,keyasint,omitzero"`
+	Keep *KeepCopy `cbor:"6,keyasint,omitzero"`
+	Trim *TrimCopy `cbor:"7,keyasint,omitzero"`
+}
+
+// Reach is how far a request goes before it is answered.
+type Reach uint8
+
+// The reaches of a request.
+const (
+	ReachNode Reach = iota
+	ReachSite
+	ReachFleet
+)
+
+// NameSync is one round of making two tables of bindings equal.
+type NameSync struct {
+	State NameState `cbor:"1,keyasint"`
+	// Reach says whom the receiver must hear from first. Spread has it also pass its table on to all of them.
+	Reach  Reach `cbor:"2,keyasint,omitzero"`
+	Spread bool  `cbor:"3,keyasint,omitzero"`
+	// Keepers asks for NameReply.Keepers: the receiver alone, or all those within Reach.
+	Keepers bool `cbor:"4,keyasint,omitzero"`
+	// Poll is set by a registrar for its members.
+	Poll *NamePoll `cbor:"5,keyasint,omitzero"`
+}
+
+// NamePoll is what a registrar tells its members.
+type NamePoll struct {
+	// Wanted are the keys of the bindings that have no keeper. A member that has the files of one says so.
+	Wanted   []uint64 `cbor:"1,keyasint,omitempty"`
+	Warnings []string `cbor:"2,keyasint,omitempty"`
+}
+
+// NameState describes a node's table, and may carry a part of it.
+type NameState struct {
+	Digest uint64 `cbor:"1,keyasint,omitzero"`
+	// Buckets has the digest of each part. It is sent once the two Digests are known to differ.
+	Buckets    []uint64    `cbor:"2,keyasint,omitempty"`
+	Bindings   []Binding   `cbor:"3,keyasint,omitempty"`
+	Namespaces []Namespace `cbor:"4,keyasint,omitempty"`
+}
+
+// Namespace is one that some node has in its settings. Age is how long ago that node last said so.
+type Namespace struct {
+	Name string        `cbor:"1,keyasint"`
+	Age  time.Duration `cbor:"2,keyasint,omitzero"`
+}
+
+// NameSearch looks for the file list with a sum, or else for the identifiers that start with a prefix.
+type NameSearch struct {
+	Reach  Reach         `cbor:"1,keyasint,omitzero"`
+	Sum    manifest.Hash `cbor:"2,keyasint,omitzero"`
+	Prefix string        `cbor:"3,keyasint,omitzero"`
+	// Credential is as in Question. Private content matches a prefix only for those who have been let in.
+	Credential [16]byte `cbor:"4,keyasint,omitzero"`
+}
+
+// KeepCopy asks a node to get a binding's files and keep them. It is repeated until the reply says CopyWhole. The copy
+// of a proposal is kept only for as long as that goes on.
+type KeepCopy struct {
+	Binding Binding `cbor:"1,keyasint"`
+	// Files may be left out, and the receiver then searches for them.
+	Files []source.Entry `cbor:"2,keyasint,omitempty"`
+}
+
+// TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.
+type TrimCopy struct {
+	Key    uint64   `cbor:"1,keyasint"`
+	Others []Keeper `cbor:"2,keyasint,omitempty"`
+}
+
+// NameReply answers the NameRequest with the same ID.
+type NameReply struct {
+	ID      uint64         `cbor:"1,keyasint"`
+	Problem *errcode.Error `cbor:"2,keyasint,omitzero"`
+	State   NameState      `cbor:"3,keyasint,omitzero"`
+	// Unanswered are the sites within the request's reach that were not heard from, or only in a minority.
+	Unanswered []string `cbor:"4,keyasint,omitempty"`
+	Keepers    []Keeper `cbor:"5,keyasint,omitempty"`
+	// Contacts are a few members of the sender's site, for when its seeds are down.
+	Contacts []Addr          `cbor:"6,keyasint,omitempty"`
+	Files    []source.Entry  `cbor:"7,keyasint,omitempty"`
+	IDs      []manifest.Hash `cbor:"8,keyasint,omitempty"`
+	Bound    *Binding        `cbor:"9,keyasint,omitzero"`
+	Copy     CopyState       `cbor:"10,keyasint,omitzero"`
+}
+
+// Keeper is what a node says of its copies of published releases.
+type Keeper struct {
+	Addr Addr   `cbor:"1,keyasint"`
+	Site string `cbor:"2,keyasint"`
+	Rack string `cbor:"3,keyasint,omitzero"`
+	// Room is how many more bytes it could keep, if it evicted everything else.
+	Room   int64  `cbor:"4,keyasint,omitzero"`
+	Copies []Copy `cbor:"5,keyasint,omitempty"`
+}
+
+// Copy is the state of one node's copy of the binding with a key.
+type Copy struct {
+	Key   uint64    `cbor:"1,keyasint"`
+	State CopyState `cbor:"2,keyasint"`
+}
+
+// CopyState is what a node has of a binding's files.
+type CopyState uint8
+
+// The states of a copy.
+const (
+	CopyNone CopyState = iota
+	// CopyRefused means that the node has lately failed to get the files.
+	CopyRefused
+	// CopyCached means that it has the files, and may evict them.
+	CopyCached
+	// CopyStalled means that it is to keep them, but is making no progress.
+	CopyStalled
+	// CopyFilling means that it is fetching or checking them.
+	CopyFilling
+	// CopyWhole means that every file is verified, durable and safe from eviction.
+	CopyWhole
+)
+
+func (b Binding) valid() bool {
+	const maxCount = 1 << 62 // leaves room to count on
+	_, err := source.ParsePublished(b.String())
+	return err == nil && !b.ID.IsZero() && b.Sequence < maxCount && b.Generation < maxCount
+}
+
+func (s NameState) valid() bool {
+	return (len(s.Buckets) == 0 || len(s.Buckets) == NameBuckets) &&
+		all(s.Bindings, func(b Binding) bool { return b.valid() && b.Sequence > 0 }) &&
+		all(s.Namespaces, func(n Namespace) bool { return source.CheckNamespace(n.Name) == nil && n.Age >= 0 })
+}
+
+func (k Keeper) valid() bool { return validAddr(k.Addr) && short(k.Site) && short(k.Rack) }
+
+func (r *NameRequest) valid() bool {
+	return r.Hops >= 0 && (r.Sync == nil || r.Sync.State.valid()) && (r.Search == nil || short(r.Search.Prefix)) &&
+		(r.Bind == nil || r.Bind.valid()) && (r.Trim == nil || all(r.Trim.Others, Keeper.valid)) &&
+		(r.Keep == nil || r.Keep.Binding.valid() && validListing(&source.Listing{Files: r.Keep.Files}))
+}
+
+func (r *NameReply) valid() bool {
+	return validProblem(r.Problem) && r.State.valid() && upTo(maxSites, r.Unanswered, short) &&
+		all(r.Keepers, Keeper.valid) && upTo(maxSites, r.Contacts, validAddr) &&
+		validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.valid())
+}
