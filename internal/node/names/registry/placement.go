@@ -1,0 +1,137 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// Copies is how many machines keep each published release.
+	Copies = 2
+	// maxKeepers bounds the machines that are told to keep a release, if one after another makes no progress.
+	maxKeepers = 2 * Copies
+)
+
+// Census is what the nodes that answer have said of their copies, at one moment.
+type Census struct {
+	nodes  []wire.Keeper
+	copies map[uint64][]holder
+	// busy counts the copies that each node is getting.
+	busy map[wire.Addr]int
+}
+
+type holder struct {
+	wire.Keeper
+	state wire.CopyState
+}
+
+// NewCensus indexes the reports of some nodes. It counts an address once.
+func NewCensus(nodes []wire.Keeper) *Census {
+	c := &Census{copies: map[uint64][]holder{}, busy: map[wire.Addr]int{}}
+	for _, node := range nodes {
+		if _, seen := c.busy[node.Addr]; seen {
+			continue
+		}
+		c.nodes = append(c.nodes, node)
+		c.busy[node.Addr] = 0
+		for _, held := range node.Copies {
+			c.Note(held.Key, node, held.State)
+		}
+	}
+	return c
+}
+
+// Note adds a copy to the census.
+func (c *Census) Note(key uint64, node wire.Keeper, state wire.CopyState) {
+	node.Copies = nil
+	c.copies[key] = append(c.copies[key], holder{node, state})
+	if state == wire.CopyFilling || state == wire.CopyStalled {
+		c.busy[node.Addr]++
+	}
+}
+
+// Having returns the nodes whose copy of a binding is in one of some states.
+func (c *Census) Having(key uint64, states ...wire.CopyState) (nodes []wire.Keeper) {
+	for _, h := range c.copies[key] {
+		if slices.Contains(states, h.state) {
+			nodes = append(nodes, h.Keeper)
+		}
+	}
+	return nodes
+}
+
+// Candidates returns the nodes that could keep a copy of a binding beside first, the best one first. Those that have
+// the files are the best. After them come those of the same site, where a copy is quick, in another rack if possible.
+func (c *Census) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
+	states := map[wire.Addr]wire.CopyState{}
+	for _, h := range c.copies[key] {
+		states[h.Addr] = h.state
+	}
+	cost := func(node wire.Keeper) []int64 {
+		state := states[node.Addr]
+		return []int64{
+			count(state == wire.CopyRefused || state == wire.CopyStalled), -int64(state),
+			count(node.Site != first.Site), count(node.Rack == first.Rack), int64(c.busy[node.Addr]), -node.Room,
+		}
+	}
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node wire.Keeper) bool { return node.Addr == first.Addr })
+	slices.SortFunc(nodes, func(a, b wire.Keeper) int {
+		return cmp.Or(slices.Compare(cost(a), cost(b)), a.Addr.Compare(b.Addr))
+	})
+	return nodes
+}
+
+func count(so bool) int64 {
+	if so {
+		return 1
+	}
+	return 0
+}
+
+// Recruit returns a node that the registrar of a site should tell to keep a binding, if it has too few keepers. Of the
+// sites that have the files, only the first by name does that, so that they do not all add a copy.
+func (c *Census) Recruit(key uint64, site string) (_ wire.Keeper, ok bool) {
+	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
+	if len(c.Having(key, wire.CopyWhole, wire.CopyFilling)) >= Copies || len(keepers) >= maxKeepers {
+		return wire.Keeper{}, false
+	}
+	sources := c.Having(key, wire.CopyWhole)
+	adopting := len(sources) == 0
+	if adopting {
+		sources = c.Having(key, wire.CopyCached)
+	}
+	if len(sources) == 0 {
+		return wire.Keeper{}, false
+	}
+	first := slices.MinFunc(sources, func(a, b wire.Keeper) int { return cmp.Compare(a.Site, b.Site) })
+	if first.Site != site || adopting {
+		return first, first.Site == site
+	}
+	unfit := slices.Concat(keepers, c.Having(key, wire.CopyRefused))
+	for _, node := range c.Candidates(key, first) {
+		if !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr }) {
+			return node, true
+		}
+	}
+	return wire.Keeper{}, false
+}
+
+// Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on.
+func (c *Census) Surplus(key uint64) (surplus, enough []wire.Keeper) {
+	whole := c.Having(key, wire.CopyWhole)
+	if len(whole) < Copies {
+		return nil, nil
+	}
+	slices.SortFunc(whole, func(a, b wire.Keeper) int { return compareRank(key, a.Addr, b.Addr) })
+	return append(c.Having(key, wire.CopyStalled), whole[Copies:]...), whole[:Copies]
+}
+
+// Outranks reports whether a whole keeper may give up its copy because of another node's. All nodes agree on this order,
+// so however many keepers are told to give up theirs at once, the first two in the order never do.
+func Outranks(key uint64, other, keeper wire.Addr) bool { return compareRank(key, other, keeper) < 0 }
+
+func compareRank(key uint64, a, b wire.Addr) int {
+	return cmp.Or(cmp.Compare(hash(key, a), hash(key, b)), a.Compare(b))
+}

@@ -1,0 +1,162 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+const name = "team/policy"
+
+func publish(t *Table, tag string, content byte) (wire.Binding, error) {
+	b, err := t.Bind(wire.Binding{Name: name, Tag: tag, ID: manifest.Hash{content}, Sum: manifest.Hash{content}})
+	if err == nil {
+		t.Merge(b)
+	}
+	return b, err
+}
+
+// exchange makes two tables equal as nodes do, a few bindings at a time.
+func exchange(a, b *Table) {
+	for a.Digest() != b.Digest() {
+		for _, binding := range a.Differing(b.Buckets(), 2) {
+			b.Merge(binding)
+		}
+		a, b = b, a
+	}
+}
+
+func TestTablesAgreeAndATagNeverChangesItsContent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tables := []*Table{{}, {}, {}}
+		tags := []string{"a", "b", "c", "d"}
+		pick := func() *Table { return tables[rapid.IntRange(0, 2).Draw(t, "table")] }
+		meant := map[*Table]map[string]manifest.Hash{tables[0]: {}, tables[1]: {}, tables[2]: {}}
+		for range rapid.IntRange(1, 40).Draw(t, "steps") {
+			table, tag := pick(), rapid.SampledFrom(tags).Draw(t, "tag")
+			switch rapid.IntRange(0, 2).Draw(t, "action") {
+			case 0:
+				_, _ = publish(table, tag, rapid.ByteRange(1, 3).Draw(t, "content"))
+			case 1:
+				for _, b := range table.Tagged(name, tag) {
+					table.Merge(Unpublished(b))
+				}
+			default:
+				exchange(table, pick())
+			}
+			for _, tag := range tags {
+				b, err := table.Resolve(source.Target{Repo: name, Revision: tag})
+				if earlier := meant[table][tag]; err == nil && !earlier.IsZero() && earlier != b.ID {
+					t.Fatalf("%s meant %s, and now means %s", tag, earlier, b.ID)
+				} else if err == nil {
+					meant[table][tag] = b.ID
+				}
+			}
+		}
+		exchange(tables[0], tables[1])
+		exchange(tables[1], tables[2])
+		exchange(tables[0], tables[1])
+		if !slices.Equal(tables[0].Named(name), tables[2].Named(name)) {
+			t.Fatalf("%v differs from %v", tables[0].Named(name), tables[2].Named(name))
+		}
+	})
+}
+
+func TestAPublishOutranksAnUnpublishFromTheOtherSideOfASplit(t *testing.T) {
+	var here, there Table
+	b, _ := publish(&here, "a", 1)
+	exchange(&here, &there)
+	here.Merge(Unpublished(b))
+	_, _ = publish(&there, "a", 1)
+	exchange(&here, &there)
+	if _, err := here.Resolve(source.Target{Repo: name, Revision: "a"}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLatestAfterASplit(t *testing.T) {
+	var here, there Table
+	latest := source.Target{Repo: name, Revision: source.DefaultRevision}
+	_, _ = publish(&here, "step-900", 1)
+	_, _ = publish(&there, "step-1000", 2)
+	exchange(&here, &there)
+	if b, _ := here.Resolve(latest); b.Tag != "step-1000" {
+		t.Errorf("the latest is %s", b)
+	}
+	ours, _ := publish(&here, "next", 3)
+	theirs, _ := publish(&there, "next", 4)
+	exchange(&here, &there)
+	_, err := here.Resolve(latest)
+	if !errcode.Is(err, errcode.Corrupt) || !strings.Contains(err.Error(), ours.ID.String()) ||
+		!strings.Contains(err.Error(), theirs.ID.String()) {
+		t.Errorf("a conflict gave %v", err)
+	}
+	if b, err := here.Resolve(source.Target{Repo: name, Revision: ours.Commit()}); b != ours {
+		t.Errorf("a commit gave %v, %v", b, err)
+	}
+}
+
+const key = 7
+
+func node(n int, site, rack string, state wire.CopyState) wire.Keeper {
+	k := wire.Keeper{Addr: wiretest.Addr(n), Site: site, Rack: rack, Room: int64(100 - n)}
+	if state != wire.CopyNone {
+		k.Copies = []wire.Copy{{Key: key, State: state}}
+	}
+	return k
+}
+
+func TestRecruit(t *testing.T) {
+	whole := node(1, "a", "r1", wire.CopyWhole)
+	near, apart, far := node(2, "a", "r1", 0), node(3, "a", "r2", 0), node(4, "b", "r3", 0)
+	for name, c := range map[string]struct {
+		nodes []wire.Keeper
+		want  int // for site a, or zero for nobody
+	}{
+		"another rack":            {[]wire.Keeper{whole, near, apart, far}, 3},
+		"the same site":           {[]wire.Keeper{whole, near, far}, 2},
+		"another site at need":    {[]wire.Keeper{whole, far}, 4},
+		"one report counted once": {[]wire.Keeper{whole, whole, near}, 2},
+		"one is on its way":       {[]wire.Keeper{whole, near, node(3, "a", "", wire.CopyFilling)}, 0},
+		"one has stalled":         {[]wire.Keeper{whole, near, node(3, "a", "", wire.CopyStalled)}, 2},
+		"one has refused":         {[]wire.Keeper{whole, node(3, "a", "", wire.CopyRefused)}, 0},
+		"another site's business": {[]wire.Keeper{near, node(4, "b", "", wire.CopyWhole)}, 0},
+		"a cached copy is left":   {[]wire.Keeper{near, node(3, "a", "", wire.CopyCached)}, 3},
+		"nothing is left":         {[]wire.Keeper{near, far}, 0},
+	} {
+		if got, ok := NewCensus(c.nodes).Recruit(key, "a"); ok != (c.want != 0) || ok && got.Addr != wiretest.Addr(c.want) {
+			t.Errorf("%s: got %v, %v", name, got.Addr, ok)
+		}
+	}
+}
+
+func TestRegistrarsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var nodes []wire.Keeper
+		for n := range rapid.IntRange(2, 6).Draw(t, "keepers") {
+			nodes = append(nodes, node(n+1, "a", "", wire.CopyWhole))
+		}
+		trimmed := map[wire.Addr]bool{}
+		for range 8 {
+			view := rapid.Permutation(nodes).Draw(t, "order")[:rapid.IntRange(0, len(nodes)).Draw(t, "seen")]
+			surplus, enough := NewCensus(view).Surplus(key)
+			for _, k := range surplus {
+				if !Outranks(key, enough[0].Addr, k.Addr) || !Outranks(key, enough[1].Addr, k.Addr) {
+					t.Fatalf("%s would refuse the order", k.Addr)
+				}
+				trimmed[k.Addr] = true
+			}
+		}
+		if len(nodes)-len(trimmed) < Copies {
+			t.Fatalf("%d of %d keepers were trimmed", len(trimmed), len(nodes))
+		}
+	})
+}

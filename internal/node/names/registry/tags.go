@@ -1,0 +1,97 @@
+package registry
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Tagged returns the bindings of a tag, unpublished ones included. There are several only after a conflict.
+func (t *Table) Tagged(name, tag string) []wire.Binding {
+	return slices.DeleteFunc(t.Named(name), func(b wire.Binding) bool { return b.Tag != tag })
+}
+
+// Resolve returns the binding that a target means. Its revision is a tag, the start of an identifier, or a word for the
+// latest tag.
+func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
+	live := slices.DeleteFunc(t.Named(target.Repo), func(b wire.Binding) bool { return !b.Live() })
+	tag := target.Revision
+	if source.MeansLatest(tag) && len(live) > 0 {
+		tag = live[0].Tag
+	}
+	switch tagged := t.Tagged(target.Repo, tag); {
+	case len(tagged) > 0 && !slices.ContainsFunc(tagged, wire.Binding.Live):
+		return wire.Binding{}, errcode.New(errcode.RevisionNotFound,
+			"%s has been unpublished; only publishing the same content again brings it back", target)
+	case len(tagged) > 1:
+		return wire.Binding{}, conflict(tagged)
+	case len(tagged) == 1:
+		return tagged[0], nil
+	case len(live) == 0:
+		return wire.Binding{}, errcode.New(errcode.RepoNotFound,
+			"nothing is published as %s; check the name, which is in one of the fleet's own namespaces", target.Repo)
+	}
+	return resolveIdentifier(target, live)
+}
+
+// resolveIdentifier is Resolve for a revision that is no tag, given the live bindings of the name.
+func resolveIdentifier(target source.Target, live []wire.Binding) (wire.Binding, error) {
+	var found []wire.Binding
+	for _, b := range live {
+		if len(target.Revision) >= source.MinShortID && strings.HasPrefix(b.ID.String(), target.Revision) {
+			found = append(found, b)
+		}
+	}
+	switch {
+	case len(found) == 0:
+		return wire.Binding{}, errcode.New(errcode.RevisionNotFound,
+			"%s has no tag %q; its latest is %s", target.Repo, target.Revision, live[0].Tag)
+	case slices.ContainsFunc(found, func(b wire.Binding) bool { return b.ID != found[0].ID }):
+		return wire.Binding{}, errcode.New(errcode.Invalid,
+			"several identifiers of %s start with %s; give more digits", target.Repo, target.Revision)
+	}
+	return found[0], nil
+}
+
+// conflict explains the bindings of one tag. The error stays for good, because clients may have been given either.
+func conflict(tagged []wire.Binding) error {
+	ids := make([]string, len(tagged))
+	for i, b := range tagged {
+		ids[i] = b.ID.String()
+	}
+	return errcode.New(errcode.Corrupt, "%s was published with different contents while the fleet was split: %s; "+
+		"pull the one you mean by its identifier, and publish that under a new tag", tagged[0], strings.Join(ids, " and "))
+}
+
+// Bind returns the binding that publishing a proposal would make, and does not change the table.
+//
+// Publishing the same content again leaves the tag's place in the order as it was, so that a retry never takes the
+// latest tag back. It does raise the generation, and so outranks an unpublish that the other side of a split has made.
+func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
+	switch tagged := t.Tagged(proposal.Name, proposal.Tag); {
+	case len(tagged) > 1:
+		return wire.Binding{}, conflict(tagged)
+	case len(tagged) == 1 && Key(tagged[0]) != Key(proposal):
+		return wire.Binding{}, errcode.New(errcode.Invalid, "%s is bound to %s for good, and these files are not that; "+
+			"publish them under a new tag", tagged[0], tagged[0].ID)
+	case len(tagged) == 1:
+		bound := tagged[0]
+		bound.Generation += 2 - bound.Generation%2
+		return bound, nil
+	}
+	proposal.Generation = 2
+	proposal.Sequence = 1
+	if named := t.Named(proposal.Name); len(named) > 0 {
+		proposal.Sequence = named[0].Sequence + 1
+	}
+	return proposal, nil
+}
+
+// Unpublished returns a binding as it is after an unpublish.
+func Unpublished(b wire.Binding) wire.Binding {
+	b.Generation |= 1
+	return b
+}
