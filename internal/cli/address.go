@@ -13,10 +13,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// locate turns a URL of the node's hub into a repository, a revision and a path. It returns any other address as it is.
+// locate turns a URL of the node's hub into a repository, a revision and a path. It completes a short identifier,
+// and returns any other address as it is.
 func locate(ctx context.Context, node local.Client, settings config.Settings, given source.Address,
 	waiting func(reason string),
 ) (source.Address, error) {
+	if given.ShortID != "" {
+		id, err := node.Expand(ctx, given.ShortID, origin.Token(), waiting)
+		return source.Address{Target: source.Target{ID: id}}, err
+	}
 	if given.Origin() != source.HTTPOrigin {
 		return given, nil
 	}

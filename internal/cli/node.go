@@ -33,6 +33,10 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 	if err != nil {
 		return node.Config{}, fmt.Errorf("--allow-origin: %w", err)
 	}
+	publishers, err := userIDs(s.Publishers)
+	if err != nil {
+		return node.Config{}, err
+	}
 	for _, err := range addresses.Unresolved {
 		log.Warn("leaving out a seed", "error", err)
 	}
@@ -40,6 +44,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		Data: s.Data, Site: s.Site, Rack: s.Rack, Labels: s.Labels, Hub: s.Hub, Origins: origins,
 		Listen: addresses.Listen, Join: addresses.Join, Remotes: addresses.Remotes, WANRate: int64(s.WANRate),
 		Key: key, OldKeys: oldKeys, HelperCache: int64(s.HelperCache), NoLending: s.NoLending,
+		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor().Adjust,
@@ -77,6 +82,7 @@ var (
 	_ local.Dispatcher = controlled{}
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}
+	_ local.Namer      = controlled{}
 	_ local.HubUser    = controlled{}
 )
 
@@ -89,9 +95,26 @@ func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Li
 }
 
 func (n controlled) Add(ctx context.Context, files []local.Addition, folder bool) (manifest.Hash, error) {
+	return n.Node.Add(ctx, additions(files), folder)
+}
+
+func (n controlled) Publish(ctx context.Context, target source.Target, files []local.Addition, folder bool,
+	waiting func(reason string),
+) (local.Publication, error) {
+	outcome, err := n.Node.Publish(ctx, target, additions(files), folder, waiting)
+	return local.Publication(outcome), err
+}
+
+func (n controlled) Unpublish(ctx context.Context, target source.Target, waiting func(reason string),
+) (local.Publication, error) {
+	outcome, err := n.Node.Unpublish(ctx, target, waiting)
+	return local.Publication(outcome), err
+}
+
+func additions(files []local.Addition) []node.Addition {
 	additions := make([]node.Addition, len(files))
 	for i, f := range files {
 		additions[i] = node.Addition{Path: f.Path, File: f.File, URL: f.URL, Private: f.Private}
 	}
-	return n.Node.Add(ctx, additions, folder)
+	return additions
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -110,6 +111,11 @@ func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) erro
 	ctx := cmd.Context()
 	pinning, cancel, _ := limit(ctx, opts.timeout)
 	defer cancel()
+	if short := strings.ToLower(argument); source.IsShortID(short) {
+		if err := p.expand(pinning, short); err != nil {
+			return explainEnd(pinning, err, opts.timeout, "the daemon had not completed the identifier yet")
+		}
+	}
 	resolved, err := p.pin(pinning)
 	switch {
 	case err != nil:
@@ -151,6 +157,18 @@ func (p *prefetcher) withDaemon(ctx context.Context, use func(local.Client) erro
 			return err
 		}
 	}
+}
+
+// expand makes the target the identifier that starts with a prefix.
+func (p *prefetcher) expand(ctx context.Context, prefix string) error {
+	return p.withDaemon(ctx, func(daemon local.Client) error {
+		id, err := daemon.Expand(ctx, prefix, origin.Token(), p.view.Waiting)
+		if err != nil {
+			return err
+		}
+		p.target = source.Target{ID: id}
+		return p.check(p.target)
+	})
 }
 
 func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err error) {

@@ -51,6 +51,9 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 		p.view.Note(pull.RememberedNote(order.Commit))
 	}
 	p.view.Planned(order, len(files), terms.Size)
+	if note := pull.PublishedNote(p.target, listing.Published); note != "" {
+		p.view.Note(note)
+	}
 	if note := pull.NoDigestNote(p.target, files); note != "" {
 		p.view.Note(note)
 	}

@@ -72,6 +72,9 @@ func notes(s inventory.Summary) (notes []string) {
 	if s.Pinned {
 		notes = append(notes, "pinned")
 	}
+	if s.Published {
+		notes = append(notes, "published")
+	}
 	notes = append(notes, describeHolds(s.Holds)...)
 	if s.InUse && len(s.Holds) == 0 {
 		notes = append(notes, "in use")

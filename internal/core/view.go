@@ -30,6 +30,14 @@ func (m *Member) View() View {
 	return view
 }
 
+// Coordinator returns whom the member follows, if anyone, and whether it is without a majority of its site.
+func (m *Member) Coordinator() (_ wire.Addr, isolated bool) {
+	if m.election.Seeking() {
+		return wire.Addr{}, true
+	}
+	return m.election.Info().Coordinator, m.election.Isolated() != ""
+}
+
 // CutOff reports whether the node seems to have lost its network.
 func (m *Member) CutOff() bool { return m.election.Unanswered(m.now) }
 

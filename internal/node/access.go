@@ -66,11 +66,21 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 	return listing, remembered, err
 }
 
-// resolveRepo asks the hub about a repository. Only an operator's pin overrules a refusal.
+// resolveRepo asks the hub about a repository, unless its name is the fleet's own. Only an operator's pin overrules a
+// refusal.
 func (n *Node) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
+	if own, err := n.OwnsName(ctx, target.Repo, waiting); err != nil {
+		return listing, false, err
+	} else if own {
+		listing, err = n.names.Resolve(ctx, target, waiting)
+		return listing, false, err
+	}
 	q := n.question(target, token)
 	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
+	if n.names.Owns(target.Repo) { // The news of the namespace has overtaken the hub's answer.
+		return n.resolveRepo(ctx, target, token, waiting)
+	}
 	if err == nil && remembered && token != "" && !listing.Private && n.Throttled(target.Repo, token) {
 		// Anyone can use up a token's quota at will. The listing is offered because it was public, and the hub may be
 		// well able to say whether it still is.

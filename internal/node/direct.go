@@ -13,6 +13,9 @@ import (
 // seconds old, and so from before the change.
 func (n *Node) ResolveAfresh(ctx context.Context, target source.Target, token string,
 ) (listing source.Listing, remembered bool, err error) {
+	if own, err := n.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
+		return n.resolveRepo(ctx, target, token, func(string) {})
+	}
 	listing, err = n.resolver.origin.Lookup(ctx, target, token, nil)
 	return n.heed(ctx, n.question(target, token), token, listing, false, err)
 }
@@ -21,6 +24,9 @@ func (n *Node) ResolveAfresh(ctx context.Context, target source.Target, token st
 // partial, unless the hub has refused and a pinned release stands in.
 func (n *Node) ResolveFile(ctx context.Context, target source.Target, path, token string,
 ) (listing source.Listing, remembered bool, err error) {
+	if own, err := n.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
+		return n.resolveRepo(ctx, target, token, func(string) {})
+	}
 	listing, err = n.resolver.origin.Hub.LookupFile(ctx, target, path, token)
 	return n.heed(ctx, n.question(target, token), token, listing, false, err)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -21,9 +22,14 @@ type inbox struct {
 	coded     *codedLinks
 	tally     *tally
 	site      string
+	names     *names.Service
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
+	if link.Purpose() == wire.ForNames {
+		in.names.Received(link, m)
+		return
+	}
 	if terms, ok := m.(*wire.Coding); ok {
 		in.loop.Post(func() { in.coded.hear(link, terms) })
 		return
@@ -34,6 +40,10 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
+	if link.Purpose() == wire.ForNames {
+		in.names.Closed(link)
+		return
+	}
 	in.loop.Post(func() {
 		in.coded.forget(link)
 		in.loop.member.Closed(link, cause)

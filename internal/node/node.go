@@ -36,6 +36,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -70,6 +71,10 @@ type Config struct {
 	HelperCache int64
 	// NoLending keeps the node, and its site while it coordinates, from fetching for other sites.
 	NoLending bool
+	// Namespaces are those in which the fleet may publish, besides any that other nodes list.
+	Namespaces []string
+	// Publishers are the users who may publish and unpublish, besides the operator.
+	Publishers []int
 	// Version is the release of Kettle.
 	Version string
 	// These define dead; see membership.Config. Zero means the default.
@@ -104,6 +109,8 @@ type Node struct {
 	janitor   *gc.Janitor
 	clerk     *jobs.Worker
 	console   *jobs.Console
+	names     *names.Service
+	roster    *rosterFile
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
@@ -173,8 +180,12 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.wants = newWants(n.loop, &n.tally)
 	n.openFiles = newOpenFiles(n.loop, files, n.wants, cfg.Log)
 	n.resolver = newResolver(n.loop, client, listings, n.openFiles, &n.tally, cfg.Log)
+	if n.names, err = openNames(n); err != nil {
+		return nil, err
+	}
 	n.janitor = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
+		Published: n.names,
 	}, janitorHost{n.openFiles, n.resolver})
 	n.openFiles.janitor = n.janitor
 	n.wants.onHold = n.janitor.Holds().Has
@@ -185,16 +196,16 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version, UploadRate: cfg.UploadRate,
-		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, tally: &n.tally, site: cfg.Site},
+		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, tally: &n.tally, site: cfg.Site, names: n.names},
 	})
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
 	}
-	roster := &rosterFile{loop: n.loop.Loop, cfg: cfg}
+	n.roster = &rosterFile{loop: n.loop.Loop, cfg: cfg}
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
 	n.leases = newLeases(n.loop, fetch.New(client), n.openFiles, n.wants, &n.tally, cfg.Log)
-	n.member = core.New(time.Now(), n.memberConfig(roster.read()), host{
-		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, roster, receipts,
+	n.member = core.New(time.Now(), n.memberConfig(n.roster.read()), host{
+		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
 	n.loop.member = n.member
 	n.openFiles.takeStock()
@@ -220,6 +231,19 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 	}
 }
 
+// machine is the member as the loop drives it.
+type machine struct {
+	*core.Member
+	node *Node
+}
+
+// Flush implements loop.Machine.
+func (m machine) Flush() time.Time {
+	due := m.Member.Flush()
+	m.node.roster.tell(m.node.names, m.Member)
+	return due
+}
+
 // Run runs the node until ctx ends, then leaves the site and closes everything.
 func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
@@ -227,7 +251,8 @@ func (n *Node) Run(ctx context.Context) error {
 		n.loop.Work(func() { n.janitor.Patrol(n.loop.Context()) })
 	}
 	n.loop.Work(func() { n.janitor.Holds().Expire(n.loop.Context()) })
-	n.loop.Run(ctx, n.member, func(now time.Time) {
+	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
+	n.loop.Run(ctx, machine{n.member, n}, func(now time.Time) {
 		watcher.observe(now, n.member)
 		n.leases.fetcher.SetCutOff(n.member.CutOff())
 		n.tally.gauge.observe(now, n.tally.received.Total(), len(n.wants.byKey) == 0)

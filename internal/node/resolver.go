@@ -172,6 +172,10 @@ func (l *resolver) Probe() {
 
 // save remembers a listing, and closes done when it has.
 func (l *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
+	if listing.Published != nil { // The catalog has the hub's word on names. It gets these files by identifier only.
+		q = wire.Question{}
+		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
+	}
 	return l.turns.Take(l.loop.Loop, func() {
 		if listing.Partial {
 			return // During an outage it would pass for the whole commit.

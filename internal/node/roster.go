@@ -3,9 +3,12 @@ package node
 import (
 	"sync/atomic"
 
+	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // rosterFile is the member's roster on disk. An embedded node has none.
@@ -16,17 +19,37 @@ type rosterFile struct {
 	// unsaved is the latest roster, while a write waits for its turn. So changes
 	// that come faster than the disk takes them cost one write.
 	unsaved atomic.Pointer[membership.Record]
+
+	// members is the latest roster. Told is set once the service for names has had it, with the next two.
+	members        []wire.Addr
+	coordinator    wire.Addr
+	isolated, told bool
 }
 
 func (r *rosterFile) read() membership.Record {
 	if r.cfg.embedded() {
 		return membership.Record{}
 	}
-	return state.ReadRoster(r.cfg.Data, r.cfg.Site)
+	record := state.ReadRoster(r.cfg.Data, r.cfg.Site)
+	r.members = record.Members
+	return record
+}
+
+// tell passes the roster and the coordinator on, if either has changed.
+func (r *rosterFile) tell(service *names.Service, member *core.Member) {
+	coordinator, isolated := member.Coordinator()
+	if !r.told || coordinator != r.coordinator || isolated != r.isolated {
+		r.told = true
+		r.coordinator = coordinator
+		r.isolated = isolated
+		service.Observe(coordinator, isolated, r.members)
+	}
 }
 
 // Remember implements member.Host.
 func (r *rosterFile) Remember(record membership.Record) {
+	r.members = record.Members
+	r.told = false
 	if r.cfg.embedded() || r.unsaved.Swap(&record) != nil {
 		return
 	}

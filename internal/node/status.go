@@ -24,6 +24,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.tally.received
 		s.Helping = view.Helping
+		s.Warnings = slices.Concat(s.Warnings, n.names.Warnings())
 		s.Quorum = view.Isolated == ""
 		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
 			f := n.openFiles.shownTo(access.Owner{}, n.openFiles.progress(key))

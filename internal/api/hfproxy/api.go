@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -222,7 +223,7 @@ func fileItem(e source.Entry) item {
 	file := item{Type: "file", OID: hfcache.BlobName(e), Size: e.Key.Size, Path: e.Path}
 	if e.Key.Kind == source.SHA256 {
 		pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", file.OID, file.Size)
-		file.OID, file.LFS = e.GitOID, &lfs{file.OID, file.OID, file.Size, len(pointer)}
+		file.OID, file.LFS = cmp.Or(e.GitOID, unknownOID), &lfs{file.OID, file.OID, file.Size, len(pointer)}
 	}
 	return file
 }

@@ -3,6 +3,7 @@ package hfproxy
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -18,6 +19,8 @@ const (
 
 	// rememberedHeader marks a response that rests on a remembered listing, because the hub is failing.
 	rememberedHeader = "X-Kettle-Remembered"
+	// unansweredHeader lists the sites that could not be asked about a published name.
+	unansweredHeader = "X-Kettle-Unanswered"
 	// rememberedParameter carries that mark over the redirect from a branch to its commit.
 	rememberedParameter = "remembered"
 )
@@ -120,6 +123,9 @@ func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 		x.set(rememberedHeader, "true")
 	}
 	x.asked = sh.value.asked
+	if found := sh.value.listing.Published; found != nil && len(found.Unanswered) > 0 {
+		x.set(unansweredHeader, strings.Join(found.Unanswered, ", "))
+	}
 	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }
 

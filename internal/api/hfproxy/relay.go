@@ -30,6 +30,11 @@ var (
 		status:  http.StatusBadGateway,
 		message: "only the hub can answer this, and the node cannot reach it; check the daemon's network and HTTPS_PROXY",
 	}
+	errOwnName = refusal{
+		status: http.StatusForbidden,
+		message: "this name is in one of the fleet's own namespaces, which the hub is never asked about; " +
+			"it can only be downloaded here, and is changed with `kettle publish`",
+	}
 	errDots = refusal{status: http.StatusBadRequest, message: `Kettle relays no path that has ".." in it`}
 
 	// errHubFailing is an answer of the hub that says only that it cannot answer now.
@@ -57,6 +62,11 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 	isSeparator := func(r rune) bool { return r == '/' || r == '\\' }
 	if slices.Contains(strings.FieldsFunc(x.r.URL.Path, isSeparator), "..") {
 		return errDots
+	}
+	if own, err := x.node.OwnsName(x.r.Context(), p.repo, func(string) {}); err != nil {
+		return err
+	} else if own {
+		return errOwnName
 	}
 	listsFiles := p.api && (p.verb == "tree" || p.verb == "paths-info")
 	if listsFiles {

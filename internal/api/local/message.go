@@ -11,6 +11,9 @@
 //	status                → status
 //	hub                   → hub
 //	add, then each file   → id
+//	publish, then each file → waiting…, publication
+//	unpublish             → waiting…, publication
+//	expand                → waiting…, id
 //	manage                → report
 //	yield                 → (the end of the connection)
 //	resolve               → waiting…, listing
@@ -55,6 +58,9 @@ type request struct {
 	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
 	Keep         bool               `json:"keep,omitempty"`
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
+	Publish      *publishRequest    `json:"publish,omitempty"`
+	Unpublish    string             `json:"unpublish,omitempty"`
+	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
 	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
@@ -74,19 +80,20 @@ type addRequest struct {
 
 // reply is a message from the node. One field is set.
 type reply struct {
-	Problem  *errcode.Error    `json:"problem,omitempty"`
-	Status   *status.Node      `json:"status,omitempty"`
-	Hub      string            `json:"hub,omitempty"`
-	Report   *inventory.Report `json:"report,omitempty"`
-	Waiting  string            `json:"waiting,omitempty"`
-	Resolved *Resolved         `json:"resolved,omitempty"`
-	Progress *status.File      `json:"progress,omitempty"`
-	Sealed   *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
-	Placed   *Sealed           `json:"placed,omitempty"`
-	Held     *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
-	Volumes  *volumesReply     `json:"volumes,omitempty"`
-	ID       manifest.Hash     `json:"id,omitzero"`
-	Turnout  *turnout          `json:"turnout,omitempty"`
+	Problem     *errcode.Error    `json:"problem,omitempty"`
+	Status      *status.Node      `json:"status,omitempty"`
+	Hub         string            `json:"hub,omitempty"`
+	Report      *inventory.Report `json:"report,omitempty"`
+	Waiting     string            `json:"waiting,omitempty"`
+	Resolved    *Resolved         `json:"resolved,omitempty"`
+	Progress    *status.File      `json:"progress,omitempty"`
+	Sealed      *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	Placed      *Sealed           `json:"placed,omitempty"`
+	Held        *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
+	Volumes     *volumesReply     `json:"volumes,omitempty"`
+	ID          manifest.Hash     `json:"id,omitzero"`
+	Publication *Publication      `json:"publication,omitempty"`
+	Turnout     *turnout          `json:"turnout,omitempty"`
 }
 
 // Resolved is what a target turned out to mean.

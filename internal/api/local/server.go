@@ -144,6 +144,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token)
 	case r.Add != nil:
 		return x.add(ctx, *r.Add)
+	case r.Publish != nil, r.Unpublish != "", r.Expand != nil:
+		return x.names(ctx, r.request)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:

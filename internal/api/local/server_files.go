@@ -119,6 +119,17 @@ func (x *exchange) sendSealed(s Sealed, path string, links *handoff, private boo
 }
 
 func (x *exchange) add(ctx context.Context, r addRequest) error {
+	return x.withAdditions(ctx, r, func(files []Addition) error {
+		id, err := x.node.Add(ctx, files, r.Folder)
+		if err != nil {
+			return err
+		}
+		return x.send(reply{ID: id}, nil)
+	})
+}
+
+// withAdditions receives the files that a request has announced, and calls use while they are open.
+func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]Addition) error) error {
 	if r.Files < 1 || r.Files > MaxAdditions || !r.Folder && r.Files > 1 {
 		return errcode.New(errcode.Invalid, "cannot add %d files at once; the limit is %d", r.Files, MaxAdditions)
 	}
@@ -150,11 +161,7 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 	if err := manifest.CheckPaths(paths); err != nil {
 		return errcode.New(errcode.Invalid, "%v", err)
 	}
-	id, err := x.node.Add(ctx, files, r.Folder)
-	if err != nil {
-		return err
-	}
-	return x.send(reply{ID: id}, nil)
+	return use(files)
 }
 
 // readable reports whether a descriptor proves that its sender may read the

@@ -44,7 +44,9 @@ type Settings struct {
 	WritesFrom Networks
 	// Origins are the servers whose URLs any user may pull.
 	Origins []string
-	WANRate Rate
+	// Namespaces are those of the fleet's own names, and Publishers the users who may publish in them.
+	Namespaces, Publishers []string
+	WANRate                Rate
 	// HelperCache is the memory for pieces that only others want, and NoLending keeps it for this site's use.
 	HelperCache Size
 	NoLending   bool
@@ -87,6 +89,10 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
 	f.Var(&s.WritesFrom, "allow-writes-from", "relay uploads and other changes to the hub for callers in `NETWORK`, such as 10.42.0.0/16, besides loopback; repeatable")
 	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
+	f.StringSliceVar(&s.Namespaces, "namespace", nil,
+		"let the fleet publish as `NAMESPACE`/NAME, and never ask the hub about such names; repeatable")
+	f.StringSliceVar(&s.Publishers, "publisher", nil,
+		"let `USER`, a name or a number, publish and unpublish on this machine; repeatable")
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB, or bits, such as 1Gbit; pools the origin links")
 	f.BoolVar(&s.NoLending, "no-lending", false, "do not fetch for other sites what this site has not asked for; give every node the same")

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -67,6 +68,11 @@ func (s Settings) checkPlain() error {
 	}
 	if s.KeyFile == "" {
 		errs = append(errs, errors.New("--key-file is required; make a key with `kettle keygen > FILE` and give it to every node"))
+	}
+	for _, namespace := range s.Namespaces {
+		if err := source.CheckNamespace(namespace); err != nil {
+			errs = append(errs, fmt.Errorf("--namespace: %w", err))
+		}
 	}
 	if len(s.Rack) > maxRack {
 		errs = append(errs, fmt.Errorf("--rack needs a name of up to %d bytes", maxRack))

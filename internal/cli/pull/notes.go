@@ -2,6 +2,9 @@ package pull
 
 import (
 	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -35,4 +38,27 @@ func withoutDigest(files []source.Entry) (paths []string) {
 		}
 	}
 	return paths
+}
+
+// PublishedNote says which tag a published name meant, and which sites could not be asked. It is empty if there is
+// nothing to say.
+func PublishedNote(target source.Target, found *source.Publication) string {
+	if found == nil {
+		return ""
+	}
+	var sentences []string
+	risk := "a conflicting publish or an unpublish"
+	if source.MeansLatest(target.Revision) {
+		sentences = append(sentences, "The latest tag of "+target.Repo+" is "+found.Tag+".")
+		risk = "a later tag"
+	}
+	if len(found.Unanswered) > 0 {
+		sentences = append(sentences, NameSites(found.Unanswered)+" did not answer, and may know of "+risk+".")
+	}
+	return strings.Join(sentences, " ")
+}
+
+// NameSites returns the start of a sentence about some sites.
+func NameSites(sites []string) string {
+	return english.PluralWord(len(sites), "Site", "") + " " + english.WordSeries(sites, "and")
 }

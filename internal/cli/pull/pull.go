@@ -224,6 +224,9 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if resolved.Remembered {
 		p.observer.Note(RememberedNote(p.plan.Commit))
 	}
+	if note := PublishedNote(p.request.Target, resolved.Listing.Published); note != "" {
+		p.observer.Note(note)
+	}
 	if note := NoDigestNote(p.request.Target, files); note != "" {
 		p.observer.Note(note)
 	}

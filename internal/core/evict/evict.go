@@ -43,6 +43,8 @@ type File struct {
 	Frees int64
 	// Pinned files and files in use are never chosen.
 	Pinned, InUse bool
+	// Published says that the file is Pinned because it is part of a published release. It is for explanations.
+	Published bool
 	// Kept is set if this node is the file's keeper.
 	Kept bool
 }
@@ -81,6 +83,7 @@ func unite(files []File) []File {
 
 func (f File) protectedBy(twin File) File {
 	f.Pinned, f.InUse, f.Kept = f.Pinned || twin.Pinned, f.InUse || twin.InUse, f.Kept || twin.Kept
+	f.Published = f.Published || twin.Published
 	if twin.Used.After(f.Used) {
 		f.Used = twin.Used
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -88,4 +89,22 @@ func rooted(file source.Entry) bool { return file.Key.Size == 0 || !file.Root.Is
 
 func allRooted(files []source.Entry) bool {
 	return !slices.ContainsFunc(files, func(file source.Entry) bool { return !rooted(file) })
+}
+
+// Complete returns the identifiers that start with a prefix, among the items that accept chooses. It reads every record.
+func (c *Catalog) Complete(prefix string, accept func(Item) bool) (ids []manifest.Hash) {
+	for _, found := range c.everything() {
+		c.mu.Lock()
+		r, readable := c.read(found.at)
+		c.mu.Unlock()
+		if !readable || !accept(r.item()) {
+			continue
+		}
+		for id := range r.identified() {
+			if strings.HasPrefix(id.String(), prefix) && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }

@@ -18,12 +18,20 @@ func (j *Janitor) survey() (files []evict.File, traded map[source.Key]bool, err 
 	if err != nil {
 		return nil, nil, err
 	}
+	kept, err := j.published()
+	if err != nil {
+		return nil, nil, err
+	}
+	published := inventory.Keys(kept)
 	j.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
 	pinned, frees := inventory.Keys(pins), j.cfg.Store.Frees()
 	var keys []source.Key
 	for _, r := range j.cfg.Store.Inventory() {
 		keys = append(keys, r.Key)
-		files = append(files, evict.File{Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key], Pinned: pinned[r.Key]})
+		files = append(files, evict.File{
+			Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key],
+			Pinned: pinned[r.Key] || published[r.Key], Published: published[r.Key],
+		})
 	}
 	uses, err := j.host.Uses(keys)
 	if err != nil {

@@ -3,7 +3,10 @@ package gc
 import (
 	"context"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -31,4 +34,33 @@ type Host interface {
 type Use struct {
 	// Wanted is set if a caller on this machine needs the file, and Traded if a neighbour does.
 	Wanted, Traded bool
+}
+
+// Publications is what a node knows of published releases.
+type Publications interface {
+	// Kept returns those that the node is a keeper of. Nothing is removed while it fails.
+	Kept() ([]inventory.Release, error)
+	// Titles returns the published names of the files with a [source.Listing.Sum], if they have any.
+	Titles(sum manifest.Hash) []inventory.Title
+}
+
+func (j *Janitor) published() ([]inventory.Release, error) {
+	if j.cfg.Published == nil {
+		return nil, nil
+	}
+	return j.cfg.Published.Kept()
+}
+
+// releasesOf returns the release that a remembered listing is of, once for each name that it is published under.
+func (j *Janitor) releasesOf(item catalog.Item) (releases []inventory.Release) {
+	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
+	if j.cfg.Published != nil && item.Origin() == source.NoOrigin {
+		for _, title := range j.cfg.Published.Titles(item.Sum()) {
+			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths})
+		}
+	}
+	if len(releases) == 0 {
+		return []inventory.Release{r}
+	}
+	return releases
 }

@@ -47,7 +47,9 @@ type Config struct {
 	Quota, KeepFree int64
 	Store           *storage.Store
 	Catalog         *catalog.Catalog
-	Log             *slog.Logger
+	// Published is nil for a store without published releases.
+	Published Publications
+	Log       *slog.Logger
 }
 
 // Janitor takes files off the disk. It is safe for concurrent use.
@@ -94,6 +96,9 @@ func (j *Janitor) onDuty(ctx context.Context, job func() error) error {
 		return ctx.Err()
 	}
 }
+
+// Await returns once any removal that is under way has ended. Later ones see whatever protects a file by now.
+func (j *Janitor) Await(ctx context.Context) error { return j.onDuty(ctx, func() error { return nil }) }
 
 // Patrol keeps the store within its limits until ctx ends.
 func (j *Janitor) Patrol(ctx context.Context) {
@@ -191,6 +196,29 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
 		return false, refusal
 	}
+	return j.evictFor(ctx, keys, refusal)
+}
+
+// WithRoomFor calls store, which adds a file of some size, and again after making room if it failed for lack of that.
+func (j *Janitor) WithRoomFor(ctx context.Context, size int64, store func() error) error {
+	defer offer(j.nudge, struct{}{})
+	refusal := store()
+	if !errcode.Is(refusal, errcode.NoSpace) {
+		return refusal
+	}
+	unhashed := source.Key{Kind: source.SHA256, Size: size}
+	err := j.onDuty(ctx, func() error {
+		_, err := j.evictFor(ctx, []source.Key{unhashed}, refusal)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return store()
+}
+
+// evictFor is makeRoom, given all the files that need the room.
+func (j *Janitor) evictFor(ctx context.Context, keys []source.Key, refusal error) (soon bool, _ error) {
 	if err := j.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
@@ -89,7 +90,16 @@ func (c *chore) takeStock(caller inventory.Caller) error {
 		}
 	}
 	for item := range c.cfg.Catalog.All() {
-		c.stock.Add(inventory.NewRelease(item.Listing, item.Revisions, item.ID))
+		for _, r := range c.releasesOf(item) {
+			c.stock.Add(r)
+		}
+	}
+	kept, err := c.published()
+	if err != nil {
+		return err
+	}
+	for _, r := range kept {
+		c.stock.Add(r)
 	}
 	if c.pinned, err = c.pins.read(); err != nil {
 		return err
@@ -170,6 +180,10 @@ func (c *chore) pin(pinned bool) error {
 
 func (c *chore) removeChosen(ctx context.Context) error {
 	for _, r := range c.chosen {
+		if r.Published {
+			return errcode.New(errcode.Invalid, "%s@%s is published, and this machine keeps one of its two copies; "+
+				"only `kettle unpublish` removes it", r.Name, strings.Join(r.Revisions, ","))
+		}
 		if r.Pinned {
 			return errcode.New(errcode.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)
 		}
@@ -256,6 +270,10 @@ func (c *chore) filesOf(releases []inventory.Release) (files []inventory.File) {
 }
 
 func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
+	if f.Published {
+		c.spare(f, inventory.Published)
+		return nil
+	}
 	if f.Pinned {
 		c.spare(f, inventory.Pinned)
 		return nil
@@ -313,7 +331,7 @@ func (c *chore) forget(match func(inventory.Release) bool) error {
 		return nil
 	}
 	for item := range c.cfg.Catalog.All() {
-		if match(inventory.NewRelease(item.Listing, item.Revisions, item.ID)) {
+		if !slices.ContainsFunc(c.releasesOf(item), func(r inventory.Release) bool { return !match(r) }) {
 			if err := c.cfg.Catalog.Forget(item); err != nil {
 				return err
 			}

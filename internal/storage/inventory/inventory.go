@@ -55,10 +55,11 @@ type Reason string
 
 // The reasons.
 const (
-	InUse  Reason = "in use"
-	Pinned Reason = "pinned"
-	OnHold Reason = "held"
-	Shared Reason = "part of another release"
+	InUse     Reason = "in use"
+	Pinned    Reason = "pinned"
+	Published Reason = "published"
+	OnHold    Reason = "held"
+	Shared    Reason = "part of another release"
 )
 
 // Caller is the user who asks for an action.
@@ -98,8 +99,10 @@ type Summary struct {
 	Frees  int64     `json:"frees"`
 	Used   time.Time `json:"used,omitzero"`
 	Pinned bool      `json:"pinned,omitempty"`
-	InUse  bool      `json:"in_use,omitempty"`
-	Holds  []Hold    `json:"holds,omitempty"`
+	// Published is set if this node is one of the keepers of a published release.
+	Published bool   `json:"published,omitempty"`
+	InUse     bool   `json:"in_use,omitempty"`
+	Holds     []Hold `json:"holds,omitempty"`
 	// Delivered is the size of its files that share their blocks with users' copies. Deliveries says whose those may be.
 	Delivered  int64      `json:"delivered,omitempty"`
 	Deliveries []Delivery `json:"deliveries,omitempty"`

@@ -40,9 +40,10 @@ type Delivery struct {
 
 // Space divides a store's bytes by what keeps them on the disk. A file counts under the first that applies.
 type Space struct {
-	Pinned int64 `json:"pinned"`
-	Held   int64 `json:"held"`
-	InUse  int64 `json:"in_use"`
+	Pinned    int64 `json:"pinned"`
+	Published int64 `json:"published"`
+	Held      int64 `json:"held"`
+	InUse     int64 `json:"in_use"`
 	// Delivered files can be evicted, but that frees nothing while users have links to them.
 	Delivered int64 `json:"delivered"`
 	Evictable int64 `json:"evictable"`
@@ -66,6 +67,8 @@ func DivideSpace(files []evict.File, holds []Held, deliveries []Delivery) (s Spa
 	delivered := map[source.Key]bool{}
 	for _, f := range evict.Distinct(files) {
 		switch size := f.Key.Size; {
+		case f.Published:
+			s.Published += size
 		case f.Pinned:
 			s.Pinned += size
 		case held[f.Key]:
@@ -106,6 +109,7 @@ func (s Space) Obstacles(name func(uid int) string) string {
 		parts = append(parts, part)
 	}
 	add(s.Pinned, "pinned", "", nil)
+	add(s.Published, "published", "", nil)
 	add(s.Held, "held", "by", s.Holders)
 	add(s.InUse, "in use", "", nil)
 	add(s.Delivered, "shared with delivered copies", "of", s.Recipients)

@@ -18,9 +18,6 @@ const (
 	privateName  = "(private)"
 )
 
-// minPrefix keeps a slip of the finger from matching a hash.
-const minPrefix = 7
-
 // Release is a named set of files.
 type Release struct {
 	Title
@@ -31,6 +28,8 @@ type Release struct {
 	Twins []source.Key `json:"twins,omitempty"`
 	// Pinned releases are saved whole, so that a pin outlives a lost listing.
 	Pinned bool `json:"pinned,omitempty"`
+	// Published is as in Summary.
+	Published bool `json:"-"`
 }
 
 // NewRelease names a listing, given its identifier or zero.
@@ -78,6 +77,7 @@ func (s *Stock) Add(r Release) {
 	}
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
+	known.Published = known.Published || r.Published
 	if len(known.Revisions) == 0 && !r.Pinned { // A pin's branch may have moved since.
 		known.Revisions = r.Revisions
 	}
@@ -130,7 +130,7 @@ func (s *Stock) Select(names []string, private bool) ([]Release, error) {
 					hidden.Paths[key] = ""
 				}
 			}
-		case r.Pinned || s.Has(r):
+		case r.Pinned || r.Published || s.Has(r):
 			visible = append(visible, r)
 		}
 	}
@@ -148,7 +148,9 @@ func (s *Stock) Select(names []string, private bool) ([]Release, error) {
 }
 
 func (s *Stock) matches(r Release, name string) bool {
-	starts := func(hash, prefix string) bool { return len(prefix) >= minPrefix && strings.HasPrefix(hash, prefix) }
+	starts := func(hash, prefix string) bool {
+		return len(prefix) >= source.MinShortID && strings.HasPrefix(hash, prefix)
+	}
 	if revision, ok := strings.CutPrefix(name, r.Name+"@"); ok {
 		return slices.Contains(r.Revisions, revision) || starts(r.Version, revision)
 	}
@@ -195,7 +197,7 @@ func Keys(releases []Release) map[source.Key]bool {
 func (s *Stock) Summarise(releases []Release) []Summary {
 	summaries := make([]Summary, len(releases))
 	for i, r := range releases {
-		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned}
+		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published}
 		for key := range r.Paths {
 			summaries[i].Listed = summaries[i].Listed.Plus(key.Size)
 			if f, ok := s.Files[key]; ok {

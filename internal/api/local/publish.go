@@ -1,0 +1,146 @@
+package local
+
+import (
+	"context"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Namer is a Node that deals in published names and short identifiers.
+type Namer interface {
+	// MayPublish reports whether a user who is not an operator may publish and unpublish.
+	MayPublish(uid int) bool
+	// Publish returns once a tag is bound to the files, and two machines have both on their disks.
+	Publish(ctx context.Context, target source.Target, files []Addition, folder bool, waiting func(reason string),
+	) (Publication, error)
+	// Unpublish ends a tag.
+	Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error)
+	// Expand returns the identifier that starts with a prefix.
+	Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error)
+}
+
+// Publication is the outcome of a publish or an unpublish.
+type Publication struct {
+	// Bindings has one entry, unless a tag with a conflict was unpublished.
+	Bindings []wire.Binding `json:"bindings"`
+	// Keepers are the machines that have promised to keep a published release.
+	Keepers []wire.Addr `json:"keepers,omitempty"`
+	// Unanswered are the sites that will hear of the change only when they are back.
+	Unanswered []string `json:"unanswered,omitempty"`
+}
+
+type publishRequest struct {
+	addRequest
+	Name string `json:"name"`
+}
+
+type expandRequest struct {
+	Prefix string `json:"prefix"`
+	Token  string `json:"token,omitempty"`
+}
+
+// Publish gives files a name in the fleet.
+func (c Client) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
+	waiting func(reason string),
+) (Publication, error) {
+	first := request{Publish: &publishRequest{addRequest{len(files), folder}, target.String()}}
+	return publication(c.await(ctx, first, files, waiting))
+}
+
+// Unpublish ends a tag.
+func (c Client) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error) {
+	return publication(c.await(ctx, request{Unpublish: target.String()}, nil, waiting))
+}
+
+func publication(r reply, err error) (Publication, error) {
+	if err == nil && (r.Publication == nil || len(r.Publication.Bindings) == 0) {
+		err = errUnexpected
+	}
+	if err != nil {
+		return Publication{}, err
+	}
+	return *r.Publication, nil
+}
+
+// Expand returns the one identifier in the fleet that starts with a prefix.
+func (c Client) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
+	r, err := c.await(ctx, request{Expand: &expandRequest{prefix, token}}, nil, waiting)
+	if err == nil && r.ID.IsZero() {
+		err = errUnexpected
+	}
+	return r.ID, err
+}
+
+// await sends a request and its files, and returns the first reply that is not a reason for waiting.
+func (c Client) await(ctx context.Context, first request, files []Addition, waiting func(reason string)) (reply, error) {
+	call, err := c.start(ctx, first)
+	if err != nil {
+		return reply{}, err
+	}
+	defer call.hangUp()
+	for _, f := range files {
+		call.tell(request{File: &f}, f.File)
+	}
+	for {
+		r, _, err := call.next()
+		if err != nil || r.Waiting == "" {
+			return r, err
+		}
+		waiting(r.Waiting)
+	}
+}
+
+// names answers Publish, Unpublish and Expand.
+func (x *exchange) names(ctx context.Context, r request) error {
+	node, ok := x.node.(Namer)
+	if !ok {
+		return errUnexpected
+	}
+	waiting := func(reason string) {
+		if reason != "" {
+			x.tell(reply{Waiting: reason})
+		}
+	}
+	if r.Expand != nil {
+		if !source.IsShortID(r.Expand.Prefix) {
+			return errUnexpected
+		}
+		id, err := node.Expand(ctx, r.Expand.Prefix, r.Expand.Token, waiting)
+		if err != nil {
+			return err
+		}
+		return x.send(reply{ID: id}, nil)
+	}
+	if uid, err := x.user(); err != nil || !x.fromOperator() && !node.MayPublish(uid) {
+		return errcode.New(errcode.Denied, "only root, the daemon's own user and those that `kettle serve --publisher` "+
+			"lists may publish or unpublish; ask the operator to add you")
+	}
+	outcome, err := x.changeName(ctx, node, r, waiting)
+	if err != nil {
+		return err
+	}
+	return x.send(reply{Publication: &outcome}, nil)
+}
+
+func (x *exchange) changeName(ctx context.Context, node Namer, r request, waiting func(string),
+) (outcome Publication, err error) {
+	name := r.Unpublish
+	if r.Publish != nil {
+		name = r.Publish.Name
+	}
+	target, err := source.ParsePublished(name)
+	if err != nil {
+		return outcome, err
+	}
+	if r.Publish == nil {
+		return node.Unpublish(ctx, target, waiting)
+	}
+	err = x.withAdditions(ctx, r.Publish.addRequest, func(files []Addition) (err error) {
+		outcome, err = node.Publish(ctx, target, files, r.Publish.Folder, waiting)
+		return err
+	})
+	return outcome, err
+}

@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/user"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+const publisherHelp = `
+Only root, the daemon's own user and the users in "kettle serve --publisher" may
+run this.
+`
+
+// publishOptions are the options of publish and unpublish.
+type publishOptions struct {
+	timeout time.Duration
+	json    bool
+}
+
+func (o *publishOptions) addFlags(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&o.timeout, "timeout", 0, "give up after this long (default never)")
+	cmd.Flags().BoolVar(&o.json, "json", false, "print the outcome as JSON")
+	config.AddClientFlags(cmd.Flags())
+}
+
+func newPublishCommand() *cobra.Command {
+	var opts publishOptions
+	cmd := &cobra.Command{
+		Use:   "publish PATH NAMESPACE/NAME@TAG",
+		Short: "Give a file or folder a name that the whole fleet can pull",
+		Long: `Store a file or folder in the fleet under a name, and print its identifier. Every
+user in every site can then read it, with no hub. The namespace must be one that
+the operator has listed with "kettle serve --namespace".
+
+Exit 0 means that two machines have it, verified and durable, so PATH may be
+deleted. The fleet replaces a copy that is lost, and only "kettle unpublish"
+removes them. If the command fails or is interrupted, run it again.
+
+A tag names the same content for good. A name without a tag means the tag that
+was published last.
+` + publisherHelp + exitHelp,
+		Example: "  kettle publish checkpoints/900 team/policy@step-900",
+		Args:    cobra.ExactArgs(2),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runPublish(cmd, opts, args[0], args[1]) },
+	}
+	opts.addFlags(cmd)
+	return cmd
+}
+
+func newUnpublishCommand() *cobra.Command {
+	var opts publishOptions
+	cmd := &cobra.Command{
+		Use:   "unpublish NAMESPACE/NAME@TAG",
+		Short: "End a published tag, and remove its two copies",
+		Long: `End a published tag in the whole fleet. The machines that keep it remove its files,
+unless they are in use or part of another release. Other machines' copies are left
+to eviction, and delivered copies stay. The tag can never name other content.
+` + publisherHelp + exitHelp,
+		Example: "  kettle unpublish team/policy@step-100",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runUnpublish(cmd, opts, args[0]) },
+	}
+	opts.addFlags(cmd)
+	return cmd
+}
+
+func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) error {
+	target, err := source.ParsePublished(name)
+	if err != nil {
+		return err
+	}
+	files, folder, err := openAdditions(cmd.Context(), path, "")
+	defer func() {
+		for _, f := range files {
+			_ = f.File.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	) (local.Publication, error) {
+		return node.Publish(ctx, target, files, folder, waiting)
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Published %s. Every user of the fleet can read it. It is kept on %s and %s.\n",
+		target, outcome.Keepers[0], outcome.Keepers[1])
+	if err := opts.report(cmd, outcome); err != nil || opts.json {
+		return err
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), outcome.Bindings[0].ID)
+	return err
+}
+
+func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
+	target, err := source.ParsePublished(name)
+	if err != nil {
+		return err
+	}
+	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	) (local.Publication, error) {
+		return node.Unpublish(ctx, target, waiting)
+	})
+	if err != nil {
+		return err
+	}
+	for _, b := range outcome.Bindings {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Unpublished %s, which was %s.\n", b, b.ID)
+	}
+	return opts.report(cmd, outcome)
+}
+
+// change calls the daemon, and again if that restarts. Both commands are safe to repeat.
+func (o publishOptions) change(cmd *cobra.Command,
+	call func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error),
+) (outcome local.Publication, _ error) {
+	settings, err := config.Load(cmd.Flags())
+	if err != nil {
+		return outcome, err
+	}
+	ctx, cancel, err := limit(cmd.Context(), o.timeout)
+	if err != nil {
+		return outcome, err
+	}
+	defer cancel()
+	display := progress.ForPeople(cmd.ErrOrStderr())
+	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
+		outcome, err = call(ctx, node, display.Waiting)
+		return err
+	})
+	if lacking := display.Close(); err != nil {
+		return outcome, explainEnd(ctx, err, o.timeout, lacking)
+	}
+	return outcome, nil
+}
+
+// report names the sites that have not heard, and prints the JSON if that was asked for.
+func (o publishOptions) report(cmd *cobra.Command, outcome local.Publication) error {
+	if len(outcome.Unanswered) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s did not answer, and will hear of this later.\n",
+			progress.Printable(pull.NameSites(outcome.Unanswered)))
+	}
+	if o.json {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
+	}
+	return nil
+}
+
+// userIDs reads the values of --publisher.
+func userIDs(users []string) (uids []int, _ error) {
+	for _, name := range users {
+		number := name
+		if found, err := user.Lookup(name); err == nil {
+			number = found.Uid
+		}
+		uid, err := strconv.Atoi(number)
+		if err != nil || uid < 0 {
+			return nil, errcode.New(errcode.Invalid,
+				"--publisher: this machine's files have no user %q; give the number that `id -u` prints", name)
+		}
+		uids = append(uids, uid)
+	}
+	return uids, nil
+}

@@ -1,0 +1,198 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+var (
+	errSilent = errors.New("the node does not answer")
+	// errHungUp is what a release without published names does.
+	errHungUp = errors.New("the node hung up")
+)
+
+// peer is a node of some site.
+type peer struct {
+	addr wire.Addr
+	site string
+}
+
+func peerOf(k wire.Keeper) peer { return peer{k.Addr, k.Site} }
+
+// caller matches replies to requests. It keeps a link to each peer for as long as there are calls.
+type caller struct {
+	dialer  wire.Dialer
+	serving atomic.Int64 // requests from others
+
+	mu     sync.Mutex // guards what follows
+	lastID uint64
+	byPeer map[peer]*connection
+	byLink map[wire.Link]*connection
+}
+
+type connection struct {
+	peer    peer
+	link    wire.Link
+	idle    *time.Timer
+	heard   time.Time
+	pending map[uint64]chan *wire.NameReply // Each is closed if the link ends.
+}
+
+func newCaller(dialer wire.Dialer) *caller {
+	return &caller{dialer: dialer, byPeer: map[peer]*connection{}, byLink: map[wire.Link]*connection{}}
+}
+
+// call sends a request and waits for the reply, or for ctx to end. A reply with a problem is returned as that error.
+func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*wire.NameReply, error) {
+	replies := make(chan *wire.NameReply, 1)
+	began := time.Now()
+	c.mu.Lock()
+	conn := c.connect(to)
+	c.lastID++
+	request.ID = c.lastID
+	conn.pending[request.ID] = replies
+	conn.link.Send(&request)
+	c.mu.Unlock()
+
+	select {
+	case reply, ok := <-replies:
+		switch {
+		case !ok && conn.link.Delivery().Accepted:
+			return nil, errHungUp
+		case !ok:
+			return nil, errSilent
+		case reply.Problem != nil:
+			return nil, reply.Problem
+		}
+		return reply, nil
+	case <-ctx.Done():
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(conn.pending, request.ID)
+		// After an outage TCP may wait long before it tries again, so the next call gets a new connection.
+		if len(conn.pending) == 0 && conn.heard.Before(began) && time.Since(began) >= memberTimeout/2 {
+			c.drop(conn)
+		}
+		return nil, errSilent
+	}
+}
+
+// connect returns the connection to a peer. The caller holds mu.
+func (c *caller) connect(to peer) *connection {
+	conn := c.byPeer[to]
+	if conn != nil {
+		conn.idle.Reset(linkLife)
+		return conn
+	}
+	link := c.dialer.Dial(to.addr, to.site, wire.ForNames)
+	// Earlier releases skip a message that they do not know, but hang up at once on one that they do.
+	link.Send(&wire.Probe{})
+	conn = &connection{peer: to, link: link, pending: map[uint64]chan *wire.NameReply{}}
+	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link) })
+	c.byPeer[to] = conn
+	c.byLink[link] = conn
+	return conn
+}
+
+// drop closes a connection, and fails its calls. The caller holds mu.
+func (c *caller) drop(conn *connection) {
+	if c.byLink[conn.link] == nil {
+		return
+	}
+	delete(c.byLink, conn.link)
+	delete(c.byPeer, conn.peer)
+	conn.idle.Stop()
+	conn.link.Close()
+	for id, replies := range conn.pending {
+		close(replies)
+		delete(conn.pending, id)
+	}
+}
+
+func (c *caller) replied(link wire.Link, reply *wire.NameReply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.byLink[link]; conn != nil && conn.pending[reply.ID] != nil {
+		conn.heard = time.Now()
+		conn.pending[reply.ID] <- reply
+		delete(conn.pending, reply.ID)
+	}
+}
+
+func (c *caller) closed(link wire.Link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.byLink[link]; conn != nil {
+		c.drop(conn)
+	}
+}
+
+func (c *caller) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.byLink {
+		c.drop(conn)
+	}
+}
+
+// Received takes a message from a ForNames link. It does not block.
+func (s *Service) Received(link wire.Link, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.NameReply:
+		s.calls.replied(link, m)
+	case *wire.NameRequest:
+		if s.calls.serving.Load() >= maxServing {
+			return // The caller takes this node for silent, and tries another.
+		}
+		s.calls.serving.Add(1)
+		s.spawn(func() {
+			defer s.calls.serving.Add(-1)
+			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+			defer cancel()
+			reply, err := s.serve(ctx, *m)
+			reply.ID = m.ID
+			reply.Problem = errcode.From(err)
+			link.Send(&reply)
+		})
+	}
+}
+
+// Closed takes the end of a ForNames link.
+func (s *Service) Closed(link wire.Link) { s.calls.closed(link) }
+
+func (s *Service) serve(ctx context.Context, r wire.NameRequest) (reply wire.NameReply, err error) {
+	switch {
+	case r.Sync != nil:
+		return s.serveSync(ctx, *r.Sync, r.Hops), nil
+	case r.Search != nil:
+		return s.search(ctx, *r.Search, r.Hops), nil
+	case r.Bind != nil:
+		return s.bindInSite(ctx, *r.Bind, r.Hops)
+	case r.Keep != nil:
+		reply.Copy, err = s.copies.keep(*r.Keep)
+		return reply, err
+	case r.Trim != nil:
+		return reply, s.copies.trim(ctx, *r.Trim)
+	}
+	return reply, errcode.New(errcode.Invalid, "%s does not know this request; upgrade it", s.cfg.Self)
+}
+
+// ask calls a node, which may be this one, and waits no longer than timeout.
+func (s *Service) ask(ctx context.Context, to peer, r wire.NameRequest, timeout time.Duration) (*wire.NameReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if to.addr == s.cfg.Self {
+		reply, err := s.serve(ctx, r)
+		return &reply, err
+	}
+	return s.calls.call(ctx, to, r)
+}
+
+// isSilence reports whether a call has failed for want of a reply.
+func isSilence(err error) bool { return errors.Is(err, errSilent) || errors.Is(err, errHungUp) }

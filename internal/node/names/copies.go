@@ -1,0 +1,403 @@
+package names
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/published"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// copies are the published releases that this node keeps.
+//
+// A copy that was ever whole is given up for only two reasons: its binding has been unpublished, or two nodes that
+// outrank this one have just said that theirs are whole.
+type copies struct {
+	service *Service
+	wake    chan struct{}
+	// rechecks has a value for each copy from the disk that is being checked.
+	rechecks chan struct{}
+	// promising orders the writing and the removal of promises. It is taken before mu.
+	promising sync.Mutex
+
+	mu      sync.Mutex // guards what follows, and the copies' fields; taken before Service.mu
+	byKey   map[uint64]*keptCopy
+	refused map[uint64]failure
+	// moved is when any copy last got further. Copies share the node's link and disk, and so may wait for each other.
+	moved time.Time
+}
+
+// keptCopy is one release that the node keeps, or is getting in order to.
+type keptCopy struct {
+	// binding is zero if the promise on the disk is damaged, and files is nil until the list has been found.
+	binding wire.Binding
+	files   []source.Entry
+	// promised is set while the disk has the promise. That of a proposal is never written.
+	promised bool
+	// inherited is set if the promise is from before this process, and relied on if others may count on the files.
+	inherited, relied bool
+	renewed           time.Time
+
+	cancel  context.CancelFunc // is set while the files are being fetched or checked
+	intact  func() bool        // is set while they are whole
+	checked time.Time
+	problem error
+}
+
+func newCopies(s *Service, promises map[uint64]published.Promise) *copies {
+	c := &copies{
+		service: s, wake: make(chan struct{}, 1), rechecks: make(chan struct{}, maxRechecks),
+		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(),
+	}
+	for key, p := range promises {
+		c.byKey[key] = &keptCopy{binding: p.Binding, files: p.Files, promised: p.Files != nil, inherited: true, relied: true}
+	}
+	return c
+}
+
+func (k *keptCopy) isProposal() bool { return k.binding.Sequence == 0 && !k.inherited }
+
+// state is what others are told of a copy. The caller holds mu.
+func (c *copies) state(k *keptCopy) wire.CopyState {
+	switch {
+	case k.intact != nil && (k.promised || k.isProposal()):
+		return wire.CopyWhole
+	case k.problem != nil || k.intact == nil && time.Since(c.moved) > stallTime:
+		return wire.CopyStalled
+	default:
+		return wire.CopyFilling
+	}
+}
+
+// keep starts or renews a copy, and returns its state. It is CopyNone if the request is a proposal whose files this
+// node has to be told again.
+func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
+	b := request.Binding
+	key := registry.Key(b)
+	c.inspect(key, retryPause) // Whoever asks is about to rely on the answer.
+	if b.Sequence > 0 {
+		c.service.learn(b)
+		if b, _ = c.service.binding(key); !b.Live() {
+			return wire.CopyNone, errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", b)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.byKey[key]
+	if now, bound := c.service.binding(key); k != nil && !k.isProposal() && bound && !now.Live() {
+		signal(c.wake) // The same content is being published again, and the old copy has yet to end.
+		return wire.CopyNone, nil
+	}
+	if k == nil {
+		if last := c.refused[key]; time.Since(last.at) < refusalTime && (request.Files == nil || time.Since(last.at) < pollPause) {
+			return wire.CopyRefused, last.err
+		}
+		if request.Files == nil && b.Sequence == 0 {
+			return wire.CopyNone, nil
+		}
+		if request.Files != nil && !published.Describes(request.Files, b) {
+			return wire.CopyNone, errcode.New(errcode.Corrupt, "the list of files is not that of %s", b)
+		}
+		k = &keptCopy{binding: b, files: request.Files}
+		c.byKey[key] = k
+		c.moved = time.Now()
+		delete(c.refused, key)
+		c.fill(key, k)
+	}
+	k.renewed = time.Now()
+	if b.Sequence > 0 && (!k.promised || b.Generation > k.binding.Generation) {
+		k.binding = b
+		k.promised = false
+		signal(c.wake)
+	}
+	return c.state(k), nil
+}
+
+// withdraw ends a copy that is still a proposal's, once nobody is renewing it.
+func (c *copies) withdraw(key uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k := c.byKey[key]; k != nil && k.isProposal() {
+		k.renewed = time.Time{}
+		signal(c.wake)
+	}
+}
+
+// fill starts to fetch or check a copy's files. The caller holds mu.
+func (c *copies) fill(key uint64, k *keptCopy) {
+	ctx, cancel := context.WithCancel(c.service.ctx)
+	k.cancel = cancel
+	binding, files, recheck := k.binding, k.files, k.inherited && k.checked.IsZero()
+	c.service.spawn(func() {
+		defer signal(c.wake)
+		defer cancel()
+		var intact func() bool
+		var err error
+		if files == nil {
+			files, err = c.service.filesOf(ctx, binding, func(string) {})
+			c.mu.Lock()
+			k.files = files
+			c.mu.Unlock()
+		}
+		if err == nil {
+			intact, err = c.secure(ctx, files, recheck)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		k.cancel = nil
+		k.intact = intact
+		k.problem = err
+		k.checked = time.Now()
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		c.service.cfg.Log.Warn("cannot keep a copy of a published release", "name", binding, "error", err)
+		if !k.relied && c.byKey[key] == k {
+			delete(c.byKey, key)
+			c.refused[key] = failure{time.Now(), err}
+		}
+	})
+}
+
+// secure is Host.Secure. The copies that are checked as the node starts take turns, unless they lack files and may have
+// to wait for other machines.
+func (c *copies) secure(ctx context.Context, files []source.Entry, recheck bool) (intact func() bool, _ error) {
+	if recheck && c.service.host.Has(files) {
+		select {
+		case c.rechecks <- struct{}{}:
+			release := sync.OnceFunc(func() { <-c.rechecks })
+			defer release()
+			defer time.AfterFunc(stallTime, release).Stop() // One that has turned out damaged must not hold up the rest.
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return c.service.host.Secure(ctx, files, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.moved = time.Now()
+	})
+}
+
+// maintain looks after the copies, and saves the table, until the service stops.
+func (c *copies) maintain() {
+	s := c.service
+	var pruned uint64
+	for ok := true; ok; ok = pause(s.ctx, s.tick(checkPause), c.wake) {
+		s.saveOrWarn()
+		c.review(s.ctx)
+		var digest uint64
+		s.read(func(t *registry.Table) { digest = t.Digest() })
+		if digest != pruned {
+			pruned = digest
+			s.folder.PruneLists(func(sum manifest.Hash) (needed bool) {
+				s.read(func(t *registry.Table) { needed = slices.ContainsFunc(t.Listing(sum), wire.Binding.Live) })
+				return needed
+			})
+		}
+	}
+}
+
+// review brings every copy into line with the table and the disk.
+func (c *copies) review(ctx context.Context) {
+	c.mu.Lock()
+	keys := slices.Collect(maps.Keys(c.byKey))
+	maps.DeleteFunc(c.refused, func(_ uint64, f failure) bool { return time.Since(f.at) > refusalTime })
+	c.mu.Unlock()
+	for _, key := range keys {
+		c.inspect(key, checkPause)
+		if b, gone := c.settle(key); gone {
+			c.service.host.Discard(ctx, b)
+		}
+	}
+}
+
+// inspect has a copy fetched again if its files have changed or gone, or if the last attempt failed. It does
+// nothing if the last look was less than maxAge ago.
+func (c *copies) inspect(key uint64, maxAge time.Duration) {
+	b, bound := c.service.binding(key)
+	c.mu.Lock()
+	k := c.byKey[key]
+	if k == nil || k.cancel != nil || time.Since(k.checked) < maxAge {
+		c.mu.Unlock()
+		return
+	}
+	intact := k.intact
+	c.mu.Unlock()
+	sound := intact != nil && intact()
+	_, err := os.Stat(c.service.folder.PromisePath(key))
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k.promised = k.promised && err == nil
+	if k.binding.Name == "" && bound {
+		k.binding = b
+	}
+	if sound {
+		k.checked = time.Now()
+	} else if k.cancel == nil && k.binding.Name != "" && c.byKey[key] == k {
+		k.intact = nil
+		c.fill(key, k)
+	}
+}
+
+// settle writes the promise for a copy that needs one, and ends a copy that is unpublished or was never bound. It
+// reports whether the files should now be removed.
+func (c *copies) settle(key uint64) (_ wire.Binding, discard bool) {
+	c.promising.Lock()
+	defer c.promising.Unlock()
+	saved, _ := c.service.binding(key)
+	if !saved.Live() && c.service.save() != nil {
+		saved = wire.Binding{}
+	}
+	c.mu.Lock()
+	b, bound := c.service.binding(key)
+	k := c.byKey[key]
+	switch {
+	case k == nil:
+	case bound && !b.Live() && !k.isProposal():
+		// The unpublish is saved first, or a restart would find the tag published and the files gone.
+		if b != saved {
+			break
+		}
+		c.forget(key)
+		c.mu.Unlock()
+		c.retract(key)
+		return b, true
+	case bound && b.Live() && !k.promised && k.intact != nil:
+		k.binding = b
+		k.relied = true
+		promise := published.Promise{Binding: b, Files: k.files}
+		c.mu.Unlock()
+		err := c.service.folder.Promise(key, promise)
+		c.mu.Lock()
+		k.promised = err == nil && k.binding == b
+		k.problem = err
+	case (!bound || !b.Live()) && k.isProposal() && time.Since(k.renewed) > proposalLife:
+		c.forget(key)
+	}
+	c.mu.Unlock()
+	return b, false
+}
+
+// forget stops protecting a copy. The caller holds mu.
+func (c *copies) forget(key uint64) {
+	if k := c.byKey[key]; k != nil && k.cancel != nil {
+		k.cancel()
+	}
+	delete(c.byKey, key)
+}
+
+// retract removes a promise from the disk. The caller holds promising.
+func (c *copies) retract(key uint64) {
+	if err := c.service.folder.Retract(key); err != nil {
+		c.service.cfg.Log.Warn("cannot give up a published release; it is tried again after a restart", "error", err)
+	}
+}
+
+// trim gives up a copy if enough other nodes say, to this one and now, that theirs are whole. The files stay until they
+// are evicted.
+func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
+	s := c.service
+	b, bound := s.binding(order.Key)
+	if !bound {
+		return nil
+	}
+	confirmed := map[wire.Addr]bool{}
+	outranked := true
+	for _, other := range order.Others {
+		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}, memberTimeout)
+		if err != nil {
+			return err
+		}
+		if reply.Copy == wire.CopyWhole && other.Addr != s.cfg.Self {
+			confirmed[other.Addr] = true
+			outranked = outranked && registry.Outranks(order.Key, other.Addr, s.cfg.Self)
+		}
+	}
+	c.promising.Lock()
+	defer c.promising.Unlock()
+	c.mu.Lock()
+	k := c.byKey[order.Key]
+	// A stalled copy may go whatever its rank, unless a moment ago it was whole and others may have counted on it.
+	spare := k != nil && len(confirmed) >= registry.Copies &&
+		(outranked || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
+	if spare {
+		c.forget(order.Key)
+	}
+	c.mu.Unlock()
+	if spare {
+		s.cfg.Log.Info("giving up a spare copy of a published release", "name", b)
+		c.retract(order.Key)
+	}
+	return nil
+}
+
+// report describes the node's copies, and says which of the wanted bindings it has the files of without keeping them.
+func (c *copies) report(wanted []uint64) wire.Keeper {
+	s := c.service
+	node := wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack, Room: s.host.Capacity()}
+	said := map[uint64]bool{}
+	c.mu.Lock()
+	for key, k := range c.byKey {
+		for _, e := range k.files {
+			node.Room -= e.Key.Size
+		}
+		state := c.state(k)
+		if k.isProposal() {
+			state = min(state, wire.CopyFilling) // It would not outlast a restart.
+		}
+		node.Copies = append(node.Copies, wire.Copy{Key: key, State: state})
+		said[key] = true
+	}
+	for key := range c.refused {
+		node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyRefused})
+		said[key] = true
+	}
+	c.mu.Unlock()
+	for _, key := range wanted {
+		if b, ok := s.binding(key); ok && !said[key] {
+			if files := s.localFiles(b.Sum); files != nil && s.host.Has(files) {
+				node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyCached})
+			}
+		}
+	}
+	return node
+}
+
+// files returns the list with a sum, if some copy has it.
+func (c *copies) files(sum manifest.Hash) []source.Entry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range c.byKey {
+		if k.binding.Sum == sum && k.files != nil {
+			return k.files
+		}
+	}
+	return nil
+}
+
+func (c *copies) releases() (releases []inventory.Release, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key, k := range c.byKey {
+		if k.files == nil && k.inherited {
+			return nil, errcode.New(errcode.Disk, "nothing is removed while %s is damaged, because it lists a published "+
+				"release; it is repaired as soon as another keeper answers", c.service.folder.PromisePath(key))
+		}
+		r := inventory.NewRelease(source.Listing{Repo: k.binding.Name, Commit: k.binding.Commit(), Files: k.files},
+			[]string{k.binding.Tag}, k.binding.ID)
+		r.Published = true
+		releases = append(releases, r)
+	}
+	return releases, nil
+}

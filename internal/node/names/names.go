@@ -1,0 +1,282 @@
+// Package names gives releases names of the fleet's own, and keeps two copies of each.
+//
+// Every node has the table of all bindings, which only grows ([registry.Table]). In each site one node is the
+// registrar: the first in the line of succession that answers. It polls the members and the other sites, which spreads
+// the table, and it has lost copies replaced. It knows nothing that the others cannot tell it again, and two registrars
+// at once do no harm. Only the keepers of a release have its files, and those travel through the ordinary swarm.
+//
+//	calls.go      requests and replies over links
+//	sync.go       making two tables equal, and finding the registrar
+//	registrar.go  polling members and sites
+//	repair.go     replacing lost copies, and trimming spare ones
+//	search.go     finding a list of files, or the rest of a short identifier
+//	copies.go     a keeper's own copies
+//	resolve.go    what a name means
+//	publish.go    publish and unpublish
+//
+// In a fleet without namespaces, each node makes one call as it starts, and no more.
+package names
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/published"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Config is a service's settings.
+type Config struct {
+	Data, Site, Rack string
+	// Self is unset for a node without peers.
+	Self    wire.Addr
+	Remotes map[string][]wire.Addr
+	// Namespaces are those that the operator has listed on this node.
+	Namespaces []string
+	// Grace is how long a release may lack a keeper before another is found.
+	Grace time.Duration
+	Log   *slog.Logger
+}
+
+// Host is the node that a service belongs to. Its methods are safe for concurrent use.
+type Host interface {
+	wire.Dialer
+	// Secure returns once the files are verified and durable, and no eviction that began before the call is still at
+	// work. It calls moved whenever they get further. Intact reports whether they still seem to be as they were then.
+	Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, err error)
+	// Has reports whether the store has all of some files.
+	Has(files []source.Entry) bool
+	// Discard removes a release's files, unless something else needs them.
+	Discard(ctx context.Context, b wire.Binding)
+	// Capacity returns how many bytes the store could hold.
+	Capacity() int64
+	// Complete returns the identifiers that start with a prefix, of what the holder of a credential may pull.
+	Complete(prefix string, credential [16]byte) []manifest.Hash
+}
+
+// Service is one node's part in published names. It is safe for concurrent use.
+type Service struct {
+	cfg    Config
+	host   Host
+	folder *published.Folder
+	calls  *caller
+	copies *copies
+
+	ctx     context.Context // It is the service's lifetime.
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	// wake has the service look at its state before the next tick.
+	wake chan struct{}
+	// greeted is closed once the fleet has told this node its namespaces.
+	greeted  chan struct{}
+	searches singleflight.Group
+	saving   sync.Mutex // is held while the log is written, and taken before mu
+
+	mu      sync.Mutex // guards what follows, and is never held during I/O
+	table   registry.Table
+	unsaved []wire.Binding
+	// listed has when a node that lists each namespace was last heard to.
+	listed map[string]time.Time
+	// line is the site's roster, with the coordinator first. It is empty while there is no coordinator.
+	line []wire.Addr
+	// isolated is set while the coordinator lacks a majority of the site.
+	isolated bool
+	// term ends when the coordinator changes.
+	term    context.Context
+	endTerm context.CancelFunc
+	// skipped has when each member last failed to answer as the registrar.
+	skipped   map[wire.Addr]time.Time
+	registrar *registrar // nil unless this node has that role
+	// polled is when a registrar last polled this node, and warnings is what it said.
+	polled   time.Time
+	warnings []string
+}
+
+// Open reads what the disk says. From then on Kept protects the node's copies. Run must follow.
+func Open(cfg Config, host Host) (*Service, error) {
+	s := &Service{
+		cfg: cfg, host: host, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
+		listed: map[string]time.Time{}, skipped: map[wire.Addr]time.Time{},
+	}
+	bindings, err := s.folder.Bindings()
+	if err != nil {
+		return nil, err
+	}
+	promises, err := s.folder.Promises()
+	if err != nil {
+		return nil, err
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.term, s.endTerm = context.WithCancel(s.ctx)
+	s.calls = newCaller(host)
+	s.copies = newCopies(s, promises)
+	for _, b := range bindings {
+		s.table.Merge(b)
+	}
+	for _, p := range promises {
+		if p.Files != nil {
+			s.learn(p.Binding)
+		}
+	}
+	if !cfg.Self.IsValid() {
+		close(s.greeted)
+	}
+	return s, nil
+}
+
+// Run serves until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer context.AfterFunc(ctx, s.stop)()
+	if s.cfg.Self.IsValid() {
+		s.spawn(s.follow)
+		s.spawn(s.copies.maintain)
+	}
+	<-s.ctx.Done()
+	s.mu.Lock() // No worker starts after this.
+	s.endTerm()
+	s.mu.Unlock()
+	s.workers.Wait()
+	s.calls.close()
+	s.saveOrWarn()
+}
+
+// spawn starts a worker, unless the service has stopped.
+func (s *Service) spawn(work func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.workers.Go(work)
+	}
+}
+
+// Observe tells the service who coordinates the site, if anyone, whether that lacks a majority, and the roster. It does
+// not block.
+func (s *Service) Observe(coordinator wire.Addr, isolated bool, roster []wire.Addr) {
+	var line []wire.Addr
+	if coordinator.IsValid() {
+		others := slices.DeleteFunc(slices.Clone(roster), func(a wire.Addr) bool { return a == coordinator })
+		line = slices.Insert(others, 0, coordinator)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.line) == 0 || s.line[0] != coordinator {
+		s.endTerm()
+		s.term, s.endTerm = context.WithCancel(s.ctx)
+		clear(s.skipped)
+	}
+	s.line = line
+	s.isolated = isolated
+	signal(s.wake)
+}
+
+// Warnings names the published releases that are short of copies.
+func (s *Service) Warnings() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.warnings
+}
+
+// read calls f with the table, which f must not keep.
+func (s *Service) read(f func(t *registry.Table)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f(&s.table)
+}
+
+// binding returns the table's binding with a key.
+func (s *Service) binding(key uint64) (b wire.Binding, ok bool) {
+	s.read(func(t *registry.Table) { b, ok = t.Get(key) })
+	return b, ok
+}
+
+// learn merges bindings into the table. They reach the disk a moment later, or with save.
+func (s *Service) learn(bindings ...wire.Binding) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range bindings {
+		s.learnLocked(b)
+	}
+}
+
+func (s *Service) learnLocked(b wire.Binding) {
+	if merged, changed := s.table.Merge(b); changed {
+		s.unsaved = append(s.unsaved, merged)
+		signal(s.copies.wake)
+	}
+}
+
+// save returns once everything that the table has is durable.
+func (s *Service) save() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.mu.Lock()
+	unsaved := s.unsaved
+	s.mu.Unlock()
+	if len(unsaved) == 0 {
+		return nil
+	}
+	if err := s.folder.Append(unsaved); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsaved = slices.Clone(s.unsaved[len(unsaved):])
+	return nil
+}
+
+func (s *Service) saveOrWarn() {
+	err := s.save()
+	if err != nil && !errcode.Is(err, errcode.NoSpace) { // A full disk is said often enough elsewhere.
+		s.cfg.Log.Warn("cannot save published names; they are kept in memory until the disk takes them", "error", err)
+	}
+}
+
+// namespacesLocked returns the namespaces that some node is known to list.
+func (s *Service) namespacesLocked() (namespaces []wire.Namespace) {
+	now := time.Now()
+	for _, name := range s.cfg.Namespaces {
+		s.listed[strings.ToLower(name)] = now
+	}
+	maps.DeleteFunc(s.listed, func(_ string, heard time.Time) bool { return now.Sub(heard) > namespaceLife })
+	for _, name := range slices.Sorted(maps.Keys(s.listed)) {
+		// Each step adds more than it can take, so that a namespace which only echoes between nodes does grow old.
+		namespaces = append(namespaces, wire.Namespace{Name: name, Age: now.Sub(s.listed[name]) + callTimeout})
+	}
+	return namespaces
+}
+
+// inUse reports whether the fleet is known to have any namespace.
+func (s *Service) inUse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.table.Empty() || len(s.namespacesLocked()) > 0
+}
+
+// signal wakes the goroutine that waits on a channel with room for one value.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// pause waits for d, or until wake is signalled, and reports false if ctx ends first.
+func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,269 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Outcome is the result of Publish or Unpublish.
+type Outcome struct {
+	Bindings []wire.Binding
+	// Keepers are the machines that have promised to keep a published release.
+	Keepers []wire.Addr
+	// Unanswered are the sites that will hear of the change only when they are back.
+	Unanswered []string
+}
+
+// Admit returns an error unless a name is in one of the fleet's namespaces.
+func (s *Service) Admit(ctx context.Context, name string, waiting func(reason string)) error {
+	if _, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting); err != nil {
+		return err
+	}
+	if !s.Owns(name) {
+		return errcode.New(errcode.Invalid, "%[1]s is not one of the fleet's namespaces; check the name, "+
+			"or have the operator run `kettle serve` with --namespace %[1]s", source.Namespace(name))
+	}
+	return nil
+}
+
+// Publish binds a tag to files that are in this node's store. It returns once two machines have them and the binding
+// on their disks.
+//
+// The second copy is made before the tag is bound. So a publish that fails does not use the tag up, and the latest tag
+// never names files that only one machine has.
+func (s *Service) Publish(ctx context.Context, target source.Target, id manifest.Hash, files []source.Entry,
+	waiting func(reason string),
+) (Outcome, error) {
+	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: source.Listing{Files: files}.Sum()}
+	p := &publication{Service: s, binding: proposal, files: files, waiting: waiting, failed: map[wire.Addr]failure{}}
+	defer s.copies.withdraw(registry.Key(proposal))
+	if err := p.secure(ctx); err != nil {
+		return Outcome{}, err
+	}
+	if err := p.bind(ctx); err != nil {
+		return Outcome{}, err
+	}
+	if err := p.secure(ctx); err != nil {
+		return Outcome{}, err
+	}
+	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
+	if err == nil {
+		err = p.check() // A site that was cut off a moment ago may have bound the tag as well.
+	}
+	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.second.addr}, heard.Unanswered}, err
+}
+
+// Unpublish ends the bindings of a tag. Their keepers then remove the files.
+func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Outcome, error) {
+	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting)
+	if err != nil {
+		return Outcome{}, err
+	}
+	var tagged []wire.Binding
+	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
+	if len(tagged) == 0 {
+		return Outcome{}, notFound(errcode.New(errcode.RevisionNotFound, "%s was never published; check the name and the tag",
+			target), heard.Unanswered)
+	}
+	for _, b := range tagged {
+		s.learn(registry.Unpublished(b))
+	}
+	if err := s.save(); err != nil {
+		return Outcome{}, err
+	}
+	heard, err = s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
+	s.copies.review(ctx)
+	return Outcome{Bindings: tagged, Unanswered: heard.Unanswered}, err
+}
+
+// publication is one call of Publish.
+type publication struct {
+	*Service
+	// binding is a proposal until bind has succeeded.
+	binding wire.Binding
+	files   []source.Entry
+	waiting func(reason string)
+	// second is the other keeper, if one has been chosen, and told is set once it has the list of files.
+	second peer
+	told   bool
+	failed map[wire.Addr]failure
+}
+
+// failure is why a node did not become the second keeper.
+type failure struct {
+	at  time.Time
+	err error
+}
+
+// check returns an error if the table rules the publication out.
+func (p *publication) check() (err error) {
+	p.read(func(t *registry.Table) { _, err = t.Bind(p.binding) })
+	return err
+}
+
+// secure returns once this node and another both say that their copies are whole.
+func (p *publication) secure(ctx context.Context) error {
+	for wait := time.Millisecond; ; wait = min(2*wait, retryPause) {
+		if err := p.check(); err != nil {
+			return err
+		}
+		own, err := p.copies.keep(wire.KeepCopy{Binding: p.binding, Files: p.files})
+		if err != nil {
+			return err
+		}
+		if !p.second.addr.IsValid() {
+			if err := p.choose(ctx); err != nil {
+				return err
+			}
+		}
+		if !p.second.addr.IsValid() {
+			wait = pollPause / 2
+		} else if p.askSecond(ctx) == wire.CopyWhole && own == wire.CopyWhole {
+			return nil
+		}
+		if !pause(ctx, wait, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+// askSecond renews the request to the second keeper, and lets that go if it fails, falls silent or stalls.
+func (p *publication) askSecond(ctx context.Context) wire.CopyState {
+	request := wire.KeepCopy{Binding: p.binding}
+	if !p.told {
+		request.Files = p.files
+	}
+	reply, err := p.ask(ctx, p.second, wire.NameRequest{Keep: &request}, callTimeout)
+	if err == nil && reply.Copy == wire.CopyStalled {
+		err = errcode.New(errcode.Unavailable, "its copy is making no progress")
+	}
+	p.told = err == nil && reply.Copy != wire.CopyNone
+	if err != nil {
+		p.failed[p.second.addr] = failure{time.Now(), err}
+		p.second = peer{}
+		return wire.CopyNone
+	}
+	return reply.Copy
+}
+
+// choose picks the second keeper, if any node can be that now. It fails if all the others lack the room.
+func (p *publication) choose(ctx context.Context) error {
+	heard, err := p.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, p.waiting)
+	if err != nil {
+		return err
+	}
+	self := wire.Keeper{Addr: p.cfg.Self, Site: p.cfg.Site, Rack: p.cfg.Rack}
+	candidates := registry.NewCensus(heard.Keepers).Candidates(registry.Key(p.binding), self)
+	full := 0
+	reason := "no other machine answers, and publishing needs a second copy; start one, or run `kettle doctor`"
+	for _, node := range candidates {
+		last := p.failed[node.Addr]
+		if last.err == nil || time.Since(last.at) > refusalTime || isSilence(last.err) && time.Since(last.at) > unpolledTime {
+			p.second = peerOf(node)
+			p.waiting(fmt.Sprintf("making a second copy on %s", node.Addr))
+			return nil
+		}
+		reason = fmt.Sprintf("no other machine can keep a second copy; on %s: %v", node.Addr, last.err)
+		if errcode.Is(last.err, errcode.NoSpace) {
+			full++
+		}
+	}
+	if full > 0 && full == len(candidates) {
+		return errcode.New(errcode.NoSpace, "%s", reason)
+	}
+	p.waiting(reason)
+	return nil
+}
+
+// bind has the tag bound by the registrar of the first site, in order of name, that answers. Publishers anywhere in the
+// fleet thus meet at one node, which lets only one of them have a tag and counts the tags of a name.
+func (p *publication) bind(ctx context.Context) error {
+	for {
+		err := p.tryBind(ctx)
+		if err == nil || !errcode.From(err).Passing() {
+			return err
+		}
+		p.waiting(err.Error())
+		if !pause(ctx, retryPause, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *publication) tryBind(ctx context.Context) error {
+	reply, err := p.bindInSite(ctx, p.binding, 0)
+	if err != nil {
+		return err
+	}
+	if reply.Bound == nil || registry.Key(*reply.Bound) != registry.Key(p.binding) || reply.Bound.Sequence == 0 {
+		return errcode.New(errcode.Corrupt, "the registrar bound something else than %s; look for a faulty node", p.binding)
+	}
+	p.binding = *reply.Bound
+	p.learn(p.binding)
+	return nil
+}
+
+// bindInSite has this site's registrar deal with a proposal.
+func (s *Service) bindInSite(ctx context.Context, proposal wire.Binding, hops int) (reply wire.NameReply, err error) {
+	var refusal error
+	err = s.viaRegistrar(ctx, hops,
+		func(r *registrar) { reply, refusal = r.bind(ctx, proposal) },
+		func(ctx context.Context, registrar peer) error {
+			// The registrar may be new, and have heard of neither this node nor what it knows.
+			if _, err := s.exchange(ctx, registrar, wire.NameSync{}, 0); err != nil {
+				return err
+			}
+			got, err := s.calls.call(ctx, registrar, wire.NameRequest{Bind: &proposal, Hops: hops + 1})
+			if err == nil {
+				reply = *got
+			}
+			return err
+		})
+	if err == nil {
+		err = refusal
+	}
+	return reply, err
+}
+
+// bind passes a proposal to the first site that answers, or binds it if that is this one.
+func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
+	unanswered := r.refresh(ctx, wire.NameSync{Reach: wire.ReachFleet}).Unanswered
+	r.pollers.Lock()
+	sites := maps.Clone(r.sites)
+	r.pollers.Unlock()
+	for _, site := range slices.Sorted(maps.Keys(sites)) {
+		if site > r.cfg.Site || slices.Contains(unanswered, site) {
+			continue
+		}
+		reply, err := r.callSite(ctx, sites[site], func(ctx context.Context, to peer) (*wire.NameReply, error) {
+			return r.calls.call(ctx, to, wire.NameRequest{Bind: &proposal})
+		})
+		if isSilence(err) { // It may have bound the tag. The next attempt either hears so, or finds the site silent.
+			err = errcode.New(errcode.Unavailable, "site %s has stopped answering", site)
+		}
+		if err != nil {
+			return wire.NameReply{}, err
+		}
+		return wire.NameReply{Bound: reply.Bound}, nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil || ctx.Err() != nil { // The refresh was cut short, so the table may be old.
+		return wire.NameReply{}, errNoRegistrar
+	}
+	bound, err := r.table.Bind(proposal)
+	if err != nil {
+		return wire.NameReply{}, err
+	}
+	r.learnLocked(bound)
+	return wire.NameReply{Bound: &bound}, nil
+}

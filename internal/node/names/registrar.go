@@ -1,0 +1,306 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// registrar is the role of the node that polls its site's members and the other sites. It lasts until another node is
+// ahead in line. It answers nothing before it has tried every member once, so an old or empty disk does no harm.
+type registrar struct {
+	*Service
+	ctx  context.Context // It ends with the role.
+	stop context.CancelFunc
+	wake chan struct{}
+	// lacking has since when each binding has had too few whole copies. Only run uses it.
+	lacking map[uint64]time.Time
+
+	pollers sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
+	members map[wire.Addr]*poller
+	sites   map[string]*poller
+	notice  wire.NamePoll
+}
+
+// poller keeps in touch with one member, or with one other site through any of its nodes.
+type poller struct {
+	site string
+	// seeds are where to call, and contacts where the other site has said to.
+	seeds, contacts []wire.Addr
+	stop            context.CancelFunc
+	wake            chan struct{}
+
+	// next is closed when the poll that starts next has ended. Spread says that it must pass the table on.
+	next   chan struct{}
+	spread bool
+	// These describe the last poll.
+	tried   bool
+	err     error
+	keepers []wire.Keeper
+}
+
+// errMinority is a poll of a site whose registrar hears from no majority.
+var errMinority = errors.New("only a part of the site answers")
+
+func newRegistrar(s *Service) *registrar {
+	r := &registrar{
+		Service: s, wake: make(chan struct{}, 1), members: map[wire.Addr]*poller{}, sites: map[string]*poller{},
+	}
+	r.ctx, r.stop = context.WithCancel(s.ctx)
+	return r
+}
+
+func (r *registrar) run() {
+	polling := false
+	for ok := true; ok; ok = pause(r.ctx, r.tick(pollPause), r.wake) {
+		if !r.inUse() {
+			polling = false
+			continue
+		}
+		ask := wire.NameSync{Reach: wire.ReachSite}
+		if !polling { // The pollers rest while there is no namespace, and nobody else may have heard of this one.
+			polling = true
+			ask = wire.NameSync{Reach: wire.ReachFleet, Spread: true}
+		}
+		r.refresh(r.ctx, ask)
+		r.repair(registry.NewCensus(r.keepers(wire.ReachFleet)))
+	}
+}
+
+// enlist starts and stops pollers to match the roster, and returns them. Until the fleet is known to have a namespace,
+// a few members are enough to find out.
+func (r *registrar) enlist(everyone bool) (members, sites []*poller) {
+	r.mu.Lock()
+	line := r.line
+	r.mu.Unlock()
+	listed := map[wire.Addr]bool{}
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	for i, addr := range line {
+		listed[addr] = true
+		if addr != r.cfg.Self && r.members[addr] == nil && (everyone || i < maxSample) {
+			r.members[addr] = r.startPoller(r.cfg.Site, []wire.Addr{addr})
+		}
+	}
+	for addr, p := range r.members {
+		if !listed[addr] {
+			p.stop()
+			delete(r.members, addr)
+		}
+	}
+	for site, seeds := range r.cfg.Remotes {
+		if r.sites[site] == nil && len(seeds) > 0 {
+			r.sites[site] = r.startPoller(site, seeds)
+		}
+	}
+	return slices.Collect(maps.Values(r.members)), slices.Collect(maps.Values(r.sites))
+}
+
+func (r *registrar) startPoller(site string, seeds []wire.Addr) *poller {
+	p := &poller{site: site, seeds: seeds, wake: make(chan struct{}, 1), next: make(chan struct{})}
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(r.ctx)
+	signal(p.wake)
+	r.spawn(func() {
+		for pause(ctx, r.tick(pollPause), p.wake) {
+			r.poll(ctx, p)
+		}
+	})
+	return p
+}
+
+// poll makes one exchange, and releases those who were waiting for it.
+func (r *registrar) poll(ctx context.Context, p *poller) {
+	r.pollers.Lock()
+	done := p.next
+	ask := wire.NameSync{Keepers: true, Spread: p.spread}
+	notice := r.notice
+	p.next = make(chan struct{})
+	p.spread = false
+	r.pollers.Unlock()
+	defer close(done)
+
+	var reply *wire.NameReply
+	var err error
+	if p.site == r.cfg.Site {
+		ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+		defer cancel()
+		reply, err = r.exchange(ctx, peer{p.seeds[0], p.site}, wire.NameSync{Keepers: true, Poll: &notice}, 0)
+	} else {
+		ask.Reach = wire.ReachSite
+		reply, err = r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
+			return r.exchange(ctx, to, ask, 0)
+		})
+	}
+
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	p.tried = true
+	p.err = err
+	p.keepers = nil
+	if err == nil {
+		p.keepers = reply.Keepers
+		if len(reply.Unanswered) > 0 {
+			p.err = errMinority
+		}
+	}
+}
+
+// callSite calls the nodes of another site in turn, until one answers. The one that answered is tried first next time,
+// and one that did not is tried last.
+func (r *registrar) callSite(ctx context.Context, p *poller, call func(context.Context, peer) (*wire.NameReply, error),
+) (reply *wire.NameReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+	defer cancel()
+	r.pollers.Lock()
+	order := distinct(p.contacts, p.seeds)
+	r.pollers.Unlock()
+	for tries := len(order); tries > 0; tries-- {
+		reply, err = call(ctx, peer{order[0], p.site})
+		if !isSilence(err) {
+			break
+		}
+		order = append(order[1:], order[0])
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	if err == nil && len(reply.Contacts) > 0 {
+		order = reply.Contacts
+	}
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	p.contacts = order
+	return reply, err
+}
+
+func distinct(lists ...[]wire.Addr) (addrs []wire.Addr) {
+	for _, addr := range slices.Concat(lists...) {
+		if !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// refresh is Service.refresh on the registrar. Members tell it their news at once, so it waits only for those that it
+// has never tried. Other sites are asked anew.
+func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) (reply wire.NameReply) {
+	everyone := r.inUse()
+	members, sites := r.enlist(everyone)
+	if ask.Reach < wire.ReachFleet {
+		sites = nil
+	}
+	r.pollers.Lock()
+	untried := slices.DeleteFunc(slices.Clone(members), func(p *poller) bool { return p.tried && !ask.Spread })
+	r.pollers.Unlock()
+	r.await(ctx, slices.Concat(untried, sites), ask.Spread)
+	if !everyone && r.inUse() { // The sample has shown that there is more to learn.
+		return r.refresh(ctx, ask)
+	}
+
+	r.mu.Lock()
+	isolated := r.isolated
+	r.mu.Unlock()
+	r.pollers.Lock()
+	for _, p := range sites {
+		if !p.tried || p.err != nil {
+			reply.Unanswered = append(reply.Unanswered, p.site)
+		}
+	}
+	if isolated || !hasMajority(members) {
+		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
+	}
+	r.pollers.Unlock()
+	slices.Sort(reply.Unanswered)
+	if ask.Keepers {
+		reply.Keepers = r.keepers(ask.Reach)
+	}
+	return reply
+}
+
+// hasMajority reports whether most of the site answers, the registrar included. Older releases do not count either way.
+func hasMajority(members []*poller) bool {
+	balance := 1
+	for _, p := range members {
+		if p.tried && p.err == nil {
+			balance++
+		} else if !errors.Is(p.err, errHungUp) {
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// await has each poller make a poll that starts now or later, and waits for them. Requests that come together share one.
+func (r *registrar) await(ctx context.Context, pollers []*poller, spread bool) {
+	ctx, cancel := context.WithTimeout(ctx, siteTimeout)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	brief, cancelBrief := context.WithTimeout(ctx, retryPatience)
+	defer cancelBrief()
+
+	limits := map[chan struct{}]context.Context{}
+	owners := map[chan struct{}]*poller{}
+	r.pollers.Lock()
+	for _, p := range pollers {
+		p.spread = p.spread || spread
+		owners[p.next] = p
+		limits[p.next] = ctx
+		if p.err != nil {
+			limits[p.next] = brief
+		}
+		signal(p.wake)
+	}
+	r.pollers.Unlock()
+	for done, limit := range limits {
+		select {
+		case <-done:
+		case <-limit.Done():
+			r.giveUpOn(owners[done], done)
+		}
+	}
+}
+
+// giveUpOn counts a poller's peer as silent unless the awaited poll has ended. An earlier answer says nothing about now.
+func (r *registrar) giveUpOn(p *poller, done <-chan struct{}) {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	select {
+	case <-done:
+	default:
+		p.err = cmp.Or(p.err, errSilent)
+	}
+}
+
+// keepers returns the reports of the nodes that answer. Of this site, another site is told only of those that have
+// copies, and of a few that have room.
+func (r *registrar) keepers(reach wire.Reach) []wire.Keeper {
+	r.pollers.Lock()
+	wanted := r.notice.Wanted
+	r.pollers.Unlock()
+	nodes := []wire.Keeper{r.copies.report(wanted)}
+
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	for _, p := range r.members {
+		nodes = append(nodes, p.keepers...)
+	}
+	if reach == wire.ReachFleet {
+		for _, p := range r.sites {
+			nodes = append(nodes, p.keepers...)
+		}
+		return nodes
+	}
+	slices.SortFunc(nodes, func(a, b wire.Keeper) int { return cmp.Compare(b.Room, a.Room) })
+	sample := min(len(nodes), maxSample)
+	rest := slices.DeleteFunc(nodes[sample:], func(k wire.Keeper) bool { return len(k.Copies) == 0 })
+	return nodes[:sample+len(rest)]
+}

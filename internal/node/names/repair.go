@@ -1,0 +1,120 @@
+package names
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// maxWarnings is how many releases are named as short of copies.
+const maxWarnings = 5
+
+// order is a request that a registrar has for a keeper.
+type order struct {
+	to      wire.Keeper
+	request wire.NameRequest
+}
+
+// repair makes one round of keeping every published release at two copies. It counts only the nodes that answer, and
+// acts once a release has been short for the grace period. Acting too early costs a spare copy, which is trimmed later.
+func (r *registrar) repair(census *registry.Census) {
+	live := map[uint64]wire.Binding{}
+	r.read(func(t *registry.Table) {
+		for key, b := range t.All() {
+			if b.Live() {
+				live[key] = b
+			}
+		}
+	})
+	var orders []order
+	var notice wire.NamePoll
+	lacking := map[uint64]time.Time{}
+	for key, b := range live {
+		whole := len(census.Having(key, wire.CopyWhole))
+		if whole >= registry.Copies {
+			orders = append(orders, r.trimOrders(census, key)...)
+			continue
+		}
+		since, known := r.lacking[key]
+		if !known {
+			since = time.Now()
+		}
+		lacking[key] = since
+		if time.Since(since) < r.cfg.Grace {
+			continue
+		}
+		notice.Warnings = append(notice.Warnings, shortage(b, whole))
+		if whole == 0 {
+			notice.Wanted = append(notice.Wanted, key)
+		}
+		if len(orders) >= maxOrders {
+			continue
+		}
+		if node, ok := census.Recruit(key, r.cfg.Site); ok {
+			r.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
+			census.Note(key, node, wire.CopyFilling)
+			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})
+		}
+	}
+	r.lacking = lacking
+	r.announce(notice)
+	r.give(orders[:min(len(orders), maxOrders)])
+}
+
+// trimOrders returns the orders for the surplus keepers that are in this site.
+func (r *registrar) trimOrders(census *registry.Census, key uint64) (orders []order) {
+	surplus, enough := census.Surplus(key)
+	for _, node := range surplus {
+		if node.Site == r.cfg.Site {
+			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough}}})
+		}
+	}
+	return orders
+}
+
+func shortage(b wire.Binding, whole int) string {
+	if whole == 0 {
+		return fmt.Sprintf("no machine that answers has a whole copy of %s; bring its keepers back, "+
+			"or publish the same files again", b)
+	}
+	return fmt.Sprintf("%s has only one whole copy; a second is made as soon as a machine with room answers", b)
+}
+
+// announce sets what the members are told with each poll.
+func (r *registrar) announce(notice wire.NamePoll) {
+	slices.Sort(notice.Warnings)
+	if more := len(notice.Warnings) - maxWarnings; more > 0 {
+		notice.Warnings = append(notice.Warnings[:maxWarnings],
+			fmt.Sprintf("%d more published releases are short of copies", more))
+	}
+	r.notePoll(notice.Warnings)
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	r.notice = notice
+}
+
+// give sends orders, and then polls their receivers, so that the next round does not count on what they had before.
+func (r *registrar) give(orders []order) {
+	var sending sync.WaitGroup
+	var receivers []*poller
+	r.pollers.Lock()
+	for _, o := range orders {
+		if p := r.members[o.to.Addr]; p != nil {
+			receivers = append(receivers, p)
+		} else if p := r.sites[o.to.Site]; p != nil {
+			receivers = append(receivers, p)
+		}
+		sending.Go(func() {
+			if _, err := r.ask(r.ctx, peerOf(o.to), o.request, siteTimeout); err != nil {
+				r.cfg.Log.Debug("a keeper did not follow an order", "keeper", o.to.Addr, "error", err)
+			}
+		})
+	}
+	r.pollers.Unlock()
+	sending.Wait()
+	r.await(r.ctx, receivers, true)
+}

@@ -1,0 +1,127 @@
+package names
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Greeted is closed once the node has asked the fleet for its namespaces. Until then a false from Owns means nothing.
+func (s *Service) Greeted() <-chan struct{} { return s.greeted }
+
+// Owns reports whether a repository's name is in one of the fleet's namespaces, so that the hub must not be asked about
+// it. A namespace in which anything was ever published stays the fleet's for good.
+func (s *Service) Owns(repo string) bool {
+	namespace := source.Namespace(repo)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table.Uses(namespace) ||
+		slices.ContainsFunc(s.namespacesLocked(), func(n wire.Namespace) bool { return n.Name == namespace })
+}
+
+// Resolve returns the files of a published name, after asking every site what it knows.
+func (s *Service) Resolve(ctx context.Context, target source.Target, waiting func(reason string),
+) (source.Listing, error) {
+	b, unanswered, err := s.lookUp(ctx, target, waiting)
+	if err != nil {
+		return source.Listing{}, err
+	}
+	files, err := s.filesOf(ctx, b, waiting)
+	if err != nil {
+		return source.Listing{}, err
+	}
+	_, name := source.SplitRepo(target.Repo)
+	info, _ := json.Marshal(map[string]any{"id": name, "tags": []string{}}) // It is plain data.
+	return source.Listing{
+		Repo: target.Repo, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info,
+		Published: &source.Publication{Tag: b.Tag, Unanswered: unanswered},
+	}, nil
+}
+
+// lookUp returns the binding that a target means, and the sites that did not answer. If only those could know the name,
+// it gives them a moment, which outlasts a change of coordinator.
+func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func(reason string),
+) (b wire.Binding, unanswered []string, _ error) {
+	for deadline := time.Now().Add(siteTimeout); ; {
+		heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting)
+		if err != nil {
+			return b, nil, err
+		}
+		var tagKnown bool
+		s.read(func(t *registry.Table) {
+			b, err = t.Resolve(target)
+			tagKnown = len(t.Tagged(target.Repo, target.Revision)) > 0
+		})
+		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
+		if !absent || tagKnown || len(heard.Unanswered) == 0 {
+			return b, heard.Unanswered, err
+		}
+		if time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {
+			return b, nil, notFound(err, heard.Unanswered)
+		}
+	}
+}
+
+// notFound turns the error for something absent into a passing one, if a site that did not answer may have it.
+func notFound(err error, unanswered []string) error {
+	if len(unanswered) == 0 {
+		return err
+	}
+	return errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",
+		err, english.PluralWord(len(unanswered), "site", ""), english.WordSeries(unanswered, "and"))
+}
+
+// catchUp is refresh for a command. It waits for as long as the node is not in touch with its site.
+func (s *Service) catchUp(ctx context.Context, ask wire.NameSync, waiting func(reason string)) (wire.NameReply, error) {
+	if !s.cfg.Self.IsValid() {
+		return wire.NameReply{}, errcode.New(errcode.Unavailable,
+			"no daemon answers, and published names need one that belongs to the fleet; start it with `kettle serve`")
+	}
+	for said := false; ; said = true {
+		reply, err := s.refresh(ctx, ask, 0)
+		if err == nil {
+			return reply, nil
+		}
+		if !said {
+			waiting(errNoRegistrar.Message)
+		}
+		if !pause(ctx, retryPause, nil) {
+			return reply, ctx.Err()
+		}
+	}
+}
+
+// Titles returns the names under which a list of files is published, or else those under which it was.
+func (s *Service) Titles(sum manifest.Hash) (titles []inventory.Title) {
+	var bindings []wire.Binding
+	s.read(func(t *registry.Table) { bindings = t.Listing(sum) })
+	anyLive := slices.ContainsFunc(bindings, wire.Binding.Live)
+	for _, b := range bindings {
+		if anyLive && !b.Live() {
+			continue
+		}
+		i := slices.IndexFunc(titles, func(t inventory.Title) bool { return strings.EqualFold(t.Name, b.Name) })
+		if i < 0 {
+			i = len(titles)
+			titles = append(titles, inventory.Title{Name: b.Name, Version: b.Commit()})
+		}
+		if b.Live() {
+			titles[i].Revisions = append(titles[i].Revisions, b.Tag)
+		}
+	}
+	return titles
+}
+
+// Kept returns the published releases that this node must not remove. It fails if it cannot tell what one consists of.
+func (s *Service) Kept() ([]inventory.Release, error) { return s.copies.releases() }

@@ -1,0 +1,176 @@
+// Package published is what a node has on its disk about published names:
+//
+//	bindings      every binding that the node has heard of, as a log with one on each line
+//	kept/KEY      a release that the node has promised to keep: its binding and its files
+//	lists/SUM     the files of a release that the node has pulled
+//
+// Other nodes have the bindings and the lists too, so damaged ones are dropped. A damaged promise is reported.
+package published
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	logName  = "bindings"
+	keptName = "kept"
+	listName = "lists"
+)
+
+// Folder is the folder "names" in a data folder. It is made by the first write. It is safe for concurrent use.
+type Folder struct {
+	path    string
+	writing sync.Mutex
+}
+
+// Promise is a release that a node keeps.
+type Promise struct {
+	Binding wire.Binding   `json:"binding"`
+	Files   []source.Entry `json:"files"`
+}
+
+// In returns the folder within a data folder.
+func In(data string) *Folder { return &Folder{path: filepath.Join(data, "names")} }
+
+// Describes reports whether files are exactly those of a binding. They may have come from anyone.
+func Describes(files []source.Entry, b wire.Binding) bool {
+	listing := source.Listing{Files: files}
+	return listing.Sum() == b.Sum && listing.Match(b.ID) == source.Proven && source.CheckPaths(files) == nil
+}
+
+// Bindings returns the sound lines of the log.
+func (f *Folder) Bindings() (bindings []wire.Binding, _ error) {
+	text, err := os.ReadFile(filepath.Join(f.path, logName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, vfs.Problem(err)
+	}
+	for line := range bytes.Lines(text) {
+		if b, ok := decode[wire.Binding](line); ok {
+			bindings = append(bindings, b)
+		}
+	}
+	return bindings, nil
+}
+
+// Append durably adds bindings to the log.
+func (f *Folder) Append(bindings []wire.Binding) error {
+	text := []byte("\n") // It ends a line that a power cut has torn.
+	for _, b := range bindings {
+		text = append(text, encode(b)...)
+	}
+	return f.change("", func(dir string) error {
+		log, err := os.OpenFile(filepath.Join(dir, logName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = log.Write(text)
+		return errors.Join(err, log.Sync(), log.Close())
+	})
+}
+
+// Promises returns what the node keeps, by key. One that is damaged is zero.
+func (f *Folder) Promises() (map[uint64]Promise, error) {
+	entries, err := os.ReadDir(filepath.Join(f.path, keptName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, vfs.Problem(err)
+	}
+	promises := map[uint64]Promise{}
+	for _, e := range entries {
+		if key, err := strconv.ParseUint(e.Name(), 16, 64); err == nil {
+			promises[key] = read[Promise](f.PromisePath(key))
+		}
+	}
+	return promises, nil
+}
+
+// PromisePath returns where a promise is kept.
+func (f *Folder) PromisePath(key uint64) string {
+	return filepath.Join(f.path, keptName, fmt.Sprintf("%016x", key))
+}
+
+// Promise durably records that the node keeps a release.
+func (f *Folder) Promise(key uint64, p Promise) error {
+	return f.write(keptName, f.PromisePath(key), encode(p))
+}
+
+// Retract undoes Promise.
+func (f *Folder) Retract(key uint64) error {
+	return f.change(keptName, func(string) error { return os.RemoveAll(f.PromisePath(key)) })
+}
+
+// List returns the files with a sum, or nil.
+func (f *Folder) List(sum manifest.Hash) []source.Entry { return read[[]source.Entry](f.listPath(sum)) }
+
+// SaveList remembers the files with a sum.
+func (f *Folder) SaveList(sum manifest.Hash, files []source.Entry) error {
+	return f.write(listName, f.listPath(sum), encode(files))
+}
+
+// PruneLists removes the lists that are no longer needed.
+func (f *Folder) PruneLists(needed func(sum manifest.Hash) bool) {
+	entries, _ := os.ReadDir(filepath.Join(f.path, listName))
+	for _, e := range entries {
+		if sum, err := manifest.ParseHash(e.Name()); err == nil && !needed(sum) {
+			_ = os.Remove(f.listPath(sum)) // At worst it takes a little space.
+		}
+	}
+}
+
+func (f *Folder) listPath(sum manifest.Hash) string {
+	return filepath.Join(f.path, listName, sum.String())
+}
+
+func (f *Folder) write(subfolder, path string, text []byte) error {
+	return f.change(subfolder, func(dir string) error { return vfs.Replace(path, filepath.Join(dir, "draft"), text) })
+}
+
+// change makes a subfolder, calls edit, and syncs every folder that leads there.
+func (f *Folder) change(subfolder string, edit func(dir string) error) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	dir := filepath.Join(f.path, subfolder)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return vfs.Problem(err)
+	}
+	if err := edit(dir); err != nil {
+		return vfs.Problem(err)
+	}
+	var disk vfs.OS
+	return vfs.Problem(errors.Join(disk.SyncDir(dir), disk.SyncDir(f.path), disk.SyncDir(filepath.Dir(f.path))))
+}
+
+// encode returns a line of JSON that starts with its checksum. Without that, a binding with a flipped bit would spread
+// through the fleet as a conflict.
+func encode(value any) []byte {
+	text, _ := json.Marshal(value) // Only plain data is passed.
+	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text)
+}
+
+func decode[T any](line []byte) (value T, ok bool) {
+	check, text, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
+	if string(check) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) || json.Unmarshal(text, &value) != nil {
+		return *new(T), false
+	}
+	return value, true
+}
+
+// read returns the value in a file, or zero if that is absent or damaged.
+func read[T any](path string) T {
+	text, _ := os.ReadFile(path)
+	value, _ := decode[T](text)
+	return value
+}
