@@ -27,7 +27,7 @@ type Node struct {
 func (u User) Serve(flags ...string) *Node {
 	c := u.c
 	c.Helper()
-	listen, endpoint := c.freeAddresses()
+	listen, endpoint := c.freeAddresses(u.Home)
 	n := &Node{User: u, Data: filepath.Join(u.Home, "data"), Log: filepath.Join(u.Home, "log"), Listen: listen, URL: "http://" + endpoint}
 	c.Nodes = append(c.Nodes, n)
 	key := filepath.Join(u.Home, "key")
@@ -48,8 +48,8 @@ func (u User) Serve(flags ...string) *Node {
 }
 
 // freeAddresses uses an IP of the node's own, so that no other test takes its ports.
-func (c *Cluster) freeAddresses() (listen, endpoint string) {
-	random := sha256.Sum256(fmt.Append(nil, c.dir, len(c.Nodes)))
+func (c *Cluster) freeAddresses(home string) (listen, endpoint string) {
+	random := sha256.Sum256(fmt.Append(nil, home, len(c.Nodes)))
 	var addresses [2]string
 	for i := range addresses {
 		l, err := net.Listen("tcp", net.IPv4(127, random[0]|128, random[1], random[2]%254+1).String()+":0")
@@ -82,6 +82,9 @@ func (n *Node) Stop() {
 	n.c.Must(n.process.Process.Signal(syscall.SIGTERM))
 	n.c.Must(n.process.Wait())
 }
+
+// Signal sends the daemon a signal, such as SIGSTOP.
+func (n *Node) Signal(signal os.Signal) { n.c.Must(n.process.Process.Signal(signal)) }
 
 // Restart kills the daemon, and starts it again with more flags.
 func (n *Node) Restart(flags ...string) {

@@ -1,0 +1,183 @@
+package publishing
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func TestPublishWaitsForASecondMachine(t *testing.T) {
+	f := start(t, 1, 0)
+	first := f.here[0]
+	f.refused(unavailable, first, "publish "+f.write(checkpoint("lost"))+" team/policy@v1 --timeout 2s", "second copy")
+	f.refused(notFound, first, "pull team/policy@v1") // The tag was not used up.
+
+	publishing := first.Start("kettle", "publish", "--data", first.Data, f.write(checkpoint("one")), "team/policy@v1")
+	second := f.Me().Serve()
+	if r := publishing(); r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	// Nothing happens between the exit and the loss, and the survivor has only what is on its disk.
+	second.Kill()
+	f.wipe(first)
+	first.Boot()
+	second.Boot()
+	f.Settle()
+	f.expect(first, "team/policy", "one")
+}
+
+func TestTheSecondCopyMayBeInAnotherSite(t *testing.T) {
+	f := start(t, 1, 1)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	for _, n := range f.all() {
+		f.wipe(n)
+		n.Boot()
+		f.awaitTwo(id, f.all())
+	}
+	f.expect(f.here[0], "team/policy@v1", "one")
+}
+
+func TestEveryMachineIsLostInTurn(t *testing.T) {
+	f := start(t, 4, 0)
+	id := f.publish(f.here[3], "one", "team/policy@v1")
+	for range 4 {
+		lost := f.awaitTwo(id, f.here)[0]
+		f.wipe(lost)
+		f.awaitTwo(id, without(f.here, lost))
+		lost.Boot()
+	}
+	f.expect(f.here[1], "team/policy@v1", "one")
+}
+
+func TestAKeeperThatComesBackLeavesTwoCopies(t *testing.T) {
+	f := start(t, 3, 0)
+	id := f.publish(f.here[1], "one", "team/policy@v1")
+	f.here[1].Signal(syscall.SIGSTOP)
+	f.awaitTwo(id, without(f.here, f.here[1]))
+	f.here[1].Signal(syscall.SIGCONT)
+	f.awaitTwo(id, f.here)
+}
+
+func TestAPulledCopyOutlivesBothKeepers(t *testing.T) {
+	f := start(t, 2, 2)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	f.expect(f.there[1], "team/policy", "one")
+	for _, n := range f.here {
+		f.wipe(n)
+	}
+	f.awaitTwo(id, f.there)
+	if said := f.expect(f.there[0], "team/policy", "one"); !strings.Contains(said, "Site here did not answer") {
+		t.Errorf("the pull does not name the silent site:\n%s", said)
+	}
+	f.refused(unavailable, f.there[0], "pull team/policy@v2", "site here did not answer")
+}
+
+func TestALostReleaseIsReportedAndNeverHalfPulled(t *testing.T) {
+	f := start(t, 3, 0)
+	id := f.publish(f.here[2], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	for _, n := range keepers {
+		f.wipe(n)
+	}
+	for _, n := range keepers {
+		n.Boot()
+	}
+	f.Await("status warns", func() bool { return strings.Contains(keepers[0].Status(), "whole copy of team/policy@v1") })
+	f.refused(unavailable, keepers[0], "pull team/policy --timeout 2s", "no machine that has team/policy@v1 answers")
+	f.refused(invalid, keepers[0], "publish "+f.write(checkpoint("two"))+" team/policy@v1", id)
+	f.publish(keepers[0], "one", "team/policy@v1")
+	f.expect(keepers[1], "team/policy", "one")
+}
+
+func TestDamagedCopiesAreRepaired(t *testing.T) {
+	f := start(t, 2, 0)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	weights := checkpoint("one")["shards/model.safetensors"]
+	find := func(n *cluster.Node, pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(n.Data, pattern))
+		f.Must(err)
+		return paths
+	}
+	stored := func(n *cluster.Node) string {
+		for _, path := range find(n, "store/*/*") {
+			if content, _ := os.ReadFile(path); string(content) == string(weights) {
+				return path
+			}
+		}
+		return ""
+	}
+	overwrite := func(path string) {
+		f.Must(os.Chmod(path, 0o600))
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		f.Must(err)
+		_, err = file.WriteAt([]byte("damage"), 40)
+		f.Must(err)
+		f.Must(file.Close())
+	}
+	overwrite(stored(f.here[0]))
+	f.Await("the overwritten file is whole again", func() bool { return stored(f.here[0]) != "" })
+	f.awaitTwo(id, f.here)
+	f.Must(os.Remove(stored(f.here[1])))
+	f.Await("the deleted file is back", func() bool { return stored(f.here[1]) != "" })
+
+	for _, n := range f.here {
+		n.Kill()
+	}
+	for _, path := range append(find(f.here[0], "names/kept/*"), find(f.here[0], "names/bindings")...) {
+		overwrite(path)
+	}
+	f.here[0].Boot()
+	f.refused(7, f.here[0], "gc --unused-for 1ms", "nothing is removed")
+	f.here[1].Boot()
+	f.awaitTwo(id, f.here)
+	f.expect(f.here[0], "team/policy", "one")
+}
+
+func TestOnlyUnpublishRemovesTheCopies(t *testing.T) {
+	f := start(t, 2, 0, "--quota", "6MiB")
+	for _, n := range f.here {
+		f.kettle(0, n, "pull", "org/model", "--to", "hub", "--copy")
+	}
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	f.publish(f.here[1], "two", "team/policy@v2")
+	f.publish(f.here[1], "one", "team/policy@best")
+	f.refused(noSpace, f.here[0], "publish "+f.write(checkpoint("three"))+" team/policy@v3", "--quota")
+	f.kettle(0, f.here[0], "unpublish", "team/policy@best") // Its files are still those of v1.
+	for _, n := range f.here {
+		n.Restart()
+		f.refused(invalid, n, "rm team/policy", "kettle unpublish")
+		f.refused(invalid, n, "rm "+id[:12], "kettle unpublish")
+		f.kettle(0, n, "gc", "--unused-for", "1ms")
+		f.refused(noSpace, n, "pull org/model --to again", "published")
+	}
+	f.expect(f.here[0], "team/policy@v1", "one")
+	f.expect(f.here[0], "team/policy@v2", "two")
+
+	f.kettle(0, f.here[1], "unpublish", "team/policy@v1")
+	f.kettle(0, f.here[1], "pull", "org/model", "--to", "again")
+	f.expect(f.here[1], "team/policy", "two")
+}
+
+func TestAFullMachineIsPassedOver(t *testing.T) {
+	f := start(t, 1, 0)
+	small := f.Me().Serve("--quota", "1MiB")
+	f.Settle()
+	f.refused(noSpace, f.here[0], "publish "+f.write(checkpoint("one"))+" team/policy@v1", small.Listen)
+	large := f.Me().Serve()
+	f.Settle()
+	f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), []*cluster.Node{f.here[0], large})
+}
+
+func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
+	f := start(t, 3, 0)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	f.here[0].Kill()
+	f.kettle(0, f.here[1], "unpublish", "team/policy@v1")
+	f.here[0].Boot()
+	f.refused(notFound, f.here[0], "pull team/policy@v1", "unpublished")
+	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
+}
