@@ -9,7 +9,7 @@ import (
 
 const (
 	// windowTime is how much data a link keeps in flight beyond its round trip.
-	windowTime = 8 * time.Millisecond
+	windowTime = 4 * time.Millisecond
 	// minWindow holds one frame while the next is written.
 	minWindow = 2 * wire.MinData
 	// maxWindow is as large as the kernel lets a buffer grow by default.

@@ -12,7 +12,7 @@ const (
 	// burstTime is how long one sender keeps a pipe before the next has its turn.
 	burstTime = 40 * time.Millisecond
 	// windowTime is how much a paced link keeps in flight.
-	windowTime = 8 * time.Millisecond
+	windowTime = 4 * time.Millisecond
 	// minBurst is the least that a connection keeps in flight, however thin its link.
 	minBurst = 16 << 10
 	// packetOverhead is what TCP, IP and TLS add to a message.

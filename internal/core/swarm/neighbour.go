@@ -197,6 +197,7 @@ func (s *Swarm) watch(n *neighbour) {
 	}
 	s.moveLateTransfers(n)
 	s.withdrawUploads(n)
+	n.countLacking()
 	s.shareRates(n)
 }
 

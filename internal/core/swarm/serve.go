@@ -28,6 +28,8 @@ type uploader struct {
 	invited bool
 	// suppliers is how many others were sending to the neighbour when it last asked.
 	suppliers uint8
+	// lacks is how many of this node's pieces it wanted at the last tick.
+	lacks uint
 }
 
 type upload struct {
@@ -257,7 +259,7 @@ func (s *Swarm) invite() {
 }
 
 // nextInLine returns the neighbour to invite, or nil. Pieces that only this node has go
-// first, to a neighbour that can pass them on. Otherwise the longest wait wins.
+// first, to a neighbour that can pass them on. Otherwise the strongest claim wins.
 func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 	var best *neighbour
 	var scarce *file
@@ -271,7 +273,7 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 		}
 		better := best == nil || (f != nil && scarce == nil)
 		if !better && (f == nil) == (scarce == nil) {
-			better = n.queued.Before(best.queued)
+			better = s.claim(n) > s.claim(best)
 		}
 		if better {
 			best, scarce = n, f
@@ -281,6 +283,22 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 		return best, &wire.Ready{}
 	}
 	return best, &wire.Ready{Key: scarce.key}
+}
+
+// claim weighs a neighbour's time in line by how far behind it is. With equal turns, a node that
+// has fallen behind would stay behind to the end, and it is the last to finish that counts.
+func (s *Swarm) claim(n *neighbour) float64 {
+	return (s.now.Sub(n.queued) + time.Millisecond).Seconds() * float64(min(1+n.lacks, maxClaim))
+}
+
+// countLacking notes how many of this node's pieces the neighbour still wants.
+func (n *neighbour) countLacking() {
+	n.lacks = 0
+	for _, v := range n.views {
+		if held := v.file.held; v.wants && v.has != nil && held != nil && n.lacks < maxClaim {
+			n.lacks += held.DifferenceCardinality(v.has)
+		}
+	}
 }
 
 // unsentFile returns a file that the neighbour wants, and of which this node has pieces

@@ -58,6 +58,19 @@ func TestAFreeSlotGoesToTheLongestWait(t *testing.T) {
 	}
 }
 
+func TestANeighbourThatIsFarBehindGetsItsTurnSooner(t *testing.T) {
+	r := newRig(100, 100, 1)
+	links := r.crowd(uploadSlots + 2)
+	nearlyDone, behind := links[uploadSlots], links[uploadSlots+1]
+	r.offerOn(nearlyDone, r.run(0, 99))
+	r.pass(100*time.Millisecond, nil)
+	r.files[r.key].unsent.ClearAll()
+	r.Receive(links[0], &wire.Ack{Bytes: manifest.MinPieceLength, Ended: 1})
+	if r.Flush(); len(wiretest.Take[wire.Ready](behind)) != 1 || len(wiretest.Take[wire.Ready](nearlyDone)) != 0 {
+		t.Error("the slot went to the neighbour that lacks one piece, and not to the one that lacks all")
+	}
+}
+
 func TestFrozenNeighboursDoNotKeepTheSlots(t *testing.T) {
 	r := newRig(100, 100, 1)
 	waiting := r.crowd(uploadSlots + 1)[uploadSlots]

@@ -15,11 +15,14 @@ const (
 	// room seldom finds the peer that it invites without any.
 	downloadSlots = 10.0
 	// horizon is how much work may be queued on a link whatever the number of slots:
-	// enough to cover a round trip, too little to sit on pieces that others could send.
-	horizon = 20 * time.Millisecond
+	// enough to cover an exchange of messages with a busy machine, too little to sit on
+	// pieces that others could send.
+	horizon = 120 * time.Millisecond
 	// maxQueueing is how long a message may wait behind piece data on a very thin link. It is well
 	// under the time after which a coordinator and its member take each other for silent.
 	maxQueueing = 250 * time.Millisecond
+	// maxClaim bounds the weight of a neighbour's place in line, so that a newcomer cannot starve the others.
+	maxClaim = 64
 	// maxRequests bounds the open requests on one link.
 	maxRequests = 16
 	// coreRate, in bytes a second, is a speed at which a connection may be limited by the
