@@ -192,7 +192,7 @@ func (s *Swarm) watch(n *neighbour) {
 		n.deprioritised = time.Time{}
 		n.invalidatePicks()
 	}
-	if len(n.requests) > 0 && n.progress > n.reported && s.now.Sub(n.reportedAt) >= ackPause {
+	if len(n.requests) > 0 && n.progress > n.reported && s.now.Sub(n.reportedAt) >= max(ackPause, s.affordablePause()) {
 		s.acknowledge(n, 0)
 	}
 	s.moveLateTransfers(n)

@@ -46,7 +46,7 @@ func (s *Swarm) spreadNews() (due time.Time) {
 	return time.Time{}
 }
 
-// affordablePause returns the pause that keeps announcements to a small share of the uplink.
+// affordablePause returns the pause that keeps announcements and acknowledgements to a small share of the uplink.
 // On a very thin one they would otherwise hold up the node's own requests.
 func (s *Swarm) affordablePause() time.Duration {
 	const messageBytes, share = 150, 0.05
