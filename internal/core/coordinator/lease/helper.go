@@ -221,6 +221,12 @@ func (p *plan) recruit(key source.Key, team *team, size int, fit func(*availabil
 			sound += flag(!p.fetchers.deprioritised(p.now, h.Member))
 		}
 	}
+	// A helper that is accused of giving nothing can clear itself only by giving a piece, so it needs a lease first.
+	for _, h := range helpersOf(p.cfg.Census.File(key)) {
+		if len(members) == 0 && h.Member.Present() && suits(h.Member) {
+			members = append(members, h)
+		}
+	}
 	for m, at := range team.invited {
 		if p.now.Sub(at) > replyWait {
 			delete(team.invited, m)

@@ -26,6 +26,7 @@ func (p *plan) grantOrigin() {
 		room := p.HasRoom() && !o.origin.Failing()
 		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
 			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+				!p.tooSoonForTinyFile(o.need, h.Member) &&
 				(o.urgency != secondCopy || p.wouldSpread(o, h))
 		})
 		if to == nil {

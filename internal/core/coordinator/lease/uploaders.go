@@ -114,3 +114,23 @@ func (p *plan) risk(n *need) int64 {
 		return whole * exposed / n.Key.Size
 	}
 }
+
+// tooSoonForTinyFile reports whether an unproven member is still opening a larger file of the same release. Tiny files
+// open first, and would otherwise be leased before there is other work for them to wait behind.
+func (p *plan) tooSoonForTinyFile(n *need, m *availability.Member) bool {
+	if !n.Key.Tiny() || n.uploaders.proven(m) || p.cfg.Census.Size() == 1 {
+		return false
+	}
+	return slices.ContainsFunc(p.largeNeeds(), func(other *need) bool {
+		h := m.Holding(other.Key)
+		return other.release == n.release && h != nil && h.Opening
+	})
+}
+
+// largeNeeds returns the wanted files that are not tiny.
+func (p *plan) largeNeeds() []*need {
+	if p.large == nil {
+		p.large = slices.DeleteFunc(slices.Clone(p.needs), func(n *need) bool { return n.Key.Tiny() })
+	}
+	return p.large
+}
