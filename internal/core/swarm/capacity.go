@@ -127,7 +127,7 @@ func (c *capacity) update(now time.Time) {
 // clearlyFaster reports whether a short sample already shows that a fast link carries more than its estimate.
 // Bytes are counted in lumps of up to a whole transfer, so the sample must be several times what is under way.
 func (c *capacity) clearlyFaster(sample float64) bool {
-	return sample > max(1.25*c.rate, 2*coreRate) && c.busy >= horizon && c.bytes >= max(4*c.load.bytes, fastSampleBytes)
+	return sample > max(1.25*c.rate, 2*coreRate) && c.busy >= shortSampleTime && c.bytes >= max(4*c.load.bytes, fastSampleBytes)
 }
 
 // patience returns how long so many bytes usually take on one of the link's slots, at a rate.

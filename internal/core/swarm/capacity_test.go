@@ -23,9 +23,9 @@ func TestAShortSampleRaisesTheEstimateOfAFastLinkUnlessItMayBeALump(t *testing.T
 	for underWay, raised := range map[int64]bool{bytes / 8: true, bytes: false} {
 		now := time.Unix(1e9, 0)
 		c := capacity{rate: rate, sampled: now, load: load{open: true, peers: 8, bytes: underWay}}
-		c.elapse(2 * horizon)
+		c.elapse(2 * shortSampleTime)
 		c.count(bytes)
-		c.update(now.Add(2 * horizon))
+		c.update(now.Add(2 * shortSampleTime))
 		if (c.rate > rate) != raised {
 			t.Errorf("with %d bytes under way, the estimate went from %.0f to %.0f", underWay, rate, c.rate)
 		}

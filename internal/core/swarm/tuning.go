@@ -51,6 +51,8 @@ const (
 const (
 	// sampleTime spans several acknowledgements, and still follows a change within seconds.
 	sampleTime = 500 * time.Millisecond
+	// shortSampleTime is enough to see that a very fast link is faster still.
+	shortSampleTime = 20 * time.Millisecond
 	// minSampleBytes is enough frames that one more or less hardly matters.
 	minSampleBytes = 8 * wire.MinData
 	// fastSampleBytes is more than any burst that a shaper lets through.
