@@ -130,6 +130,8 @@ type NameReply struct {
 	IDs      []manifest.Hash `cbor:"8,keyasint,omitempty"`
 	Bound    *Binding        `cbor:"9,keyasint,omitzero"`
 	Copy     CopyState       `cbor:"10,keyasint,omitzero"`
+	// Informed is set if the sender has already learnt the fleet's namespaces.
+	Informed bool `cbor:"11,keyasint,omitzero"`
 }
 
 // Keeper is what a node says of its copies of published releases.

@@ -227,3 +227,24 @@ func TestStepsCrossBetweenSitesAsDeltas(t *testing.T) {
 		model.History = append(model.History, weights.Training{Change: weights.Step})
 	}
 }
+
+func TestASiteLearnsANamespaceFromOneThatDoesNotNameIt(t *testing.T) {
+	f := &fleet{Cluster: cluster.New(t, 0, impostor)}
+	f.here = f.Serve(2)
+	far := f.NewSite().Me().Serve("--site", "there", "--remote", remote("here", f.here))
+	f.refused(invalid, far, "unpublish team/policy@v1", "--namespace team")
+	f.here[1].Restart("--namespace", "team")
+	f.publish(f.here[1], "one", "team/policy@v1")
+	f.Await("the other site knows the namespace", func() bool {
+		response, _ := f.request("GET", far.URL+"/api/models/team/policy/refs")
+		return response.StatusCode == http.StatusForbidden
+	})
+	f.expect(far, "team/policy", "one")
+}
+
+func TestANewMachineNeverAsksTheHub(t *testing.T) {
+	f := start(t, 2, 0)
+	f.publish(f.here[0], "one", "team/policy@v1")
+	f.expect(f.Me().Serve(), "team/policy", "one")
+	f.expect(f.NewSite().Me().Serve("--site", "new", "--remote", remote("here", f.here)), "team/policy", "one")
+}

@@ -64,10 +64,10 @@ func (d *download) run(ctx context.Context, daemon local.Client, path string) (p
 	for {
 		var result pull.Result
 		hub, err := daemon.Hub(ctx)
+		if err == nil && p == nil {
+			p, err = d.newPull(ctx, daemon, hub, path)
+		}
 		if err == nil {
-			if p == nil {
-				p = pull.New(d.volume.request(hub, path), d)
-			}
 			result, err = p.Run(ctx, daemon)
 		}
 		if !errors.Is(err, local.ErrUnreachable) {
@@ -80,6 +80,19 @@ func (d *download) run(ctx context.Context, daemon local.Client, path string) (p
 		case <-time.After(redial):
 		}
 	}
+}
+
+// newPull completes a short identifier, if that is what the volume names.
+func (d *download) newPull(ctx context.Context, daemon local.Client, hub, path string) (*pull.Pull, error) {
+	v := d.volume
+	if v.address.ShortID != "" {
+		id, err := daemon.Expand(ctx, v.address.ShortID, v.token, d.Waiting)
+		if err != nil {
+			return nil, err
+		}
+		v.address = source.Address{Target: source.Target{ID: id}}
+	}
+	return pull.New(v.request(hub, path), d), nil
 }
 
 func (v volume) request(hub, path string) pull.Request {

@@ -71,7 +71,7 @@ func (c *copies) state(k *keptCopy) wire.CopyState {
 	switch {
 	case k.intact != nil && (k.promised || k.isProposal()):
 		return wire.CopyWhole
-	case k.problem != nil || k.intact == nil && time.Since(c.moved) > stallTime:
+	case k.problem != nil || time.Since(c.moved) > stallTime:
 		return wire.CopyStalled
 	default:
 		return wire.CopyFilling
@@ -114,10 +114,14 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		c.fill(key, k)
 	}
 	k.renewed = time.Now()
-	if b.Sequence > 0 && (!k.promised || b.Generation > k.binding.Generation) {
+	if b.Sequence > 0 && b != k.binding {
+		c.moved = time.Now()
 		k.binding = b
 		k.promised = false
 		signal(c.wake)
+	}
+	if k.problem != nil && k.cancel == nil {
+		return wire.CopyStalled, k.problem
 	}
 	return c.state(k), nil
 }

@@ -14,7 +14,7 @@
 //	resolve.go    what a name means
 //	publish.go    publish and unpublish
 //
-// In a fleet without namespaces, each node makes one call as it starts, and no more.
+// In a fleet without namespaces, a member makes one call as it starts, and no more. Only the sites go on polling.
 package names
 
 import (
@@ -80,6 +80,7 @@ type Service struct {
 	wake chan struct{}
 	// greeted is closed once the fleet has told this node its namespaces.
 	greeted  chan struct{}
+	greet    func() // closes it, once
 	searches singleflight.Group
 	saving   sync.Mutex // is held while the log is written, and taken before mu
 
@@ -119,6 +120,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
+	s.greet = sync.OnceFunc(func() { close(s.greeted) })
 	s.calls = newCaller(host)
 	s.copies = newCopies(s, promises)
 	for _, b := range bindings {
@@ -130,7 +132,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 		}
 	}
 	if !cfg.Self.IsValid() {
-		close(s.greeted)
+		s.greet()
 	}
 	return s, nil
 }

@@ -62,6 +62,7 @@ func (r *registrar) run() {
 	for ok := true; ok; ok = pause(r.ctx, r.tick(pollPause), r.wake) {
 		if !r.inUse() {
 			polling = false
+			r.enlist(false)
 			continue
 		}
 		ask := wire.NameSync{Reach: wire.ReachSite}
@@ -109,11 +110,20 @@ func (r *registrar) startPoller(site string, seeds []wire.Addr) *poller {
 	ctx, p.stop = context.WithCancel(r.ctx)
 	signal(p.wake)
 	r.spawn(func() {
-		for pause(ctx, r.tick(pollPause), p.wake) {
+		for pause(ctx, r.pollPause(p), p.wake) {
 			r.poll(ctx, p)
 		}
 	})
 	return p
+}
+
+// pollPause lets a member rest while there is no namespace, since it would call if it had one. Another site may not,
+// because its --remote need not name this one.
+func (r *registrar) pollPause(p *poller) time.Duration {
+	if p.site != r.cfg.Site {
+		return pollPause
+	}
+	return r.tick(pollPause)
 }
 
 // poll makes one exchange, and releases those who were waiting for it.

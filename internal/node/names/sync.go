@@ -66,9 +66,13 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 		}
 		s.absorb(reply.State)
 		ask = wire.NameSync{State: s.describe(&reply.State)}
-		if ask.State.Digest == reply.State.Digest {
-			return first, nil
+		if ask.State.Digest != reply.State.Digest {
+			continue
 		}
+		if first.Informed {
+			s.greet()
+		}
+		return first, nil
 	}
 }
 
@@ -90,8 +94,18 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (r
 	} else if ask.Keepers {
 		reply.Keepers = []wire.Keeper{s.copies.report(wanted)}
 	}
+	reply.Informed = s.informed()
 	reply.State = s.describe(&ask.State)
 	return reply
+}
+
+func (s *Service) informed() bool {
+	select {
+	case <-s.greeted:
+		return true
+	default:
+		return false
+	}
 }
 
 func (s *Service) notePoll(warnings []string) {
@@ -172,15 +186,12 @@ func (s *Service) findRegistrar() (addr wire.Addr, own *registrar, term context.
 
 // follow learns the fleet's namespaces, and from then on keeps in touch with the registrar if there are any.
 func (s *Service) follow() {
-	for {
-		if _, err := s.refresh(s.ctx, wire.NameSync{Reach: wire.ReachFleet}, 0); err == nil {
-			break
-		}
+	for s.learnNamespaces() != nil {
 		if !pause(s.ctx, pollPause, s.wake) {
 			return
 		}
 	}
-	close(s.greeted)
+	s.greet()
 	for pause(s.ctx, s.tick(pollPause), s.wake) {
 		s.mu.Lock()
 		forgotten := time.Since(s.polled) > unpolledTime
@@ -191,6 +202,18 @@ func (s *Service) follow() {
 			_, _ = s.refresh(s.ctx, wire.NameSync{Reach: wire.ReachSite}, 0) // The next tick tries again.
 		}
 	}
+}
+
+// learnNamespaces makes a node's first exchange. Pulls from the hub wait for it, so one node that knows the namespaces
+// is enough, and the whole fleet is asked only when a site starts.
+func (s *Service) learnNamespaces() (err error) {
+	if _, own, _ := s.findRegistrar(); own == nil {
+		_, err = s.refresh(s.ctx, wire.NameSync{Reach: wire.ReachNode}, 0)
+	}
+	if err == nil && !s.informed() {
+		_, err = s.refresh(s.ctx, wire.NameSync{Reach: wire.ReachFleet}, 0)
+	}
+	return err
 }
 
 // tick returns d, or a long time in a fleet without namespaces, so that an idle node is not woken for nothing.

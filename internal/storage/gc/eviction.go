@@ -7,6 +7,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/evict"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -25,9 +26,15 @@ func (j *Janitor) survey() (files []evict.File, traded map[source.Key]bool, err 
 	published := inventory.Keys(kept)
 	j.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
 	pinned, frees := inventory.Keys(pins), j.cfg.Store.Frees()
+	records := j.cfg.Store.Inventory()
+	publishedContent := map[manifest.Hash]bool{} // A small file is also stored under its name in git.
+	for _, r := range records {
+		publishedContent[r.ID] = publishedContent[r.ID] || published[r.Key] && r.Sealed
+	}
 	var keys []source.Key
-	for _, r := range j.cfg.Store.Inventory() {
+	for _, r := range records {
 		keys = append(keys, r.Key)
+		published[r.Key] = published[r.Key] || publishedContent[r.ID]
 		files = append(files, evict.File{
 			Key: r.Key, ID: r.ID, Used: r.Used, Frees: frees[r.Key],
 			Pinned: pinned[r.Key] || published[r.Key], Published: published[r.Key],
