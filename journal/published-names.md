@@ -1,0 +1,68 @@
+# Published names and their two copies
+
+A checkpoint made in-house has no origin, so the fleet has to be both its hub and its only storage. That raised four
+questions: where names are kept, who decides a tag, who notices a lost copy, and when `publish` may exit.
+
+## Where names are kept
+
+The first plan was that only holders keep a binding, and that a pull finds it by asking, as it finds an identifier. I dropped
+that before building it, for three reasons. A tag must stay bound after `unpublish`, when it has no holders. "Latest" needs
+everyone's answer and not the first, so each lookup would wait for every silent member. And a tag whose two keepers are lost
+would vanish, so that "latest" would go back a step without a word.
+
+So every node has every binding, in a table that only grows and can be merged in any order. A binding is a few hundred
+bytes. File lists, which can be megabytes, stay with the machines that have the files, and are found by asking. The price is that
+each publish reaches every node, and that the table never shrinks.
+
+The calls have links of their own, and the coordinator's code knows nothing of them. Putting them on the members' sessions
+would have saved a link for each member, but names would then stop under a coordinator of an older release. Now the *registrar*
+is simply the first member in line that answers. With two old nodes, one of them coordinating, three new ones published and
+pulled 1 GiB.
+
+## Who decides a tag
+
+Merging alone would turn every race between two sites into a permanent conflict. A majority of sites would prevent conflicts,
+but would stop a cut-off site from saving its checkpoints. Instead the first site by name that answers does a
+compare-and-set. Races then have one winner, and only a real split can bind a tag twice.
+
+## Who notices a lost copy
+
+Two keepers watching each other is the smaller design, but when both are lost nobody acts, even though fifty machines may have
+pulled the release. The registrar polls everyone anyway, so it counts the copies, and can make a keeper of any machine that has
+the files.
+
+It acts after `--restart-grace` and not `--dead-after`, since a needless copy costs only bandwidth and a late one can cost the
+data. That needs trimming, which is the one step that can destroy a copy. Two registrars with different views could each trim a
+different keeper, so the keeper checks for itself: it asks two others, and both must come before it in a fixed order.
+
+## When `publish` may exit
+
+The second copy is made first, and the tag is bound afterwards. In the other order, a publisher that died in between would leave
+"latest" naming files that nobody has, under a tag that can never be reused.
+
+## Measurements
+
+All are on loopback, on a machine that was busy with other work.
+
+| What | Result |
+|---|---|
+| Publishing 1 GiB, against `kettle add` | 2.7 s, against 1.7 s |
+| Publishing 1 MiB among 61 nodes, mean of 40 | 50 ms |
+| 60 nodes pull the latest tag at once | all done in 0.26 s |
+| The coordinator of 60 idle nodes, without and with a namespace | 3.4% and 4.2% of a core; 23.7 and 25.8 MB |
+| The publisher of 40 releases is killed | all have a new second keeper after 20 s, of which 10 s is the grace |
+| Bytes that cross between sites, for generated weights | 66.6% of the first step, 1.0% of each later one |
+
+Nothing larger than 61 nodes or 1 GiB has been run.
+
+## What I got wrong
+
+- Pollers rest for an hour while the fleet has no namespace, and nothing woke them when one appeared. A lone site then never saw
+  that its partner had lost its disk. The test with one node in each of two sites found it.
+- The service heard of the roster only when the node's next timer changed, up to 100 ms late. In that time a wiped seed that had
+  already been rejoined said "nothing is published". It now hears after every batch of events.
+- A site without a majority turned "this tag was unpublished" into "try again". Knowing of an unpublish is an answer; only not
+  knowing of a tag depends on who was silent.
+- At first every node that started asked the whole fleet for its namespaces before it would use the hub. By the timeouts, a
+  restarted coordinator with an unreachable remote site would have held up an ordinary pull for 4 s. One node that already knows
+  is now enough.
