@@ -53,6 +53,10 @@ All are on loopback, on a machine that was busy with other work.
 | The publisher of 40 releases is killed | all have a new second keeper after 20 s, of which 10 s is the grace |
 | Bytes that cross between sites, for generated weights | 66.6% of the first step, 1.0% of each later one |
 
+`TestClientsUnderFaults` ran for 200 s with six rounds of splits, wipes, pauses and kills. Of 1,761 recorded calls, 505 were
+publishes that exited with 0, and none of those was lost. With the arbitration between sites and the final spread taken out,
+the same check fails in its first round.
+
 Nothing larger than 61 nodes or 1 GiB has been run.
 
 ## What I got wrong

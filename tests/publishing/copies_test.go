@@ -181,3 +181,30 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 	f.refused(notFound, f.here[0], "pull team/policy@v1", "unpublished")
 	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
 }
+
+func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {
+	f := start(t, 4, 0, "--upload-rate", "512KiB")
+	publisher := f.here[3]
+	receiver := func(among []*cluster.Node) (found *cluster.Node) {
+		f.Await("some node is getting the weights", func() bool {
+			for _, n := range among {
+				if strings.Contains(n.Status(), "model.safetensors") {
+					found = n
+				}
+			}
+			return found != nil
+		})
+		return found
+	}
+	publishing := publisher.Start("kettle", "publish", "--data", publisher.Data, f.write(checkpoint("one")), "team/policy@v1")
+	lost := receiver(f.here[:3])
+	f.wipe(lost)
+	others := without(f.here, publisher, lost)
+	receiver(others)
+	publisher.Restart()
+	if r := publishing(); r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	f.wipe(publisher)
+	f.expect(others[0], "team/policy", "one")
+}

@@ -248,3 +248,9 @@ func TestANewMachineNeverAsksTheHub(t *testing.T) {
 	f.expect(f.Me().Serve(), "team/policy", "one")
 	f.expect(f.NewSite().Me().Serve("--site", "new", "--remote", remote("here", f.here)), "team/policy", "one")
 }
+
+func TestAPullWithoutADaemonKeepsANamespaceFromTheHub(t *testing.T) {
+	f := start(t, 1, 0)
+	f.Me().With("KETTLE_NAMESPACE=team", "HF_ENDPOINT="+f.Hub.URL(cluster.Site)).
+		Run(unavailable, "kettle", "pull", "--data", "alone", "team/policy")
+}
