@@ -36,6 +36,8 @@ All on one machine that was doing other work, one run each.
 | 180 with 60,000 files each | 0.1 s | 0.3 s | 95 to 105 MiB; 140 while taking over and serving 3,000 stored files |
 
 With 1,000 model members of 60,000 files, a new file is leased while they are still listing, and the listing ends within a minute.
+In the simulation (`sim scale --nodes 1000 --old-files 60000`), the worst wait was 1.003 times the floor, also when the coordinator and a
+fetcher were killed half way. With no stored files it was 1.003 and 1.008.
 
 Most of that memory is not the index. Any node with 60,000 files idles at 65 MiB, for its own two tables of them, and takes 2.2 s to
 start. A coordinator of 1,000 would add about 15 MiB of index and 23 of sessions to the figures above, and so pass 128 MiB. The next

@@ -13,6 +13,7 @@ filled the same slot as a large one while it only waited for round trips.
 | Before | 12.0 s | unfinished after 34 s |
 | Small imports share a slot by their bytes, and a pull works on 384 files and not 128 | 12.7 s | 13.5 s |
 | Up to 128 small requests to the hub and not 32, and a cheaper round of planning | 11.0 s | 12.9 s |
+| Small transfers share a slot inside a site too | 11.9 s | 12.3 s |
 
 Each is one run on a busy machine. A file from another site costs a poll, an offer and a request, about half a second in all, so 128 files
 at a time could not fill the link whatever the slots allowed. I guessed that the second row's slower pull from the hub came from the
