@@ -47,6 +47,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		Namespaces: s.Namespaces, Publishers: publishers,
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
+		DownloadRate:    int64(s.DownloadRate),
 		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor().Adjust,
 	}, nil
 }

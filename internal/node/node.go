@@ -65,8 +65,8 @@ type Config struct {
 	WANRate int64
 	// Quota bounds the store, and KeepFree is the disk space to leave to others. Zero means none.
 	Quota, KeepFree int64
-	// UploadRate limits this node, and OriginRate its site, in bytes a second. Zero means none.
-	UploadRate, OriginRate int64
+	// UploadRate and DownloadRate limit this node, and OriginRate its site, in bytes a second. Zero means none.
+	UploadRate, DownloadRate, OriginRate int64
 	// HelperCache is how many bytes of memory the node offers for fetching what only others want.
 	HelperCache int64
 	// NoLending keeps the node, and its site while it coordinates, from fetching for other sites.
@@ -195,7 +195,8 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.wants.bases = coding.NewLibrary(files, n.gate.ledger)
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.transport, err = transport.Listen(transport.Config{
-		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version, UploadRate: cfg.UploadRate,
+		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
+		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
 		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, tally: &n.tally, site: cfg.Site, names: n.names},
 	})
 	if err != nil {
@@ -203,7 +204,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	n.roster = &rosterFile{loop: n.loop.Loop, cfg: cfg}
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
-	n.leases = newLeases(n.loop, fetch.New(client), n.openFiles, n.wants, &n.tally, cfg.Log)
+	fetcher := fetch.New(client)
+	fetcher.Pace = n.transport.AwaitDownload
+	n.leases = newLeases(n.loop, fetcher, n.openFiles, n.wants, &n.tally, cfg.Log)
 	n.member = core.New(time.Now(), n.memberConfig(n.roster.read()), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})

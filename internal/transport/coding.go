@@ -105,7 +105,7 @@ func (r *reader) readCoded(length int) error {
 	}
 	buffer := buffers.Get().(*[bufferLength]byte)
 	defer buffers.Put(buffer)
-	if err := r.stream.readData(buffer[:length], &r.link.progress); err != nil {
+	if err := r.fill(buffer[:length]); err != nil {
 		return err
 	}
 	decoded := int64(binary.BigEndian.Uint32(buffer[:]))

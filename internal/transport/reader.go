@@ -101,11 +101,26 @@ func (r *reader) readData(length int) error {
 	}
 	buffer := buffers.Get().(*[bufferLength]byte)
 	defer buffers.Put(buffer)
-	if err := r.stream.readData(buffer[:length], &r.link.progress); err != nil {
+	if err := r.fill(buffer[:length]); err != nil {
 		return err
 	}
 	r.sink.Write(buffer[:length])
 	r.advance(int64(length))
+	return nil
+}
+
+// fill reads a frame's data, no faster than the download rate. To the sender, that looks like a slower link.
+func (r *reader) fill(data []byte) error {
+	for len(data) > 0 {
+		n, err := r.link.transport.intake.take(r.link.ctx, len(data))
+		if err == nil {
+			err = r.stream.readData(data[:n], &r.link.progress)
+		}
+		if err != nil {
+			return err
+		}
+		data = data[n:]
+	}
 	return nil
 }
 

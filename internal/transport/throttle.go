@@ -18,7 +18,7 @@ const (
 	burstSlices = 8
 )
 
-// throttle shares an upload rate between links. A nil throttle sets no limit.
+// throttle shares a rate in one direction between links. A nil throttle sets no limit.
 type throttle struct {
 	limiter *rate.Limiter
 	slice   int
@@ -33,19 +33,41 @@ func newThrottle(bytesPerSecond int64) *throttle {
 	return &throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSlices*slice), slice: slice}
 }
 
+// take waits for the next slice of so many bytes, and returns its length.
+func (t *throttle) take(ctx context.Context, bytes int) (int, error) {
+	if t == nil {
+		return bytes, nil
+	}
+	n, began := min(bytes, t.slice), time.Now()
+	err := t.limiter.WaitN(ctx, n)
+	t.waited.Add(int64(time.Since(began)))
+	return n, err
+}
+
 func (t *throttle) write(ctx context.Context, w io.Writer, p []byte) error {
 	for len(p) > 0 {
-		n, began := min(len(p), t.slice), time.Now()
-		if err := t.limiter.WaitN(ctx, n); err != nil {
+		n, err := t.take(ctx, len(p))
+		if err != nil {
 			return err
 		}
-		t.waited.Add(int64(time.Since(began)))
 		if _, err := w.Write(p[:n]); err != nil {
 			return err
 		}
 		p = p[n:]
 	}
 	return nil
+}
+
+// AwaitDownload counts bytes that came from outside the transport against Config.DownloadRate.
+// It returns when the rate allows for them, or ctx ends.
+func (t *Transport) AwaitDownload(ctx context.Context, bytes int) {
+	for bytes > 0 {
+		n, err := t.intake.take(ctx, bytes)
+		if err != nil {
+			return
+		}
+		bytes -= n
+	}
 }
 
 // UploadWait returns how long uploads have waited for Config.UploadRate, summed over links.

@@ -60,6 +60,8 @@ type Config struct {
 	Version string
 	// UploadRate limits the pieces sent on all links together, in bytes a second.
 	UploadRate int64
+	// DownloadRate limits the pieces received in the same way.
+	DownloadRate int64
 }
 
 // Transport owns a node's sockets.
@@ -72,7 +74,7 @@ type Transport struct {
 
 	handshakes, accepted *crowd
 	bulk                 *semaphore.Weighted // see bulkBudget
-	throttle             *throttle
+	throttle, intake     *throttle           // of uploads and of downloads
 
 	sentData, sentControl atomic.Int64
 	// pacedWriters counts the paced links that have something to send.
@@ -84,6 +86,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg: cfg, handshakes: newCrowd(maxHandshakes), accepted: newCrowd(maxAccepted),
 		bulk: semaphore.NewWeighted(bulkBudget), throttle: newThrottle(cfg.UploadRate),
+		intake: newThrottle(cfg.DownloadRate),
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	if !cfg.Self.IsValid() {

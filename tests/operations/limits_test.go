@@ -51,8 +51,27 @@ func TestUploadRateSlowsAHolderWithoutLosingIt(t *testing.T) {
 	}
 }
 
+func TestDownloadRateHoldsForTheOriginAndForPeers(t *testing.T) {
+	const size, limit = 3 << 20, 1 << 20
+	s := newSite(t, 2, []string{"--download-rate", strconv.Itoa(limit)}, repo("org/model", 1, size))
+	for i, source := range []string{"the origin", "a peer"} {
+		began := time.Now()
+		s.nodes[i].pull("org/model")()
+		if took := time.Since(began).Seconds(); limit*(took+0.1) < size {
+			t.Errorf("%d bytes came from %s in %.1f s, at a limit of %d", size, source, took, limit)
+		}
+	}
+	if sent := s.originBytes(); sent != size {
+		t.Errorf("the origin sent %d bytes, want %d: the limit was taken for a stall", sent, size)
+	}
+}
+
 func TestStatusNamesWhatBoundsAPull(t *testing.T) {
-	for want, flags := range map[string][]string{"link to the origin": nil, "--origin-rate of 512 KiB/s": {"--origin-rate", "512KiB"}} {
+	for want, flags := range map[string][]string{
+		"link to the origin":           nil,
+		"--origin-rate of 512 KiB/s":   {"--origin-rate", "512KiB"},
+		"--download-rate of 512 KiB/s": {"--download-rate", "512KiB"},
+	} {
 		t.Run(want, func(t *testing.T) {
 			s := newSite(t, 2, flags, repo("org/model", 1, 128<<20))
 			if flags == nil {

@@ -53,6 +53,7 @@ type Settings struct {
 	// Zero limits are none.
 	Quota, KeepFree        Size
 	UploadRate, OriginRate Rate
+	DownloadRate           Rate
 	Background             bool
 	// Metrics is empty unless someone chose an address.
 	Metrics string
@@ -101,6 +102,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
 	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
 	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")
+	f.Var(&s.DownloadRate, "download-rate", "most bytes a second that this node takes from peers and the origin")
 	f.Var(&s.OriginRate, "origin-rate", "most bytes a second that the whole site takes from the origin, or bits, such as 2Gbit; give every node the same")
 	f.BoolVar(&s.Background, "background", false, "run at a low CPU and disk priority")
 	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")

@@ -18,8 +18,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// minUploadRate catches a forgotten unit.
-const minUploadRate = 256 << 10
+// minNodeRate catches a forgotten unit.
+const minNodeRate = 256 << 10
 
 // maxRack keeps a rack's name well within what peers accept.
 const maxRack = 255
@@ -77,8 +77,11 @@ func (s Settings) checkPlain() error {
 	if len(s.Rack) > maxRack {
 		errs = append(errs, fmt.Errorf("--rack needs a name of up to %d bytes", maxRack))
 	}
-	if s.UploadRate > 0 && s.UploadRate < minUploadRate {
+	if s.UploadRate > 0 && s.UploadRate < minNodeRate {
 		errs = append(errs, errors.New("--upload-rate is in bytes a second, and must be 256KiB or more"))
+	}
+	if s.DownloadRate > 0 && s.DownloadRate < minNodeRate {
+		errs = append(errs, errors.New("--download-rate is in bytes a second, and must be 256KiB or more"))
 	}
 	if s.BootstrapExpect < 0 {
 		errs = append(errs, errors.New("--bootstrap-expect cannot be negative"))

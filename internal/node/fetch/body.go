@@ -78,6 +78,9 @@ func (b *body) Read(p []byte) (int, error) {
 			b.fruitless, b.stalls = 0, 0
 			b.stranded = 0
 			b.fetcher.heard.Store(new(time.Now()))
+			if b.fetcher.Pace != nil { // The watchdog is stopped, so this is not taken for a stall.
+				b.fetcher.Pace(b.ctx, n)
+			}
 			return n, nil
 		}
 		if b.fruitless++; b.ctx.Err() != nil || !errcode.Is(errcode.From(err), errcode.Unavailable) || !b.worthResuming() {

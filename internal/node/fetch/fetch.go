@@ -37,6 +37,9 @@ type Job struct {
 
 // Fetcher works a node's leases. It is safe for concurrent use.
 type Fetcher struct {
+	// Pace, if set before the first job, is told of bytes that have arrived, and may delay the next read.
+	Pace func(ctx context.Context, bytes int)
+
 	origin   Origin
 	patience patience
 	cutOff   atomic.Bool
