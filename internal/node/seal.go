@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -16,14 +17,17 @@ func (s *openFiles) Seal(key source.Key) { s.operate(key, s.seal) }
 
 func (s *openFiles) seal(sl *slot) (result func()) {
 	_, before := sl.file.Record()
+	began := time.Now()
 	record, state, err := prove(sl.ctx, sl.file, s.log.With("key", sl.key))
+	took := time.Since(began).Round(time.Millisecond)
 	return func() {
 		if err != nil {
 			s.lose(sl, err)
 			return
 		}
 		if got := sl.received; state == wire.Sealed && !before && got.Total() > 0 {
-			s.log.Info("sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote)
+			s.log.Info("sealed a file", "key", sl.key, "origin", got.Origin, "site", got.Site, "remote", got.Remote,
+				"since_last_piece", took)
 		}
 		sl.doubted = state == wire.Doubted
 		s.load(sl, true)

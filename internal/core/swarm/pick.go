@@ -15,6 +15,10 @@ const rarities = 4
 // rest choose among the first 64 that are left, for the whole-file hash to follow.
 const roaming = 1.0 / 3
 
+// maxUnhashed is how many bytes may be left for the whole-file hash when the last piece arrives.
+// One core gets through them in about a quarter of a second.
+const maxUnhashed = 256 << 20
+
 // pick chooses the piece to ask a neighbour for, and says how many other sound
 // neighbours have it. The choice depends on:
 //
@@ -53,11 +57,21 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 		best = 0
 	}
 	has, held, asked := v.has.Words(), f.held.Words(), f.asked.Words()
-	inOrder := f.unchained && s.Rand.Float64() > roaming
-	for i := 0; i < len(has) && (!inOrder || ties == 0); i++ {
+	window := 0 // how many of the earliest pieces compete, or zero for all
+	switch {
+	case !f.unchained:
+	case f.hashMayLag():
+		window = int(min(maxUnhashed/f.layout.PieceLength, 64))
+	case s.Rand.Float64() > roaming:
+		window = 64
+	}
+	for i := 0; i < len(has) && (window == 0 || ties == 0); i++ {
 		open := has[i] &^ held[i] &^ asked[i]
 		if open == 0 {
 			continue
+		}
+		if window > 0 && s.sound(n) {
+			open &= (1<<window - 1) << (bits.TrailingZeros64(open) / window * window)
 		}
 		rarity, rarest := rarestIn(open, others, i)
 		if rarity > best {
@@ -73,6 +87,16 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 		}
 	}
 	return piece, best, ties > 0
+}
+
+// hashMayLag reports whether so much is held beyond the first gap that no more requests should roam. The hash
+// has to read all that back. While half of what lies ahead of it is still lacking, it keeps up by running twice as
+// fast as the link. Roaming to the end would thin the gaps out until no speed was enough.
+func (f *file) hashMayLag() bool {
+	gap, _ := f.held.NextClear(0)
+	held := f.held.Count()
+	ahead := held - gap
+	return ahead > f.held.Len()-held && int64(ahead)*f.layout.PieceLength > maxUnhashed
 }
 
 // rarestIn counts copies for 64 pieces at once. It returns the fewest copies that

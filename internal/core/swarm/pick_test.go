@@ -102,3 +102,32 @@ func TestAFileFillsInOrderUnlessItsPiecesAreChained(t *testing.T) {
 		}
 	}
 }
+
+// The hash here runs four times as fast as the link, and can never pass the first gap.
+func TestLittleIsLeftForTheHashWhenAHugeFilesLastPieceArrives(t *testing.T) {
+	const size, hashSpeed = 140e9, 4
+	for seed := range uint64(5) {
+		r := newRig(1, 0, seed)
+		r.Remove(r.key)
+		r.key.Size = size
+		layout := r.key.Layout()
+		r.Add(r.key)
+		r.Want(r.key, wire.Want{Release: 1})
+		r.Load(r.key, wire.Partial, bitset.New(uint(layout.Pieces())))
+		link := r.meet(1, bitset.New(uint(layout.Pieces())).SetAll())
+		hashed := 0
+		for held := r.Held(r.key); !held.All(); {
+			r.Flush()
+			for range r.answer(link, Stored) {
+				for range hashSpeed {
+					if held.Test(uint(hashed)) {
+						hashed++
+					}
+				}
+			}
+		}
+		if left := size - layout.Offset(hashed); left > 2*maxUnhashed {
+			t.Errorf("seed %d: %d MiB are left to hash", seed, left>>20)
+		}
+	}
+}
