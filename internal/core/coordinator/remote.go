@@ -68,6 +68,7 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 			continue
 		}
 		c.prover.ask(c.now, f)
+		lending = lending && len(f.Tally().Sealed) == 0 // A site that has the file fetches nothing.
 		b.Files = append(b.Files, wire.Availability{
 			Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(c.table.Fetching(f)),
 			Pooling: lending || (!blocked && c.table.Pooling(c.now, f)),
