@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -77,10 +78,10 @@ func (p *plan) tendCaches() {
 		if p.Blocked != "" || p.Awaiting || p.borrowed(key) || (f != nil && wanted(f)) {
 			team.needed = p.now
 		}
-		if idle := p.now.Sub(team.needed); idle > helpLinger && (idle > keepUndelivered || !p.worthKeeping(f)) {
+		if idle := p.now.Sub(team.needed); idle > helpLinger && (idle > keepUndelivered || !p.worthKeeping(f, team)) {
 			p.dismiss(key, f)
 		} else if f != nil {
-			p.tend(f)
+			p.tend(f, team)
 		}
 	}
 }
@@ -89,13 +90,13 @@ func wanted(f *availability.File) bool {
 	return slices.ContainsFunc(f.Holdings, (*availability.Holding).Wants)
 }
 
-// worthKeeping reports whether the caches have the site's only copy of some piece of a file that nobody waits for, and
-// room to spare for it. An asker that comes back would otherwise cost the origin that piece again.
-func (p *plan) worthKeeping(f *availability.File) (worth bool) {
+// worthKeeping reports whether the caches have room to spare for a file that nobody waits for, and hold a piece of it
+// that the next asker could otherwise get only from the origin again, or from a weak uploader.
+func (p *plan) worthKeeping(f *availability.File, team *team) (worth bool) {
 	if f == nil {
 		return false
 	}
-	delivered := p.delivered(f)
+	delivered := p.delivered(f, team.weak.spreadable(f))
 	for _, h := range helpersOf(f) {
 		if h.Helping != wire.Cached || delivered.IsSuperSet(h.Held()) {
 			continue
@@ -120,31 +121,33 @@ func (p *plan) dismiss(key source.Key, f *availability.File) {
 		}
 	}
 	// Pieces that no asker ever took were fetched in vain.
-	p.book.WriteOff(f, f.Tally().Once.Difference(p.delivered(f)))
+	p.book.WriteOff(f, f.Tally().Once.Difference(p.delivered(f, stored(f))))
 }
 
-// tend makes room in the caches that hold pieces of a file.
-func (p *plan) tend(f *availability.File) {
-	var delivered *bitset.BitSet
+// tend makes room in the caches that hold pieces of a file. A piece that only weak uploaders have goes last.
+func (p *plan) tend(f *availability.File, team *team) {
+	team.weak.note(f)
+	delivered := sync.OnceValue(func() *bitset.BitSet { return p.delivered(f, team.weak.spreadable(f)) })
+	taken := sync.OnceValue(func() *bitset.BitSet { return delivered().Union(team.weak.taken(p.now, f)) })
 	for _, h := range helpersOf(f) {
 		if h.Helping != wire.Cached || !h.Member.Present() {
 			continue
 		}
-		if p.committed(h.Member) <= p.helpers.offers[h.Member].Cache/keptShare {
+		spare := delivered
+		switch size, used := p.helpers.offers[h.Member].Cache, p.committed(h.Member); {
+		case used <= size/keptShare:
 			continue
+		case size-used < max(size/keptShare, f.Layout.PieceLength):
+			spare = taken
 		}
-		if delivered == nil {
-			delivered = p.delivered(f)
-		}
-		if drop := delivered.Intersection(h.Held()); drop.Any() {
+		if drop := spare().Intersection(h.Held()); drop.Any() {
 			p.cfg.Send(h.Member.Addr, &wire.Help{Key: f.Key, Drop: wire.Pack(drop)})
 		}
 	}
 }
 
-// delivered returns the pieces of a file that no cache needs to keep.
-func (p *plan) delivered(f *availability.File) *bitset.BitSet {
-	pieces := stored(f)
+// delivered adds to some stored pieces of a file those that were lent, and that no other site still needs.
+func (p *plan) delivered(f *availability.File, pieces *bitset.BitSet) *bitset.BitSet {
 	if wanted(f) || p.Blocked != "" || p.Awaiting {
 		return pieces
 	}

@@ -48,6 +48,8 @@ type Offer struct {
 type helpers struct {
 	offers map[*availability.Member]Offer
 	teams  map[source.Key]*team
+	// tried are the members that have been helpers.
+	tried map[*availability.Member]bool
 	// pausedUntil is the end of the pause that the origin last asked of a helper. Helpers send no token, so they share
 	// one quota.
 	pausedUntil time.Time
@@ -65,6 +67,7 @@ type team struct {
 	barred map[*availability.Member]time.Time
 	// problem is why a helper was last barred.
 	problem *errcode.Error
+	weak    weakAskers
 
 	// source is nil until an asker has said where the file is. hub is the address of that asker's hub.
 	source  *wire.Source
@@ -78,13 +81,16 @@ type team struct {
 }
 
 func newHelpers() helpers {
-	return helpers{offers: map[*availability.Member]Offer{}, teams: map[source.Key]*team{}}
+	return helpers{
+		offers: map[*availability.Member]Offer{}, teams: map[source.Key]*team{}, tried: map[*availability.Member]bool{},
+	}
 }
 
 func (hs *helpers) team(now time.Time, key source.Key) *team {
 	if hs.teams[key] == nil {
 		hs.teams[key] = &team{
 			needed: now, invited: map[*availability.Member]time.Time{}, barred: map[*availability.Member]time.Time{},
+			weak: weakAskers{members: map[*availability.Member]bool{}},
 		}
 	}
 	return hs.teams[key]
@@ -105,9 +111,14 @@ func (t *Table) Helps(now time.Time, m *availability.Member, f *availability.Fil
 		return false
 	}
 	delete(team.invited, m)
+	t.helpers.tried[m] = true
 	// Each helper meets the same askers for every file of a release, so that they can share a connection.
 	askers := f.Tally().Wanters
-	for i := range min(introducedAskers, len(askers)) {
+	count := introducedAskers
+	if len(team.weak.members) > 0 {
+		count = directAskers
+	}
+	for i := range min(count, len(askers)) {
 		asker := askers[(m.Rank%uint64(len(askers))+uint64(i))%uint64(len(askers))]
 		t.cfg.Send(asker.Member.Addr, &wire.Introduce{Key: f.Key, Peers: []wire.Addr{m.Addr}, Rescue: true})
 	}
@@ -156,19 +167,27 @@ func (p *plan) locate(n *need, team *team) *wire.Source {
 }
 
 // chooseFetchers decides who may take a wanted file from the origin. That is those who asked for it, unless none of
-// them can reach the hub.
+// them can reach the hub, or none can pass pieces on.
 func (p *plan) chooseFetchers(n *need) {
 	n.fetchers = n.tally.Wanters
-	if !n.ofHub || n.origin == nil || !p.cfg.Hub.Divided() {
+	if !n.ofHub {
 		return
 	}
-	able := slices.DeleteFunc(slices.Clone(n.fetchers), func(h *availability.Holding) bool {
-		return !h.Want.Origin || !p.cfg.Hub.Reaches(h.Member.Addr)
-	})
-	if len(able) > 0 {
+	if p.cfg.Hub.Divided() {
+		able := slices.DeleteFunc(slices.Clone(n.fetchers), func(h *availability.Holding) bool {
+			return !h.Want.Origin || !p.cfg.Hub.Reaches(h.Member.Addr)
+		})
+		if len(able) == 0 {
+			p.useGateways(n)
+			return
+		}
 		n.fetchers = able
-		return
 	}
+	p.relieveWeakAskers(n)
+}
+
+// useGateways makes helpers the fetchers of a file whose askers are all cut off from the hub.
+func (p *plan) useGateways(n *need) {
 	n.cutOff = true
 	size := uplink.MinSlots
 	if n.doubted() {
@@ -191,13 +210,10 @@ func (p *plan) chooseFetchers(n *need) {
 // there are any, or soon will be.
 func (p *plan) useHelpers(n *need, team *team, s *wire.Source, size int) bool {
 	fit := func(m *availability.Member) bool {
-		offer := p.helpers.offers[m]
-		// A site shares only what one hub says. A lender asks whichever hub it has.
-		willing := offer.Hub == team.hub
-		if n.lent {
-			willing = offer.Lends
+		if n.lent { // A lender asks whichever hub it has.
+			return p.helpers.offers[m].Lends && p.cfg.Hub.Reaches(m.Addr)
 		}
-		return willing && p.cfg.Hub.Reaches(m.Addr)
+		return p.sharesHub(m, team)
 	}
 	members := p.recruit(n.Key, team, min(size, n.Layout.Pieces()), fit)
 	if len(members)+len(team.invited) == 0 {
@@ -206,6 +222,11 @@ func (p *plan) useHelpers(n *need, team *team, s *wire.Source, size int) bool {
 	n.source = s
 	n.fetchers = members
 	return true
+}
+
+// sharesHub reports whether a member reaches the hub that a file's askers use. A site shares only what one hub says.
+func (p *plan) sharesHub(m *availability.Member, team *team) bool {
+	return p.helpers.offers[m].Hub == team.hub && p.cfg.Hub.Reaches(m.Addr)
 }
 
 // recruit returns the holdings of a file's helpers that are fit for a job, and invites others until there are size.
@@ -272,7 +293,8 @@ func (p *plan) volunteers() []*availability.Member {
 		}
 	}
 	unfit := func(m *availability.Member) int {
-		return flag(m.Behind || p.fetchers.deprioritised(p.now, m)) + flag(p.coordinates(m))
+		weak := m.Uplink > 0 && m.Uplink < p.origin.Throughput()/uplink.MinSlots // It could not keep up with a lease.
+		return 2*flag(weak) + flag(m.Behind || p.fetchers.deprioritised(p.now, m)) + flag(p.coordinates(m))
 	}
 	slices.SortFunc(p.volunteering, func(a, b *availability.Member) int {
 		return cmp.Or(unfit(a)-unfit(b), cmp.Compare(b.Rank, a.Rank), a.Addr.Compare(b.Addr))
@@ -344,9 +366,13 @@ func (p *plan) aheadOfAskers(n *need) bool {
 
 // stored returns the pieces that a usable member has on its disk.
 func stored(f *availability.File) *bitset.BitSet {
+	return storedBy(f, func(*availability.Member) bool { return true })
+}
+
+func storedBy(f *availability.File, counts func(*availability.Member) bool) *bitset.BitSet {
 	pieces := f.None()
 	for _, h := range f.Holdings {
-		if h.Helping != wire.Cached && h.Usable() {
+		if h.Helping != wire.Cached && h.Usable() && counts(h.Member) {
 			pieces.InPlaceUnion(h.Held())
 		}
 	}

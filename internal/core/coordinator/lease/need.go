@@ -39,6 +39,8 @@ type need struct {
 	source   *wire.Source
 	// cutOff is set if none of those who want it can reach the hub, and lent if only other sites want it.
 	cutOff, lent bool
+	// relieved is since when helpers have fetched it because its askers upload badly, or zero if they do not now.
+	relieved time.Time
 
 	// lacking are the pieces that no usable member holds, and no lease is bringing.
 	lacking *bitset.BitSet
@@ -67,15 +69,19 @@ func (p *plan) assess(f *availability.File) *need {
 		}
 	}
 	n.pause = p.origin.pauses.blocking(n.tally.Wanters)
+	n.uploaders = judgeUploaders(n.tally.Wanters, p.origin.Throughput()/int64(p.origin.Slots()))
 	p.chooseFetchers(n)
 	// While the origin is down, the one lease that tests it holds nothing back.
 	down := n.origin != nil && n.origin.Down(p.now)
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
-	n.uploaders = judgeUploaders(n.tally.Wanters, p.origin.Throughput()/int64(p.origin.Slots()))
 	n.exposed = f.Bytes(n.uploaders.atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
 	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers, n.uploaders))
+	// There is no need to wait and see whether weak askers pass a piece on, if a helper is known to do better.
+	if !n.relieved.IsZero() && n.uploaders.anyProven {
+		n.unreplicatedPieces.InPlaceUnion(n.budget.Permitted(heldOnlyBy(f, n.uploaders.weak)))
+	}
 	n.unreplicatedPieces.InPlaceDifference(coming)
 	// A new coordinator also waits before it fetches stranded pieces, because their holders are probably joining it.
 	if n.watch.strandedSince.IsZero() || n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {

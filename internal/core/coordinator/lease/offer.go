@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -62,7 +63,8 @@ func (p *plan) offer(n *need) *offer {
 		for from = last; from > 0 && last-from+1 < uint(limit) && pieces.Test(from-1); {
 			from--
 		}
-		affords = func(bytes int64) bool { return n.affordsAfter(p.now.Sub(n.watch.unreplicated.since), bytes) }
+		waited := p.now.Sub(cmp.Or(n.relieved, n.watch.unreplicated.since))
+		affords = func(bytes int64) bool { return n.affordsAfter(waited, bytes) }
 	}
 	if pieces.None() {
 		return nil

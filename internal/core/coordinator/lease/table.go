@@ -180,6 +180,7 @@ func (t *Table) Bury(m *availability.Member) {
 	t.writeOff(func(l *lease) bool { return l.to == m })
 	delete(t.fetchers.records, m)
 	delete(t.helpers.offers, m)
+	delete(t.helpers.tried, m)
 }
 
 // Return ends a lease, and learns from how it went.

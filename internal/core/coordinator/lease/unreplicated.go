@@ -83,9 +83,9 @@ func (h *unreplicated) linger(now time.Time, pieces *bitset.BitSet) {
 	}
 }
 
-// heldOnlyBy returns the pieces whose usable holders all match.
+// heldOnlyBy returns the pieces that some asker lacks, and whose usable holders all match.
 func heldOnlyBy(f *availability.File, match func(*availability.Member) bool) *bitset.BitSet {
-	pieces := f.Tally().Once.Clone()
+	pieces := f.Tally().Once.Intersection(lackedByAskers(f))
 	for _, h := range f.Holdings {
 		if pieces.None() {
 			break

@@ -1,0 +1,54 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/sim"
+)
+
+// weakAskers has ten machines of forty, which upload at a twentieth of the origin's rate, ask before the rest.
+// The origin link needs 15 s for the release.
+func weakAskers(seed uint64, lead time.Duration) sim.Scenario {
+	s := sim.Cold(seed, 40, 0, 4*sim.MiB)
+	s.Releases[0] = []int64{900, 40 * sim.MiB, 20 * sim.MiB}
+	s.Sites[0].Link = 40 * sim.MiB
+	s.Sites[0].Weak = 10
+	s.Sites[0].WeakUp = sim.MiB / 5
+	s.WeakAskFirst(lead)
+	return s
+}
+
+func TestPiecesAreNotTrappedBehindWeakAskers(t *testing.T) {
+	for name, lead := range map[string]time.Duration{"during the download": 10 * time.Second, "after it": 40 * time.Second} {
+		t.Run("the rest ask "+name, func(t *testing.T) {
+			t.Parallel()
+			wantWithin(t, weakAskers(1, lead), 20*time.Second)
+		})
+	}
+}
+
+func TestWeakAskersAreServedThroughCachesSmallerThanTheRelease(t *testing.T) {
+	s := weakAskers(1, 0)
+	s.Sites[0].HelperCache = 4 * sim.MiB
+	s.Pulls = slices.DeleteFunc(s.Pulls, func(p sim.Pull) bool { return !s.Sites[0].IsWeak(p.Node) })
+	wantWithin(t, s, 20*time.Second)
+}
+
+func TestTheBoundHoldsWhenHelpersOfWeakAskersFail(t *testing.T) {
+	kinds := []sim.Kind{sim.Kill, sim.PowerOff, sim.Pause, sim.Hoard, sim.Split}
+	scenario := func(i int) sim.Scenario {
+		s := weakAskers(uint64(i), 10*time.Second)
+		s.Faults = []sim.Fault{{
+			Kind: kinds[i%len(kinds)], Aim: []sim.Role{sim.Fetcher, sim.Coordinator}[i%2], Count: 1 + i%3,
+			Progress: 0.2 + 0.1*float64(i%7), For: 20 * time.Second,
+		}}
+		return s
+	}
+	for i, r := range sim.RunAll(scaled(30), scenario) {
+		if r.Err != nil {
+			t.Errorf("%s%v", scenario(i), r.Err)
+		}
+	}
+}
