@@ -81,3 +81,9 @@ such rates, between 7% and 28% for each byte, for shorter frames and more messag
 A piece must arrive whole before it is passed on, and on a full link a hop takes as long as eight pieces. The last node is therefore
 20 to 30 pieces behind the first. That is nothing in a real shard, but a quarter of a release of 100 pieces. Forwarding blocks before
 their piece is verified would remove it. I did not build that, because it gives up the rule that a node offers only what it has checked.
+
+## The coordinator's own download
+
+With all else even, the slowest of the 400 machines was the coordinator: a thousand reports a second took a fifth of its 1.2 MB/s. The
+report interval now grows until they take a twelfth, but to three times its usual length at most, because silence then takes as much longer to notice.
+In the simulation that brought the worst wait from 1.41 to 1.33 times the floor, with a median of 1.32.

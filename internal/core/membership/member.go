@@ -71,6 +71,8 @@ type memberSet struct {
 	nonVoters []*Member
 	newVoters []*Member // oldest first
 	present   int
+	// stretch is added to the report interval on thin links; see fitInterval.
+	stretch time.Duration
 
 	log     changelog // of the line, for the members
 	changes []Change  // of presence, for the coordinator
@@ -107,7 +109,7 @@ func (ms *memberSet) isPresent(addr wire.Addr) bool {
 }
 
 // interval is how often the members are asked to report.
-func (ms *memberSet) interval() time.Duration { return reportInterval(ms.present) }
+func (ms *memberSet) interval() time.Duration { return reportInterval(ms.present) + ms.stretch }
 
 // findOrAdd returns the member with an address. If there is none, it adds a non-voter.
 func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Member {

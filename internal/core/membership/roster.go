@@ -41,6 +41,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer),
 	}
+	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
+	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, addr := range known.line.addrs() {
 		r.addVoter(now, addr)

@@ -62,6 +62,16 @@ const (
 	lineHead = 5
 )
 
+// These lengthen the report interval on thin links.
+const (
+	// reportBytes is the size of a report on the wire during a download.
+	reportBytes = 250
+	// reportShare keeps all reports to a twelfth of the coordinator's link.
+	reportShare = 12
+	// maxStretch is how many usual intervals may be added. Silence takes longer to notice in proportion.
+	maxStretch = 2
+)
+
 // reportInterval is how often each member reports. It grows with the site, so that the coordinator receives a
 // bounded number of reports a second.
 func reportInterval(members int) time.Duration {

@@ -77,7 +77,9 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	congested := u.current.congested() && u.previous.congested()
 	*u = uplinks{reviewed: now, previous: u.current}
 
-	least := r.medianUplink() / slowFactor
+	median := r.medianUplink()
+	r.fitInterval(median)
+	least := median / slowFactor
 	steppedDown, fast := 0, 0
 	for m := range r.all {
 		m.uplink.slow = m.uplink.rate > 0 && m.uplink.rate < least
@@ -98,6 +100,18 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	}
 	// With only one other member, there is no telling whose link is the slow one.
 	return stepDown && fast > 0 && r.present > 2 && steppedDown < maxSteppedDown
+}
+
+// fitInterval has the members report less often where links are so thin that their reports would slow the coordinator's
+// own download. It takes small steps, because the members' timeouts follow only with their next heartbeats.
+func (r *Roster) fitInterval(linkRate int64) {
+	var target time.Duration
+	if usual := reportInterval(r.present); linkRate > 0 {
+		affordable := time.Duration(r.present) * reportBytes * time.Second / time.Duration(max(1, linkRate/reportShare))
+		target = min(max(0, affordable-usual), maxStretch*usual)
+	}
+	step := r.interval() / 5
+	r.stretch = min(max(target, r.stretch-step), r.stretch+step)
 }
 
 // medianUplink returns the median of the rates that present members have reported, or zero if there are none.

@@ -96,3 +96,14 @@ func TestNobodyWaitsForANodeThatThinksItselfSlow(t *testing.T) {
 		t.Error("a node that has moved to the end of its line still tells the others to wait for it")
 	}
 }
+
+func TestMembersReportLessOftenOnThinLinks(t *testing.T) {
+	usual := reportInterval(6)
+	for rate, want := range map[int64]time.Duration{1e6: usual, 36e3: 2 * usual, 1e3: (1 + maxStretch) * usual} {
+		o := running(t, 6)
+		o.rates = map[int]int64{0: rate, 1: rate, 2: rate}
+		if o.stepsDown(6, nil); o.interval() != want {
+			t.Errorf("at %d bytes a second the interval is %s, want %s", rate, o.interval(), want)
+		}
+	}
+}
