@@ -70,3 +70,6 @@ Nothing larger than 61 nodes or 1 GiB has been run.
 - At first every node that started asked the whole fleet for its namespaces before it would use the hub. By the timeouts, a
   restarted coordinator with an unreachable remote site would have held up an ordinary pull for 4 s. One node that already knows
   is now enough.
+- A pull by identifier searched only the catalogs, through the coordinators. Just after a split healed, their link was not back
+  yet, so the very identifier that a conflict's error had shown was "unknown" in about half of the runs of the split test. A
+  published identifier is now looked up in the table, and the pull waits for its keepers.

@@ -155,6 +155,9 @@ func withPinAdvice(err error, target source.Target) error {
 // be in several repositories. After a refusal the nodes pass over the one that refused, so asking again finds the next.
 func (n *Node) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
+	if files, err := n.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
+		return source.Listing{Files: files, Taken: time.Now()}, false, err
+	}
 	var refusal error
 	var refused []source.Target
 	for range maxSources {

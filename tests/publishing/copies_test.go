@@ -88,6 +88,7 @@ func TestALostReleaseIsReportedAndNeverHalfPulled(t *testing.T) {
 	}
 	f.Await("status warns", func() bool { return strings.Contains(keepers[0].Status(), "whole copy of team/policy@v1") })
 	f.refused(unavailable, keepers[0], "pull team/policy --timeout 2s", "no machine that has team/policy@v1 answers")
+	f.refused(unavailable, keepers[0], "pull "+id[:12]+" --timeout 2s", "no machine that has team/policy@v1 answers")
 	f.refused(invalid, keepers[0], "publish "+f.write(checkpoint("two"))+" team/policy@v1", id)
 	f.publish(keepers[0], "one", "team/policy@v1")
 	f.expect(keepers[1], "team/policy", "one")

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -71,6 +72,31 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 			return b, nil, notFound(err, heard.Unanswered)
 		}
 	}
+}
+
+// Identified returns the files of a published release by its identifier, or nil if no published release has that. The
+// table knows that such a release exists even while its keepers are out of reach, and a search of the nodes' catalogs
+// would call it unknown.
+func (s *Service) Identified(ctx context.Context, id manifest.Hash, waiting func(reason string),
+) ([]source.Entry, error) {
+	found := s.startingWith(id.String())
+	if len(found) == 0 || !s.cfg.Self.IsValid() {
+		return nil, nil
+	}
+	return s.filesOf(ctx, found[0], waiting)
+}
+
+// startingWith returns the live bindings whose identifiers start with a prefix.
+func (s *Service) startingWith(prefix string) (found []wire.Binding) {
+	s.read(func(t *registry.Table) {
+		for _, b := range t.All() {
+			if b.Live() && strings.HasPrefix(b.ID.String(), prefix) {
+				found = append(found, b)
+			}
+		}
+	})
+	slices.SortFunc(found, func(a, b wire.Binding) int { return cmp.Compare(registry.Key(a), registry.Key(b)) })
+	return found
 }
 
 // notFound turns the error for something absent into a passing one, if a site that did not answer may have it.

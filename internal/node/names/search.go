@@ -65,7 +65,11 @@ func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reas
 func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) wire.NameReply {
 	found := &findings{service: s, query: query}
 	if query.Prefix != "" {
-		found.add(wire.NameReply{IDs: s.host.Complete(query.Prefix, query.Credential)})
+		ids := s.host.Complete(query.Prefix, query.Credential)
+		for _, b := range s.startingWith(query.Prefix) {
+			ids = append(ids, b.ID)
+		}
+		found.add(wire.NameReply{IDs: ids})
 	} else {
 		found.add(wire.NameReply{Files: s.localFiles(query.Sum)})
 	}
