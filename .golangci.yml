@@ -30,7 +30,7 @@ linters:
 
   settings:
     depguard:
-      # The top-level folders of internal/ are the layers of docs/architecture.md.
+      # The top-level folders of internal/ are the layers of docs/design/architecture.md.
       # Each rule keeps one layer out of the layers below it. A folder that is named
       # nowhere counts as the lowest layer, so a new one cannot escape the rules.
       rules:
@@ -40,7 +40,7 @@ linters:
             - "**/internal/**"
             - "!$test"
           deny:
-            - { pkg: github.com/kettle-swarm/kettle/internal/cli, desc: &down imports point down the table in docs/architecture.md }
+            - { pkg: github.com/kettle-swarm/kettle/internal/cli, desc: &down imports point down the table in docs/design/architecture.md }
         api:
           files:
             - &api "!**/internal/api/**"

@@ -53,5 +53,5 @@ fuzz: ## Run each fuzz target for FUZZTIME
 bench: ## Run the benchmarks
 	go test -run '^$$' -bench . ./...
 
-audit: build ## Hold real nodes to docs/promises.md on fresh seeds; needs root, and about 5 minutes
+audit: build ## Hold real nodes to docs/reference/promises.md on fresh seeds; needs root, and about 5 minutes
 	go test -tags audit -count 1 -parallel 24 ./tests/audit ./tests/security; outside=$$?; scenarios/audit/run && exit $$outside

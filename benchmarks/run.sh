@@ -1,6 +1,6 @@
 #!/bin/sh
 # Measures two commits beside libtorrent, adds the runs to benchmarks/runs.csv
-# and redraws docs/benchmarks.md. Further arguments go to `kettle-lab bench run`.
+# and redraws docs/design/benchmarks.md. Further arguments go to `kettle-lab bench run`.
 #
 #   sudo benchmarks/run.sh d29f215 HEAD                 # every row: about two hours
 #   sudo benchmarks/run.sh d29f215 HEAD cold-60 sweep   # one row and one group

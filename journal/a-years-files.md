@@ -23,7 +23,7 @@ cannot be asked. Yet a silent member that holds nothing must not delay a new rel
 
 While the index is being learned, the coordinator asks the members about each file that is needed. For those that fall silent first, the
 successors keep the set of files in the site, without holders, which is 480 KB. A member that has once listed all its files can hold
-nothing outside that set, so a new release is never held up by it. [protocol.md](../docs/protocol.md#stored-files) has the rules.
+nothing outside that set, so a new release is never held up by it. [protocol.md](../docs/reference/protocol.md#stored-files) has the rules.
 
 ## What it gave
 
@@ -59,7 +59,7 @@ it cannot read the set of files, so its copy of the budget is marked as not to b
 - Every round of planning looked at every file that had holdings. With many small files that was a fifth of the coordinator's time.
 
 Of 30,000 schedules aimed at stored files, two broke the bound, and both do so without the index too. Another 20,000 on a later commit
-all passed. [simulation.md](../docs/simulation.md#can-it-fail) shows what fails with each rule removed.
+all passed. [simulation.md](../docs/design/simulation.md#can-it-fail) shows what fails with each rule removed.
 
 ## What is left
 

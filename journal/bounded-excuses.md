@@ -7,7 +7,7 @@ pass. The easy way is to skip the check in a run in which a holder died or the h
 fault test is such a run, so the bound would be checked only when nothing threatens it.
 
 Instead, each thing in the history that can force a refetch adds a limited amount to the allowance;
-[docs/checker.md](../docs/checker.md) lists them. The lab does not see which pieces a node holds, only
+[docs/reference/checker.md](../docs/reference/checker.md) lists them. The lab does not see which pieces a node holds, only
 how many bytes. So a loss excuses what the site had received less what its best surviving node held. That
 errs on the lenient side when survivors hold different pieces, and is exact when one holds them all.
 

@@ -10,7 +10,7 @@ swarm splits. So the format had to have no choices left in it, and we needed evi
 BitTorrent v1 and hybrid torrents leave file order and padding to the creator, and their pieces depend on
 neighbouring files. A format of our own would have had no outside implementation to be checked against. BEP 52 gives
 each file its own SHA-256 tree, and leaves open only things that a rule can close; section 11 of
-[the specification](../docs/manifest.md) lists them. These options were argued, not measured.
+[the specification](../docs/reference/manifest.md) lists them. These options were argued, not measured.
 
 The encoder and the parser are written by hand for the manifest's one shape. A general bencoding library would build
 whatever the input describes before we could judge it, and we would still have to re-encode and compare. Two

@@ -44,7 +44,7 @@ The next worst are late joiners with floors of a quarter of a second, for whom s
 ## Waits that promise 3 forces
 
 From outside, nobody can see which pieces a silent node alone holds. Excusing every wait during a silence would excuse
-the stalls that the lab is for. So it excuses only two cases that it can see, which [lab.md](../docs/lab.md) lists, and
+the stalls that the lab is for. So it excuses only two cases that it can see, which [lab.md](../docs/reference/lab.md) lists, and
 errs against Kettle otherwise.
 
 ## A frozen disk

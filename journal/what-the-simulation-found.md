@@ -36,5 +36,5 @@ One more showed only as a broken bound: after a cut had healed, a node kept aski
 still backing off, until it took an honest holder for a liar. A link that ignores a plea is now dialled again.
 
 Not every failure was the core's. Several were the check's own idea of *alive*, and two kinds of schedule
-are beyond a design with no consensus on its roster. [docs/simulation.md](../docs/simulation.md) states them,
+are beyond a design with no consensus on its roster. [docs/design/simulation.md](../docs/design/simulation.md) states them,
 and what still fails.

@@ -21,7 +21,7 @@ These were compared by reasoning, and only the last was built.
 
 The chosen rule needs no majority to keep answers apart, so it holds when the odd member coordinates, when it is the only
 other node, and when most of the site is wrong. The proxy counts as part of the address. The case that it misses is
-reported when two lookups of a commit differ, and is in docs/limits.md.
+reported when two lookups of a commit differ, and is in docs/reference/limits.md.
 
 ## A peer's list proves nothing
 

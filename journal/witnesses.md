@@ -26,4 +26,4 @@ Slack was spent afresh when every copy of the accounts was lost.
 
 Waiting more could have made common faults slower. Over 300 combinations of site size, fault, victims and
 length, three runs each, the mean wait was 8.622 s before these main changes and 8.622 s after, and none moved
-by more than 0.2 s. What still fails is in [docs/simulation.md](../docs/simulation.md#what-it-still-finds).
+by more than 0.2 s. What still fails is in [docs/design/simulation.md](../docs/design/simulation.md#what-it-still-finds).

@@ -22,7 +22,7 @@ func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Run the benchmarks, and show their results; use it in the repository's root"}
 	cmd.AddCommand(newBenchRunCommand(), &cobra.Command{
 		Use:   "publish",
-		Short: "Redraw the tables and charts of docs/benchmarks.md from the data in benchmarks/",
+		Short: "Redraw the tables and charts of docs/design/benchmarks.md from the data in benchmarks/",
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return publish() },
 	})

@@ -1,5 +1,5 @@
 // Command kettle-lab runs Kettle's scenarios on one Linux machine, with real
-// processes, and measures them from outside. docs/lab.md is its guide.
+// processes, and measures them from outside. docs/reference/lab.md is its guide.
 package main
 
 import (

@@ -21,7 +21,7 @@ contents:
   - { src: dist/completion.bash, dst: /usr/share/bash-completion/completions/kettle }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_kettle }
   - { src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/kettle.fish }
-  - { src: "docs/*.md", dst: /usr/share/doc/kettle/ }
+  - { src: docs, dst: /usr/share/doc/kettle, type: tree }
   - { src: deploy/prometheus/alerts.yml, dst: /usr/share/doc/kettle/examples/alerts.yml }
   - { src: deploy/profile.d/kettle.sh, dst: /usr/share/kettle/profile.d/kettle.sh }
   - { src: LICENSE, dst: /usr/share/doc/kettle/copyright }

@@ -1,4 +1,4 @@
-# vLLM on a model that Kettle mounts. It runs under the restricted Pod Security profile. See docs/kubernetes.md.
+# vLLM on a model that Kettle mounts. It runs under the restricted Pod Security profile. See docs/guides/kubernetes.md.
 #
 #   kubectl create secret generic hf-token --from-literal=token="$HF_TOKEN"
 #   kubectl apply -f vllm.yaml

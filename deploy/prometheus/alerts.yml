@@ -1,5 +1,5 @@
 # Example alerts for Kettle. They expect a scrape job named "kettle" that gives
-# each target a "site" label; docs/operations.md has one.
+# each target a "site" label; docs/guides/operations.md has one.
 groups:
   - name: kettle
     rules:

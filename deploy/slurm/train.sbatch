@@ -8,7 +8,7 @@
 #
 #   sbatch train.sbatch org/model python train.py
 #
-# See docs/slurm.md.
+# See docs/guides/slurm.md.
 set -eu
 
 model=${1:?give a model, then the command}

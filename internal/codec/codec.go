@@ -1,7 +1,7 @@
 // Package codec shrinks model weights without loss, alone or as differences from a base that the receiver holds.
 //
 // A frame is a sequence of blocks, each coded by the method that suits its bytes. The encoder looks only at the bytes,
-// so it works on any file format. docs/protocol.md specifies the frames.
+// so it works on any file format. docs/reference/protocol.md specifies the frames.
 //
 // The functions are pure and safe for concurrent use. [Decode] accepts any input: it never writes outside its buffer,
 // and its time and memory are bounded by the lengths of the frame and the buffer.

@@ -13,7 +13,7 @@ type signatureScheme struct {
 	others []string
 }
 
-// signatureSchemes is part of how a URL's key is derived, and so is fixed by docs/manifest.md.
+// signatureSchemes is part of how a URL's key is derived, and so is fixed by docs/reference/manifest.md.
 var signatureSchemes = []signatureScheme{
 	{ // S3 and the stores that imitate it
 		marks: []string{"x-amz-signature", "x-amz-credential"},

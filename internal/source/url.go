@@ -19,7 +19,7 @@ const (
 
 var defaultPorts = map[string]uint64{"http": 80, "https": 443}
 
-// NormalizeURL returns the one spelling of a URL that docs/manifest.md fixes.
+// NormalizeURL returns the one spelling of a URL that docs/reference/manifest.md fixes.
 // It does not use net/url, whose behaviour may change between releases of Go
 // while every node must keep deriving the same key. Its errors are of kind
 // problem.Invalid.

@@ -2,7 +2,7 @@
 //
 // Nothing on disk is believed: a piece is held only if it was hashed and found to
 // match its claim, and Seal succeeds only on bytes that this process has hashed.
-// docs/storage.md gives the format and derives the order of writes.
+// docs/reference/storage.md gives the format and derives the order of writes.
 //
 // Everything is safe for concurrent use, except that a Writer serves one
 // goroutine. Failures of the disk are problems of kind NoSpace or Disk.

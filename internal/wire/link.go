@@ -1,5 +1,5 @@
 // Package wire defines what nodes say to each other, and the link over which
-// they say it. docs/protocol.md is its prose form.
+// they say it. docs/reference/protocol.md is its prose form.
 package wire
 
 import "net/netip"

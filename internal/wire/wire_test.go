@@ -123,7 +123,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 }
 
 func TestEveryMessageIsDocumented(t *testing.T) {
-	doc, err := os.ReadFile("../../docs/protocol.md")
+	doc, err := os.ReadFile("../../docs/reference/protocol.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,7 +132,7 @@ func TestEveryMessageIsDocumented(t *testing.T) {
 			continue
 		}
 		if row := fmt.Sprintf("| %d | `%s` |", frame, reflect.TypeOf(m).Name()); !bytes.Contains(doc, []byte(row)) {
-			t.Errorf("docs/protocol.md has no row that starts %s", row)
+			t.Errorf("docs/reference/protocol.md has no row that starts %s", row)
 		}
 	}
 }

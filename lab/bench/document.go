@@ -15,7 +15,7 @@ const SuiteFile = "benchmarks/suite.toml"
 const (
 	runsFile      = "benchmarks/runs.csv"
 	simulatedFile = "benchmarks/simulated.txt"
-	documentFile  = "docs/benchmarks.md"
+	documentFile  = "docs/design/benchmarks.md"
 	chartFolder   = "docs/images"
 )
 

@@ -1,5 +1,5 @@
 // Package bench keeps the benchmarks: which rows there are, the runs that were
-// made of them, and the tables and charts that docs/benchmarks.md shows.
+// made of them, and the tables and charts that docs/design/benchmarks.md shows.
 package bench
 
 import (

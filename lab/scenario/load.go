@@ -41,7 +41,7 @@ func Parse(name string, text []byte, overrides ...string) (*Scenario, error) {
 		return nil, err
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return nil, fmt.Errorf("unknown key %q: docs/lab.md lists the keys", unknown[0].String())
+		return nil, fmt.Errorf("unknown key %q: docs/reference/lab.md lists the keys", unknown[0].String())
 	}
 	s.Timeout = cmp.Or(s.Timeout, defaultTimeout)
 	s.Remote = s.Remote || s.WANRate > 0

@@ -1,6 +1,6 @@
 // Package scenario reads the files that describe a lab run, and turns one and a
 // seed into a [Plan]: every node, file, pull and fault, with nothing left to
-// chance. docs/lab.md describes the format.
+// chance. docs/reference/lab.md describes the format.
 package scenario
 
 import (

@@ -3,7 +3,7 @@
 // which move byte counts instead of bytes.
 //
 // A run is a pure function of its [Scenario], so a failure replays from its seed.
-// docs/simulation.md says what is modelled and what is checked.
+// docs/design/simulation.md says what is modelled and what is checked.
 package sim
 
 import (

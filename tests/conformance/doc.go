@@ -1,4 +1,4 @@
-// Package conformance checks Kettle against docs/manifest.md from outside: with
+// Package conformance checks Kettle against docs/reference/manifest.md from outside: with
 // fixed vectors, with a second implementation written from that document alone,
 // and with libtorrent.
 package conformance

@@ -153,7 +153,7 @@ func TestURLVectors(t *testing.T) {
 }
 
 func TestExamplesInTheSpecification(t *testing.T) {
-	spec := string(readFile(t, "../../docs/manifest.md"))
+	spec := string(readFile(t, "../../docs/reference/manifest.md"))
 	key, err := source.URLKey("https://example.com/m.bin", `"v1"`, 5)
 	must(t, err)
 	release, err := manifest.NewRelease([]manifest.ReleaseFile{

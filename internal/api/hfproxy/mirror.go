@@ -2,7 +2,7 @@
 // webseed requests, from a node's swarm. It relays every other request to the hub.
 //
 // Hub clients check no hashes, so every byte is checked here, and a response does
-// not begin until it can be right. docs/clients.md describes what clients see, and
+// not begin until it can be right. docs/guides/clients.md describes what clients see, and
 // journal/no-wrong-file-from-ranges.md why.
 package hfproxy
 

@@ -10,7 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// events is the view for programs. docs/cli.md describes its output.
+// events is the view for programs. docs/reference/cli.md describes its output.
 type events struct {
 	w io.Writer
 	// last is the latest progress event, which is not repeated.

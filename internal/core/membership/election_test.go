@@ -39,7 +39,7 @@ func (n *lone) hear(from int, m wire.Message) *wiretest.Link {
 	return link
 }
 
-// This is the operator's remedy; see docs/operations.md.
+// This is the operator's remedy; see docs/guides/operations.md.
 func TestASeedThatIsNotInItsOwnJoinNeverFounds(t *testing.T) {
 	n := startNode(config(0, 1, 2))
 	for _, link := range slices.Clone(n.dialer.Links) {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A second implementation of docs/manifest.md, written from that document alone.
+"""A second implementation of docs/reference/manifest.md, written from that document alone.
 
 It exists to show that the document is complete. When it disagrees with Kettle,
 settle the question in the document; never copy from one program to the other.
