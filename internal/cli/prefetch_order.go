@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	standingPause = 250 * time.Millisecond
+	statusPause = 250 * time.Millisecond
 	// withdrawPatience bounds the wait for the daemon on the way out. An order that
 	// cannot be withdrawn lapses.
 	withdrawPatience = time.Second
@@ -59,16 +59,16 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 	}
 	limited, cancel, _ := limit(ctx, p.timeout)
 	defer cancel()
-	standing, err := p.campaign(limited, order, terms)
-	p.view.Ended(standing)
-	return p.verdict(limited, standing, err)
+	status, err := p.campaign(limited, order, terms)
+	p.view.Ended(status)
+	return p.verdict(limited, status, err)
 }
 
 // campaign keeps an order standing until it is over or ctx ends, then withdraws it.
-func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefetch.Terms) (prefetch.Standing, error) {
+func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefetch.Terms) (prefetch.Status, error) {
 	type news struct {
-		home    string
-		turnout wire.JobStatus
+		home      string
+		jobStatus wire.JobStatus
 	}
 	heard, failed := make(chan news), make(chan error, 1)
 	ctx, stop := context.WithCancel(ctx)
@@ -90,7 +90,7 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 	}()
 
 	c := prefetch.New(time.Now(), order, terms)
-	ticker := time.NewTicker(standingPause)
+	ticker := time.NewTicker(statusPause)
 	defer ticker.Stop()
 	for {
 		var err error
@@ -98,14 +98,14 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 		case err = <-failed:
 		case n := <-heard:
 			p.view.Waiting("")
-			err = c.Hear(time.Now(), n.home, n.turnout)
+			err = c.Hear(time.Now(), n.home, n.jobStatus)
 		case <-ticker.C:
 		}
-		standing := c.Standing(time.Now())
-		if err != nil || standing.Over {
-			return standing, err
+		status := c.Status(time.Now())
+		if err != nil || status.Over {
+			return status, err
 		}
-		p.view.Show(standing)
+		p.view.Show(status)
 	}
 }
 
@@ -117,7 +117,7 @@ func (p *prefetcher) withdraw(ctx context.Context, order wire.Order) {
 }
 
 // verdict is nil exactly if every selected machine is done.
-func (p *prefetcher) verdict(ctx context.Context, st prefetch.Standing, err error) error {
+func (p *prefetcher) verdict(ctx context.Context, st prefetch.Status, err error) error {
 	summary := fmt.Sprintf("%d of %s finished", st.Done, english.Plural(st.Machines, "machine", ""))
 	if st.Waiting != "" {
 		summary = st.Waiting

@@ -15,7 +15,7 @@ import (
 
 // pausable is a member whose process a test can let run, or pause.
 type pausable struct {
-	*core.Member
+	*core.Node
 	host *strictHost
 	now  time.Time
 }
@@ -23,8 +23,8 @@ type pausable struct {
 func newPausable(seeds ...wire.Addr) *pausable {
 	p := &pausable{host: &strictHost{files: map[source.Key]*file{}}, now: time.Unix(1e9, 0)}
 	site := membership.Config{Self: wiretest.Addr(0), Name: "a", Seeds: seeds, DeadAfter: time.Minute, SplitWait: time.Minute}
-	p.Member = core.New(p.now, core.Config{Site: site, Rand: rand.New(rand.NewPCG(1, 1))}, p.host)
-	p.host.member = p.Member
+	p.Node = core.New(p.now, core.Config{Site: site, Rand: rand.New(rand.NewPCG(1, 1))}, p.host)
+	p.host.node = p.Node
 	return p
 }
 

@@ -20,12 +20,12 @@ type Pace struct {
 
 // Diagnose says in a sentence what bounds the node's downloads, given that none
 // has a reason for Waiting. With no download under way it says nothing.
-func (m *Member) Diagnose(pace Pace) string {
-	backlog := m.swarm.Backlog()
+func (n *Node) Diagnose(pace Pace) string {
+	backlog := n.swarm.Backlog()
 	if backlog.Lacking > 0 {
-		return diagnose(pace, backlog, m.election.Intake())
+		return diagnose(pace, backlog, n.election.Intake())
 	}
-	for _, h := range m.open {
+	for _, h := range n.open {
 		if h.want.Any() && h.sealing {
 			return "every piece is here; this machine is finishing the whole-file hash and syncing its disk"
 		}

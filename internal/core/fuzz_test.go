@@ -32,7 +32,7 @@ func FuzzReceive(f *testing.F) {
 		for range 400 {
 			a.step()
 		}
-		a.host.member.Leave()
+		a.host.node.Leave()
 	})
 }
 
@@ -74,9 +74,9 @@ func newAdversary(seed uint64, script []byte) *adversary {
 	if seed%3 == 0 {
 		cfg.Site.Seeds = addrs[1:2]
 	}
-	a.host.member = core.New(a.now, cfg, a.host)
+	a.host.node = core.New(a.now, cfg, a.host)
 	if cfg.Site.Seeds != nil {
-		a.host.member.Receive(a.host.To(addrs[1]), &wire.CoordinatorInfo{Coordinator: addrs[1], Members: 2})
+		a.host.node.Receive(a.host.To(addrs[1]), &wire.CoordinatorInfo{Coordinator: addrs[1], Members: 2})
 	}
 	return a
 }
@@ -93,7 +93,7 @@ func (a *adversary) choose(n int) int {
 func pick[T any](a *adversary, from []T) T { return from[a.choose(len(from))] }
 
 func (a *adversary) step() {
-	m := a.host.member
+	m := a.host.node
 	a.now = a.now.Add(pick(a, []time.Duration{0, 0, 0, 1e6, 3e7, 1e8, 1e8, 15e7}))
 	m.Wake(a.now)
 	switch key := pick(a, keys[:len(keys)-1]); a.choose(16) {
@@ -168,13 +168,13 @@ func (a *adversary) carry() {
 			l.Sent, far.Closed = nil, far.Closed || l.Closed
 			for _, m := range sent {
 				if slices.Contains(a.host.Links, far) {
-					a.host.member.Receive(far, m)
+					a.host.node.Receive(far, m)
 				}
 			}
 		}
 		if l.Closed {
 			a.host.Links, a.seen = slices.DeleteFunc(a.host.Links, func(o *wiretest.Link) bool { return o == l }), a.seen-1
-			a.host.member.Closed(l, pick(a, []wire.Cause{wire.Broken, wire.Broken, wire.Broken, wire.Refused, wire.Garbled}))
+			a.host.node.Closed(l, pick(a, []wire.Cause{wire.Broken, wire.Broken, wire.Broken, wire.Refused, wire.Garbled}))
 		}
 	}
 }
@@ -222,7 +222,7 @@ func (a *adversary) deliver(link *wiretest.Link, r *wire.Request) {
 	} else if outcome == swarm.Stored {
 		f.held.Set(uint(r.Index))
 	}
-	a.host.member.Arrived(link, &wire.Piece{ID: r.ID, Key: r.Key, Index: r.Index}, outcome)
+	a.host.node.Arrived(link, &wire.Piece{ID: r.ID, Key: r.Key, Index: r.Index}, outcome)
 }
 
 func (a *adversary) babble() {
@@ -239,7 +239,7 @@ func (a *adversary) babble() {
 
 func (a *adversary) send(link *wiretest.Link, m wire.Message) {
 	if decoded, err := wiretest.RoundTrip(m); err == nil {
-		a.host.member.Receive(link, decoded)
+		a.host.node.Receive(link, decoded)
 	}
 }
 

@@ -27,65 +27,65 @@ type lentRecord struct {
 }
 
 // help follows the coordinator's instructions to a helper.
-func (m *Member) help(msg *wire.Help) {
-	h := m.holdings[msg.Key]
+func (n *Node) help(msg *wire.Help) {
+	h := n.holdings[msg.Key]
 	if msg.End {
 		if h != nil {
-			m.stopHelping(h)
+			n.stopHelping(h)
 		}
 		return
 	}
-	if m.cfg.HelperCache == 0 {
+	if n.cfg.HelperCache == 0 {
 		return
 	}
-	h = m.holding(msg.Key)
+	h = n.holding(msg.Key)
 	if h.helping == wire.NotHelping {
-		m.startHelping(h)
+		n.startHelping(h)
 	}
 	if msg.Store && h.helping != wire.NotHelping {
-		m.copyFromPeers(h)
+		n.copyFromPeers(h)
 	}
 	if h.helping != wire.Cached {
 		return
 	}
 	pieces := h.key.Layout().Pieces()
-	held := m.swarm.Held(h.key)
+	held := n.swarm.Held(h.key)
 	if drop := msg.Drop.Unpack(pieces).Intersection(held); drop.Any() {
-		m.host.DropCached(h.key, drop)
-		m.swarm.Load(h.key, wire.Partial, held.Difference(drop))
-		m.touch(h, true) // Leases may be waiting for the room.
+		n.host.DropCached(h.key, drop)
+		n.swarm.Load(h.key, wire.Partial, held.Difference(drop))
+		n.touch(h, true) // Leases may be waiting for the room.
 	}
 }
 
-func (m *Member) startHelping(h *holding) {
-	m.touch(h, true)
-	h.used = m.now
+func (n *Node) startHelping(h *holding) {
+	n.touch(h, true)
+	h.used = n.now
 	switch {
 	case h.state == wire.Sealed || h.want.Any():
 	case h.open || h.state == wire.Unproven || h.state == wire.Doubted || h.bits != nil:
 		h.helping = wire.Stored
-		m.openFile(h, false)
+		n.openFile(h, false)
 	default:
 		h.helping = wire.Cached
 		h.state = wire.Partial
 		h.open = true
-		m.open = append(m.open, h)
-		m.host.OpenCache(h.key)
-		m.swarm.Add(h.key)
-		m.swarm.Load(h.key, wire.Partial, bitset.New(uint(h.key.Layout().Pieces())))
+		n.open = append(n.open, h)
+		n.host.OpenCache(h.key)
+		n.swarm.Add(h.key)
+		n.swarm.Load(h.key, wire.Partial, bitset.New(uint(h.key.Layout().Pieces())))
 	}
 }
 
 // cacheHasRoom reports whether the cache can take a lease's pieces. The coordinator keeps the same count, but the
 // node's memory must not depend on that.
-func (m *Member) cacheHasRoom(granted wire.Lease) bool {
+func (n *Node) cacheHasRoom(granted wire.Lease) bool {
 	var bytes int64
-	for _, h := range m.open {
+	for _, h := range n.open {
 		if h.helping != wire.Cached {
 			continue
 		}
-		layout, pieces := h.key.Layout(), m.swarm.Held(h.key).Clone()
-		for _, l := range append(slices.Clip(m.leases), &lease{Lease: granted}) {
+		layout, pieces := h.key.Layout(), n.swarm.Held(h.key).Clone()
+		for _, l := range append(slices.Clip(n.leases), &lease{Lease: granted}) {
 			for piece := l.First; l.Key == h.key && piece < l.First+l.Count; piece++ {
 				pieces.Set(uint(piece))
 			}
@@ -94,32 +94,32 @@ func (m *Member) cacheHasRoom(granted wire.Lease) bool {
 			bytes += layout.Length(int(piece))
 		}
 	}
-	return bytes <= m.cfg.HelperCache
+	return bytes <= n.cfg.HelperCache
 }
 
-func (m *Member) stopHelping(h *holding) {
+func (n *Node) stopHelping(h *holding) {
 	if h.helping == wire.Cached {
 		h.state = wire.Gone
 		h.id = manifest.Hash{}
-		m.closeFile(h)
+		n.closeFile(h)
 	}
 	h.helping = wire.NotHelping
 	h.copying = false
-	m.tellSwarm(h)
-	m.touch(h, false)
+	n.tellSwarm(h)
+	n.touch(h, false)
 }
 
 // copyFromPeers has the swarm bring all of a file into the store, as if a local caller wanted it.
-func (m *Member) copyFromPeers(h *holding) {
+func (n *Node) copyFromPeers(h *holding) {
 	if h.helping == wire.Cached {
-		m.storeCached(h)
+		n.storeCached(h)
 	}
 	h.copying = true
-	m.tellSwarm(h)
+	n.tellSwarm(h)
 }
 
 // tellSwarm says whether the swarm should get a file's pieces from peers. They cannot be written to a cache.
-func (m *Member) tellSwarm(h *holding) {
+func (n *Node) tellSwarm(h *holding) {
 	if !h.open || h.helping == wire.Cached || h.storing {
 		return
 	}
@@ -127,50 +127,50 @@ func (m *Member) tellSwarm(h *holding) {
 	if h.copying && !want.Any() {
 		want.Release = 1 // Any number but zero will do.
 	}
-	m.swarm.Want(h.key, want)
+	n.swarm.Want(h.key, want)
 }
 
 // storeCached moves a cached file into the store, because this machine now needs all of it. The swarm goes on serving
 // the cached pieces meanwhile, and leases go on running.
-func (m *Member) storeCached(h *holding) {
+func (n *Node) storeCached(h *holding) {
 	h.helping = wire.Stored
 	h.storing = true
-	m.touch(h, false)
-	m.host.Open(h.key, true)
+	n.touch(h, false)
+	n.host.Open(h.key, true)
 }
 
 // noteLent remembers a piece that came from the origin for another site.
-func (m *Member) noteLent(key source.Key, piece int) {
-	r := m.lentRecords[key]
+func (n *Node) noteLent(key source.Key, piece int) {
+	r := n.lentRecords[key]
 	if r == nil {
-		m.forgetLent()
-		if len(m.lentRecords) == wire.MaxLent {
+		n.forgetLent()
+		if len(n.lentRecords) == wire.MaxLent {
 			return
 		}
 		r = &lentRecord{pieces: bitset.New(uint(key.Layout().Pieces()))}
-		m.lentRecords[key] = r
+		n.lentRecords[key] = r
 	}
 	r.pieces.Set(uint(piece))
-	r.last = m.now
+	r.last = n.now
 }
 
-func (m *Member) forgetLent() {
-	maps.DeleteFunc(m.lentRecords, func(_ source.Key, r *lentRecord) bool { return m.now.Sub(r.last) > wire.LentLife })
+func (n *Node) forgetLent() {
+	maps.DeleteFunc(n.lentRecords, func(_ source.Key, r *lentRecord) bool { return n.now.Sub(r.last) > wire.LentLife })
 }
 
 // listLent returns the lent pieces for a session's first report.
-func (m *Member) listLent() []wire.LentPieces {
-	m.forgetLent()
+func (n *Node) listLent() []wire.LentPieces {
+	n.forgetLent()
 	var list []wire.LentPieces
-	for _, key := range slices.SortedFunc(maps.Keys(m.lentRecords), source.Key.Compare) {
-		list = append(list, wire.LentPieces{Key: key, Pieces: wire.Pack(m.lentRecords[key].pieces)})
+	for _, key := range slices.SortedFunc(maps.Keys(n.lentRecords), source.Key.Compare) {
+		list = append(list, wire.LentPieces{Key: key, Pieces: wire.Pack(n.lentRecords[key].pieces)})
 	}
 	return list
 }
 
 // helping returns how many files the member is fetching or holding for others.
-func (m *Member) helping() (files int) {
-	for _, h := range m.open {
+func (n *Node) helping() (files int) {
+	for _, h := range n.open {
 		if h.helping != wire.NotHelping && !h.want.Any() {
 			files++
 		}

@@ -32,232 +32,232 @@ type holding struct {
 	used    time.Time
 	waiting string // the coordinator's last notice
 
-	vouch   func() // see Member.Vouch
-	vouchBy time.Time
+	onAgreed func() // see Node.AwaitAgreement
+	agreeBy  time.Time
 
-	changed bool      // since it was last reported
-	listed  bool      // the coordinator has been told of it in this session
-	pleaded time.Time // when it was last reported lonely or starved
+	changed       bool      // since it was last reported
+	listed        bool      // the coordinator has been told of it in this session
+	askedForPeers time.Time // when it was last reported lonely or starved
 }
 
-func (m *Member) holding(key source.Key) *holding {
-	if m.holdings[key] == nil {
-		m.holdings[key] = &holding{key: key, state: wire.Partial}
+func (n *Node) holding(key source.Key) *holding {
+	if n.holdings[key] == nil {
+		n.holdings[key] = &holding{key: key, state: wire.Partial}
 	}
-	return m.holdings[key]
+	return n.holdings[key]
 }
 
 // Stored says what the disk has of a file that is not open: Unproven, Sealed or Gone.
-func (m *Member) Stored(key source.Key, state wire.State, id manifest.Hash) {
-	h := m.holding(key)
+func (n *Node) Stored(key source.Key, state wire.State, id manifest.Hash) {
+	h := n.holding(key)
 	if h.helping == wire.Cached && state != wire.Gone {
-		m.stopHelping(h)
+		n.stopHelping(h)
 	}
 	if !h.open {
 		h.state, h.id, h.bits = state, id, nil
-		m.touch(h, true)
+		n.touch(h, true)
 	}
 }
 
-// Want says how the node wants a file. Each call with a wish ends in the file's
+// Want says how the node wants a file. Each call with a want ends in the file's
 // being sealed anew, or in Host.Failed.
-func (m *Member) Want(key source.Key, want wire.Want) {
-	if !want.Any() && m.holdings[key] == nil {
+func (n *Node) Want(key source.Key, want wire.Want) {
+	if !want.Any() && n.holdings[key] == nil {
 		return
 	}
-	h := m.holding(key)
+	h := n.holding(key)
 	if h.state == wire.Gone && want.Any() {
 		h.state = wire.Partial
 	}
 	if h.want.Any() {
-		m.wanted--
+		n.wanted--
 	}
 	if want.Any() {
-		m.wanted++
+		n.wanted++
 	}
-	h.want, h.used = want, m.now
-	h.vouch = nil // A new wish needs a new seal.
+	h.want, h.used = want, n.now
+	h.onAgreed = nil // A new want needs a new seal.
 	// The end of the node's last download is reported at once. The next pull may evict, and keepers are chosen among
 	// the copies that the coordinator knows to be sealed.
-	m.touch(h, h.state != wire.Sealed || m.wanted == 0)
+	n.touch(h, h.state != wire.Sealed || n.wanted == 0)
 	if want.Any() && h.helping == wire.Cached {
-		m.storeCached(h)
+		n.storeCached(h)
 	} else if want.Any() {
-		m.openFile(h, true)
+		n.openFile(h, true)
 	}
-	m.tellSwarm(h)
-	if want.Any() && h.state == wire.Sealed && m.swarm.Held(key) != nil {
-		m.seal(h)
+	n.tellSwarm(h)
+	if want.Any() && h.state == wire.Sealed && n.swarm.Held(key) != nil {
+		n.seal(h)
 	}
 }
 
 // Hasten says that somebody waits for the first piece of a wanted file.
-func (m *Member) Hasten(key source.Key) { m.swarm.Hasten(key) }
+func (n *Node) Hasten(key source.Key) { n.swarm.Hasten(key) }
 
-func (m *Member) openFile(h *holding, create bool) {
-	h.used = m.now
+func (n *Node) openFile(h *holding, create bool) {
+	h.used = n.now
 	if !h.open {
-		h.open, m.open = true, append(m.open, h)
-		m.swarm.Add(h.key)
-		m.host.Open(h.key, create)
+		h.open, n.open = true, append(n.open, h)
+		n.swarm.Add(h.key)
+		n.host.Open(h.key, create)
 	}
 }
 
 // Loaded says what an open file now holds: the state is Partial, Doubted or
 // Sealed, or Gone if it could not be kept open. Proven is set if this is the
 // result of Host.Seal. The member keeps held.
-func (m *Member) Loaded(key source.Key, state wire.State, held *bitset.BitSet, id manifest.Hash, proven bool) {
-	h := m.holdings[key]
+func (n *Node) Loaded(key source.Key, state wire.State, held *bitset.BitSet, id manifest.Hash, proven bool) {
+	h := n.holdings[key]
 	if h == nil || !h.open {
 		return
 	}
 	// A download that ends is no news to hurry with: its pieces have been reported.
 	// But the coordinator has to compare the identifiers of a URL key.
 	finished := h.state == wire.Partial && state == wire.Sealed
-	m.touch(h, !finished || key.Kind == source.URL)
-	h.state, h.id, h.bits, h.used = state, id, nil, m.now
+	n.touch(h, !finished || key.Kind == source.URL)
+	h.state, h.id, h.bits, h.used = state, id, nil, n.now
 	if state != wire.Sealed {
-		h.vouch = nil
+		h.onAgreed = nil
 	}
 	h.sealing = h.sealing && !proven
 	if state != wire.Doubted {
 		h.audited = 0
 	}
 	if state == wire.Gone {
-		m.closeFile(h)
+		n.closeFile(h)
 		if h.want.Any() { // It was wanted while being opened only for others.
-			m.Want(key, h.want)
+			n.Want(key, h.want)
 		}
 		return
 	}
-	m.swarm.Load(key, state, held)
+	n.swarm.Load(key, state, held)
 	if h.storing {
 		h.storing = false
-		m.tellSwarm(h)
+		n.tellSwarm(h)
 	}
 	if !h.sealing && !proven && state == wire.Sealed && h.want.Any() {
-		m.seal(h)
+		n.seal(h)
 	}
-	m.sealIfWhole(h)
-	m.startLeases(h)
+	n.sealIfWhole(h)
+	n.startLeases(h)
 }
 
 // Fetched says that a piece from the origin is held.
-func (m *Member) Fetched(key source.Key, piece int) {
-	if slices.ContainsFunc(m.leases, func(l *lease) bool { return l.Key == key && l.Lent }) {
-		m.noteLent(key, piece)
+func (n *Node) Fetched(key source.Key, piece int) {
+	if slices.ContainsFunc(n.leases, func(l *lease) bool { return l.Key == key && l.Lent }) {
+		n.noteLent(key, piece)
 	}
-	m.swarm.Fetched(key, piece)
-	m.gained(key)
+	n.swarm.Fetched(key, piece)
+	n.gained(key)
 }
 
 // Audited says that an audit has found no difference before a piece.
-func (m *Member) Audited(key source.Key, before int) {
-	if h := m.holdings[key]; h != nil {
+func (n *Node) Audited(key source.Key, before int) {
+	if h := n.holdings[key]; h != nil {
 		h.audited = before
-		m.touch(h, false)
+		n.touch(h, false)
 	}
 }
 
 // Saved says what coding did for the piece that answers a request. It comes before Arrived.
-func (m *Member) Saved(link wire.Link, request uint32, saving swarm.Saving) {
-	m.swarm.Saved(link, request, saving)
+func (n *Node) Saved(link wire.Link, request uint32, saving swarm.Saving) {
+	n.swarm.Saved(link, request, saving)
 }
 
 // Arrived says what became of a piece from a peer.
-func (m *Member) Arrived(link wire.Link, piece *wire.Piece, outcome swarm.Outcome) {
-	m.swarm.Arrived(link, piece, outcome)
+func (n *Node) Arrived(link wire.Link, piece *wire.Piece, outcome swarm.Outcome) {
+	n.swarm.Arrived(link, piece, outcome)
 	if outcome == swarm.Stored {
-		m.gained(piece.Key)
+		n.gained(piece.Key)
 	}
 }
 
-func (m *Member) gained(key source.Key) {
-	if h := m.holdings[key]; h != nil && h.open {
-		m.touch(h, false)
-		m.sealIfWhole(h)
+func (n *Node) gained(key source.Key) {
+	if h := n.holdings[key]; h != nil && h.open {
+		n.touch(h, false)
+		n.sealIfWhole(h)
 	}
 }
 
-func (m *Member) sealIfWhole(h *holding) {
+func (n *Node) sealIfWhole(h *holding) {
 	if h.helping == wire.Cached || h.storing {
 		return
 	}
-	if held := m.swarm.Held(h.key); held != nil && h.state == wire.Partial && !h.sealing && held.All() {
-		m.seal(h)
+	if held := n.swarm.Held(h.key); held != nil && h.state == wire.Partial && !h.sealing && held.All() {
+		n.seal(h)
 	}
 }
 
-func (m *Member) seal(h *holding) {
+func (n *Node) seal(h *holding) {
 	h.sealing = true
-	m.host.Seal(h.key)
+	n.host.Seal(h.key)
 }
 
 // Use says who is using a file: a caller on this machine, or the swarm.
-func (m *Member) Use(key source.Key) (wanted, traded bool) {
-	h := m.holdings[key]
+func (n *Node) Use(key source.Key) (wanted, traded bool) {
+	h := n.holdings[key]
 	if h == nil {
 		return false, false
 	}
-	return h.want.Any(), h.open && (h.sealing || m.swarm.Held(key) == nil || m.swarm.Shared(key))
+	return h.want.Any(), h.open && (h.sealing || n.swarm.Held(key) == nil || n.swarm.Shared(key))
 }
 
 // Close closes a file now, unless it is wanted, so that it can be removed from
 // the disk. It reports whether the file is closed.
-func (m *Member) Close(key source.Key) bool {
-	h := m.holdings[key]
+func (n *Node) Close(key source.Key) bool {
+	h := n.holdings[key]
 	if h != nil && h.open && !h.want.Any() {
-		m.stopHelping(h)
+		n.stopHelping(h)
 		if h.open {
-			m.closeFile(h)
+			n.closeFile(h)
 		}
 	}
 	return h == nil || !h.open
 }
 
-func (m *Member) closeFile(h *holding) {
-	for _, l := range slices.Clone(m.leases) {
+func (n *Node) closeFile(h *holding) {
+	for _, l := range slices.Clone(n.leases) {
 		if l.Key == h.key {
-			m.revoke(l.ID)
+			n.revoke(l.ID)
 		}
 	}
 	h.open, h.sealing = false, false
 	h.helping = wire.NotHelping
 	h.storing = false
 	h.copying = false
-	m.open = slices.DeleteFunc(m.open, func(other *holding) bool { return other == h })
-	m.swarm.Remove(h.key)
-	m.host.Close(h.key)
+	n.open = slices.DeleteFunc(n.open, func(other *holding) bool { return other == h })
+	n.swarm.Remove(h.key)
+	n.host.Close(h.key)
 }
 
-func (m *Member) notice(n *wire.Notice) {
-	h := m.holdings[n.Key]
+func (n *Node) notice(msg *wire.Notice) {
+	h := n.holdings[msg.Key]
 	switch {
 	case h == nil || !h.want.Any():
-	case n.Problem != nil:
-		h.vouch = nil
-		m.host.Failed(n.Key, n.Problem)
-	case !n.Agreed.IsZero():
-		if n.Agreed == h.id {
-			h.vouched()
+	case msg.Problem != nil:
+		h.onAgreed = nil
+		n.host.Failed(msg.Key, msg.Problem)
+	case !msg.Agreed.IsZero():
+		if msg.Agreed == h.id {
+			h.agreed()
 		}
 	default:
-		h.waiting = n.Waiting
+		h.waiting = msg.Waiting
 	}
 }
 
 // Waiting says why a wanted file is not moving, or nothing.
-func (m *Member) Waiting(key source.Key) string {
-	h := m.holdings[key]
+func (n *Node) Waiting(key source.Key) string {
+	h := n.holdings[key]
 	switch {
 	case h == nil || !h.want.Any():
 		return ""
-	case m.swarm.Held(key) == nil && h.state != wire.Partial:
+	case n.swarm.Held(key) == nil && h.state != wire.Partial:
 		return "checking the copy on this machine's disk"
 	case h.state == wire.Sealed:
 		return ""
-	case m.Adrift() != "":
-		return m.Adrift()
+	case n.WhyNoCoordinator() != "":
+		return n.WhyNoCoordinator()
 	default:
 		return h.waiting
 	}

@@ -36,7 +36,7 @@ type Host interface {
 	Abort(id wire.LeaseID)
 
 	// Lookup puts a question to the origin. Send follows, with the Answer.
-	Lookup(m *wire.Lookup)
+	Lookup(msg *wire.Lookup)
 	// Recall searches the remembered listings. Send follows, with the Memory.
 	Recall(q wire.Question)
 	// Probe sees whether the hub answers at all. If it does, Send follows, with a Probe.
@@ -52,10 +52,10 @@ type Host interface {
 	KeepReceipts(receipts map[source.Key]int64)
 }
 
-// Clerk is the node's end of orders and surveys. Its methods do not call back.
-type Clerk interface {
-	// Card carries out a muster's orders, and describes the node.
-	Card(m *wire.JobPoll) *wire.NodeStatus
+// JobWorker is the node's end of orders and surveys. Its methods do not call back.
+type JobWorker interface {
+	// Status carries out a job poll's orders, and describes the node.
+	Status(poll *wire.JobPoll) *wire.NodeStatus
 	// Heard passes on a JobStatus or a Summary.
-	Heard(m wire.Message)
+	Heard(msg wire.Message)
 }

@@ -18,7 +18,7 @@ import (
 // Its results wait in pending until the test lets them happen.
 type strictHost struct {
 	wiretest.Dialer
-	member  *core.Member
+	node    *core.Node
 	files   map[source.Key]*file
 	pending []func()
 	// wrongDigest decides how each seal ends.
@@ -49,7 +49,7 @@ func (h *strictHost) later(key source.Key, result func(*file)) {
 }
 
 func (h *strictHost) load(key source.Key, state wire.State, proven bool) {
-	h.member.Loaded(key, state, h.files[key].held.Clone(), manifest.Hash{1}, proven)
+	h.node.Loaded(key, state, h.files[key].held.Clone(), manifest.Hash{1}, proven)
 }
 
 func (h *strictHost) Open(key source.Key, _ bool) {
@@ -86,7 +86,7 @@ func (h *strictHost) DropCached(key source.Key, pieces *bitset.BitSet) {
 }
 
 func (h *strictHost) Locate(key source.Key) {
-	h.pending = append(h.pending, func() { h.member.Send(&wire.Source{Key: key, Repo: "org/model"}) })
+	h.pending = append(h.pending, func() { h.node.Send(&wire.Source{Key: key, Repo: "org/model"}) })
 }
 
 func (h *strictHost) Close(key source.Key) {
@@ -106,7 +106,7 @@ func (h *strictHost) Seal(key source.Key) {
 			h.load(key, wire.Doubted, true)
 		default:
 			h.load(key, wire.Sealed, true)
-			h.member.Vouch(key, func() {})
+			h.node.AwaitAgreement(key, func() {})
 		}
 	})
 }
@@ -124,10 +124,10 @@ func (h *strictHost) Fetch(l wire.Lease) {
 	h.later(l.Key, func(f *file) {
 		for piece := l.First; piece < l.First+min(l.Count, 8); piece++ {
 			f.held.Set(uint(piece))
-			h.member.Fetched(l.Key, piece)
+			h.node.Fetched(l.Key, piece)
 		}
 	})
-	h.pending = append(h.pending, func() { h.member.Returned(wire.Return{ID: l.ID, Bytes: l.Bytes(), Elapsed: 1e8}) })
+	h.pending = append(h.pending, func() { h.node.Returned(wire.Return{ID: l.ID, Bytes: l.Bytes(), Elapsed: 1e8}) })
 }
 
 func (h *strictHost) Upload(_ wire.Link, piece wire.Piece) { h.loaded(piece.Key) }
@@ -140,13 +140,13 @@ func (h *strictHost) Begun(key source.Key, _ int) int64 {
 func (*strictHost) Pace(wire.Link, int64) {}
 
 func (h *strictHost) Lookup(m *wire.Lookup) {
-	h.pending = append(h.pending, func() { h.member.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
+	h.pending = append(h.pending, func() { h.node.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
 }
 
 func (*strictHost) Probe() {}
 
 func (h *strictHost) Recall(q wire.Question) {
-	h.pending = append(h.pending, func() { h.member.Send(&wire.Memory{Question: q}) })
+	h.pending = append(h.pending, func() { h.node.Send(&wire.Memory{Question: q}) })
 }
 
 func (h *strictHost) SendLayer(_ wire.Link, key source.Key) { h.loaded(key) }

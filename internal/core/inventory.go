@@ -33,49 +33,49 @@ type inventory struct {
 
 // onlyStored reports whether a fingerprint says all that the coordinator needs to know of a holding: the file is whole,
 // or was when it was last open, nobody is using it, and it has no receipt.
-func (m *Member) onlyStored(h *holding) bool {
+func (n *Node) onlyStored(h *holding) bool {
 	whole := h.state == wire.Sealed || (h.state == wire.Unproven && !h.id.IsZero())
-	return whole && !h.open && !h.want.Any() && m.receipts.spent[h.key] == 0
+	return whole && !h.open && !h.want.Any() && n.receipts.spent[h.key] == 0
 }
 
-func (m *Member) requestInventory(request *wire.InventoryRequest) {
-	inv := &m.reporter.inventory
+func (n *Node) requestInventory(request *wire.InventoryRequest) {
+	inv := &n.reporter.inventory
 	inv.due = true
 	inv.request = request.ID
 	inv.nextPage = inv.nextPage || request.NextPage
 	for _, key := range request.Keys {
-		if m.holdings[key] != nil && len(inv.keys) < len(m.holdings)+wire.MaxInventoryKeys {
+		if n.holdings[key] != nil && len(inv.keys) < len(n.holdings)+wire.MaxInventoryKeys {
 			inv.keys = append(inv.keys, key)
 		}
 	}
-	m.reporter.urgent = true
+	n.reporter.urgent = true
 }
 
 // describeInventory returns the inventory for the report that is being made, or nil if none is due.
-func (m *Member) describeInventory() *wire.Inventory {
-	inv := &m.reporter.inventory
+func (n *Node) describeInventory() *wire.Inventory {
+	inv := &n.reporter.inventory
 	if !inv.due {
 		return nil
 	}
 	answer := &wire.Inventory{Answers: inv.request}
 	for _, key := range inv.keys {
-		switch h := m.holdings[key]; {
+		switch h := n.holdings[key]; {
 		case h == nil:
 		case key.Kind == source.URL && h.state == wire.Sealed && h.listed:
-			m.touch(h, false) // The coordinator knows of the file, so it is asking for the identifier.
+			n.touch(h, false) // The coordinator knows of the file, so it is asking for the identifier.
 		default:
-			m.list(h, answer)
+			n.list(h, answer)
 		}
 	}
-	page := cmp.Or(m.cfg.InventoryPage, defaultInventoryPage)
-	if inv.nextPage || (m.reporter.first && len(inv.unlisted) <= page/firstPageShare) {
+	page := cmp.Or(n.cfg.InventoryPage, defaultInventoryPage)
+	if inv.nextPage || (n.reporter.first && len(inv.unlisted) <= page/firstPageShare) {
 		if !inv.sorted {
 			sortByKey(inv.unlisted) // so that a simulation replays exactly
 			inv.sorted = true
 		}
 		page = min(page, len(inv.unlisted))
 		for _, h := range inv.unlisted[:page] {
-			m.list(h, answer)
+			n.list(h, answer)
 		}
 		inv.unlisted = inv.unlisted[page:]
 	}
@@ -88,14 +88,14 @@ func (m *Member) describeInventory() *wire.Inventory {
 }
 
 // list tells the coordinator of a file, unless it knows of it already.
-func (m *Member) list(h *holding, inv *wire.Inventory) {
+func (n *Node) list(h *holding, inv *wire.Inventory) {
 	switch {
 	case h.listed:
-	case m.onlyStored(h):
+	case n.onlyStored(h):
 		h.listed = true
 		inv.Files.Add(wire.FingerprintOf(h.key), h.state == wire.Sealed)
 	default:
-		m.touch(h, false)
+		n.touch(h, false)
 	}
 }
 

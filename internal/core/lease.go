@@ -12,16 +12,16 @@ type lease struct {
 	started bool
 }
 
-func (m *Member) accept(granted wire.Lease) {
-	h := m.holdings[granted.Key]
-	if h == nil || !h.takes(granted) || len(m.leases) == wire.MaxLeases ||
-		(h.helping == wire.Cached && !m.cacheHasRoom(granted)) {
-		m.Returned(wire.Return{ID: granted.ID})
+func (n *Node) accept(granted wire.Lease) {
+	h := n.holdings[granted.Key]
+	if h == nil || !h.takes(granted) || len(n.leases) == wire.MaxLeases ||
+		(h.helping == wire.Cached && !n.cacheHasRoom(granted)) {
+		n.Returned(wire.Return{ID: granted.ID})
 		return
 	}
-	m.receipts.raise(granted.Key, granted.Spent)
-	m.leases = append(m.leases, &lease{Lease: granted})
-	m.startLeases(h)
+	n.receipts.raise(granted.Key, granted.Spent)
+	n.leases = append(n.leases, &lease{Lease: granted})
+	n.startLeases(h)
 }
 
 // takes reports whether the node has a reason to work a lease on the file, and knows where to get the pieces.
@@ -33,37 +33,37 @@ func (h *holding) takes(l wire.Lease) bool {
 }
 
 // startLeases starts the leases that were waiting for their file to open.
-func (m *Member) startLeases(h *holding) {
-	if m.swarm.Held(h.key) == nil {
+func (n *Node) startLeases(h *holding) {
+	if n.swarm.Held(h.key) == nil {
 		return
 	}
-	for _, l := range m.leases {
+	for _, l := range n.leases {
 		if l.Key != h.key || l.started {
 			continue
 		}
 		if l.started = true; l.Site == "" {
-			m.host.Fetch(l.Lease)
+			n.host.Fetch(l.Lease)
 		} else {
-			m.swarm.Import(l.Lease)
+			n.swarm.Import(l.Lease)
 		}
 	}
 }
 
-func (m *Member) revoke(id wire.LeaseID) {
-	i := slices.IndexFunc(m.leases, func(l *lease) bool { return l.ID == id })
+func (n *Node) revoke(id wire.LeaseID) {
+	i := slices.IndexFunc(n.leases, func(l *lease) bool { return l.ID == id })
 	switch {
 	case i < 0:
-	case !m.leases[i].started:
-		m.Returned(wire.Return{ID: id})
-	case m.leases[i].Site == "":
-		m.host.Abort(id)
+	case !n.leases[i].started:
+		n.Returned(wire.Return{ID: id})
+	case n.leases[i].Site == "":
+		n.host.Abort(id)
 	default:
-		m.swarm.Revoke(id)
+		n.swarm.Revoke(id)
 	}
 }
 
 // Returned says how a lease ended.
-func (m *Member) Returned(ret wire.Return) {
-	m.leases = slices.DeleteFunc(m.leases, func(l *lease) bool { return l.ID == ret.ID })
-	m.reporter.returns, m.reporter.urgent = append(m.reporter.returns, ret), true
+func (n *Node) Returned(ret wire.Return) {
+	n.leases = slices.DeleteFunc(n.leases, func(l *lease) bool { return l.ID == ret.ID })
+	n.reporter.returns, n.reporter.urgent = append(n.reporter.returns, ret), true
 }

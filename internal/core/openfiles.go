@@ -27,88 +27,88 @@ const (
 
 // EnsureOpen opens a file that the node has, or keeps it open a while longer, for another node or for a verification.
 // If too many are open, it waits its turn. The swarm knows of it meanwhile, and offers it once it is loaded.
-func (m *Member) EnsureOpen(key source.Key) {
-	switch h := m.holdings[key]; {
+func (n *Node) EnsureOpen(key source.Key) {
+	switch h := n.holdings[key]; {
 	case h == nil || h.state == wire.Gone || h.queued:
-	case h.open || (len(m.queued) == 0 && m.room() > 0):
-		m.openFile(h, false)
+	case h.open || (len(n.queued) == 0 && n.room() > 0):
+		n.openFile(h, false)
 	default:
 		h.queued = true
-		m.queued = append(m.queued, h)
-		m.swarm.Add(key)
+		n.queued = append(n.queued, h)
+		n.swarm.Add(key)
 	}
 }
 
 // room returns how many more files may be opened for other nodes.
-func (m *Member) room() int {
-	return max(cmp.Or(m.cfg.MaxOpenFiles, math.MaxInt), m.wanted+minServed) - len(m.open)
+func (n *Node) room() int {
+	return max(cmp.Or(n.cfg.MaxOpenFiles, math.MaxInt), n.wanted+minServed) - len(n.open)
 }
 
 // openQueued opens the files whose turn has come.
-func (m *Member) openQueued() {
-	if len(m.queued) > m.room() {
-		m.closeUnused(0)
+func (n *Node) openQueued() {
+	if len(n.queued) > n.room() {
+		n.closeUnused(0)
 	}
-	for len(m.queued) > 0 && m.room() > 0 {
-		h := m.queued[0]
-		m.queued = m.queued[1:]
+	for len(n.queued) > 0 && n.room() > 0 {
+		h := n.queued[0]
+		n.queued = n.queued[1:]
 		h.queued = false
-		switch current := m.holdings[h.key]; {
+		switch current := n.holdings[h.key]; {
 		case current != nil && current.state != wire.Gone:
-			m.openFile(current, false)
+			n.openFile(current, false)
 		case current == nil || !current.open:
-			m.swarm.Remove(h.key)
+			n.swarm.Remove(h.key)
 		}
 	}
 }
 
 // busyHere reports whether this node itself is using an open file.
-func (m *Member) busyHere(h *holding) bool {
-	return h.want.Any() || h.sealing || m.swarm.Held(h.key) == nil ||
-		slices.ContainsFunc(m.leases, func(l *lease) bool { return l.Key == h.key })
+func (n *Node) busyHere(h *holding) bool {
+	return h.want.Any() || h.sealing || n.swarm.Held(h.key) == nil ||
+		slices.ContainsFunc(n.leases, func(l *lease) bool { return l.Key == h.key })
 }
 
 // closeIdle closes the files that have gone unused for long enough, or are too many.
-func (m *Member) closeIdle() {
-	m.closeUnused(maxIdle)
-	for _, h := range slices.Clone(m.open) {
+func (n *Node) closeIdle() {
+	n.closeUnused(maxIdle)
+	for _, h := range slices.Clone(n.open) {
 		switch {
 		case h.helping != wire.NotHelping:
-			if m.now.Sub(h.used) > helpAbandonedAfter {
-				m.stopHelping(h)
+			if n.now.Sub(h.used) > helpAbandonedAfter {
+				n.stopHelping(h)
 			}
-		case len(m.queued) > m.room() && !m.busyHere(h) && m.now.Sub(m.swarm.LastRequest(h.key)) > yieldAfter:
-			m.putAway(h) // A peer that has frozen would go on wanting it for ever.
+		case len(n.queued) > n.room() && !n.busyHere(h) && n.now.Sub(n.swarm.LastRequest(h.key)) > yieldAfter:
+			n.closeLoaded(h) // A peer that has frozen would go on wanting it for ever.
 		}
 	}
 }
 
 // closeUnused closes the files that nobody is using, except for some of those that were used lately.
-func (m *Member) closeUnused(keep int) {
+func (n *Node) closeUnused(keep int) {
 	var idle []*holding
-	for _, h := range m.open {
-		if m.swarm.Shared(h.key) || m.busyHere(h) {
-			h.used = m.now
+	for _, h := range n.open {
+		if n.swarm.Shared(h.key) || n.busyHere(h) {
+			h.used = n.now
 		} else if h.helping == wire.NotHelping {
 			idle = append(idle, h)
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b *holding) int { return b.used.Compare(a.used) })
 	for i, h := range idle {
-		if i >= keep || m.now.Sub(h.used) >= closeAfter {
-			m.putAway(h)
+		if i >= keep || n.now.Sub(h.used) >= closeAfter {
+			n.closeLoaded(h)
 		}
 	}
 }
 
-// putAway closes a loaded file, and keeps what the coordinator needs to know of it.
-func (m *Member) putAway(h *holding) {
+// closeLoaded closes a loaded file, and keeps what the coordinator needs to know of it.
+func (n *Node) closeLoaded(h *holding) {
 	if h.state == wire.Partial {
-		h.bits = wire.Pack(m.swarm.Held(h.key))
+		h.bits = wire.Pack(n.swarm.Held(h.key))
 		if h.bits == nil {
 			h.state = wire.Gone
-			m.touch(h, false)
+			n.touch(h, false)
 		}
 	}
-	m.closeFile(h)
+	n.closeFile(h)
 }

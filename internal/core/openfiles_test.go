@@ -17,8 +17,8 @@ import (
 func newHolder(files, maxOpen int) *pausable {
 	p := &pausable{host: &strictHost{files: map[source.Key]*file{}}, now: time.Unix(1e9, 0)}
 	site := membership.Config{Self: wiretest.Addr(0), Name: "a", DeadAfter: time.Minute, SplitWait: time.Minute}
-	p.Member = core.New(p.now, core.Config{Site: site, Rand: rand.New(rand.NewPCG(1, 1)), MaxOpenFiles: maxOpen}, p.host)
-	p.host.member = p.Member
+	p.Node = core.New(p.now, core.Config{Site: site, Rand: rand.New(rand.NewPCG(1, 1)), MaxOpenFiles: maxOpen}, p.host)
+	p.host.node = p.Node
 	for n := range files {
 		p.Stored(wiretest.Key(n, 1), wire.Sealed, manifest.Hash{1})
 	}

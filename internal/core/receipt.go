@@ -31,11 +31,11 @@ func (r *receipts) drop(key source.Key) {
 	delete(r.spent, key)
 }
 
-func (m *Member) saveReceipts() {
-	if r := &m.receipts; r.unsaved {
+func (n *Node) saveReceipts() {
+	if r := &n.receipts; r.unsaved {
 		// A file may have gone while the node was not running.
-		maps.DeleteFunc(r.spent, func(key source.Key, _ int64) bool { return m.holdings[key] == nil })
-		m.host.KeepReceipts(maps.Clone(r.spent))
+		maps.DeleteFunc(r.spent, func(key source.Key, _ int64) bool { return n.holdings[key] == nil })
+		n.host.KeepReceipts(maps.Clone(r.spent))
 		r.unsaved = false
 	}
 }

@@ -16,35 +16,35 @@ type View struct {
 }
 
 // View describes the member.
-func (m *Member) View() View {
-	info := m.election.Info()
+func (n *Node) View() View {
+	info := n.election.Info()
 	view := View{
-		Coordinator: info.Coordinator, Successor: m.election.Successor(), Members: max(info.Members, 1),
-		Leases: len(m.leases), Neighbours: m.swarm.Neighbours(), Warnings: m.election.Warnings(),
+		Coordinator: info.Coordinator, Successor: n.election.Successor(), Members: max(info.Members, 1),
+		Leases: len(n.leases), Neighbours: n.swarm.Neighbours(), Warnings: n.election.Warnings(),
 	}
-	view.Helping = m.helping()
-	view.Isolated = m.election.Isolated()
-	for _, addr := range m.swarm.Banned() {
+	view.Helping = n.helping()
+	view.Isolated = n.election.Isolated()
+	for _, addr := range n.swarm.Banned() {
 		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
 	}
 	return view
 }
 
 // Coordinator returns whom the member follows, if anyone, and whether it is without a majority of its site.
-func (m *Member) Coordinator() (_ wire.Addr, isolated bool) {
-	if m.election.Seeking() {
+func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
+	if n.election.Seeking() {
 		return wire.Addr{}, true
 	}
-	return m.election.Info().Coordinator, m.election.Isolated() != ""
+	return n.election.Info().Coordinator, n.election.Isolated() != ""
 }
 
 // CutOff reports whether the node seems to have lost its network.
-func (m *Member) CutOff() bool { return m.election.Unanswered(m.now) }
+func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 
-// Adrift says why the node has no coordinator, or nothing if it has one.
-func (m *Member) Adrift() string {
-	if m.election.Seeking() {
-		return m.election.Warnings()[0]
+// WhyNoCoordinator says why the node has no coordinator, or nothing if it has one.
+func (n *Node) WhyNoCoordinator() string {
+	if n.election.Seeking() {
+		return n.election.Warnings()[0]
 	}
 	return ""
 }

@@ -37,7 +37,7 @@ func cborArray(count int, item string) string {
 	return string(binary.BigEndian.AppendUint32([]byte{0x9a}, uint32(count))) + strings.Repeat(item, count)
 }
 
-func TestGarbageGetsItsSenderShunned(t *testing.T) {
+func TestGarbageGetsItsSenderBanned(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights), 2)
 	_, key := s.content(weights.Path)
@@ -59,7 +59,7 @@ func TestGarbageGetsItsSenderShunned(t *testing.T) {
 				c := r.dial(victim, purpose)
 				c.Write(garbage)
 				wantHangUp(t, c)
-				eventually(t, fmt.Sprintf("%s on purpose %d is shunned", name, purpose), func() bool { return victim.shuns(r) })
+				eventually(t, fmt.Sprintf("%s on purpose %d is banned", name, purpose), func() bool { return victim.bans(r) })
 
 				again := r.dial(victim, wire.ForPieces)
 				again.send(&wire.Bitfield{Key: key, Wants: true, Ask: true})
@@ -226,7 +226,7 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 			settle(c)
 		},
 		"one huge file polled over and over": func(r *rogue) {
-			member := r.enrol(&wire.Report{Holdings: []wire.Holding{{Key: hugeKey(0), State: wire.Sealed}}}, ignore)
+			member := r.join(&wire.Report{Holdings: []wire.Holding{{Key: hugeKey(0), State: wire.Sealed}}}, ignore)
 			c := r.dial(victim, wire.ForRemote)
 			c.send(&wire.Poll{Keys: slices.Repeat([]source.Key{hugeKey(0)}, 30_000)})
 			settle(c)

@@ -35,7 +35,7 @@ func (s *openFiles) storeCached(cached *slot) {
 	cached.successor = sl
 	s.turnsOf(key).Take(s.loop.Loop, func() {
 		var err error
-		if sl.file, err = s.janitor.Open(sl.ctx, key); err == nil {
+		if sl.file, err = s.collector.Open(sl.ctx, key); err == nil {
 			cached.copyTo.Store(sl.file)
 			err = cached.cache.CopyTo(sl.ctx, sl.file)
 		}
@@ -122,7 +122,7 @@ func (l *resolver) sendSource(s *wire.Source) {
 	if !s.Valid() { // Its path or link is too long for a message.
 		s = &wire.Source{Key: s.Key}
 	}
-	l.loop.member.Send(s)
+	l.loop.core.Send(s)
 }
 
 // lookUpForOthers puts a question for members that cannot reach the hub. It sends no token, and saves nothing.
@@ -141,7 +141,7 @@ func (l *resolver) lookUpForOthers(q wire.Question) {
 				l.keepRead(anonymous, listing, listing.Sum())
 			}
 			if answer.Problem == nil || !answer.Problem.Local { // This node's own settings are no answer for others.
-				l.loop.member.Send(answer)
+				l.loop.core.Send(answer)
 			}
 		})
 	})

@@ -17,10 +17,10 @@ import (
 // inbox is the transport's handler. It runs on the links' goroutines, so piece
 // bytes go to the store without passing through the loop.
 type inbox struct {
-	loop      *memberLoop
+	loop      *coreLoop
 	openFiles *openFiles
 	coded     *codedLinks
-	tally     *tally
+	counters  *counters
 	site      string
 	names     *names.Service
 }
@@ -34,7 +34,7 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 		in.loop.Post(func() { in.coded.hear(link, terms) })
 		return
 	}
-	in.loop.Post(func() { in.loop.member.Receive(link, m) })
+	in.loop.Post(func() { in.loop.core.Receive(link, m) })
 }
 
 func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
@@ -46,7 +46,7 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	}
 	in.loop.Post(func() {
 		in.coded.forget(link)
-		in.loop.member.Closed(link, cause)
+		in.loop.core.Closed(link, cause)
 	})
 }
 
@@ -109,10 +109,10 @@ func (s *sink) Commit() {
 		s.err = s.assembly.commit()
 	}
 	s.loop.Post(func() {
-		s.tally.gauge.arriving += arriving
-		s.tally.gauge.storing += s.storing
-		s.loop.member.Saved(s.link, s.piece.ID, s.saving)
-		s.loop.member.Arrived(s.link, s.piece, s.outcome())
+		s.counters.gauge.arriving += arriving
+		s.counters.gauge.storing += s.storing
+		s.loop.core.Saved(s.link, s.piece.ID, s.saving)
+		s.loop.core.Arrived(s.link, s.piece, s.outcome())
 	})
 }
 
@@ -122,22 +122,22 @@ func (s *sink) outcome() swarm.Outcome {
 	_, wrongBase := errors.AsType[*codec.BaseError](s.err)
 	switch {
 	case s.err == nil && s.link.Site() == s.site:
-		s.tally.receive(s.slot, status.Bytes{Site: length})
-		s.tally.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
+		s.counters.receive(s.slot, status.Bytes{Site: length})
+		s.counters.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
 		return swarm.Stored
 	case s.err == nil:
-		s.tally.receive(s.slot, status.Bytes{Remote: length})
-		s.tally.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
+		s.counters.receive(s.slot, status.Bytes{Remote: length})
+		s.counters.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
 		return swarm.Stored
 	case wrongBase: // Nobody is blamed: this node may have evicted the base, or either copy may have rotted.
-		s.tally.counts.FailedDeltas++
+		s.counters.counts.FailedDeltas++
 		s.coded.review()
 		return swarm.Unused
 	case errors.Is(s.err, storage.ErrClaim), errors.Is(s.err, codec.ErrMalformed):
-		s.tally.counts.WrongPieces++
+		s.counters.counts.WrongPieces++
 		return swarm.Wrong
 	case errors.Is(s.err, errMixed):
-		s.tally.counts.WrongPieces++
+		s.counters.counts.WrongPieces++
 		return swarm.Unused
 	case errors.Is(s.err, storage.ErrHeld), errors.Is(s.err, storage.ErrSuperseded), errors.Is(s.err, storage.ErrClosed):
 		return swarm.Unused

@@ -13,20 +13,20 @@ import (
 
 // leases runs the fetches from the origin.
 type leases struct {
-	loop      *memberLoop
+	loop      *coreLoop
 	fetcher   *fetch.Fetcher
 	openFiles *openFiles
 	wants     *wants
-	tally     *tally
+	counters  *counters
 	log       *slog.Logger
 	running   map[wire.LeaseID]context.CancelFunc
 }
 
-func newLeases(l *memberLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *tally, log *slog.Logger) *leases {
-	return &leases{loop: l, fetcher: f, openFiles: s, wants: w, tally: t, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
+func newLeases(l *coreLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *counters, log *slog.Logger) *leases {
+	return &leases{loop: l, fetcher: f, openFiles: s, wants: w, counters: t, log: log, running: map[wire.LeaseID]context.CancelFunc{}}
 }
 
-// Fetch implements member.Host.
+// Fetch implements core.Host.
 func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
 	if lease.Source != nil {
@@ -43,7 +43,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
 				Fetched: func(piece int) { l.fetchedInto(sl, piece) },
-				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.member.Audited(sl.key, before) }) },
+				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
 			})
 			if throttled(ret) {
 				ret.Credential = x.credential
@@ -65,15 +65,15 @@ func (l *leases) Fetch(lease wire.Lease) {
 }
 
 func (l *leases) fetched(sl *slot, piece int) {
-	l.tally.receive(sl, status.Bytes{Origin: sl.key.Layout().Length(piece)})
-	l.loop.member.Fetched(sl.key, piece)
+	l.counters.receive(sl, status.Bytes{Origin: sl.key.Layout().Length(piece)})
+	l.loop.core.Fetched(sl.key, piece)
 }
 
 func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	delete(l.running, lease.ID)
-	l.tally.counts.OriginWasted += ret.Wasted
+	l.counters.counts.OriginWasted += ret.Wasted
 	if why := ret.Problem; why != nil {
-		l.tally.counts.FailedLeases++
+		l.counters.counts.FailedLeases++
 		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
 		if why.Kind == errcode.Disk || why.Kind == errcode.NoSpace {
 			l.openFiles.broke(sl, why)
@@ -85,14 +85,14 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	if lease.Audit && l.openFiles.slots[sl.key] == sl {
 		l.openFiles.Seal(sl.key)
 	}
-	l.loop.member.Returned(ret)
+	l.loop.core.Returned(ret)
 }
 
 func throttled(ret wire.Return) bool {
 	return ret.Problem != nil && ret.Problem.Kind == errcode.Throttled
 }
 
-// Abort implements member.Host.
+// Abort implements core.Host.
 func (l *leases) Abort(id wire.LeaseID) {
 	if cancel := l.running[id]; cancel != nil {
 		cancel()

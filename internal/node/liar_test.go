@@ -80,7 +80,7 @@ func briefly(c *node.Config) { c.DeadAfter = 3 * time.Second }
 
 // The liar tells the coordinator that it has sealed the file, so the site has no
 // reason to go to the origin until it has caught the liar out.
-func TestALiarIsShunnedAndThePullCompletes(t *testing.T) {
+func TestALiarIsBannedAndThePullCompletes(t *testing.T) {
 	t.Parallel()
 	for name, lie := range map[string]func(seed) func(conn, wire.Message){
 		"pieces that fail their claims": func(s seed) func(conn, wire.Message) {
@@ -114,16 +114,16 @@ func TestALiarIsShunnedAndThePullCompletes(t *testing.T) {
 			data, key := s.content(weights.Path)
 			liar := s.rogue()
 			liar.listen(lie(newSeed(key, data)))
-			liar.enrol(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
+			liar.join(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
 
 			pullTogether(s.nodes, model, 1)
-			if !slices.ContainsFunc(s.nodes, func(n *testNode) bool { return n.shuns(liar) }) {
-				t.Error("nobody shuns the liar")
+			if !slices.ContainsFunc(s.nodes, func(n *testNode) bool { return n.bans(liar) }) {
+				t.Error("nobody bans the liar")
 			}
 			for _, n := range s.nodes {
 				for _, other := range s.nodes {
 					if n.warns(other.cfg.Listen.String() + " is shunned") {
-						t.Error("an honest node is shunned for passing on the liar's pieces")
+						t.Error("an honest node is banned for passing on the liar's pieces")
 					}
 				}
 			}
@@ -131,7 +131,7 @@ func TestALiarIsShunnedAndThePullCompletes(t *testing.T) {
 	}
 }
 
-func (n *testNode) shuns(r *rogue) bool { return n.warns(r.addr.String() + " is shunned") }
+func (n *testNode) bans(r *rogue) bool { return n.warns(r.addr.String() + " is shunned") }
 
 // The control for the test above: the same seed, telling the truth, is believed.
 func TestAHandWrittenSeedIsBelieved(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAHandWrittenSeedIsBelieved(t *testing.T) {
 	data, key := s.content(weights.Path)
 	honest := s.rogue()
 	honest.listen(newSeed(key, data).react)
-	honest.enrol(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
+	honest.join(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
 	pullTogether(s.nodes, model, 1)
 	s.wantOriginBytes(0)
 }
@@ -165,7 +165,7 @@ func TestAnUnaskedPieceIsNotStored(t *testing.T) {
 		pusher.dial(victim, wire.ForPieces).Write(forge(newSeed(listing.Files[0].Key, data)).piece(1, 2))
 	})
 	victim.pull(url, 1)
-	eventually(t, "the pusher is shunned", func() bool { return victim.shuns(pusher) })
+	eventually(t, "the pusher is banned", func() bool { return victim.bans(pusher) })
 }
 
 func TestWrongListingsForAnIdentifier(t *testing.T) {
@@ -180,7 +180,7 @@ func TestWrongListingsForAnIdentifier(t *testing.T) {
 	git := other
 	git.Key.Kind = source.GitBlob
 	var told atomic.Pointer[source.Listing]
-	s.rogue().enrol(&wire.Report{}, func(c conn, m wire.Message) {
+	s.rogue().join(&wire.Report{}, func(c conn, m wire.Message) {
 		if recall, ok := m.(*wire.Recall); ok {
 			lie := told.Load()
 			// Speaking first and often must not drown the others out.
@@ -210,7 +210,7 @@ func TestAFalseAccusationDoesNotStopAPull(t *testing.T) {
 	for _, n := range s.nodes {
 		accused = append(accused, n.cfg.Listen)
 	}
-	s.rogue().enrol(&wire.Report{Banned: accused}, ignore)
+	s.rogue().join(&wire.Report{Banned: accused}, ignore)
 	pullTogether(s.nodes[:2], model, 1)
 	s.nodes[2].pull(model, 1)
 	s.wantOriginBytes(weights.Size)
@@ -221,7 +221,7 @@ func TestASuccessorThatConfirmsNothingIsPassedOver(t *testing.T) {
 	s := startSite(t, repo(weights), 2)
 	successor := s.rogue()
 	successor.deaf = true
-	successor.enrol(&wire.Report{}, ignore)
+	successor.join(&wire.Report{}, ignore)
 	pullTogether(s.nodes, model, 1)
 	s.wantOriginBytes(weights.Size)
 }

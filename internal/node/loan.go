@@ -55,7 +55,7 @@ func (n *Node) Head(loc source.Location) (storage.Excerpt, bool) {
 			return storage.Excerpt{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
 		}
 	}
-	n.loop.Post(func() { n.member.Hasten(key) })
+	n.loop.Post(func() { n.core.Hasten(key) })
 	return storage.Excerpt{}, false
 }
 

@@ -69,7 +69,7 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 			open.busy = false
 			l.lookups--
 			for _, record := range downloaded {
-				l.tally.received.Origin += record.Key.Size
+				l.counters.received.Origin += record.Key.Size
 			}
 			l.openFiles.imported(downloaded)
 			if correction != nil {
@@ -85,7 +85,7 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 			// would take its failure for the present state of the hub, and give new askers a remembered listing.
 			outdated := open.ctx.Err() != nil && answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
 			if ctx.Err() == nil && !outdated {
-				l.loop.member.Send(answer)
+				l.loop.core.Send(answer)
 			}
 		})
 	})
@@ -99,7 +99,7 @@ func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	ctx = httpclient.WithProgress(ctx, func() {
 		if now := time.Since(began); now-time.Duration(reported.Load()) >= lookupProgressPause {
 			reported.Store(int64(now))
-			l.loop.Post(func() { l.loop.member.Send(&wire.LookupProgress{Question: q}) })
+			l.loop.Post(func() { l.loop.core.Send(&wire.LookupProgress{Question: q}) })
 		}
 	})
 	listing, err := l.origin.Lookup(ctx, q.Target, token, known)

@@ -1,18 +1,18 @@
-// Package node is the daemon: the shell that gives a member its sockets, its disk
+// Package node is the daemon: the shell that gives the core its sockets, its disk
 // and its clock.
 //
-// One goroutine, the loop, owns the member and everything here that is not marked
+// One goroutine, the loop, owns the core and everything here that is not marked
 // otherwise. Slow work runs on other goroutines and posts its result to the loop.
 //
 // A pull goes through the parts in this order:
 //
-//	librarian  turns a name into a listing
-//	pull       makes a wish for each file, on the caller's goroutine
-//	wishes     tell the member what is wanted, once an open file has room
-//	shelf      opens a closed file, and makes room for it
+//	resolver   turns a name into a listing
+//	pull       registers a want for each file, on the caller's goroutine
+//	wants      tell the core what is wanted, once an open file has room
+//	openFiles  opens a closed file, and makes room for it
 //	leases     bring pieces from the origin, and the inbox from neighbours
 //	uploads    pass them on
-//	shelf      seals the file, which grants the wishes
+//	openFiles  seals the file, which grants the wants
 package node
 
 import (
@@ -95,19 +95,19 @@ const leaveTime = 50 * time.Millisecond
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
 	cfg       Config
-	loop      *memberLoop
-	member    *core.Member
+	loop      *coreLoop
+	core      *core.Node
 	transport *transport.Transport
 	leases    *leases
 	coded     *codedLinks
-	tally     tally
+	counters  counters
 
 	openFiles *openFiles
 	wants     *wants
 	resolver  *resolver
 	gate      *gate
-	janitor   *gc.Janitor
-	clerk     *jobs.Worker
+	collector *gc.Collector
+	jobWorker *jobs.Worker
 	console   *jobs.Console
 	names     *names.Service
 	roster    *rosterFile
@@ -117,14 +117,14 @@ type Node struct {
 	proofReplies proofReplies
 }
 
-// memberLoop is the loop with the member that it owns. The member is set last,
+// coreLoop is the loop with the core that it owns. The core is set last,
 // since it is made from the parts that need it.
-type memberLoop struct {
+type coreLoop struct {
 	*loop.Loop
-	member *core.Member
+	core *core.Node
 }
 
-// host is the member's view of the node.
+// host is the core's view of the node.
 type host struct {
 	wire.Dialer
 	*openFiles
@@ -137,8 +137,8 @@ type host struct {
 	*receiptFile
 }
 
-// musterEnds is both ends of orders and surveys, as the member sees them.
-type musterEnds struct {
+// jobEndpoints is both ends of orders and surveys, as the core sees them.
+type jobEndpoints struct {
 	*jobs.Worker
 	*jobs.Console
 }
@@ -171,33 +171,33 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	listings.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: &memberLoop{Loop: loop.New()}}
+	n := &Node{cfg: cfg, loop: &coreLoop{Loop: loop.New()}}
 	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
 		return nil, err
 	}
-	n.clerk = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, clerkHost{n})
-	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.member.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
-	n.wants = newWants(n.loop, &n.tally)
+	n.jobWorker = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, jobHost{n})
+	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
+	n.wants = newWants(n.loop, &n.counters)
 	n.openFiles = newOpenFiles(n.loop, files, n.wants, cfg.Log)
-	n.resolver = newResolver(n.loop, client, listings, n.openFiles, &n.tally, cfg.Log)
+	n.resolver = newResolver(n.loop, client, listings, n.openFiles, &n.counters, cfg.Log)
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
-	n.janitor = gc.New(gc.Config{
+	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 		Published: n.names,
-	}, janitorHost{n.openFiles, n.resolver})
-	n.openFiles.janitor = n.janitor
-	n.wants.onHold = n.janitor.Holds().Has
+	}, collectorHost{n.openFiles, n.resolver})
+	n.openFiles.collector = n.collector
+	n.wants.onHold = n.collector.Holds().Has
 	n.openFiles.private = n.gate.ledger
-	n.gate.pins = n.janitor.Pins
+	n.gate.pins = n.collector.Pins
 	n.resolver.gate = n.gate
 	n.wants.bases = coding.NewLibrary(files, n.gate.ledger)
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
-		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, tally: &n.tally, site: cfg.Site, names: n.names},
+		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, counters: &n.counters, site: cfg.Site, names: n.names},
 	})
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
@@ -206,12 +206,12 @@ func Open(cfg Config) (_ *Node, err error) {
 	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
-	n.leases = newLeases(n.loop, fetcher, n.openFiles, n.wants, &n.tally, cfg.Log)
-	n.member = core.New(time.Now(), n.memberConfig(n.roster.read()), host{
+	n.leases = newLeases(n.loop, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
+	n.core = core.New(time.Now(), n.memberConfig(n.roster.read()), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
-	n.loop.member = n.member
-	n.openFiles.takeStock()
+	n.loop.core = n.core
+	n.openFiles.reportStored()
 	return n, nil
 }
 
@@ -224,26 +224,26 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 			SplitWait:    cmp.Or(cfg.SplitWait, membership.DefaultSplitWait),
 			RestartGrace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), BootstrapExpect: cfg.BootstrapExpect,
 		},
-		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.janitor.Kept,
+		Remotes: cfg.Remotes, WANRate: cfg.WANRate, OriginRate: cfg.OriginRate, Roster: roster, Kept: n.collector.Kept,
 		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
 		ProofReplied: n.proofReplies.deliver,
-		Clerk:        musterEnds{n.clerk, n.console}, Receipts: state.ReadReceipts(cfg.Data),
+		JobWorker:    jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }
 
-// machine is the member as the loop drives it.
+// machine is the core as the loop drives it.
 type machine struct {
-	*core.Member
+	*core.Node
 	node *Node
 }
 
 // Flush implements loop.Machine.
 func (m machine) Flush() time.Time {
-	due := m.Member.Flush()
-	m.node.roster.tell(m.node.names, m.Member)
+	due := m.Node.Flush()
+	m.node.roster.tell(m.node.names, m.Node)
 	return due
 }
 
@@ -251,20 +251,20 @@ func (m machine) Flush() time.Time {
 func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
 	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
-		n.loop.Work(func() { n.janitor.Patrol(n.loop.Context()) })
+		n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	}
-	n.loop.Work(func() { n.janitor.Holds().Expire(n.loop.Context()) })
+	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
-	n.loop.Run(ctx, machine{n.member, n}, func(now time.Time) {
-		watcher.observe(now, n.member)
-		n.leases.fetcher.SetCutOff(n.member.CutOff())
-		n.tally.gauge.observe(now, n.tally.received.Total(), len(n.wants.byKey) == 0)
+	n.loop.Run(ctx, machine{n.core, n}, func(now time.Time) {
+		watcher.observe(now, n.core)
+		n.leases.fetcher.SetCutOff(n.core.CutOff())
+		n.counters.gauge.observe(now, n.counters.received.Total(), len(n.wants.byKey) == 0)
 		if n.cfg.Pulse != nil {
 			n.cfg.Pulse(now)
 		}
 	})
 	n.leases.abortAll() // The site is about to lease those pieces again.
-	n.member.Leave()
+	n.core.Leave()
 	if !n.cfg.embedded() {
 		time.Sleep(leaveTime)
 	}

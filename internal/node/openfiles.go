@@ -17,14 +17,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// openFiles is the node's open files. It does the member's disk operations.
+// openFiles is the node's open files. It does the core's disk operations.
 type openFiles struct {
-	loop  *memberLoop
+	loop  *coreLoop
 	store *storage.Store
 	wants *wants
 	log   *slog.Logger
-	// janitor makes room for wanted files. It is set last, since it needs the shelf.
-	janitor *gc.Janitor
+	// collector makes room for wanted files. It is set last, since it needs openFiles.
+	collector *gc.Collector
 	// private says which files are private. That goes with each piece that is sent or received.
 	private *access.Ledger
 
@@ -56,28 +56,28 @@ type slot struct {
 	received   status.Bytes
 }
 
-func newOpenFiles(l *memberLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
+func newOpenFiles(l *coreLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
 	return &openFiles{loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{}}
 }
 
-// takeStock tells the member what is on disk.
-func (s *openFiles) takeStock() {
+// reportStored tells the core what is on disk.
+func (s *openFiles) reportStored() {
 	for _, r := range s.store.Inventory() {
 		state := wire.Unproven
 		if r.Sealed && r.Proven {
 			state = wire.Sealed
 		}
-		s.loop.member.Stored(r.Key, state, r.ID)
+		s.loop.core.Stored(r.Key, state, r.ID)
 	}
 }
 
-// imported tells the member of files that the store has sealed by itself.
+// imported tells the core of files that the store has sealed by itself.
 func (s *openFiles) imported(records []storage.Record) {
 	for _, r := range records {
 		if sl := s.slots[r.Key]; sl != nil && sl.cache == nil {
 			s.Seal(r.Key)
 		}
-		s.loop.member.Stored(r.Key, wire.Sealed, r.ID)
+		s.loop.core.Stored(r.Key, wire.Sealed, r.ID)
 	}
 }
 
@@ -110,7 +110,7 @@ func (s *openFiles) conclude(sl *slot, result func()) {
 	})
 }
 
-// Open implements member.Host.
+// Open implements core.Host.
 func (s *openFiles) Open(key source.Key, create bool) {
 	if cached := s.slots[key]; cached != nil {
 		s.storeCached(cached)
@@ -121,7 +121,7 @@ func (s *openFiles) Open(key source.Key, create bool) {
 	s.slots[key] = sl
 	open := s.store.Reopen
 	if create {
-		open = s.janitor.Open
+		open = s.collector.Open
 	}
 	s.turnsOf(key).Take(s.loop.Loop, func() {
 		var err error
@@ -150,17 +150,17 @@ func (s *openFiles) turnsOf(key source.Key) *loop.Turns {
 	return s.turns[key]
 }
 
-// refuse ends the wishes for a file that could not be opened for writing. What the store
+// refuse ends the wants for a file that could not be opened for writing. What the store
 // has of it stays on offer, or the site would fetch that again.
 func (s *openFiles) refuse(sl *slot, why *errcode.Error) {
 	s.wants.abandon(sl.key, why)
 	s.discard(sl)
 	if s.store.Has(sl.key) {
-		s.loop.member.Stored(sl.key, wire.Unproven, manifest.Hash{})
+		s.loop.core.Stored(sl.key, wire.Unproven, manifest.Hash{})
 	}
 }
 
-// Close implements member.Host.
+// Close implements core.Host.
 func (s *openFiles) Close(key source.Key) {
 	sl := s.slots[key]
 	sl.cancel()
@@ -193,7 +193,7 @@ func (s *openFiles) inTurn(key source.Key, job func()) {
 	})
 }
 
-// load tells the member what a file holds now.
+// load tells the core what a file holds now.
 func (s *openFiles) load(sl *slot, proven bool) {
 	held := sl.file.Held()
 	record, sealed := sl.file.Record()
@@ -203,7 +203,7 @@ func (s *openFiles) load(sl *slot, proven bool) {
 	} else if sealed {
 		state = wire.Sealed
 	}
-	s.loop.member.Loaded(sl.key, state, held, record.ID, proven)
+	s.loop.core.Loaded(sl.key, state, held, record.ID, proven)
 }
 
 // broke ends the pulls of a file that cannot be written. What it holds is still
@@ -226,7 +226,7 @@ func (s *openFiles) lose(sl *slot, err error) {
 
 // discard closes a file whose state is no longer known.
 func (s *openFiles) discard(sl *slot) {
-	s.loop.member.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
+	s.loop.core.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
 }
 
 func diskProblem(err error) *errcode.Error {
@@ -239,7 +239,7 @@ func diskProblem(err error) *errcode.Error {
 
 // progress describes a file.
 func (s *openFiles) progress(key source.Key) status.File {
-	f := status.File{Key: key, Waiting: s.loop.member.Waiting(key)}
+	f := status.File{Key: key, Waiting: s.loop.core.Waiting(key)}
 	if s.wants.heldBack[key] != nil {
 		f.Waiting = "checking the copy on this machine's disk, and making room for the rest"
 	}

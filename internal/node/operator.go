@@ -12,24 +12,24 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Manage is [janitor.Janitor.Manage].
+// Manage is [gc.Collector.Manage].
 func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
-	return n.janitor.Manage(ctx, r, caller)
+	return n.collector.Manage(ctx, r, caller)
 }
 
 // Holds returns the folders that the node keeps for its users.
-func (n *Node) Holds() *hold.Set { return n.janitor.Holds() }
+func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 
-// NoteDelivery is [gc.Janitor.NoteDelivery].
+// NoteDelivery is [gc.Collector.NoteDelivery].
 func (n *Node) NoteDelivery(uid int, folder string, files []source.Entry) {
-	n.janitor.NoteDelivery(uid, folder, files)
+	n.collector.NoteDelivery(uid, folder, files)
 }
 
 // Hub returns the URL of the hub that the node uses.
 func (n *Node) Hub() string { return cmp.Or(n.cfg.Hub, origin.DefaultHub) }
 
 // Usage says how full the store is.
-func (n *Node) Usage() (inventory.Usage, error) { return n.janitor.Usage() }
+func (n *Node) Usage() (inventory.Usage, error) { return n.collector.Usage() }
 
 // ResolveOrder is Resolve for an operator: without a token of the caller's, the daemon's own
 // is used, as it will be on the other machines.
@@ -55,14 +55,14 @@ func (n *Node) Survey() (home string, sites map[string]*wire.Summary, err error)
 	return n.console.Survey()
 }
 
-// clerkHost is the clerk's view of the node.
-type clerkHost struct{ *Node }
+// jobHost is the job worker's view of the node.
+type jobHost struct{ *Node }
 
-// Reserve implements clerk.Host.
-func (n clerkHost) Reserve(files []source.Entry) (release func()) {
+// Reserve implements jobs.Host.
+func (n jobHost) Reserve(files []source.Entry) (release func()) {
 	n.loop.Post(func() { n.wants.reserve(files, 1) })
 	return func() { n.loop.Post(func() { n.wants.reserve(files, -1) }) }
 }
 
-// Received implements clerk.Host.
-func (n clerkHost) Received() status.Bytes { return n.tally.received }
+// Received implements jobs.Host.
+func (n jobHost) Received() status.Bytes { return n.counters.received }

@@ -40,7 +40,7 @@ const (
 
 var errOtherBytes = errors.New("the origin sent other bytes")
 
-// ownerOf returns who vouches for a file.
+// ownerOf returns the owner of a file.
 func (n *Node) ownerOf(loc source.Location, token string) access.Owner {
 	return access.OwnerOf(n.resolver.origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token))
 }
@@ -62,7 +62,7 @@ func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path 
 		err := n.compareSample(ctx, loc, token, path)
 		if err == nil {
 			query.Outcome = wire.ProofPassed
-			return n.loop.Call(func() { n.member.Send(&query) })
+			return n.loop.Call(func() { n.core.Send(&query) })
 		}
 		why := errcode.From(err)
 		if errors.Is(err, errOtherBytes) {
@@ -75,7 +75,7 @@ func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path 
 			return err
 		} else if !why.Passing() || mismatches == proofTries {
 			query.Outcome = wire.ProofFailed
-			n.loop.Post(func() { n.member.Send(&query) })
+			n.loop.Post(func() { n.core.Send(&query) })
 			return errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
 				"serve it (%v); pull it from a repository that has it, with a token that may read it", err)
 		}
@@ -94,8 +94,8 @@ func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery) (proven boo
 	for heard := time.Now(); time.Since(heard) < proofSilence; {
 		var adrift bool
 		err := n.loop.Call(func() {
-			adrift = n.member.Adrift() != ""
-			n.member.Send(&query)
+			adrift = n.core.WhyNoCoordinator() != ""
+			n.core.Send(&query)
 		})
 		if err != nil {
 			return false, err
@@ -172,7 +172,7 @@ func (n *Node) compareSample(ctx context.Context, loc source.Location, token, pa
 	if err != nil {
 		return err
 	}
-	n.loop.Post(func() { n.tally.received.Origin += skip + length })
+	n.loop.Post(func() { n.counters.received.Origin += skip + length })
 	if theirs != ours {
 		return errOtherBytes
 	}

@@ -50,7 +50,7 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 		case <-time.After(progressPause):
 		}
 		var reason string
-		if err := n.loop.Call(func() { reason = n.member.Adrift() }); err != nil {
+		if err := n.loop.Call(func() { reason = n.core.WhyNoCoordinator() }); err != nil {
 			return false, err
 		}
 		if reason != said {
@@ -125,7 +125,7 @@ func (n *Node) storeReserved(ctx context.Context, f Addition) (record storage.Re
 		return record, nil, errcode.New(errcode.Disk, "%v", err)
 	}
 	for {
-		err = n.janitor.WithRoomFor(ctx, info.Size(), func() (err error) {
+		err = n.collector.WithRoomFor(ctx, info.Size(), func() (err error) {
 			record, err = n.addFile(ctx, Addition{Path: f.Path, File: f.File})
 			return err
 		})
@@ -133,9 +133,9 @@ func (n *Node) storeReserved(ctx context.Context, f Addition) (record storage.Re
 			return record, nil, err
 		}
 		entry := []source.Entry{{Key: record.Key}}
-		release = clerkHost{n}.Reserve(entry)
+		release = jobHost{n}.Reserve(entry)
 		// An eviction or `kettle rm` may have taken the file before it was reserved.
-		if err = n.janitor.Await(ctx); err == nil && (namesHost{n}).Has(entry) {
+		if err = n.collector.Await(ctx); err == nil && (namesHost{n}).Has(entry) {
 			return record, release, nil
 		}
 		release()
@@ -168,7 +168,7 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 
 // Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing.
 func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, _ error) {
-	if err := n.janitor.Await(ctx); err != nil {
+	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
 	type sealedFile struct {
@@ -212,14 +212,14 @@ func (n namesHost) Has(files []source.Entry) bool {
 // Discard implements names.Host.
 func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
 	request := inventory.Request{Action: inventory.Remove, Names: []string{b.Name + "@" + b.Commit()}}
-	if _, err := n.janitor.Manage(ctx, request, inventory.Caller{Operator: true}); err != nil {
+	if _, err := n.collector.Manage(ctx, request, inventory.Caller{Operator: true}); err != nil {
 		n.cfg.Log.Debug("leaving an unpublished release to eviction", "name", b, "reason", err)
 	}
 }
 
 // Capacity implements names.Host.
 func (n namesHost) Capacity() int64 {
-	usage, _ := n.janitor.Usage() // A disk that cannot say has no room.
+	usage, _ := n.collector.Usage() // A disk that cannot say has no room.
 	capacity := usage.Bytes + usage.Free - n.cfg.KeepFree
 	if usage.Quota > 0 {
 		return min(capacity, usage.Quota)
@@ -229,7 +229,7 @@ func (n namesHost) Capacity() int64 {
 
 // Complete implements names.Host. The query of a URL may be a secret, and an identifier would be enough to pull by.
 func (n namesHost) Complete(prefix string, credential catalog.Credential) []manifest.Hash {
-	if (janitorHost{n.openFiles, n.resolver}).AwaitListings() != nil {
+	if (collectorHost{n.openFiles, n.resolver}).AwaitListings() != nil {
 		return nil
 	}
 	return n.resolver.catalog.Complete(prefix, func(item catalog.Item) bool {

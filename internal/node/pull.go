@@ -39,7 +39,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,
 		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
-		sealed: sealed, note: n.clerk.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
+		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
 	}
 	p.owner = owner
 	p.listing.Files = slices.Clone(listing.Files)

@@ -19,7 +19,7 @@ const probeFile = "probe"
 // all machines at once, and they can still serve each other. The answer may be shown to anyone.
 func (n *Node) Ready(ctx context.Context) error {
 	var isolated string
-	if err := n.loop.CallWithin(ctx, func() { isolated = n.member.View().Isolated }); err != nil {
+	if err := n.loop.CallWithin(ctx, func() { isolated = n.core.View().Isolated }); err != nil {
 		return err
 	}
 	if err := checkAddress(n.cfg.Listen.Addr()); err != nil {

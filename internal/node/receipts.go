@@ -6,14 +6,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// receiptFile is the member's receipts on disk.
+// receiptFile is the core's receipts on disk.
 type receiptFile struct {
 	loop  *loop.Loop
 	cfg   Config
 	turns loop.Turns
 }
 
-// KeepReceipts implements member.Host.
+// KeepReceipts implements core.Host.
 func (r *receiptFile) KeepReceipts(receipts map[source.Key]int64) {
 	r.turns.Take(r.loop, func() {
 		if err := state.WriteReceipts(r.cfg.Data, receipts); err != nil {

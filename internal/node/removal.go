@@ -12,15 +12,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// janitorHost is the janitor's view of the node. Its methods block, so the loop
+// collectorHost is the collector's view of the node. Its methods block, so the loop
 // must not call them.
-type janitorHost struct {
+type collectorHost struct {
 	*openFiles
 	resolver *resolver
 }
 
-// Uses implements janitor.Host.
-func (h janitorHost) Uses(keys []source.Key) ([]gc.Use, error) {
+// Uses implements gc.Host.
+func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	uses := make([]gc.Use, len(keys))
 	err := h.loop.Call(func() {
 		for i, key := range keys {
@@ -33,8 +33,8 @@ func (h janitorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	return uses, nil
 }
 
-// Companions implements janitor.Host.
-func (h janitorHost) Companions(key source.Key) ([]source.Key, error) {
+// Companions implements gc.Host.
+func (h collectorHost) Companions(key source.Key) ([]source.Key, error) {
 	var keys []source.Key
 	if err := h.loop.Call(func() { keys = h.wants.companions(key) }); err != nil {
 		return nil, err
@@ -42,13 +42,13 @@ func (h janitorHost) Companions(key source.Key) ([]source.Key, error) {
 	return keys, nil
 }
 
-// Ask implements janitor.Host.
-func (h janitorHost) Ask(surplus *wire.Surplus) {
-	h.loop.Post(func() { h.loop.member.Send(surplus) })
+// Ask implements gc.Host.
+func (h collectorHost) Ask(surplus *wire.Surplus) {
+	h.loop.Post(func() { h.loop.core.Send(surplus) })
 }
 
-// AwaitListings implements janitor.Host.
-func (h janitorHost) AwaitListings() error {
+// AwaitListings implements gc.Host.
+func (h collectorHost) AwaitListings() error {
 	var saved <-chan struct{}
 	if err := h.loop.Call(func() { saved = h.resolver.turns.Take(h.loop.Loop, func() {}) }); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (s *openFiles) CloseAbandoned(ctx context.Context) error {
 	var closing []chan struct{}
 	err := s.loop.Call(func() {
 		for key, sl := range s.slots {
-			wanted, traded := s.loop.member.Use(key)
+			wanted, traded := s.loop.core.Use(key)
 			if wanted || traded || s.wants.heldBack[key] != nil || !sl.loaded || sl.file.Held().All() {
 				continue
 			}
@@ -71,8 +71,8 @@ func (s *openFiles) CloseAbandoned(ctx context.Context) error {
 			if sl.file.Held().None() { // Closing deletes it.
 				state = wire.Gone
 			}
-			s.loop.member.Close(key)
-			s.loop.member.Stored(key, state, manifest.Hash{})
+			s.loop.core.Close(key)
+			s.loop.core.Stored(key, state, manifest.Hash{})
 			closed := make(chan struct{})
 			closing = append(closing, closed)
 			s.inTurn(key, func() { close(closed) })
@@ -96,15 +96,15 @@ func (s *openFiles) CloseAbandoned(ctx context.Context) error {
 func (s *openFiles) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
 	done := make(chan error, 1)
 	s.loop.Post(func() {
-		if wanted, traded := s.wants.use(key); wanted || traded && !force || !s.loop.member.Close(key) {
+		if wanted, traded := s.wants.use(key); wanted || traded && !force || !s.loop.core.Close(key) {
 			done <- storage.ErrOpen
 			return
 		}
-		s.loop.member.Stored(key, wire.Gone, manifest.Hash{})
+		s.loop.core.Stored(key, wire.Gone, manifest.Hash{})
 		s.inTurn(key, func() {
 			err := s.store.Remove(key)
 			if done <- err; err != nil {
-				s.loop.Post(func() { s.loop.member.Stored(key, wire.Unproven, manifest.Hash{}) })
+				s.loop.Post(func() { s.loop.core.Stored(key, wire.Unproven, manifest.Hash{}) })
 			}
 		})
 	})

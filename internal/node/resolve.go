@@ -49,7 +49,7 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 		case <-ticker.C:
 			var reason string
 			err := n.loop.Call(func() {
-				if reason = n.member.Adrift(); reason == "" {
+				if reason = n.core.WhyNoCoordinator(); reason == "" {
 					reason = a.waiting
 				}
 			})

@@ -30,12 +30,12 @@ const (
 // resolver deals in listings: it asks for them, looks them up for the site, and
 // remembers them.
 type resolver struct {
-	loop      *memberLoop
+	loop      *coreLoop
 	origin    *origin.Client
 	catalog   *catalog.Catalog
 	gate      *gate
 	openFiles *openFiles
-	tally     *tally
+	counters  *counters
 	log       *slog.Logger
 
 	questions map[wire.Question]*question
@@ -65,9 +65,9 @@ type asker struct {
 	waiting string
 }
 
-func newResolver(l *memberLoop, o *origin.Client, c *catalog.Catalog, s *openFiles, t *tally, log *slog.Logger) *resolver {
+func newResolver(l *coreLoop, o *origin.Client, c *catalog.Catalog, s *openFiles, t *counters, log *slog.Logger) *resolver {
 	return &resolver{
-		loop: l, origin: o, catalog: c, openFiles: s, tally: t, log: log,
+		loop: l, origin: o, catalog: c, openFiles: s, counters: t, log: log,
 		questions: map[wire.Question]*question{}, locating: map[source.Key]bool{},
 	}
 }
@@ -78,7 +78,7 @@ func (l *resolver) ask(q wire.Question, token string, a *asker) {
 		l.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
 	}
 	l.questions[q].askers = append(l.questions[q].askers, a)
-	l.loop.member.Ask(q)
+	l.loop.core.Ask(q)
 }
 
 func (l *resolver) withdraw(q wire.Question, a *asker) {
@@ -89,11 +89,11 @@ func (l *resolver) withdraw(q wire.Question, a *asker) {
 	if open.askers = slices.DeleteFunc(open.askers, func(other *asker) bool { return other == a }); len(open.askers) == 0 {
 		open.cancel()
 		delete(l.questions, q)
-		l.loop.member.Withdraw(q)
+		l.loop.core.Withdraw(q)
 	}
 }
 
-// Answered implements member.Host.
+// Answered implements core.Host.
 func (l *resolver) Answered(answer *wire.Answer) {
 	open := l.questions[answer.Question]
 	if open == nil {
@@ -139,7 +139,7 @@ func (w watched) Read(p []byte) (int, error) {
 	return w.Reader.Read(p)
 }
 
-// Recall implements member.Host.
+// Recall implements core.Host.
 func (l *resolver) Recall(q wire.Question) {
 	if l.recalls == maxRecalls {
 		return // The coordinator does not wait long for a reply.
@@ -149,12 +149,12 @@ func (l *resolver) Recall(q wire.Question) {
 		memory := l.gate.recall(q)
 		l.loop.Post(func() {
 			l.recalls--
-			l.loop.member.Send(memory)
+			l.loop.core.Send(memory)
 		})
 	})
 }
 
-// Probe implements member.Host.
+// Probe implements core.Host.
 func (l *resolver) Probe() {
 	if l.probes == maxProbes {
 		return
@@ -164,7 +164,7 @@ func (l *resolver) Probe() {
 		answered := l.origin.Probe(l.loop.Context())
 		l.loop.Post(func() {
 			if l.probes--; answered {
-				l.loop.member.Send(&wire.Probe{})
+				l.loop.core.Send(&wire.Probe{})
 			}
 		})
 	})

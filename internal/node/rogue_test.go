@@ -68,8 +68,8 @@ func (r *rogue) listen(react func(conn, wire.Message)) {
 	})
 }
 
-// enrol joins the site with a first report, and goes on giving signs of life.
-func (r *rogue) enrol(first *wire.Report, react func(conn, wire.Message)) conn {
+// join joins the site with a first report, and goes on giving signs of life.
+func (r *rogue) join(first *wire.Report, react func(conn, wire.Message)) conn {
 	c := r.dial(r.site.nodes[0], wire.ForSite)
 	c.send(&wire.Join{Member: r.addr}, first)
 	r.running.Go(func() {

@@ -9,8 +9,8 @@ import (
 // roomSearch is one attempt to make room for an open file.
 type roomSearch struct{ cancel context.CancelFunc }
 
-// want adds a wish. No piece is asked for until there is room for the whole file: a
-// closed file gets its room as it opens, and an open one before the member is told.
+// want adds a want. No piece is asked for until there is room for the whole file: a
+// closed file gets its room as it opens, and an open one before the core is told.
 func (s *openFiles) want(x *want) {
 	key := x.location.Key
 	x.before = s.progress(key).Received
@@ -20,21 +20,21 @@ func (s *openFiles) want(x *want) {
 	s.wants.add(x)
 }
 
-// seekRoom holds a file's wishes back while room is made for it, if it is open and
+// seekRoom holds a file's wants back while room is made for it, if it is open and
 // may lack pieces. It stays open for peers meanwhile, and also if there is no room.
 func (s *openFiles) seekRoom(key source.Key) {
 	sl := s.slots[key]
 	if sl == nil || sl.cache != nil || sl.loaded && sl.file.Held().All() {
 		return
 	}
-	// The search ends with its wishes, so that nothing is evicted for nobody.
+	// The search ends with its wants, so that nothing is evicted for nobody.
 	ctx, cancel := context.WithCancel(sl.ctx)
 	search := &roomSearch{cancel}
 	s.wants.heldBack[key] = search
 	s.turns[key].Take(s.loop.Loop, func() {
 		var err error
 		if sl.file != nil {
-			err = s.janitor.Admit(ctx, key, sl.file)
+			err = s.collector.Admit(ctx, key, sl.file)
 		}
 		s.loop.Post(func() {
 			if s.wants.heldBack[key] != search {

@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// rosterFile is the member's roster on disk. An embedded node has none.
+// rosterFile is the core's roster on disk. An embedded node has none.
 type rosterFile struct {
 	loop  *loop.Loop
 	cfg   Config
@@ -36,7 +36,7 @@ func (r *rosterFile) read() membership.Record {
 }
 
 // tell passes the roster and the coordinator on, if either has changed.
-func (r *rosterFile) tell(service *names.Service, member *core.Member) {
+func (r *rosterFile) tell(service *names.Service, member *core.Node) {
 	coordinator, isolated := member.Coordinator()
 	if !r.told || coordinator != r.coordinator || isolated != r.isolated {
 		r.told = true
@@ -46,7 +46,7 @@ func (r *rosterFile) tell(service *names.Service, member *core.Member) {
 	}
 }
 
-// Remember implements member.Host.
+// Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) {
 	r.members = record.Members
 	r.told = false

@@ -12,7 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Seal implements member.Host.
+// Seal implements core.Host.
 func (s *openFiles) Seal(key source.Key) { s.operate(key, s.seal) }
 
 func (s *openFiles) seal(sl *slot) (result func()) {
@@ -32,7 +32,7 @@ func (s *openFiles) seal(sl *slot) (result func()) {
 		sl.doubted = state == wire.Doubted
 		s.load(sl, true)
 		if state == wire.Sealed {
-			s.loop.member.Vouch(sl.key, func() { s.wants.sealed(record, sl.file.Path(), s.progress(sl.key)) })
+			s.loop.core.AwaitAgreement(sl.key, func() { s.wants.sealed(record, sl.file.Path(), s.progress(sl.key)) })
 		}
 	}
 }

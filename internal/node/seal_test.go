@@ -55,12 +55,12 @@ func TestProvingAFileThatWasChangedFromOutside(t *testing.T) {
 
 func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
 	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan grant, 1)
-	w := newWants(nil, new(tally))
+	w := newWants(nil, new(counters))
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // It was open only for a neighbour.
 	w.byKey[key] = []*want{{granted: granted}}
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes"))
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // Each of its leases finds the same full disk.
-	if got := w.tally.counts.FailedFiles; got != 1 || len(granted) != 1 {
+	if got := w.counters.counts.FailedFiles; got != 1 || len(granted) != 1 {
 		t.Errorf("%d files are counted as failed and %d pulls were told, want 1 and 1", got, len(granted))
 	}
 }

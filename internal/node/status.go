@@ -22,9 +22,9 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	s := &status.Node{Site: n.cfg.Site, Listen: text(n.cfg.Listen), Version: n.cfg.Version, Files: []status.File{}}
 	s.Sent, s.Control = n.transport.Sent()
 	err := n.loop.CallWithin(ctx, func() {
-		view := n.member.View()
+		view := n.core.View()
 		s.Coordinator, s.Successor, s.Members = text(view.Coordinator), text(view.Successor), view.Members
-		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.tally.received
+		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.counters.received
 		s.Helping = view.Helping
 		s.Warnings = slices.Concat(s.Warnings, n.names.Warnings())
 		s.Quorum = view.Isolated == ""
@@ -36,7 +36,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 			}
 			s.Files = append(s.Files, f)
 		}
-		pace := n.tally.gauge.pace()
+		pace := n.counters.gauge.pace()
 		s.Rate, s.Diagnosis, s.Counts = pace.Rate, n.diagnose(s.Files, pace), n.counts()
 	})
 	if err != nil {
@@ -47,7 +47,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 
 // diagnose puts a reason to wait before any bound on speed.
 func (n *Node) diagnose(files []status.File, pace core.Pace) string {
-	if adrift := n.member.Adrift(); adrift != "" && len(files)+len(n.resolver.questions) > 0 {
+	if adrift := n.core.WhyNoCoordinator(); adrift != "" && len(files)+len(n.resolver.questions) > 0 {
 		return "waiting: " + adrift
 	}
 	for _, f := range files {
@@ -56,7 +56,7 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 		}
 	}
 	for key := range n.wants.byKey {
-		if n.member.Waiting(key) != "" {
+		if n.core.Waiting(key) != "" {
 			return "waiting for a private file; the pull itself says why"
 		}
 	}
@@ -66,13 +66,13 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 	if limit := n.cfg.DownloadRate; limit > 0 && pace.Rate > limit*3/4 {
 		return "bound by this node's --download-rate of " + humanize.IBytes(uint64(limit)) + "/s"
 	}
-	return n.member.Diagnose(pace)
+	return n.core.Diagnose(pace)
 }
 
 func (n *Node) counts() status.Counts {
-	c := n.tally.counts
+	c := n.counters.counts
 	c.UploadWait = n.transport.UploadWait().Seconds()
-	c.Evicted, c.EvictedLastCopy = n.janitor.Evicted()
+	c.Evicted, c.EvictedLastCopy = n.collector.Evicted()
 	return c
 }
 
@@ -95,7 +95,7 @@ type watcher struct {
 	seen, said  []string
 }
 
-func (w *watcher) observe(now time.Time, m *core.Member) {
+func (w *watcher) observe(now time.Time, m *core.Node) {
 	if w.quiet {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// uploads sends neighbours what the shelf has. The swarm asks only for loaded
+// uploads sends neighbours what the open files hold. The swarm asks only for loaded
 // files, and the bytes are read on the links' goroutines.
 type uploads struct {
 	openFiles *openFiles

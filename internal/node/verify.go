@@ -22,7 +22,7 @@ func (s *openFiles) Verify(ctx context.Context, key source.Key) (sound bool, err
 	}
 	var started *slot
 	look := func() {
-		s.loop.member.EnsureOpen(key)
+		s.loop.core.EnsureOpen(key)
 		switch sl := s.slots[key]; {
 		case sl == nil: // It has vanished from the disk.
 			decide(false)

@@ -20,14 +20,14 @@ const expiredPatience = 5 * time.Second
 
 // wants are the files that local callers are waiting for.
 type wants struct {
-	loop  *memberLoop
-	tally *tally
+	loop     *coreLoop
+	counters *counters
 	// bases says whether a file may come as a delta. It is set last, since it needs the store.
 	bases *coding.Library
 	byKey map[source.Key][]*want
-	// heldBack are the files whose wishes the member will hear of once there is room.
+	// heldBack are the files whose wants the core will hear of once there is room.
 	heldBack map[source.Key]*roomSearch
-	// reserved counts the errands that answer for a file's being on the disk.
+	// reserved counts the jobs that answer for a file's being on the disk.
 	reserved map[source.Key]int
 	// onHold reports whether a user's hold keeps a file on the disk. It must not block.
 	onHold func(source.Key) bool
@@ -47,9 +47,9 @@ type want struct {
 	owner access.Owner
 	// source stands for whoever listed the file, private or not.
 	source access.Owner
-	// before is what had been received of the file when the wish was made.
+	// before is what had been received of the file when the want was made.
 	before status.Bytes
-	// batch are the keys that were wished for together. It is shared, and never changed.
+	// batch are the keys that were wanted together. It is shared, and never changed.
 	batch []source.Key
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
@@ -65,7 +65,7 @@ type want struct {
 // hasOrigin reports whether the file can be fetched from the origin on this want's behalf.
 func (x *want) hasOrigin() bool { return x.location.HasOrigin() && x.expired == nil }
 
-// grant is how a wish ended: with a sealed file, or with a problem.
+// grant is how a want ended: with a sealed file, or with a problem.
 type grant struct {
 	want     *want
 	record   storage.Record
@@ -74,9 +74,9 @@ type grant struct {
 	problem  *errcode.Error
 }
 
-func newWants(l *memberLoop, t *tally) *wants {
+func newWants(l *coreLoop, t *counters) *wants {
 	return &wants{
-		loop: l, tally: t, byKey: map[source.Key][]*want{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
+		loop: l, counters: t, byKey: map[source.Key][]*want{}, heldBack: map[source.Key]*roomSearch{}, reserved: map[source.Key]int{},
 		throttledUntil: map[uint64]time.Time{},
 	}
 }
@@ -92,7 +92,7 @@ func (w *wants) reserve(files []source.Entry, change int) {
 
 // use is member.Use, with files that are reserved, held back or on hold counted as wanted.
 func (w *wants) use(key source.Key) (wanted, traded bool) {
-	wanted, traded = w.loop.member.Use(key)
+	wanted, traded = w.loop.core.Use(key)
 	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.onHold(key), traded
 }
 
@@ -102,20 +102,20 @@ func (w *wants) add(x *want) {
 	w.tell(key)
 }
 
-// tell passes a file's best wish on to the member, unless it is held back.
+// tell passes a file's best want on to the core, unless it is held back.
 func (w *wants) tell(key source.Key) {
 	if w.heldBack[key] == nil {
 		want := w.best(key).want()
 		want.HasBase = w.bases.HasLikelyBase(key, w.reader(key))
-		w.loop.member.Want(key, want)
+		w.loop.core.Want(key, want)
 	}
 }
 
-// forget leaves a file with no wishes.
+// forget leaves a file with no wants.
 func (w *wants) forget(key source.Key) {
 	delete(w.byKey, key)
 	w.endSearch(key)
-	w.loop.member.Want(key, wire.Want{})
+	w.loop.core.Want(key, wire.Want{})
 }
 
 func (w *wants) endSearch(key source.Key) {
@@ -220,7 +220,7 @@ func (x *want) want() wire.Want {
 	}
 }
 
-// grant ends a file's wishes, and reports whether any was still waiting.
+// grant ends a file's wants, and reports whether any was still waiting.
 func (w *wants) grant(key source.Key, g grant) (waited bool) {
 	for _, x := range w.byKey[key] {
 		if x.end(g) {
@@ -241,15 +241,15 @@ func (x *want) end(g grant) bool {
 	return true
 }
 
-// sealed grants a file's wishes. Those that are held back will get a seal of their own.
+// sealed grants a file's wants. Those that are held back will get a seal of their own.
 func (w *wants) sealed(record storage.Record, path string, progress status.File) {
 	if w.heldBack[record.Key] == nil {
 		w.grant(record.Key, grant{record: record, path: path, progress: progress})
 	}
 }
 
-// Failed implements member.Host. The member hears that the file is no longer
-// wanted when the callers drop their wishes.
+// Failed implements core.Host. The core hears that the file is no longer
+// wanted when the callers drop their wants.
 func (w *wants) Failed(key source.Key, why *errcode.Error) {
 	var waited bool
 	for _, x := range w.byKey[key] {
@@ -260,11 +260,11 @@ func (w *wants) Failed(key source.Key, why *errcode.Error) {
 		}
 	}
 	if waited {
-		w.tally.counts.FailedFiles++
+		w.counters.counts.FailedFiles++
 	}
 }
 
-// abandon fails a file's wishes and tells the member at once, so that it does
+// abandon fails a file's wants and tells the core at once, so that it does
 // not try the same disk again.
 func (w *wants) abandon(key source.Key, why *errcode.Error) {
 	w.Failed(key, why)

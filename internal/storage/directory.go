@@ -141,7 +141,7 @@ func (s *Store) readRecord(key source.Key, sealed bool) Record {
 	}
 	record := h.record(key)
 	info, err := s.fs.Stat(s.path(key, sealedSuffix))
-	record.Proven = err == nil && h.vouchesFor(info, key)
+	record.Proven = err == nil && h.showsUnchanged(info, key)
 	return record
 }
 

@@ -237,15 +237,15 @@ func (f *File) close() error {
 	} else if errors.Is(f.Err(), ErrClosed) {
 		err = f.flush()
 	}
-	f.vouch()
+	f.markClean()
 	f.swapping.Lock()
 	defer f.swapping.Unlock()
 	return vfs.Problem(errors.Join(err, f.data.Close(), f.ledger.Close()))
 }
 
-// vouch spares the next Reopen its hashing, if the file is sealed and unchanged.
+// markClean spares the next Reopen its hashing, if the file is sealed and unchanged.
 // Losing this write costs only time, so it is not synced.
-func (f *File) vouch() {
+func (f *File) markClean() {
 	record, sealed := f.Record()
 	if !sealed {
 		return

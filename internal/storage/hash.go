@@ -76,18 +76,18 @@ func (l *linker) end(layout manifest.Layout, piece int) sha256x.State {
 	return sha256x.Finish(l.state, l.block[:l.used], layout.Size)
 }
 
-// prover computes a piece's hash and its link in one pass.
-type prover struct {
+// pieceHasher computes a piece's hash and its link in one pass.
+type pieceHasher struct {
 	start  sha256x.State
 	tree   *manifest.PieceHasher
 	linker linker
 }
 
-func newProver(layout manifest.Layout, start sha256x.State) *prover {
-	return &prover{start, manifest.NewPieceHasher(layout), linker{state: start}}
+func newPieceHasher(layout manifest.Layout, start sha256x.State) *pieceHasher {
+	return &pieceHasher{start, manifest.NewPieceHasher(layout), linker{state: start}}
 }
 
-func (p *prover) Write(chunk []byte) (int, error) {
+func (p *pieceHasher) Write(chunk []byte) (int, error) {
 	if l := &p.linker; l.state != unknown && l.used == 0 && len(chunk)%sha256x.BlockSize == 0 {
 		l.state = p.tree.Advance(l.state, chunk)
 		return len(chunk), nil
@@ -96,7 +96,7 @@ func (p *prover) Write(chunk []byte) (int, error) {
 	return p.linker.Write(chunk)
 }
 
-func (p *prover) proof(layout manifest.Layout, piece int) proof {
+func (p *pieceHasher) proof(layout manifest.Layout, piece int) proof {
 	return proof{Claim{p.tree.Sum(), p.start}, p.linker.end(layout, piece)}
 }
 
@@ -122,7 +122,7 @@ func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims
 		if claims[piece].Hash.IsZero() {
 			return nil
 		}
-		p := newProver(layout, claims[piece].Start)
+		p := newPieceHasher(layout, claims[piece].Start)
 		if streamPiece(ctx, p, data, layout, piece) != nil {
 			return nil
 		}

@@ -70,8 +70,8 @@ type mark struct{ inode, modified int64 }
 
 func markOf(info vfs.Info) mark { return mark{int64(info.Inode), info.Modified.UnixNano()} }
 
-// vouchesFor reports whether sealed data shows no change since it was proven.
-func (h header) vouchesFor(info vfs.Info, key source.Key) bool {
+// showsUnchanged reports whether sealed data shows no change since it was proven.
+func (h header) showsUnchanged(info vfs.Info, key source.Key) bool {
 	return !h.sum.IsZero() && h.closed == markOf(info) && info.Size == key.Size
 }
 

@@ -101,12 +101,12 @@ func (f *File) load(ctx context.Context, serving bool) error {
 		return err
 	}
 	h, _ := f.ledger.header()
-	vouched := f.frozen && h.vouchesFor(f.stamp, f.key)
+	unchanged := f.frozen && h.showsUnchanged(f.stamp, f.key)
 	if h.closed != (mark{}) {
 		h.closed = mark{}
 		_ = f.ledger.putHeader(h) // a full disk must still serve
 	}
-	if serving && vouched && f.resume(h) {
+	if serving && unchanged && f.resume(h) {
 		return nil
 	}
 	if err := f.recover(ctx); err != nil || serving {

@@ -10,12 +10,12 @@ import (
 
 // Writer receives one piece, in order. After any error it is finished.
 type Writer struct {
-	file    *File
-	piece   int
-	claim   *Claim
-	prover  *prover // nil until the first chunk
-	written int64
-	err     error
+	file        *File
+	piece       int
+	claim       *Claim
+	pieceHasher *pieceHasher // nil until the first chunk
+	written     int64
+	err         error
 }
 
 // Write returns a writer for a piece that must match claim. A nil claim means
@@ -46,7 +46,7 @@ func (w *Writer) Write(chunk []byte) (int, error) {
 		return 0, w.finish(err)
 	}
 	w.written += int64(len(chunk))
-	return w.prover.Write(chunk)
+	return w.pieceHasher.Write(chunk)
 }
 
 // put writes a chunk if w owns the piece. The kernel would serialise the writes
@@ -100,17 +100,17 @@ func (w *Writer) own() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case w.prover != nil && f.owners[w.piece] != w:
+	case w.pieceHasher != nil && f.owners[w.piece] != w:
 		return ErrSuperseded
 	case f.table.has(w.piece):
 		return ErrHeld
-	case w.prover == nil:
+	case w.pieceHasher == nil:
 		hint := unknown
 		if w.claim != nil {
 			hint = w.claim.Start
 		}
 		f.owners[w.piece] = w
-		w.prover = newProver(f.layout, f.table.start(w.piece, hint))
+		w.pieceHasher = newPieceHasher(f.layout, f.table.start(w.piece, hint))
 	}
 	return nil
 }
@@ -125,7 +125,7 @@ func (w *Writer) Commit() (Claim, error) {
 	if w.written < f.layout.Length(w.piece) {
 		return Claim{}, w.finish(fmt.Errorf("%w: piece %d is too short", ErrClaim, w.piece))
 	}
-	found := w.prover.proof(f.layout, w.piece)
+	found := w.pieceHasher.proof(f.layout, w.piece)
 	if w.claim != nil && w.claim.Hash != found.Hash {
 		return Claim{}, w.finish(ErrClaim)
 	}
@@ -161,7 +161,7 @@ func (w *Writer) finish(err error) error {
 	if f.owners[w.piece] == w {
 		delete(f.owners, w.piece)
 	}
-	w.err, w.prover = err, nil
+	w.err, w.pieceHasher = err, nil
 	return err
 }
 

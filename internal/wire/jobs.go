@@ -12,7 +12,7 @@ import (
 const (
 	// MaxOrders is how many orders a site takes at once.
 	MaxOrders = 16
-	// MaxReleases is how many releases a card or a summary describes.
+	// MaxReleases is how many releases a status or a summary describes.
 	MaxReleases = 12
 	// MaxOutlined is how many files of a release are outlined: the largest.
 	MaxOutlined = 256
@@ -26,7 +26,7 @@ const (
 
 // Order asks the machines that it selects to get a release. It goes from a member
 // to its coordinator, and on to the other sites that it names. Coordinators forget
-// it within seconds, so its issuer keeps sending it, and gets Turnouts meanwhile.
+// it within seconds, so its issuer keeps sending it, and gets JobStatuses meanwhile.
 type Order struct {
 	// ID is random, so it outlives any coordinator.
 	ID uint64 `cbor:"1,keyasint" json:"id"`
@@ -113,7 +113,7 @@ type NodeStatus struct {
 	// Received counts since the daemon started. Rates are recent, in bytes a second.
 	Received status.Bytes `cbor:"3,keyasint,omitzero"`
 	Rates    status.Bytes `cbor:"4,keyasint,omitzero"`
-	Errands  []Job        `cbor:"5,keyasint,omitempty"`
+	Jobs     []Job        `cbor:"5,keyasint,omitempty"`
 	Releases []Job        `cbor:"6,keyasint,omitempty"`
 	Outlines []Outline    `cbor:"7,keyasint,omitempty"`
 }
@@ -214,7 +214,7 @@ func (m *JobPoll) valid() bool {
 
 func (c *NodeStatus) valid() bool {
 	return short(c.Name) && c.Labels.Check() == nil && validBytes(c.Received) && validBytes(c.Rates) &&
-		upTo(MaxOrders, c.Errands, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
+		upTo(MaxOrders, c.Jobs, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)
 }
 

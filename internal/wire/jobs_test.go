@@ -16,20 +16,20 @@ func TestOrdersAndSummariesAreChecked(t *testing.T) {
 		return &o
 	}
 	for name, m := range map[string]Message{
-		"an order for a URL":       changed(func(o *Order) { o.Target, o.Commit = source.Target{URL: "http://10.0.0.1/a"}, "" }),
-		"an order for two targets": changed(func(o *Order) { o.Target.URL = "http://10.0.0.1/a" }),
-		"an unpinned order":        changed(func(o *Order) { o.Commit = "" }),
-		"a commit that escapes":    changed(func(o *Order) { o.Commit = "../../x" }),
-		"a repository that does":   changed(func(o *Order) { o.Target.Repo = "../x" }),
-		"a misspelt selector":      changed(func(o *Order) { o.Selector = []string{"a=="} }),
-		"a muster of a bad order":  &JobPoll{Orders: []Order{*changed(func(o *Order) { o.ID = 0 })}},
-		"too many orders":          &JobPoll{Orders: slices.Repeat([]Order{order}, MaxOrders+1)},
-		"more held than wanted":    &NodeStatus{Errands: []Job{{Progress: Progress{Held: 1}}}},
-		"a card that is silent":    &NodeStatus{Errands: []Job{{Progress: Progress{Phase: Silent}}}},
-		"a long name":              &NodeStatus{Name: strings.Repeat("n", MaxText+1)},
-		"a machine without a name": &JobStatus{Machines: []Machine{{}}},
-		"levels of nobody":         &Summary{Releases: []Release{{Levels: []byte{1}}}},
-		"nobody silent":            &Summary{Machines: []string{"a"}, Silent: []int{1}},
+		"an order for a URL":        changed(func(o *Order) { o.Target, o.Commit = source.Target{URL: "http://10.0.0.1/a"}, "" }),
+		"an order for two targets":  changed(func(o *Order) { o.Target.URL = "http://10.0.0.1/a" }),
+		"an unpinned order":         changed(func(o *Order) { o.Commit = "" }),
+		"a commit that escapes":     changed(func(o *Order) { o.Commit = "../../x" }),
+		"a repository that does":    changed(func(o *Order) { o.Target.Repo = "../x" }),
+		"a misspelt selector":       changed(func(o *Order) { o.Selector = []string{"a=="} }),
+		"a job poll of a bad order": &JobPoll{Orders: []Order{*changed(func(o *Order) { o.ID = 0 })}},
+		"too many orders":           &JobPoll{Orders: slices.Repeat([]Order{order}, MaxOrders+1)},
+		"more held than wanted":     &NodeStatus{Jobs: []Job{{Progress: Progress{Held: 1}}}},
+		"a status that is silent":   &NodeStatus{Jobs: []Job{{Progress: Progress{Phase: Silent}}}},
+		"a long name":               &NodeStatus{Name: strings.Repeat("n", MaxText+1)},
+		"a machine without a name":  &JobStatus{Machines: []Machine{{}}},
+		"levels of nobody":          &Summary{Releases: []Release{{Levels: []byte{1}}}},
+		"nobody silent":             &Summary{Machines: []string{"a"}, Silent: []int{1}},
 	} {
 		if _, err := roundTrip(m); !errors.Is(err, ErrGarbled) {
 			t.Errorf("%s: got %v", name, err)
@@ -37,7 +37,7 @@ func TestOrdersAndSummariesAreChecked(t *testing.T) {
 	}
 }
 
-func TestTheSparsestTurnoutFits(t *testing.T) {
+func TestTheSparsestJobStatusFits(t *testing.T) {
 	if _, err := roundTrip(&JobStatus{Machines: slices.Repeat([]Machine{{Addr: addr}}, maxMachines)}); err != nil {
 		t.Error(err)
 	}

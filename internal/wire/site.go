@@ -152,7 +152,7 @@ type Holding struct {
 	Helping Helping `cbor:"40,keyasint,omitzero"`
 }
 
-// Want describes a member's wish for a file. The zero value is no wish.
+// Want describes a member's want for a file. The zero value is no want.
 type Want struct {
 	// Release is the same nonzero number for all files of one pull. The
 	// origin link is shared out between releases.

@@ -28,7 +28,7 @@ type Summary struct {
 	// Machines names the roster, in order of address. Silent indexes it.
 	Machines []string `cbor:"5,keyasint,omitempty" json:"machines,omitempty"`
 	Silent   []int    `cbor:"6,keyasint,omitempty" json:"silent,omitempty"`
-	// Received and Rates are the sums of the members' cards.
+	// Received and Rates are the sums of the members' statuses.
 	Received status.Bytes `cbor:"7,keyasint,omitzero" json:"received"`
 	Rates    status.Bytes `cbor:"8,keyasint,omitzero" json:"rates"`
 	// Releases start with the most recent.

@@ -99,9 +99,9 @@ func (in *Injector) takers(pool []*machine.Machine) []*machine.Machine {
 	return pool
 }
 
-// named returns the machines that hold an office, by the word of one undisturbed
+// named returns the machines that hold a role, by the word of one undisturbed
 // node in each site.
-func (in *Injector) named(ctx context.Context, pool []*machine.Machine, office func(status.Node) string) []*machine.Machine {
+func (in *Injector) named(ctx context.Context, pool []*machine.Machine, role func(status.Node) string) []*machine.Machine {
 	witnesses := make([]*machine.Machine, len(in.Plan.Sites))
 	in.mu.Lock()
 	for _, m := range in.Machines {
@@ -112,7 +112,7 @@ func (in *Injector) named(ctx context.Context, pool []*machine.Machine, office f
 	in.mu.Unlock()
 	of := statuses(ctx, slices.DeleteFunc(slices.Clone(witnesses), func(m *machine.Machine) bool { return m == nil }))
 	return slices.DeleteFunc(pool, func(m *machine.Machine) bool {
-		return office(of[witnesses[m.Host.Site]]) != m.Node.Listen.String()
+		return role(of[witnesses[m.Host.Site]]) != m.Node.Listen.String()
 	})
 }
 

@@ -19,7 +19,7 @@ const overtime = 30 * time.Second
 // pull's wait does not include the lab's own queue.
 var launches = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-// Ask is a user's wish for some files.
+// Ask is a user's request for some files.
 type Ask struct {
 	client.Request
 	Expect history.Expect

@@ -10,7 +10,7 @@ import (
 
 // setFloors gives every pull its floors. That waits until the run is over, because a pull shares links with those
 // that come after it.
-func (s *stock) setFloors(pulls []history.Pull) {
+func (s *tracker) setFloors(pulls []history.Pull) {
 	ends := map[int]*history.Pull{}
 	for i := range pulls {
 		ends[pulls[i].Request] = &pulls[i] // a pull that repeats a killed one comes later
@@ -35,7 +35,7 @@ func (s *stock) setFloors(pulls []history.Pull) {
 }
 
 // site describes a site for its floors, and returns the number in the plan of each of its requests.
-func (s *stock) site(index int, ends map[int]*history.Pull) (site floor.Site, numbers []int) {
+func (s *tracker) site(index int, ends map[int]*history.Pull) (site floor.Site, numbers []int) {
 	site.Origin = int64(s.plan.OriginRate(index))
 	site.Between = s.inflows(index)
 	for i, n := range s.plan.Nodes {

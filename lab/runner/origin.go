@@ -121,12 +121,12 @@ func (r *run) request(pull scenario.Pull) client.Request {
 func (r *run) askFor(i int) machine.Ask {
 	pull := r.plan.Pulls[i]
 	ask := machine.Ask{Request: r.request(pull), Wanted: func() []history.Release { return r.versions(pull.Repo, pull.Files) }}
-	ask.First = !r.stock.siteHolds(pull.Node, ask.Files) && !slices.ContainsFunc(r.plan.Pulls[:i], func(earlier scenario.Pull) bool {
+	ask.First = !r.tracker.siteHolds(pull.Node, ask.Files) && !slices.ContainsFunc(r.plan.Pulls[:i], func(earlier scenario.Pull) bool {
 		return earlier.Repo == pull.Repo && r.plan.Nodes[earlier.Node].Site == r.plan.Nodes[pull.Node].Site
 	})
 	ask.Number = i
-	r.stock.want(pull.Node, ask.Files)
-	ask.Starting = func() { r.stock.noteStart(i, ask.Files) }
+	r.tracker.want(pull.Node, ask.Files)
+	ask.Starting = func() { r.tracker.noteStart(i, ask.Files) }
 	if pull.Fails {
 		ask.Expect = history.Failure
 	}

@@ -47,7 +47,7 @@ type run struct {
 	hub      *hub.Hub
 	machines []*machine.Machine
 	rates    rates
-	stock    *stock
+	tracker  *tracker
 	history  history.History
 	// coordinators holds the listen address of each site's first coordinator.
 	coordinators sync.Map
@@ -93,7 +93,7 @@ func (r *run) warmUp(ctx context.Context) error {
 func (r *run) play(ctx context.Context) error {
 	during, stop := context.WithCancel(ctx)
 	defer stop()
-	faults := injector.New(injector.Target{Lab: r.lab, Plan: r.plan, Hub: r.hub, Machines: r.machines, Progress: r.stock.progress, Say: r.say})
+	faults := injector.New(injector.Target{Lab: r.lab, Plan: r.plan, Hub: r.hub, Machines: r.machines, Progress: r.tracker.progress, Say: r.say})
 	faults.Before(during)
 	_ = r.each(func(m *machine.Machine) error { m.StartClock(); return nil })
 	r.say("starting %d pulls", len(r.plan.Pulls))
@@ -133,7 +133,7 @@ func (r *run) ask(ctx context.Context, work *errgroup.Group) (wait func()) {
 		asks[i] = r.askFor(i)
 	}
 	start, answers := time.Now(), make([]chan struct{}, len(r.plan.Pulls))
-	r.stock.startClock()
+	r.tracker.startClock()
 	for i, pull := range r.plan.Pulls {
 		answers[i] = make(chan struct{})
 		work.Go(func() error {
@@ -143,7 +143,7 @@ func (r *run) ask(ctx context.Context, work *errgroup.Group) (wait func()) {
 			}
 			complete, err := r.machines[pull.Node].Ask(ctx, asks[i])
 			if complete {
-				r.stock.add(pull.Node, asks[i].Files)
+				r.tracker.add(pull.Node, asks[i].Files)
 			}
 			return err
 		})
@@ -172,7 +172,7 @@ func (r *run) record() *history.History {
 		h.Sites = append(h.Sites, history.Site{
 			Name:       site.Name,
 			OriginRate: int64(r.plan.OriginRate(i)),
-			FromSites:  r.lab.Network.FromSites(i) - r.stock.fromSitesBefore[i],
+			FromSites:  r.lab.Network.FromSites(i) - r.tracker.fromSitesBefore[i],
 		})
 	}
 	for i, m := range r.machines {
@@ -186,7 +186,7 @@ func (r *run) record() *history.History {
 		h.Nodes = append(h.Nodes, node)
 		m.Record(h)
 	}
-	r.stock.setFloors(h.Pulls)
+	r.tracker.setFloors(h.Pulls)
 	for i := range h.Faults {
 		h.Faults[i].Until = min(h.Faults[i].Until, h.End)
 	}

@@ -57,7 +57,7 @@ func (r *run) addMachines(context.Context) (err error) {
 		cfg.Node.Data = cfg.Disk.Data()
 		r.machines = append(r.machines, machine.New(r.lab, cfg))
 	}
-	r.stock = newStock(r)
+	r.tracker = newTracker(r)
 	return nil
 }
 
@@ -145,7 +145,7 @@ func (r *run) hold(ctx context.Context) error {
 		return fmt.Errorf("give a node its files beforehand: %w", err)
 	}
 	for i, held := range r.plan.Held {
-		r.stock.add(held.Node, requests[i].Files)
+		r.tracker.add(held.Node, requests[i].Files)
 		for _, f := range requests[i].Files {
 			r.history.Adds = append(r.history.Adds, history.Add{At: r.lab.Now(), Node: r.machines[held.Node].Name, File: f.SHA256})
 		}

@@ -34,7 +34,7 @@ func (a *audit) compare(piece int) {
 		a.begun = true
 		if a.matches(piece, c) {
 			if !a.differed && piece >= a.First {
-				a.member.Audited(a.Key, piece+1)
+				a.core.Audited(a.Key, piece+1)
 			}
 			a.compare(piece + 1)
 			return

@@ -140,7 +140,7 @@ func TestTheNextCoordinatorKnowsOfEveryLease(t *testing.T) {
 		"slack is not spent again after a restart of the site": {
 			nodes: 3,
 			faults: []sim.Fault{
-				fault(sim.Hoard, 3.9, 18, 2), fault(sim.Pause, 4, 8, 2), fault(sim.Kill, 7.5, 8.5, 0, 1),
+				fault(sim.SlowUpload, 3.9, 18, 2), fault(sim.Pause, 4, 8, 2), fault(sim.Kill, 7.5, 8.5, 0, 1),
 				fault(sim.Kill, 8.1, 8.5, 2), fault(sim.Pause, 11, 18, 2),
 			},
 			pulls: map[int]float64{2: 2, 1: 4},

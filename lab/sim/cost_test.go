@@ -14,7 +14,7 @@ func TestOneFaultCostsTheOthersSeconds(t *testing.T) {
 	const limit = size/rate*time.Second + 5*time.Second
 	var faults []sim.Fault
 	for _, kind := range []sim.Kind{
-		sim.Kill, sim.PowerOff, sim.Leave, sim.Pause, sim.Throttle, sim.Hoard, sim.Split, sim.Mute, sim.Deafen, sim.Sever,
+		sim.Kill, sim.PowerOff, sim.Leave, sim.Pause, sim.Throttle, sim.SlowUpload, sim.Split, sim.Mute, sim.Deafen, sim.Sever,
 	} {
 		for _, aim := range []sim.Role{sim.Coordinator, sim.Successor, sim.Fetcher} {
 			for _, progress := range []float64{0.001, 0.5, 0.99} {
@@ -61,7 +61,7 @@ func TestAHubFailureDoesNotHideABadUploader(t *testing.T) {
 		for _, progress := range []float64{0.001, 0.1, 0.3, 0.5, 0.7} {
 			for _, delay := range []time.Duration{0, time.Second, 2 * time.Second} {
 				pairs = append(pairs, []sim.Fault{
-					{Kind: sim.Hoard, Aim: sim.Fetcher, Count: 1, Progress: progress, For: 2 * time.Minute},
+					{Kind: sim.SlowUpload, Aim: sim.Fetcher, Count: 1, Progress: progress, For: 2 * time.Minute},
 					{Kind: kind, Aim: sim.Anyone, Progress: progress, Delay: delay, For: failure},
 				})
 			}

@@ -154,7 +154,7 @@ type slot struct {
 	busyUntil time.Duration
 }
 
-func (p *process) takeStock() {
+func (p *process) reportStored() {
 	for _, f := range p.disk.files {
 		state := wire.Unproven
 		if f.sealed && f.trusted {
@@ -164,7 +164,7 @@ func (p *process) takeStock() {
 		if f.sealed {
 			id = manifest.Hash{1}
 		}
-		p.member.Stored(f.key, state, id)
+		p.core.Stored(f.key, state, id)
 	}
 	p.storeOldFiles()
 }
@@ -187,7 +187,7 @@ func (p *process) load(sl *slot, proven bool) {
 	} else if sl.file.sealed {
 		state = wire.Sealed
 	}
-	p.member.Loaded(sl.key, state, sl.file.held.Clone(), manifest.Hash{}, proven)
+	p.core.Loaded(sl.key, state, sl.file.held.Clone(), manifest.Hash{}, proven)
 }
 
 // Open implements member.Host.
@@ -204,7 +204,7 @@ func (p *process) Open(key source.Key, create bool) {
 	p.operate(key, takes, func(sl *slot) {
 		switch sl.file = p.disk.file(key); {
 		case sl.file == nil && !create:
-			p.member.Loaded(key, wire.Gone, nil, manifest.Hash{}, false)
+			p.core.Loaded(key, wire.Gone, nil, manifest.Hash{}, false)
 			return
 		case sl.file == nil:
 			sl.file = newFile(key)

@@ -97,7 +97,7 @@ func (d dice) pulls(sites []Site, release int) []Pull {
 
 func (d dice) fault(s Scenario) Fault {
 	f := Fault{
-		Kind: oneOf(d, Kill, Kill, Wipe, PowerOff, PowerOff, Leave, Pause, Pause, Throttle, Hoard, Rot,
+		Kind: oneOf(d, Kill, Kill, Wipe, PowerOff, PowerOff, Leave, Pause, Pause, Throttle, SlowUpload, Rot,
 			Split, Split, Mute, Deafen, Sever, Isolate,
 			HubErrors, HubThrottles, HubStalls, HubDown, IgnoreRange, FlipBit),
 		Site:     d.IntN(len(s.Sites)),

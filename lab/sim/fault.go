@@ -102,9 +102,9 @@ func (w *world) harm(m *machine, f Fault) {
 	case CutFromHub:
 		m.hubCuts++
 		w.mend(f, m.name, func() { m.hubCuts-- })
-	case Throttle, Hoard:
+	case Throttle, SlowUpload:
 		pipes := []*pipe{&m.up, &m.down}
-		if f.Kind == Hoard {
+		if f.Kind == SlowUpload {
 			pipes = pipes[:1]
 		}
 		for _, pipe := range pipes {
@@ -224,7 +224,7 @@ func (s *place) coordinator() (coordinator *machine) {
 		if m.process == nil {
 			continue
 		}
-		if view := m.process.member.View(); view.Coordinator == m.addr && view.Members > most {
+		if view := m.process.core.View(); view.Coordinator == m.addr && view.Members > most {
 			coordinator, most = m, view.Members
 		}
 	}

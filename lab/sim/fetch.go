@@ -57,7 +57,7 @@ func (f *fetch) keep(piece int, c content) {
 	if !f.file.held.Test(uint(piece)) {
 		f.kept += f.Key.Layout().Length(piece)
 		f.store(f.file, piece, c)
-		f.member.Fetched(f.Key, piece)
+		f.core.Fetched(f.Key, piece)
 		f.checkCache()
 	}
 }
@@ -76,7 +76,7 @@ func (f *fetch) finish(why *errcode.Error) {
 		if sl := f.slots[f.Key]; f.Audit && sl != nil && sl.loaded {
 			f.Seal(f.Key)
 		}
-		f.member.Returned(ret)
+		f.core.Returned(ret)
 	})
 }
 

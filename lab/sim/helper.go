@@ -86,7 +86,7 @@ func (p *process) storeCached(key source.Key) {
 func (p *process) Locate(key source.Key) {
 	listing := p.world.releases[key.Digest[1]].listing
 	p.later(0, func() {
-		p.member.Send(&wire.Source{Key: key, Repo: listing.Repo, Commit: listing.Commit, Path: fileName(key)})
+		p.core.Send(&wire.Source{Key: key, Repo: listing.Repo, Commit: listing.Commit, Path: fileName(key)})
 	})
 }
 

@@ -151,7 +151,7 @@ func (l *link) end(cause wire.Cause) {
 	p := l.owner
 	l.closed, l.uploads = true, nil
 	p.links = slices.DeleteFunc(p.links, func(other *link) bool { return other == l })
-	p.later(0, func() { p.member.Closed(l, cause) })
+	p.later(0, func() { p.core.Closed(l, cause) })
 }
 
 func (l *link) transmit(s segment) {
@@ -199,7 +199,7 @@ func (l *link) receive(s segment) {
 	switch p := l.owner; {
 	case l.closed:
 	case s.message != nil:
-		p.post(func() { p.member.Receive(l, s.message) })
+		p.post(func() { p.core.Receive(l, s.message) })
 	case s.piece != nil:
 		p.post(func() { p.arrive(l, s.piece) })
 	default:

@@ -95,7 +95,7 @@ type machine struct {
 // process is one run of a node's daemon, and its member's host.
 type process struct {
 	*machine
-	member *core.Member
+	core *core.Node
 
 	inbox     []func()
 	busyUntil time.Duration
@@ -146,8 +146,8 @@ func (m *machine) boot() {
 			cfg.Remotes[other.name] = other.seeds
 		}
 	}
-	p.member = core.New(w.date(), cfg, p)
-	p.post(p.takeStock)
+	p.core = core.New(w.date(), cfg, p)
+	p.post(p.reportStored)
 	for _, pull := range m.pulls {
 		pull.resume()
 	}
@@ -167,8 +167,8 @@ func (m *machine) stop(how Kind) {
 		f.excuseUnstored()
 	}
 	if how == Leave && p.pauses == 0 {
-		p.member.Wake(m.world.date())
-		p.member.Leave()
+		p.core.Wake(m.world.date())
+		p.core.Leave()
 		m.die()
 	} else {
 		m.disk.distrust()
@@ -215,11 +215,11 @@ func (p *process) rouse() {
 func (p *process) turn() {
 	w, inputs := p.world, p.inbox
 	p.inbox, p.busyUntil = nil, w.now+turnTime
-	p.member.Wake(w.date())
+	p.core.Wake(w.date())
 	for _, input := range inputs {
 		input()
 	}
-	if next := p.member.Flush(); !next.Equal(p.due) {
+	if next := p.core.Flush(); !next.Equal(p.due) {
 		p.due = next
 		w.at(next.Sub(epoch), func() {
 			if p.due.Equal(next) {
@@ -237,11 +237,11 @@ func (p *process) resume() {
 	if p.pauses--; !p.running() {
 		return
 	}
-	backlog := p.inbox
+	queued := p.inbox
 	if p.world.rand.IntN(2) == 0 {
 		p.inbox = nil
 		p.turn()
-		p.inbox = append(backlog, p.inbox...)
+		p.inbox = append(queued, p.inbox...)
 	}
 	p.rouse()
 }

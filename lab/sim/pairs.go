@@ -9,7 +9,7 @@ import (
 // Kinds lists every kind of fault.
 func Kinds() []Kind {
 	return []Kind{
-		Kill, Wipe, PowerOff, Leave, Pause, Throttle, Hoard, Rot,
+		Kill, Wipe, PowerOff, Leave, Pause, Throttle, SlowUpload, Rot,
 		Split, Mute, Deafen, Sever, Isolate,
 		HubErrors, HubThrottles, HubStalls, HubDown, IgnoreRange, FlipBit,
 		ThrottleToken, CutFromHub,

@@ -43,7 +43,7 @@ type pull struct {
 	lacks   []source.Key
 	// asking is set until the listing has come, and wishing from then on. Neither
 	// is while no process runs.
-	asking, wishing bool
+	asking, wanting bool
 }
 
 func (m *machine) pull(spec Pull) {
@@ -66,12 +66,12 @@ func (p *pull) resume() {
 	host := p.machine.process
 	p.asking = true
 	p.machine.world.waiting++
-	host.post(func() { host.member.Ask(p.question) })
+	host.post(func() { host.core.Ask(p.question) })
 }
 
 func (p *pull) suspend() {
-	if p.asking || p.wishing {
-		p.asking, p.wishing = false, false
+	if p.asking || p.wanting {
+		p.asking, p.wanting = false, false
 		p.machine.world.waiting--
 	}
 }
@@ -89,9 +89,9 @@ func (p *pull) cancel() {
 	p.end()
 	if host := p.machine.process; host != nil {
 		host.post(func() {
-			host.member.Withdraw(p.question)
+			host.core.Withdraw(p.question)
 			for _, key := range p.lacks {
-				host.member.Want(key, wire.Want{})
+				host.core.Want(key, wire.Want{})
 			}
 		})
 	}
@@ -109,11 +109,11 @@ func (p *process) Answered(answer *wire.Answer) {
 	p.post(func() {
 		for _, pull := range p.pulls {
 			if pull.asking && pull.question == answer.Question {
-				pull.asking, pull.wishing = false, true
+				pull.asking, pull.wanting = false, true
 				want := pull.want
 				want.Credential = p.credential
 				for _, key := range pull.lacks {
-					p.member.Want(key, want)
+					p.core.Want(key, want)
 				}
 			}
 		}
@@ -124,10 +124,10 @@ func (p *process) Answered(answer *wire.Answer) {
 func (p *process) deliver(key source.Key) {
 	for _, pull := range slices.Clone(p.pulls) {
 		i := slices.Index(pull.lacks, key)
-		if !pull.wishing || i < 0 {
+		if !pull.wanting || i < 0 {
 			continue
 		}
-		p.post(func() { p.member.Want(key, wire.Want{}) })
+		p.post(func() { p.core.Want(key, wire.Want{}) })
 		if pull.lacks = slices.Delete(pull.lacks, i, i+1); len(pull.lacks) > 0 {
 			continue
 		}
@@ -159,17 +159,17 @@ func (p *process) Lookup(m *wire.Lookup) {
 		i := slices.IndexFunc(p.world.releases, func(r *release) bool { return r.question == m.Question })
 		answer.Listing = p.world.releases[i].listing
 	}
-	p.later(takes, func() { p.member.Send(answer) })
+	p.later(takes, func() { p.core.Send(answer) })
 }
 
 // Recall implements member.Host.
 func (p *process) Recall(q wire.Question) {
-	p.later(diskDelay, func() { p.member.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
+	p.later(diskDelay, func() { p.core.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
 }
 
 // Probe implements member.Host.
 func (p *process) Probe() {
 	if !p.hubSilent() && p.site.hub.faults[HubDown] == 0 {
-		p.later(p.site.HubDelay, func() { p.member.Send(&wire.Probe{}) })
+		p.later(p.site.HubDelay, func() { p.core.Send(&wire.Probe{}) })
 	}
 }

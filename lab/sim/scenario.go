@@ -100,14 +100,14 @@ type Kind string
 
 // The faults of machines.
 const (
-	Kill     Kind = "kill"      // the process dies; its machine refuses connections
-	Wipe     Kind = "wipe"      // the same, and it comes back with an empty disk
-	PowerOff Kind = "power-off" // the machine falls silent, and loses its last writes
-	Leave    Kind = "leave"     // the process says goodbye and stops
-	Pause    Kind = "pause"     // the process freezes; its kernel goes on
-	Throttle Kind = "throttle"  // its link slows to a crawl, both ways
-	Hoard    Kind = "hoard"     // it receives at full speed and sends at a crawl
-	Rot      Kind = "rot"       // one piece on its disk goes bad
+	Kill       Kind = "kill"      // the process dies; its machine refuses connections
+	Wipe       Kind = "wipe"      // the same, and it comes back with an empty disk
+	PowerOff   Kind = "power-off" // the machine falls silent, and loses its last writes
+	Leave      Kind = "leave"     // the process says goodbye and stops
+	Pause      Kind = "pause"     // the process freezes; its kernel goes on
+	Throttle   Kind = "throttle"  // its link slows to a crawl, both ways
+	SlowUpload Kind = "hoard"     // it receives at full speed and sends at a crawl
+	Rot        Kind = "rot"       // one piece on its disk goes bad
 )
 
 // The faults of the network. None of them keeps a machine from the hub.

@@ -70,7 +70,7 @@ func (p *process) storeOldFiles() {
 	machine := slices.Index(p.site.machines, p.machine)
 	for i, stored := 0, 0; stored < p.world.OldFiles; i++ {
 		if (i+machine)%8 != 0 {
-			p.member.Stored(source.Key{Kind: source.SHA256, Size: int64(i)}, wire.Sealed, manifest.Hash{1})
+			p.core.Stored(source.Key{Kind: source.SHA256, Size: int64(i)}, wire.Sealed, manifest.Hash{1})
 			stored++
 		}
 	}

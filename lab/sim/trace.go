@@ -21,7 +21,7 @@ func (w *world) nameOf(addr wire.Addr) string {
 }
 
 func (p *process) traceCoordinator() {
-	if now := p.member.View().Coordinator; now != p.follows {
+	if now := p.core.View().Coordinator; now != p.follows {
 		p.follows = now
 		p.world.say(p.name, "follows %s", p.world.nameOf(now))
 	}

@@ -95,7 +95,7 @@ func (p *process) arrive(l *link, u *upload) {
 		delete(sl.begun, u.Index)
 		p.store(sl.file, u.Index, u.content)
 	}
-	p.member.Arrived(l, &u.Piece, outcome)
+	p.core.Arrived(l, &u.Piece, outcome)
 }
 
 // AcceptCoded does nothing, since simulated pieces have no content to code.

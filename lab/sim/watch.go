@@ -69,7 +69,7 @@ func (w *world) trouble() string {
 			if m.process == nil {
 				continue
 			}
-			if view := m.process.member.View(); coordinator == nil || view.Coordinator != coordinator.addr || view.Members != running {
+			if view := m.process.core.View(); coordinator == nil || view.Coordinator != coordinator.addr || view.Members != running {
 				return fmt.Sprintf("no agreement: %s follows %s with %d members, of %d running",
 					m.name, w.nameOf(view.Coordinator), view.Members, running)
 			}
@@ -81,12 +81,12 @@ func (w *world) trouble() string {
 func (p *pull) trouble() string {
 	m := p.machine
 	if p.asking {
-		return fmt.Sprintf("no listing: %s still asks for %s (%q)", m.name, p.listing.Repo, m.process.member.Adrift())
+		return fmt.Sprintf("no listing: %s still asks for %s (%q)", m.name, p.listing.Repo, m.process.core.WhyNoCoordinator())
 	}
 	key, held := p.lacks[0], uint(0)
 	if f := m.disk.file(key); f != nil {
 		held = f.held.Count()
 	}
 	return fmt.Sprintf("unfinished: %s has %d of %d pieces of %s (%q)",
-		m.name, held, key.Layout().Pieces(), fileName(key), m.process.member.Waiting(key))
+		m.name, held, key.Layout().Pieces(), fileName(key), m.process.core.Waiting(key))
 }

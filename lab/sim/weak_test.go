@@ -37,7 +37,7 @@ func TestWeakAskersAreServedThroughCachesSmallerThanTheRelease(t *testing.T) {
 }
 
 func TestTheBoundHoldsWhenHelpersOfWeakAskersFail(t *testing.T) {
-	kinds := []sim.Kind{sim.Kill, sim.PowerOff, sim.Pause, sim.Hoard, sim.Split}
+	kinds := []sim.Kind{sim.Kill, sim.PowerOff, sim.Pause, sim.SlowUpload, sim.Split}
 	scenario := func(i int) sim.Scenario {
 		s := weakAskers(uint64(i), 10*time.Second)
 		s.Faults = []sim.Fault{{

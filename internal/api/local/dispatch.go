@@ -17,8 +17,8 @@ type Dispatcher interface {
 	Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error
 }
 
-// turnout is a site's reply to an order, with the site of the node that got it.
-type turnout struct {
+// jobStatus is a site's reply to an order, with the site of the node that got it.
+type jobStatus struct {
 	Home string `json:"home"`
 	wire.JobStatus
 }
@@ -42,7 +42,7 @@ func (c Client) ResolveOrder(ctx context.Context, target source.Target, token st
 	}
 }
 
-// Order keeps an order standing until ctx ends, and passes on its turnouts. For a
+// Order keeps an order standing until ctx ends, and passes on its job statuses. For a
 // withdrawn order it returns once that is sent. Only root and the daemon's user may.
 func (c Client) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error {
 	call, err := c.start(ctx, request{Order: &order})
@@ -57,8 +57,8 @@ func (c Client) Order(ctx context.Context, order wire.Order, heard func(home str
 			return nil
 		case err != nil:
 			return err
-		case r.Turnout != nil:
-			heard(r.Turnout.Home, r.Turnout.JobStatus)
+		case r.JobStatus != nil:
+			heard(r.JobStatus.Home, r.JobStatus.JobStatus)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (x *exchange) dispatch(ctx context.Context, r request) error {
 		return errcode.New(errcode.Denied, "only root and the daemon's user may prefetch; try sudo")
 	}
 	if r.Order != nil {
-		return node.Order(ctx, *r.Order, func(home string, t wire.JobStatus) { x.tell(reply{Turnout: &turnout{home, t}}) })
+		return node.Order(ctx, *r.Order, func(home string, t wire.JobStatus) { x.tell(reply{JobStatus: &jobStatus{home, t}}) })
 	}
 	target, err := source.ParseTarget(r.ResolveOrder.Target.String())
 	if err != nil {

@@ -22,7 +22,7 @@
 //	        then keep     → held
 //	volumes               → volumes
 //	resolve order         → waiting…, listing
-//	order                 → turnout…
+//	order                 → jobStatus…
 //
 // A problem may take the place of any reply, and ends the exchange.
 package local
@@ -93,7 +93,7 @@ type reply struct {
 	Volumes     *volumesReply     `json:"volumes,omitempty"`
 	ID          manifest.Hash     `json:"id,omitzero"`
 	Publication *Publication      `json:"publication,omitempty"`
-	Turnout     *turnout          `json:"turnout,omitempty"`
+	JobStatus   *jobStatus        `json:"turnout,omitempty"`
 }
 
 // Resolved is what a target turned out to mean.

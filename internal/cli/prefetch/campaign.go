@@ -1,4 +1,4 @@
-// Package prefetch decides how an order is going, from the turnouts that reach its
+// Package prefetch decides how an order is going, from the job statuses that reach its
 // issuer. The issuer holds the only state that must last: which machines were ever
 // selected. So a machine that restarts, or that a coordinator forgets, still counts.
 //
@@ -16,7 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// staleAfter is how old a turnout can be and still speak for its site. It allows
+// staleAfter is how old a job status can be and still speak for its site. It allows
 // for the slower rounds of large sites.
 func staleAfter(machines int) time.Duration {
 	return 4*time.Second + time.Duration(machines)*4*time.Millisecond
@@ -37,15 +37,15 @@ type Campaign struct {
 	order wire.Order
 	terms Terms
 	began time.Time
-	// heard is when any turnout last came. Until one has, the sites are not known.
+	// heard is when any job status last came. Until one has, the sites are not known.
 	heard time.Time
 	sites map[string]*site
 }
 
 type site struct {
-	// heard is when a turnout last came, and since when the site has been waited for.
+	// heard is when a job status last came, and since when the site has been waited for.
 	heard, since time.Time
-	counted      bool // some turnout has listed the whole site
+	counted      bool // some job status has listed the whole site
 	unsure       string
 	machines     map[wire.Addr]*machine
 }
@@ -70,7 +70,7 @@ func (c *Campaign) include(now time.Time, name string) {
 	}
 }
 
-// Hear takes a turnout; home is the issuer's own site. It fails if the order names
+// Hear takes a job status; home is the issuer's own site. It fails if the order names
 // a site that cannot be reached from there.
 func (c *Campaign) Hear(now time.Time, home string, t wire.JobStatus) error {
 	if t.Order != c.order.ID {
@@ -129,15 +129,15 @@ func (m *machine) miss() {
 	}
 }
 
-// Standing returns how the order is going.
-func (c *Campaign) Standing(now time.Time) Standing {
-	st := Standing{Elapsed: now.Sub(c.began), Expect: max(c.terms.Expect, 1), Over: true}
+// Status returns how the order is going.
+func (c *Campaign) Status(now time.Time) Status {
+	st := Status{Elapsed: now.Sub(c.began), Expect: max(c.terms.Expect, 1), Over: true}
 	if c.heard.IsZero() {
 		st.Waiting = "this machine's site has no coordinator that answers"
 		st.Over = st.Elapsed > c.terms.Patience
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.sites)) {
-		row, over := c.sites[name].standing(now, name, c.terms)
+		row, over := c.sites[name].status(now, name, c.terms)
 		st.Sites, st.Over = append(st.Sites, row), st.Over && over
 	}
 	st.sum()
@@ -147,8 +147,8 @@ func (c *Campaign) Standing(now time.Time) Standing {
 	return st
 }
 
-// standing also reports whether there is nothing more to wait for in the site.
-func (s *site) standing(now time.Time, name string, terms Terms) (row Site, over bool) {
+// status also reports whether there is nothing more to wait for in the site.
+func (s *site) status(now time.Time, name string, terms Terms) (row Site, over bool) {
 	row.Name, over = name, true
 	stale := now.Sub(s.heard) > staleAfter(len(s.machines))
 	for _, m := range slices.SortedFunc(maps.Values(s.machines), func(a, b *machine) int { return a.Addr.Compare(b.Addr) }) {

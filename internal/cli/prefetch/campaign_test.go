@@ -12,15 +12,15 @@ import (
 
 const patience = time.Minute
 
-// step is a turnout, and then the verdict that must follow. Each letter of machines
-// is a machine's phase, or a dot if it is not listed. No site means no turnout.
+// step is a job status, and then the verdict that must follow. Each letter of machines
+// is a machine's phase, or a dot if it is not listed. No site means no job status.
 type step struct {
 	after                time.Duration
 	site, machines, want string
 	unsure               bool
 }
 
-func (s step) turnout() wire.JobStatus {
+func (s step) jobStatus() wire.JobStatus {
 	phases := map[rune]wire.Phase{'w': wire.Working, 'd': wire.Done, 'f': wire.Failed, 's': wire.Silent, '?': wire.Unknown}
 	t := wire.JobStatus{Order: 1, Site: s.site, Others: []string{"far"}}
 	if s.unsure {
@@ -35,7 +35,7 @@ func (s step) turnout() wire.JobStatus {
 	return t
 }
 
-func verdict(st prefetch.Standing) string {
+func verdict(st prefetch.Status) string {
 	switch {
 	case !st.Over:
 		return "wait"
@@ -81,10 +81,10 @@ func TestVerdicts(t *testing.T) {
 		c := prefetch.New(now, test.order, prefetch.Terms{Size: 1, Expect: test.expect, Patience: patience})
 		for i, s := range test.steps {
 			now = now.Add(s.after)
-			if err := c.Hear(now, "home", s.turnout()); err != nil {
+			if err := c.Hear(now, "home", s.jobStatus()); err != nil {
 				t.Fatal(err)
 			}
-			if st := c.Standing(now); verdict(st) != s.want || len(st.Unfinished) != st.Machines-st.Done {
+			if st := c.Status(now); verdict(st) != s.want || len(st.Unfinished) != st.Machines-st.Done {
 				t.Errorf("%s, step %d: %s, want %s: %+v", name, i, verdict(st), s.want, st)
 			}
 		}
@@ -93,7 +93,7 @@ func TestVerdicts(t *testing.T) {
 
 func TestAnUnknownSiteIsRefused(t *testing.T) {
 	c := prefetch.New(time.Time{}, wire.Order{ID: 1, Sites: []string{"far", "atlantis"}}, prefetch.Terms{})
-	if err := c.Hear(time.Time{}, "home", step{site: "home"}.turnout()); !errcode.Is(err, errcode.Invalid) {
+	if err := c.Hear(time.Time{}, "home", step{site: "home"}.jobStatus()); !errcode.Is(err, errcode.Invalid) {
 		t.Errorf("got %v", err)
 	}
 }

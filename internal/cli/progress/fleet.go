@@ -85,7 +85,7 @@ func (v *Fleet) Planned(order wire.Order, count int, size int64) {
 }
 
 // Show shows how an order is going, unless it has just been shown.
-func (v *Fleet) Show(st prefetch.Standing) {
+func (v *Fleet) Show(st prefetch.Status) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	pause := 10 * time.Second
@@ -122,7 +122,7 @@ func (v *Fleet) draw(lines []string) {
 }
 
 // Ended closes an order, and names every machine that did not finish.
-func (v *Fleet) Ended(st prefetch.Standing) {
+func (v *Fleet) Ended(st prefetch.Status) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	text := strings.Join(unfinished(st), "\n")

@@ -18,7 +18,7 @@ import (
 const shownStragglers = 6
 
 // fleetTable is a bar for each site, and the worst stragglers.
-func fleetTable(st prefetch.Standing, width int) (lines []string) {
+func fleetTable(st prefetch.Status, width int) (lines []string) {
 	sites := st.Sites
 	if len(sites) > 1 {
 		sites = append(slices.Clone(sites), allSites(st))
@@ -46,7 +46,7 @@ func fleetTable(st prefetch.Standing, width int) (lines []string) {
 	return append(lines, stragglerLines(st.Stragglers, shownStragglers)...)
 }
 
-func fleetLog(st prefetch.Standing) []string {
+func fleetLog(st prefetch.Status) []string {
 	lines := []string{fmt.Sprintf("%3d%%  %s", share(st.Count),
 		list(fmt.Sprintf("%d of %s done", st.Done, english.Plural(st.Machines, "machine", "")), pace(st.Count, paceSetter(st, allSites(st))), st.Waiting))}
 	return slices.Concat(lines, uncounted(st), stragglerLines(st.Stragglers, shownStragglers))
@@ -62,12 +62,12 @@ func share(c prefetch.Count) int64 {
 
 const allName = "All sites" // No site's name has a space.
 
-func allSites(st prefetch.Standing) prefetch.Site {
+func allSites(st prefetch.Status) prefetch.Site {
 	return prefetch.Site{Name: allName, Count: st.Count}
 }
 
 // paceSetter returns the site itself or, for all of them, the one that will end last.
-func paceSetter(st prefetch.Standing, s prefetch.Site) prefetch.Count {
+func paceSetter(st prefetch.Status, s prefetch.Site) prefetch.Count {
 	left := func(s prefetch.Site) int64 { return min(s.Rate, 1) * (s.Size - s.Held) / max(s.Rate, 1) }
 	if s.Name == allName && len(st.Sites) > 0 {
 		s = slices.MaxFunc(st.Sites, func(a, b prefetch.Site) int { return cmp.Compare(left(a), left(b)) })
@@ -80,7 +80,7 @@ func pace(c, setter prefetch.Count) string {
 	return list(frame{Rate: c.Rate}.speed(), frame{Held: setter.Held, Size: setter.Size, Rate: setter.Rate}.eta())
 }
 
-func uncounted(st prefetch.Standing) (lines []string) {
+func uncounted(st prefetch.Status) (lines []string) {
 	for _, s := range st.Sites {
 		if s.Waiting != "" {
 			lines = append(lines, fmt.Sprintf("  site %s: %s", s.Name, s.Waiting))
@@ -120,7 +120,7 @@ func trouble(s prefetch.Straggler) string {
 
 // unfinished names every machine that failed or is silent. Those that were merely
 // still at work may be the whole fleet, so only the slowest are named.
-func unfinished(st prefetch.Standing) []string {
+func unfinished(st prefetch.Status) []string {
 	var stuck, working []prefetch.Straggler
 	for _, s := range st.Unfinished {
 		if s.State == "working" {

@@ -11,25 +11,25 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// canvassed is the coordinator as its desk sees it.
-type canvassed struct{ *Coordinator }
+// lookupSite is the coordinator as its broker sees it.
+type lookupSite struct{ *Coordinator }
 
-func (c canvassed) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
+func (c lookupSite) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
 
-func (c canvassed) SendToSites(m wire.Message) {
+func (c lookupSite) SendToSites(m wire.Message) {
 	for _, s := range c.sites {
 		s.Send(m)
 	}
 }
 
-func (c canvassed) WallTime(now time.Time) time.Time {
+func (c lookupSite) WallTime(now time.Time) time.Time {
 	if c.cfg.WallTime == nil {
 		return now
 	}
 	return c.cfg.WallTime(now)
 }
 
-func (c canvassed) Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool) {
+func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
 	everyone = present == all && c.roster.Blocked(c.now) == ""
 	for _, m := range c.roster.Present(present) {
@@ -46,32 +46,32 @@ func (c canvassed) Canvass(recall *wire.Recall, remote bool) (asked int, everyon
 	return asked, everyone
 }
 
-// mustered is the coordinator as its board sees it.
-type mustered struct{ *Coordinator }
+// jobsSite is the coordinator as its board sees it.
+type jobsSite struct{ *Coordinator }
 
 func newBoard(c *Coordinator) *jobs.Board {
-	cfg := jobs.Config{Self: c.cfg.Self, Name: c.cfg.Site, Census: c.census, Site: mustered{c}}
+	cfg := jobs.Config{Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}}
 	for _, s := range c.sites {
 		cfg.Others = append(cfg.Others, s.Name)
 	}
 	return jobs.NewBoard(cfg)
 }
 
-func (c mustered) Roll() (roll []jobs.Member) {
+func (c jobsSite) Members() (members []jobs.Recipient) {
 	for m, present := range c.roster.All() {
-		entry := jobs.Member{Addr: m.Addr}
+		entry := jobs.Recipient{Addr: m.Addr}
 		if present {
 			entry.Link = m.Link
 		}
-		roll = append(roll, entry)
+		members = append(members, entry)
 	}
-	return roll
+	return members
 }
 
-func (c mustered) Unsure() string { return c.roster.Blocked(c.now) }
+func (c jobsSite) Unsure() string { return c.roster.Blocked(c.now) }
 
 // Warnings leaves out the alarms' own words, which have identifiers in them.
-func (c mustered) Warnings() []string {
+func (c jobsSite) Warnings() []string {
 	warnings := slices.DeleteFunc(slices.Clone(c.roster.Warnings), func(w string) bool { return slices.Contains(c.alarms, w) })
 	if len(c.alarms) > 0 {
 		warnings = append(warnings, "a URL's file has two identifiers in this site; the daemons' logs say which")
@@ -79,9 +79,9 @@ func (c mustered) Warnings() []string {
 	return warnings
 }
 
-func (c mustered) Fetching(f *availability.File) *bitset.BitSet { return c.table.Fetching(f) }
+func (c jobsSite) Fetching(f *availability.File) *bitset.BitSet { return c.table.Fetching(f) }
 
-func (c mustered) Forward(site string, m wire.Message) {
+func (c jobsSite) Forward(site string, m wire.Message) {
 	for _, s := range c.sites {
 		if s.Name == site {
 			s.Send(m)

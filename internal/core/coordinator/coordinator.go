@@ -1,5 +1,5 @@
-// Package coordinator is the office that one node of each site holds. It reads
-// the members' reports into the census, and from it grants leases, shares
+// Package coordinator is the testSite that one node of each site holds. It reads
+// the members' reports into the tracker, and from it grants leases, shares
 // lookups and introduces peers. All of its state is soft.
 //
 // The package does no I/O and reads no clock.
@@ -22,8 +22,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// gatherNotice is how long a new coordinator may be blocked before that is worth a warning.
-const gatherNotice = 3 * time.Second
+// warnBlockedAfter is how long a new coordinator may be blocked before that is worth a warning.
+const warnBlockedAfter = 3 * time.Second
 
 // Config is what a coordinator needs beyond its roster.
 type Config struct {
@@ -45,19 +45,19 @@ type Config struct {
 // Coordinator lives for as long as its node leads one roster. It passes each input
 // to the part that it concerns, and decides only when to plan and to dispatch.
 type Coordinator struct {
-	cfg    Config
-	began  time.Time
-	roster *membership.Roster
-	census *availability.Census
-	sites  federation.Sites
-	hub    uplink.Contact
+	cfg     Config
+	began   time.Time
+	roster  *membership.Roster
+	tracker *availability.Tracker
+	sites   federation.Sites
+	hub     uplink.Contact
 
 	table    *lease.Table
 	coverage *membership.Coverage
 	replicas replicas
 	mesh     mesh
 	prover   prover
-	desk     *lookup.Desk
+	lookups  *lookup.Broker
 	proofs   possession.Table
 	board    *jobs.Board
 	alarms   []string // of source keys with two identifiers
@@ -66,30 +66,30 @@ type Coordinator struct {
 	urgent bool      // something has happened that should not wait for a tick
 }
 
-// New takes office, with whatever copy the last coordinator left this node.
+// New takes testSite, with whatever copy the last coordinator left this node.
 func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.Copy) *Coordinator {
 	c := &Coordinator{
-		cfg: cfg, began: now, now: now, roster: roster, census: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
+		cfg: cfg, began: now, now: now, roster: roster, tracker: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
 		coverage: roster.Coverage(),
 	}
-	c.replicas = replicas{self: cfg.Self, roster: roster, census: c.census}
+	c.replicas = replicas{self: cfg.Self, roster: roster, tracker: c.tracker}
 	c.table = lease.New(lease.Config{
-		Site: cfg.Site, Census: c.census, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
+		Site: cfg.Site, Tracker: c.tracker, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		NoLending: cfg.NoLending, DeadAfter: cfg.DeadAfter, Hub: &c.hub, Rand: cfg.Rand, Send: c.send,
 	})
 	if handover := inherited.Handover(); handover != nil {
 		c.inherit(handover)
 	}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
-	c.prover = prover{send: c.send, asked: map[proof]time.Time{}}
-	c.desk, c.board = lookup.New(canvassed{c}, &c.hub), newBoard(c)
+	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
+	c.lookups, c.board = lookup.New(lookupSite{c}, &c.hub), newBoard(c)
 	return c
 }
 
 // inherit takes a copy of the budget that some member kept as a replica.
 func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	if c.coverage.Inherit(c.now, replica, c.table.Book()) {
-		c.census.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
+		c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
 	}
 }
 
@@ -129,12 +129,12 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.UsesHub:
 		c.usesHub(from.Addr, m)
 	case *wire.Source:
-		c.table.Located(now, c.census.Member(from.Addr), m)
+		c.table.Located(now, c.tracker.Member(from.Addr), m)
 		c.urgent = true
 	case *wire.LookupProgress:
-		c.desk.Progressed(now, from.Addr, m.Question)
+		c.lookups.Progressed(now, from.Addr, m.Question)
 	case *wire.Lookup:
-		c.desk.Ask(now, from.Addr, m.Question)
+		c.lookups.Ask(now, from.Addr, m.Question)
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.ProofQuery:
@@ -142,15 +142,15 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 			link.Send(reply)
 		}
 	case *wire.Withdraw:
-		c.desk.Withdraw(from.Addr, m.Question)
+		c.lookups.Withdraw(from.Addr, m.Question)
 	case *wire.Answer:
-		c.desk.Answered(now, from.Addr, m)
+		c.lookups.Answered(now, from.Addr, m)
 	case *wire.Memory:
-		c.desk.Remembered(now, from.Addr, m)
+		c.lookups.Remembered(now, from.Addr, m)
 	case *wire.Probe:
 		c.hub.Reached(now, from.Addr)
 	case *wire.NodeStatus:
-		c.board.Card(from.Addr, m)
+		c.board.ReceiveStatus(from.Addr, m)
 	case *wire.Order, *wire.Survey:
 		c.board.Receive(now, link, m)
 	}
@@ -160,33 +160,33 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 func (c *Coordinator) Tick(now time.Time) {
 	c.now, c.urgent = now, true
 	c.probe(now)
-	c.desk.Tick(now)
+	c.lookups.Tick(now)
 	c.board.Tick(now)
-	c.census.RequestPages(c.send)
-	if c.mesh.ripen(now, c.census.Wanted()) {
+	c.tracker.RequestPages(c.send)
+	if c.mesh.sample(now, c.tracker.Wanted()) {
 		c.prover.expire(now)
 		c.table.Book().ReviewStored()
 	}
 	first, _ := c.table.Drafts()
 	c.replicas.skipUnresponsive(now, first != 0)
-	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.desk.Warnings(now), c.alarms)
-	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > gatherNotice {
+	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.lookups.Warnings(now), c.alarms)
+	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > warnBlockedAfter {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
 	}
 }
 
 // Woke says that the process was paused, and its clock with it.
-func (c *Coordinator) Woke(pause time.Duration) { c.desk.Woke(pause) }
+func (c *Coordinator) Woke(pause time.Duration) { c.lookups.Woke(pause) }
 
 // Flush acts on the inputs since the last call.
 func (c *Coordinator) Flush(now time.Time) {
 	c.now = now
-	c.absorb()
+	c.applyRosterChanges()
 	if c.urgent {
 		c.urgent = false
 		c.plan(now)
 	}
-	c.census.SendRequests(c.send)
+	c.tracker.SendRequests(c.send)
 	c.dispatch(now)
 }
 
@@ -209,14 +209,14 @@ func (c *Coordinator) plan(now time.Time) {
 		c.coverage.ReplicaLost()
 	}
 	c.coverage.Review(now, c.table.Book())
-	situation := lease.Situation{Blocked: c.roster.Blocked(now), Officers: []wire.Addr{c.cfg.Self}}
+	situation := lease.Situation{Blocked: c.roster.Blocked(now), Succession: []wire.Addr{c.cfg.Self}}
 	for _, m := range successors {
-		situation.Officers = append(situation.Officers, m.Addr)
+		situation.Succession = append(situation.Succession, m.Addr)
 	}
 	situation.BudgetUnknown = situation.Blocked == "" && !c.coverage.Current()
 	situation.Awaiting = c.coverage.Awaited() > 0
-	c.census.Review(now, availability.Situation{ForeignTerm: c.coverage.ForeignTerm(), Awaiting: situation.Awaiting})
-	for _, f := range c.census.Wanted() {
+	c.tracker.Review(now, availability.Situation{ForeignTerm: c.coverage.ForeignTerm(), Awaiting: situation.Awaiting})
+	for _, f := range c.tracker.Wanted() {
 		c.prover.ask(now, f)
 	}
 	c.sites.Poll(now, c.table.Plan(now, situation))
@@ -224,7 +224,7 @@ func (c *Coordinator) plan(now time.Time) {
 
 	_, round := c.table.Drafts()
 	update := &wire.ReplicateBudget{
-		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.census.StoredChanges(), Round: round,
+		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.tracker.StoredChanges(), Round: round,
 	}
 	c.replicas.update(now, successors, update)
 }

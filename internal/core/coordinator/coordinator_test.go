@@ -13,7 +13,7 @@ import (
 )
 
 func TestADiskIsCheckedBeforeTheOriginIsAsked(t *testing.T) {
-	o := newOffice(3)
+	o := newSite(3)
 	restarted, wanter := o.members[1], o.members[2]
 	o.report(restarted, wire.Holding{Key: key, State: wire.Unproven})
 	if o.pass(time.Second); len(wiretest.Take[wire.Prove](restarted.Link)) > 0 {
@@ -31,7 +31,7 @@ func TestADiskIsCheckedBeforeTheOriginIsAsked(t *testing.T) {
 }
 
 func TestAFileHasOneKeeperWhoIsPresent(t *testing.T) {
-	o := newOffice(5)
+	o := newSite(5)
 	holders := o.members[1:]
 	keepers := func() (found []*member) {
 		for _, m := range holders {
@@ -56,7 +56,7 @@ func TestAFileHasOneKeeperWhoIsPresent(t *testing.T) {
 }
 
 func TestTwoIdentifiersForOneURLEndItsPulls(t *testing.T) {
-	o, h := newOffice(3), wanting
+	o, h := newSite(3), wanting
 	h.Key.Kind, h.State, h.ID = source.URL, wire.Sealed, manifest.Hash{1}
 	o.report(o.members[1], h)
 	if told := wiretest.Take[wire.Notice](o.members[1].Link); len(told) != 1 || told[0].Agreed != h.ID {
@@ -74,14 +74,14 @@ func TestTwoIdentifiersForOneURLEndItsPulls(t *testing.T) {
 	}
 }
 
-func TestABulletinNamesSuppliersAndSuccessors(t *testing.T) {
-	o := newOffice(5)
+func TestASiteStatusNamesSuppliersAndSuccessors(t *testing.T) {
+	o := newSite(5)
 	holder, remote := o.members[4], wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
 	o.report(holder, sealed)
 	o.ReceiveRemote(o.now, remote, &wire.Poll{Keys: []source.Key{key, key, wiretest.Key(2, 1)}})
 	b := wiretest.Take[wire.SiteStatus](remote)[0]
 	if len(b.Files) != 1 || len(b.Files[0].Suppliers) != 1 || b.Files[0].Suppliers[0].Addr != holder.Peer() {
-		t.Errorf("the stocks are %+v, want one that %s supplies", b.Files, holder.Peer())
+		t.Errorf("the files are %+v, want one that %s supplies", b.Files, holder.Peer())
 	}
 	if want := []wire.Addr{o.members[1].Peer(), o.members[2].Peer(), o.members[3].Peer()}; !slices.Equal(b.Successors, want) {
 		t.Errorf("the successors are %v, want %v", b.Successors, want)

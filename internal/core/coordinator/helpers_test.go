@@ -25,8 +25,8 @@ var (
 	sealed  = wire.Holding{Key: key, State: wire.Sealed}
 )
 
-// office is a coordinator with model members, who answer it in each tick and work no leases.
-type office struct {
+// testSite is a coordinator with model members, who answer it in each tick and work no leases.
+type testSite struct {
 	*coordinator.Coordinator
 	election *membership.Election
 	now      time.Time
@@ -47,16 +47,16 @@ type member struct {
 	inventory *wire.Inventory
 }
 
-// newOffice returns a site that has settled.
-func newOffice(members int) *office {
-	o := gather(members)
+// newSite returns a site that has settled.
+func newSite(members int) *testSite {
+	o := joinedSite(members)
 	o.pass(5 * time.Second)
 	return o
 }
 
-// gather returns a site whose members have enrolled, and have yet to report.
-func gather(members int) *office {
-	o := &office{now: time.Unix(1e9, 0)}
+// joinedSite returns a site whose members have joined, and have yet to report.
+func joinedSite(members int) *testSite {
+	o := &testSite{now: time.Unix(1e9, 0)}
 	var addrs []wire.Addr
 	for n := range members {
 		addrs = append(addrs, wiretest.Addr(n))
@@ -78,12 +78,12 @@ func gather(members int) *office {
 	return o
 }
 
-func (o *office) report(m *member, holdings ...wire.Holding) {
+func (o *testSite) report(m *member, holdings ...wire.Holding) {
 	o.Receive(o.now, m.Link, &wire.Report{Holdings: holdings, Term: m.term, Inventory: m.inventory})
 	m.inventory = nil
 }
 
-func (o *office) pass(d time.Duration) {
+func (o *testSite) pass(d time.Duration) {
 	for range d / tick {
 		o.now = o.now.Add(tick)
 		for _, m := range o.members {
@@ -100,9 +100,9 @@ func (o *office) pass(d time.Duration) {
 	}
 }
 
-func (o *office) listen(m *member) {
-	for _, beat := range wiretest.Take[wire.Heartbeat](m.Link) {
-		m.term = max(m.term, beat.Term)
+func (o *testSite) listen(m *member) {
+	for _, heartbeat := range wiretest.Take[wire.Heartbeat](m.Link) {
+		m.term = max(m.term, heartbeat.Term)
 	}
 	for _, update := range wiretest.Take[wire.ReplicateBudget](m.Link) {
 		if m.copy.Update(update); update.Round != 0 {

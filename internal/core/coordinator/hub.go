@@ -10,17 +10,17 @@ import (
 
 // usesHub takes which hub a member asks, and what it will ask there for others.
 func (c *Coordinator) usesHub(member wire.Addr, m *wire.UsesHub) {
-	c.desk.UsesHub(member, m.Address)
+	c.lookups.UsesHub(member, m.Address)
 	if m.Cache > 0 {
-		c.desk.Helps(member)
+		c.lookups.Helps(member)
 	}
-	c.table.Offered(c.census.Member(member), lease.Offer{Hub: m.Address, Cache: m.Cache, Lends: m.Lends})
+	c.table.Offered(c.tracker.Member(member), lease.Offer{Hub: m.Address, Cache: m.Cache, Lends: m.Lends})
 }
 
 // probe has members try the hub when it is in doubt who can reach it, so that one machine's bad route is not taken
 // for the site's.
 func (c *Coordinator) probe(now time.Time) {
-	busy := len(c.census.Wanted()) > 0 || len(c.desk.Askers()) > 0
+	busy := len(c.tracker.Wanted()) > 0 || len(c.lookups.Askers()) > 0
 	for _, member := range c.hub.Review(now, busy, c.askersFirst) {
 		c.send(member, &wire.Probe{})
 	}
@@ -29,10 +29,10 @@ func (c *Coordinator) probe(now time.Time) {
 // askersFirst returns the members that are present, starting with those that wait for a listing or a file.
 func (c *Coordinator) askersFirst() []wire.Addr {
 	asks := map[wire.Addr]bool{}
-	for _, member := range c.desk.Askers() {
+	for _, member := range c.lookups.Askers() {
 		asks[member] = true
 	}
-	for _, f := range c.census.Wanted() {
+	for _, f := range c.tracker.Wanted() {
 		for _, h := range f.Tally().Wanters {
 			asks[h.Member.Addr] = true
 		}

@@ -9,7 +9,7 @@ import (
 
 // keep tells a member which of the files that it would evict it is the keeper of.
 func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
-	m, keep := c.census.Member(addr), &wire.Keep{ID: surplus.ID}
+	m, keep := c.tracker.Member(addr), &wire.Keep{ID: surplus.ID}
 	for _, key := range surplus.Keys {
 		if c.keeps(m, key) {
 			keep.Keys = append(keep.Keys, key)
@@ -24,7 +24,7 @@ func (c *Coordinator) keeps(m *availability.Member, key source.Key) bool {
 	// A member that has not listed the file yet is taken to have it sealed, so that it yields to sealed copies only.
 	known := !m.Listed()
 	sealed := true
-	for other := range c.census.Copies(key) {
+	for other := range c.tracker.Copies(key) {
 		if other.Member == m {
 			known = true
 			sealed = other.Sealed
@@ -35,7 +35,7 @@ func (c *Coordinator) keeps(m *availability.Member, key source.Key) bool {
 		return true
 	}
 	rank := evict.Rank(m.Rank, key)
-	for other := range c.census.Copies(key) {
+	for other := range c.tracker.Copies(key) {
 		better := other.Sealed
 		if other.Sealed == sealed {
 			better = evict.Rank(other.Member.Rank, key) < rank

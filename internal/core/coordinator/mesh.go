@@ -16,11 +16,11 @@ const (
 	// introductions is how many peers a lonely member is given. All but one are
 	// from its own rack if possible; that one keeps the racks joined.
 	introductions = 4
-	// ripeAfter is how long the mesh gets to spread a piece by itself.
-	ripeAfter = 500 * time.Millisecond
-	// rescuesPerRipening keeps a mesh that is merely slow from being sent, all of
+	// spreadTime is how long the mesh gets to spread a piece by itself.
+	spreadTime = 500 * time.Millisecond
+	// rescuesPerSample keeps a mesh that is merely slow from being sent, all of
 	// it, to the few who are ahead. One link is enough to join two islands.
-	rescuesPerRipening = 8
+	rescuesPerSample = 8
 	// crowded is more neighbours than a member looks for by itself.
 	crowded = 20
 	// slowFactor is how many times slower than the best an uplink must be to be passed over.
@@ -32,34 +32,34 @@ type mesh struct {
 	rand    *rand.Rand
 	send    func(wire.Addr, wire.Message)
 	files   map[source.Key]*spread // of the files that were wanted as of ripened
-	ripened time.Time
+	sampled time.Time
 }
 
 // spread is which pieces of a file everyone ought to be able to get by now.
 type spread struct {
-	ripe, ripening *bitset.BitSet
-	rescues        int   // since the last ripening
-	bestUplink     int64 // of those that hold or want the file
+	expected, latest *bitset.BitSet
+	rescues          int   // since the last ripening
+	bestUplink       int64 // of those that hold or want the file
 }
 
-// ripen counts as ripe what the site held at the last ripening, and reports whether
+// sample counts as ripe what the site held at the last ripening, and reports whether
 // one was due.
-func (w *mesh) ripen(now time.Time, wanted []*availability.File) bool {
-	if now.Sub(w.ripened) < ripeAfter {
+func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
+	if now.Sub(w.sampled) < spreadTime {
 		return false
 	}
 	files := map[source.Key]*spread{}
 	for _, f := range wanted {
-		s := &spread{ripe: f.None(), ripening: f.Tally().Once}
+		s := &spread{expected: f.None(), latest: f.Tally().Once}
 		for _, h := range f.Holdings {
 			s.bestUplink = max(s.bestUplink, h.Member.Uplink)
 		}
 		if old := w.files[f.Key]; old != nil {
-			s.ripe = old.ripening
+			s.expected = old.latest
 		}
 		files[f.Key] = s
 	}
-	w.files, w.ripened = files, now
+	w.files, w.sampled = files, now
 	return true
 }
 
@@ -105,10 +105,10 @@ func (w *mesh) introduce(m *availability.Member, f *availability.File, h wire.Ho
 // rescue introduces a starved member to someone who has what it needs.
 func (w *mesh) rescue(m *availability.Member, f *availability.File) {
 	s, own := w.files[f.Key], m.Holding(f.Key)
-	if s == nil || s.rescues == rescuesPerRipening {
+	if s == nil || s.rescues == rescuesPerSample {
 		return
 	}
-	needed := s.ripe.Difference(own.Held())
+	needed := s.expected.Difference(own.Held())
 	if needed.None() && own.State != wire.Doubted {
 		return
 	}

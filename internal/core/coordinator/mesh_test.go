@@ -10,7 +10,7 @@ import (
 )
 
 func TestALonelyMemberMeetsOnlyThoseWithAPartInItsFile(t *testing.T) {
-	o := newOffice(12)
+	o := newSite(12)
 	lonely, sharers := o.members[0], o.members[1:7]
 	for _, m := range sharers {
 		o.report(m, sealed)
@@ -35,7 +35,7 @@ func TestALonelyMemberMeetsOnlyThoseWithAPartInItsFile(t *testing.T) {
 // Members on an island of the mesh have neighbours enough, so none of them is lonely.
 // Only a rescue leads them to the one node that has the file.
 func TestAnIslandIsIntroducedToTheHolder(t *testing.T) {
-	o := newOffice(22)
+	o := newSite(22)
 	holder, island := o.members[1], o.members[2:]
 	o.report(holder, sealed)
 	starve := func() (rescues int) {

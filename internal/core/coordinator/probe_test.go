@@ -10,7 +10,7 @@ import (
 )
 
 func TestMembersTakeTurnsToProbeAHubUntilItAnswers(t *testing.T) {
-	o := newOffice(4)
+	o := newSite(4)
 	probersIn := func(d time.Duration) (probers int) {
 		for range d / tick {
 			o.now = o.now.Add(tick)

@@ -15,10 +15,10 @@ const proveAgain = 2 * time.Second
 // prover has members hash what they have on disk, when the site may need it.
 type prover struct {
 	send  func(wire.Addr, wire.Message)
-	asked map[proof]time.Time
+	asked map[proveRequest]time.Time
 }
 
-type proof struct {
+type proveRequest struct {
 	member *availability.Member
 	key    source.Key
 }
@@ -30,7 +30,7 @@ func (p *prover) ask(now time.Time, f *availability.File) {
 		return
 	}
 	for _, h := range tally.Unproven {
-		if request := (proof{h.Member, f.Key}); p.asked[request].IsZero() {
+		if request := (proveRequest{h.Member, f.Key}); p.asked[request].IsZero() {
 			p.asked[request] = now
 			p.send(h.Member.Addr, &wire.Prove{Key: f.Key})
 		}
@@ -39,10 +39,10 @@ func (p *prover) ask(now time.Time, f *availability.File) {
 
 // expire lets old requests be made again.
 func (p *prover) expire(now time.Time) {
-	maps.DeleteFunc(p.asked, func(_ proof, at time.Time) bool { return now.Sub(at) > proveAgain })
+	maps.DeleteFunc(p.asked, func(_ proveRequest, at time.Time) bool { return now.Sub(at) > proveAgain })
 }
 
 // forget says that a member's session is over, and the requests with it.
 func (p *prover) forget(m *availability.Member) {
-	maps.DeleteFunc(p.asked, func(request proof, _ time.Time) bool { return request.member == m })
+	maps.DeleteFunc(p.asked, func(request proveRequest, _ time.Time) bool { return request.member == m })
 }

@@ -16,14 +16,14 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	case *wire.Poll:
 		c.table.Lend(now, link.Site(), m.Borrows)
 		c.urgent = c.urgent || len(m.Borrows) > 0
-		link.Send(c.bulletin(m))
+		link.Send(c.siteStatus(m))
 	case *wire.Recall:
-		c.desk.Recall(now, link.Site(), m.Question, func(memory *wire.Memory) { link.Send(memory) })
+		c.lookups.Recall(now, link.Site(), m.Question, func(memory *wire.Memory) { link.Send(memory) })
 	case *wire.Memory:
-		c.desk.RememberedRemotely(now, link.Site(), link.Peer(), m)
+		c.lookups.RememberedRemotely(now, link.Site(), link.Peer(), m)
 	case *wire.Correction:
 		// On a link that this site opened, the message is itself a reply.
-		if ours := c.desk.Compare(now, link.Site(), link.Peer(), m); ours != nil && polled == nil {
+		if ours := c.lookups.Compare(now, link.Site(), link.Peer(), m); ours != nil && polled == nil {
 			link.Send(ours)
 		}
 	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary:
@@ -47,9 +47,9 @@ func (c *Coordinator) ClosedRemote(link wire.Link, cause wire.Cause) {
 	}
 }
 
-// bulletin answers another site's poll.
-func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
-	c.absorb()
+// siteStatus answers another site's poll.
+func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
+	c.applyRosterChanges()
 	b := &wire.SiteStatus{Rate: c.table.Throughput()}
 	for _, m := range c.replicas.candidates() {
 		b.Successors = append(b.Successors, m.Addr)
@@ -58,7 +58,7 @@ func (c *Coordinator) bulletin(poll *wire.Poll) *wire.SiteStatus {
 	unsure := blocked || c.coverage.Awaited() > 0
 	answered := map[source.Key]bool{}
 	for _, key := range poll.Keys {
-		f, lending := c.census.Lookup(c.now, key), !blocked && c.table.Lending(c.now, key)
+		f, lending := c.tracker.Lookup(c.now, key), !blocked && c.table.Lending(c.now, key)
 		if (f == nil && !lending && !unsure) || answered[key] || !key.Valid() {
 			continue
 		}

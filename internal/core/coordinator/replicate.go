@@ -24,9 +24,9 @@ const (
 //
 // [membership.Coverage] decides whether a new coordinator may trust such a copy.
 type replicas struct {
-	self   wire.Addr
-	roster *membership.Roster
-	census *availability.Census
+	self    wire.Addr
+	roster  *membership.Roster
+	tracker *availability.Tracker
 
 	sent    budget.Copy // exactly what every replica has been sent
 	asked   uint64      // the latest round that they have been asked to confirm
@@ -43,11 +43,11 @@ type replica struct {
 }
 
 // candidates returns the members that should be replicas now, in order of succession.
-func (rs *replicas) candidates() []*membership.Member {
+func (rs *replicas) candidates() []*membership.Entry {
 	rs.unresponsive = slices.DeleteFunc(rs.unresponsive, func(link wire.Link) bool {
 		return rs.roster.Sender(link) == nil
 	})
-	members := slices.DeleteFunc(rs.roster.Present(replicaCount+1+len(rs.unresponsive)), func(m *membership.Member) bool {
+	members := slices.DeleteFunc(rs.roster.Present(replicaCount+1+len(rs.unresponsive)), func(m *membership.Entry) bool {
 		return m.Addr == rs.self || slices.Contains(rs.unresponsive, m.Link)
 	})
 	return members[:min(len(members), replicaCount)]
@@ -55,10 +55,10 @@ func (rs *replicas) candidates() []*membership.Member {
 
 // dismiss drops the replicas that are no longer candidates, and reports whether there were any. Their copies are out of
 // date from now on, and they may not know it.
-func (rs *replicas) dismiss(candidates []*membership.Member) bool {
+func (rs *replicas) dismiss(candidates []*membership.Entry) bool {
 	before := len(rs.members)
 	rs.members = slices.DeleteFunc(rs.members, func(r replica) bool {
-		if slices.ContainsFunc(candidates, func(m *membership.Member) bool { return m.Link == r.link }) {
+		if slices.ContainsFunc(candidates, func(m *membership.Entry) bool { return m.Link == r.link }) {
 			return false
 		}
 		// A replica that has fallen silent keeps its copy, because it may be about to take over.
@@ -71,7 +71,7 @@ func (rs *replicas) dismiss(candidates []*membership.Member) bool {
 }
 
 // update sends the replicas what is new in an update, and the whole budget to the candidates that have no copy yet.
-func (rs *replicas) update(now time.Time, candidates []*membership.Member, update *wire.ReplicateBudget) {
+func (rs *replicas) update(now time.Time, candidates []*membership.Entry, update *wire.ReplicateBudget) {
 	update.Accounts = slices.DeleteFunc(update.Accounts, func(a wire.Account) bool { return !rs.sent.Lacks(a) })
 	changed := len(update.Accounts) > 0 || update.Stored != nil ||
 		update.Term != rs.sent.Term() || update.Round > rs.asked
@@ -89,8 +89,8 @@ func (rs *replicas) update(now time.Time, candidates []*membership.Member, updat
 	}
 }
 
-func (rs *replicas) send(to *membership.Member, update *wire.ReplicateBudget) {
-	if !rs.census.Member(to.Addr).Indexed() {
+func (rs *replicas) send(to *membership.Entry, update *wire.ReplicateBudget) {
+	if !rs.tracker.Member(to.Addr).Indexed() {
 		update = rs.sent.ForEarlierRelease(update)
 	}
 	to.Link.Send(update)

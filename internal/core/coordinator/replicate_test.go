@@ -9,7 +9,7 @@ import (
 )
 
 func TestThreeSuccessorsKnowOfALeaseBeforeItIsSent(t *testing.T) {
-	o := newOffice(6)
+	o := newSite(6)
 	fetcher := o.members[5]
 	o.report(fetcher, wanting)
 	for range 10 {
@@ -38,7 +38,7 @@ func TestASuccessorThatConfirmsNothingIsWaitedForAndThenReplaced(t *testing.T) {
 		"deaf":   {func(m *member) { m.deaf = true }, 2500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := newOffice(6)
+			o := newSite(6)
 			fetcher := o.members[5]
 			c.fail(o.members[2])
 			o.report(fetcher, wanting)
@@ -55,7 +55,7 @@ func TestASuccessorThatConfirmsNothingIsWaitedForAndThenReplaced(t *testing.T) {
 // The silent successor still has its copy. If it led the deaf members, none could tell
 // it that the copy is out of date, although they all look well to the old coordinator.
 func TestNothingIsLeasedInATermThatAMajorityHasNotHeardOf(t *testing.T) {
-	o := newOffice(11)
+	o := newSite(11)
 	fetcher, far := o.members[0], o.members[6:]
 	o.members[1].silent = true
 	for _, m := range far {
@@ -84,14 +84,14 @@ func TestWhatASuccessorSpends(t *testing.T) {
 		"with no copy, and a receipt for a part": {0, slack - 5, 1, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := gather(3)
-			holder, fetcher, wish := o.members[1], o.members[2], wanting
+			o := joinedSite(3)
+			holder, fetcher, newWant := o.members[1], o.members[2], wanting
 			if c.spent > 0 {
 				o.Receive(o.now, fetcher.Link, &wire.ReplicateBudget{Term: 1, Accounts: []wire.Account{{Key: key, Spent: c.spent * length}}})
 			}
-			wish.Spent = c.receipt * length
+			newWant.Spent = c.receipt * length
 			o.report(holder, sealed)
-			o.report(fetcher, wish)
+			o.report(fetcher, newWant)
 			o.pass(5 * time.Second)
 			holder.silent = true
 			for range 100 {
@@ -106,7 +106,7 @@ func TestWhatASuccessorSpends(t *testing.T) {
 }
 
 // work has a member report all its leases as done.
-func (o *office) work(m *member) {
+func (o *testSite) work(m *member) {
 	held, report := wiretest.Run(key, 0, 0), &wire.Report{Holdings: []wire.Holding{wanting}}
 	for _, l := range m.leases {
 		held.InPlaceUnion(wiretest.Run(key, l.First, l.First+l.Count))
@@ -117,7 +117,7 @@ func (o *office) work(m *member) {
 }
 
 func TestAMinorityLeasesNothing(t *testing.T) {
-	o := newOffice(5)
+	o := newSite(5)
 	for _, m := range o.members[2:] {
 		m.silent = true
 	}
@@ -131,7 +131,7 @@ func TestAMinorityLeasesNothing(t *testing.T) {
 }
 
 func TestDraftsAreWithdrawnWhenTheQuorumIsLost(t *testing.T) {
-	o := newOffice(5)
+	o := newSite(5)
 	asker, away := o.members[4], o.members[1:4]
 	for _, m := range away {
 		m.silent = true

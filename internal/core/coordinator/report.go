@@ -9,21 +9,21 @@ import (
 
 // report takes a member's report. Holdings come before leases, so that a run is
 // never seen as neither held nor leased.
-func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
+func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	first := c.roster.Reported(c.now, from, r)
-	c.absorb()
-	m := c.census.Member(from.Addr)
+	c.applyRosterChanges()
+	m := c.tracker.Member(from.Addr)
 	m.Rack, m.Neighbours, m.Behind, m.Reported = from.Rack, r.Neighbours, r.Behind, c.now
 	m.Uplink = r.Rates.Up
 	if r.Behind {
 		m.Uplink = min(r.Rates.Up, r.Rates.Down) // It cannot pass pieces on faster than it gets them.
 	}
 	if first {
-		c.census.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
+		c.tracker.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
 		c.forgetSession(m)
 	}
-	c.census.Accuse(m, r.Banned)
-	if c.census.UpdateInventory(m, r.Inventory) {
+	c.tracker.Accuse(m, r.Banned)
+	if c.tracker.UpdateInventory(m, r.Inventory) {
 		c.urgent = true
 	}
 	var met []*availability.Member
@@ -50,17 +50,17 @@ func (c *Coordinator) report(from *membership.Member, r *wire.Report) {
 	}
 }
 
-// record puts a holding in the census, and returns its file unless the member has
-// no more part in it. A new wish is acted on at once, or told what it waits for.
+// record puts a holding in the tracker, and returns its file unless the member has
+// no more part in it. A new want is acted on at once, or told what it waits for.
 func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availability.File {
 	old := m.Holding(h.Key)
-	wish := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven || old.Opening)
-	f := c.census.Update(m, h)
+	newWant := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven || old.Opening)
+	f := c.tracker.Update(m, h)
 	// A member that has the file needs no other copy, except to compare identifiers.
-	if f != nil && wish && (h.State != wire.Sealed || h.Key.Kind == source.URL) {
-		c.census.Need(c.now, f, m)
+	if f != nil && newWant && (h.State != wire.Sealed || h.Key.Kind == source.URL) {
+		c.tracker.Need(c.now, f, m)
 	}
-	if f != nil && wish {
+	if f != nil && newWant {
 		c.urgent = c.urgent || c.table.HasRoom()
 		if waiting := c.table.Waiting(h.Key); waiting != "" {
 			c.send(m.Addr, &wire.Notice{Key: h.Key, Waiting: waiting})
@@ -71,26 +71,26 @@ func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availabili
 
 // forgetSession drops what a member asked, and was asked, in a session that is over.
 func (c *Coordinator) forgetSession(m *availability.Member) {
-	c.desk.Forget(m.Addr)
+	c.lookups.Forget(m.Addr)
 	c.prover.forget(m)
 }
 
-// absorb carries the roster's changes into everything that depends on them.
-func (c *Coordinator) absorb() {
+// applyRosterChanges carries the roster's changes into everything that depends on them.
+func (c *Coordinator) applyRosterChanges() {
 	for _, change := range c.roster.Changes() {
-		m := c.census.Member(change.Addr)
+		m := c.tracker.Member(change.Addr)
 		switch change.Presence {
 		case membership.Present:
-			c.census.SetPresent(m, true)
+			c.tracker.SetPresent(m, true)
 		case membership.Silent:
-			c.census.SetPresent(m, false)
+			c.tracker.SetPresent(m, false)
 			c.table.Lapse(c.now, m)
-			c.desk.Silent(m.Addr)
+			c.lookups.Silent(m.Addr)
 			c.hub.Silent(m.Addr)
 			c.urgent = true
 		case membership.Dead:
-			c.table.Bury(m)
-			c.census.Bury(m)
+			c.table.MarkDead(m)
+			c.tracker.MarkDead(m)
 			c.board.Forget(m.Addr)
 			c.hub.Forget(m.Addr)
 			c.forgetSession(m)

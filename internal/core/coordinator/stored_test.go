@@ -40,9 +40,9 @@ func fingerprints(keys ...source.Key) (list wire.Fingerprints) {
 	return list
 }
 
-// storingOffice returns a settled site in which all but the first member store the files.
-func storingOffice(members int, files wire.Fingerprints) *office {
-	o := gather(members)
+// storingSite returns a settled site in which all but the first member store the files.
+func storingSite(members int, files wire.Fingerprints) *testSite {
+	o := joinedSite(members)
 	o.members[0].store(nil)
 	for _, m := range o.members[1:] {
 		m.store(files)
@@ -65,7 +65,7 @@ func TestAYearsFilesOnAThousandMembers(t *testing.T) {
 		files.Add(wire.FingerprintOf(wiretest.Key(n+2, 1)), true)
 	}
 	before := liveHeap()
-	o := storingOffice(1000, files)
+	o := storingSite(1000, files)
 	unlisted := func(m *member) bool { return len(m.unlisted) > 0 }
 	o.report(o.members[0], wanting)
 	o.pass(time.Second)
@@ -85,7 +85,7 @@ func TestAYearsFilesOnAThousandMembers(t *testing.T) {
 }
 
 func TestAStoredFileComesFromItsHoldersWhileAnyIsPresent(t *testing.T) {
-	o := storingOffice(40, fingerprints(key))
+	o := storingSite(40, fingerprints(key))
 	wanter, lonely := o.members[0], wanting
 	lonely.Lonely = true
 	for range 3 {
@@ -110,7 +110,7 @@ func TestAStoredFileComesFromItsHoldersWhileAnyIsPresent(t *testing.T) {
 }
 
 func TestAFileThatIsEvictedLeavesTheIndexAndItsCopies(t *testing.T) {
-	o := storingOffice(2, fingerprints(key))
+	o := storingSite(2, fingerprints(key))
 	wanter, holder := o.members[0], o.members[1]
 	if got := holder.copy.Stored().Added; !slices.Equal(got, fingerprints(key)) {
 		t.Errorf("the successor's copy has the stored files %x", got)
@@ -124,7 +124,7 @@ func TestAFileThatIsEvictedLeavesTheIndexAndItsCopies(t *testing.T) {
 }
 
 func TestAStoredFileHasOneKeeper(t *testing.T) {
-	o, keepers := storingOffice(20, fingerprints(key)), 0
+	o, keepers := storingSite(20, fingerprints(key)), 0
 	for _, m := range o.members[1:] {
 		o.Receive(o.now, m.Link, &wire.Surplus{ID: 1, Keys: []source.Key{key}})
 		keepers += len(wiretest.Take[wire.Keep](m.Link)[0].Keys)
@@ -135,7 +135,7 @@ func TestAStoredFileHasOneKeeper(t *testing.T) {
 }
 
 func TestAnotherSiteIsToldOfAStoredFile(t *testing.T) {
-	o, remote := storingOffice(3, fingerprints(key)), wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
+	o, remote := storingSite(3, fingerprints(key)), wiretest.NewLink(wiretest.Addr(99), "b", wire.ForRemote)
 	o.ReceiveRemote(o.now, remote, &wire.Poll{Keys: []source.Key{key, wiretest.Key(2, 1)}})
 	if files := wiretest.Take[wire.SiteStatus](remote)[0].Files; len(files) != 1 || len(files[0].Suppliers) == 0 {
 		t.Errorf("it was told %+v", files)
@@ -148,7 +148,7 @@ func TestAStoredCopyOfAURLIsComparedByIdentifier(t *testing.T) {
 		h.Key.Kind = source.URL
 		h.State = wire.Sealed
 		h.ID = manifest.Hash{1}
-		o := storingOffice(2, fingerprints(h.Key))
+		o := storingSite(2, fingerprints(h.Key))
 		wanter, holder := o.members[0], o.members[1]
 		o.report(wanter, h)
 		o.pass(2 * tick)
@@ -165,7 +165,7 @@ func TestAStoredCopyOfAURLIsComparedByIdentifier(t *testing.T) {
 
 // A node of an earlier release would take its copy of the accounts for all that the site holds.
 func TestASuccessorOfAnEarlierReleaseGetsNoTermWithItsCopy(t *testing.T) {
-	o := gather(3)
+	o := joinedSite(3)
 	earlier, holder := o.members[1], o.members[2]
 	holder.store(fingerprints(key))
 	o.pass(5 * time.Second)
@@ -175,7 +175,7 @@ func TestASuccessorOfAnEarlierReleaseGetsNoTermWithItsCopy(t *testing.T) {
 }
 
 func TestFewPagesAreAskedForWhileNoneArrives(t *testing.T) {
-	o, asked := gather(100), 0
+	o, asked := joinedSite(100), 0
 	for _, m := range o.members {
 		m.store(fingerprints(key))
 		m.deaf = true
@@ -191,7 +191,7 @@ func TestFewPagesAreAskedForWhileNoneArrives(t *testing.T) {
 
 // The restart closes the file's account, so only the list of stored files can tell the next coordinator of it.
 func TestSuccessorsStillKnowOfAFileWhoseHolderRestartedAndHasNotListedIt(t *testing.T) {
-	o := storingOffice(3, nil)
+	o := storingSite(3, nil)
 	successor, holder := o.members[1], o.members[2]
 	inUse := wanting
 	inUse.State = wire.Sealed

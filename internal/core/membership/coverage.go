@@ -96,7 +96,7 @@ func (c *Coverage) ForeignTerm() uint64 { return c.foreign }
 // it may be restarting. A seed that is only presumed counts at a first boot, because it may have started the site.
 func (c *Coverage) Awaited() int {
 	firstBoot := c.roster.phase.firstBoot()
-	return c.roster.count(func(m *Member) bool { return !c.hasReported(m) && (m.role != presumedVoter || firstBoot) })
+	return c.roster.count(func(m *Entry) bool { return !c.hasReported(m) && (m.role != presumedVoter || firstBoot) })
 }
 
 // Inherit takes a copy of the budget that some member kept as a replica, and reports whether it was of any use.
@@ -188,7 +188,7 @@ func (c *Coverage) countAcknowledgements() {
 	if c.stage == termNeeded || c.stage == termAcknowledged {
 		return
 	}
-	if c.roster.hasQuorum(func(m *Member) bool { return c.reported[m.Addr] == c.latest }) {
+	if c.roster.hasQuorum(func(m *Entry) bool { return c.reported[m.Addr] == c.latest }) {
 		c.stage = termAcknowledged
 		c.roster.authority = incumbent
 	}
@@ -221,13 +221,13 @@ func (c *Coverage) hearJoin(now time.Time, join *wire.Join) {
 //
 // A report may have waited out the gap in a socket, and then it says nothing of the time since. So it counts only if it
 // starts a session, or acknowledges the term that was opened after the gap.
-func (c *Coverage) hearReport(m *Member, term uint64, first bool) {
+func (c *Coverage) hearReport(m *Entry, term uint64, first bool) {
 	if first || (term == c.latest && c.stage != termNeeded) {
 		c.reported[m.Addr] = term
 	}
 }
 
-func (c *Coverage) hasReported(m *Member) bool {
+func (c *Coverage) hasReported(m *Entry) bool {
 	_, ok := c.reported[m.Addr]
 	return ok
 }
@@ -294,7 +294,7 @@ func (c *Coverage) forget(addr wire.Addr) {
 // That holds only for so long: a minority goes on alone after Config.SplitWait, and exactly half of the site may do so
 // as soon as it misses the other half.
 func (c *Coverage) witnessed(now time.Time) bool {
-	witnesses := c.roster.count(func(m *Member) bool { return c.gap.witnesses[m.Addr] && c.hasReported(m) && m.Present() })
+	witnesses := c.roster.count(func(m *Entry) bool { return c.gap.witnesses[m.Addr] && c.hasReported(m) && m.Present() })
 	age := now.Sub(c.gap.since)
 	if 2*witnesses == c.gap.voters {
 		return age < silenceTimeout(c.roster.interval())

@@ -14,20 +14,20 @@ import (
 type refusals struct{ first, last time.Time }
 
 // exited reports whether the member's process is known to be gone, for now.
-func (m *Member) exited() bool { return !m.refusals.first.IsZero() }
+func (m *Entry) exited() bool { return !m.refusals.first.IsZero() }
 
 // mayBeRunning takes any sign that the member's machine has stopped refusing connections.
-func (m *Member) mayBeRunning() { m.refusals = refusals{} }
+func (m *Entry) mayBeRunning() { m.refusals = refusals{} }
 
 // stayedDown reports whether the member's machine has refused connections for the whole grace period. One early
 // refusal is not enough, because the member may have restarted behind a network cut.
-func (m *Member) stayedDown(now time.Time, grace time.Duration) bool {
+func (m *Entry) stayedDown(now time.Time, grace time.Duration) bool {
 	run := m.refusals
 	return m.exited() && now.Sub(run.first) > grace && run.last.Sub(run.first) >= grace-probePause
 }
 
 // Left records that a member said goodbye.
-func (r *Roster) Left(now time.Time, m *Member) { r.markDead(now, m.Addr) }
+func (r *Roster) Left(now time.Time, m *Entry) { r.markDead(now, m.Addr) }
 
 // refused records that a machine has refused a probe. A seed that is only presumed usually gets no grace period, or a
 // first boot would have to wait for every seed that has not been started yet.

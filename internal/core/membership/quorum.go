@@ -34,10 +34,10 @@ const (
 
 // mayVote reports whether a member counts toward the size of a quorum. One whose process has exited does not, because
 // it cannot be on the other side of a split.
-func (m *Member) mayVote() bool { return m.role != nonVoter && !m.exited() }
+func (m *Entry) mayVote() bool { return m.role != nonVoter && !m.exited() }
 
 // voters counts the members that may vote.
-func (ms *memberSet) voters() int { return ms.count((*Member).mayVote) }
+func (ms *memberSet) voters() int { return ms.count((*Entry).mayVote) }
 
 // presentVoters counts the voters that are present.
 func (ms *memberSet) presentVoters() int {
@@ -51,11 +51,11 @@ func (ms *memberSet) presentVoters() int {
 }
 
 // quorumPresent reports whether the present members are a quorum.
-func (r *Roster) quorumPresent() bool { return r.isQuorum(r.presentVoters(), (*Member).Present) }
+func (r *Roster) quorumPresent() bool { return r.isQuorum(r.presentVoters(), (*Entry).Present) }
 
 // hasQuorum reports whether the present members that agree to something are a quorum.
-func (r *Roster) hasQuorum(agrees func(*Member) bool) bool {
-	voted := func(m *Member) bool { return m.role != nonVoter && m.Present() && agrees(m) }
+func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
+	voted := func(m *Entry) bool { return m.role != nonVoter && m.Present() && agrees(m) }
 	return r.isQuorum(r.count(voted), voted)
 }
 
@@ -65,12 +65,12 @@ func (r *Roster) hasQuorum(agrees func(*Member) bool) bool {
 func (r *Roster) quorumHeardLately(now time.Time) bool {
 	const margin = 100 * time.Millisecond // for the tick that notices a silence
 	since := now.Add(r.interval() + margin - silenceTimeout(r.interval()))
-	return r.hasQuorum(func(m *Member) bool { return m.heard.After(since) })
+	return r.hasQuorum(func(m *Entry) bool { return m.heard.After(since) })
 }
 
 // isQuorum reports whether some votes are a quorum in each roster that a member may have: the current one, and the
 // one from before each new voter was added.
-func (r *Roster) isQuorum(votes int, voted func(*Member) bool) bool {
+func (r *Roster) isQuorum(votes int, voted func(*Entry) bool) bool {
 	if 2*(votes-len(r.newVoters)) > r.line.size()-len(r.newVoters) { // The usual case needs no count.
 		return true
 	}

@@ -17,7 +17,7 @@ type Roster struct {
 
 	cfg Config
 	memberSet
-	sessions map[wire.Link]*Member
+	sessions map[wire.Link]*Entry
 
 	began       time.Time
 	predecessor wire.Addr // the coordinator that this node followed last, if any
@@ -37,7 +37,7 @@ type Roster struct {
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
-		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Member{}}, sessions: map[wire.Link]*Member{},
+		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer),
 	}
@@ -62,11 +62,11 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 func (r *Roster) Coverage() *Coverage { return &r.coverage }
 
 // Member returns the member with the given address, or nil.
-func (r *Roster) Member(addr wire.Addr) *Member { return r.members[addr] }
+func (r *Roster) Member(addr wire.Addr) *Entry { return r.members[addr] }
 
 // Present returns up to limit present members in order of succession, in which those with slow uplinks come last.
-func (r *Roster) Present(limit int) []*Member {
-	var found []*Member
+func (r *Roster) Present(limit int) []*Entry {
+	var found []*Entry
 	for _, slow := range []bool{false, true} {
 		for m := range r.all {
 			if len(found) == limit {
@@ -81,8 +81,8 @@ func (r *Roster) Present(limit int) []*Member {
 }
 
 // All yields the voters in order of succession, and whether each is present.
-func (r *Roster) All() iter.Seq2[*Member, bool] {
-	return func(yield func(*Member, bool) bool) {
+func (r *Roster) All() iter.Seq2[*Entry, bool] {
+	return func(yield func(*Entry, bool) bool) {
 		for m := range r.all {
 			if m.role == nonVoter || !yield(m, m.Present()) {
 				return

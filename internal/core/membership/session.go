@@ -41,11 +41,11 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 }
 
 // Sender returns the member whose session the link is, or nil.
-func (r *Roster) Sender(link wire.Link) *Member { return r.sessions[link] }
+func (r *Roster) Sender(link wire.Link) *Entry { return r.sessions[link] }
 
 // Reported takes a member's report, and answers with a heartbeat if one is due. It returns whether
 // the report is the first of its session, which replaces all that is known of the member.
-func (r *Roster) Reported(now time.Time, m *Member, report *wire.Report) (first bool) {
+func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first bool) {
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
 	m.heard = now
@@ -63,7 +63,7 @@ func (r *Roster) Reported(now time.Time, m *Member, report *wire.Report) (first 
 	return first
 }
 
-func (r *Roster) sendHeartbeat(m *Member) {
+func (r *Roster) sendHeartbeat(m *Entry) {
 	heartbeat := &wire.Heartbeat{
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
 		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
@@ -77,7 +77,7 @@ func (r *Roster) sendHeartbeat(m *Member) {
 }
 
 // addRosterChanges puts in a heartbeat what the member's copy of the roster lacks.
-func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Member) {
+func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	changed, complete := r.log.since(m.cursor)
 	m.cursor = r.log.end()
 	if !complete {
@@ -117,7 +117,7 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 	}
 }
 
-func (r *Roster) hangUp(m *Member) {
+func (r *Roster) hangUp(m *Entry) {
 	if m.Link != nil {
 		m.Link.Close()
 		delete(r.sessions, m.Link)

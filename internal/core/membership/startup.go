@@ -87,7 +87,7 @@ func (p phase) afterFirstBoot() phase {
 
 // addVoter adds a member of some earlier roster. Unlike a node that joins, it counts at once, because it may be on the
 // other side of a split.
-func (r *Roster) addVoter(now time.Time, addr wire.Addr) *Member {
+func (r *Roster) addVoter(now time.Time, addr wire.Addr) *Entry {
 	m := r.findOrAdd(now, addr)
 	switch m.role {
 	case nonVoter:
@@ -115,7 +115,7 @@ func (r *Roster) presumeSeeds(now time.Time) {
 // aloneAtFirstBoot reports whether this node's empty disk is the only sign that the site is new. The disk may have been
 // replaced instead, and the seeds that refuse connections may be restarting. A second node without a roster settles it.
 func (r *Roster) aloneAtFirstBoot() bool {
-	return r.phase.firstBoot() && r.count(func(m *Member) bool { return m.role != presumedVoter }) == 1
+	return r.phase.firstBoot() && r.count(func(m *Entry) bool { return m.role != presumedVoter }) == 1
 }
 
 // tooSmall reports whether the coordinator is starting a site with fewer nodes than the operator expects.

@@ -29,13 +29,13 @@ type uplink struct {
 type uplinks struct {
 	reviewed time.Time
 	// current is being collected, and previous ended at the last review.
-	current, previous backlog
+	current, previous heartbeatLag
 	// slowAtHead are the slow members that would otherwise be near the head of the line.
 	slowAtHead []wire.Addr
 }
 
-// backlog sums up how the coordinator's sessions were doing whenever a heartbeat was due.
-type backlog struct {
+// heartbeatLag sums up how the coordinator's sessions were doing whenever a heartbeat was due.
+type heartbeatLag struct {
 	samples int
 	late    int   // the samples in which even the heartbeat before the last had not arrived
 	bytes   int64 // that arrived between samples
@@ -44,14 +44,14 @@ type backlog struct {
 // congested reports whether most sessions are behind, although they have little to carry. It takes most of them,
 // because a few members may have slow links of their own. Large messages, such as a listing for every member, can put
 // any link behind for a while, and do not count.
-func (b backlog) congested() bool {
+func (b heartbeatLag) congested() bool {
 	const fewest = 4
 	return b.samples >= fewest && 3*b.late > 2*b.samples && b.bytes < int64(b.samples)*minSessionBytes
 }
 
 // sampleDelivery notes whether a session is behind. It is called when the member has just reported, so a member that is
 // cut off gives no samples.
-func (r *Roster) sampleDelivery(m *Member) {
+func (r *Roster) sampleDelivery(m *Entry) {
 	if m.Addr == r.cfg.Self {
 		return
 	}

@@ -43,7 +43,7 @@ func (s *Swarm) Backlog() Backlog {
 // now. It would be slow to fetch, and slower to pass pieces on.
 func (s *Swarm) Behind() bool { return s.behind }
 
-func (s *Swarm) weighBacklog() {
+func (s *Swarm) updateBacklog() {
 	var b Backlog
 	if s.down.rate > 0 {
 		b = s.Backlog()

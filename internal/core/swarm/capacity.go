@@ -130,13 +130,13 @@ func (c *capacity) clearlyFaster(sample float64) bool {
 	return sample > max(1.25*c.rate, 2*coreRate) && c.busy >= shortSampleTime && c.bytes >= max(4*c.load.bytes, fastSampleBytes)
 }
 
-// patience returns how long so many bytes usually take on one of the link's slots, at a rate.
-func patience(bytes int64, rate float64) time.Duration {
+// timeoutFor returns how long so many bytes usually take on one of the link's slots, at a rate.
+func timeoutFor(bytes int64, rate float64) time.Duration {
 	if rate == 0 {
-		return firstPatience
+		return defaultTimeout
 	}
 	seconds := 4 * float64(bytes) / rate
-	return max(minPatience, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
+	return max(minTimeout, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
 }
 
 // sendDelay returns how long a message may wait behind this node's own uploads.
@@ -145,7 +145,7 @@ func (s *Swarm) sendDelay() time.Duration {
 		return 0
 	}
 	if s.up.rate == 0 {
-		return firstPatience
+		return defaultTimeout
 	}
 	return time.Duration(4 * wire.MinData / s.up.rate * float64(time.Second))
 }

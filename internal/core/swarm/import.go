@@ -72,7 +72,7 @@ func (s *Swarm) pursueImport(job *importJob) (done bool) {
 	case job.Audit: // The view is all that repair needs.
 		return s.now.Sub(job.began) > auditTime
 	case v.has == nil:
-		job.failed = s.now.Sub(job.began) > 2*firstPatience
+		job.failed = s.now.Sub(job.began) > 2*defaultTimeout
 		return job.failed
 	}
 	job.asked = true

@@ -29,9 +29,9 @@ func (s *Swarm) moveLateTransfers(n *neighbour) {
 // late reports whether a neighbour's oldest request has stopped, or is far behind the usual pace.
 func (s *Swarm) late(n *neighbour) bool {
 	r := n.requests[0]
-	usual := patience(r.file.layout.PieceLength, s.usualRate())
+	usual := timeoutFor(r.file.layout.PieceLength, s.usualRate())
 	done := float64(n.progress-n.startedFrom) / float64(r.file.layout.PieceLength)
-	grace := min(usual, firstPatience) + s.sendDelay()
+	grace := min(usual, defaultTimeout) + s.sendDelay()
 	deadline := grace + time.Duration(lateFactor*done*float64(usual))
 	return s.now.Sub(n.started) > deadline || s.now.Sub(n.moved) > grace || n.slow
 }
@@ -39,16 +39,16 @@ func (s *Swarm) late(n *neighbour) bool {
 // usualRate returns the rate between this node and a good neighbour with nothing else to do.
 func (s *Swarm) usualRate() float64 { return slowerOf(s.down.rate, float64(s.goodUplink)) }
 
-// blockPatience returns how long a neighbour may take over one block, which is the least progress that shows.
-func (s *Swarm) blockPatience(n *neighbour) time.Duration {
+// blockTimeout returns how long a neighbour may take over one block, which is the least progress that shows.
+func (s *Swarm) blockTimeout(n *neighbour) time.Duration {
 	// A peer states its own rate, so it must not be able to buy unlimited time with that.
 	const limit = time.Minute
-	return min(limit, patience(wire.MinData, slowerOf(s.down.rate, float64(n.rates.Up))))
+	return min(limit, timeoutFor(wire.MinData, slowerOf(s.down.rate, float64(n.rates.Up))))
 }
 
 // longWait returns a time in which a piece usually spreads by several hops.
 func (s *Swarm) longWait() time.Duration {
-	return max(firstPatience, lateFactor*patience(manifest.MinPieceLength, s.usualRate()))
+	return max(defaultTimeout, lateFactor*timeoutFor(manifest.MinPieceLength, s.usualRate()))
 }
 
 func (s *Swarm) deprioritise(n *neighbour) {

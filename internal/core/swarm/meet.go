@@ -25,7 +25,7 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 // the file has, and even if it has been asked before.
 func (s *Swarm) approach(f *file, addr wire.Addr, rescuer bool) {
 	n := s.neighbourAt(addr, s.Site)
-	if n != nil && rescuer && !s.prod(n) {
+	if n != nil && rescuer && !s.keepForRescue(n) {
 		n = nil
 	}
 	switch {
@@ -38,13 +38,13 @@ func (s *Swarm) approach(f *file, addr wire.Addr, rescuer bool) {
 	}
 }
 
-// prod reports whether a link is still worth asking on, and drops it if not. After
+// keepForRescue reports whether a link is still worth asking on, and drops it if not. After
 // a cut has healed, TCP leaves an old link silent for as long again.
-func (s *Swarm) prod(n *neighbour) bool {
-	if n.prodded.IsZero() {
-		n.prodded = s.now
+func (s *Swarm) keepForRescue(n *neighbour) bool {
+	if n.rescueAskedAt.IsZero() {
+		n.rescueAskedAt = s.now
 	}
-	if n.heard && s.now.Sub(n.prodded) > firstPatience && (len(n.requests) == 0 || s.stuck(n)) {
+	if n.heard && s.now.Sub(n.rescueAskedAt) > defaultTimeout && (len(n.requests) == 0 || s.stuck(n)) {
 		s.drop(n)
 		return false
 	}

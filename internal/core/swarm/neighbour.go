@@ -18,8 +18,8 @@ type neighbour struct {
 	used     time.Time // when it last had a view
 	traded   time.Time // when a piece was last asked of it or granted to it
 
-	// prodded is when it was first asked to rescue this node, if it has said nothing since.
-	prodded time.Time
+	// rescueAskedAt is when it was first asked to rescue this node, if it has said nothing since.
+	rescueAskedAt time.Time
 	// owesLayer is set from a request for a layer until one comes.
 	owesLayer bool
 
@@ -44,9 +44,9 @@ func (s *Swarm) sound(n *neighbour) bool {
 // stuck reports whether the neighbour owes an answer or data, and has sent none for too long.
 func (s *Swarm) stuck(n *neighbour) bool {
 	if !n.heard {
-		return s.now.Sub(n.opened) > 2*firstPatience
+		return s.now.Sub(n.opened) > 2*defaultTimeout
 	}
-	return len(n.requests) > 0 && s.now.Sub(n.moved) > max(firstPatience, s.blockPatience(n))+s.sendDelay()
+	return len(n.requests) > 0 && s.now.Sub(n.moved) > max(defaultTimeout, s.blockTimeout(n))+s.sendDelay()
 }
 
 func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
@@ -93,7 +93,7 @@ func (s *Swarm) makeRoom() bool {
 	}
 	var idlest *neighbour
 	for _, n := range s.neighbours {
-		active := len(n.requests) > 0 || (len(n.uploads) > 0 && s.now.Sub(n.fed) < dropAfter)
+		active := len(n.requests) > 0 || (len(n.uploads) > 0 && s.now.Sub(n.uploadsMoved) < dropAfter)
 		if !active && (idlest == nil || n.traded.Before(idlest.traded)) {
 			idlest = n
 		}
@@ -122,7 +122,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		link.Close()
 		return
 	}
-	n.heard, n.prodded = true, time.Time{}
+	n.heard, n.rescueAskedAt = true, time.Time{}
 	switch m := m.(type) {
 	case *wire.Bitfield:
 		s.hearBitfield(n, m)
@@ -183,7 +183,7 @@ func (s *Swarm) watch(n *neighbour) {
 		n.moved = s.now
 	}
 	unused := len(n.views) == 0 && len(n.requests) == 0 && s.now.Sub(n.used) > linger
-	silent := s.now.Sub(n.moved) > max(dropAfter, s.blockPatience(n)) || (!n.heard && s.now.Sub(n.opened) > dropAfter)
+	silent := s.now.Sub(n.moved) > max(dropAfter, s.blockTimeout(n)) || (!n.heard && s.now.Sub(n.opened) > dropAfter)
 	if unused || silent {
 		s.drop(n)
 		return

@@ -15,9 +15,9 @@ const (
 	maxNewsPause = 100 * time.Millisecond
 )
 
-// spreadNews tells the neighbours of gained pieces if it is time to, and else
+// sendHaves tells the neighbours of gained pieces if it is time to, and else
 // returns when it will be.
-func (s *Swarm) spreadNews() (due time.Time) {
+func (s *Swarm) sendHaves() (due time.Time) {
 	pause, news, scarce := maxNewsPause, false, false
 	for _, f := range s.order {
 		if f.news {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A peer is shunned at its third strike over one file. Strikes are spaced, and
+	// A peer is banned at its third strike over one file. Strikes are spaced, and
 	// counted by file, so that an honest node has time to find out about each rotten one.
 	maxStrikes   = 3
 	strikePause  = 2 * time.Second
@@ -24,7 +24,7 @@ const (
 type offender struct {
 	strikes map[source.Key]int
 	last    time.Time
-	// A shunned peer is refused. A suspect is still asked; see await.
+	// A banned peer is refused. A suspect is still asked; see await.
 	banned, suspect bool
 }
 
@@ -79,6 +79,6 @@ func (s *Swarm) Banned() []wire.Addr {
 	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool { return !s.bans(addr) && !s.offenders[addr].suspect })
 }
 
-func (s *Swarm) forgive() {
+func (s *Swarm) expireOffenders() {
 	maps.DeleteFunc(s.offenders, func(_ wire.Addr, o *offender) bool { return s.now.Sub(o.last) > banTime })
 }

@@ -50,7 +50,7 @@ func TestPickAgreesWithCountingOneByOne(t *testing.T) {
 		var others []*bitset.BitSet
 		for i := range rapid.IntRange(0, 12).Draw(t, "others") {
 			theirs := set("theirs")
-			if other := r.neighbourOn(r.meet(1+i, theirs)); rapid.Bool().Draw(t, "benched") {
+			if other := r.neighbourOn(r.meet(1+i, theirs)); rapid.Bool().Draw(t, "deprioritised") {
 				r.deprioritise(other)
 			} else {
 				others = append(others, theirs)

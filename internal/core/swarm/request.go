@@ -63,7 +63,7 @@ const (
 
 // requestPieces answers the invitations, and then asks whoever may be asked while the link has room.
 func (s *Swarm) requestPieces() {
-	s.weighDownloads()
+	s.sumDownloads()
 	for _, n := range s.neighbours {
 		if n.invitation != nil {
 			s.answerInvitation(n)
@@ -117,9 +117,9 @@ func (s *Swarm) mayAsk(n *neighbour) bool {
 	return len(n.requests) < maxRequests && s.sound(n) && (float64(owed) < rate*horizon.Seconds() || slotShare(owed) < 1)
 }
 
-// weighDownloads sums up the open requests. Those that were cancelled, and those of a
+// sumDownloads sums up the open requests. Those that were cancelled, and those of a
 // neighbour that is stuck, take no room.
-func (s *Swarm) weighDownloads() {
+func (s *Swarm) sumDownloads() {
 	var l load
 	large := 0
 	for _, n := range s.neighbours {
@@ -156,7 +156,7 @@ func (s *Swarm) askOne(n *neighbour, suggested *view) bool {
 	var best *view
 	var piece, copies int
 	for _, v := range n.candidates(suggested) {
-		if best != nil && (copies == 0 || v.file.backlog > best.file.backlog) {
+		if best != nil && (copies == 0 || v.file.releaseLeft > best.file.releaseLeft) {
 			break
 		}
 		if p, c, ok := s.pick(v); !ok {
@@ -174,7 +174,7 @@ func (s *Swarm) askOne(n *neighbour, suggested *view) bool {
 	orAny := copies == 0 && !best.file.repair.guided && !(best.file.hastened && piece == 0) && best.useless < maxUseless
 	n.waitingSince = time.Time{}
 	s.ask(n, &request{file: best.file, piece: piece}, orAny)
-	s.weighDownloads()
+	s.sumDownloads()
 	return true
 }
 
@@ -190,20 +190,20 @@ func (n *neighbour) candidates(suggested *view) (views []*view) {
 			views = append(views, v)
 		}
 	}
-	slices.SortStableFunc(views, func(a, b *view) int { return cmp.Compare(a.file.backlog, b.file.backlog) })
+	slices.SortStableFunc(views, func(a, b *view) int { return cmp.Compare(a.file.releaseLeft, b.file.releaseLeft) })
 	return views
 }
 
-// weighReleases works out how much the node lacks of each file's release.
-func (s *Swarm) weighReleases() {
-	backlog := map[uint64]int64{}
+// updateReleaseLeft works out how much the node lacks of each file's release.
+func (s *Swarm) updateReleaseLeft() {
+	left := map[uint64]int64{}
 	for _, f := range s.order {
-		if backlog[f.release] += f.key.Size; f.held != nil {
-			backlog[f.release] -= min(f.key.Size, int64(f.held.Count())*f.layout.PieceLength)
+		if left[f.release] += f.key.Size; f.held != nil {
+			left[f.release] -= min(f.key.Size, int64(f.held.Count())*f.layout.PieceLength)
 		}
 	}
 	for _, f := range s.order {
-		f.backlog = backlog[f.release]
+		f.releaseLeft = left[f.release]
 	}
 }
 
@@ -252,7 +252,7 @@ func (s *Swarm) noteProgress(n *neighbour) {
 	}
 	n.progress = progress
 	n.moved = s.now
-	n.excuse()
+	n.resetNoProgress()
 }
 
 // acknowledge tells a neighbour how far its uploads have come, and of a request that has ended.
@@ -289,7 +289,7 @@ func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
 		s.finish(n, r, outcome != Wrong)
 	}
 	if outcome == Stored {
-		s.acquit(link.Peer())
+		s.clearSuspicion(link.Peer())
 	}
 	if outcome == Stored && f != nil && f.held != nil && s.gain(f, piece.Index) {
 		f.unsent.SetTo(uint(piece.Index), link.Site() != s.Site || (n != nil && n.slow))
@@ -333,8 +333,8 @@ func (s *Swarm) hearBusy(n *neighbour, m *wire.Busy) {
 	if !n.slow {
 		s.supplied = s.now
 	}
-	n.excuse()
-	s.acquit(n.link.Peer())
+	n.resetNoProgress()
+	s.clearSuspicion(n.link.Peer())
 	if f.wants() && !slices.ContainsFunc(f.views, func(v *view) bool { return v.neighbour != n && s.supplies(v) }) {
 		s.Meet(&wire.Introduce{Key: f.key, Peers: m.Peers})
 	}

@@ -19,9 +19,9 @@ const maxReferrals = 3
 // uploader is this node's sending side of one link.
 type uploader struct {
 	// uploads are the paced requests that were accepted, and whose end has not been acknowledged.
-	uploads []upload
-	acked   int64     // the bytes in the neighbour's last Ack
-	fed     time.Time // when its uploads last moved, or it was last invited
+	uploads      []upload
+	acked        int64     // the bytes in the neighbour's last Ack
+	uploadsMoved time.Time // when its uploads last moved, or it was last invited
 	// queued is when the neighbour joined the line, or zero if it is not in it.
 	queued time.Time
 	// invited is set from a Ready until its answer.
@@ -55,7 +55,7 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 		if n.queued.IsZero() {
 			n.queued = s.now
 		}
-		others := slices.DeleteFunc(slices.Clone(f.takers), func(addr wire.Addr) bool { return addr == n.link.Peer() })
+		others := slices.DeleteFunc(slices.Clone(f.recipients), func(addr wire.Addr) bool { return addr == n.link.Peer() })
 		n.link.Send(&wire.Busy{ID: m.ID, Peers: others})
 		return
 	}
@@ -69,7 +69,7 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 	}
 	if m.Paced {
 		if len(n.uploads) == 0 {
-			n.fed = s.now
+			n.uploadsMoved = s.now
 		}
 		n.uploads = append(n.uploads, upload{id: m.ID, bytes: f.layout.Length(piece.Index) - m.Offset, scarce: scarce})
 		s.pace(n)
@@ -86,10 +86,10 @@ func (s *Swarm) admits(n *neighbour, f *file) bool {
 	if scarce := n.unsentFile(); s.sendsSingly() && scarce != nil && scarce.key.Tiny() && !f.key.Tiny() {
 		return false
 	}
-	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, func(other *neighbour) bool { return other != n && s.deserves(other) }) {
+	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, func(other *neighbour) bool { return other != n && s.mayInvite(other) }) {
 		return false
 	}
-	s.weighUploads()
+	s.sumUploads()
 	return len(n.uploads) > 0 || s.up.hasRoom(uploadSlots)
 }
 
@@ -100,8 +100,8 @@ func (s *Swarm) sparesUplink() bool {
 	return s.isSlow(int64(s.up.rate)) && s.now.Sub(s.supplied) < s.longWait()
 }
 
-// deserves reports whether a neighbour should be invited when there is room.
-func (s *Swarm) deserves(n *neighbour) bool {
+// mayInvite reports whether a neighbour should be invited when there is room.
+func (s *Swarm) mayInvite(n *neighbour) bool {
 	return n.inLine() && (!s.sparesUplink() || (!n.slow && n.unsentFile() != nil))
 }
 
@@ -152,8 +152,8 @@ func (f *file) passedOn(piece int, n *neighbour) {
 		v.entrusted = append(v.entrusted, piece)
 	}
 	f.unsent.Clear(uint(piece))
-	if to := n.link.Peer(); !slices.Contains(f.takers, to) {
-		f.takers = append(f.takers[max(0, len(f.takers)-maxReferrals+1):], to)
+	if to := n.link.Peer(); !slices.Contains(f.recipients, to) {
+		f.recipients = append(f.recipients[max(0, len(f.recipients)-maxReferrals+1):], to)
 	}
 }
 
@@ -164,7 +164,7 @@ func (n *neighbour) takeBackScarce() {
 			v.file.unsent.SetTo(uint(piece), v.file.held.Test(uint(piece)))
 		}
 		v.entrusted = nil
-		v.file.takers = slices.DeleteFunc(v.file.takers, func(addr wire.Addr) bool { return addr == n.link.Peer() })
+		v.file.recipients = slices.DeleteFunc(v.file.recipients, func(addr wire.Addr) bool { return addr == n.link.Peer() })
 	}
 }
 
@@ -187,7 +187,7 @@ func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
 	if m.Bytes > n.acked {
 		s.up.count(min(m.Bytes-n.acked, sent))
 		n.acked = m.Bytes
-		n.fed = s.now
+		n.uploadsMoved = s.now
 	}
 	s.up.inflated = s.up.inflated || m.Shrank
 	n.uploads = slices.DeleteFunc(n.uploads, func(u upload) bool { return u.id == m.Ended })
@@ -196,19 +196,19 @@ func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
 	}
 }
 
-// weighUploads sums up the uploads and invitations. One that has stalled takes no
+// sumUploads sums up the uploads and invitations. One that has stalled takes no
 // room, so a frozen neighbour cannot keep a slot from the others.
-func (s *Swarm) weighUploads() {
+func (s *Swarm) sumUploads() {
 	var l load
 	large := 0
-	stalledAfter := 2 * max(patience(wire.MinData, s.up.rate), ackPause)
+	stalledAfter := 2 * max(timeoutFor(wire.MinData, s.up.rate), ackPause)
 	for _, n := range s.neighbours {
 		var bytes int64
 		for _, u := range n.uploads {
 			bytes += u.bytes
 		}
 		l.open = l.open || bytes >= manifest.MinPieceLength/2
-		if (!n.invited && len(n.uploads) == 0) || s.now.Sub(n.fed) > stalledAfter {
+		if (!n.invited && len(n.uploads) == 0) || s.now.Sub(n.uploadsMoved) > stalledAfter {
 			continue
 		}
 		l.peers++
@@ -242,13 +242,13 @@ func (s *Swarm) uploadWeight(n *neighbour) float64 {
 
 // invite offers the free upload slots to the neighbours that are waiting for one.
 func (s *Swarm) invite() {
-	for s.weighUploads(); s.up.hasRoom(uploadSlots); s.weighUploads() {
+	for s.sumUploads(); s.up.hasRoom(uploadSlots); s.sumUploads() {
 		n, ready := s.nextInLine()
 		if n == nil {
 			return
 		}
 		n.invited = true
-		n.fed = s.now
+		n.uploadsMoved = s.now
 		n.queued = time.Time{}
 		ready.Again = slices.ContainsFunc(s.neighbours, (*neighbour).inLine)
 		if ready.Again {
@@ -264,7 +264,7 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 	var best *neighbour
 	var scarce *file
 	for _, n := range s.neighbours {
-		if !s.deserves(n) {
+		if !s.mayInvite(n) {
 			continue
 		}
 		var f *file
@@ -273,7 +273,7 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 		}
 		better := best == nil || (f != nil && scarce == nil)
 		if !better && (f == nil) == (scarce == nil) {
-			better = s.claim(n) > s.claim(best)
+			better = s.priority(n) > s.priority(best)
 		}
 		if better {
 			best, scarce = n, f
@@ -285,17 +285,17 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 	return best, &wire.Ready{Key: scarce.key}
 }
 
-// claim weighs a neighbour's time in line by how far behind it is. With equal turns, a node that
+// priority weighs a neighbour's time in line by how far behind it is. With equal turns, a node that
 // has fallen behind would stay behind to the end, and it is the last to finish that counts.
-func (s *Swarm) claim(n *neighbour) float64 {
-	return (s.now.Sub(n.queued) + time.Millisecond).Seconds() * float64(min(1+n.lacks, maxClaim))
+func (s *Swarm) priority(n *neighbour) float64 {
+	return (s.now.Sub(n.queued) + time.Millisecond).Seconds() * float64(min(1+n.lacks, maxPriority))
 }
 
 // countLacking notes how many of this node's pieces the neighbour still wants.
 func (n *neighbour) countLacking() {
 	n.lacks = 0
 	for _, v := range n.views {
-		if held := v.file.held; v.wants && v.has != nil && held != nil && n.lacks < maxClaim {
+		if held := v.file.held; v.wants && v.has != nil && held != nil && n.lacks < maxPriority {
 			n.lacks += held.DifferenceCardinality(v.has)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 // retrySuspects spaces the attempts to get a piece from a suspect.
 const retrySuspects = time.Second
 
-// vigil is how long a file has waited on one peer since it last gained a piece.
-type vigil struct {
+// noProgressTimer is how long a file has waited on one peer since it last gained a piece.
+type noProgressTimer struct {
 	waited time.Duration
 	last   time.Time
 }
@@ -19,24 +19,24 @@ type vigil struct {
 // it needs. A holder that the coordinator hears but that gives nothing would stop
 // the site for ever, so after DeadAfter it is a suspect, which counts as dead like
 // a silent one. Like a silent one, it may only have been cut off, and can come back.
-// Another site's node is simply shunned, since the origin bound does not count on it.
+// Another site's node is simply banned, since the origin bound does not count on it.
 func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	// Longer gaps are time in which the peer was not being asked.
 	const maxGap = 2 * time.Second
-	v, known := f.vigils[addr]
+	v, known := f.noProgress[addr]
 	if known {
 		v.waited += min(s.now.Sub(v.last), maxGap)
 	}
 	switch v.last = s.now; {
 	case v.waited > s.DeadAfter:
-		delete(f.vigils, addr)
+		delete(f.noProgress, addr)
 		if site == s.Site {
 			s.record(addr).suspect = true
 		} else {
 			s.Ban(addr)
 		}
-	case known || len(f.vigils) < maxOffenders:
-		f.vigils[addr] = v
+	case known || len(f.noProgress) < maxOffenders:
+		f.noProgress[addr] = v
 	}
 }
 
@@ -63,16 +63,16 @@ func (s *Swarm) pursueSuspects() {
 	}
 }
 
-// excuse restarts the wait of every file that is shared with a neighbour. One that is sending, or has said that it is
+// resetNoProgress restarts the wait of every file that is shared with a neighbour. One that is sending, or has said that it is
 // busy, is not asked for the other files meanwhile, so their wait is no sign that it is dead.
-func (n *neighbour) excuse() {
+func (n *neighbour) resetNoProgress() {
 	for _, v := range n.views {
-		delete(v.file.vigils, n.link.Peer())
+		delete(v.file.noProgress, n.link.Peer())
 	}
 }
 
-// acquit ends the suspicion of a peer that has given a piece.
-func (s *Swarm) acquit(addr wire.Addr) {
+// clearSuspicion ends the suspicion of a peer that has given a piece.
+func (s *Swarm) clearSuspicion(addr wire.Addr) {
 	if o := s.offenders[addr]; o != nil {
 		o.suspect = false
 	}

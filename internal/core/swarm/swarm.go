@@ -87,13 +87,13 @@ type Swarm struct {
 
 // file is a file that the node has open, or is opening.
 type file struct {
-	key     source.Key
-	layout  manifest.Layout
-	state   wire.State
-	release uint64    // that it is wanted for, or zero
-	backlog int64     // the bytes lacking of that release, as of the last tick
-	began   time.Time // when it was last wanted anew
-	news    bool      // a piece has been gained since the neighbours were told
+	key         source.Key
+	layout      manifest.Layout
+	state       wire.State
+	release     uint64    // that it is wanted for, or zero
+	releaseLeft int64     // the bytes lacking of that release, as of the last tick
+	began       time.Time // when it was last wanted anew
+	news        bool      // a piece has been gained since the neighbours were told
 	// hasBase is set if the node may store an earlier version, so that neighbours could send it deltas.
 	hasBase bool
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
@@ -110,11 +110,11 @@ type file struct {
 	asked *bitset.BitSet
 	// unsent are the pieces that no neighbour gave us, and that we have given to none.
 	unsent *bitset.BitSet
-	// takers are the last few neighbours that were given pieces.
-	takers []wire.Addr
-	views  []*view
-	repair repair
-	vigils map[wire.Addr]vigil
+	// recipients are the last few neighbours that were given pieces.
+	recipients []wire.Addr
+	views      []*view
+	repair     repair
+	noProgress map[wire.Addr]noProgressTimer
 }
 
 // wants reports whether the node is waiting for the file.
@@ -135,7 +135,7 @@ func (s *Swarm) Wake(now time.Time) {
 // Add makes a file known. Nothing is traded until it is loaded.
 func (s *Swarm) Add(key source.Key) {
 	if s.files[key] == nil {
-		f := &file{key: key, layout: key.Layout(), vigils: map[wire.Addr]vigil{}}
+		f := &file{key: key, layout: key.Layout(), noProgress: map[wire.Addr]noProgressTimer{}}
 		s.files[key], s.order = f, append(s.order, f)
 	}
 }
@@ -175,7 +175,7 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 	before := f.wants()
 	f.hasBase = want.HasBase
 	if f.release = want.Release; f.wants() != before {
-		clear(f.vigils)
+		clear(f.noProgress)
 		f.began = s.now
 		s.announce(f)
 	}
@@ -224,7 +224,7 @@ func (s *Swarm) Busy() bool {
 // Tick acts on whatever has taken too long.
 func (s *Swarm) Tick() {
 	s.rankUplinks()
-	s.weighBacklog()
+	s.updateBacklog()
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}
@@ -232,9 +232,9 @@ func (s *Swarm) Tick() {
 	for _, f := range s.order {
 		s.pursueRepair(f)
 	}
-	s.weighReleases()
+	s.updateReleaseLeft()
 	s.pursueSuspects()
-	s.forgive()
+	s.expireOffenders()
 }
 
 // Flush sends what the inputs since the last call have made worth sending. If it
@@ -244,7 +244,7 @@ func (s *Swarm) Flush() (due time.Time) {
 	s.requestPieces()
 	s.invite()
 	s.measure()
-	return s.spreadNews()
+	return s.sendHaves()
 }
 
 // measure updates the estimates of the node's link.

@@ -45,7 +45,7 @@ func TestASlowNeighbourIsKeptWhileBytesArrive(t *testing.T) {
 		t.Error("a neighbour that makes progress was given up")
 	}
 	if r.pass(deadAfter, nil); !slow.Closed || !r.starved() || len(r.Banned()) > 0 {
-		t.Error("a neighbour that has stopped must be dropped, and not shunned")
+		t.Error("a neighbour that has stopped must be dropped, and not banned")
 	}
 }
 
@@ -86,7 +86,7 @@ func TestWrongPieces(t *testing.T) {
 	}
 	r.pass(time.Minute, func() { r.offerOn(link, r.run(0, 3)); spoil() })
 	if !link.Closed || !r.meet(1, r.run(0, 3)).Closed || !slices.Contains(r.Banned(), link.Peer()) {
-		t.Error("a sender that goes on is not shunned")
+		t.Error("a sender that goes on is not banned")
 	}
 	if r.pass(time.Hour, nil); r.meet(1, r.run(0, 3)).Closed {
 		t.Error("it is never forgiven")
@@ -101,10 +101,10 @@ func TestAHolderThatGivesNothingIsAliveUntilDeadAfter(t *testing.T) {
 	r.pass(deadAfter*3/4, rescue)
 	r.pass(10*deadAfter, nil) // Nobody says that it is there.
 	if rescue(); len(r.Banned()) > 0 {
-		t.Fatal("shunned too soon")
+		t.Fatal("banned too soon")
 	}
 	if r.pass(deadAfter/2, rescue); len(r.Banned()) != 1 {
-		t.Error("never shunned")
+		t.Error("never banned")
 	}
 }
 
@@ -134,7 +134,7 @@ func TestRotInSeveralFilesIsNoCrime(t *testing.T) {
 	for n := range 2 * maxSpoiled {
 		r.Arrived(link, &wire.Piece{Key: wiretest.Key(n, 4)}, Wrong)
 		if r.pass(strikePause, func() { link.Bytes++ }); link.Closed != (n >= maxSpoiled) {
-			t.Fatalf("after a wrong piece in each of %d files, shunned is %v", n+1, link.Closed)
+			t.Fatalf("after a wrong piece in each of %d files, banned is %v", n+1, link.Closed)
 		}
 	}
 }
@@ -169,7 +169,7 @@ func TestALinkThatOwesALayerIsDroppedBeforeItsPeerIsSuspected(t *testing.T) {
 		}
 		r.pass(2*deadAfter, nil)
 		if guide.Closed == answers || r.starved() == answers || len(r.Banned()) > 0 {
-			t.Errorf("answers %v: closed %v, starved %v, shunned %v", answers, guide.Closed, r.starved(), r.Banned())
+			t.Errorf("answers %v: closed %v, starved %v, banned %v", answers, guide.Closed, r.starved(), r.Banned())
 		}
 	}
 }

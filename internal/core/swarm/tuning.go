@@ -21,8 +21,8 @@ const (
 	// maxQueueing is how long a message may wait behind piece data on a very thin link. It is well
 	// under the time after which a coordinator and its member take each other for silent.
 	maxQueueing = 250 * time.Millisecond
-	// maxClaim bounds the weight of a neighbour's place in line, so that a newcomer cannot starve the others.
-	maxClaim = 64
+	// maxPriority bounds the weight of a neighbour's place in line, so that a newcomer cannot starve the others.
+	maxPriority = 64
 	// maxRequests bounds the open requests on one link.
 	maxRequests = 16
 	// coreRate, in bytes a second, is a speed at which a connection may be limited by the
@@ -70,10 +70,10 @@ const (
 
 // Deadlines.
 const (
-	// minPatience outlasts one retransmission timeout of TCP.
-	minPatience = 300 * time.Millisecond
-	// firstPatience stands in until the link has been measured.
-	firstPatience = time.Second
+	// minTimeout outlasts one retransmission timeout of TCP.
+	minTimeout = 300 * time.Millisecond
+	// defaultTimeout stands in until the link has been measured.
+	defaultTimeout = time.Second
 	// lateFactor is how many times slower than usual a transfer must be to be moved elsewhere.
 	lateFactor = 4
 	// deprioritiseTime is how long a neighbour is avoided after it was late or sent a wrong piece.

@@ -150,7 +150,7 @@ func (s *Swarm) gain(f *file, piece int) bool {
 		return false
 	}
 	f.held.Set(uint(piece))
-	clear(f.vigils)
+	clear(f.noProgress)
 	f.news = true
 	for _, v := range f.views {
 		if !v.neighbour.foreign {

@@ -38,11 +38,11 @@ type Library struct {
 
 	mu      sync.Mutex // guards what follows, and is never held during I/O
 	listed  time.Time
-	current shelf
+	current baseSet
 }
 
-// shelf is the bases at one moment. It is never changed.
-type shelf struct {
+// baseSet is the bases at one moment. It is never changed.
+type baseSet struct {
 	recent []*base // the most recently used first
 	byID   map[uint64]*base
 }
@@ -73,7 +73,7 @@ func (b *base) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // bases returns the store's bases as of a moment ago.
-func (l *Library) bases() shelf {
+func (l *Library) bases() baseSet {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.listed) < min(time.Duration(l.store.Len())*relistPerFile, maxRelistPause) {
@@ -84,7 +84,7 @@ func (l *Library) bases() shelf {
 		return r.Key.Kind != source.SHA256
 	})
 	slices.SortFunc(records, func(a, b storage.Record) int { return cmp.Or(b.Used.Compare(a.Used), a.Key.Compare(b.Key)) })
-	next := shelf{byID: map[uint64]*base{}}
+	next := baseSet{byID: map[uint64]*base{}}
 	for _, r := range records[:min(len(records), wire.MaxBases)] {
 		b := l.current.byID[idOf(r.Key)]
 		if b == nil || b.key != r.Key {

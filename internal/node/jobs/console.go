@@ -18,8 +18,8 @@ const (
 	renewPause = 500 * time.Millisecond
 	// summaryLife is how long a site's summary is shown, and kept, without a newer one.
 	summaryLife = 6 * time.Second
-	// maxTurnouts bounds those that wait for a slow command. Newer ones follow.
-	maxTurnouts = 64
+	// maxStatuses bounds those that wait for a slow command. Newer ones follow.
+	maxStatuses = 64
 )
 
 // Console sends a node's orders and surveys. The loop owns its maps.
@@ -29,7 +29,7 @@ type Console struct {
 	home    string
 	remotes []string
 
-	turnouts  map[uint64]chan wire.JobStatus // by order
+	statuses  map[uint64]chan wire.JobStatus // by order
 	summaries map[string]*wire.Summary       // by site
 	surveyed  time.Time
 }
@@ -39,16 +39,16 @@ type Console struct {
 func NewConsole(l *loop.Loop, send func(wire.Message), home string, remotes []string) *Console {
 	return &Console{
 		loop: l, send: send, home: home, remotes: remotes,
-		turnouts: map[uint64]chan wire.JobStatus{}, summaries: map[string]*wire.Summary{},
+		statuses: map[uint64]chan wire.JobStatus{}, summaries: map[string]*wire.Summary{},
 	}
 }
 
-// Heard takes a turnout or a summary from the coordinator. Only the loop calls it.
+// Heard takes a job status or a summary from the coordinator. Only the loop calls it.
 func (c *Console) Heard(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.JobStatus:
 		select {
-		case c.turnouts[m.Order] <- *m:
+		case c.statuses[m.Order] <- *m:
 		default:
 		}
 	case *wire.Summary:
@@ -86,7 +86,7 @@ func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err err
 	return c.home, found, nil
 }
 
-// Order keeps an order standing until ctx ends, and passes on its turnouts with the
+// Order keeps an order standing until ctx ends, and passes on its job statuses with the
 // name of this node's site. An order that is withdrawn is sent once.
 func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.JobStatus)) error {
 	consoleOrder = consoleOrder.Escaped()
@@ -97,13 +97,13 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 	if consoleOrder.Withdrawn {
 		return c.loop.Call(renew)
 	}
-	turnouts := make(chan wire.JobStatus, maxTurnouts)
+	statuses := make(chan wire.JobStatus, maxStatuses)
 	c.loop.Post(func() {
-		c.turnouts[consoleOrder.ID] = turnouts
+		c.statuses[consoleOrder.ID] = statuses
 		renew()
 	})
 	defer c.loop.Post(func() {
-		maps.DeleteFunc(c.turnouts, func(_ uint64, other chan wire.JobStatus) bool { return other == turnouts })
+		maps.DeleteFunc(c.statuses, func(_ uint64, other chan wire.JobStatus) bool { return other == statuses })
 	})
 	ticker := time.NewTicker(renewPause)
 	defer ticker.Stop()
@@ -113,7 +113,7 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 			return ctx.Err()
 		case <-ticker.C:
 			c.loop.Post(renew)
-		case t := <-turnouts:
+		case t := <-statuses:
 			heard(c.home, t)
 		}
 	}

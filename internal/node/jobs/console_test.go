@@ -15,31 +15,31 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// desk is a console in oslo, with the test for its coordinator.
-type desk struct {
+// testConsole is a console in oslo, with the test for its coordinator.
+type testConsole struct {
 	*jobs.Console
 	loop *loop.Loop
 	sent chan wire.Message
 }
 
-func startConsole(t *testing.T) *desk {
-	d := &desk{loop: looptest.Start(t), sent: make(chan wire.Message, 100)}
+func startConsole(t *testing.T) *testConsole {
+	d := &testConsole{loop: looptest.Start(t), sent: make(chan wire.Message, 100)}
 	d.Console = jobs.NewConsole(d.loop, func(m wire.Message) { d.sent <- m }, "oslo", []string{"lima"})
 	return d
 }
 
-func (d *desk) hear(m wire.Message) {
+func (d *testConsole) hear(m wire.Message) {
 	d.loop.Post(func() { d.Heard(m) })
 	synctest.Wait()
 }
 
 // consoleOrder keeps an order standing until stop is called.
-func (d *desk) consoleOrder(t *testing.T, id uint64, heard chan<- wire.JobStatus) (stop func()) {
+func (d *testConsole) consoleOrder(t *testing.T, id uint64, heard chan<- wire.JobStatus) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
-		err := d.Order(ctx, consoleOrder(id), func(_ string, turnout wire.JobStatus) {
+		err := d.Order(ctx, consoleOrder(id), func(_ string, jobStatus wire.JobStatus) {
 			select {
-			case heard <- turnout:
+			case heard <- jobStatus:
 			case <-ctx.Done():
 			}
 		})
@@ -85,7 +85,7 @@ func TestAWithdrawalIsSentOnceAndAMalformedOrderNever(t *testing.T) {
 	})
 }
 
-func TestTurnoutsReachTheLatestCommandOfTheirOrder(t *testing.T) {
+func TestJobStatusesReachTheLatestCommandOfTheirOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := startConsole(t)
 		other, resumed := make(chan wire.JobStatus, 2), make(chan wire.JobStatus, 2)
@@ -96,7 +96,7 @@ func TestTurnoutsReachTheLatestCommandOfTheirOrder(t *testing.T) {
 		d.hear(&wire.JobStatus{Order: 1})
 		d.hear(&wire.JobStatus{Order: 3})
 		if len(resumed) != 1 || len(other) != 0 {
-			t.Errorf("the command heard %d turnouts, and another order's %d", len(resumed), len(other))
+			t.Errorf("the command heard %d job statuses, and another order's %d", len(resumed), len(other))
 		}
 	})
 }

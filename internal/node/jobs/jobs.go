@@ -13,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// jobLapse is how long an errand goes on without word of its order. It outlasts
+// jobLapse is how long a job goes on without word of its order. It outlasts
 // a failover, and stops the fleet soon after a command that was killed.
 const jobLapse = time.Minute
 
@@ -21,14 +21,14 @@ const jobLapse = time.Minute
 const maxJobs = 4 * wire.MaxOrders
 
 // job is the node's work on one order. The loop owns it, except that the
-// clerk's mutex guards the job.
+// job worker's mutex guards the job.
 type job struct {
 	job      *jobs.Job
 	watchdog *time.Timer
 	cancel   context.CancelFunc
 }
 
-// obey starts, renews or stops the errand for an order. It returns the errand's
+// obey starts, renews or stops the job for an order. It returns the job's
 // job, or nil if it has none.
 func (c *Worker) obey(order wire.Order) *jobs.Job {
 	e := c.jobs[order.ID]
@@ -62,7 +62,7 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 
 // run carries an order out. If it succeeds, it lasts until ctx ends: the files stay
 // reserved, or the last of them, or another release, could evict the first while the
-// errand is reported as done.
+// job is reported as done.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
 	if !order.Private && order.Objects == "" {
 		return c.fetch(ctx, order, "", job) // Tokens stay out of it, since the hub is asked once for each that differs.

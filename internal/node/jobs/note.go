@@ -12,13 +12,13 @@ import (
 
 // Note is one pull in the logbook. Any goroutine may use it.
 type Note struct {
-	clerk *Worker
-	entry *jobs.Entry
+	worker *Worker
+	entry  *jobs.Entry
 }
 
 // Begin writes down a pull of some files of a listing. End must follow.
 func (c *Worker) Begin(target source.Target, listing source.Listing, want []source.Entry) Note {
-	note := Note{clerk: c}
+	note := Note{worker: c}
 	c.locked(func(now time.Time) {
 		note.entry = c.logbook.Begin(now, c.releaseNumber(target, listing), listing, want)
 	})
@@ -27,17 +27,17 @@ func (c *Worker) Begin(target source.Target, listing source.Listing, want []sour
 
 // Update takes the progress of one file.
 func (n Note) Update(f status.File) {
-	n.clerk.locked(func(now time.Time) { n.entry.Update(now, f) })
+	n.worker.locked(func(now time.Time) { n.entry.Update(now, f) })
 }
 
 // Sealed says that a file is complete, verified and durable.
 func (n Note) Sealed(path string) {
-	n.clerk.locked(func(now time.Time) { n.entry.Sealed(now, path) })
+	n.worker.locked(func(now time.Time) { n.entry.Sealed(now, path) })
 }
 
 // End says that the pull is over. Failure is nil if it succeeded or was cancelled.
 func (n Note) End(failure error) {
-	n.clerk.locked(func(now time.Time) { n.clerk.logbook.End(now, n.entry, failure) })
+	n.worker.locked(func(now time.Time) { n.worker.logbook.End(now, n.entry, failure) })
 }
 
 // releaseNumber is the same on every node of the fleet, and means nothing outside it.

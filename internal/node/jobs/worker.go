@@ -1,5 +1,5 @@
 // Package jobs is a machine's end of orders and surveys: it writes down every
-// pull, answers the coordinator's musters, and runs the errands that they bring.
+// pull, answers the coordinator's job polls, and runs the jobs that they bring.
 package jobs
 
 import (
@@ -18,7 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Host is the node that a clerk speaks for.
+// Host is the node that a job worker speaks for.
 type Host interface {
 	// Resolve pins a target to a listing, and tells waiting what holds it up.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
@@ -32,14 +32,14 @@ type Host interface {
 	Received() status.Bytes
 }
 
-// Config is a clerk's settings.
+// Config is a job worker's settings.
 type Config struct {
 	Labels wire.Labels
 	Key    auth.Key
 	Log    *slog.Logger
 }
 
-// Worker answers musters. The loop owns it, except where mu says otherwise.
+// Worker answers job polls. The loop owns it, except where mu says otherwise.
 type Worker struct {
 	cfg  Config
 	loop *loop.Loop
@@ -55,7 +55,7 @@ type Worker struct {
 	logbook jobs.Logbook
 }
 
-// NewWorker returns a clerk whose errands are workers of l.
+// NewWorker returns a job worker whose jobs are workers of l.
 func NewWorker(cfg Config, l *loop.Loop, host Host) *Worker {
 	name, _ := os.Hostname() // Without one, the address will do.
 	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), jobs: map[uint64]*job{}}
@@ -67,21 +67,21 @@ func (c *Worker) locked(f func(now time.Time)) {
 	f(time.Now())
 }
 
-// Card carries out a muster's orders, and describes the node. Only the loop calls it.
-func (c *Worker) Card(m *wire.JobPoll) *wire.NodeStatus {
-	card := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
+// Status carries out a job poll's orders, and describes the node. Only the loop calls it.
+func (c *Worker) Status(m *wire.JobPoll) *wire.NodeStatus {
+	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
 	c.locked(func(now time.Time) {
-		card.Rates = status.Bytes{
-			Origin: c.origin.Read(now, card.Received.Origin),
-			Site:   c.site.Read(now, card.Received.Site),
-			Remote: c.remote.Read(now, card.Received.Remote),
+		reply.Rates = status.Bytes{
+			Origin: c.origin.Read(now, reply.Received.Origin),
+			Site:   c.site.Read(now, reply.Received.Site),
+			Remote: c.remote.Read(now, reply.Received.Remote),
 		}
 		for _, order := range m.Orders {
 			if job := c.obey(order.Unescaped()); job != nil {
-				card.Errands = append(card.Errands, job.Describe(now))
+				reply.Jobs = append(reply.Jobs, job.Describe(now))
 			}
 		}
-		c.logbook.Fill(now, card, m)
+		c.logbook.Fill(now, reply, m)
 	})
-	return card
+	return reply
 }

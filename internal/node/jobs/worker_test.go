@@ -30,7 +30,7 @@ var (
 	}}
 )
 
-// node is a clerk's host. Each pull gets half way, and ends as the test says.
+// node is a job worker's host. Each pull gets half way, and ends as the test says.
 type node struct {
 	*jobs.Worker
 	t        *testing.T
@@ -85,21 +85,21 @@ func (n *node) Reserve(files []source.Entry) func() {
 
 func (*node) Received() status.Bytes { return status.Bytes{} }
 
-// card answers a muster, once everything has come to rest.
-func (n *node) card(m wire.JobPoll) (card *wire.NodeStatus) {
+// poll answers a job poll, once everything has come to rest.
+func (n *node) poll(m wire.JobPoll) (reply *wire.NodeStatus) {
 	synctest.Wait()
-	if err := n.loop.Call(func() { card = n.Card(&m) }); err != nil {
+	if err := n.loop.Call(func() { reply = n.Status(&m) }); err != nil {
 		n.t.Fatal(err)
 	}
 	synctest.Wait()
-	return card
+	return reply
 }
 
 // obey gives an order, then repeats it to learn how it stands.
 func (n *node) obey(order wire.Order) wire.Progress {
 	m := wire.JobPoll{Orders: []wire.Order{order}}
-	n.card(m)
-	return n.card(m).Errands[0].Progress
+	n.poll(m)
+	return n.poll(m).Jobs[0].Progress
 }
 
 func (n *node) wantReserved(want int64) {
@@ -112,7 +112,7 @@ func (n *node) wantReserved(want int64) {
 
 func order() wire.Order { return wire.Order{ID: 1, Target: model, Commit: commit} }
 
-func TestAnErrandKeepsItsFilesForAsLongAsItsOrderStands(t *testing.T) {
+func TestAJobKeepsItsFilesForAsLongAsItsOrderStands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := start(t)
 		o := order()
@@ -133,14 +133,14 @@ func TestAnErrandKeepsItsFilesForAsLongAsItsOrderStands(t *testing.T) {
 		}
 
 		o.Withdrawn = true
-		if card := n.card(wire.JobPoll{Orders: []wire.Order{o}}); len(card.Errands) > 0 {
-			t.Errorf("it still reports %+v", card.Errands)
+		if reply := n.poll(wire.JobPoll{Orders: []wire.Order{o}}); len(reply.Jobs) > 0 {
+			t.Errorf("it still reports %+v", reply.Jobs)
 		}
 		n.wantReserved(0)
 	})
 }
 
-func TestAnErrandOutlastsAFailoverButNotItsCommand(t *testing.T) {
+func TestAJobOutlastsAFailoverButNotItsCommand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.obey(order())
@@ -155,7 +155,7 @@ func TestAnErrandOutlastsAFailoverButNotItsCommand(t *testing.T) {
 	})
 }
 
-func TestAFailedErrandSaysWhyAndIsNotTriedAgain(t *testing.T) {
+func TestAFailedJobSaysWhyAndIsNotTriedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.obey(order())
@@ -196,14 +196,14 @@ func TestTheDaemonsTokenIsUsedOnlyForAPrivateOrder(t *testing.T) {
 	})
 }
 
-func TestOrdersCannotStartErrandsWithoutBound(t *testing.T) {
+func TestOrdersCannotStartJobsWithoutBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := start(t)
 		for o := order(); o.ID <= 100; o.ID++ {
-			n.card(wire.JobPoll{Orders: []wire.Order{o}})
+			n.poll(wire.JobPoll{Orders: []wire.Order{o}})
 		}
 		if len(n.pulls) != 4*wire.MaxOrders {
-			t.Errorf("%d errands run", len(n.pulls))
+			t.Errorf("%d jobs run", len(n.pulls))
 		}
 	})
 }
@@ -217,11 +217,11 @@ func TestPullsOfOneCommitAreOneReleaseWhoseNumberDependsOnTheKey(t *testing.T) {
 		n.Begin(order().Pinned(), listing, listing.Files[1:]).Update(status.File{Path: "model.bin", Held: 100})
 		stranger.Begin(model, listing, listing.Files)
 
-		releases := n.card(wire.JobPoll{Survey: true}).Releases
+		releases := n.poll(wire.JobPoll{Survey: true}).Releases
 		if len(releases) != 1 || releases[0].Held != 110 || releases[0].Size != 1010 {
-			t.Fatalf("the card has %+v", releases)
+			t.Fatalf("the status has %+v", releases)
 		}
-		if releases[0].ID == stranger.card(wire.JobPoll{Survey: true}).Releases[0].ID {
+		if releases[0].ID == stranger.poll(wire.JobPoll{Survey: true}).Releases[0].ID {
 			t.Error("another fleet has the same number, so it would confirm a guess at a private name")
 		}
 	})

@@ -162,7 +162,7 @@ func (p *publication) choose(ctx context.Context) error {
 		return err
 	}
 	self := wire.Keeper{Addr: p.cfg.Self, Site: p.cfg.Site, Rack: p.cfg.Rack}
-	candidates := registry.NewCensus(heard.Keepers).Candidates(registry.Key(p.binding), self)
+	candidates := registry.NewCopyIndex(heard.Keepers).Candidates(registry.Key(p.binding), self)
 	full := 0
 	reason := "no other machine answers, and publishing needs a second copy; start one, or run `kettle doctor`"
 	for _, node := range candidates {

@@ -71,7 +71,7 @@ func (r *registrar) run() {
 			ask = wire.NameSync{Reach: wire.ReachFleet, Spread: true}
 		}
 		r.refresh(r.ctx, ask)
-		r.repair(registry.NewCensus(r.keepers(wire.ReachFleet)))
+		r.repair(registry.NewCopyIndex(r.keepers(wire.ReachFleet)))
 	}
 }
 

@@ -21,7 +21,7 @@ type order struct {
 
 // repair makes one round of keeping every published release at two copies. It counts only the nodes that answer, and
 // acts once a release has been short for the grace period. Acting too early costs a spare copy, which is trimmed later.
-func (r *registrar) repair(census *registry.Census) {
+func (r *registrar) repair(index *registry.CopyIndex) {
 	live := map[uint64]wire.Binding{}
 	r.read(func(t *registry.Table) {
 		for key, b := range t.All() {
@@ -34,9 +34,9 @@ func (r *registrar) repair(census *registry.Census) {
 	var notice wire.NamePoll
 	lacking := map[uint64]time.Time{}
 	for key, b := range live {
-		whole := len(census.Having(key, wire.CopyWhole))
+		whole := len(index.Having(key, wire.CopyWhole))
 		if whole >= registry.Copies {
-			orders = append(orders, r.trimOrders(census, key)...)
+			orders = append(orders, r.trimOrders(index, key)...)
 			continue
 		}
 		since, known := r.lacking[key]
@@ -54,9 +54,9 @@ func (r *registrar) repair(census *registry.Census) {
 		if len(orders) >= maxOrders {
 			continue
 		}
-		if node, ok := census.Recruit(key, r.cfg.Site); ok {
+		if node, ok := index.Recruit(key, r.cfg.Site); ok {
 			r.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
-			census.Note(key, node, wire.CopyFilling)
+			index.Note(key, node, wire.CopyFilling)
 			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})
 		}
 	}
@@ -66,8 +66,8 @@ func (r *registrar) repair(census *registry.Census) {
 }
 
 // trimOrders returns the orders for the surplus keepers that are in this site.
-func (r *registrar) trimOrders(census *registry.Census, key uint64) (orders []order) {
-	surplus, enough := census.Surplus(key)
+func (r *registrar) trimOrders(index *registry.CopyIndex, key uint64) (orders []order) {
+	surplus, enough := index.Surplus(key)
 	for _, node := range surplus {
 		if node.Site == r.cfg.Site {
 			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Others: enough}}})

@@ -170,9 +170,9 @@ func (r *registrar) keepersOf(sum manifest.Hash) (nodes []peer) {
 	if len(bindings) == 0 {
 		return nil
 	}
-	census := registry.NewCensus(r.keepers(wire.ReachFleet))
+	index := registry.NewCopyIndex(r.keepers(wire.ReachFleet))
 	for _, b := range bindings {
-		for _, node := range census.Having(registry.Key(b), wire.CopyWhole, wire.CopyFilling) {
+		for _, node := range index.Having(registry.Key(b), wire.CopyWhole, wire.CopyFilling) {
 			nodes = append(nodes, peerOf(node))
 		}
 	}

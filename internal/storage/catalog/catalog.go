@@ -34,13 +34,13 @@ type Catalog struct {
 	// across fsync, so that a busy disk does not hold up Recall.
 	writing sync.Mutex
 
-	// whole is set once every shelf has been read.
+	// whole is set once every group has been read.
 	whole atomic.Bool
 
-	// mu guards shelves, and which file each record's name refers to.
+	// mu guards groups, and which file each record's name refers to.
 	mu sync.Mutex
-	// shelves summarises the records of each shelf that has been read so far.
-	shelves map[string]map[address]summary
+	// groups summarises the records of each group that has been read so far.
+	groups map[string]map[address]summary
 }
 
 // Open returns the catalog in dir, creating the folder if need be. It reads
@@ -53,7 +53,7 @@ func Open(dir string) (*Catalog, error) {
 }
 
 func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
-	c := &Catalog{fs: filesystem, dir: dir, shelves: map[string]map[address]summary{}}
+	c := &Catalog{fs: filesystem, dir: dir, groups: map[string]map[address]summary{}}
 	if err := c.makeDir(dir); err != nil {
 		return nil, vfs.Problem(err)
 	}
@@ -93,13 +93,13 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 func (c *Catalog) merge(at address, news record) (record, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shelf := c.shelf(at.shelf)
+	group := c.group(at.group)
 	stored, ok := c.read(at)
 	if !ok || news.replaces(stored) {
 		return news, true
 	}
 	known := stored
-	s, summarised := shelf[at]
+	s, summarised := group[at]
 	if summarised {
 		known.Listing.Taken, known.Revisions = s.taken, s.revisions
 	}
@@ -110,14 +110,14 @@ func (c *Catalog) merge(at address, news record) (record, bool) {
 	// Only the times moved, as they do with every lookup. They stay in memory
 	// unless the disk would rank another commit first.
 	for revision := range news.Revisions {
-		for other, rival := range shelf {
+		for other, rival := range group {
 			if taken, ok := rival.revisions[revision]; ok && other != at && !taken.Before(stored.Revisions[revision]) {
 				return merged, !same(stored, merged)
 			}
 		}
 	}
 	s.taken, s.revisions = merged.Listing.Taken, merged.Revisions
-	shelf[at] = s
+	group[at] = s
 	return merged, false
 }
 
@@ -140,8 +140,8 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	revision := revisionOf(target)
-	shelf := c.shelf(shelfOf(target.Repo, target.URL))
-	for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.names(revision) }) {
+	group := c.group(groupOf(target.Repo, target.URL))
+	for _, found := range rank(group, func(s summary) (time.Time, bool) { return s.names(revision) }) {
 		if r, ok := c.read(found.at); ok && r.isFrom(c.hub) && accept(r.item()) {
 			r.Listing.Taken = found.taken
 			return r.Listing, true
@@ -151,11 +151,11 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 }
 
 func (c *Catalog) recallID(id manifest.Hash, accept func(Item) bool) (best source.Listing, ok bool) {
-	c.readShelves()
+	c.readGroups()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, shelf := range c.shelves {
-		for _, found := range rank(shelf, func(s summary) (time.Time, bool) { return s.taken, s.mayHold(id) }) {
+	for _, group := range c.groups {
+		for _, found := range rank(group, func(s summary) (time.Time, bool) { return s.taken, s.mayHold(id) }) {
 			r, readable := c.read(found.at)
 			if !readable || !accept(r.item()) {
 				continue
@@ -198,5 +198,5 @@ func (c *Catalog) Forget(item Item) error {
 	} else if err != nil {
 		return vfs.Problem(err)
 	}
-	return vfs.Problem(c.tidy(item.at.shelf))
+	return vfs.Problem(c.tidy(item.at.group))
 }

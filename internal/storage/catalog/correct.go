@@ -40,10 +40,10 @@ func (r record) replaces(stored record) bool {
 func (c *Catalog) Correct(target source.Target, commit string, sum manifest.Hash, taken time.Time) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	revision, shelf := revisionOf(target), shelfOf(target.Repo, "")
+	revision, group := revisionOf(target), groupOf(target.Repo, "")
 	doubtful := map[address]record{}
 	c.mu.Lock()
-	for at, s := range c.shelf(shelf) {
+	for at, s := range c.group(group) {
 		named, ok := s.revisions[revision]
 		if (s.commit == commit && s.sum != sum) || (s.commit != commit && ok && !named.Before(taken)) {
 			if r, readable := c.read(at); readable {
@@ -60,7 +60,7 @@ func (c *Catalog) Correct(target source.Target, commit string, sum manifest.Hash
 			c.mu.Lock()
 			err = errors.Join(err, c.remove(at))
 			c.mu.Unlock()
-			err = errors.Join(err, c.tidy(shelf))
+			err = errors.Join(err, c.tidy(group))
 			continue
 		}
 		r.Listing.Taken = taken.Add(-time.Nanosecond).UTC()

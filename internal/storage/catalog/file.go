@@ -10,13 +10,13 @@ import (
 )
 
 // draftName is where the next record is written before it takes its place. There
-// is one writer at a time, so crashes leave one draft a shelf at most.
+// is one writer at a time, so crashes leave one draft a group at most.
 const draftName = "draft"
 
 // maxRecordSize is more than the largest listing needs. A longer file is damaged.
 const maxRecordSize = 1 << 30
 
-func (c *Catalog) path(at address) string { return filepath.Join(c.dir, at.shelf, at.name) }
+func (c *Catalog) path(at address) string { return filepath.Join(c.dir, at.group, at.name) }
 
 // read returns a stored record, or removes it if it is damaged. c.mu is held.
 func (c *Catalog) read(at address) (record, bool) {
@@ -38,14 +38,14 @@ func (c *Catalog) read(at address) (record, bool) {
 func (c *Catalog) remove(at address) error {
 	err := c.fs.Remove(c.path(at))
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		delete(c.shelves[at.shelf], at)
+		delete(c.groups[at.group], at)
 	}
 	return err
 }
 
 // write replaces a record, atomically and durably. c.writing is held.
 func (c *Catalog) write(at address, r record) error {
-	folder := filepath.Join(c.dir, at.shelf)
+	folder := filepath.Join(c.dir, at.group)
 	draft := filepath.Join(folder, draftName)
 	if err := c.makeDir(folder); err != nil {
 		return err
@@ -62,22 +62,22 @@ func (c *Catalog) write(at address, r record) error {
 func (c *Catalog) publish(draft string, at address, s summary) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shelf := c.shelf(at.shelf)
+	group := c.group(at.group)
 	if err := c.fs.Rename(draft, c.path(at)); err != nil {
 		return err
 	}
-	if shelf == nil {
-		c.whole.Store(false) // the shelf could not be read: try again when asked
+	if group == nil {
+		c.whole.Store(false) // the group could not be read: try again when asked
 		return nil
 	}
-	shelf[at] = s
+	group[at] = s
 	return nil
 }
 
-// tidy makes a removal from a shelf durable, and removes the shelf if it is
+// tidy makes a removal from a group durable, and removes the group if it is
 // empty. c.writing is held.
-func (c *Catalog) tidy(shelf string) error {
-	folder := filepath.Join(c.dir, shelf)
+func (c *Catalog) tidy(group string) error {
+	folder := filepath.Join(c.dir, group)
 	_ = c.fs.Remove(filepath.Join(folder, draftName)) // there is seldom one
 	if err := c.fs.SyncDir(folder); err != nil {
 		return err
@@ -85,7 +85,7 @@ func (c *Catalog) tidy(shelf string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.fs.Remove(folder) == nil {
-		delete(c.shelves, shelf)
+		delete(c.groups, group)
 	}
 	return nil
 }

@@ -15,14 +15,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// address is where a record is kept. A shelf is a folder with all the records of
+// address is where a record is kept. A group is a folder with all the records of
 // one repository or URL, so that recalling one by name reads no others.
-type address struct{ shelf, name string }
+type address struct{ group, name string }
 
-// unnamedShelf has the records that are recalled by identifier only.
-const unnamedShelf = "unnamed"
+// unnamedGroup has the records that are recalled by identifier only.
+const unnamedGroup = "unnamed"
 
-func shelfOf(repo, url string) string { return fileName(fmt.Appendf(nil, "%q %q", repo, url)) }
+func groupOf(repo, url string) string { return fileName(fmt.Appendf(nil, "%q %q", repo, url)) }
 
 func fileName(identity []byte) string {
 	sum := sha256.Sum256(identity)
@@ -33,11 +33,11 @@ func fileName(identity []byte) string {
 // set of files that no commit names.
 func (r record) address() address {
 	l := r.Listing
-	shelf := shelfOf(l.Repo, l.URL)
+	group := groupOf(l.Repo, l.URL)
 	identity := fmt.Appendf(nil, "%q %q %q", l.Repo, l.Commit, l.URL)
 	if len(r.Revisions) == 0 {
 		// A private and a public source of the same files must both stay true.
-		shelf, identity = unnamedShelf, fmt.Append(identity, l.Private)
+		group, identity = unnamedGroup, fmt.Append(identity, l.Private)
 	}
 	for _, commit := range l.Requires {
 		identity = fmt.Appendf(identity, " %q", commit)
@@ -47,7 +47,7 @@ func (r record) address() address {
 			identity = fmt.Appendf(identity, " %q %s", file.Path, file.Key)
 		}
 	}
-	return address{shelf: shelf, name: fileName(identity)}
+	return address{group: group, name: fileName(identity)}
 }
 
 // summary is the part of a record that stays in memory: enough to choose which
@@ -101,40 +101,40 @@ func rank(records map[address]summary, matches func(summary) (time.Time, bool)) 
 	return found
 }
 
-// shelf returns the summaries of a shelf, reading it the first time. Shelves
+// group returns the summaries of a group, reading it the first time. Groups
 // that do not exist take no memory, however many are asked for. c.mu is held.
-func (c *Catalog) shelf(name string) map[address]summary {
-	if shelf, ok := c.shelves[name]; ok {
-		return shelf
+func (c *Catalog) group(name string) map[address]summary {
+	if group, ok := c.groups[name]; ok {
+		return group
 	}
 	files, err := c.fs.List(filepath.Join(c.dir, name))
 	if err != nil {
 		return nil
 	}
-	shelf := make(map[address]summary, len(files))
+	group := make(map[address]summary, len(files))
 	for _, file := range files {
 		if file == draftName {
 			continue
 		}
-		at := address{shelf: name, name: file}
+		at := address{group: name, name: file}
 		if r, ok := c.read(at); ok {
-			shelf[at] = summarise(r)
+			group[at] = summarise(r)
 		}
 	}
-	c.shelves[name] = shelf
-	return shelf
+	c.groups[name] = group
+	return group
 }
 
-// readShelves makes c.shelves cover the whole catalog. It takes c.mu for one
-// shelf at a time, so that recalls by name go on meanwhile.
-func (c *Catalog) readShelves() {
+// readGroups makes c.groups cover the whole catalog. It takes c.mu for one
+// group at a time, so that recalls by name go on meanwhile.
+func (c *Catalog) readGroups() {
 	if c.whole.Load() {
 		return
 	}
 	folders, err := c.fs.List(c.dir)
 	for _, folder := range folders {
 		c.mu.Lock()
-		c.shelf(folder)
+		c.group(folder)
 		c.mu.Unlock()
 	}
 	c.whole.Store(err == nil)

@@ -46,7 +46,7 @@ func (c *Catalog) All() iter.Seq[Item] {
 func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		c.mu.Lock()
-		addresses := slices.Collect(maps.Keys(c.shelf(shelfOf(target.Repo, target.URL))))
+		addresses := slices.Collect(maps.Keys(c.group(groupOf(target.Repo, target.URL))))
 		c.mu.Unlock()
 		for _, at := range addresses {
 			if item, ok := c.item(at); ok && !yield(item) {
@@ -57,12 +57,12 @@ func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 }
 
 func (c *Catalog) everything() []match {
-	c.readShelves()
+	c.readGroups()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	all := map[address]summary{}
-	for _, shelf := range c.shelves {
-		maps.Copy(all, shelf)
+	for _, group := range c.groups {
+		maps.Copy(all, group)
 	}
 	return rank(all, func(s summary) (time.Time, bool) { return s.taken, true })
 }
@@ -77,7 +77,7 @@ func (c *Catalog) item(at address) (Item, bool) {
 	item := Item{Listing: r.Listing, at: at, credentials: r.Credentials}
 	item.ID, _ = releaseID(r.Listing.Files)
 	for _, revision := range slices.Sorted(maps.Keys(r.Revisions)) {
-		named := rank(c.shelves[at.shelf], func(s summary) (time.Time, bool) { return s.names(revision) })
+		named := rank(c.groups[at.group], func(s summary) (time.Time, bool) { return s.names(revision) })
 		if revision != r.Listing.Commit && len(named) > 0 && named[0].at == at {
 			item.Revisions = append(item.Revisions, revision)
 		}

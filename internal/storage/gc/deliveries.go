@@ -24,7 +24,7 @@ type deliveryNotes struct {
 }
 
 // NoteDelivery records that a user is pulling files into a folder, in a way that may share the store's blocks.
-func (j *Janitor) NoteDelivery(uid int, folder string, files []source.Entry) {
+func (j *Collector) NoteDelivery(uid int, folder string, files []source.Entry) {
 	notes := &j.deliveries
 	notes.mu.Lock()
 	defer notes.mu.Unlock()

@@ -14,7 +14,7 @@ import (
 )
 
 // survey describes every stored file. Traded are those that only the swarm is using.
-func (j *Janitor) survey() (files []evict.File, traded map[source.Key]bool, err error) {
+func (j *Collector) survey() (files []evict.File, traded map[source.Key]bool, err error) {
 	pins, err := j.pins.read()
 	if err != nil {
 		return nil, nil, err
@@ -55,7 +55,7 @@ var errNoCoordinator = errcode.New(errcode.Unavailable, "no coordinator says whi
 
 // choose is evict.Choose, asking the coordinator about as few files as it can.
 // With errNoCoordinator it still returns a choice, made by age alone.
-func (j *Janitor) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
+func (j *Collector) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
 	order := evict.Order(files, need)
 	for asked := 0; asked < len(order) && err == nil; {
 		batch := order[asked:min(asked+wire.MaxSurplus, len(order))]
@@ -70,7 +70,7 @@ func (j *Janitor) choose(ctx context.Context, files []evict.File, need evict.Roo
 	return chosen, err
 }
 
-func (j *Janitor) markKept(ctx context.Context, files []evict.File) error {
+func (j *Collector) markKept(ctx context.Context, files []evict.File) error {
 	j.asked++
 	surplus := &wire.Surplus{ID: j.asked}
 	for _, f := range files {
@@ -100,9 +100,9 @@ func (j *Janitor) markKept(ctx context.Context, files []evict.File) error {
 
 // Kept takes the coordinator's answer, and never blocks. If there is no room, that is
 // for late answers, which the next question clears away.
-func (j *Janitor) Kept(keep *wire.Keep) { offer(j.keeps, keep) }
+func (j *Collector) Kept(keep *wire.Keep) { offer(j.keeps, keep) }
 
-func (j *Janitor) evict(ctx context.Context, files []evict.File, need evict.Room) error {
+func (j *Collector) evict(ctx context.Context, files []evict.File, need evict.Room) error {
 	before, _ := j.cfg.Store.Free()
 	var freed int64
 	var gone []evict.File
@@ -123,7 +123,7 @@ func (j *Janitor) evict(ctx context.Context, files []evict.File, need evict.Room
 	return nil
 }
 
-func (j *Janitor) count(evicted []evict.File) {
+func (j *Collector) count(evicted []evict.File) {
 	for _, f := range evict.Distinct(evicted) {
 		if j.evicted.Add(f.Key.Size); f.Kept {
 			j.evictedLastCopy.Add(f.Key.Size)
@@ -133,7 +133,7 @@ func (j *Janitor) count(evicted []evict.File) {
 
 // awaitFree waits a little for the disk to show so much free. XFS frees blocks in
 // the background, and going on at once would find it as short as before.
-func (j *Janitor) awaitFree(ctx context.Context, bytes int64) {
+func (j *Collector) awaitFree(ctx context.Context, bytes int64) {
 	for deadline := time.Now().Add(freeingTime); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(freeingTime / 200) {
 		if free, err := j.cfg.Store.Free(); err != nil || free >= bytes {
 			return

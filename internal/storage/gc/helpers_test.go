@@ -25,10 +25,10 @@ import (
 // unit is the size of every file, so that limits can be counted in files.
 const unit = 1 << 20
 
-// machine is a janitor with a real store and catalog. It plays the rest of the
+// machine is a collector with a real store and catalog. It plays the rest of the
 // node, and the coordinator. Files are known by name.
 type machine struct {
-	*gc.Janitor
+	*gc.Collector
 	t       *testing.T
 	cfg     gc.Config
 	disk    *vfstest.FS
@@ -60,7 +60,7 @@ func onMachine(t *testing.T, limits gc.Config, test func(*testing.T, *machine)) 
 	})
 }
 
-func (m *machine) restart() { m.Janitor = gc.New(m.cfg, m) }
+func (m *machine) restart() { m.Collector = gc.New(m.cfg, m) }
 
 func content(name string) []byte { return append([]byte(name), make([]byte, unit-len(name))...) }
 

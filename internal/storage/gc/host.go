@@ -10,14 +10,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Host is the node whose disk a janitor looks after. Its methods may block.
+// Host is the node whose disk a collector looks after. Its methods may block.
 type Host interface {
 	// Uses says who is using each file.
 	Uses(keys []source.Key) ([]Use, error)
 	// Companions returns a key, and those that its pull asked for at the same time, or
 	// nothing if no pull wants it any more.
 	Companions(key source.Key) ([]source.Key, error)
-	// Ask sends the coordinator a question, whose answer goes to Janitor.Kept.
+	// Ask sends the coordinator a question, whose answer goes to Collector.Kept.
 	Ask(surplus *wire.Surplus)
 	// AwaitListings returns once the catalog has every listing pulled so far.
 	AwaitListings() error
@@ -44,7 +44,7 @@ type Publications interface {
 	Titles(sum manifest.Hash) []inventory.Title
 }
 
-func (j *Janitor) published() ([]inventory.Release, error) {
+func (j *Collector) published() ([]inventory.Release, error) {
 	if j.cfg.Published == nil {
 		return nil, nil
 	}
@@ -52,7 +52,7 @@ func (j *Janitor) published() ([]inventory.Release, error) {
 }
 
 // releasesOf returns the release that a remembered listing is of, once for each name that it is published under.
-func (j *Janitor) releasesOf(item catalog.Item) (releases []inventory.Release) {
+func (j *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
 	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
 	if j.cfg.Published != nil && item.Origin() == source.NoOrigin {
 		for _, title := range j.cfg.Published.Titles(item.Sum()) {

@@ -16,14 +16,14 @@ import (
 
 // Manage lists, removes, pins or verifies stored files. Users who are not operators may only list them,
 // without the names of private ones, and end their own holds.
-func (j *Janitor) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
+func (j *Collector) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
 	if !caller.Operator && r.Action != inventory.List && r.Action != inventory.Unhold {
 		return inventory.Report{}, errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
 	}
-	c := &chore{Janitor: j, request: r, counted: map[fate]bool{}}
+	c := &chore{Collector: j, request: r, counted: map[fate]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
 	err := j.onDuty(ctx, func() error {
-		if err := c.takeStock(caller); err != nil {
+		if err := c.takeSnapshot(caller); err != nil {
 			return err
 		}
 		return c.act(ctx)
@@ -41,7 +41,7 @@ func (j *Janitor) Manage(ctx context.Context, r inventory.Request, caller invent
 }
 
 // Usage says how full the store is.
-func (j *Janitor) Usage() (u inventory.Usage, err error) {
+func (j *Collector) Usage() (u inventory.Usage, err error) {
 	u.Quota = j.cfg.Quota
 	u.Files, u.Bytes = j.cfg.Store.Size()
 	u.Free, err = j.cfg.Store.Free()
@@ -50,21 +50,21 @@ func (j *Janitor) Usage() (u inventory.Usage, err error) {
 
 // chore is one call of Manage. It belongs to the caller's goroutine.
 type chore struct {
-	*Janitor
+	*Collector
 	request inventory.Request
 	report  inventory.Report
 
-	stock   inventory.Stock
-	pinned  []inventory.Release
-	chosen  []inventory.Release
-	counted map[fate]bool
+	snapshot inventory.Snapshot
+	pinned   []inventory.Release
+	chosen   []inventory.Release
+	counted  map[fate]bool
 }
 
 // forced reports whether the operator has named the files to remove. Neighbours cannot keep those on
 // the disk: they can get the pieces elsewhere, and in a busy site one of them is always reading.
 func (c *chore) forced() bool { return c.request.Action == inventory.Remove }
 
-func (c *chore) takeStock(caller inventory.Caller) error {
+func (c *chore) takeSnapshot(caller inventory.Caller) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := c.host.AwaitListings(); err != nil {
 		return err
@@ -73,25 +73,25 @@ func (c *chore) takeStock(caller inventory.Caller) error {
 	if err != nil {
 		return err
 	}
-	c.stock.Caller = caller
-	c.stock.Holds = c.holds.List()
-	c.stock.Deliveries = c.deliveries.current(files)
-	c.stock.Files = map[source.Key]inventory.File{}
+	c.snapshot.Caller = caller
+	c.snapshot.Holds = c.holds.List()
+	c.snapshot.Deliveries = c.deliveries.current(files)
+	c.snapshot.Files = map[source.Key]inventory.File{}
 	for _, f := range files {
 		if c.forced() && traded[f.Key] {
 			f.InUse = false
 		}
-		c.stock.Files[f.Key] = inventory.File{File: f}
+		c.snapshot.Files[f.Key] = inventory.File{File: f}
 	}
 	for _, r := range c.cfg.Store.Inventory() {
-		if f, ok := c.stock.Files[r.Key]; ok {
+		if f, ok := c.snapshot.Files[r.Key]; ok {
 			f.ID, f.Sealed = r.ID, r.Sealed
-			c.stock.Files[r.Key] = f
+			c.snapshot.Files[r.Key] = f
 		}
 	}
 	for item := range c.cfg.Catalog.All() {
 		for _, r := range c.releasesOf(item) {
-			c.stock.Add(r)
+			c.snapshot.Add(r)
 		}
 	}
 	kept, err := c.published()
@@ -99,20 +99,20 @@ func (c *chore) takeStock(caller inventory.Caller) error {
 		return err
 	}
 	for _, r := range kept {
-		c.stock.Add(r)
+		c.snapshot.Add(r)
 	}
 	if c.pinned, err = c.pins.read(); err != nil {
 		return err
 	}
 	for _, pin := range c.pinned {
-		c.stock.Add(pin)
+		c.snapshot.Add(pin)
 	}
-	for _, h := range c.stock.Holds {
-		c.stock.Add(h.Release)
+	for _, h := range c.snapshot.Holds {
+		c.snapshot.Add(h.Release)
 	}
-	c.stock.FindTwins()
-	c.chosen, err = c.stock.Select(c.request.Names, caller.Operator)
-	c.report.Releases = c.stock.Summarise(c.chosen)
+	c.snapshot.FindTwins()
+	c.chosen, err = c.snapshot.Select(c.request.Names, caller.Operator)
+	c.report.Releases = c.snapshot.Summarise(c.chosen)
 	return err
 }
 
@@ -137,28 +137,28 @@ func (c *chore) act(ctx context.Context) error {
 func (c *chore) divideSpace() (err error) {
 	var files []evict.File
 	if c.request.Action == inventory.List {
-		for _, f := range c.stock.Files {
+		for _, f := range c.snapshot.Files {
 			files = append(files, f.File)
 		}
 	} else {
 		files, _, err = c.survey()
 	}
-	c.report.Space = inventory.DivideSpace(files, c.holds.List(), c.stock.Deliveries)
+	c.report.Space = inventory.DivideSpace(files, c.holds.List(), c.snapshot.Deliveries)
 	return err
 }
 
 // unhold makes the time of the caller's holds run out, or of everyone's for an operator.
 func (c *chore) unhold() error {
-	caller := c.stock.Caller
-	for _, h := range c.stock.Holds {
+	caller := c.snapshot.Caller
+	for _, h := range c.snapshot.Holds {
 		if slices.ContainsFunc(c.chosen, h.Release.Same) && (caller.Operator || h.UID == caller.UID) {
 			if err := c.holds.EndTime(h.ID); err != nil {
 				return err
 			}
 		}
 	}
-	c.stock.Holds = c.holds.List()
-	c.report.Releases = c.stock.Summarise(c.chosen)
+	c.snapshot.Holds = c.holds.List()
+	c.report.Releases = c.snapshot.Summarise(c.chosen)
 	return nil
 }
 
@@ -188,7 +188,7 @@ func (c *chore) removeChosen(ctx context.Context) error {
 			return errcode.New(errcode.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)
 		}
 	}
-	shared := c.stock.Others(c.chosen)
+	shared := c.snapshot.Others(c.chosen)
 	for _, f := range c.filesOf(c.chosen) {
 		if shared[f.Key] {
 			c.spare(f.File, inventory.Shared)
@@ -231,8 +231,8 @@ func (c *chore) collect(ctx context.Context) error {
 	}
 	c.report.Releases = nil
 	return c.forget(func(r inventory.Release) bool {
-		i := slices.IndexFunc(c.stock.Releases, r.Same) // A listing saved meanwhile is not there.
-		return i >= 0 && !c.stock.Releases[i].Pinned && !c.stock.Has(r)
+		i := slices.IndexFunc(c.snapshot.Releases, r.Same) // A listing saved meanwhile is not there.
+		return i >= 0 && !c.snapshot.Releases[i].Pinned && !c.snapshot.Has(r)
 	})
 }
 
@@ -262,7 +262,7 @@ func (c *chore) verify(ctx context.Context) error {
 // filesOf returns the stored files of some releases, in key order.
 func (c *chore) filesOf(releases []inventory.Release) (files []inventory.File) {
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(releases)), source.Key.Compare) {
-		if f, ok := c.stock.Files[key]; ok {
+		if f, ok := c.snapshot.Files[key]; ok {
 			files = append(files, f)
 		}
 	}
@@ -297,7 +297,7 @@ func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
 	}
 	c.done(f)
 	c.report.Freed += f.Frees
-	delete(c.stock.Files, f.Key)
+	delete(c.snapshot.Files, f.Key)
 	return nil
 }
 

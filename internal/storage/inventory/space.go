@@ -129,7 +129,7 @@ func nameSome(uids []int, name func(uid int) string) string {
 }
 
 // describeUse adds to a summary who holds a release, and who has deliveries that share its blocks.
-func (s *Stock) describeUse(r Release, summary *Summary) {
+func (s *Snapshot) describeUse(r Release, summary *Summary) {
 	held := map[source.Key]bool{}
 	for _, h := range s.Holds {
 		hidden := h.Release.Private && !s.heldByCaller(h.Release)
@@ -162,6 +162,6 @@ func (s *Stock) describeUse(r Release, summary *Summary) {
 }
 
 // heldByCaller reports whether the user who is asking holds a release, and so knows its name already.
-func (s *Stock) heldByCaller(r Release) bool {
+func (s *Snapshot) heldByCaller(r Release) bool {
 	return slices.ContainsFunc(s.Holds, func(h Held) bool { return h.UID == s.Caller.UID && h.Release.Same(r) })
 }

@@ -9,12 +9,12 @@ import (
 // maxAccused bounds one member's accusations.
 const maxAccused = 64
 
-// Accuse replaces the list of peers that a member shuns. Without it, a liar that
+// Accuse replaces the list of peers that a member bans. Without it, a liar that
 // claimed to hold a piece could keep the site from ever fetching it.
-func (c *Census) Accuse(m *Member, accused []wire.Addr) {
+func (t *Tracker) Accuse(m *Member, accused []wire.Addr) {
 	if accused = accused[:min(len(accused), maxAccused)]; !slices.Equal(accused, m.accused) {
 		m.accused = slices.Clone(accused)
-		c.touchAll(m)
+		t.touchAll(m)
 	}
 }
 

@@ -24,11 +24,11 @@ import (
 const (
 	maxHoldings = 1 << 18
 	maxPieces   = 1 << 24
-	maxWishes   = 1 << 12
+	maxWants    = 1 << 12
 )
 
-// Census covers every member that is not dead.
-type Census struct {
+// Tracker covers every member that is not dead.
+type Tracker struct {
 	members map[wire.Addr]*Member
 	files   map[source.Key]*File
 	wanted  []*File
@@ -72,9 +72,9 @@ type Member struct {
 	present  bool
 	accused  []wire.Addr
 	holdings map[source.Key]*Holding
-	// pieces and wishes are sums over holdings.
-	pieces, wishes int
-	stored         row
+	// pieces and wants are sums over holdings.
+	pieces, wants int
+	stored        row
 	inventory
 }
 
@@ -126,165 +126,165 @@ func (h *Holding) Held() *bitset.BitSet {
 	}
 }
 
-// New returns an empty census.
-func New() *Census {
-	return &Census{
+// New returns an empty tracker.
+func New() *Tracker {
+	return &Tracker{
 		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
 		fingerprints: map[wire.Fingerprint]*File{}, index: newIndex(), earlier: map[wire.Fingerprint]bool{},
 	}
 }
 
 // Member returns a member, adding it as silent if it is new.
-func (c *Census) Member(addr wire.Addr) *Member {
-	m := c.members[addr]
+func (t *Tracker) Member(addr wire.Addr) *Member {
+	m := t.members[addr]
 	if m == nil {
 		m = &Member{Addr: addr, Rank: membership.Rank(addr), holdings: map[source.Key]*Holding{}}
-		c.members[addr] = m
-		c.order = append(c.order, m)
+		t.members[addr] = m
+		t.order = append(t.order, m)
 	}
 	return m
 }
 
-// File returns a file that has holdings or is needed, or nil. One that is only in the index takes [Census.Lookup].
-func (c *Census) File(key source.Key) *File { return c.files[key] }
+// File returns a file that has holdings or is needed, or nil. One that is only in the index takes [Tracker.Lookup].
+func (t *Tracker) File(key source.Key) *File { return t.files[key] }
 
 // Keys returns the keys of all such files, in order.
-func (c *Census) Keys() []source.Key {
-	return slices.SortedFunc(maps.Keys(c.files), source.Key.Compare)
+func (t *Tracker) Keys() []source.Key {
+	return slices.SortedFunc(maps.Keys(t.files), source.Key.Compare)
 }
 
-// Wanted returns the files that someone waits for, oldest wish first.
-func (c *Census) Wanted() []*File {
-	c.wanted = slices.DeleteFunc(c.wanted, func(f *File) bool {
+// Wanted returns the files that someone waits for, oldest want first.
+func (t *Tracker) Wanted() []*File {
+	t.wanted = slices.DeleteFunc(t.wanted, func(f *File) bool {
 		f.listed = f.wanters > 0
 		return !f.listed
 	})
-	return c.wanted
+	return t.wanted
 }
 
 // Changed returns the keys of the files whose holdings changed since the last call.
-func (c *Census) Changed() []source.Key {
-	keys := slices.SortedFunc(maps.Keys(c.changed), source.Key.Compare)
-	clear(c.changed)
+func (t *Tracker) Changed() []source.Key {
+	keys := slices.SortedFunc(maps.Keys(t.changed), source.Key.Compare)
+	clear(t.changed)
 	return keys
 }
 
 // SetPresent records whether a member can be reached.
-func (c *Census) SetPresent(m *Member, present bool) {
+func (t *Tracker) SetPresent(m *Member, present bool) {
 	m.present = present
-	c.touchAll(m)
+	t.touchAll(m)
 }
 
 // Clear forgets all that a member holds.
-func (c *Census) Clear(m *Member) {
+func (t *Tracker) Clear(m *Member) {
 	for _, h := range m.holdings {
-		c.remove(h)
+		t.remove(h)
 	}
-	c.index.clear(&m.stored)
+	t.index.clear(&m.stored)
 }
 
-// Bury forgets a member.
-func (c *Census) Bury(m *Member) {
-	c.Clear(m)
+// MarkDead forgets a member.
+func (t *Tracker) MarkDead(m *Member) {
+	t.Clear(m)
 	m.present = false
-	c.setState(m, unreported)
-	delete(c.members, m.Addr)
-	c.order = slices.DeleteFunc(c.order, func(other *Member) bool { return other == m })
+	t.setState(m, unreported)
+	delete(t.members, m.Addr)
+	t.order = slices.DeleteFunc(t.order, func(other *Member) bool { return other == m })
 }
 
 // Update records one holding from a report. It returns the file, or nil if the
 // member has no more part in it.
-func (c *Census) Update(m *Member, report wire.Holding) *File {
+func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 	h := m.holdings[report.Key]
 	if h == nil && m.indexed {
 		fingerprint := wire.FingerprintOf(report.Key)
-		if indexable(m, report.State, report.Want, report.Spent) && c.index.add(&m.stored, fingerprint, true) {
+		if indexable(m, report.State, report.Want, report.Spent) && t.index.add(&m.stored, fingerprint, true) {
 			return nil
 		}
-		c.index.remove(&m.stored, fingerprint)
+		t.index.remove(&m.stored, fingerprint)
 	}
 	switch {
 	case report.State == wire.Gone && h != nil:
-		c.remove(h)
+		t.remove(h)
 		return nil
 	case report.State == wire.Gone, h == nil && !m.hasRoom(report.Key):
 		return nil
 	case h == nil:
-		h = c.add(m, report.Key)
+		h = t.add(m, report.Key)
 	}
 	f := h.file
 	if m.indexed {
-		c.activate(f)
+		t.activate(f)
 	}
-	h.countWish(-1)
+	h.countWant(-1)
 	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
 	h.Audited, h.Spent = report.Audited, report.Spent
 	h.Opening = report.Opening
 	h.FromIndex = false
 	h.Helping = report.Helping
-	if h.Wants() && m.wishes == maxWishes {
+	if h.Wants() && m.wants == maxWants {
 		h.Want = wire.Want{} // It is heard when the member next pleads.
 	}
 	if h.State == wire.Partial {
 		h.held = report.Held.Unpack(f.Layout.Pieces())
 	}
-	h.countWish(+1)
+	h.countWant(+1)
 	if f.wanters > 0 && !f.listed {
-		f.listed, c.wanted = true, append(c.wanted, f)
+		f.listed, t.wanted = true, append(t.wanted, f)
 	}
-	c.touch(f)
+	t.touch(f)
 	return f
 }
 
-func (c *Census) open(key source.Key) *File {
-	f := c.files[key]
+func (t *Tracker) open(key source.Key) *File {
+	f := t.files[key]
 	if f == nil {
-		f = &File{Key: key, Layout: key.Layout(), census: c, fingerprint: wire.FingerprintOf(key)}
-		c.files[key] = f
-		c.fingerprints[f.fingerprint] = f
+		f = &File{Key: key, Layout: key.Layout(), tracker: t, fingerprint: wire.FingerprintOf(key)}
+		t.files[key] = f
+		t.fingerprints[f.fingerprint] = f
 	}
 	return f
 }
 
-func (c *Census) close(f *File) {
-	delete(c.files, f.Key)
-	delete(c.fingerprints, f.fingerprint)
-	c.touch(f)
+func (t *Tracker) close(f *File) {
+	delete(t.files, f.Key)
+	delete(t.fingerprints, f.fingerprint)
+	t.touch(f)
 }
 
-func (c *Census) add(m *Member, key source.Key) *Holding {
-	f := c.open(key)
+func (t *Tracker) add(m *Member, key source.Key) *Holding {
+	f := t.open(key)
 	h := &Holding{Member: m, file: f}
 	m.pieces += f.Layout.Pieces()
 	m.holdings[key], f.Holdings = h, append(f.Holdings, h)
 	return h
 }
 
-func (c *Census) remove(h *Holding) {
+func (t *Tracker) remove(h *Holding) {
 	f := h.file
-	c.detach(h)
+	t.detach(h)
 	f.Holdings = slices.DeleteFunc(f.Holdings, func(other *Holding) bool { return other == h })
 	if len(f.Holdings) == 0 {
-		c.close(f)
+		t.close(f)
 	}
 }
 
 // detach takes a holding away from its member.
-func (c *Census) detach(h *Holding) {
-	h.countWish(-1)
+func (t *Tracker) detach(h *Holding) {
+	h.countWant(-1)
 	h.Member.pieces -= h.file.Layout.Pieces()
 	delete(h.Member.holdings, h.file.Key)
-	c.touch(h.file)
+	t.touch(h.file)
 }
 
-func (c *Census) touch(f *File) {
+func (t *Tracker) touch(f *File) {
 	f.tally = nil
-	c.changed[f.Key] = struct{}{}
+	t.changed[f.Key] = struct{}{}
 }
 
-func (c *Census) touchAll(m *Member) {
+func (t *Tracker) touchAll(m *Member) {
 	for _, h := range m.holdings {
-		c.touch(h.file)
+		t.touch(h.file)
 	}
 }
 
@@ -292,12 +292,12 @@ func (m *Member) hasRoom(key source.Key) bool {
 	return len(m.holdings) < maxHoldings && m.pieces+key.Layout().Pieces() <= maxPieces
 }
 
-func (h *Holding) countWish(delta int) {
+func (h *Holding) countWant(delta int) {
 	if h.Wants() {
 		h.file.wanters += delta
-		h.Member.wishes += delta
+		h.Member.wants += delta
 	}
 }
 
-// Size returns how many members the census knows.
-func (c *Census) Size() int { return len(c.members) }
+// Size returns how many members the tracker knows.
+func (t *Tracker) Size() int { return len(t.members) }

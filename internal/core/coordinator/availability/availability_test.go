@@ -12,10 +12,10 @@ import (
 
 var (
 	key  = wiretest.Key(1, 10)
-	wish = wire.Want{Release: 1}
+	want = wire.Want{Release: 1}
 )
 
-func join(c *availability.Census, n int, h wire.Holding) *availability.Member {
+func join(c *availability.Tracker, n int, h wire.Holding) *availability.Member {
 	m := c.Member(wiretest.Addr(n))
 	c.SetPresent(m, true)
 	c.Update(m, h)
@@ -23,7 +23,7 @@ func join(c *availability.Census, n int, h wire.Holding) *availability.Member {
 }
 
 func partial(first, end int) wire.Holding {
-	return wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, first, end)), Want: wish}
+	return wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, first, end)), Want: want}
 }
 
 func TestTallyFollowsAMembersLife(t *testing.T) {
@@ -40,7 +40,7 @@ func TestTallyFollowsAMembersLife(t *testing.T) {
 		{"back", func() { c.SetPresent(other, true) }, 6, 2, 6},
 		{"restarted: it may prove anything", func() { c.Update(other, wire.Holding{Key: key, State: wire.Unproven}) }, 4, 0, 10},
 		{"sealed", func() { c.Update(other, wire.Holding{Key: key, State: wire.Sealed}) }, 10, 4, 10},
-		{"dead", func() { c.Bury(other) }, 4, 0, 4},
+		{"dead", func() { c.MarkDead(other) }, 4, 0, 4},
 	} {
 		step.do()
 		tally := c.File(key).Tally()
@@ -54,9 +54,9 @@ func TestAFileIsListedWhileSomebodyWaitsForIt(t *testing.T) {
 	c := availability.New()
 	m := join(c, 1, partial(0, 1))
 	if len(c.Wanted()) != 1 || !slices.Equal(c.Changed(), []source.Key{key}) || len(c.Changed()) != 0 {
-		t.Error("a new wish is not listed, or not changed exactly once")
+		t.Error("a new want is not listed, or not changed exactly once")
 	}
-	if c.Update(m, wire.Holding{Key: key, State: wire.Sealed, Want: wish}); len(c.Wanted()) != 0 {
+	if c.Update(m, wire.Holding{Key: key, State: wire.Sealed, Want: want}); len(c.Wanted()) != 0 {
 		t.Error("a sealed file is still waited for")
 	}
 	if c.Update(m, wire.Holding{Key: key}); c.File(key) != nil {
@@ -99,7 +99,7 @@ func TestAccusations(t *testing.T) {
 	}
 }
 
-func TestOneMemberCannotFillTheCensus(t *testing.T) {
+func TestOneMemberCannotFillTheTracker(t *testing.T) {
 	c := availability.New()
 	huge := func(n int) wire.Holding {
 		h := wire.Holding{Key: wiretest.Key(n, 0), State: wire.Sealed}

@@ -17,13 +17,13 @@ type File struct {
 	Holdings []*Holding
 
 	wanters int  // the holdings that want it, silent ones included
-	listed  bool // in Census.wanted
+	listed  bool // in Tracker.wanted
 	all     *bitset.BitSet
 	tally   *Tally // nil when out of date
 
-	census      *Census
+	tracker     *Tracker
 	fingerprint wire.Fingerprint
-	active      bool      // in Census.active
+	active      bool      // in Tracker.active
 	needed      time.Time // when the site last used the file
 	asked       uint64    // the InventoryRequest that named it, or zero
 	mayBeStored bool      // when it was last reviewed as wanted

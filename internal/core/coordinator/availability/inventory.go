@@ -14,7 +14,7 @@ import (
 // a page at a time in the background, and meanwhile asks it about each file that the site needs.
 //
 // The invariant: if a member that has reported and is not dead has the whole of a needed file, then the file has a
-// holding for that member, or [File.MayBeStored] or [File.Searching] is true once [Census.Review] has run.
+// holding for that member, or [File.MayBeStored] or [File.Searching] is true once [Tracker.Review] has run.
 //
 // A member that falls silent before its inventory is complete cannot be asked. If nothing is known about it, it may
 // store anything. But usually it is covered: it stores no file beyond those that the site was known to have before,
@@ -44,7 +44,7 @@ type inventory struct {
 	identify []source.Key
 }
 
-// Situation is what the census needs to know of the coordinator's standing.
+// Situation is what the tracker needs to know of the coordinator's standing.
 type Situation struct {
 	// ForeignTerm is the latest term that another coordinator opened.
 	ForeignTerm uint64
@@ -52,105 +52,105 @@ type Situation struct {
 	Awaiting bool
 }
 
-// Listed reports whether the census has all of the member's files.
+// Listed reports whether the tracker has all of the member's files.
 func (m *Member) Listed() bool { return m.state == complete }
 
 // Indexed reports whether the member lists its stored files by fingerprint.
 func (m *Member) Indexed() bool { return m.indexed }
 
-func (c *Census) covered(m *Member) bool { return m.coveredBefore > c.situation.ForeignTerm }
+func (t *Tracker) covered(m *Member) bool { return m.coveredBefore > t.situation.ForeignTerm }
 
-func (c *Census) setForeignTerm(term uint64) {
-	c.coverageChanged = c.coverageChanged || term != c.situation.ForeignTerm
-	c.situation.ForeignTerm = term
+func (t *Tracker) setForeignTerm(term uint64) {
+	t.coverageChanged = t.coverageChanged || term != t.situation.ForeignTerm
+	t.situation.ForeignTerm = term
 }
 
 // StartSession takes the start of a member's session, in place of all that was known of the member. The inventory is
 // that of its first report, and foreignTerm is as in [Situation].
-func (c *Census) StartSession(m *Member, inv *wire.Inventory, foreignTerm uint64) {
-	c.setForeignTerm(foreignTerm)
+func (t *Tracker) StartSession(m *Member, inv *wire.Inventory, foreignTerm uint64) {
+	t.setForeignTerm(foreignTerm)
 	if inv != nil && inv.More {
-		c.rememberFiles(m)
+		t.rememberFiles(m)
 	}
-	c.Clear(m)
+	t.Clear(m)
 	m.inventory = inventory{state: m.state, indexed: inv != nil, coveredBefore: m.coveredBefore}
 	if inv == nil || !inv.More {
-		c.setState(m, complete)
+		t.setState(m, complete)
 		return
 	}
-	c.setState(m, incomplete)
-	c.joined = append(c.joined, m)
+	t.setState(m, incomplete)
+	t.joined = append(t.joined, m)
 	m.firstRequest = math.MaxUint64
 }
 
 // UpdateInventory takes the stored files in a report. It reports whether that settles anything about a needed file.
-func (c *Census) UpdateInventory(m *Member, inv *wire.Inventory) (news bool) {
+func (t *Tracker) UpdateInventory(m *Member, inv *wire.Inventory) (news bool) {
 	if inv == nil || !m.indexed {
 		return false
 	}
 	for fingerprint, sealed := range inv.Files.All() {
-		f := c.fingerprints[fingerprint]
+		f := t.fingerprints[fingerprint]
 		if f == nil || m.holdings[f.Key] == nil {
-			c.index.add(&m.stored, fingerprint, sealed)
+			t.index.add(&m.stored, fingerprint, sealed)
 			news = news || f != nil
 		}
 	}
 	if m.state != incomplete {
 		return news
 	}
-	awaited := m.answered < c.lastAsked
-	if answered := min(inv.Answers, c.lastRequest); answered >= m.firstRequest && answered > m.answered {
+	awaited := m.answered < t.lastAsked
+	if answered := min(inv.Answers, t.lastRequest); answered >= m.firstRequest && answered > m.answered {
 		if m.answered < m.lastPage && m.lastPage <= answered {
-			c.pagesArrived++
+			t.pagesArrived++
 		}
 		m.answered = answered
 	}
 	if !inv.More {
-		c.setState(m, complete)
+		t.setState(m, complete)
 	}
 	return news || awaited
 }
 
-func (c *Census) setState(m *Member, state inventoryState) {
+func (t *Tracker) setState(m *Member, state inventoryState) {
 	switch {
 	case state == incomplete && m.state != incomplete:
-		c.learning = append(c.learning, m)
+		t.learning = append(t.learning, m)
 	case state != incomplete && m.state == incomplete:
-		c.learning = slices.DeleteFunc(c.learning, func(other *Member) bool { return other == m })
+		t.learning = slices.DeleteFunc(t.learning, func(other *Member) bool { return other == m })
 	}
 	m.state = state
-	c.coverageChanged = true
+	t.coverageChanged = true
 	if state == complete {
-		m.coveredBefore = c.situation.ForeignTerm + 1
+		m.coveredBefore = t.situation.ForeignTerm + 1
 	}
 }
 
 // Review brings the files up to date for a round of planning.
-func (c *Census) Review(now time.Time, s Situation) {
-	c.setForeignTerm(s.ForeignTerm)
-	c.situation = s
-	c.forgetEarlierFiles()
-	c.sweep(now)
-	for _, f := range c.Wanted() {
+func (t *Tracker) Review(now time.Time, s Situation) {
+	t.setForeignTerm(s.ForeignTerm)
+	t.situation = s
+	t.forgetEarlierFiles()
+	t.sweep(now)
+	for _, f := range t.Wanted() {
 		var by *Member
-		if c.index.holders(f.fingerprint) > 0 && len(f.Tally().Wanters) > 0 {
+		if t.index.holders(f.fingerprint) > 0 && len(f.Tally().Wanters) > 0 {
 			by = f.Tally().Wanters[0].Member
 		}
-		c.Need(now, f, by)
+		t.Need(now, f, by)
 	}
-	c.present = unanswered{}
-	c.silent = unanswered{}
-	for _, m := range c.learning {
+	t.present = unanswered{}
+	t.silent = unanswered{}
+	for _, m := range t.learning {
 		if m.present {
-			c.present.add(m.answered, c.covered(m))
+			t.present.add(m.answered, t.covered(m))
 		} else {
-			c.silent.add(m.answered, c.covered(m))
+			t.silent.add(m.answered, t.covered(m))
 		}
 	}
-	for _, f := range c.Wanted() {
+	for _, f := range t.Wanted() {
 		if stored := f.MayBeStored(); stored != f.mayBeStored {
 			f.mayBeStored = stored
-			c.changed[f.Key] = struct{}{}
+			t.changed[f.Key] = struct{}{}
 		}
 	}
 }
@@ -181,103 +181,103 @@ func (u *unanswered) mayStore(asked uint64, earlier bool) bool {
 	return owes(u.uncovered) || (earlier && owes(u.covered))
 }
 
-func (c *Census) mayStore(f wire.Fingerprint, asked uint64) bool {
-	whole, earlier := c.earlier[f]
-	return c.index.holders(f) > 0 || (whole && c.situation.Awaiting) || c.silent.mayStore(asked, earlier)
+func (t *Tracker) mayStore(f wire.Fingerprint, asked uint64) bool {
+	whole, earlier := t.earlier[f]
+	return t.index.holders(f) > 0 || (whole && t.situation.Awaiting) || t.silent.mayStore(asked, earlier)
 }
 
 // MayStore reports whether a member that is not dead may have a file for which it has no holding.
-func (c *Census) MayStore(key source.Key) bool {
+func (t *Tracker) MayStore(key source.Key) bool {
 	f := wire.FingerprintOf(key)
-	_, earlier := c.earlier[f]
-	return earlier || c.mayStore(f, 0) || slices.ContainsFunc(c.learning, func(m *Member) bool { return !c.covered(m) })
+	_, earlier := t.earlier[f]
+	return earlier || t.mayStore(f, 0) || slices.ContainsFunc(t.learning, func(m *Member) bool { return !t.covered(m) })
 }
 
 // MayBeStored reports whether, as of the last review, a member may have the whole file although it has no holding. If
 // the file is needed and too few usable members have it, that member is silent.
-func (f *File) MayBeStored() bool { return f.census.mayStore(f.fingerprint, f.asked) }
+func (f *File) MayBeStored() bool { return f.tracker.mayStore(f.fingerprint, f.asked) }
 
 // Searching reports whether, as of the last review, a present member may have the file and has yet to say.
 func (f *File) Searching() bool {
-	_, earlier := f.census.earlier[f.fingerprint]
-	return f.census.present.mayStore(f.asked, earlier)
+	_, earlier := f.tracker.earlier[f.fingerprint]
+	return f.tracker.present.mayStore(f.asked, earlier)
 }
 
 // rememberFiles keeps what a member had in its last session, which covers it until it has listed its files again.
-func (c *Census) rememberFiles(m *Member) {
+func (t *Tracker) rememberFiles(m *Member) {
 	for slot := range m.stored.slots() {
-		c.remember(c.index.entries[slot].fingerprint, true)
+		t.remember(t.index.entries[slot].fingerprint, true)
 	}
 	for _, h := range m.holdings {
-		c.remember(h.file.fingerprint, h.file.Tally().Paid.All())
+		t.remember(h.file.fingerprint, h.file.Tally().Paid.All())
 	}
 }
 
-func (c *Census) remember(f wire.Fingerprint, whole bool) {
-	wasWhole, known := c.earlier[f]
-	if (known && whole && !wasWhole) || (!known && len(c.earlier) < maxStored) {
-		c.earlier[f] = whole
-		c.index.changed[f] = struct{}{}
+func (t *Tracker) remember(f wire.Fingerprint, whole bool) {
+	wasWhole, known := t.earlier[f]
+	if (known && whole && !wasWhole) || (!known && len(t.earlier) < maxStored) {
+		t.earlier[f] = whole
+		t.index.changed[f] = struct{}{}
 	}
 }
 
 // forgetEarlierFiles drops what was known before, once every member has listed its files.
-func (c *Census) forgetEarlierFiles() {
-	if len(c.earlier) == 0 || len(c.learning) > 0 || c.situation.Awaiting {
+func (t *Tracker) forgetEarlierFiles() {
+	if len(t.earlier) == 0 || len(t.learning) > 0 || t.situation.Awaiting {
 		return
 	}
-	for f := range c.earlier {
-		c.index.changed[f] = struct{}{}
+	for f := range t.earlier {
+		t.index.changed[f] = struct{}{}
 	}
-	c.earlier = map[wire.Fingerprint]bool{}
+	t.earlier = map[wire.Fingerprint]bool{}
 }
 
 // Inherit takes an earlier coordinator's record of the site's files. Alive says whether an address is in the roster.
-func (c *Census) Inherit(replica *wire.ReplicateBudget, alive func(wire.Addr) bool) {
+func (t *Tracker) Inherit(replica *wire.ReplicateBudget, alive func(wire.Addr) bool) {
 	// A member may have finished any of these files since the copy was made, and would then not report it.
 	for _, a := range replica.Accounts {
-		c.remember(wire.FingerprintOf(a.Key), a.Paid.Unpack(a.Key.Layout().Pieces()).All())
+		t.remember(wire.FingerprintOf(a.Key), a.Paid.Unpack(a.Key.Layout().Pieces()).All())
 	}
 	if replica.Stored == nil {
 		return
 	}
-	c.coverageChanged = true
+	t.coverageChanged = true
 	for f, whole := range replica.Stored.Added.All() {
-		c.remember(f, whole)
+		t.remember(f, whole)
 	}
 	for _, addr := range replica.Stored.Covered {
 		if replica.Term != 0 && alive(addr) {
-			m := c.Member(addr)
+			m := t.Member(addr)
 			m.coveredBefore = max(m.coveredBefore, replica.Term+1)
 		}
 	}
 	for _, addr := range replica.Stored.Uncovered {
-		if alive(addr) && c.Member(addr).state == unreported {
-			c.setState(c.Member(addr), incomplete)
+		if alive(addr) && t.Member(addr).state == unreported {
+			t.setState(t.Member(addr), incomplete)
 		}
 	}
 }
 
 // StoredChanges returns what the replicas need to know of the stored files, beyond what the last call returned. It
 // returns nil if there is nothing.
-func (c *Census) StoredChanges() *wire.StoredFiles {
-	if len(c.index.changed) == 0 && !c.coverageChanged {
+func (t *Tracker) StoredChanges() *wire.StoredFiles {
+	if len(t.index.changed) == 0 && !t.coverageChanged {
 		return nil
 	}
-	c.coverageChanged = false
+	t.coverageChanged = false
 	changes := &wire.StoredFiles{}
-	for _, f := range slices.Sorted(maps.Keys(c.index.changed)) {
-		whole, earlier := c.earlier[f]
-		if stored := c.index.holders(f) > 0; stored || earlier {
+	for _, f := range slices.Sorted(maps.Keys(t.index.changed)) {
+		whole, earlier := t.earlier[f]
+		if stored := t.index.holders(f) > 0; stored || earlier {
 			changes.Added.Add(f, stored || whole)
 		} else {
 			changes.Removed.Add(f, false)
 		}
 	}
-	c.index.changed = map[wire.Fingerprint]struct{}{} // Clearing it would keep its memory.
-	for _, m := range c.order {
+	t.index.changed = map[wire.Fingerprint]struct{}{} // Clearing it would keep its memory.
+	for _, m := range t.order {
 		switch {
-		case m.state == complete || c.covered(m):
+		case m.state == complete || t.covered(m):
 			changes.Covered = append(changes.Covered, m.Addr)
 		case m.state == incomplete:
 			changes.Uncovered = append(changes.Uncovered, m.Addr)

@@ -28,57 +28,57 @@ type requests struct {
 }
 
 // ask has the members whose inventories are incomplete asked about a file, unless they have been.
-func (c *Census) ask(f *File) {
+func (t *Tracker) ask(f *File) {
 	if f.asked == 0 {
 		f.asked = math.MaxUint64 // until SendRequests gives it an ID
-		c.unasked = append(c.unasked, f)
+		t.unasked = append(t.unasked, f)
 	}
 }
 
-func (c *Census) wantIdentifier(m *Member, key source.Key) {
+func (t *Tracker) wantIdentifier(m *Member, key source.Key) {
 	if len(m.identify) == 0 {
-		c.identifying = append(c.identifying, m)
+		t.identifying = append(t.identifying, m)
 	}
 	m.identify = append(m.identify, key)
 }
 
 // SendRequests sends the requests that have become due since the last call.
-func (c *Census) SendRequests(send func(wire.Addr, wire.Message)) {
-	c.askAboutNewFiles(send)
-	c.askNewMembers(send)
-	for _, m := range c.identifying {
-		c.request(send, m.identify, m)
+func (t *Tracker) SendRequests(send func(wire.Addr, wire.Message)) {
+	t.askAboutNewFiles(send)
+	t.askNewMembers(send)
+	for _, m := range t.identifying {
+		t.request(send, m.identify, m)
 		m.identify = nil
 	}
-	c.identifying = nil
+	t.identifying = nil
 }
 
-func (c *Census) askAboutNewFiles(send func(wire.Addr, wire.Message)) {
-	if len(c.unasked) == 0 {
+func (t *Tracker) askAboutNewFiles(send func(wire.Addr, wire.Message)) {
+	if len(t.unasked) == 0 {
 		return
 	}
-	c.request(send, keysOf(c.unasked), c.learning...)
-	for _, f := range c.unasked {
-		f.asked = c.lastRequest
+	t.request(send, keysOf(t.unasked), t.learning...)
+	for _, f := range t.unasked {
+		f.asked = t.lastRequest
 	}
-	c.lastAsked = c.lastRequest
-	c.unasked = nil
+	t.lastAsked = t.lastRequest
+	t.unasked = nil
 }
 
 // askNewMembers asks the members whose sessions have just begun about every file that the others have been asked about.
-func (c *Census) askNewMembers(send func(wire.Addr, wire.Message)) {
-	if len(c.joined) == 0 {
+func (t *Tracker) askNewMembers(send func(wire.Addr, wire.Message)) {
+	if len(t.joined) == 0 {
 		return
 	}
-	keys := keysOf(c.active)
-	c.request(send, keys, c.joined...)
-	for _, m := range c.joined {
-		m.firstRequest = c.lastRequest
+	keys := keysOf(t.active)
+	t.request(send, keys, t.joined...)
+	for _, m := range t.joined {
+		m.firstRequest = t.lastRequest
 		if len(keys) == 0 {
 			m.firstRequest++ // Nothing was sent, so it is the next request.
 		}
 	}
-	c.joined = nil
+	t.joined = nil
 }
 
 // keysOf returns the keys of those files that members are asked about.
@@ -91,10 +91,10 @@ func keysOf(files []*File) (keys []source.Key) {
 	return keys
 }
 
-func (c *Census) request(send func(wire.Addr, wire.Message), keys []source.Key, to ...*Member) {
+func (t *Tracker) request(send func(wire.Addr, wire.Message), keys []source.Key, to ...*Member) {
 	for chunk := range slices.Chunk(keys, wire.MaxInventoryKeys) {
-		c.lastRequest++
-		request := &wire.InventoryRequest{ID: c.lastRequest, Keys: chunk}
+		t.lastRequest++
+		request := &wire.InventoryRequest{ID: t.lastRequest, Keys: chunk}
 		for _, m := range to {
 			send(m.Addr, request)
 		}
@@ -103,21 +103,21 @@ func (c *Census) request(send func(wire.Addr, wire.Message), keys []source.Key, 
 
 // RequestPages asks some members for the next page of their inventories. Call it once a tick. Those that are not
 // covered come first, because their silence would hold up every file.
-func (c *Census) RequestPages(send func(wire.Addr, wire.Message)) {
-	c.SendRequests(send) // An answer to a page also stands for all the requests before it.
-	room := min(minPagesAtOnce+c.pagesArrived, maxPagesAtOnce)
-	c.pagesArrived = 0
-	for _, m := range c.learning {
+func (t *Tracker) RequestPages(send func(wire.Addr, wire.Message)) {
+	t.SendRequests(send) // An answer to a page also stands for all the requests before it.
+	room := min(minPagesAtOnce+t.pagesArrived, maxPagesAtOnce)
+	t.pagesArrived = 0
+	for _, m := range t.learning {
 		if m.present && m.lastPage > m.answered {
 			room--
 		}
 	}
 	for _, covered := range []bool{false, true} {
-		for _, m := range c.learning {
-			if room > 0 && m.present && m.lastPage <= m.answered && c.covered(m) == covered {
+		for _, m := range t.learning {
+			if room > 0 && m.present && m.lastPage <= m.answered && t.covered(m) == covered {
 				room--
-				c.lastRequest++
-				m.lastPage = c.lastRequest
+				t.lastRequest++
+				m.lastPage = t.lastRequest
 				send(m.Addr, &wire.InventoryRequest{ID: m.lastPage, NextPage: true})
 			}
 		}

@@ -27,25 +27,25 @@ const (
 
 // Lookup returns a file with enough holdings to supply it, or nil if the site neither has nor wants it. Use it for a
 // file that no member may be waiting for, such as one that another site asks about.
-func (c *Census) Lookup(now time.Time, key source.Key) *File {
-	f := c.files[key]
+func (t *Tracker) Lookup(now time.Time, key source.Key) *File {
+	f := t.files[key]
 	if f == nil {
-		if len(c.active) >= maxLookedUp || (len(c.learning) == 0 && !c.MayStore(key)) {
+		if len(t.active) >= maxLookedUp || (len(t.learning) == 0 && !t.MayStore(key)) {
 			return nil
 		}
-		f = c.open(key)
+		f = t.open(key)
 	}
-	c.Need(now, f, nil)
+	t.Need(now, f, nil)
 	return f
 }
 
 // Need says that the site is using a file. It makes holdings of some of the stored copies, if possible in the rack of
 // the member that needs them, which may be nil. It also asks the members whose inventories are not complete.
-func (c *Census) Need(now time.Time, f *File, by *Member) {
+func (t *Tracker) Need(now time.Time, f *File, by *Member) {
 	f.needed = now
-	c.activate(f)
-	c.ask(f)
-	slot, stored := c.index.slots[f.fingerprint]
+	t.activate(f)
+	t.ask(f)
+	slot, stored := t.index.slots[f.fingerprint]
 	if !stored {
 		return
 	}
@@ -56,12 +56,12 @@ func (c *Census) Need(now time.Time, f *File, by *Member) {
 	if by != nil {
 		start = by.Rank
 	}
-	start %= uint64(len(c.order))
+	start %= uint64(len(t.order))
 	promote := func(state wire.State, sameRack bool) {
-		for i := 0; i < len(c.order) && short > 0; i++ {
-			m := c.order[(int(start)+i)%len(c.order)]
+		for i := 0; i < len(t.order) && short > 0; i++ {
+			m := t.order[(int(start)+i)%len(t.order)]
 			if m.present && m.stored.state(slot) == state && (!sameRack || m.Rack == by.Rack) && m.hasRoom(f.Key) {
-				c.promote(m, f, state)
+				t.promote(m, f, state)
 				short--
 			}
 		}
@@ -74,15 +74,15 @@ func (c *Census) Need(now time.Time, f *File, by *Member) {
 }
 
 // promote makes a holding of a stored copy.
-func (c *Census) promote(m *Member, f *File, state wire.State) {
-	c.index.remove(&m.stored, f.fingerprint)
-	h := c.add(m, f.Key)
+func (t *Tracker) promote(m *Member, f *File, state wire.State) {
+	t.index.remove(&m.stored, f.fingerprint)
+	h := t.add(m, f.Key)
 	h.State = state
 	h.FromIndex = true
-	c.touch(f)
+	t.touch(f)
 	if f.Key.Kind == source.URL && state == wire.Sealed {
 		// Copies of a URL's file are compared by identifier, which the index does not have.
-		c.wantIdentifier(m, f.Key)
+		t.wantIdentifier(m, f.Key)
 	}
 }
 
@@ -91,21 +91,21 @@ func indexable(m *Member, state wire.State, want wire.Want, spent int64) bool {
 	return m.indexed && state == wire.Sealed && !want.Any() && spent == 0
 }
 
-func (c *Census) activate(f *File) {
+func (t *Tracker) activate(f *File) {
 	if !f.active {
 		f.active = true
-		c.active = append(c.active, f)
+		t.active = append(t.active, f)
 	}
 }
 
 // sweep moves the holdings of idle files into the index, and forgets the files that have none left.
-func (c *Census) sweep(now time.Time) {
-	if now.Sub(c.swept) < sweepPause {
+func (t *Tracker) sweep(now time.Time) {
+	if now.Sub(t.swept) < sweepPause {
 		return
 	}
-	c.swept = now
-	c.active = slices.DeleteFunc(c.active, func(f *File) bool {
-		if c.files[f.Key] != f {
+	t.swept = now
+	t.active = slices.DeleteFunc(t.active, func(f *File) bool {
+		if t.files[f.Key] != f {
 			return true // It lost its last holding, and has been forgotten already.
 		}
 		if f.needed.IsZero() {
@@ -114,30 +114,30 @@ func (c *Census) sweep(now time.Time) {
 		if f.wanters > 0 || now.Sub(f.needed) <= idleAfter {
 			return false
 		}
-		c.deactivate(f)
+		t.deactivate(f)
 		return true
 	})
 }
 
-func (c *Census) deactivate(f *File) {
+func (t *Tracker) deactivate(f *File) {
 	f.active = false
 	f.needed = time.Time{}
 	f.asked = 0
-	f.Holdings = slices.DeleteFunc(f.Holdings, c.demote)
+	f.Holdings = slices.DeleteFunc(f.Holdings, t.demote)
 	if len(f.Holdings) == 0 {
-		c.close(f)
+		t.close(f)
 	}
 }
 
 // demote moves a holding into the index if it can, and reports whether it did. The caller takes it out of its file.
-func (c *Census) demote(h *Holding) bool {
+func (t *Tracker) demote(h *Holding) bool {
 	if !h.FromIndex && !indexable(h.Member, h.State, h.Want, h.Spent) {
 		return false
 	}
-	if !c.index.add(&h.Member.stored, h.file.fingerprint, h.State == wire.Sealed) {
+	if !t.index.add(&h.Member.stored, h.file.fingerprint, h.State == wire.Sealed) {
 		return false
 	}
-	c.detach(h)
+	t.detach(h)
 	return true
 }
 
@@ -150,18 +150,18 @@ type Copy struct {
 }
 
 // Copies yields every known copy of a file, whole or not, without making holdings of the stored ones.
-func (c *Census) Copies(key source.Key) iter.Seq[Copy] {
+func (t *Tracker) Copies(key source.Key) iter.Seq[Copy] {
 	return func(yield func(Copy) bool) {
-		if f := c.files[key]; f != nil {
+		if f := t.files[key]; f != nil {
 			for _, h := range f.Holdings {
 				if !yield(Copy{h.Member, h.State == wire.Sealed, h.Usable()}) {
 					return
 				}
 			}
 		}
-		slot, stored := c.index.slots[wire.FingerprintOf(key)]
-		for i := 0; stored && i < len(c.order); i++ {
-			m := c.order[i]
+		slot, stored := t.index.slots[wire.FingerprintOf(key)]
+		for i := 0; stored && i < len(t.order); i++ {
+			m := t.order[i]
 			if state := m.stored.state(slot); state != wire.Gone && !yield(Copy{m, state == wire.Sealed, m.present}) {
 				return
 			}
@@ -170,11 +170,11 @@ func (c *Census) Copies(key source.Key) iter.Seq[Copy] {
 }
 
 // StoredCopies counts the sealed copies that present members have beyond the file's holdings.
-func (c *Census) StoredCopies(f *File) int {
+func (t *Tracker) StoredCopies(f *File) int {
 	n := 0
-	slot, stored := c.index.slots[f.fingerprint]
-	for i := 0; stored && i < len(c.order); i++ {
-		if m := c.order[i]; m.present && m.stored.state(slot) == wire.Sealed {
+	slot, stored := t.index.slots[f.fingerprint]
+	for i := 0; stored && i < len(t.order); i++ {
+		if m := t.order[i]; m.present && m.stored.state(slot) == wire.Sealed {
 			n++
 		}
 	}

@@ -29,7 +29,7 @@ const (
 // Book holds a site's accounts. An account stays open for as long as any member reports its file, or an inherited copy
 // lists it.
 type Book struct {
-	census   *availability.Census
+	tracker  *availability.Tracker
 	leased   func(*availability.File) *bitset.BitSet
 	accounts map[source.Key]*account
 	// inheritance is the memory that the inherited accounts take; see maxInheritance.
@@ -53,8 +53,8 @@ type account struct {
 // NewBook returns an empty book. Leased returns a new set of a file's pieces that
 // are under leases on the origin, lapsed ones included, or were lent to another site;
 // call Touch when that changes.
-func NewBook(c *availability.Census, leased func(*availability.File) *bitset.BitSet) *Book {
-	return &Book{census: c, leased: leased, accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}}
+func NewBook(c *availability.Tracker, leased func(*availability.File) *bitset.BitSet) *Book {
+	return &Book{tracker: c, leased: leased, accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}}
 }
 
 func (b *Book) open(key source.Key) *account {
@@ -125,8 +125,8 @@ func (b *Book) Disinherit() {
 // budget. Each fetcher keeps a receipt of what had been spent when it got its lease, and a file is charged the highest
 // of them. The fetcher with the latest receipt may be dead, so an unfinished file keeps only unknownBudgetSlack.
 func (b *Book) Reconstruct() {
-	for _, key := range b.census.Keys() {
-		f := b.census.File(key)
+	for _, key := range b.tracker.Keys() {
+		f := b.tracker.File(key)
 		var lost int64
 		if tally := f.Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
 			lost = Slack(key.Size) - unknownBudgetSlack(key.Size)
@@ -144,7 +144,7 @@ func (b *Book) Reconstruct() {
 // ReviewStored has the next call of Changed close the accounts of stored files that have since left the site.
 func (b *Book) ReviewStored() {
 	for key := range b.stored {
-		if b.census.File(key) != nil || !b.census.MayStore(key) {
+		if b.tracker.File(key) != nil || !b.tracker.MayStore(key) {
 			delete(b.stored, key)
 			b.Touch(key)
 		}
@@ -153,18 +153,18 @@ func (b *Book) ReviewStored() {
 
 // Changed returns the accounts that may have changed since the last call, in order.
 func (b *Book) Changed() []wire.Account {
-	keys := append(b.census.Changed(), b.touched...)
+	keys := append(b.tracker.Changed(), b.touched...)
 	b.touched = nil
 	slices.SortFunc(keys, source.Key.Compare)
 	var accounts []wire.Account
 	for _, key := range slices.Compact(keys) {
-		f, a := b.census.File(key), b.accounts[key]
+		f, a := b.tracker.File(key), b.accounts[key]
 		switch {
 		case f != nil:
 			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: b.open(key).spent})
 		case a != nil && a.inherited != nil:
 			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent})
-		case a != nil && a.spent > 0 && b.census.MayStore(key):
+		case a != nil && a.spent > 0 && b.tracker.MayStore(key):
 			b.stored[key] = struct{}{}
 			accounts = append(accounts, wire.Account{Key: key, Spent: a.spent})
 		default: // The site has no trace of the file, so its next fetch starts afresh.

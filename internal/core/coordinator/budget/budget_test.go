@@ -19,10 +19,10 @@ var (
 	start  = time.Unix(1e9, 0)
 )
 
-// site is a book, and a census in which a holder and a wanter have a part in one file.
+// site is a book, and a tracker in which a holder and a wanter have a part in one file.
 type site struct {
 	*budget.Book
-	census         *availability.Census
+	tracker        *availability.Tracker
 	holder, wanter *availability.Member
 }
 
@@ -41,7 +41,7 @@ func half() wire.Holding {
 }
 
 func (s *site) budget(knowledge budget.Knowledge) budget.Budget {
-	return s.Budget(start, s.census.File(key), knowledge)
+	return s.Budget(start, s.tracker.File(key), knowledge)
 }
 
 // left returns how many pieces the slack still covers.
@@ -67,7 +67,7 @@ func TestOnlyPaidPiecesAndWasteAreCharged(t *testing.T) {
 func TestAPieceStaysPaidUntilThoseWhoMayHaveItHaveReported(t *testing.T) {
 	s := newSite(half())
 	s.budget(budget.Known)
-	if s.census.Bury(s.holder); s.budget(budget.Known).Paid.Count() != pieces/2 {
+	if s.tracker.MarkDead(s.holder); s.budget(budget.Known).Paid.Count() != pieces/2 {
 		t.Error("a dead holder's pieces were fresh at once")
 	}
 	if s.wanter.Reported = start.Add(time.Second); s.budget(budget.Known).Paid.Any() {
@@ -112,8 +112,8 @@ func TestACopyFollowsItsBookUntilTheFileIsGone(t *testing.T) {
 		t.Errorf("the successor has %d pieces of slack, and %v paid", left(b), b.Paid)
 	}
 
-	s.census.Bury(s.holder)
-	s.census.Bury(s.wanter)
+	s.tracker.MarkDead(s.holder)
+	s.tracker.MarkDead(s.wanter)
 	if kept.Update(&wire.ReplicateBudget{Term: 1, Accounts: s.Changed()}); len(kept.List()) > 0 {
 		t.Errorf("a file that has left the site still has the account %+v", kept.List())
 	}

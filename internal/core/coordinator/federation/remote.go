@@ -37,7 +37,7 @@ type Site struct {
 
 	dialer    wire.Dialer
 	seeds     []wire.Addr
-	learnt    []wire.Addr // where its last bulletin said to look
+	learnt    []wire.Addr // where its last site status said to look
 	attempts  int
 	link      wire.Link
 	asked     time.Time
@@ -45,11 +45,11 @@ type Site struct {
 	polled    []source.Key
 	reachable bool
 	trouble   string
-	stocks    map[source.Key]*Stock
+	files     map[source.Key]*Availability
 }
 
-// Stock is what another site has of a file.
-type Stock struct {
+// Availability is what another site has of a file.
+type Availability struct {
 	Suppliers      []Supplier
 	Held, Fetching *bitset.BitSet
 	Pooling        bool
@@ -81,8 +81,8 @@ func (s *Site) Reachable() bool { return s.reachable }
 // Unknown reports whether the site has neither answered nor failed to yet.
 func (s *Site) Unknown() bool { return !s.reachable && s.trouble == "" }
 
-// Stock returns what a reachable site has of a file, or nil if it has not been asked.
-func (s *Site) Stock(key source.Key) *Stock { return s.stocks[key] }
+// Availability returns what a reachable site has of a file, or nil if it has not been asked.
+func (s *Site) Availability(key source.Key) *Availability { return s.files[key] }
 
 // Send sends a message to the site's coordinator, and reports whether it could.
 func (s *Site) Send(m wire.Message) bool {
@@ -138,7 +138,7 @@ func (s *Site) ask(now time.Time, keys []source.Key) {
 }
 
 func (s *Site) lose(cause wire.Cause) {
-	s.reachable, s.stocks = false, nil
+	s.reachable, s.files = false, nil
 	s.trouble = fmt.Sprintf("remote site %q at %s: %s", s.Name, s.link.Peer(), cause)
 }
 
@@ -153,14 +153,14 @@ func (sites Sites) On(link wire.Link) *Site {
 }
 
 // Redirect takes the reply of a node that does not coordinate the site.
-func (s *Site) Redirect(now time.Time, standing *wire.CoordinatorInfo) {
+func (s *Site) Redirect(now time.Time, info *wire.CoordinatorInfo) {
 	if s.reachable {
 		s.lose(wire.Broken)
 	}
 	s.link.Close()
 	s.link, s.pending = nil, false
-	if standing.Coordinator.IsValid() {
-		s.link = s.dialer.Dial(standing.Coordinator, s.Name, wire.ForRemote)
+	if info.Coordinator.IsValid() {
+		s.link = s.dialer.Dial(info.Coordinator, s.Name, wire.ForRemote)
 		s.ask(now, s.polled)
 	}
 }
@@ -169,29 +169,29 @@ func (s *Site) Redirect(now time.Time, standing *wire.CoordinatorInfo) {
 func (s *Site) Read(b *wire.SiteStatus) {
 	s.pending, s.reachable, s.trouble, s.attempts = false, true, "", 0
 	s.Rate, s.learnt = b.Rate, b.Successors
-	s.stocks = make(map[source.Key]*Stock, len(s.polled))
+	s.files = make(map[source.Key]*Availability, len(s.polled))
 	for _, key := range s.polled {
-		s.stocks[key] = readStock(wire.Availability{Key: key})
+		s.files[key] = readAvailability(wire.Availability{Key: key})
 	}
-	for _, stock := range b.Files {
-		if s.stocks[stock.Key] != nil {
-			s.stocks[stock.Key] = readStock(stock)
+	for _, file := range b.Files {
+		if s.files[file.Key] != nil {
+			s.files[file.Key] = readAvailability(file)
 		}
 	}
 }
 
-func readStock(w wire.Availability) *Stock {
+func readAvailability(w wire.Availability) *Availability {
 	pieces := w.Key.Layout().Pieces()
-	stock := &Stock{
+	file := &Availability{
 		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,
 		Unsure: w.Unsure,
 	}
 	for _, supplier := range w.Suppliers {
 		held := supplier.Held.Unpack(pieces)
-		stock.Held.InPlaceUnion(held)
-		stock.Suppliers = append(stock.Suppliers, Supplier{supplier.Addr, held, supplier.Sealed})
+		file.Held.InPlaceUnion(held)
+		file.Suppliers = append(file.Suppliers, Supplier{supplier.Addr, held, supplier.Sealed})
 	}
-	return stock
+	return file
 }
 
 // Closed takes the end of the site's link.

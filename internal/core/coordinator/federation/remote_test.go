@@ -33,14 +33,14 @@ func TestASiteIsFollowedThroughAChangeOfCoordinator(t *testing.T) {
 	b.Redirect(now, &wire.CoordinatorInfo{Coordinator: coordinator})
 	awaitPoll(coordinator)
 	unasked := wire.Availability{Key: wiretest.Key(2, 1)}
-	stock := wire.Availability{Key: key, Suppliers: []wire.Supplier{{Addr: seed, Held: wire.Pack(wiretest.Run(key, 0, 5))}}}
-	b.Read(&wire.SiteStatus{Successors: []wire.Addr{successor}, Files: []wire.Availability{stock, unasked}})
-	if !b.Reachable() || b.Stock(key).Held.Count() != 5 || b.Stock(unasked.Key) != nil {
-		t.Fatalf("after a bulletin, the stock is %+v", b.Stock(key))
+	file := wire.Availability{Key: key, Suppliers: []wire.Supplier{{Addr: seed, Held: wire.Pack(wiretest.Run(key, 0, 5))}}}
+	b.Read(&wire.SiteStatus{Successors: []wire.Addr{successor}, Files: []wire.Availability{file, unasked}})
+	if !b.Reachable() || b.Availability(key).Held.Count() != 5 || b.Availability(unasked.Key) != nil {
+		t.Fatalf("after a site status, the availability is %+v", b.Availability(key))
 	}
 
 	awaitPoll(successor) // The coordinator has fallen silent.
-	if warnings := sites.Warnings(); b.Reachable() || b.Stock(key) != nil || !strings.Contains(warnings[0], `"b"`) {
+	if warnings := sites.Warnings(); b.Reachable() || b.Availability(key) != nil || !strings.Contains(warnings[0], `"b"`) {
 		t.Errorf("a silent site is still counted on, with warnings %q", warnings)
 	}
 	if b.Read(&wire.SiteStatus{}); !b.Reachable() || len(sites.Warnings()) > 0 {

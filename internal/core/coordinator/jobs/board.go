@@ -3,8 +3,8 @@
 //
 // Both are subscriptions that lapse unless renewed, so a new coordinator needs
 // nothing from the last one, and a site that nobody watches does no work. While any
-// stands, the coordinator's Board musters the members in rounds, and sums up the
-// cards that they write from their Logbooks.
+// stands, the coordinator's Board job polls the members in rounds, and sums up the
+// statuses that they write from their Logbooks.
 //
 // The package does no I/O and reads no clock.
 package jobs
@@ -29,15 +29,15 @@ const (
 )
 
 // period is the time between rounds. It grows with the site, so that the
-// coordinator reads at most 500 cards a second.
+// coordinator reads at most 500 statuses a second.
 func period(members int) time.Duration {
 	return max(500*time.Millisecond, time.Duration(members)*2*time.Millisecond)
 }
 
 // Site is what a board needs of its coordinator.
 type Site interface {
-	// Roll lists the members that are not dead.
-	Roll() []Member
+	// Members lists the members that are not dead.
+	Members() []Recipient
 	// Unsure says why the roll may be incomplete, or nothing.
 	Unsure() string
 	Warnings() []string
@@ -47,8 +47,8 @@ type Site interface {
 	Forward(site string, m wire.Message)
 }
 
-// Member is an entry of the roll.
-type Member struct {
+// Recipient is an entry of the roll.
+type Recipient struct {
 	Addr wire.Addr
 	// Link is nil while the member is silent.
 	Link wire.Link
@@ -56,17 +56,17 @@ type Member struct {
 
 // Config places a board in its site.
 type Config struct {
-	Self   wire.Addr
-	Name   string
-	Others []string
-	Census *availability.Census
-	Site   Site
+	Self    wire.Addr
+	Name    string
+	Others  []string
+	Tracker *availability.Tracker
+	Site    Site
 }
 
 // Board is the coordinator's side of orders and surveys.
 type Board struct {
 	cfg      Config
-	cards    map[wire.Addr]*wire.NodeStatus
+	statuses map[wire.Addr]*wire.NodeStatus
 	outlines map[uint64]wire.Outline
 	orders   []*order
 	viewers  []*subscription
@@ -95,7 +95,7 @@ func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Co
 
 // NewBoard returns an empty board.
 func NewBoard(cfg Config) *Board {
-	return &Board{cfg: cfg, cards: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{}}
+	return &Board{cfg: cfg, statuses: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{}}
 }
 
 // Receive takes a message from a member or from another site. It ignores those
@@ -150,45 +150,45 @@ func (b *Board) view(s *subscription) {
 	}
 }
 
-// Card takes a member's card.
-func (b *Board) Card(from wire.Addr, card *wire.NodeStatus) {
-	kept := *card
+// ReceiveStatus takes a member's status.
+func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
+	kept := *node
 	kept.Outlines = nil
-	b.cards[from] = &kept
+	b.statuses[from] = &kept
 	delete(b.awaited, from)
-	for _, outline := range card.Outlines {
+	for _, outline := range node.Outlines {
 		if _, asked := b.outlines[outline.ID]; asked {
 			b.outlines[outline.ID] = outline
 		}
 	}
 }
 
-// Forget drops a dead member's card.
+// Forget drops a dead member's status.
 func (b *Board) Forget(addr wire.Addr) {
-	delete(b.cards, addr)
+	delete(b.statuses, addr)
 	delete(b.awaited, addr)
 }
 
 // Tick ends a round when all have answered or its time is up, and starts the next.
 func (b *Board) Tick(now time.Time) {
-	due := now.Sub(b.began) >= period(len(b.cards))
+	due := now.Sub(b.began) >= period(len(b.statuses))
 	if b.awaited != nil && (due || len(b.awaited) == 0) {
 		b.awaited = nil
-		b.publish(b.roll())
+		b.publish(b.sortedMembers())
 	}
 	b.orders = slices.DeleteFunc(b.orders, func(o *order) bool { return now.Sub(o.renewed) > lapse })
 	b.viewers = slices.DeleteFunc(b.viewers, func(v *subscription) bool { return now.Sub(v.renewed) > lapse })
 	if len(b.orders)+len(b.viewers) > 0 && (b.hurry || due) && b.awaited == nil {
 		b.began, b.hurry = now, false
-		b.muster(b.roll())
+		b.poll(b.sortedMembers())
 	}
 }
 
-func (b *Board) roll() []Member {
-	return slices.SortedFunc(slices.Values(b.cfg.Site.Roll()), func(a, b Member) int { return a.Addr.Compare(b.Addr) })
+func (b *Board) sortedMembers() []Recipient {
+	return slices.SortedFunc(slices.Values(b.cfg.Site.Members()), func(a, b Recipient) int { return a.Addr.Compare(b.Addr) })
 }
 
-func (b *Board) muster(roll []Member) {
+func (b *Board) poll(roll []Recipient) {
 	if slices.ContainsFunc(b.viewers, (*subscription).local) {
 		for _, site := range b.cfg.Others {
 			b.cfg.Site.Forward(site, &wire.Survey{})
@@ -197,19 +197,19 @@ func (b *Board) muster(roll []Member) {
 	b.awaited = map[wire.Addr]bool{}
 	asked := map[uint64]bool{}
 	for _, m := range roll {
-		card := b.cards[m.Addr]
-		if m.Link == nil || card == nil {
+		node := b.statuses[m.Addr]
+		if m.Link == nil || node == nil {
 			continue
 		}
-		muster := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(card, asked)}
+		poll := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(node, asked)}
 		for _, o := range b.orders {
-			if o.covers(b.cfg.Name) && o.Selector.Match(card.Labels) {
-				muster.Orders = append(muster.Orders, o.Order)
+			if o.covers(b.cfg.Name) && o.Selector.Match(node.Labels) {
+				poll.Orders = append(poll.Orders, o.Order)
 			}
 		}
-		if muster.Survey || len(muster.Orders) > 0 {
+		if poll.Survey || len(poll.Orders) > 0 {
 			b.awaited[m.Addr] = true
-			m.Link.Send(muster)
+			m.Link.Send(poll)
 		}
 	}
 	maps.DeleteFunc(b.outlines, func(id uint64, _ wire.Outline) bool { return !asked[id] })
@@ -217,8 +217,8 @@ func (b *Board) muster(roll []Member) {
 
 // lacking returns the releases that a member should outline: those of which it is
 // the first in this round to be seen, and that nobody has outlined yet.
-func (b *Board) lacking(card *wire.NodeStatus, seen map[uint64]bool) (ids []uint64) {
-	for _, job := range card.Releases {
+func (b *Board) lacking(node *wire.NodeStatus, seen map[uint64]bool) (ids []uint64) {
+	for _, job := range node.Releases {
 		if !seen[job.ID] && b.outlines[job.ID].ID == 0 {
 			b.outlines[job.ID] = wire.Outline{}
 			ids = append(ids, job.ID)
@@ -228,10 +228,10 @@ func (b *Board) lacking(card *wire.NodeStatus, seen map[uint64]bool) (ids []uint
 	return ids
 }
 
-func (b *Board) publish(roll []Member) {
+func (b *Board) publish(roll []Recipient) {
 	for _, o := range b.orders {
 		if !o.Withdrawn {
-			o.link.Send(b.turnout(o, roll))
+			o.link.Send(b.jobStatus(o, roll))
 		}
 	}
 	if len(b.viewers) > 0 {
@@ -242,31 +242,31 @@ func (b *Board) publish(roll []Member) {
 	}
 }
 
-func (b *Board) turnout(o *order, roll []Member) *wire.JobStatus {
+func (b *Board) jobStatus(o *order, roll []Recipient) *wire.JobStatus {
 	t := &wire.JobStatus{Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure())}
 	if !o.covers(b.cfg.Name) {
 		return t
 	}
 	for _, m := range roll {
-		card := b.cards[m.Addr]
-		if card == nil {
+		node := b.statuses[m.Addr]
+		if node == nil {
 			t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Progress: wire.Progress{Phase: wire.Unknown}})
-		} else if o.Selector.Match(card.Labels) {
-			var errand wire.Job
-			if i := slices.IndexFunc(card.Errands, func(j wire.Job) bool { return j.ID == o.ID }); i >= 0 {
-				errand = card.Errands[i]
+		} else if o.Selector.Match(node.Labels) {
+			var job wire.Job
+			if i := slices.IndexFunc(node.Jobs, func(j wire.Job) bool { return j.ID == o.ID }); i >= 0 {
+				job = node.Jobs[i]
 			}
-			t.Machines = append(t.Machines, m.machine(card, errand))
+			t.Machines = append(t.Machines, m.machine(node, job))
 		}
 	}
 	return t
 }
 
-func (m Member) machine(card *wire.NodeStatus, job wire.Job) wire.Machine {
+func (m Recipient) machine(node *wire.NodeStatus, job wire.Job) wire.Machine {
 	if m.Link == nil && job.Phase == wire.Working {
 		job.Phase, job.Rate, job.Why = wire.Silent, 0, ""
 	}
-	return wire.Machine{Addr: m.Addr, Name: card.Name, Progress: job.Progress}
+	return wire.Machine{Addr: m.Addr, Name: node.Name, Progress: job.Progress}
 }
 
 // Clip makes any text fit a message.

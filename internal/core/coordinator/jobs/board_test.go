@@ -41,38 +41,38 @@ type member struct {
 	link
 	jobs.Logbook
 	addr   wire.Addr
-	card   wire.NodeStatus
+	node   wire.NodeStatus
 	silent bool
-	orders []wire.Order // of the last muster
+	orders []wire.Order // of the last job poll
 }
 
 // site is a board among members that answer at once.
 type site struct {
 	*jobs.Board
 	now      time.Time
-	census   *availability.Census
+	tracker  *availability.Tracker
 	members  []*member
 	remote   []wire.Message
 	fetching *bitset.BitSet
-	musters  int
+	polls    int
 }
 
 func newSite(members int) *site {
-	s := &site{now: time.Unix(1e9, 0), census: availability.New(), fetching: new(bitset.BitSet)}
-	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Others: []string{"far"}, Census: s.census, Site: s})
+	s := &site{now: time.Unix(1e9, 0), tracker: availability.New(), fetching: new(bitset.BitSet)}
+	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Others: []string{"far"}, Tracker: s.tracker, Site: s})
 	for i := range members {
 		m := &member{addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 7400)}
-		m.card = wire.NodeStatus{Name: fmt.Sprintf("gpu-%04d", i), Labels: []string{fmt.Sprint("half=", i%2)}}
+		m.node = wire.NodeStatus{Name: fmt.Sprintf("gpu-%04d", i), Labels: []string{fmt.Sprint("half=", i%2)}}
 		s.members = append(s.members, m)
-		s.census.SetPresent(s.census.Member(m.addr), true)
-		s.Card(m.addr, &m.card)
+		s.tracker.SetPresent(s.tracker.Member(m.addr), true)
+		s.ReceiveStatus(m.addr, &m.node)
 	}
 	return s
 }
 
-func (s *site) Roll() (roll []jobs.Member) {
+func (s *site) Members() (roll []jobs.Recipient) {
 	for _, m := range s.members {
-		if roll = append(roll, jobs.Member{Addr: m.addr}); !m.silent {
+		if roll = append(roll, jobs.Recipient{Addr: m.addr}); !m.silent {
 			roll[len(roll)-1].Link = &m.link
 		}
 	}
@@ -89,11 +89,11 @@ func (s *site) run(d time.Duration) {
 		s.Tick(s.now)
 		for _, m := range s.members {
 			for _, sent := range m.take() {
-				card := m.card
-				m.Fill(s.now, &card, sent.(*wire.JobPoll))
+				node := m.node
+				m.Fill(s.now, &node, sent.(*wire.JobPoll))
 				m.orders = sent.(*wire.JobPoll).Orders
-				s.Card(m.addr, &card)
-				s.musters++
+				s.ReceiveStatus(m.addr, &node)
+				s.polls++
 			}
 		}
 	}
@@ -120,7 +120,7 @@ func (s *site) pull(m *member, id uint64, listing source.Listing, pieces int) *j
 	e := m.Begin(s.now, id, listing, listing.Files)
 	for _, f := range listing.Files {
 		held := bitset.New(uint(f.Key.Layout().Pieces())).FlipRange(0, uint(pieces))
-		s.census.Update(s.census.Member(m.addr), wire.Holding{Key: f.Key, State: wire.Partial, Held: wire.Pack(held)})
+		s.tracker.Update(s.tracker.Member(m.addr), wire.Holding{Key: f.Key, State: wire.Partial, Held: wire.Pack(held)})
 		e.Update(s.now, status.File{Path: f.Path, Held: f.Key.Layout().Offset(pieces)})
 	}
 	return e
@@ -147,7 +147,7 @@ func TestOrdersReachOnlyWhomTheySelect(t *testing.T) {
 	}
 	machines := issuer.sent[0].(*wire.JobStatus).Machines
 	if len(machines) != 2 || machines[0].Phase != wire.Working || machines[1].Phase != wire.Silent {
-		t.Errorf("the turnout has %+v", machines)
+		t.Errorf("the job status has %+v", machines)
 	}
 }
 
@@ -180,9 +180,9 @@ func TestAnUnwatchedSiteIsLeftAlone(t *testing.T) {
 	s.Receive(s.now, issuer, &wire.Order{ID: 1})
 	s.Receive(s.now, issuer, &wire.Survey{})
 	s.run(10 * time.Second)
-	s.musters, s.remote, issuer.sent = 0, nil, nil
-	if s.run(time.Minute); s.musters+len(s.remote)+len(issuer.sent) > 0 {
-		t.Errorf("sent %d musters, %v and %v", s.musters, s.remote, issuer.sent)
+	s.polls, s.remote, issuer.sent = 0, nil, nil
+	if s.run(time.Minute); s.polls+len(s.remote)+len(issuer.sent) > 0 {
+		t.Errorf("sent %d job polls, %v and %v", s.polls, s.remote, issuer.sent)
 	}
 }
 
@@ -275,8 +275,8 @@ func busySite() *site {
 func TestALargeSiteStaysCheap(t *testing.T) {
 	s := busySite()
 	summary, size := s.survey(t)
-	if t.Logf("%d bytes", size); len(summary.Releases) != 1 || size > 40<<10 || s.musters > 4*500 {
-		t.Errorf("%d releases in %d bytes, after %d musters in 4 s", len(summary.Releases), size, s.musters)
+	if t.Logf("%d bytes", size); len(summary.Releases) != 1 || size > 40<<10 || s.polls > 4*500 {
+		t.Errorf("%d releases in %d bytes, after %d job polls in 4 s", len(summary.Releases), size, s.polls)
 	}
 }
 

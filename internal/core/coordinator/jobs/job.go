@@ -77,7 +77,7 @@ func (j *Job) Sealed(now time.Time, path string) {
 // Fail ends the job.
 func (j *Job) Fail(now time.Time, why string) { j.failed, j.why, j.ended = true, why, now }
 
-// Describe returns the job's entry for a card.
+// Describe returns the job's entry for a status.
 func (j *Job) Describe(now time.Time) wire.Job {
 	d := wire.Job{ID: j.id}
 	var waiting string

@@ -81,8 +81,8 @@ func (l *Logbook) prune(now time.Time) {
 	})
 }
 
-// Fill adds to a card the releases and outlines that a muster asks for.
-func (l *Logbook) Fill(now time.Time, card *wire.NodeStatus, m *wire.JobPoll) {
+// Fill adds to a status the releases and outlines that a job poll asks for.
+func (l *Logbook) Fill(now time.Time, node *wire.NodeStatus, m *wire.JobPoll) {
 	if !m.Survey {
 		return
 	}
@@ -93,9 +93,9 @@ func (l *Logbook) Fill(now time.Time, card *wire.NodeStatus, m *wire.JobPoll) {
 		if e.private && job.Why != "" { // Reasons quote repositories and paths.
 			job.Why = "only the pull itself can say why, since the release is private"
 		}
-		card.Releases = append(card.Releases, job)
+		node.Releases = append(node.Releases, job)
 		if slices.Contains(m.Outline, e.id) {
-			card.Outlines = append(card.Outlines, e.outline)
+			node.Outlines = append(node.Outlines, e.outline)
 		}
 	}
 }

@@ -13,38 +13,38 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// crowd is the machines that have a part in one release.
-type crowd struct {
+// participants is the machines that have a part in one release.
+type participants struct {
 	wire.Release
 	machines []wire.Machine
 	places   []int // of each machine in the roll
 }
 
-func (b *Board) summary(roll []Member) *wire.Summary {
+func (b *Board) summary(roll []Recipient) *wire.Summary {
 	s := &wire.Summary{Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others}
 	for _, warning := range b.cfg.Site.Warnings() {
 		s.Warnings = append(s.Warnings, Clip(warning))
 	}
-	crowds := map[uint64]*crowd{}
+	byRelease := map[uint64]*participants{}
 	for place, m := range roll {
-		card := cmp.Or(b.cards[m.Addr], &wire.NodeStatus{})
-		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: card.Name})))
-		if s.Received = s.Received.Plus(card.Received); m.Link == nil {
+		node := cmp.Or(b.statuses[m.Addr], &wire.NodeStatus{})
+		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: node.Name})))
+		if s.Received = s.Received.Plus(node.Received); m.Link == nil {
 			s.Silent = append(s.Silent, place)
 		} else {
-			s.Rates = s.Rates.Plus(card.Rates)
+			s.Rates = s.Rates.Plus(node.Rates)
 		}
-		for _, job := range card.Releases {
+		for _, job := range node.Releases {
 			if b.outlines[job.ID].ID == 0 {
 				continue // It would pass for private until its outline comes.
 			}
-			if crowds[job.ID] == nil {
-				crowds[job.ID] = &crowd{Release: wire.Release{ID: job.ID, Rest: math.MaxInt64}}
+			if byRelease[job.ID] == nil {
+				byRelease[job.ID] = &participants{Release: wire.Release{ID: job.ID, Rest: math.MaxInt64}}
 			}
-			crowds[job.ID].add(place, m.machine(card, job), job)
+			byRelease[job.ID].add(place, m.machine(node, job), job)
 		}
 	}
-	recent := slices.SortedFunc(maps.Values(crowds), func(a, b *crowd) int {
+	recent := slices.SortedFunc(maps.Values(byRelease), func(a, b *participants) int {
 		return cmp.Or(cmp.Compare(a.Rest, b.Rest), cmp.Compare(b.Wanted, a.Wanted), cmp.Compare(a.ID, b.ID))
 	})
 	for _, c := range recent[:min(len(recent), wire.MaxReleases)] {
@@ -53,13 +53,13 @@ func (b *Board) summary(roll []Member) *wire.Summary {
 	return s
 }
 
-func (c *crowd) add(place int, m wire.Machine, job wire.Job) {
+func (c *participants) add(place int, m wire.Machine, job wire.Job) {
 	c.machines, c.places = append(c.machines, m), append(c.places, place)
 	c.Held, c.Wanted, c.Rate, c.Received = c.Held+m.Held, c.Wanted+m.Size, c.Rate+m.Rate, c.Received.Plus(job.Received)
 	c.Size, c.Longest, c.Rest = max(c.Size, m.Size), max(c.Longest, m.Elapsed), min(c.Rest, job.Rest)
 }
 
-func (b *Board) release(c *crowd, members int) wire.Release {
+func (b *Board) release(c *participants, members int) wire.Release {
 	r, outline := c.Release, b.outlines[c.ID]
 	r.Name, r.Commit = outline.Name, outline.Commit
 	r.Levels = bytes.Repeat([]byte{wire.LevelUninvolved}, members)
@@ -97,14 +97,14 @@ func level(p wire.Progress) byte {
 func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
 	var total int64
 	for _, f := range outline.Files {
-		if b.cfg.Census.Lookup(b.began, f.Key) != nil {
+		if b.cfg.Tracker.Lookup(b.began, f.Key) != nil {
 			total += f.Key.Size
 		}
 	}
 	for _, outlined := range outline.Files {
-		if f := b.cfg.Census.File(outlined.Key); f != nil && f.Key.Size > 0 {
+		if f := b.cfg.Tracker.File(outlined.Key); f != nil && f.Key.Size > 0 {
 			cells := min(max(int(wire.MaxCells*f.Key.Size/total), 1), f.Layout.Pieces())
-			counts := copies(f, b.cfg.Census.StoredCopies(f), b.cfg.Site.Fetching(f), cells)
+			counts := copies(f, b.cfg.Tracker.StoredCopies(f), b.cfg.Site.Fetching(f), cells)
 			files = append(files, wire.FileMap{Path: outlined.Path, Size: f.Key.Size, Cells: counts})
 		}
 	}
@@ -113,7 +113,7 @@ func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
 
 // copies counts one piece of each cell. Counting them all would take the
 // coordinator members × pieces steps, and only the rarest need to be exact: the
-// census already knows which those are.
+// tracker already knows which those are.
 func copies(f *availability.File, stored int, fetching *bitset.BitSet, cells int) []int {
 	counts, samples, pieces := make([]int, cells), make([]uint, cells), f.Layout.Pieces()
 	for cell := range cells {

@@ -147,11 +147,11 @@ func (p *plan) mayBeRight(n *need) bool {
 // sealedRemotely returns a node of another site that has sealed the file, and that site.
 func (p *plan) sealedRemotely(n *need) (wire.Addr, string) {
 	for _, site := range p.cfg.Sites {
-		stock := site.Stock(n.Key)
-		if stock == nil || p.now.Sub(n.watch.audit.asked[site.Name]) < askAgain {
+		theirs := site.Availability(n.Key)
+		if theirs == nil || p.now.Sub(n.watch.audit.asked[site.Name]) < askAgain {
 			continue
 		}
-		for _, supplier := range stock.Suppliers {
+		for _, supplier := range theirs.Suppliers {
 			if supplier.Sealed {
 				return supplier.Addr, site.Name
 			}

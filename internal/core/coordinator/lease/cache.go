@@ -34,7 +34,7 @@ func (p *plan) cacheUse() map[*availability.Member]int64 {
 	if p.cached == nil {
 		p.cached = map[*availability.Member]int64{}
 		for key := range p.helpers.teams {
-			f := p.cfg.Census.File(key)
+			f := p.cfg.Tracker.File(key)
 			for _, h := range helpersOf(f) {
 				if h.Helping == wire.Cached {
 					p.cached[h.Member] += f.Bytes(h.Held())
@@ -58,7 +58,7 @@ func (p *plan) committed(m *availability.Member) int64 {
 	bytes := p.cacheUse()[m]
 	for _, l := range p.leases {
 		if h := m.Holding(l.Key); l.to == m && l.Source != nil && h != nil {
-			f := p.cfg.Census.File(l.Key)
+			f := p.cfg.Tracker.File(l.Key)
 			bytes += f.Bytes(f.Run(l.First, l.Count).Difference(h.Held()))
 		}
 	}
@@ -72,7 +72,7 @@ func (p *plan) tendCaches() {
 	}
 	p.helpers.tended = p.now
 	for _, key := range p.helpers.keys() {
-		team, f := p.helpers.teams[key], p.cfg.Census.File(key)
+		team, f := p.helpers.teams[key], p.cfg.Tracker.File(key)
 		maps.DeleteFunc(team.barred, func(_ *availability.Member, until time.Time) bool { return p.now.After(until) })
 		// A silent asker still counts, and so may a member that has yet to report.
 		if p.Blocked != "" || p.Awaiting || p.borrowed(key) || (f != nil && wanted(f)) {

@@ -26,7 +26,7 @@ type fetchers struct {
 type fetcher struct {
 	// deprioritised is until when others are preferred: it was slow, or sat on pieces.
 	deprioritised time.Time
-	spell         time.Duration // its last time on the bench
+	backoff       time.Duration // its last time on the bench
 	// resting is until when others get a turn, after a lease of its has failed. That says nothing about how it passes
 	// pieces on, and a failure of the origin leaves every fetcher resting.
 	resting time.Time
@@ -68,9 +68,9 @@ func (fs *fetchers) resting(now time.Time, m *availability.Member) bool {
 // one more try near the end of a download would be everyone's tail.
 func (f *fetcher) deprioritise(now time.Time) {
 	if !now.Before(f.deprioritised) {
-		f.spell = min(max(4*f.spell, minDeprioritise), maxDeprioritise)
+		f.backoff = min(max(4*f.backoff, minDeprioritise), maxDeprioritise)
 	}
-	f.deprioritised = now.Add(f.spell)
+	f.deprioritised = now.Add(f.backoff)
 }
 
 // rest gives others a turn after a failure that may be no fault of the fetcher's.
@@ -104,7 +104,7 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 				p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots() && !n.probing()) + load[m],
 			2*unfit(m) + resting(m),
-			flag(slices.Contains(p.Officers, m.Addr)), // so that one fault does not take both roles
+			flag(slices.Contains(p.Succession, m.Addr)), // so that one fault does not take both roles
 			flag(untried),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
@@ -155,7 +155,7 @@ func (p *plan) spares(m *availability.Member, candidates int) bool {
 }
 
 func (p *plan) coordinates(m *availability.Member) bool {
-	return len(p.Officers) > 0 && m.Addr == p.Officers[0]
+	return len(p.Succession) > 0 && m.Addr == p.Succession[0]
 }
 
 func flag(b bool) int {

@@ -11,7 +11,7 @@ func TestTheCoordinatorFetchesOnlyWhereFewOthersCan(t *testing.T) {
 	for members, fetches := range map[int]bool{2: true, 3: false} {
 		s := newSite(members)
 		coordinator := s.members[0]
-		s.Officers = []wire.Addr{coordinator.Addr}
+		s.Succession = []wire.Addr{coordinator.Addr}
 		s.want(wiretest.Key(1, 256), s.members...)
 		if s.plan(); (len(coordinator.leases) > 0) != fetches {
 			t.Errorf("in a site of %d, the coordinator has %d of %d leases", members, len(coordinator.leases), s.asked)

@@ -17,7 +17,7 @@ import (
 )
 
 // A helper is a member that fetches a file that it did not ask for. It takes ordinary leases under the file's ordinary
-// budget, and the census counts its cached pieces like anybody's, so the origin bound needs no rule for it.
+// budget, and the tracker counts its cached pieces like anybody's, so the origin bound needs no rule for it.
 //
 // This file finds helpers, and a source for them. cache.go decides what they keep, and lend.go and borrow.go put them
 // to work for other sites. All of it is soft state: helpers say what they are in their reports.
@@ -236,14 +236,14 @@ func (p *plan) recruit(key source.Key, team *team, size int, fit func(*availabil
 	}
 	var members []*availability.Holding
 	sound := 0
-	for _, h := range helpersOf(p.cfg.Census.File(key)) {
+	for _, h := range helpersOf(p.cfg.Tracker.File(key)) {
 		if h.Usable() && suits(h.Member) {
 			members = append(members, h)
 			sound += flag(!p.fetchers.deprioritised(p.now, h.Member))
 		}
 	}
 	// A helper that is accused of giving nothing can clear itself only by giving a piece, so it needs a lease first.
-	for _, h := range helpersOf(p.cfg.Census.File(key)) {
+	for _, h := range helpersOf(p.cfg.Tracker.File(key)) {
 		if len(members) == 0 && h.Member.Present() && suits(h.Member) {
 			members = append(members, h)
 		}
@@ -267,7 +267,7 @@ func (p *plan) recruit(key source.Key, team *team, size int, fit func(*availabil
 		}
 	}
 	// A member with a part of the file that it no longer wants is the last choice, since its disk would fill with it.
-	if f := p.cfg.Census.File(key); f != nil && len(members)+len(team.invited) == 0 {
+	if f := p.cfg.Tracker.File(key); f != nil && len(members)+len(team.invited) == 0 {
 		for _, h := range f.Holdings {
 			if h.State != wire.Sealed && !h.Want.Any() && h.Helping == wire.NotHelping && h.Usable() && suits(h.Member) {
 				team.invited[h.Member] = p.now

@@ -62,12 +62,12 @@ func newSite(members int) *site { return configure(lease.Config{Site: "a"}, memb
 
 func configure(cfg lease.Config, members int) *site {
 	s := &site{now: time.Unix(1e9, 0), sent: map[source.Key]int{}}
-	cfg.Census, cfg.Rand, cfg.Send = availability.New(), rand.New(rand.NewPCG(1, 2)), s.deliver
+	cfg.Tracker, cfg.Rand, cfg.Send = availability.New(), rand.New(rand.NewPCG(1, 2)), s.deliver
 	cfg.Hub = new(uplink.Contact)
 	s.Table, s.Config = lease.New(cfg), cfg
 	for n := range members {
-		m := &member{Member: s.Census.Member(wiretest.Addr(n)), held: map[source.Key]*bitset.BitSet{}, wants: map[source.Key]wire.Want{}}
-		s.Census.SetPresent(m.Member, true)
+		m := &member{Member: s.Tracker.Member(wiretest.Addr(n)), held: map[source.Key]*bitset.BitSet{}, wants: map[source.Key]wire.Want{}}
+		s.Tracker.SetPresent(m.Member, true)
 		s.members = append(s.members, m)
 	}
 	return s
@@ -84,7 +84,7 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 	}
 }
 
-// want has members wish for a file, which is a release of its own.
+// want has members want a file, which is a release of its own.
 func (s *site) want(key source.Key, members ...*member) {
 	for _, m := range members {
 		m.wants[key] = wire.Want{
@@ -106,18 +106,18 @@ func (s *site) hold(m *member, key source.Key, first, end int) {
 			h.State = wire.Doubted
 		}
 	}
-	s.Census.Update(m.Member, h)
+	s.Tracker.Update(m.Member, h)
 }
 
 func (s *site) silence(m *member) {
 	m.hung, m.cutOff = true, true
-	s.Census.SetPresent(m.Member, false)
+	s.Tracker.SetPresent(m.Member, false)
 	s.Lapse(s.now, m.Member)
 }
 
-func (s *site) bury(m *member) {
-	s.Bury(m.Member)
-	s.Census.Bury(m.Member)
+func (s *site) markDead(m *member) {
+	s.MarkDead(m.Member)
+	s.Tracker.MarkDead(m.Member)
 }
 
 func (s *site) plan() {
@@ -171,7 +171,7 @@ func (s *site) work(m *member, l *wire.Lease) {
 
 func (s *site) trade() {
 	for _, to := range s.members {
-		for _, key := range s.Census.Keys() {
+		for _, key := range s.Tracker.Keys() {
 			if to.cutOff || !to.wants[key].Any() {
 				continue
 			}

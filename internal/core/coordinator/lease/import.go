@@ -55,9 +55,9 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	coded := link.savingsOf(n.release)
 	allowed := link.bucket.Pieces(int64(float64(n.Layout.PieceLength) * coded.ratio))
 	limit := min(p.runLength(link.Route, n, left, coded.ratio), allowed, wire.MaxImport)
-	stock := site.Stock(n.Key)
-	first, _ := pieces.Intersection(stock.Held).NextSet(0)
-	suppliers := slices.DeleteFunc(slices.Clone(stock.Suppliers), func(s federation.Supplier) bool { return !s.Held.Test(first) })
+	theirs := site.Availability(n.Key)
+	first, _ := pieces.Intersection(theirs.Held).NextSet(0)
+	suppliers := slices.DeleteFunc(slices.Clone(theirs.Suppliers), func(s federation.Supplier) bool { return !s.Held.Test(first) })
 	to := p.chooseImporter(n, coded)
 	supplier := p.chooseSupplier(to, suppliers, coded)
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
@@ -91,11 +91,11 @@ func (p *plan) nextImport(site *federation.Site, sought func(*need) *bitset.BitS
 		if sought(n).None() {
 			continue
 		}
-		stock := site.Stock(n.Key)
-		if stock == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(stock.Held) == 0 || !p.hasImporter(n) {
+		theirs := site.Availability(n.Key)
+		if theirs == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(theirs.Held) == 0 || !p.hasImporter(n) {
 			continue
 		}
-		cost := []int64{p.backlog.rank(n.release, running[n.release]), n.Bytes(n.lacking)}
+		cost := []int64{p.remaining.rank(n.release, running[n.release]), n.Bytes(n.lacking)}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
 			best, pieces, bestCost = n, sought(n), cost
 		}

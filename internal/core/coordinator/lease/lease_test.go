@@ -73,7 +73,7 @@ func TestTheOriginIsLeftAlone(t *testing.T) {
 	}{
 		"by a minority": {func(s *site) { s.Blocked = "a split" }, "a split"},
 		"while a disk is being checked": {func(s *site) {
-			s.Census.Update(s.members[1].Member, wire.Holding{Key: key, State: wire.Unproven})
+			s.Tracker.Update(s.members[1].Member, wire.Holding{Key: key, State: wire.Unproven})
 		}, "checking"},
 		"with no origin to ask": {func(s *site) {
 			s.members[0].wants[key] = wire.Want{Release: 1}
@@ -103,11 +103,11 @@ func TestASilentHolderOfALittleIsWorkedAround(t *testing.T) {
 
 // The origin has sent the whole file once, to a member that may be alive.
 func TestTheOriginBoundHoldsUntilTheHolderIsDead(t *testing.T) {
-	for name, arrange := range map[string]func(s *site) (bury func()){
+	for name, arrange := range map[string]func(s *site) (markDead func()){
 		"a silent holder": func(s *site) func() {
 			s.hold(s.members[0], key, 0, pieces)
 			s.silence(s.members[0])
-			return func() { s.bury(s.members[0]) }
+			return func() { s.markDead(s.members[0]) }
 		},
 		"one that only the last coordinator knew": func(s *site) func() {
 			s.Book().Inherit([]wire.Account{{Key: key, Paid: wire.Pack(wiretest.Run(key, 0, pieces))}})
@@ -120,13 +120,13 @@ func TestTheOriginBoundHoldsUntilTheHolderIsDead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(2)
-			bury := arrange(s)
+			markDead := arrange(s)
 			s.want(key, s.members[1])
 			if s.pass(10 * time.Minute); s.sent[key] > pieces*3/10 {
 				t.Errorf("%d of %d pieces were fetched again", s.sent[key], pieces)
 			}
 			s.members[1].wantWaiting(t, "origin bound")
-			bury()
+			markDead()
 			s.pass(20 * time.Second)
 			s.wantDone(t, s.members[1], pieces)
 		})
@@ -317,7 +317,7 @@ func TestOneMemberAuditsForTheSite(t *testing.T) {
 	audits := func(states ...wire.State) (n int) {
 		s := newSite(len(states))
 		for i, m := range s.members {
-			s.Census.Update(m.Member, wire.Holding{Key: key, State: states[i], Want: wire.Want{Release: 1, Origin: true}})
+			s.Tracker.Update(m.Member, wire.Holding{Key: key, State: states[i], Want: wire.Want{Release: 1, Origin: true}})
 		}
 		for range 100 {
 			s.now = s.now.Add(tick)
@@ -345,7 +345,7 @@ func TestAPieceThatAnAuditHasDroppedIsLeftToIt(t *testing.T) {
 		s, small := newSite(2), wiretest.Key(2, 1)
 		auditor := s.members[0]
 		auditor.hung = true
-		s.Census.Update(auditor.Member, wire.Holding{Key: small, State: wire.Doubted, Want: wire.Want{Release: 2, Origin: true}})
+		s.Tracker.Update(auditor.Member, wire.Holding{Key: small, State: wire.Doubted, Want: wire.Want{Release: 2, Origin: true}})
 		s.plan()
 		s.want(small, s.members...)
 		for _, m := range s.members {

@@ -135,7 +135,7 @@ func (p *plan) assessLoan(first *loan) *need {
 		p.unstaffed[key] = true
 		return nil
 	}
-	f := p.cfg.Census.File(key)
+	f := p.cfg.Tracker.File(key)
 	known := f != nil
 	if !known {
 		f = &availability.File{Key: key, Layout: key.Layout()}
@@ -184,16 +184,16 @@ func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.Bi
 	away.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
 	unsure := false
 	for _, site := range p.cfg.Sites {
-		switch stock := site.Stock(f.Key); {
-		case stock == nil && (site.Unknown() || site.Reachable()), stock != nil && stock.Proving:
+		switch theirs := site.Availability(f.Key); {
+		case theirs == nil && (site.Unknown() || site.Reachable()), theirs != nil && theirs.Proving:
 			returnable.InPlaceUnion(away) // It is about to say what it holds.
-		case stock == nil:
+		case theirs == nil:
 			unsure = true
 		case p.importLink(site.Name).health.Down(p.now):
-			unsure = unsure || stock.Unsure || stock.Held.IntersectionCardinality(away) > 0
+			unsure = unsure || theirs.Unsure || theirs.Held.IntersectionCardinality(away) > 0
 		default:
-			unsure = unsure || stock.Unsure
-			returnable.InPlaceUnion(stock.Held.Intersection(away))
+			unsure = unsure || theirs.Unsure
+			returnable.InPlaceUnion(theirs.Held.Intersection(away))
 		}
 	}
 	missing := away.Difference(returnable)

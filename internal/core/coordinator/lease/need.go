@@ -60,7 +60,7 @@ func (p *plan) assess(f *availability.File) *need {
 	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key)}
 	n.returnable = p.reviewLent(f, n.watch)
 	n.budget = p.book.Budget(p.now, f, p.knowledge())
-	want := p.backlog.sponsor(n.tally.Wanters).Want
+	want := p.remaining.leadWanter(n.tally.Wanters).Want
 	if n.release = want.Release; want.Origin {
 		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
 		n.ofHub = fromHub(f.Key, want)

@@ -60,12 +60,12 @@ func (p *plan) hopeless(n *need) bool {
 	}
 	lost := n.All().Difference(n.tally.Paid)
 	for _, site := range p.cfg.Sites {
-		stock := site.Stock(n.Key)
-		if site.Reachable() && (stock == nil || stock.Proving) {
+		theirs := site.Availability(n.Key)
+		if site.Reachable() && (theirs == nil || theirs.Proving) {
 			return false
 		}
-		if stock != nil {
-			lost.InPlaceDifference(stock.Held)
+		if theirs != nil {
+			lost.InPlaceDifference(theirs.Held)
 		}
 	}
 	return lost.Any()
@@ -82,7 +82,7 @@ func (p *plan) obstacle(n *need) string {
 	}
 	importing := p.leases.running(func(l *lease) bool { return l.Key == n.Key && l.imports() }) > 0
 	remote := slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool {
-		return s.Stock(n.Key) != nil && s.Stock(n.Key).Held.IntersectionCardinality(absent) > 0
+		return s.Availability(n.Key) != nil && s.Availability(n.Key).Held.IntersectionCardinality(absent) > 0
 	})
 	var why string
 	switch {
@@ -126,7 +126,7 @@ func (p *plan) tooCostly(n *need) bool {
 
 // fail ends every pull of a file.
 func (t *Table) fail(key source.Key, why *errcode.Error) {
-	if f := t.cfg.Census.File(key); f != nil {
+	if f := t.cfg.Tracker.File(key); f != nil {
 		for _, h := range f.Tally().Wanters {
 			t.cfg.Send(h.Member.Addr, &wire.Notice{Key: key, Problem: why})
 		}

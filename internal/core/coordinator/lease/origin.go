@@ -125,7 +125,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		cost := [...]int64{
 			int64(flag(n.lent)),
 			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
-			p.backlog.rank(n.release, leases.running),
+			p.remaining.rank(n.release, leases.running),
 			int64(o.urgency),
 			p.risk(n),
 			n.Bytes(n.lacking),

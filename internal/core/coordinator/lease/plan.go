@@ -20,8 +20,8 @@ type Situation struct {
 	BudgetUnknown bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
-	// Officers are the coordinator, and then its successors.
-	Officers []wire.Addr
+	// Succession are the coordinator, and then its successors.
+	Succession []wire.Addr
 }
 
 func (s Situation) knowledge() budget.Knowledge {
@@ -39,13 +39,13 @@ func (s Situation) knowledge() budget.Knowledge {
 type plan struct {
 	*Table
 	Situation
-	now     time.Time
-	needs   []*need
-	large   []*need // those that are not tiny; see largeNeeds
-	lent    []*need // the files that only other sites want
-	backlog backlog
-	lacking int64 // bytes, summed over the needs
-	drafted bool
+	now       time.Time
+	needs     []*need
+	large     []*need // those that are not tiny; see largeNeeds
+	lent      []*need // the files that only other sites want
+	remaining remaining
+	lacking   int64 // bytes, summed over the needs
+	drafted   bool
 
 	// These are worked out when first needed; see volunteers and cacheUse.
 	volunteering []*availability.Member
@@ -54,15 +54,15 @@ type plan struct {
 
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
-	p := &plan{Table: t, Situation: s, now: now, backlog: backlogOf(t.cfg.Census.Wanted())}
+	p := &plan{Table: t, Situation: s, now: now, remaining: remainingOf(t.cfg.Tracker.Wanted())}
 	if s.Blocked != "" {
 		// By the time they could be sent, another coordinator may have leased the same pieces.
 		t.retract(now, (*lease).draft)
 	}
-	t.origin.pauses.expire(now, p.backlog)
+	t.origin.pauses.expire(now, p.remaining)
 	p.revive()
 	p.noteSilence()
-	for _, f := range t.cfg.Census.Wanted() {
+	for _, f := range t.cfg.Tracker.Wanted() {
 		if len(f.Tally().Wanters) > 0 {
 			n := p.assess(f)
 			p.needs, p.lacking = append(p.needs, n), p.lacking+n.Bytes(n.lacking)

@@ -32,17 +32,17 @@ func (p *plan) divide(n *need) *pool {
 	pl := &pool{held: n.None(), fetching: n.None(), pooled: n.None()}
 	pl.partners = []partner{{p.cfg.Site, float64(p.Throughput())}}
 	for _, site := range p.cfg.Sites {
-		stock := site.Stock(n.Key)
-		if stock != nil {
-			pl.held.InPlaceUnion(stock.Held)
-			pl.fetching.InPlaceUnion(stock.Fetching)
+		theirs := site.Availability(n.Key)
+		if theirs != nil {
+			pl.held.InPlaceUnion(theirs.Held)
+			pl.fetching.InPlaceUnion(theirs.Fetching)
 		}
-		if stock != nil && stock.Pooling {
-			pl.pooled.InPlaceUnion(stock.Held)
+		if theirs != nil && theirs.Pooling {
+			pl.pooled.InPlaceUnion(theirs.Held)
 		}
 		// A release usually lands everywhere at once, so a site that has not been
 		// asked yet is taken to want it.
-		if site.Reachable() && (stock == nil || stock.Pooling) {
+		if site.Reachable() && (theirs == nil || theirs.Pooling) {
 			pl.partners = append(pl.partners, partner{site.Name, float64(site.Rate)})
 		}
 	}

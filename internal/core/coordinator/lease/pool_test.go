@@ -29,14 +29,14 @@ func (p pair) pass(d time.Duration) {
 	for range d / tick {
 		for i, s := range p {
 			other := p[1-i]
-			s.Sites.Poll(s.now, s.Census.Keys())
-			bulletin := &wire.SiteStatus{Rate: other.Throughput()}
-			for _, key := range other.Census.Keys() {
-				f := other.Census.File(key)
+			s.Sites.Poll(s.now, s.Tracker.Keys())
+			status := &wire.SiteStatus{Rate: other.Throughput()}
+			for _, key := range other.Tracker.Keys() {
+				f := other.Tracker.File(key)
 				fetching, pooling := other.Fetching(f), other.Pooling(other.now, f)
-				bulletin.Files = append(bulletin.Files, wire.Availability{Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling})
+				status.Files = append(status.Files, wire.Availability{Key: key, Suppliers: federation.Suppliers(f), Fetching: wire.Pack(fetching), Pooling: pooling})
 			}
-			s.Sites[0].Read(bulletin)
+			s.Sites[0].Read(status)
 			s.pass(tick)
 		}
 	}

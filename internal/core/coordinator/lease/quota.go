@@ -54,7 +54,7 @@ func (ps pauses) start(now time.Time, h *availability.Holding, ret wire.Return) 
 }
 
 // expire forgets the pauses that are over, and those of releases that nobody wants any more.
-func (ps pauses) expire(now time.Time, wanted backlog) {
+func (ps pauses) expire(now time.Time, wanted remaining) {
 	maps.DeleteFunc(ps, func(q quota, p *pause) bool {
 		_, ok := wanted[q.release]
 		return !ok || !now.Before(p.until)

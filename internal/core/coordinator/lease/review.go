@@ -95,7 +95,7 @@ func (p *plan) lateness(l *lease) time.Duration {
 	late := route.Lateness(bytes, p.now.Sub(l.granted))
 	run, known := route.RunBytes()
 	run = max(run, l.onLink(l.Key.Layout().PieceLength))
-	h, f := l.to.Holding(l.Key), p.cfg.Census.File(l.Key)
+	h, f := l.to.Holding(l.Key), p.cfg.Tracker.File(l.Key)
 	if !known || h == nil || run >= l.linkBytes() || l.Audit {
 		return late
 	}

@@ -27,9 +27,9 @@ import (
 
 // Config connects a table to the rest of its coordinator.
 type Config struct {
-	Site   string
-	Census *availability.Census
-	Sites  federation.Sites
+	Site    string
+	Tracker *availability.Tracker
+	Sites   federation.Sites
 	// Hub is shared with whatever else hears from the hub.
 	Hub *uplink.Contact
 	// OriginRate, if set, caps what the site takes from the origin, in bytes a second.
@@ -87,7 +87,7 @@ func New(cfg Config) *Table {
 		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
 		helpers: newHelpers(), lentRecords: map[source.Key]*lentRecord{}, unstaffed: map[source.Key]bool{},
 	}
-	t.book = budget.NewBook(cfg.Census, t.outstanding)
+	t.book = budget.NewBook(cfg.Tracker, t.outstanding)
 	return t
 }
 
@@ -108,7 +108,7 @@ func (t *Table) Book() *budget.Book { return t.book }
 func (t *Table) Changed() []wire.Account {
 	accounts := t.book.Changed()
 	for _, a := range accounts {
-		if t.cfg.Census.File(a.Key) == nil {
+		if t.cfg.Tracker.File(a.Key) == nil {
 			delete(t.watches, a.Key)
 		}
 	}
@@ -175,8 +175,8 @@ func (t *Table) Lapse(now time.Time, m *availability.Member) {
 	}
 }
 
-// Bury drops a dead member's leases.
-func (t *Table) Bury(m *availability.Member) {
+// MarkDead drops a dead member's leases.
+func (t *Table) MarkDead(m *availability.Member) {
 	t.writeOff(func(l *lease) bool { return l.to == m })
 	delete(t.fetchers.records, m)
 	delete(t.helpers.offers, m)
@@ -213,7 +213,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
-		sample := uplink.Sample{Return: ret, Epoch: l.epoch, Scrap: scrap}
+		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: scrap}
 		sample.Bytes -= ret.Saved
 		if slow := t.route(l.Lease).Observe(now, sample); slow {
 			t.fetchers.of(l.to).deprioritise(now)
@@ -299,7 +299,7 @@ func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 func (t *Table) writeOff(gone func(*lease) bool) {
 	for _, l := range t.leases.take(gone) {
 		t.book.Touch(l.Key)
-		if f := t.cfg.Census.File(l.Key); f != nil && l.fetches() {
+		if f := t.cfg.Tracker.File(l.Key); f != nil && l.fetches() {
 			lost := f.Run(l.First, l.Count)
 			lost.InPlaceDifference(f.Tally().Once)
 			lost.InPlaceDifference(t.leases.pieces(f, (*lease).brings))
@@ -310,7 +310,7 @@ func (t *Table) writeOff(gone func(*lease) bool) {
 
 func (t *Table) add(l *lease) {
 	t.leases = append(t.leases, l)
-	if f := t.cfg.Census.File(l.Key); f != nil && l.Lent {
+	if f := t.cfg.Tracker.File(l.Key); f != nil && l.Lent {
 		t.NoteLent(l.granted, l.Key, f.Run(l.First, l.Count))
 	}
 	t.book.Touch(l.Key)

@@ -12,7 +12,7 @@ import (
 // unreplicated finds the pieces of a file that are in the site, and are not spreading.
 type unreplicated struct {
 	lone []loneRun
-	// lingering are the pieces that only benched members have held since a time.
+	// lingering are the pieces that only deprioritised members have held since a time.
 	lingering *bitset.BitSet
 	since     time.Time
 }
@@ -40,7 +40,7 @@ func (h *unreplicated) follow(now time.Time, l *lease) {
 	h.lone = append(h.lone, loneRun{first: l.First, count: l.Count, by: l.to, since: now})
 }
 
-// review returns a new set of the hoarded pieces, and benches the fetchers that sit on them.
+// review returns a new set of the unreplicated pieces, and deprioritises the fetchers that sit on them.
 func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers, u uploaders) *bitset.BitSet {
 	unreplicatedPieces, tally := f.None(), f.Tally()
 	patience := max(time.Second, 4*fs.spread)

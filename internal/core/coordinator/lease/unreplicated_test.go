@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
-func TestARunIsHoardedOnlyOnceSomebodyHasGotAsFar(t *testing.T) {
+func TestARunIsUnreplicatedOnlyOnceSomebodyHasGotAsFar(t *testing.T) {
 	const first, count = 300, 4
 	key, began := wiretest.Key(1, 512), time.Unix(1e9, 0)
 	for reached, want := range map[int]bool{0: false, first / 2: false, first - 10: true, first: true} {
@@ -25,7 +25,7 @@ func TestARunIsHoardedOnlyOnceSomebodyHasGotAsFar(t *testing.T) {
 		h.follow(began, &lease{Lease: wire.Lease{Key: key, First: first, Count: count}, to: fetcher})
 		now, fs := began.Add(time.Minute), newFetchers()
 		if unreplicatedPieces := h.review(now, c.File(key), &fs, uploaders{}); unreplicatedPieces.Any() != want || fs.deprioritised(now, fetcher) != want {
-			t.Errorf("with the other member at piece %d, %v are hoarded", reached, unreplicatedPieces)
+			t.Errorf("with the other member at piece %d, %v are unreplicated", reached, unreplicatedPieces)
 		}
 	}
 }

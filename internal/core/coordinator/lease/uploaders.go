@@ -106,7 +106,7 @@ func (p *plan) risk(n *need) int64 {
 		exposed += n.Layout.PieceLength // So a small file waits for a proven uploader, while there is other work.
 	}
 	switch {
-	case !n.overexposed() || p.cfg.Census.Size() == 1:
+	case !n.overexposed() || p.cfg.Tracker.Size() == 1:
 		return 0
 	case !n.uploaders.shared && !n.Key.Tiny():
 		return whole - 1 // The others may never ask, so a lone asker finishes its files one by one from here on.
@@ -118,7 +118,7 @@ func (p *plan) risk(n *need) int64 {
 // tooSoonForTinyFile reports whether an unproven member is still opening a larger file of the same release. Tiny files
 // open first, and would otherwise be leased before there is other work for them to wait behind.
 func (p *plan) tooSoonForTinyFile(n *need, m *availability.Member) bool {
-	if !n.Key.Tiny() || n.uploaders.proven(m) || p.cfg.Census.Size() == 1 {
+	if !n.Key.Tiny() || n.uploaders.proven(m) || p.cfg.Tracker.Size() == 1 {
 		return false
 	}
 	return slices.ContainsFunc(p.largeNeeds(), func(other *need) bool {

@@ -33,7 +33,7 @@ func (w *witnesses) add(now time.Time, agent wire.Addr, said *wire.Correction, h
 }
 
 // confirmed returns the listing that the next agent may be handed, or nil.
-func (in *inquiry) confirmed(now time.Time) *source.Listing {
+func (in *query) confirmed(now time.Time) *source.Listing {
 	if in.hub == "" || in.answer == nil || in.answer.Listing == nil || in.answer.Remembered ||
 		now.Sub(in.witnesses.confirmed) >= confirmedFor || in.answer.Listing.Sum() != in.witnesses.sum {
 		return nil

@@ -13,19 +13,19 @@ import (
 // anybody is a good answer for every token. Anything else is an answer only for askers that have no token either.
 
 // Helps says that a member is ready to put questions for others. It holds until the member's next UsesHub.
-func (d *Desk) Helps(member wire.Addr) {
-	if u, known := d.hubs.of[member]; known {
+func (b *Broker) Helps(member wire.Addr) {
+	if u, known := b.hubs.of[member]; known {
 		u.helps = true
-		d.hubs.of[member] = u
+		b.hubs.of[member] = u
 	}
 }
 
 // nextAgent returns the asker whose turn it is to put a question, passing over those that cannot reach the hub
 // unless that is all of them.
-func (d *Desk) nextAgent(in *inquiry) wire.Addr {
+func (b *Broker) nextAgent(in *query) wire.Addr {
 	in.turn++
 	for i := range in.waiting {
-		if agent := in.waiting[(in.turn+i)%len(in.waiting)]; !in.ofHub() || d.hub.Reaches(agent) {
+		if agent := in.waiting[(in.turn+i)%len(in.waiting)]; !in.ofHub() || b.hub.Reaches(agent) {
 			return agent
 		}
 	}
@@ -33,16 +33,16 @@ func (d *Desk) nextAgent(in *inquiry) wire.Addr {
 }
 
 // askHelper has a helper put a question if no asker can, and reports whether one is doing so.
-func (d *Desk) askHelper(now time.Time, in *inquiry) bool {
-	if !in.ofHub() || in.needsToken != nil || !d.hub.Divided() || slices.ContainsFunc(in.waiting, d.hub.Reaches) {
+func (b *Broker) askHelper(now time.Time, in *query) bool {
+	if !in.ofHub() || in.needsToken != nil || !b.hub.Divided() || slices.ContainsFunc(in.waiting, b.hub.Reaches) {
 		return false
 	}
 	asking := slices.ContainsFunc(in.agents, func(agent wire.Addr) bool { return slices.Contains(in.helpers, agent) })
 	if now.Before(in.retryAt) || (asking && now.Before(in.hedgeAt)) {
 		return asking
 	}
-	able := slices.DeleteFunc(d.hub.Reaching(), func(member wire.Addr) bool {
-		u := d.hubs.of[member]
+	able := slices.DeleteFunc(b.hub.Reaching(), func(member wire.Addr) bool {
+		u := b.hubs.of[member]
 		return !u.helps || u.address != in.hub || slices.Contains(in.agents, member)
 	})
 	if len(able) == 0 {
@@ -53,13 +53,13 @@ func (d *Desk) askHelper(now time.Time, in *inquiry) bool {
 	in.agents = append(in.agents, helper)
 	in.helpers = append(without(in.helpers, helper), helper)
 	in.hedgeAt = now.Add(hedgeAfter)
-	d.site.Send(helper, &wire.Lookup{Question: in.Question, ForOthers: true})
-	d.hub.Doubt(now, helper)
+	b.site.Send(helper, &wire.Lookup{Question: in.Question, ForOthers: true})
+	b.hub.Doubt(now, helper)
 	return true
 }
 
 // screen returns what a helper's answer means for the askers.
-func (d *Desk) screen(in *inquiry, helper wire.Addr, answer *wire.Answer) *wire.Answer {
+func (b *Broker) screen(in *query, helper wire.Addr, answer *wire.Answer) *wire.Answer {
 	why := answer.Problem
 	hidden := (why != nil && !why.Passing()) || (why == nil && answer.Listing.Private)
 	if !hidden || in.Credential == [16]byte{} || (why != nil && why.Kind == errcode.RevisionNotFound) {

@@ -19,14 +19,14 @@ const (
 // history is the last thing that each hub said of each revision, in the order in which the coordinator heard it. That
 // order owes nothing to any node's wall clock.
 type history struct {
-	sayings []*saying
+	observations []*observation
 
 	contradiction string
 	contradicted  time.Time
 }
 
-// saying is one hub's answer about one revision, without the file list.
-type saying struct {
+// observation is one hub's answer about one revision, without the file list.
+type observation struct {
 	wire.Correction
 	hub       string
 	agent     wire.Addr
@@ -35,8 +35,8 @@ type saying struct {
 }
 
 // last returns what a hub last said of a target, or nil.
-func (h *history) last(hub string, target source.Target) *saying {
-	for _, s := range h.sayings {
+func (h *history) last(hub string, target source.Target) *observation {
+	for _, s := range h.observations {
 		if s.hub == hub && s.Target == target {
 			return s
 		}
@@ -45,8 +45,8 @@ func (h *history) last(hub string, target source.Target) *saying {
 }
 
 // ofCommit returns something that a hub has said of a commit, or nil.
-func (h *history) ofCommit(hub, repo, commit string) *saying {
-	for _, s := range slices.Backward(h.sayings) {
+func (h *history) ofCommit(hub, repo, commit string) *observation {
+	for _, s := range slices.Backward(h.observations) {
 		if s.hub == hub && s.Target.Repo == repo && s.Commit == commit {
 			return s
 		}
@@ -56,16 +56,16 @@ func (h *history) ofCommit(hub, repo, commit string) *saying {
 
 // heardFrom reports whether a hub has given any listing.
 func (h *history) heardFrom(hub string) bool {
-	return slices.ContainsFunc(h.sayings, func(s *saying) bool { return s.hub == hub })
+	return slices.ContainsFunc(h.observations, func(s *observation) bool { return s.hub == hub })
 }
 
 // record notes what a hub told an agent. It returns how many of the hubs' arrivals know that already, and counts the
 // rest as told.
 func (h *history) record(now time.Time, hub string, agent wire.Addr, said *wire.Correction, arrivals int) int {
-	news := &saying{Correction: *said, hub: hub, agent: agent, announced: now, informed: arrivals}
+	news := &observation{Correction: *said, hub: hub, agent: agent, announced: now, informed: arrivals}
 	old := h.last(hub, said.Target)
 	if old == nil {
-		h.sayings = append(h.sayings[max(len(h.sayings)+1-maxQuestions, 0):], news)
+		h.observations = append(h.observations[max(len(h.observations)+1-maxQuestions, 0):], news)
 		return 0
 	}
 	if old.Commit == said.Commit && old.Sum != said.Sum {

@@ -22,13 +22,13 @@ type memory struct {
 }
 
 // judge says whether a reply may stand in for the origin's answer to a recall's question, and how it ranks.
-func (d *Desk) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) (memory, bool) {
+func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) (memory, bool) {
 	target := r.question.Target
 	if m.Listing == nil || !m.Listing.Answers(target) {
 		return memory{}, false
 	}
 	offered := memory{listing: m.Listing, remote: remote, pinned: m.Pinned}
-	if m.Listing.Taken.Before(d.site.WallTime(now).Add(clockSlack)) {
+	if m.Listing.Taken.Before(b.site.WallTime(now).Add(clockSlack)) {
 		offered.taken = m.Listing.Taken
 	}
 	if target.Origin() != source.HubOrigin {
@@ -36,19 +36,19 @@ func (d *Desk) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, r
 		return offered, true
 	}
 
-	hub, usual := d.hubs.of[from].address, d.hubs.usual()
+	hub, usual := b.hubs.of[from].address, b.hubs.usual()
 	switch {
 	case !remote && hub == r.hub:
 		offered.trusted = true
 	case !remote && hub != "" && hub != usual:
 		return memory{}, false // Nobody else takes an odd member's word.
-	case r.hub != "" && r.hub != usual && d.history.heardFrom(r.hub):
+	case r.hub != "" && r.hub != usual && b.history.heardFrom(r.hub):
 		return memory{}, false // The askers have a working hub that is not the site's.
 	case remote:
 		offered.trusted = m.Members > 1
 	}
 
-	if last := d.history.last(r.hub, target); last != nil {
+	if last := b.history.last(r.hub, target); last != nil {
 		switch {
 		case m.Listing.Commit != last.Commit && !offered.remote && offered.taken.After(last.Taken):
 			offered.taken = last.Taken.Add(-1) // This member has missed the correction.

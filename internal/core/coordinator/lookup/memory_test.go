@@ -18,7 +18,7 @@ func (s *site) use(hubs ...string) {
 	}
 }
 
-// outage has member 0 ask while the hub fails, until the desk starts a recall.
+// outage has member 0 ask while the hub fails, until the broker starts a recall.
 func (s *site) outage(t *testing.T) {
 	t.Helper()
 	s.now = s.now.Add(10 * time.Second)

@@ -28,65 +28,65 @@ type recall struct {
 
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
 // addresses are not compared. Each site answers for the hub that most of its members use.
-func (d *Desk) Recall(now time.Time, site string, q wire.Question, reply func(*wire.Memory)) {
-	if _, disputed := d.disputes[site]; disputed && q.Target.Origin() == source.HubOrigin {
+func (b *Broker) Recall(now time.Time, site string, q wire.Question, reply func(*wire.Memory)) {
+	if _, disputed := b.disputes[site]; disputed && q.Target.Origin() == source.HubOrigin {
 		reply(&wire.Memory{Question: q})
-	} else if len(d.recalls) < maxQuestions {
-		hub := d.hubs.usual()
-		d.recall(now, q, hub, false, func(_ time.Time, found *wire.Memory, _ bool) {
-			found.Members = d.hubs.count[hub]
+	} else if len(b.recalls) < maxQuestions {
+		hub := b.hubs.usual()
+		b.recall(now, q, hub, false, func(_ time.Time, found *wire.Memory, _ bool) {
+			found.Members = b.hubs.count[hub]
 			reply(found)
 		})
 	}
 }
 
-func (d *Desk) recall(now time.Time, q wire.Question, hub string, remote bool,
+func (b *Broker) recall(now time.Time, q wire.Question, hub string, remote bool,
 	done func(time.Time, *wire.Memory, bool),
 ) {
 	r := &recall{question: q, hub: hub, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
-	d.recalls = append(d.recalls, r)
+	b.recalls = append(b.recalls, r)
 	request := &wire.Recall{Question: q}
-	if q.Refusal == 0 || hub == "" || hub == d.hubs.usual() {
-		r.pending, r.everyone = d.site.Canvass(request, remote)
+	if q.Refusal == 0 || hub == "" || hub == b.hubs.usual() {
+		r.pending, r.everyone = b.site.Broadcast(request, remote)
 		return
 	}
 	// Nodes stop offering what the hub has refused, so the refusal of an odd member's hub must not reach the others.
 	r.everyone = true
-	for _, member := range d.hubs.users(hub, 0) {
-		d.site.Send(member, request)
+	for _, member := range b.hubs.users(hub, 0) {
+		b.site.Send(member, request)
 		r.pending++
 	}
 }
 
 // Remembered takes a member's reply to a recall.
-func (d *Desk) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
-	d.replied(now, from, m, false)
+func (b *Broker) Remembered(now time.Time, from wire.Addr, m *wire.Memory) {
+	b.replied(now, from, m, false)
 }
 
 // RememberedRemotely takes another site's reply to a recall.
-func (d *Desk) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
-	if _, disputed := d.disputes[site]; disputed && m.Question.Target.Origin() == source.HubOrigin {
+func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, m *wire.Memory) {
+	if _, disputed := b.disputes[site]; disputed && m.Question.Target.Origin() == source.HubOrigin {
 		m = &wire.Memory{Question: m.Question}
 	}
-	d.replied(now, from, m, true)
+	b.replied(now, from, m, true)
 }
 
-func (d *Desk) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
+func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
 	counted := false
-	for _, r := range d.recalls {
+	for _, r := range b.recalls {
 		if r.question != m.Question || r.replied[from] {
 			continue
 		}
-		d.weigh(now, r, from, m, remote)
+		b.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			if match := m.Listing.Match(id); match > r.match {
 				r.offers.public = memory{listing: m.Listing}
 				r.match = match
 			}
-		} else if offered, ok := d.judge(now, r, from, m, remote); ok {
+		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
 			r.offers.add(offered)
 		}
 		if !counted && r.pending > 0 {
@@ -95,12 +95,12 @@ func (d *Desk) replied(now time.Time, from wire.Addr, m *wire.Memory, remote boo
 			counted = true
 		}
 	}
-	d.tickRecalls(now)
+	b.tickRecalls(now)
 }
 
-func (d *Desk) tickRecalls(now time.Time) {
+func (b *Broker) tickRecalls(now time.Time) {
 	var over []*recall
-	d.recalls = slices.DeleteFunc(d.recalls, func(r *recall) bool {
+	b.recalls = slices.DeleteFunc(b.recalls, func(r *recall) bool {
 		// An identifier has only one meaning, so the first proof will do.
 		if r.match == source.Proven || r.pending == 0 || now.After(r.deadline) {
 			over = append(over, r)

@@ -25,15 +25,15 @@ type disputes map[string]dispute
 
 // Compare takes what another site's hub said of a revision. If this site's hub has listed the same commit, Compare
 // returns what it said, so that the other site can compare them too.
-func (d *Desk) Compare(now time.Time, site string, from wire.Addr, theirs *wire.Correction) *wire.Correction {
-	ours := d.history.ofCommit(d.hubs.usual(), theirs.Target.Repo, theirs.Commit)
+func (b *Broker) Compare(now time.Time, site string, from wire.Addr, theirs *wire.Correction) *wire.Correction {
+	ours := b.history.ofCommit(b.hubs.usual(), theirs.Target.Repo, theirs.Commit)
 	switch {
 	case ours == nil:
 		return nil
-	case ours.Sum != theirs.Sum && len(d.disputes) < maxDisputes:
-		d.disputes[site] = dispute{commit: theirs.Commit, coordinator: from, found: now}
-	case ours.Sum == theirs.Sum && d.disputes[site].commit == theirs.Commit:
-		delete(d.disputes, site)
+	case ours.Sum != theirs.Sum && len(b.disputes) < maxDisputes:
+		b.disputes[site] = dispute{commit: theirs.Commit, coordinator: from, found: now}
+	case ours.Sum == theirs.Sum && b.disputes[site].commit == theirs.Commit:
+		delete(b.disputes, site)
 	}
 	reply := ours.Correction
 	return &reply

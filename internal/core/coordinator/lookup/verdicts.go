@@ -26,16 +26,16 @@ func (o *offers) add(m memory) {
 
 // best returns the best listing that the verdicts leave standing. It may be empty.
 func (o *offers) best(v wire.Verdicts) memory {
-	standing := []memory{o.pinned}
+	allowed := []memory{o.pinned}
 	if !refusedSince(v.Anyone, o.public.taken) && !refusedSince(v.Revision, o.public.taken) {
-		standing = append(standing, o.public)
+		allowed = append(allowed, o.public)
 	}
 	// The time of a private listing is that of any caller's last lookup, so it says nothing about this caller.
 	if !v.Caller.Refused && !refusedSince(v.Revision, o.private.taken) {
-		standing = append(standing, o.private)
+		allowed = append(allowed, o.private)
 	}
 	var best memory
-	for _, m := range standing {
+	for _, m := range allowed {
 		if m.listing != nil && m.outranks(best) {
 			best = m
 		}
@@ -47,11 +47,11 @@ func refusedSince(v wire.Verdict, since time.Time) bool { return v.Refused && v.
 
 // weigh adds a reply's verdicts to those of a recall. Only the askers' own hub and the site's usual one can take access
 // away, and a verdict from the future is ignored, since it would outlast every later one.
-func (d *Desk) weigh(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) {
-	if hub := d.hubs.of[from].address; !remote && hub != r.hub && hub != d.hubs.usual() {
+func (b *Broker) weigh(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) {
+	if hub := b.hubs.of[from].address; !remote && hub != r.hub && hub != b.hubs.usual() {
 		return
 	}
-	limit := d.site.WallTime(now).Add(clockSlack)
+	limit := b.site.WallTime(now).Add(clockSlack)
 	keepLater := func(known *wire.Verdict, news wire.Verdict) {
 		if news.At.After(known.At) && news.At.Before(limit) {
 			*known = news

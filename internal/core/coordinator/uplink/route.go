@@ -36,7 +36,7 @@ type Route struct {
 	delay   time.Duration // until a lease that is granted is sent
 
 	// After each epoch, the route tries more slots, and keeps them if they raised the total.
-	epoch     tally
+	epoch     epochSums
 	before    trial // zero unless more slots are on trial
 	restUntil time.Time
 }
@@ -45,8 +45,8 @@ type Route struct {
 // enough to fill them. The zero value is in no epoch.
 type Epoch int
 
-// tally sums up the leases of an epoch that have returned.
-type tally struct {
+// epochSums sums up the leases of an epoch that have returned.
+type epochSums struct {
 	id       Epoch
 	bytes    int64
 	elapsed  time.Duration
@@ -64,12 +64,12 @@ type Sample struct {
 	wire.Return
 	// Epoch is the one in which it was granted.
 	Epoch Epoch
-	// Scrap is set if it was so short that it measures latency, and not rate.
-	Scrap bool
+	// TooShort is set if it was so short that it measures latency, and not rate.
+	TooShort bool
 }
 
 // New returns a route of unknown speed.
-func New() *Route { return &Route{slots: MinSlots, epoch: tally{id: 1}} }
+func New() *Route { return &Route{slots: MinSlots, epoch: epochSums{id: 1}} }
 
 // Slots returns how many leases may flow at once.
 func (r *Route) Slots() int { return r.slots }
@@ -136,7 +136,7 @@ func (r *Route) Observe(now time.Time, s Sample) (slow bool) {
 		r.latency = latency
 	}
 	r.latency += (latency - r.latency) / 4
-	if s.Scrap {
+	if s.TooShort {
 		return false
 	}
 	// Bytes that were waiting in a buffer arrive in no time, hence the floor.
@@ -190,7 +190,7 @@ func (r *Route) endEpoch(now time.Time) {
 	default:
 		r.before = trial{}
 	}
-	r.epoch = tally{id: r.epoch.id + 1}
+	r.epoch = epochSums{id: r.epoch.id + 1}
 }
 
 func (r *Route) resize(slots int) {
@@ -200,7 +200,7 @@ func (r *Route) resize(slots int) {
 
 // Underfilled says that a slot stayed empty. The epoch then says nothing about the
 // link, and is discarded.
-func (r *Route) Underfilled() { r.epoch = tally{id: r.epoch.id + 1} }
+func (r *Route) Underfilled() { r.epoch = epochSums{id: r.epoch.id + 1} }
 
 // Idle says that all work has ended. The next starts with few slots again.
 func (r *Route) Idle() { r.slots, r.before, r.restUntil = MinSlots, trial{}, time.Time{} }

@@ -14,8 +14,8 @@ const (
 	maxKeepers = 2 * Copies
 )
 
-// Census is what the nodes that answer have said of their copies, at one moment.
-type Census struct {
+// CopyIndex is what the nodes that answer have said of their copies, at one moment.
+type CopyIndex struct {
 	nodes  []wire.Keeper
 	copies map[uint64][]holder
 	// busy counts the copies that each node is getting.
@@ -27,9 +27,9 @@ type holder struct {
 	state wire.CopyState
 }
 
-// NewCensus indexes the reports of some nodes. It counts an address once.
-func NewCensus(nodes []wire.Keeper) *Census {
-	c := &Census{copies: map[uint64][]holder{}, busy: map[wire.Addr]int{}}
+// NewCopyIndex indexes the reports of some nodes. It counts an address once.
+func NewCopyIndex(nodes []wire.Keeper) *CopyIndex {
+	c := &CopyIndex{copies: map[uint64][]holder{}, busy: map[wire.Addr]int{}}
 	for _, node := range nodes {
 		if _, seen := c.busy[node.Addr]; seen {
 			continue
@@ -43,8 +43,8 @@ func NewCensus(nodes []wire.Keeper) *Census {
 	return c
 }
 
-// Note adds a copy to the census.
-func (c *Census) Note(key uint64, node wire.Keeper, state wire.CopyState) {
+// Note adds a copy to the index.
+func (c *CopyIndex) Note(key uint64, node wire.Keeper, state wire.CopyState) {
 	node.Copies = nil
 	c.copies[key] = append(c.copies[key], holder{node, state})
 	if state == wire.CopyFilling || state == wire.CopyStalled {
@@ -53,7 +53,7 @@ func (c *Census) Note(key uint64, node wire.Keeper, state wire.CopyState) {
 }
 
 // Having returns the nodes whose copy of a binding is in one of some states.
-func (c *Census) Having(key uint64, states ...wire.CopyState) (nodes []wire.Keeper) {
+func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.Keeper) {
 	for _, h := range c.copies[key] {
 		if slices.Contains(states, h.state) {
 			nodes = append(nodes, h.Keeper)
@@ -64,7 +64,7 @@ func (c *Census) Having(key uint64, states ...wire.CopyState) (nodes []wire.Keep
 
 // Candidates returns the nodes that could keep a copy of a binding beside first, the best one first. Those that have
 // the files are the best. After them come those of the same site, where a copy is quick, in another rack if possible.
-func (c *Census) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
+func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
 		states[h.Addr] = h.state
@@ -92,7 +92,7 @@ func count(so bool) int64 {
 
 // Recruit returns a node that the registrar of a site should tell to keep a binding, if it has too few keepers. Of the
 // sites that have the files, only the first by name does that, so that they do not all add a copy.
-func (c *Census) Recruit(key uint64, site string) (_ wire.Keeper, ok bool) {
+func (c *CopyIndex) Recruit(key uint64, site string) (_ wire.Keeper, ok bool) {
 	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
 	if len(c.Having(key, wire.CopyWhole, wire.CopyFilling)) >= Copies || len(keepers) >= maxKeepers {
 		return wire.Keeper{}, false
@@ -119,7 +119,7 @@ func (c *Census) Recruit(key uint64, site string) (_ wire.Keeper, ok bool) {
 }
 
 // Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on.
-func (c *Census) Surplus(key uint64) (surplus, enough []wire.Keeper) {
+func (c *CopyIndex) Surplus(key uint64) (surplus, enough []wire.Keeper) {
 	whole := c.Having(key, wire.CopyWhole)
 	if len(whole) < Copies {
 		return nil, nil

@@ -132,7 +132,7 @@ func TestRecruit(t *testing.T) {
 		"a cached copy is left":   {[]wire.Keeper{near, node(3, "a", "", wire.CopyCached)}, 3},
 		"nothing is left":         {[]wire.Keeper{near, far}, 0},
 	} {
-		if got, ok := NewCensus(c.nodes).Recruit(key, "a"); ok != (c.want != 0) || ok && got.Addr != wiretest.Addr(c.want) {
+		if got, ok := NewCopyIndex(c.nodes).Recruit(key, "a"); ok != (c.want != 0) || ok && got.Addr != wiretest.Addr(c.want) {
 			t.Errorf("%s: got %v, %v", name, got.Addr, ok)
 		}
 	}
@@ -147,7 +147,7 @@ func TestRegistrarsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
 		trimmed := map[wire.Addr]bool{}
 		for range 8 {
 			view := rapid.Permutation(nodes).Draw(t, "order")[:rapid.IntRange(0, len(nodes)).Draw(t, "seen")]
-			surplus, enough := NewCensus(view).Surplus(key)
+			surplus, enough := NewCopyIndex(view).Surplus(key)
 			for _, k := range surplus {
 				if !Outranks(key, enough[0].Addr, k.Addr) || !Outranks(key, enough[1].Addr, k.Addr) {
 					t.Fatalf("%s would refuse the order", k.Addr)

@@ -39,7 +39,7 @@ const (
 	keepTries = 12
 )
 
-// Config is a janitor's settings.
+// Config is a collector's settings.
 type Config struct {
 	// Data is the node's data folder, which has the pins, the holds and the notes on deliveries.
 	Data string
@@ -52,8 +52,8 @@ type Config struct {
 	Log       *slog.Logger
 }
 
-// Janitor takes files off the disk. It is safe for concurrent use.
-type Janitor struct {
+// Collector takes files off the disk. It is safe for concurrent use.
+type Collector struct {
 	cfg  Config
 	host Host
 
@@ -71,10 +71,10 @@ type Janitor struct {
 	evicted, evictedLastCopy atomic.Int64 // bytes
 }
 
-// New returns a janitor, and holds its store to the quota.
-func New(cfg Config, host Host) *Janitor {
+// New returns a collector, and holds its store to the quota.
+func New(cfg Config, host Host) *Collector {
 	cfg.Store.SetQuota(cfg.Quota)
-	return &Janitor{
+	return &Collector{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
 		holds: hold.Open(cfg.Data, cfg.Store, cfg.Log), deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
@@ -82,12 +82,12 @@ func New(cfg Config, host Host) *Janitor {
 }
 
 // Holds returns the node's holds. The host must count their files as wanted.
-func (j *Janitor) Holds() *hold.Set { return j.holds }
+func (j *Collector) Holds() *hold.Set { return j.holds }
 
 // Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
-func (j *Janitor) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedLastCopy.Load() }
+func (j *Collector) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedLastCopy.Load() }
 
-func (j *Janitor) onDuty(ctx context.Context, job func() error) error {
+func (j *Collector) onDuty(ctx context.Context, job func() error) error {
 	select {
 	case j.duty <- struct{}{}:
 		defer func() { <-j.duty }()
@@ -98,10 +98,12 @@ func (j *Janitor) onDuty(ctx context.Context, job func() error) error {
 }
 
 // Await returns once any removal that is under way has ended. Later ones see whatever protects a file by now.
-func (j *Janitor) Await(ctx context.Context) error { return j.onDuty(ctx, func() error { return nil }) }
+func (j *Collector) Await(ctx context.Context) error {
+	return j.onDuty(ctx, func() error { return nil })
+}
 
 // Patrol keeps the store within its limits until ctx ends.
-func (j *Janitor) Patrol(ctx context.Context) {
+func (j *Collector) Patrol(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := sweepPause
 		err := j.onDuty(ctx, func() error { return j.sweep(ctx) })
@@ -119,7 +121,7 @@ func (j *Janitor) Patrol(ctx context.Context) {
 }
 
 // sweep is in no hurry, so it evicts nothing without the coordinator's word.
-func (j *Janitor) sweep(ctx context.Context) error {
+func (j *Collector) sweep(ctx context.Context) error {
 	need, err := j.excess()
 	if err != nil || !need.Any() {
 		return err
@@ -136,14 +138,14 @@ func (j *Janitor) sweep(ctx context.Context) error {
 }
 
 // excess returns by how much the store is over its limits.
-func (j *Janitor) excess() (need evict.Room, err error) {
+func (j *Collector) excess() (need evict.Room, err error) {
 	need, err = j.shortage()
 	need.Disk += j.cfg.KeepFree
 	return need, err
 }
 
 // Open is store.Open, evicting what it takes. It evicts nothing in vain.
-func (j *Janitor) Open(ctx context.Context, key source.Key) (*storage.File, error) {
+func (j *Collector) Open(ctx context.Context, key source.Key) (*storage.File, error) {
 	var file *storage.File
 	err := j.withRoom(ctx, key, func() (err error) {
 		file, err = j.cfg.Store.Open(ctx, key)
@@ -153,12 +155,12 @@ func (j *Janitor) Open(ctx context.Context, key source.Key) (*storage.File, erro
 }
 
 // Admit is the same for a file that is open already.
-func (j *Janitor) Admit(ctx context.Context, key source.Key, file *storage.File) error {
+func (j *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
 	return j.withRoom(ctx, key, file.Admit)
 }
 
 // withRoom calls admit, and again after making room for key if it failed for lack of that.
-func (j *Janitor) withRoom(ctx context.Context, key source.Key, admit func() error) error {
+func (j *Collector) withRoom(ctx context.Context, key source.Key, admit func() error) error {
 	defer offer(j.nudge, struct{}{})
 	refusal := admit()
 	if !errcode.Is(refusal, errcode.NoSpace) {
@@ -180,7 +182,7 @@ func (j *Janitor) withRoom(ctx context.Context, key source.Key, admit func() err
 	}
 }
 
-func (j *Janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
+func (j *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
 	need.Quota, need.Disk, err = j.cfg.Store.Shortage(keys...)
 	return need, err
 }
@@ -188,7 +190,7 @@ func (j *Janitor) shortage(keys ...source.Key) (need evict.Room, err error) {
 // makeRoom evicts enough for key and the files that are being pulled with it, or
 // evicts nothing and returns refusal with the reason. Soon is set if there will be
 // room once neighbours have what they came for.
-func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
+func (j *Collector) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
 	keys, err := j.host.Companions(key)
 	if err != nil {
 		return false, err
@@ -200,7 +202,7 @@ func (j *Janitor) makeRoom(ctx context.Context, key source.Key, refusal error) (
 }
 
 // WithRoomFor calls store, which adds a file of some size, and again after making room if it failed for lack of that.
-func (j *Janitor) WithRoomFor(ctx context.Context, size int64, store func() error) error {
+func (j *Collector) WithRoomFor(ctx context.Context, size int64, store func() error) error {
 	defer offer(j.nudge, struct{}{})
 	refusal := store()
 	if !errcode.Is(refusal, errcode.NoSpace) {
@@ -218,7 +220,7 @@ func (j *Janitor) WithRoomFor(ctx context.Context, size int64, store func() erro
 }
 
 // evictFor is makeRoom, given all the files that need the room.
-func (j *Janitor) evictFor(ctx context.Context, keys []source.Key, refusal error) (soon bool, _ error) {
+func (j *Collector) evictFor(ctx context.Context, keys []source.Key, refusal error) (soon bool, _ error) {
 	if err := j.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}
@@ -252,7 +254,7 @@ func (j *Janitor) evictFor(ctx context.Context, keys []source.Key, refusal error
 }
 
 // noRoom adds to a refusal what keeps the space that eviction could not free.
-func (j *Janitor) noRoom(refusal error, files []evict.File, lacking evict.Room) error {
+func (j *Collector) noRoom(refusal error, files []evict.File, lacking evict.Room) error {
 	space := inventory.DivideSpace(files, j.holds.List(), j.deliveries.current(files))
 	if lacking.Disk <= 0 { // The quota does not mind users' copies.
 		space.Delivered = 0

@@ -42,8 +42,8 @@ const (
 	voter
 )
 
-// Member is one entry of the roster.
-type Member struct {
+// Entry is one entry of the roster.
+type Entry struct {
 	Addr wire.Addr
 	Rack string
 	// Link is the member's session, or nil.
@@ -62,14 +62,14 @@ type Member struct {
 }
 
 // Present reports whether the member can be reached.
-func (m *Member) Present() bool { return m.presence == Present }
+func (m *Entry) Present() bool { return m.presence == Present }
 
 // memberSet holds the members that are not dead. Each is either in the line of succession or a non-voter.
 type memberSet struct {
-	members   map[wire.Addr]*Member
+	members   map[wire.Addr]*Entry
 	line      line
-	nonVoters []*Member
-	newVoters []*Member // oldest first
+	nonVoters []*Entry
+	newVoters []*Entry // oldest first
 	present   int
 	// stretch is added to the report interval on thin links; see fitInterval.
 	stretch time.Duration
@@ -79,7 +79,7 @@ type memberSet struct {
 }
 
 // all yields the members in order of succession, and then the non-voters.
-func (ms *memberSet) all(yield func(*Member) bool) {
+func (ms *memberSet) all(yield func(*Entry) bool) {
 	for _, entry := range ms.line.order {
 		if !yield(ms.members[entry.addr]) {
 			return
@@ -93,7 +93,7 @@ func (ms *memberSet) all(yield func(*Member) bool) {
 }
 
 // count returns how many members match.
-func (ms *memberSet) count(match func(*Member) bool) int {
+func (ms *memberSet) count(match func(*Entry) bool) int {
 	n := 0
 	for _, m := range ms.members {
 		if match(m) {
@@ -112,10 +112,10 @@ func (ms *memberSet) isPresent(addr wire.Addr) bool {
 func (ms *memberSet) interval() time.Duration { return reportInterval(ms.present) + ms.stretch }
 
 // findOrAdd returns the member with an address. If there is none, it adds a non-voter.
-func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Member {
+func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
 	m := ms.members[addr]
 	if m == nil {
-		m = &Member{Addr: addr, heard: now}
+		m = &Entry{Addr: addr, heard: now}
 		ms.members[addr] = m
 		ms.nonVoters = append(ms.nonVoters, m)
 	}
@@ -123,14 +123,14 @@ func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Member {
 }
 
 // addToLine gives a non-voter a vote, and a place in the line of succession.
-func (ms *memberSet) addToLine(m *Member, as role) {
+func (ms *memberSet) addToLine(m *Entry, as role) {
 	m.role = as
 	ms.nonVoters = without(ms.nonVoters, m)
 	ms.line.add(m.Addr)
 	ms.log.add(m.Addr)
 }
 
-func (ms *memberSet) remove(m *Member) {
+func (ms *memberSet) remove(m *Entry) {
 	ms.setPresence(m, Dead)
 	delete(ms.members, m.Addr)
 	ms.nonVoters = without(ms.nonVoters, m)
@@ -139,7 +139,7 @@ func (ms *memberSet) remove(m *Member) {
 	ms.log.add(m.Addr)
 }
 
-func (ms *memberSet) setPresence(m *Member, presence Presence) {
+func (ms *memberSet) setPresence(m *Entry, presence Presence) {
 	if m.presence == presence {
 		return
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/kettle-swarm/kettle/lab/floor"
 )
 
-// The stock knows who wants and who has each file, from the hub's counters and
+// The tracker knows who wants and who has each file, from the hub's counters and
 // from pulls that have ended. Floors and progress follow from it.
-type stock struct {
+type tracker struct {
 	*run
 
 	mu    sync.Mutex // guards what follows, and the items
@@ -50,12 +50,12 @@ type start struct {
 	pooled time.Duration
 }
 
-func newStock(r *run) *stock {
-	return &stock{run: r, items: map[string]*item{}, started: map[int]start{}}
+func newTracker(r *run) *tracker {
+	return &tracker{run: r, items: map[string]*item{}, started: map[int]start{}}
 }
 
 // item returns a file's entry. The caller holds the lock.
-func (s *stock) item(f client.File) *item {
+func (s *tracker) item(f client.File) *item {
 	if s.items[f.SHA256] == nil {
 		s.items[f.SHA256] = &item{
 			index: len(s.items), size: f.Content.Size(),
@@ -66,7 +66,7 @@ func (s *stock) item(f client.File) *item {
 }
 
 // add notes that a node has some files whole.
-func (s *stock) add(node int, files []client.File) {
+func (s *tracker) add(node int, files []client.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.lab.Now()
@@ -78,7 +78,7 @@ func (s *stock) add(node int, files []client.File) {
 }
 
 // siteHolds reports whether a node's site has all the files whole.
-func (s *stock) siteHolds(node int, files []client.File) bool {
+func (s *tracker) siteHolds(node int, files []client.File) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range files {
@@ -90,7 +90,7 @@ func (s *stock) siteHolds(node int, files []client.File) bool {
 }
 
 // want notes a pull of the plan.
-func (s *stock) want(node int, files []client.File) {
+func (s *tracker) want(node int, files []client.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	site := s.plan.Nodes[node].Site
@@ -105,10 +105,10 @@ func (s *stock) want(node int, files []client.File) {
 	}
 }
 
-func (s *stock) pooled() bool { return s.plan.WANRate > 0 }
+func (s *tracker) pooled() bool { return s.plan.WANRate > 0 }
 
 // noteStart records what a site and the fleet lack right now, as one of the plan's requests is made.
-func (s *stock) noteStart(number int, files []client.File) {
+func (s *tracker) noteStart(number int, files []client.File) {
 	here := s.plan.Nodes[s.plan.Pulls[number].Node].Site
 	pull := floor.Pull{Origin: int64(s.plan.OriginRate(here))}
 	sent := make([]map[string]int64, len(s.plan.Sites))
@@ -153,7 +153,7 @@ func (s *stock) noteStart(number int, files []client.File) {
 
 // inflows returns the rates at which other sites can add to what a site's origin link brings it. They add nothing if
 // they must send through that same link.
-func (s *stock) inflows(site int) (rates []int64) {
+func (s *tracker) inflows(site int) (rates []int64) {
 	for other := range s.plan.Sites {
 		if other != site && s.pooled() && s.rates.shared[site] == 0 {
 			link := s.rates.between[[2]int{min(site, other), max(site, other)}]
@@ -165,7 +165,7 @@ func (s *stock) inflows(site int) (rates []int64) {
 
 // pool adds the other sites to a pull's routes, whether or not they want the files: any of them can lend its origin
 // link. The hub cannot see what they have sent the site during its head start, so that is taken to be all they could.
-func (s *stock) pool(pull *floor.Pull, here int, head time.Duration) {
+func (s *tracker) pool(pull *floor.Pull, here int, head time.Duration) {
 	for site := range s.plan.Sites {
 		pull.Origins = append(pull.Origins, int64(s.plan.OriginRate(site)))
 	}
@@ -179,14 +179,14 @@ func (s *stock) pool(pull *floor.Pull, here int, head time.Duration) {
 	}
 }
 
-func (s *stock) sent() (total int64) {
+func (s *tracker) sent() (total int64) {
 	for _, site := range s.plan.Sites {
 		total += s.hub.Sent(site.Name)
 	}
 	return total
 }
 
-func (s *stock) startClock() {
+func (s *tracker) startClock() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sentBefore = s.sent()
@@ -197,7 +197,7 @@ func (s *stock) startClock() {
 
 // progress is the share of its due that the hub has sent or, if that is more, the
 // share of their bytes that the pulls have. Only the first is exact to the moment.
-func (s *stock) progress() float64 {
+func (s *tracker) progress() float64 {
 	var have int64
 	for _, m := range s.machines {
 		have += m.Progress().Have

@@ -42,31 +42,31 @@ const (
 	maxKept      = 64 << 20
 )
 
-// Site is how a desk reaches the members and the other sites.
+// Site is how a broker reaches the members and the other sites.
 type Site interface {
 	Send(to wire.Addr, m wire.Message)
-	// Canvass sends a recall to every member present and, if abroad is set, to
+	// Broadcast sends a recall to every member present and, if abroad is set, to
 	// the other sites. It returns how many will reply, and whether that is everyone.
-	Canvass(recall *wire.Recall, remote bool) (asked int, everyone bool)
+	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
 	// SendToSites sends a message to the other sites that can be reached.
 	SendToSites(m wire.Message)
-	// WallTime converts the desk's time, which stops while the process is paused, to the time of day.
+	// WallTime converts the broker's time, which stops while the process is paused, to the time of day.
 	WallTime(now time.Time) time.Time
 }
 
-// Desk is the coordinator's open questions.
-type Desk struct {
-	site      Site
-	hub       *uplink.Contact
-	hubs      hubs
-	history   history
-	disputes  disputes
-	inquiries []*inquiry
-	recalls   []*recall
+// Broker is the coordinator's open questions.
+type Broker struct {
+	site     Site
+	hub      *uplink.Contact
+	hubs     hubs
+	history  history
+	disputes disputes
+	queries  []*query
+	recalls  []*recall
 }
 
-// inquiry is one question to one hub, and the members that wait for its answer.
-type inquiry struct {
+// query is one question to one hub, and the members that wait for its answer.
+type query struct {
 	wire.Question
 	hub     string // the address that the askers use, if the question is about a repository
 	waiting []wire.Addr
@@ -101,30 +101,30 @@ type inquiry struct {
 	witnesses witnesses
 }
 
-// New returns an empty desk, which shares what it learns of the hub.
-func New(site Site, hub *uplink.Contact) *Desk {
-	return &Desk{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
+// New returns an empty broker, which shares what it learns of the hub.
+func New(site Site, hub *uplink.Contact) *Broker {
+	return &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
 }
 
 // UsesHub takes the address of a member's hub.
-func (d *Desk) UsesHub(member wire.Addr, address string) { d.hubs.set(member, address) }
+func (b *Broker) UsesHub(member wire.Addr, address string) { b.hubs.set(member, address) }
 
 // Warnings names the members and sites whose hub may say something else than the others' does.
-func (d *Desk) Warnings(now time.Time) []string {
-	return slices.Concat(d.hubs.warnings(), d.history.warnings(now), d.disputes.warnings())
+func (b *Broker) Warnings(now time.Time) []string {
+	return slices.Concat(b.hubs.warnings(), b.history.warnings(now), b.disputes.warnings())
 }
 
 // hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
-func (d *Desk) hubFor(member wire.Addr, q wire.Question) string {
+func (b *Broker) hubFor(member wire.Addr, q wire.Question) string {
 	if q.Target.Origin() != source.HubOrigin {
 		return ""
 	}
-	return d.hubs.of[member].address
+	return b.hubs.of[member].address
 }
 
-func (d *Desk) find(member wire.Addr, q wire.Question) *inquiry {
-	hub := d.hubFor(member, q)
-	for _, in := range d.inquiries {
+func (b *Broker) find(member wire.Addr, q wire.Question) *query {
+	hub := b.hubFor(member, q)
+	for _, in := range b.queries {
 		if in.Question == q && in.hub == hub {
 			return in
 		}
@@ -133,23 +133,23 @@ func (d *Desk) find(member wire.Addr, q wire.Question) *inquiry {
 }
 
 // Ask takes a member's question.
-func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
-	in := d.find(from, q)
+func (b *Broker) Ask(now time.Time, from wire.Addr, q wire.Question) {
+	in := b.find(from, q)
 	if in == nil {
-		if !d.makeRoom(from) {
-			d.site.Send(from, &wire.Answer{Question: q, Problem: errcode.New(errcode.Invalid,
+		if !b.makeRoom(from) {
+			b.site.Send(from, &wire.Answer{Question: q, Problem: errcode.New(errcode.Invalid,
 				"the site has too many different lookups under way; try again in a minute")})
 			return
 		}
-		in = &inquiry{Question: q, hub: d.hubFor(from, q)}
-		d.inquiries = append(d.inquiries, in)
+		in = &query{Question: q, hub: b.hubFor(from, q)}
+		b.queries = append(b.queries, in)
 	}
 	in.touched = now
 	if in.reusable(now, from) {
 		if in.answer.Remembered && in.problem != nil {
-			d.site.Send(from, &wire.Answer{Question: q, Problem: in.problem}) // It says why memory stands in.
+			b.site.Send(from, &wire.Answer{Question: q, Problem: in.problem}) // It says why memory stands in.
 		}
-		d.tell(in, from)
+		b.tell(in, from)
 		return
 	}
 	if len(in.waiting) == 0 {
@@ -164,14 +164,14 @@ func (d *Desk) Ask(now time.Time, from wire.Addr, q wire.Question) {
 		in.waiting = append(in.waiting, from)
 	}
 	if in.problem != nil {
-		d.site.Send(from, &wire.Answer{Question: q, Problem: in.problem})
+		b.site.Send(from, &wire.Answer{Question: q, Problem: in.problem})
 	}
-	d.pursue(now, in)
+	b.pursue(now, in)
 }
 
 // reusable reports whether the last answer will do for a member. One that asks again wants to know whether the branch
 // has moved. A remembered answer lasts only until the origin may be tried again.
-func (in *inquiry) reusable(now time.Time, member wire.Addr) bool {
+func (in *query) reusable(now time.Time, member wire.Addr) bool {
 	if in.answer == nil || in.told[member] || now.Sub(in.answered) >= in.fresh {
 		return false
 	}
@@ -180,53 +180,53 @@ func (in *inquiry) reusable(now time.Time, member wire.Addr) bool {
 
 // makeRoom reports whether a member may open another question, and if need be
 // forgets one that nobody waits on.
-func (d *Desk) makeRoom(from wire.Addr) bool {
+func (b *Broker) makeRoom(from wire.Addr) bool {
 	own, idle := 0, -1
-	for i, in := range slices.Backward(d.inquiries) {
+	for i, in := range slices.Backward(b.queries) {
 		if len(in.waiting) == 0 {
 			idle = i
 		} else if in.waiting[0] == from {
 			own++
 		}
 	}
-	if len(d.inquiries) == maxQuestions && idle >= 0 {
-		d.inquiries = slices.Delete(d.inquiries, idle, idle+1)
+	if len(b.queries) == maxQuestions && idle >= 0 {
+		b.queries = slices.Delete(b.queries, idle, idle+1)
 	}
-	return own < maxEach && len(d.inquiries) < maxQuestions
+	return own < maxEach && len(b.queries) < maxQuestions
 }
 
 // Askers returns the members that wait for an answer, once for each question.
-func (d *Desk) Askers() (members []wire.Addr) {
-	for _, in := range d.inquiries {
+func (b *Broker) Askers() (members []wire.Addr) {
+	for _, in := range b.queries {
 		members = append(members, in.waiting...)
 	}
 	return members
 }
 
 // Withdraw takes a member off one question.
-func (d *Desk) Withdraw(from wire.Addr, q wire.Question) {
-	if in := d.find(from, q); in != nil {
+func (b *Broker) Withdraw(from wire.Addr, q wire.Question) {
+	if in := b.find(from, q); in != nil {
 		in.drop(from)
 	}
 }
 
 // Forget takes a member off every question, when its session has ended.
-func (d *Desk) Forget(addr wire.Addr) {
-	for _, in := range d.inquiries {
+func (b *Broker) Forget(addr wire.Addr) {
+	for _, in := range b.queries {
 		in.drop(addr)
 	}
-	d.hubs.set(addr, "")
+	b.hubs.set(addr, "")
 }
 
 // Silent stops counting on a member to put questions to the origin.
-func (d *Desk) Silent(addr wire.Addr) {
-	for _, in := range d.inquiries {
+func (b *Broker) Silent(addr wire.Addr) {
+	for _, in := range b.queries {
 		in.dismiss(addr)
 	}
 }
 
 // drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
-func (in *inquiry) drop(addr wire.Addr) {
+func (in *query) drop(addr wire.Addr) {
 	in.waiting = without(in.waiting, addr)
 	if slices.Contains(in.agents, addr) {
 		in.dismiss(addr)
@@ -234,20 +234,20 @@ func (in *inquiry) drop(addr wire.Addr) {
 	}
 }
 
-func (in *inquiry) dismiss(addr wire.Addr) {
+func (in *query) dismiss(addr wire.Addr) {
 	if slices.Contains(in.agents, addr) {
 		in.agents = without(in.agents, addr)
 		in.hedgeAt = time.Time{}
 	}
 }
 
-func (in *inquiry) makeLate(agents ...wire.Addr) {
+func (in *query) makeLate(agents ...wire.Addr) {
 	in.late = append(in.late, agents...)
 	in.late = in.late[max(len(in.late)-maxLate, 0):]
 }
 
 // sent reports whether a member was sent to ask the origin, and has not answered yet.
-func (in *inquiry) sent(addr wire.Addr) bool {
+func (in *query) sent(addr wire.Addr) bool {
 	return slices.Contains(in.agents, addr) || slices.Contains(in.late, addr)
 }
 
@@ -260,59 +260,59 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 }
 
 // Tick lets time pass.
-func (d *Desk) Tick(now time.Time) {
-	d.tickRecalls(now)
-	d.disputes.expire(now)
-	d.inquiries = slices.DeleteFunc(d.inquiries, func(in *inquiry) bool {
-		d.pursue(now, in)
+func (b *Broker) Tick(now time.Time) {
+	b.tickRecalls(now)
+	b.disputes.expire(now)
+	b.queries = slices.DeleteFunc(b.queries, func(in *query) bool {
+		b.pursue(now, in)
 		return len(in.waiting) == 0 && now.Sub(in.touched) > forgetAfter
 	})
 }
 
 // pursue does whatever is due for a question that members wait on.
-func (d *Desk) pursue(now time.Time, in *inquiry) {
+func (b *Broker) pursue(now time.Time, in *query) {
 	if len(in.waiting) == 0 {
 		return
 	}
 	byID := in.OfMemory()
 	// A URL's lookup may be its whole download, so it is neither hedged nor timed.
-	slow := in.ofHub() && now.Sub(in.moved) > d.patience(now)
+	slow := in.ofHub() && now.Sub(in.moved) > b.patience(now)
 	failed := in.problem != nil && (now.Sub(in.failingSince) > recallAfter || in.wasRemembered())
 	if (byID || slow || failed) && !in.recalling && !now.Before(in.nextRecall) && !in.throttledBriefly(now) {
-		d.recallFor(now, in, nil)
+		b.recallFor(now, in, nil)
 	}
-	if byID || len(in.waiting) == 0 || d.askHelper(now, in) || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
+	if byID || len(in.waiting) == 0 || b.askHelper(now, in) || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
 		(len(in.agents) > 0 && in.Target.Origin() == source.HTTPOrigin) {
 		return
 	}
-	agent := d.nextAgent(in)
+	agent := b.nextAgent(in)
 	if slices.Contains(in.agents, agent) {
 		return
 	}
 	in.agents = append(in.agents, agent)
 	in.helpers = without(in.helpers, agent)
 	in.hedgeAt = now.Add(hedgeAfter << min(len(in.agents)-1, 5))
-	d.site.Send(agent, &wire.Lookup{Question: in.Question, Confirmed: in.confirmed(now)})
+	b.site.Send(agent, &wire.Lookup{Question: in.Question, Confirmed: in.confirmed(now)})
 	if in.ofHub() {
-		d.hub.Expect(now)
-		d.hub.Doubt(now, agent)
+		b.hub.Expect(now)
+		b.hub.Doubt(now, agent)
 	}
 }
 
 // patience is how long a lookup may get no further before memory stands in.
-func (d *Desk) patience(now time.Time) time.Duration {
-	if d.hub.Lost(now) {
+func (b *Broker) patience(now time.Time) time.Duration {
+	if b.hub.Lost(now) {
 		return lastChance
 	}
 	return uplink.LostAfter
 }
 
-func (in *inquiry) ofHub() bool { return in.Target.Origin() == source.HubOrigin }
+func (in *query) ofHub() bool { return in.Target.Origin() == source.HubOrigin }
 
-func (in *inquiry) wasRemembered() bool { return in.answer != nil && in.answer.Remembered }
+func (in *query) wasRemembered() bool { return in.answer != nil && in.answer.Remembered }
 
 // throttledBriefly reports whether the origin has promised a real answer soon.
-func (in *inquiry) throttledBriefly(now time.Time) bool {
+func (in *query) throttledBriefly(now time.Time) bool {
 	const brief = 10 * time.Second
 	return in.problem != nil && in.problem.Kind == errcode.Throttled && in.retryAt.Sub(in.failingSince) < brief &&
 		now.Sub(in.failingSince) < brief
@@ -320,13 +320,13 @@ func (in *inquiry) throttledBriefly(now time.Time) bool {
 
 // Progressed says that the hub has just sent a member more of an answer. Such a lookup is not failing, however long it
 // takes, so it needs neither memory nor a second agent.
-func (d *Desk) Progressed(now time.Time, from wire.Addr, q wire.Question) {
-	in := d.find(from, q)
+func (b *Broker) Progressed(now time.Time, from wire.Addr, q wire.Question) {
+	in := b.find(from, q)
 	if in == nil || !in.sent(from) {
 		return
 	}
 	if in.ofHub() {
-		d.hub.Reached(now, from)
+		b.hub.Reached(now, from)
 	}
 	in.problem = nil
 	in.moved = now
@@ -335,8 +335,8 @@ func (d *Desk) Progressed(now time.Time, from wire.Addr, q wire.Question) {
 }
 
 // Answered takes what the origin told a member.
-func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
-	in := d.find(from, answer.Question)
+func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
+	in := b.find(from, answer.Question)
 	if in == nil || !in.sent(from) {
 		return
 	}
@@ -350,27 +350,27 @@ func (d *Desk) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 			"%s answered with a listing of something else; check that node", from)}
 	}
 	if why := answer.Problem; in.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
-		d.hub.Reached(now, from)
+		b.hub.Reached(now, from)
 	}
 	if slices.Contains(in.helpers, from) {
 		in.helpers = without(in.helpers, from)
-		answer = d.screen(in, from, answer)
+		answer = b.screen(in, from, answer)
 	}
 	switch why := answer.Problem; {
 	case why == nil:
-		d.heed(now, in, from, answer)
+		b.accept(now, in, from, answer)
 	case why.Passing():
-		d.retry(now, in, answer)
+		b.retry(now, in, answer)
 	case !in.ofHub() && why.Kind == errcode.FileNotFound:
 		in.hedgeAt = now.Add(2 * recallTimeout)
-		d.recallFor(now, in, why)
+		b.recallFor(now, in, why)
 	default:
-		d.heed(now, in, from, answer)
+		b.accept(now, in, from, answer)
 	}
 }
 
-// heed passes on the origin's answer, which may be a refusal, and corrects what the members remember by it.
-func (d *Desk) heed(now time.Time, in *inquiry, agent wire.Addr, answer *wire.Answer) {
+// accept passes on the origin's answer, which may be a refusal, and corrects what the members remember by it.
+func (b *Broker) accept(now time.Time, in *query, agent wire.Addr, answer *wire.Answer) {
 	in.problem = nil
 	in.failingSince = time.Time{}
 	in.retryAt = time.Time{}
@@ -378,22 +378,22 @@ func (d *Desk) heed(now time.Time, in *inquiry, agent wire.Addr, answer *wire.An
 	if in.ofHub() && answer.Listing != nil {
 		correction := wire.NewCorrection(in.Target, answer.Listing)
 		in.witnesses.add(now, agent, correction, answer.Handed)
-		informed := d.history.record(now, in.hub, agent, correction, d.hubs.arrivals)
-		for _, member := range d.hubs.users(in.hub, informed) {
-			d.site.Send(member, correction)
+		informed := b.history.record(now, in.hub, agent, correction, b.hubs.arrivals)
+		for _, member := range b.hubs.users(in.hub, informed) {
+			b.site.Send(member, correction)
 		}
-		if informed == 0 && in.hub != "" && in.hub == d.hubs.usual() {
-			d.site.SendToSites(correction)
+		if informed == 0 && in.hub != "" && in.hub == b.hubs.usual() {
+			b.site.SendToSites(correction)
 		}
 	}
-	d.conclude(now, in, answer)
+	b.conclude(now, in, answer)
 	// The other agents' lookups may have begun earlier, so their answers could take the branch back.
 	in.late = nil
 }
 
 // retry takes a failure that may pass. Only a rate limit can put the next attempt off for long: otherwise memory would
 // go on standing in for a hub that has recovered.
-func (d *Desk) retry(now time.Time, in *inquiry, answer *wire.Answer) {
+func (b *Broker) retry(now time.Time, in *query, answer *wire.Answer) {
 	why := answer.Problem
 	pause := why.RetryAfter
 	if why.Kind != errcode.Throttled {
@@ -406,7 +406,7 @@ func (d *Desk) retry(now time.Time, in *inquiry, answer *wire.Answer) {
 	}
 	if in.problem == nil || in.problem.Kind != why.Kind {
 		for _, addr := range in.waiting {
-			d.site.Send(addr, answer)
+			b.site.Send(addr, answer)
 		}
 	}
 	in.problem = why
@@ -417,13 +417,13 @@ func (d *Desk) retry(now time.Time, in *inquiry, answer *wire.Answer) {
 
 // recallFor has memory stand in for the origin. If a bare server has said that the
 // URL is gone, that is the answer unless a listing turns up.
-func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
-	if len(d.recalls) >= 2*maxQuestions {
+func (b *Broker) recallFor(now time.Time, in *query, gone *errcode.Error) {
+	if len(b.recalls) >= 2*maxQuestions {
 		return
 	}
 	in.recalling = true
 	began := now
-	d.recall(now, in.Question, in.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
+	b.recall(now, in.Question, in.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
 		l := found.Listing
 		in.recalling, in.nextRecall = false, now.Add(recallTimeout)
 		answer := &wire.Answer{Question: in.Question}
@@ -443,38 +443,38 @@ func (d *Desk) recallFor(now time.Time, in *inquiry, gone *errcode.Error) {
 		case byID:
 			answer.Problem = errcode.New(errcode.Unavailable, "no node that answers knows %s, and some do not answer", in.Target.ID)
 			for _, addr := range in.waiting {
-				d.site.Send(addr, answer)
+				b.site.Send(addr, answer)
 			}
 			return
 		default:
 			return
 		}
-		d.conclude(now, in, answer)
+		b.conclude(now, in, answer)
 	})
 }
 
-func (d *Desk) conclude(now time.Time, in *inquiry, answer *wire.Answer) {
+func (b *Broker) conclude(now time.Time, in *query, answer *wire.Answer) {
 	in.fresh = min(max(2*in.fresh, minFresh), maxFresh)
 	if in.Refusal != 0 && answer.Listing == nil {
 		in.fresh = 0 // An operator who reads the refusal may pin the release at once.
 	}
 	in.answer, in.answered, in.told = answer, now, map[wire.Addr]bool{}
 	for _, addr := range in.waiting {
-		d.tell(in, addr)
+		b.tell(in, addr)
 	}
 	in.makeLate(in.agents...)
 	in.waiting = nil
 	in.agents = nil
 	in.hedgeAt = time.Time{}
 	in.nextRecall = time.Time{}
-	d.keep(in)
+	b.keep(in)
 }
 
 // keep makes room for a question's answer by forgetting older ones.
-func (d *Desk) keep(latest *inquiry) {
+func (b *Broker) keep(latest *query) {
 	latest.weight = wire.Weight(latest.answer)
 	kept := latest.weight
-	for _, in := range slices.Backward(d.inquiries) {
+	for _, in := range slices.Backward(b.queries) {
 		if in == latest {
 			continue
 		}
@@ -484,7 +484,7 @@ func (d *Desk) keep(latest *inquiry) {
 	}
 }
 
-func (d *Desk) tell(in *inquiry, addr wire.Addr) {
+func (b *Broker) tell(in *query, addr wire.Addr) {
 	in.told[addr] = true
-	d.site.Send(addr, in.answer)
+	b.site.Send(addr, in.answer)
 }

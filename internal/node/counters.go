@@ -7,21 +7,21 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// tally is what the node has counted since it started. Nothing is decided by it.
-type tally struct {
+// counters is what the node has counted since it started. Nothing is decided by it.
+type counters struct {
 	received status.Bytes
 	counts   status.Counts
 	gauge    gauge
 }
 
 // receive counts verified bytes of an open file.
-func (t *tally) receive(sl *slot, bytes status.Bytes) {
+func (t *counters) receive(sl *slot, bytes status.Bytes) {
 	sl.received, t.received = sl.received.Plus(bytes), t.received.Plus(bytes)
 }
 
 // save counts the bytes of an open file that coding kept off a link. Every user may read the node's
 // totals, so they leave private files out.
-func (t *tally) save(sl *slot, bytes int64, private bool) {
+func (t *counters) save(sl *slot, bytes int64, private bool) {
 	sl.received.Saved += bytes
 	if !private {
 		t.received.Saved += bytes

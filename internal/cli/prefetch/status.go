@@ -8,8 +8,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Standing is how an order is going. It is the JSON of `kettle prefetch`.
-type Standing struct {
+// Status is how an order is going. It is the JSON of `kettle prefetch`.
+type Status struct {
 	Count
 	Sites []Site `json:"sites"`
 	// Stragglers hold the order up, worst first. Unfinished are all that are not done.
@@ -56,16 +56,16 @@ type Straggler struct {
 }
 
 // Counted reports whether every site has listed its machines.
-func (st Standing) Counted() bool {
+func (st Status) Counted() bool {
 	return st.Waiting == "" && !slices.ContainsFunc(st.Sites, func(s Site) bool { return s.Waiting != "" })
 }
 
 // Complete reports whether the machines are counted, enough, and all done.
-func (st Standing) Complete() bool {
+func (st Status) Complete() bool {
 	return st.Counted() && st.Machines >= st.Expect && st.Done == st.Machines
 }
 
-func (st *Standing) sum() {
+func (st *Status) sum() {
 	st.Stragglers = []Straggler{}
 	for i := range st.Sites {
 		s := &st.Sites[i]

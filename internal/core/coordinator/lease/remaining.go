@@ -6,11 +6,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 )
 
-// backlog is how many bytes the site lacks of each release that someone waits for.
-type backlog map[uint64]int64
+// remaining is how many bytes the site lacks of each release that someone waits for.
+type remaining map[uint64]int64
 
-func backlogOf(files []*availability.File) backlog {
-	b := backlog{}
+func remainingOf(files []*availability.File) remaining {
+	b := remaining{}
 	var releases []uint64
 	for _, f := range files {
 		releases = releases[:0]
@@ -24,9 +24,9 @@ func backlogOf(files []*availability.File) backlog {
 	return b
 }
 
-// sponsor returns the wanter on whose behalf a file is fetched: one that knows the
+// leadWanter returns the wanter on whose behalf a file is fetched: one that knows the
 // origin, and of those the one whose release is nearest to done.
-func (b backlog) sponsor(wanters []*availability.Holding) *availability.Holding {
+func (b remaining) leadWanter(wanters []*availability.Holding) *availability.Holding {
 	best := wanters[0]
 	for _, h := range wanters[1:] {
 		if h.Want == best.Want || (best.Want.Origin && !h.Want.Origin) {
@@ -43,4 +43,4 @@ func (b backlog) sponsor(wanters []*availability.Holding) *availability.Holding 
 // release keeps one lease running, and the rest go in inverse proportion to what
 // is left. An equal split would double a small release's wait to spare a large
 // one a few percent.
-func (b backlog) rank(release uint64, running int) int64 { return int64(running) * b[release] }
+func (b remaining) rank(release uint64, running int) int64 { return int64(running) * b[release] }

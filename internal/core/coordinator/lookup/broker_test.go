@@ -20,9 +20,9 @@ var (
 	down   = errcode.New(errcode.Unavailable, "the hub is down")
 )
 
-// site is a desk, and members that do only what a test has them do.
+// site is a broker, and members that do only what a test has them do.
 type site struct {
-	*lookup.Desk
+	*lookup.Broker
 	hub      uplink.Contact
 	now      time.Time
 	links    map[wire.Addr]*wiretest.Link
@@ -35,7 +35,7 @@ func newSite() *site {
 	for n := range members {
 		s.links[wiretest.Addr(n)] = new(wiretest.Link)
 	}
-	s.Desk = lookup.New(s, &s.hub)
+	s.Broker = lookup.New(s, &s.hub)
 	return s
 }
 
@@ -45,7 +45,7 @@ func (s *site) SendToSites(wire.Message) {}
 
 func (s *site) WallTime(now time.Time) time.Time { return now }
 
-func (s *site) Canvass(*wire.Recall, bool) (int, bool) {
+func (s *site) Broadcast(*wire.Recall, bool) (int, bool) {
 	s.recalls++
 	return members, s.everyone
 }
@@ -270,7 +270,7 @@ func TestAnIdentifier(t *testing.T) {
 	}
 }
 
-func TestOneMemberCannotUseUpTheDesk(t *testing.T) {
+func TestOneMemberCannotUseUpTheBroker(t *testing.T) {
 	s, q := newSite(), branch
 	for i := range 5000 {
 		q.Credential[0], q.Credential[1] = byte(i), byte(i>>8)+1

@@ -59,18 +59,18 @@ type File struct {
 	Sealed bool
 }
 
-// Stock is a node's files and releases at one moment.
-type Stock struct {
+// Snapshot is a node's files and releases at one moment.
+type Snapshot struct {
 	Files      map[source.Key]File
 	Releases   []Release
 	Holds      []Held
 	Deliveries []Delivery
-	// Caller is the user to whom the stock is shown.
+	// Caller is the user to whom the snapshot is shown.
 	Caller Caller
 }
 
 // Add takes in a release, merging it with an earlier value of the same.
-func (s *Stock) Add(r Release) {
+func (s *Snapshot) Add(r Release) {
 	i := slices.IndexFunc(s.Releases, r.Same)
 	if i < 0 {
 		i, s.Releases = len(s.Releases), append(s.Releases, Release{Title: r.Title, Paths: map[source.Key]string{}})
@@ -87,7 +87,7 @@ func (s *Stock) Add(r Release) {
 }
 
 // FindTwins gives the releases their twins, once they have all been added.
-func (s *Stock) FindTwins() {
+func (s *Snapshot) FindTwins() {
 	listed, strays := Keys(s.Releases), map[manifest.Hash][]source.Key{}
 	for key, f := range s.Files {
 		if !listed[key] && !f.ID.IsZero() {
@@ -102,7 +102,7 @@ func (s *Stock) FindTwins() {
 }
 
 // Has reports whether any of a release's files is stored.
-func (s *Stock) Has(r Release) bool {
+func (s *Snapshot) Has(r Release) bool {
 	for key := range r.Paths {
 		if _, ok := s.Files[key]; ok {
 			return true
@@ -119,7 +119,7 @@ func (s *Stock) Has(r Release) bool {
 //
 // No names choose everything, files that no release lists included. Unless
 // private is set, private releases that the caller does not hold have no name and show only as one sum.
-func (s *Stock) Select(names []string, private bool) ([]Release, error) {
+func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 	hidden := Release{Title: Title{Name: privateName, Private: true}, Paths: map[source.Key]string{}}
 	var visible []Release
 	for _, r := range s.Releases {
@@ -147,7 +147,7 @@ func (s *Stock) Select(names []string, private bool) ([]Release, error) {
 	}), nil
 }
 
-func (s *Stock) matches(r Release, name string) bool {
+func (s *Snapshot) matches(r Release, name string) bool {
 	starts := func(hash, prefix string) bool {
 		return len(prefix) >= source.MinShortID && strings.HasPrefix(hash, prefix)
 	}
@@ -164,7 +164,7 @@ func (s *Stock) matches(r Release, name string) bool {
 		slices.ContainsFunc(ids, func(id manifest.Hash) bool { return !id.IsZero() && starts(id.String(), name) })
 }
 
-func (s *Stock) unlisted() Release {
+func (s *Snapshot) unlisted() Release {
 	r, listed := Release{Title: Title{Name: unlistedName}, Paths: map[source.Key]string{}}, Keys(s.Releases)
 	for key := range s.Files {
 		if !listed[key] {
@@ -175,7 +175,7 @@ func (s *Stock) unlisted() Release {
 }
 
 // Others returns the keys that releases besides the chosen ones list.
-func (s *Stock) Others(chosen []Release) map[source.Key]bool {
+func (s *Snapshot) Others(chosen []Release) map[source.Key]bool {
 	return Keys(slices.DeleteFunc(slices.Clone(s.Releases), func(r Release) bool { return slices.ContainsFunc(chosen, r.Same) }))
 }
 
@@ -194,7 +194,7 @@ func Keys(releases []Release) map[source.Key]bool {
 }
 
 // Summarise describes releases, the most recently used first.
-func (s *Stock) Summarise(releases []Release) []Summary {
+func (s *Snapshot) Summarise(releases []Release) []Summary {
 	summaries := make([]Summary, len(releases))
 	for i, r := range releases {
 		summaries[i] = Summary{Title: r.Title, Pinned: r.Pinned, Published: r.Published}

@@ -23,8 +23,8 @@ func release(repo, commit, revision string, private bool, files ...byte) invento
 	return inventory.NewRelease(l, strings.Fields(revision), manifest.Hash{})
 }
 
-func stock() *inventory.Stock {
-	s := &inventory.Stock{Files: map[source.Key]inventory.File{}}
+func snapshot() *inventory.Snapshot {
+	s := &inventory.Snapshot{Files: map[source.Key]inventory.File{}}
 	for n := range byte(5) {
 		s.Files[key(n)] = inventory.File{File: evict.File{Key: key(n)}, Sealed: true}
 	}
@@ -55,7 +55,7 @@ func TestSelect(t *testing.T) {
 		{"org/secret", false, ""},
 		{"ccccccc", false, ""},
 	} {
-		releases, err := stock().Select(strings.Fields(c.name), c.operator)
+		releases, err := snapshot().Select(strings.Fields(c.name), c.operator)
 		var got []string
 		for _, r := range releases {
 			got = append(got, r.Name+"@"+r.Version[:min(1, len(r.Version))])
@@ -67,7 +67,7 @@ func TestSelect(t *testing.T) {
 }
 
 func TestOthersHoldOnToASharedFile(t *testing.T) {
-	s := stock()
+	s := snapshot()
 	chosen, _ := s.Select([]string{"org/model@main"}, true)
 	if others := s.Others(chosen); !others[key(1)] || others[key(2)] {
 		t.Errorf("others list %v", others)

@@ -1,0 +1,276 @@
+// Package core is all of one node's decisions in one state machine: its place
+// in the site, its reports and leases, its swarm, and the coordinator's office
+// when that falls to it. A daemon and a simulation drive it in the same way:
+//
+//	m.Wake(now)   // then any number of inputs
+//	next := m.Flush()
+//
+// The package does no I/O and reads no clock.
+package core
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/core/swarm"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Config is a member's settings, and what it finds on its disk.
+type Config struct {
+	Site    membership.Config
+	Remotes map[string][]wire.Addr
+	WANRate int64
+	// OriginRate applies to the whole site while this node coordinates.
+	OriginRate int64
+	Rand       *rand.Rand
+	// Roster is what Host.Remember last saved.
+	Roster membership.Record
+	// Receipts are what Host.KeepReceipts last saved.
+	Receipts map[source.Key]int64
+	// Kept, if set, is given the answer to each Surplus that was sent.
+	Kept func(*wire.Keep)
+	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
+	ProofReplied func(*wire.ProofReply)
+	// Hub is the address of the hub that this node asks.
+	Hub string
+	// Correct, if set, is told what that hub has just said of a revision to another member.
+	Correct func(*wire.Correction)
+	// HelperCache is how many bytes the node will hold for others. If it is zero, the node is never a helper.
+	HelperCache int64
+	// NoLending keeps the node from fetching for other sites, and its whole site while it coordinates.
+	NoLending bool
+	// JobWorker is nil for a member that takes no part in orders and surveys.
+	JobWorker JobWorker
+	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no limit.
+	MaxOpenFiles int
+	// InventoryPage is how many stored files the member lists at a time. Zero means the default. A simulation makes it
+	// small, so that a few files take as long to list as a year's.
+	InventoryPage int
+}
+
+const busyTick = 100 * time.Millisecond
+
+// Node is one node. It must be used by one goroutine.
+type Node struct {
+	cfg  Config
+	host Host
+
+	clock         clock
+	now, nextTick time.Time // by the clock
+
+	election    *membership.Election
+	coordinator *coordinator.Coordinator // nil unless this node coordinates
+	replica     budget.Copy
+	swarm       *swarm.Swarm
+
+	holdings  map[source.Key]*holding
+	open      []*holding
+	queued    []*holding // to be opened for other nodes
+	wanted    int        // how many holdings are wanted
+	leases    []*lease
+	questions []wire.Question
+	reporter  reporter
+	receipts  receipts
+	// lentRecords has the pieces that the node has fetched for other sites.
+	lentRecords map[source.Key]*lentRecord
+}
+
+// New returns a member that has begun to look for its site. Tell it what is on
+// disk, with Stored, before the first Flush.
+func New(now time.Time, cfg Config, host Host) *Node {
+	n := &Node{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
+	n.receipts = newReceipts(cfg.Receipts)
+	n.lentRecords = map[source.Key]*lentRecord{}
+	n.swarm = swarm.New(swarm.Config{
+		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, EnsureOpen: n.EnsureOpen, Returned: n.Returned,
+	})
+	n.swarm.Wake(now)
+	n.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)
+	n.reconcile()
+	return n
+}
+
+// Wake sets the time for the inputs that follow.
+func (n *Node) Wake(now time.Time) {
+	var pause time.Duration
+	n.now, pause = n.clock.read(now, n.nextTick)
+	n.swarm.Wake(n.now)
+	if pause == 0 {
+		return
+	}
+	n.election.Woke(n.now, pause)
+	n.reconcile()
+	if n.coordinator != nil {
+		n.coordinator.Woke(pause)
+	}
+}
+
+// Flush acts on the inputs since Wake, and returns when to wake again at the latest.
+func (n *Node) Flush() time.Time {
+	if !n.now.Before(n.nextTick) {
+		n.tick()
+	}
+	if roster, changed := n.election.Unsaved(); changed {
+		n.host.Remember(roster)
+	}
+	n.openQueued()
+	due := n.swarm.Flush()
+	n.report()
+	n.saveReceipts()
+	if n.coordinator != nil {
+		n.coordinator.Flush(n.now)
+	}
+	if soon := n.now.Add(busyTick); n.nextTick.After(soon) && n.busy() {
+		n.nextTick = soon
+	}
+	if due.IsZero() || due.After(n.nextTick) {
+		due = n.nextTick
+	}
+	return n.clock.host(due)
+}
+
+func (n *Node) tick() {
+	n.nextTick = n.now.Add(n.election.Interval())
+	n.election.Tick(n.now)
+	n.reconcile()
+	if n.coordinator != nil {
+		n.coordinator.Tick(n.now)
+	}
+	n.swarm.Tick()
+	n.expireAgreements()
+	n.closeIdle()
+}
+
+func (n *Node) busy() bool {
+	return n.coordinator != nil || n.election.Seeking() || n.swarm.Busy()
+}
+
+// Receive takes a message from any link.
+func (n *Node) Receive(link wire.Link, msg wire.Message) {
+	switch purpose := link.Purpose(); {
+	case purpose == wire.ForPieces:
+		n.swarm.Receive(link, msg)
+	case purpose == wire.ForRemote && n.coordinator != nil:
+		n.coordinator.ReceiveRemote(n.now, link, msg)
+	case purpose == wire.ForRemote:
+		link.Send(n.election.Info())
+		link.Close()
+	case purpose != wire.ForSite || link.Site() != n.cfg.Site.Name:
+		link.Close()
+	case n.election.Receive(n.now, link, msg):
+		n.reconcile()
+	case link == n.reporter.session:
+		n.receiveFromCoordinator(msg)
+	case n.coordinator != nil:
+		n.coordinator.Receive(n.now, link, msg)
+	}
+}
+
+// Closed takes the end of any link.
+func (n *Node) Closed(link wire.Link, cause wire.Cause) {
+	if cause == wire.Garbled && link.Peer() != n.cfg.Site.Self {
+		n.swarm.Ban(link.Peer())
+	}
+	switch link.Purpose() {
+	case wire.ForPieces:
+		n.swarm.Closed(link)
+	case wire.ForRemote:
+		if n.coordinator != nil {
+			n.coordinator.ClosedRemote(link, cause)
+		}
+	case wire.ForSite:
+		n.election.Closed(n.now, link, cause)
+		n.reconcile()
+	}
+}
+
+// reconcile follows up whatever the election has just decided.
+func (n *Node) reconcile() {
+	roster := n.election.Roster()
+	if n.coordinator != nil && n.coordinator.Roster() != roster {
+		n.replica = n.coordinator.Resign()
+		n.coordinator = nil
+	}
+	if n.coordinator == nil && roster != nil {
+		n.coordinator = coordinator.New(n.now, coordinator.Config{
+			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
+			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
+			DeadAfter: n.cfg.Site.DeadAfter,
+			WallTime:  func(t time.Time) time.Time { return n.clock.host(t) },
+		}, roster, n.replica)
+	}
+	if session := n.election.Session(); session != n.reporter.session {
+		n.reporter = reporter{session: session, first: true}
+		if session != nil {
+			if handover := n.replica.Handover(); handover != nil && n.coordinator == nil {
+				if !n.election.CoordinatorIndexes() {
+					handover = n.replica.ForEarlierRelease(handover)
+				}
+				session.Send(handover)
+			}
+			n.replica = budget.Copy{}
+		}
+	}
+}
+
+// receiveFromCoordinator takes a message from the coordinator.
+func (n *Node) receiveFromCoordinator(msg wire.Message) {
+	switch msg := msg.(type) {
+	case *wire.Lease:
+		n.accept(*msg)
+	case *wire.Revoke:
+		n.revoke(msg.ID)
+	case *wire.Introduce:
+		n.swarm.Meet(msg)
+	case *wire.Prove:
+		n.EnsureOpen(msg.Key)
+	case *wire.Help:
+		n.help(msg)
+	case *wire.Locate:
+		n.host.Locate(msg.Key)
+	case *wire.InventoryRequest:
+		n.requestInventory(msg)
+	case *wire.Notice:
+		n.notice(msg)
+	case *wire.Keep:
+		if n.cfg.Kept != nil {
+			n.cfg.Kept(msg)
+		}
+	case *wire.ProofReply:
+		if n.cfg.ProofReplied != nil {
+			n.cfg.ProofReplied(msg)
+		}
+	case *wire.ReplicateBudget:
+		if n.replica.Update(msg); msg.Round != 0 {
+			n.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
+		}
+	case *wire.Lookup:
+		n.host.Lookup(msg)
+	case *wire.Recall:
+		n.host.Recall(msg.Question)
+	case *wire.Correction:
+		if n.cfg.Correct != nil {
+			n.cfg.Correct(msg)
+		}
+	case *wire.Probe:
+		n.host.Probe()
+	case *wire.Answer:
+		n.answered(msg)
+	case *wire.JobPoll:
+		if n.cfg.JobWorker != nil {
+			n.Send(n.cfg.JobWorker.Status(msg))
+		}
+	case *wire.JobStatus, *wire.Summary:
+		if n.cfg.JobWorker != nil {
+			n.cfg.JobWorker.Heard(msg)
+		}
+	}
+}
+
+// Leave hands back the node's leases and its place in the site. It is the last input.
+func (n *Node) Leave() { n.election.Leave(n.now) }
