@@ -25,6 +25,11 @@ const (
 	// On an overloaded machine use stays low however much work waits. There, more
 	// than crowd runnable goroutines a core says the same.
 	crowd = 32
+	// A node that fills more than a few cores is copying at full speed, and gets more in larger steps.
+	few = 4
+	// At full speed a heap of a few megabytes is collected dozens of times a second, and each time
+	// every core stops. A ballast lets this much more garbage gather, whatever the heap's size.
+	ballastLength = 32 << 20
 )
 
 // Governor sets GOMAXPROCS, up to what it was at the start.
@@ -33,6 +38,7 @@ type Governor struct {
 	measured  time.Time
 	used      time.Duration
 	needed    time.Time // when the cores were last more than quiet
+	ballast   []byte    // never touched; see ballastLength
 }
 
 // NewGovernor takes charge of the process's GOMAXPROCS and timer slack. Call it
@@ -59,6 +65,11 @@ func (g *Governor) Adjust(now time.Time) {
 	}
 	g.now = next
 	runtime.GOMAXPROCS(next)
+	if next <= few {
+		g.ballast = nil
+	} else if g.ballast == nil {
+		g.ballast = make([]byte, ballastLength)
+	}
 	if next == 1 { // The rush is over, and an idle process collects no garbage by itself.
 		debug.FreeOSMemory()
 	}
@@ -70,7 +81,10 @@ func (g *Governor) fit(now time.Time, share float64, waiting int) int {
 	switch {
 	case share > min(busy, 1-spare/float64(g.now)) || waiting > crowd*g.now:
 		g.needed = now
-		return min(4*g.now, g.most)
+		if g.now < few {
+			return min(few*g.now, g.most)
+		}
+		return min(2*few*g.now, g.most)
 	case share > quiet:
 		g.needed = now
 	case now.Sub(g.needed) > calm:
