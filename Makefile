@@ -6,27 +6,33 @@ NFPM := go tool -modfile=tools/package.mod nfpm
 GOTEST ?= go test
 FUZZTIME ?= 30s
 ARCHES ?= amd64 arm64
-# The last tag and what came since, in a form that sorts as a Debian version.
-VERSION ?= $(or $(shell git describe --tags --match 'v*' 2>/dev/null | sed 's/^v//; s/-/+/g'),0.0.0+$(shell git rev-list --count HEAD).g$(shell git rev-parse --short HEAD))
+# The newest version in the changelog.
+VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
+# A release depends on the commit and the Go version alone, so that anyone can check its checksums.
+export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
+RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
 
-.PHONY: build dist deb test lint format fuzz bench audit helm chart
+.PHONY: build dist release test lint format fuzz bench audit helm chart
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 dist: ## Build static Linux binaries for ARCHES into dist/
 	set -e; for arch in $(ARCHES); do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/kettle-linux-$$arch \
+		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-linux-$$arch \
 			-ldflags '-s -w -X github.com/kettle-swarm/kettle/internal/cli.release=$(VERSION)' ./cmd/kettle; \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o dist/kettle-csi-linux-$$arch \
+		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-csi-linux-$$arch \
 			-ldflags '-s -w' ./cmd/kettle-csi; \
 	done
 
-deb: dist ## Build Debian packages for ARCHES into dist/
+release: ## Build binaries, .deb and .rpm packages and their checksums into dist/
+	rm -rf dist
+	$(MAKE) dist
 	set -e; for shell in bash zsh fish; do go run ./cmd/kettle completion $$shell >dist/completion.$$shell; done
-	set -e; for arch in $(ARCHES); do \
-		ARCH=$$arch VERSION=$(VERSION) $(NFPM) package --config deploy/deb/nfpm.yaml --packager deb --target dist/; \
-	done
+	set -e; for arch in $(ARCHES); do for format in deb rpm; do \
+		ARCH=$$arch VERSION=$(VERSION) $(NFPM) package --config deploy/nfpm.yaml --packager $$format --target dist/; \
+	done; done
+	cd dist && rm completion.* && LC_ALL=C sha256sum -- $$(LC_ALL=C ls) >SHA256SUMS
 
 test: ## Run every test; add flags with, say, TESTFLAGS=-race
 	$(GOTEST) $(TESTFLAGS) ./...

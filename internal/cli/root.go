@@ -79,17 +79,23 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddCommand(commands...)
 }
 
+// latestRelease is the newest version in the changelog.
+const latestRelease = "0.1.0"
+
 // release is set by the linker when packages are built.
 var release string
 
-// version is the release, or else the tag or commit that the Go toolchain stamped
-// on the binary.
+// version names this build. One that is not a release also names its commit, if that is known.
 func version() string {
 	if release != "" {
 		return release
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.7s", latestRelease, setting.Value)
+			}
+		}
 	}
-	return "(devel)"
+	return latestRelease + "+dev"
 }
