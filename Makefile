@@ -18,7 +18,7 @@ build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 dist: ## Build static Linux binaries for ARCHES into dist/
-	set -e; for arch in $(ARCHES); do \
+	set -e; umask 022; for arch in $(ARCHES); do \
 		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-linux-$$arch \
 			-ldflags '-s -w -X github.com/kettle-swarm/kettle/internal/cli.release=$(VERSION)' ./cmd/kettle; \
 		GOARCH=$$arch $(RELEASE_BUILD) -o dist/kettle-csi-linux-$$arch \
@@ -28,7 +28,7 @@ dist: ## Build static Linux binaries for ARCHES into dist/
 release: ## Build binaries, .deb and .rpm packages and their checksums into dist/
 	rm -rf dist
 	$(MAKE) dist
-	set -e; for shell in bash zsh fish; do go run ./cmd/kettle completion $$shell >dist/completion.$$shell; done
+	set -e; umask 022; for shell in bash zsh fish; do go run ./cmd/kettle completion $$shell >dist/completion.$$shell; done
 	set -e; for arch in $(ARCHES); do for format in deb rpm; do \
 		ARCH=$$arch VERSION=$(VERSION) $(NFPM) package --config deploy/nfpm.yaml --packager $$format --target dist/; \
 	done; done
