@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,12 +18,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// daemonConfig checks the settings and turns them into a node's configuration.
-func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (node.Config, error) {
-	addresses, err := s.Daemon(ctx, net.DefaultResolver)
-	if err != nil {
-		return node.Config{}, err
-	}
+// daemonConfig reads the keys, and turns checked settings into a node's configuration.
+func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logger) (node.Config, error) {
 	key, oldKeys, err := s.Keys()
 	if err != nil {
 		return node.Config{}, err
@@ -38,7 +33,7 @@ func daemonConfig(ctx context.Context, s config.Settings, log *slog.Logger) (nod
 		return node.Config{}, err
 	}
 	for _, err := range addresses.Unresolved {
-		log.Warn("leaving out a seed", "error", err)
+		log.Warn("leaving out a seed until its name resolves", "error", err)
 	}
 	return node.Config{
 		Data: s.Data, Site: s.Site, Rack: s.Rack, Labels: s.Labels, Hub: s.Hub, Origins: origins,

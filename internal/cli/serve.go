@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,7 +35,8 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve",
 		Short: "Run this machine's node",
 		Long: `Run this machine's node until SIGTERM or Ctrl-C, on which it hands back its
-leases and leaves the site.
+leases and leaves the site. SIGHUP reloads the keys, the seeds, the log level and
+the limits on disk and rates, while pulls carry on.
 
 Every flag can also come from a variable (--key-file is KETTLE_KEY_FILE) or from
 the TOML file (key-file = "..."). Flags beat variables, which beat the file.`,
@@ -41,24 +44,33 @@ the TOML file (key-file = "..."). Flags beat variables, which beat the file.`,
       --join 10.0.0.1:7400,10.0.0.2:7400 --key-file /etc/kettle/fleet.key`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			settings, err := config.Load(cmd.Flags())
-			if err != nil {
-				return err
-			}
-			return runServe(cmd.Context(), settings, cmd.ErrOrStderr())
+			load := func() (config.Settings, error) { return config.Load(cmd.Flags()) }
+			return runServe(cmd.Context(), load, cmd.ErrOrStderr())
 		},
 	}
 	config.AddDaemonFlags(cmd.Flags())
 	return cmd
 }
 
-func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) error {
-	log, err := newLogger(settings, stderr)
+func runServe(ctx context.Context, load func() (config.Settings, error), stderr io.Writer) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	settings, err := load()
 	if err != nil {
 		return err
 	}
-	cfg, err := daemonConfig(ctx, settings, log)
+	d := newDaemon(settings, load, hangups)
+	log, err := newLogger(settings, &d.level, stderr)
 	if err != nil {
+		return err
+	}
+	d.log = log
+	addresses, err := settings.Daemon(ctx, &d.dns)
+	if err != nil {
+		return err
+	}
+	if d.cfg, err = daemonConfig(settings, addresses, log); err != nil {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
@@ -74,11 +86,21 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 		return err
 	}
 	defer stopProfiler()
+	for {
+		if err := d.serve(ctx); !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+}
+
+// serve runs one node, until ctx ends or the address changes.
+func (d *daemon) serve(ctx context.Context) error {
+	settings, cfg, log := d.settings, d.cfg, d.log
 	socket, err := claim(ctx, settings)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
+	defer func() { _ = socket.Close() }() // Nothing was written to it.
 	listener, err := listenEndpoint(settings)
 	if err != nil {
 		return err
@@ -96,7 +118,8 @@ func runServe(ctx context.Context, settings config.Settings, stderr io.Writer) e
 	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
 	notifySystemd("READY=1")
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
-	if err := runNode(ctx, n, socket, endpointService(listener, settings, n, cfg), metricsService(metrics, n)); err != nil {
+	err = runNode(ctx, n, socket, endpointService(listener, settings, n, cfg), metricsService(metrics, n), d.follow(n))
+	if err != nil {
 		return err
 	}
 	log.Info("stopped")
@@ -125,11 +148,20 @@ func claim(ctx context.Context, settings config.Settings) (*local.Socket, error)
 	}
 }
 
-func newLogger(settings config.Settings, w io.Writer) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
-		return nil, errcode.New(errcode.Invalid, "--log-level is debug, info, warn or error, not %q", settings.LogLevel)
+func parseLevel(text string) (level slog.Level, err error) {
+	if err := level.UnmarshalText([]byte(text)); err != nil {
+		return level, errcode.New(errcode.Invalid, "--log-level is debug, info, warn or error, not %q", text)
 	}
+	return level, nil
+}
+
+// newLogger returns a logger that follows level, which it sets first.
+func newLogger(settings config.Settings, level *slog.LevelVar, w io.Writer) (*slog.Logger, error) {
+	first, err := parseLevel(settings.LogLevel)
+	if err != nil {
+		return nil, err
+	}
+	level.Set(first)
 	options := &slog.HandlerOptions{Level: level}
 	switch settings.LogFormat {
 	case "text":

@@ -33,5 +33,5 @@ func (n *Node) ResolveFile(ctx context.Context, target source.Target, path, toke
 
 // Throttled reports whether the hub has lately put off a lookup of a repository with a token, for want of quota.
 func (n *Node) Throttled(repo, token string) bool {
-	return n.gate.throttles.has(source.Target{Repo: repo}, n.cfg.Key.Fingerprint(token), AccessLife)
+	return n.gate.throttles.has(source.Target{Repo: repo}, n.fingerprint(token), AccessLife)
 }

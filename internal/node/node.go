@@ -25,6 +25,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -54,11 +55,13 @@ type Config struct {
 	Data, Site, Rack string
 	Labels           wire.Labels
 	// Listen is unset for an embedded node, which opens no port.
-	Listen  wire.Addr
-	Join    []wire.Addr
-	Key     auth.Key
-	OldKeys []auth.Key
-	Hub     string
+	Listen wire.Addr
+	// MovedFrom is the address that the node had until just now, if that was another.
+	MovedFrom wire.Addr
+	Join      []wire.Addr
+	Key       auth.Key
+	OldKeys   []auth.Key
+	Hub       string
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
 	Remotes map[string][]wire.Addr
@@ -94,7 +97,10 @@ const leaveTime = 50 * time.Millisecond
 
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
 type Node struct {
-	cfg       Config
+	cfg Config
+	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
+	reloaded atomic.Pointer[Config]
+
 	loop      *coreLoop
 	core      *core.Node
 	transport *transport.Transport
@@ -172,10 +178,11 @@ func Open(cfg Config) (_ *Node, err error) {
 	listings.UseHub(client.Hub.Address())
 
 	n := &Node{cfg: cfg, loop: &coreLoop{Loop: loop.New()}}
+	n.reloaded.Store(&cfg)
 	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
 		return nil, err
 	}
-	n.jobWorker = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Key: cfg.Key, Log: cfg.Log}, n.loop.Loop, jobHost{n})
+	n.jobWorker = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Fingerprint: n.fingerprint, Log: cfg.Log}, n.loop.Loop, jobHost{n})
 	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wants = newWants(n.loop, &n.counters)
 	n.openFiles = newOpenFiles(n.loop, files, n.wants, cfg.Log)
@@ -250,9 +257,7 @@ func (m machine) Flush() time.Time {
 // Run runs the node until ctx ends, then leaves the site and closes everything.
 func (n *Node) Run(ctx context.Context) error {
 	watcher := watcher{log: n.cfg.Log, quiet: n.cfg.embedded()}
-	if n.cfg.Quota > 0 || n.cfg.KeepFree > 0 {
-		n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
-	}
+	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
 	n.loop.Run(ctx, machine{n.core, n}, func(now time.Time) {

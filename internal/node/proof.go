@@ -138,7 +138,7 @@ func (n *Node) sample(key source.Key) (offset, length int64) {
 	if key.Tiny() { // It has no slack.
 		length = max(key.Size/4, 1)
 	}
-	random := n.cfg.Key.Fingerprint("piece to prove\n" + key.String()) // No token has a line break.
+	random := n.fingerprint("piece to prove\n" + key.String()) // No token has a line break.
 	first := min(length, key.Size-length)
 	return first + int64(binary.BigEndian.Uint64(random[:])%uint64(key.Size-length-first+1)), length
 }

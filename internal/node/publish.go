@@ -27,8 +27,9 @@ import (
 func openNames(n *Node) (*names.Service, error) {
 	cfg := n.cfg
 	return names.Open(names.Config{
-		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Remotes: cfg.Remotes, Namespaces: cfg.Namespaces,
-		Grace: cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
+		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Namespaces: cfg.Namespaces,
+		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
+		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
 	}, namesHost{n})
 }
 
@@ -155,7 +156,7 @@ func (n *Node) Unpublish(ctx context.Context, target source.Target, waiting func
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
-	return n.names.Expand(ctx, prefix, n.cfg.Key.Fingerprint(token), waiting)
+	return n.names.Expand(ctx, prefix, n.fingerprint(token), waiting)
 }
 
 // namesHost is the node as its service for names sees it.

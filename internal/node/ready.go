@@ -38,6 +38,13 @@ func (n *Node) Ready(ctx context.Context) error {
 	}
 }
 
+// Isolated reports whether the node is known to be out of touch with a majority of its site.
+func (n *Node) Isolated(ctx context.Context) bool {
+	var why string
+	err := n.loop.CallWithin(ctx, func() { why = n.core.View().Isolated })
+	return err == nil && why != ""
+}
+
 // checkAddress fails if the machine no longer has the address that the node listens on. The socket reports nothing
 // when that happens, and the node's links to itself do not use the network.
 func checkAddress(ip netip.Addr) error {
@@ -49,7 +56,8 @@ func checkAddress(ip netip.Addr) error {
 	const discardPort = 9
 	conn, err := net.DialUDP("udp", local, net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, discardPort)))
 	if err != nil {
-		return fmt.Errorf("the --listen address %s cannot be used (%w); if the machine has a new one, restart with that",
+		return fmt.Errorf("the --listen address %s cannot be used (%w); "+
+			"to follow a change of address, give --listen an interface, a network or just a port",
 			ip, rootCause(err))
 	}
 	return conn.Close()

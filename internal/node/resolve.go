@@ -14,7 +14,7 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
 		token = "" // The hub's token is never sent to a bare server.
 	}
-	return wire.Question{Target: target, Credential: n.cfg.Key.Fingerprint(token)}
+	return wire.Question{Target: target, Credential: n.fingerprint(token)}
 }
 
 // lookUp puts one question to the site, and waits for the final answer. Only Resolve decides what a caller may have.

@@ -31,6 +31,10 @@ func (r *rosterFile) read() membership.Record {
 		return membership.Record{}
 	}
 	record := state.ReadRoster(r.cfg.Data, r.cfg.Site)
+	// A site of one must not wait for its own old address. In a larger site, only a quorum may replace a voter.
+	if len(record.Members) == 1 && record.Members[0] == r.cfg.MovedFrom {
+		record.Members[0] = r.cfg.Listen
+	}
 	r.members = record.Members
 	return record
 }

@@ -63,7 +63,7 @@ func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 	if len(files) == 0 && len(n.resolver.questions) > 0 {
 		return "waiting for a listing from the origin or from peers; the pull itself says why"
 	}
-	if limit := n.cfg.DownloadRate; limit > 0 && pace.Rate > limit*3/4 {
+	if limit := n.reloaded.Load().DownloadRate; limit > 0 && pace.Rate > limit*3/4 {
 		return "bound by this node's --download-rate of " + humanize.IBytes(uint64(limit)) + "/s"
 	}
 	return n.core.Diagnose(pace)

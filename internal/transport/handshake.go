@@ -32,7 +32,7 @@ func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 		return nil, wire.Hello{}, err
 	}
 	l.socket.Store(&conn)
-	s := secure(conn, tls.Client, t.cfg.TLS)
+	s := secure(conn, tls.Client, t.credentials.current())
 	hello, err := t.greet(ctx, s, l.Purpose())
 	if err == nil && hello.Site != l.Site() {
 		s.close()

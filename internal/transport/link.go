@@ -87,6 +87,8 @@ func (l *link) start(s *stream) { l.transport.running.Go(func() { l.run(s) }) }
 
 func (l *link) run(s *stream) {
 	context.AfterFunc(l.ctx, s.close)
+	l.transport.credentials.admit(s)
+	defer l.transport.credentials.forget(s)
 	l.enqueue(func(q *queue) { q.stream = s })
 	r := reader{link: l, stream: s}
 	var err error

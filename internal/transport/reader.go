@@ -112,7 +112,7 @@ func (r *reader) readData(length int) error {
 // fill reads a frame's data, no faster than the download rate. To the sender, that looks like a slower link.
 func (r *reader) fill(data []byte) error {
 	for len(data) > 0 {
-		n, err := r.link.transport.intake.take(r.link.ctx, len(data))
+		n, err := r.link.transport.intake.Load().take(r.link.ctx, len(data))
 		if err == nil {
 			err = r.stream.readData(data[:n], &r.link.progress)
 		}

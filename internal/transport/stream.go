@@ -26,6 +26,7 @@ var buffers = sync.Pool{New: func() any { return new([bufferLength]byte) }}
 type stream struct {
 	io.ReadWriter // plaintext
 	socket        net.Conn
+	session       *tls.Conn // nil on a link to the node itself
 	header        [wire.HeaderLength]byte
 	window        window       // It belongs to the goroutine that writes.
 	costs         costs        // So does this.
@@ -37,7 +38,8 @@ func plain(conn net.Conn) *stream { return &stream{ReadWriter: conn, socket: con
 func secure(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) *stream {
 	limitUnsent(conn)
 	below := &batcher{Conn: conn}
-	return &stream{ReadWriter: batched{side(below, cfg), below}, socket: conn}
+	session := side(below, cfg)
+	return &stream{ReadWriter: batched{session, below}, socket: conn, session: session}
 }
 
 // close skips TLS's goodbye, which can block; frames delimit themselves.

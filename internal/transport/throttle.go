@@ -22,15 +22,15 @@ const (
 type throttle struct {
 	limiter *rate.Limiter
 	slice   int
-	waited  atomic.Int64 // nanoseconds, summed over links
+	waited  *atomic.Int64 // nanoseconds, summed over links
 }
 
-func newThrottle(bytesPerSecond int64) *throttle {
+func newThrottle(bytesPerSecond int64, waited *atomic.Int64) *throttle {
 	if bytesPerSecond <= 0 {
 		return nil
 	}
 	slice := int(min(max(bytesPerSecond/slicesPerSecond, 1), 1<<30/burstSlices))
-	return &throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSlices*slice), slice: slice}
+	return &throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSlices*slice), slice: slice, waited: waited}
 }
 
 // take waits for the next slice of so many bytes, and returns its length.
@@ -62,7 +62,7 @@ func (t *throttle) write(ctx context.Context, w io.Writer, p []byte) error {
 // It returns when the rate allows for them, or ctx ends.
 func (t *Transport) AwaitDownload(ctx context.Context, bytes int) {
 	for bytes > 0 {
-		n, err := t.intake.take(ctx, bytes)
+		n, err := t.intake.Load().take(ctx, bytes)
 		if err != nil {
 			return
 		}
@@ -71,9 +71,10 @@ func (t *Transport) AwaitDownload(ctx context.Context, bytes int) {
 }
 
 // UploadWait returns how long uploads have waited for Config.UploadRate, summed over links.
-func (t *Transport) UploadWait() time.Duration {
-	if t.throttle == nil {
-		return 0
-	}
-	return time.Duration(t.throttle.waited.Load())
+func (t *Transport) UploadWait() time.Duration { return time.Duration(t.uploadWait.Load()) }
+
+// SetRates replaces Config.UploadRate and Config.DownloadRate, from each link's next frame on.
+func (t *Transport) SetRates(upload, download int64) {
+	t.throttle.Store(newThrottle(upload, &t.uploadWait))
+	t.intake.Store(newThrottle(download, new(atomic.Int64)))
 }

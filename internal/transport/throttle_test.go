@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +26,7 @@ func TestThrottleKeepsItsRateAndLeavesNoLinkSilent(t *testing.T) {
 	const links = 128
 	for _, rate := range []int64{256 << 10, 10 << 20, 1 << 30} {
 		synctest.Test(t, func(t *testing.T) {
-			throttle, began, frame := newThrottle(rate), time.Now(), make([]byte, wire.MaxData)
+			throttle, began, frame := newThrottle(rate, new(atomic.Int64)), time.Now(), make([]byte, wire.MaxData)
 			var writers sync.WaitGroup
 			for range links {
 				writers.Go(func() {

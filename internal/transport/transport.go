@@ -73,8 +73,10 @@ type Transport struct {
 	running  sync.WaitGroup
 
 	handshakes, accepted *crowd
-	bulk                 *semaphore.Weighted // see bulkBudget
-	throttle, intake     *throttle           // of uploads and of downloads
+	bulk                 *semaphore.Weighted      // see bulkBudget
+	throttle, intake     atomic.Pointer[throttle] // of uploads and of downloads
+	uploadWait           atomic.Int64             // nanoseconds, summed over links
+	credentials          credentials
 
 	sentData, sentControl atomic.Int64
 	// pacedWriters counts the paced links that have something to send.
@@ -85,9 +87,9 @@ type Transport struct {
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		cfg: cfg, handshakes: newCrowd(maxHandshakes), accepted: newCrowd(maxAccepted),
-		bulk: semaphore.NewWeighted(bulkBudget), throttle: newThrottle(cfg.UploadRate),
-		intake: newThrottle(cfg.DownloadRate),
+		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS},
 	}
+	t.SetRates(cfg.UploadRate, cfg.DownloadRate)
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	if !cfg.Self.IsValid() {
 		return t, nil
@@ -148,7 +150,7 @@ func (t *Transport) accept() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		s := secure(conn, tls.Server, t.cfg.TLS)
+		s := secure(conn, tls.Server, t.credentials.current())
 		t.handshakes.enter(s)
 		t.running.Go(func() { t.serve(s) })
 	}

@@ -189,7 +189,7 @@ func (l *link) writeData(s *stream, out *bytes.Buffer, kind byte, frames []byte)
 	length, start := len(frames)-headroom, header-out.Len()
 	copy(frames[start:], out.Bytes())
 	wire.PutHeader(frames[header:], kind, length)
-	if throttle := l.transport.throttle; throttle != nil {
+	if throttle := l.transport.throttle.Load(); throttle != nil {
 		return throttle.write(l.ctx, s, frames[start:])
 	}
 	_, err := s.Write(frames[start:])

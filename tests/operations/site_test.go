@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -214,8 +215,26 @@ func (n *node) command(args ...string) *exec.Cmd {
 type process struct {
 	site   *site
 	cmd    *exec.Cmd
-	output bytes.Buffer
+	output transcript
 	exited chan struct{}
+}
+
+// transcript is a process's output, which a test may read while the process writes.
+type transcript struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (t *transcript) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(p)
+}
+
+func (t *transcript) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
 }
 
 func (s *site) launch(cmd *exec.Cmd) *process {

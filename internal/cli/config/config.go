@@ -80,7 +80,8 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.SortFlags = false
 	f.StringVar(&s.Data, dataFlag, "", "the node's data `DIR` (default "+SystemData+" if it exists, else ~/.cache/kettle)")
 	f.StringVar(&s.Site, "site", "", "`NAME` of the site: the machines that share one link to the origin")
-	f.StringVar(&s.Listen, "listen", "", "`IP:PORT` at which other nodes reach this one")
+	f.StringVar(&s.Listen, "listen", "",
+		"`ADDRESS` at which other nodes reach this one: IP:PORT, INTERFACE:PORT, CIDR:PORT, HOST:PORT or just PORT")
 	f.StringSliceVar(&s.Join, "join", nil, "a few nodes of the site, as `HOST:PORT,...`; may include this one")
 	f.IntVar(&s.BootstrapExpect, "bootstrap-expect", 0,
 		"fewest `NODES` with which the site may start, so that a seed that has lost its disk cannot start a second one")

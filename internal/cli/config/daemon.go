@@ -41,8 +41,13 @@ type Resolver interface {
 
 // Daemon checks every setting that a daemon needs, and resolves its addresses.
 func (s Settings) Daemon(ctx context.Context, dns Resolver) (Addresses, error) {
+	return s.DaemonAt(ctx, dns, netip.Addr{})
+}
+
+// DaemonAt is Daemon for one that listens on an IP address already, and keeps it if --listen still allows that.
+func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr) (Addresses, error) {
 	var a Addresses
-	err := errors.Join(s.checkPlain(), s.CheckHub(), a.bind(s))
+	err := errors.Join(s.checkPlain(), s.CheckHub(), a.bind(ctx, dns, s, current))
 	if err == nil {
 		err = errors.Join(a.join(ctx, dns, s.Join), a.remotes(ctx, dns, s.Site, s.Remotes))
 	}
@@ -99,18 +104,13 @@ func checkSite(flag, name string) error {
 	return nil
 }
 
-func (a *Addresses) bind(s Settings) (err error) {
-	if s.Listen == "" {
-		return errors.New("--listen is required; give the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400")
+func (a *Addresses) bind(ctx context.Context, dns Resolver, s Settings, current netip.Addr) error {
+	spec, err := parseListen(s.Listen)
+	if err != nil {
+		return err
 	}
-	// The listen address is also the node's name among its peers.
-	a.Listen, err = netip.ParseAddrPort(s.Listen)
-	if err != nil || a.Listen.Port() == 0 || !wire.ValidAddr(a.Listen) {
-		return fmt.Errorf("--listen needs the IP:PORT at which other nodes reach this one, such as 10.0.0.5:7400, not %q", s.Listen)
-	}
-	if a.Listen.Addr().IsUnspecified() {
-		return fmt.Errorf("--listen needs one of this machine's own addresses in place of %s, since other nodes "+
-			"know this one by it; `hostname -I` lists them", a.Listen.Addr())
+	if a.Listen, err = spec.choose(ctx, dns, s.Join, current); err != nil {
+		return err
 	}
 	if a.Endpoint, err = netip.ParseAddrPort(cmp.Or(s.Endpoint, DefaultEndpoint)); err != nil {
 		return fmt.Errorf("--endpoint needs an IP:PORT, such as %s, not %q", DefaultEndpoint, s.Endpoint)
@@ -163,19 +163,30 @@ func (a *Addresses) remotes(ctx context.Context, dns Resolver, own string, remot
 		if err != nil {
 			return fmt.Errorf("--remote %s: %w", site, err)
 		}
-		if len(found) > 0 {
-			a.Remotes[site] = append(a.Remotes[site], found...)
-		}
+		a.Remotes[site] = append(a.Remotes[site], found...) // A site stays listed while none of its names resolves.
 	}
 	return nil
+}
+
+// remoteSites returns the names of the other sites, in order.
+func (s Settings) remoteSites() (sites []string) {
+	for _, remote := range s.Remotes {
+		if site, _, _ := strings.Cut(remote, "="); site != s.Site {
+			sites = append(sites, site)
+		}
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }
 
 // resolve returns every address of every seed. Host names yield addresses of
 // the listener's family only: the others would be second names for one node.
 func (a *Addresses) resolve(ctx context.Context, dns Resolver, seeds []string) (found []netip.AddrPort, _ error) {
-	network := "ip6"
+	network := "ip" // while the listener is being chosen
 	if a.Listen.Addr().Is4() {
 		network = "ip4"
+	} else if a.Listen.IsValid() {
+		network = "ip6"
 	}
 	for _, seed := range seeds {
 		host, digits, _ := net.SplitHostPort(strings.TrimSpace(seed))

@@ -72,7 +72,11 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 		return append([]Finding{alone, e.checkHub(ctx)}, e.checkStorage(ctx)...)
 	}
 	var err error
-	if e.config, err = settings.Daemon(ctx, net.DefaultResolver); err != nil {
+	var current netip.AddrPort
+	if e.daemon != nil {
+		current, _ = netip.ParseAddrPort(e.daemon.Listen)
+	}
+	if e.config, err = settings.DaemonAt(ctx, net.DefaultResolver, current.Addr()); err != nil {
 		findings = append(findings, find("settings", Failed, "%v", err))
 		return append(append(findings, e.checkHub(ctx)), e.checkStorage(ctx)...)
 	}
@@ -151,7 +155,7 @@ func (e *exam) checkPorts(ctx context.Context) Finding {
 		return find("ports", Warning, "%s was not tried, since that takes the key", listen)
 	}
 	if p := e.probe(ctx, listen, e.Site); p.err != nil {
-		return find("ports", Failed, "this node's own %s: %v; if the key file is new, restart the daemon", listen, p.err)
+		return find("ports", Failed, "this node's own %s: %v; if the key file is new, reload or restart the daemon", listen, p.err)
 	}
 	if listen.Addr().IsLoopback() {
 		return find("ports", OK, "%s answers, but only to this machine", listen)

@@ -93,6 +93,12 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	}
 }
 
+// Reconfigure gives the other sites new seeds, and the links new rates.
+func (c *Coordinator) Reconfigure(remotes map[string][]wire.Addr, originRate, wanRate int64) {
+	c.sites.SetSeeds(remotes)
+	c.table.SetRates(originRate, wanRate)
+}
+
 // Roster returns the roster that this coordinator leads.
 func (c *Coordinator) Roster() *membership.Roster { return c.roster }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -34,6 +35,23 @@ func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *E
 	e.memory.load(saved)
 	e.seek(now, cfg.Seeds...)
 	return e
+}
+
+// SetSeeds replaces the seeds, as when their names have come to mean other addresses. The roster stays as it is, so no
+// voter is lost. A search that is under way starts again, since the seeds are part of its line of succession.
+func (e *Election) SetSeeds(now time.Time, seeds []wire.Addr) {
+	if slices.Equal(seeds, e.cfg.Seeds) {
+		return
+	}
+	e.cfg.Seeds = seeds
+	if e.roster != nil {
+		e.roster.cfg.Seeds = seeds
+	}
+	if e.search != nil {
+		e.search.end()
+		e.search = nil
+		e.seek(now, seeds...)
+	}
 }
 
 // Session returns the link on which to report, or nil. The first report on a new link must be a full one.

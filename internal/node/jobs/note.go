@@ -46,6 +46,6 @@ func (c *Worker) releaseNumber(target source.Target, l source.Listing) uint64 {
 	if l.Origin() != source.HubOrigin && len(l.Files) > 0 {
 		name = fmt.Sprintln("release", target, l.Files[0].Key) + l.Commit
 	}
-	sum := c.cfg.Key.Fingerprint(name)
+	sum := c.cfg.Fingerprint(name)
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
-	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -35,8 +34,9 @@ type Host interface {
 // Config is a job worker's settings.
 type Config struct {
 	Labels wire.Labels
-	Key    auth.Key
-	Log    *slog.Logger
+	// Fingerprint is a hash that is keyed with the fleet key.
+	Fingerprint func(text string) [16]byte
+	Log         *slog.Logger
 }
 
 // Worker answers job polls. The loop owns it, except where mu says otherwise.

@@ -40,8 +40,9 @@ import (
 type Config struct {
 	Data, Site, Rack string
 	// Self is unset for a node without peers.
-	Self    wire.Addr
-	Remotes map[string][]wire.Addr
+	Self wire.Addr
+	// Remotes returns the other sites' seeds, which may change.
+	Remotes func() map[string][]wire.Addr
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
 	// Grace is how long a release may lack a keeper before another is found.

@@ -96,9 +96,11 @@ func (r *registrar) enlist(everyone bool) (members, sites []*poller) {
 			delete(r.members, addr)
 		}
 	}
-	for site, seeds := range r.cfg.Remotes {
+	for site, seeds := range r.cfg.Remotes() {
 		if r.sites[site] == nil && len(seeds) > 0 {
 			r.sites[site] = r.startPoller(site, seeds)
+		} else if len(seeds) > 0 {
+			r.sites[site].seeds = seeds
 		}
 	}
 	return slices.Collect(maps.Values(r.members)), slices.Collect(maps.Values(r.sites))

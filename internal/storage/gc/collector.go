@@ -69,16 +69,33 @@ type Collector struct {
 	keeps                    chan *wire.Keep
 	nudge                    chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
+	quota, keepFree          atomic.Int64 // the limits in force
 }
 
 // New returns a collector, and holds its store to the quota.
 func New(cfg Config, host Host) *Collector {
-	cfg.Store.SetQuota(cfg.Quota)
-	return &Collector{
+	j := &Collector{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
 		holds: hold.Open(cfg.Data, cfg.Store, cfg.Log), deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
+	j.storeLimits(cfg.Quota, cfg.KeepFree)
+	return j
+}
+
+// SetLimits replaces Config.Quota and Config.KeepFree, and has the patrol apply them at once.
+func (j *Collector) SetLimits(quota, keepFree int64) {
+	j.storeLimits(quota, keepFree)
+	select {
+	case j.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (j *Collector) storeLimits(quota, keepFree int64) {
+	j.cfg.Store.SetQuota(quota)
+	j.quota.Store(quota)
+	j.keepFree.Store(keepFree)
 }
 
 // Holds returns the node's holds. The host must count their files as wanted.
@@ -106,7 +123,10 @@ func (j *Collector) Await(ctx context.Context) error {
 func (j *Collector) Patrol(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := sweepPause
-		err := j.onDuty(ctx, func() error { return j.sweep(ctx) })
+		var err error
+		if j.quota.Load() > 0 || j.keepFree.Load() > 0 {
+			err = j.onDuty(ctx, func() error { return j.sweep(ctx) })
+		}
 		if errors.Is(err, errNoCoordinator) {
 			pause = time.Second
 		} else if err != nil && ctx.Err() == nil {
@@ -140,7 +160,7 @@ func (j *Collector) sweep(ctx context.Context) error {
 // excess returns by how much the store is over its limits.
 func (j *Collector) excess() (need evict.Room, err error) {
 	need, err = j.shortage()
-	need.Disk += j.cfg.KeepFree
+	need.Disk += j.keepFree.Load()
 	return need, err
 }
 

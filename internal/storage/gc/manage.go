@@ -42,7 +42,7 @@ func (j *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 
 // Usage says how full the store is.
 func (j *Collector) Usage() (u inventory.Usage, err error) {
-	u.Quota = j.cfg.Quota
+	u.Quota = j.quota.Load()
 	u.Files, u.Bytes = j.cfg.Store.Size()
 	u.Free, err = j.cfg.Store.Free()
 	return u, err

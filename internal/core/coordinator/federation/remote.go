@@ -68,11 +68,16 @@ type Supplier struct {
 func New(dialer wire.Dialer, seeds map[string][]wire.Addr) Sites {
 	var sites Sites
 	for _, name := range slices.Sorted(maps.Keys(seeds)) {
-		if len(seeds[name]) > 0 {
-			sites = append(sites, &Site{Name: name, dialer: dialer, seeds: seeds[name]})
-		}
+		sites = append(sites, &Site{Name: name, dialer: dialer, seeds: seeds[name]})
 	}
 	return sites
+}
+
+// SetSeeds replaces the sites' seeds, which are used from the next connection on.
+func (sites Sites) SetSeeds(seeds map[string][]wire.Addr) {
+	for _, s := range sites {
+		s.seeds = seeds[s.Name]
+	}
 }
 
 // Reachable reports whether the site answers.
@@ -122,6 +127,10 @@ func (s *Site) poll(now time.Time, keys []source.Key) {
 	}
 	if s.link == nil {
 		addrs := slices.Concat(s.learnt, s.seeds)
+		if len(addrs) == 0 {
+			s.trouble = fmt.Sprintf("remote site %q: none of its seeds' names resolves", s.Name)
+			return
+		}
 		s.link = s.dialer.Dial(addrs[s.attempts%len(addrs)], s.Name, wire.ForRemote)
 		s.attempts++
 	}

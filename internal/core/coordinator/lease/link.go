@@ -61,6 +61,16 @@ func (t *Table) importLink(site string) *importLink {
 	return t.imports[site]
 }
 
+// SetRates replaces Config.OriginRate and Config.WANRate. Leases that are under way are not affected.
+func (t *Table) SetRates(originRate, wanRate int64) {
+	t.cfg.OriginRate = originRate
+	t.cfg.WANRate = wanRate
+	t.origin.bucket.Rate = originRate
+	for _, link := range t.imports {
+		link.bucket.Rate = wanRate
+	}
+}
+
 // route returns the way by which a lease's pieces come.
 func (t *Table) route(w wire.Lease) *uplink.Route {
 	if w.Site == "" {

@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"crypto/tls"
+	"sync"
+)
+
+// credentials are the keys that the node proves and accepts now, and what the peer of each open link has proven. Links
+// last for weeks, so a key that is withdrawn must end the links that were made with it.
+type credentials struct {
+	mu     sync.Mutex
+	config *tls.Config
+	peers  map[*stream]tls.ConnectionState
+}
+
+func (c *credentials) current() *tls.Config {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.config
+}
+
+// admit starts to watch a stream. It closes the stream if the peer's key was withdrawn during the handshake.
+func (c *credentials) admit(s *stream) {
+	if s.session == nil {
+		return
+	}
+	state := s.session.ConnectionState()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peers == nil {
+		c.peers = map[*stream]tls.ConnectionState{}
+	}
+	c.peers[s] = state
+	c.review(s)
+}
+
+func (c *credentials) forget(s *stream) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.peers, s)
+}
+
+func (c *credentials) review(s *stream) {
+	if verify := c.config.VerifyConnection; verify != nil && verify(c.peers[s]) != nil {
+		s.close()
+	}
+}
+
+// SetTLS replaces Config.TLS, and ends the links whose peers it would not accept.
+func (t *Transport) SetTLS(config *tls.Config) {
+	c := &t.credentials
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.config = config
+	for s := range c.peers {
+		c.review(s)
+	}
+}
