@@ -6,20 +6,21 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// agreementWait is how long a sealed file waits for its coordinator's word.
+// agreementWait is the longest that a sealed file waits for the coordinator to confirm its identifier.
 const agreementWait = 2 * time.Second
 
-// AwaitAgreement calls done once a wanted file that has just been sealed may be delivered.
-// A digest settles that at once. For a URL key the coordinator first compares the
-// identifier with the other members', and if they differ Host.Failed comes instead.
-// A node that has no coordinator does not wait for one.
+// AwaitAgreement calls done once a wanted file that has just been sealed may be delivered. If the origin gave a digest,
+// the seal has checked it, and done is called at once. A file with a URL key has no digest, so the coordinator first
+// compares its identifier with those of the other members. If they differ, Host.Failed is called instead of done. A
+// node that has no coordinator does not wait for one.
 func (n *Node) AwaitAgreement(key source.Key, done func()) {
 	h := n.holdings[key]
 	if key.Kind != source.URL || h == nil || !h.want.Any() || n.election.Seeking() {
 		done()
 		return
 	}
-	h.onAgreed, h.agreeBy = done, n.now.Add(agreementWait)
+	h.onAgreed = done
+	h.agreeBy = n.now.Add(agreementWait)
 	n.touch(h, true)
 }
 

@@ -5,12 +5,12 @@ import "time"
 // pauseThreshold is how late a wake-up may be before the process counts as having been paused.
 const pauseThreshold = 100 * time.Millisecond
 
-// clock is the time that all of a member's decisions use. It stops while the process is not running, for instance
-// under SIGSTOP or in a suspended virtual machine. A node therefore never mistakes its own pause for the silence of
-// another node, and no timeout has to be corrected afterwards.
+// clock is the time that all of a node's decisions use. It stops while the process is not running, for instance under
+// SIGSTOP or in a suspended virtual machine. A node therefore never mistakes its own pause for the silence of another
+// node, and no timeout has to be corrected afterwards.
 //
-// The rest of the world does go on during a pause. Whatever may have become untrue meanwhile is dealt with by the
-// Woke methods of the election and the coordinator.
+// The rest of the world does go on during a pause. Whatever may have become untrue meanwhile is dealt with by the Woke
+// methods of the election and the coordinator.
 type clock struct {
 	// paused is the total length of all pauses so far.
 	paused time.Duration

@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Pace is how pieces have been arriving lately, as the shell measures it.
+// Pace is how pieces have been arriving lately, as measured by the daemon.
 type Pace struct {
 	// Rate is in bytes a second.
 	Rate int64
@@ -18,8 +18,8 @@ type Pace struct {
 	Storing float64
 }
 
-// Diagnose says in a sentence what bounds the node's downloads, given that none
-// has a reason for Waiting. With no download under way it says nothing.
+// Diagnose says in a sentence what limits the speed of the node's downloads. Call it only if [Node.Waiting] gives no
+// reason for any file. It returns an empty string if no download is under way.
 func (n *Node) Diagnose(pace Pace) string {
 	backlog := n.swarm.Backlog()
 	if backlog.Lacking > 0 {
@@ -40,22 +40,28 @@ func diagnose(pace Pace, backlog swarm.Backlog, intake wire.Intake) string {
 	behind := backlog.Offered-backlog.Asked > pace.Rate || backlog.Offered == backlog.Lacking
 	switch {
 	case behind && pace.Storing > 0.75:
-		return fmt.Sprintf("bound by this machine's disk or CPU at %s: neighbours send faster than it can hash and write", rate)
+		return fmt.Sprintf("bound by this machine's disk or CPU at %s: "+
+			"neighbours send faster than it can hash and write", rate)
 	case behind && backlog.Suppliers > 2:
-		return fmt.Sprintf("bound by this node's own link at %s, unless all %d neighbours that have %s ready for it are slow or have an --upload-rate",
+		return fmt.Sprintf("bound by this node's own link at %s, "+
+			"unless all %d neighbours that have %s ready for it are slow or have an --upload-rate",
 			rate, backlog.Suppliers, size(backlog.Offered))
 	case behind:
-		return fmt.Sprintf("bound by one link at %s: this node's own, or that of the few neighbours with %s ready for it, which may have an --upload-rate",
+		return fmt.Sprintf("bound by one link at %s: this node's own, "+
+			"or that of the few neighbours with %s ready for it, which may have an --upload-rate",
 			rate, size(backlog.Offered))
 	case intake.Limit > 0:
-		return fmt.Sprintf("bound by the site's --origin-rate of %s/s; this node keeps up, at %s", size(intake.Limit), rate)
+		return fmt.Sprintf("bound by the site's --origin-rate of %s/s; this node keeps up, at %s",
+			size(intake.Limit), rate)
 	case intake.Origin && intake.Remote:
-		return fmt.Sprintf("bound by the site's links to the origin and to other sites; this node keeps up, at %s", rate)
+		return fmt.Sprintf("bound by the site's links to the origin and to other sites; "+
+			"this node keeps up, at %s", rate)
 	case intake.Origin:
 		return fmt.Sprintf("bound by the site's link to the origin; this node keeps up, at %s", rate)
 	case intake.Remote:
 		return fmt.Sprintf("bound by the links from other sites; this node keeps up, at %s", rate)
 	default:
-		return fmt.Sprintf("bound by the nodes that hold the missing pieces, which are still passing them on; this node keeps up, at %s", rate)
+		return fmt.Sprintf("bound by the nodes that hold the missing pieces, which are still passing them on; "+
+			"this node keeps up, at %s", rate)
 	}
 }

@@ -12,11 +12,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// This file is the member's part as a helper: it fetches pieces of a file that only others want, and serves them from
-// a cache. It drops a piece only when the coordinator says so, since it cannot know who else has the piece.
+// A helper is a node that fetches pieces of a file that only other nodes want, and serves them from a cache in memory.
+// It drops a piece only when the coordinator says so, since it cannot know who else has the piece.
 
-// helpAbandonedAfter is how long a helper keeps a file that nobody trades in and no lease concerns. The coordinator
-// normally ends the help much sooner, but one of an older release does not know how.
+// helpAbandonedAfter is how long a helper keeps a file for which it has no lease and no peer. The coordinator normally
+// ends the help much sooner, but a coordinator of an older release does not know how.
 const helpAbandonedAfter = 10 * time.Minute
 
 // lentRecord is the pieces of one file that this node has taken from the origin for other sites. A new coordinator is
@@ -84,7 +84,8 @@ func (n *Node) cacheHasRoom(granted wire.Lease) bool {
 		if h.helping != wire.Cached {
 			continue
 		}
-		layout, pieces := h.key.Layout(), n.swarm.Held(h.key).Clone()
+		layout := h.key.Layout()
+		pieces := n.swarm.Held(h.key).Clone()
 		for _, l := range append(slices.Clip(n.leases), &lease{Lease: granted}) {
 			for piece := l.First; l.Key == h.key && piece < l.First+l.Count; piece++ {
 				pieces.Set(uint(piece))
@@ -118,7 +119,8 @@ func (n *Node) copyFromPeers(h *holding) {
 	n.tellSwarm(h)
 }
 
-// tellSwarm says whether the swarm should get a file's pieces from peers. They cannot be written to a cache.
+// tellSwarm tells the swarm whether to download the file from peers. A file in the helper's cache is left alone,
+// because pieces from peers can only be written to the store.
 func (n *Node) tellSwarm(h *holding) {
 	if !h.open || h.helping == wire.Cached || h.storing {
 		return

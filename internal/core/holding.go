@@ -12,32 +12,32 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// holding is a file that the node has on disk, or wants.
+// holding is this node's record of a file that it has on disk, or wants.
 type holding struct {
 	key   source.Key
 	state wire.State
 	id    manifest.Hash
-	// bits are the pieces of a closed, partial file. The swarm has an open one's.
+	// bits are the pieces held of a partial file while it is closed. While it is open, the swarm keeps track of them.
 	bits    wire.Bits
 	want    wire.Want
-	audited int // while it is doubted
+	audited int // in state Doubted, how many pieces from the start an audit has confirmed
 
 	helping wire.Helping
 	storing bool // its cached pieces are moving into the store
 	copying bool // it is taking the whole file from its peers, as Help.Store asks
 
 	open    bool
-	queued  bool // to be opened for another node
+	queued  bool // it is waiting to be opened for another node
 	sealing bool
 	used    time.Time
-	waiting string // the coordinator's last notice
+	waiting string // why the file is not moving, as the coordinator last said
 
-	onAgreed func() // see Node.AwaitAgreement
+	onAgreed func() // set by Node.AwaitAgreement, and called at agreeBy at the latest
 	agreeBy  time.Time
 
-	changed       bool      // since it was last reported
+	changed       bool      // it has changed since it was last reported
 	listed        bool      // the coordinator has been told of it in this session
-	askedForPeers time.Time // when it was last reported lonely or starved
+	askedForPeers time.Time // when a report last asked for more peers for it
 }
 
 func (n *Node) holding(key source.Key) *holding {
@@ -54,13 +54,15 @@ func (n *Node) Stored(key source.Key, state wire.State, id manifest.Hash) {
 		n.stopHelping(h)
 	}
 	if !h.open {
-		h.state, h.id, h.bits = state, id, nil
+		h.state = state
+		h.id = id
+		h.bits = nil
 		n.touch(h, true)
 	}
 }
 
-// Want says how the node wants a file. Each call with a want ends in the file's
-// being sealed anew, or in Host.Failed.
+// Want says whether and how this machine wants a file. Each call that wants the file ends either with a new seal, even
+// if the file was sealed before, or with Host.Failed.
 func (n *Node) Want(key source.Key, want wire.Want) {
 	if !want.Any() && n.holdings[key] == nil {
 		return
@@ -75,10 +77,11 @@ func (n *Node) Want(key source.Key, want wire.Want) {
 	if want.Any() {
 		n.wanted++
 	}
-	h.want, h.used = want, n.now
-	h.onAgreed = nil // A new want needs a new seal.
-	// The end of the node's last download is reported at once. The next pull may evict, and keepers are chosen among
-	// the copies that the coordinator knows to be sealed.
+	h.want = want
+	h.used = n.now
+	h.onAgreed = nil // The caller must wait for the new seal.
+	// The end of the node's last download is reported at once. The next pull may evict files, and the coordinator
+	// chooses who keeps each file among the copies that it knows to be sealed.
 	n.touch(h, h.state != wire.Sealed || n.wanted == 0)
 	if want.Any() && h.helping == wire.Cached {
 		n.storeCached(h)
@@ -91,31 +94,34 @@ func (n *Node) Want(key source.Key, want wire.Want) {
 	}
 }
 
-// Hasten says that somebody waits for the first piece of a wanted file.
+// Hasten says that a caller is waiting for the first piece of a wanted file, so that it is downloaded first.
 func (n *Node) Hasten(key source.Key) { n.swarm.Hasten(key) }
 
 func (n *Node) openFile(h *holding, create bool) {
 	h.used = n.now
 	if !h.open {
-		h.open, n.open = true, append(n.open, h)
+		h.open = true
+		n.open = append(n.open, h)
 		n.swarm.Add(h.key)
 		n.host.Open(h.key, create)
 	}
 }
 
-// Loaded says what an open file now holds: the state is Partial, Doubted or
-// Sealed, or Gone if it could not be kept open. Proven is set if this is the
-// result of Host.Seal. The member keeps held.
+// Loaded says what an open file now holds. The state is Partial, Doubted or Sealed, or Gone if the file could not be
+// kept open. Proven is set if this is the result of Host.Seal. The node takes ownership of held.
 func (n *Node) Loaded(key source.Key, state wire.State, held *bitset.BitSet, id manifest.Hash, proven bool) {
 	h := n.holdings[key]
 	if h == nil || !h.open {
 		return
 	}
-	// A download that ends is no news to hurry with: its pieces have been reported.
-	// But the coordinator has to compare the identifiers of a URL key.
+	// A finished download need not be reported at once, since its pieces have been reported already. The exception is a
+	// file with a URL key, whose identifier the coordinator has to compare with those of the other copies.
 	finished := h.state == wire.Partial && state == wire.Sealed
 	n.touch(h, !finished || key.Kind == source.URL)
-	h.state, h.id, h.bits, h.used = state, id, nil, n.now
+	h.state = state
+	h.id = id
+	h.bits = nil
+	h.used = n.now
 	if state != wire.Sealed {
 		h.onAgreed = nil
 	}
@@ -142,7 +148,7 @@ func (n *Node) Loaded(key source.Key, state wire.State, held *bitset.BitSet, id 
 	n.startLeases(h)
 }
 
-// Fetched says that a piece from the origin is held.
+// Fetched says that a piece from the origin has been stored.
 func (n *Node) Fetched(key source.Key, piece int) {
 	if slices.ContainsFunc(n.leases, func(l *lease) bool { return l.Key == key && l.Lent }) {
 		n.noteLent(key, piece)
@@ -151,7 +157,7 @@ func (n *Node) Fetched(key source.Key, piece int) {
 	n.gained(key)
 }
 
-// Audited says that an audit has found no difference before a piece.
+// Audited says that an audit has compared all the pieces before the given one with the origin, and found them equal.
 func (n *Node) Audited(key source.Key, before int) {
 	if h := n.holdings[key]; h != nil {
 		h.audited = before
@@ -159,7 +165,7 @@ func (n *Node) Audited(key source.Key, before int) {
 	}
 }
 
-// Saved says what coding did for the piece that answers a request. It comes before Arrived.
+// Saved says how many bytes coding saved on the piece that answers a request. Call it before Arrived.
 func (n *Node) Saved(link wire.Link, request uint32, saving swarm.Saving) {
 	n.swarm.Saved(link, request, saving)
 }
@@ -193,7 +199,7 @@ func (n *Node) seal(h *holding) {
 	n.host.Seal(h.key)
 }
 
-// Use says who is using a file: a caller on this machine, or the swarm.
+// Use reports whether a caller on this machine wants a file, and whether it is being opened, sealed or traded.
 func (n *Node) Use(key source.Key) (wanted, traded bool) {
 	h := n.holdings[key]
 	if h == nil {
@@ -221,7 +227,8 @@ func (n *Node) closeFile(h *holding) {
 			n.revoke(l.ID)
 		}
 	}
-	h.open, h.sealing = false, false
+	h.open = false
+	h.sealing = false
 	h.helping = wire.NotHelping
 	h.storing = false
 	h.copying = false
@@ -246,7 +253,7 @@ func (n *Node) notice(msg *wire.Notice) {
 	}
 }
 
-// Waiting says why a wanted file is not moving, or nothing.
+// Waiting says why a wanted file is not moving. It returns an empty string if no reason is known.
 func (n *Node) Waiting(key source.Key) string {
 	h := n.holdings[key]
 	switch {

@@ -10,36 +10,36 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Host does a member's I/O. No method blocks or calls back: results come later,
-// as inputs. Disk operations on one file take effect in order.
+// Host does a node's I/O. No method may block or call the Node. Each result is passed to the Node later, through the
+// method that is named below. Disk operations on one file take effect in order.
 type Host interface {
 	swarm.Host
 
 	// Open opens a file, creating it only if create is set. Loaded follows.
 	Open(key source.Key, create bool)
-	// Seal proves a file whose pieces are all held. Loaded follows.
+	// Seal checks the digest of a file whose pieces are all held, and makes the file durable. Loaded follows.
 	Seal(key source.Key)
-	// Close closes a file, or empties the cache of it.
+	// Close closes a file. If the file is in the helper's cache, its pieces are dropped.
 	Close(key source.Key)
 
-	// OpenCache has a file's pieces kept in the helper's cache, with effect at once. If Open follows without a Close,
-	// the cached pieces move into the store, and are served from the cache until then.
+	// OpenCache starts to keep a file's pieces in the helper's cache, with effect at once. If Open follows without a
+	// Close, the cached pieces move into the store, and are served from the cache until then.
 	OpenCache(key source.Key)
 	// DropCached removes pieces from the cache, with effect at once.
 	DropCached(key source.Key, pieces *bitset.BitSet)
 	// Locate finds out where a helper could get a wanted file. Send follows, with the Source.
 	Locate(key source.Key)
 
-	// Fetch works a lease from the origin. Fetched follows for each piece, then Returned.
+	// Fetch downloads a lease's pieces from the origin. Fetched follows for each piece, then Returned.
 	Fetch(lease wire.Lease)
-	// Abort breaks a fetch off. Returned still follows.
+	// Abort stops a Fetch early. Returned still follows.
 	Abort(id wire.LeaseID)
 
-	// Lookup puts a question to the origin. Send follows, with the Answer.
+	// Lookup asks the origin which files a name stands for. Send follows, with the Answer.
 	Lookup(msg *wire.Lookup)
-	// Recall searches the remembered listings. Send follows, with the Memory.
+	// Recall searches the listings that this node has saved. Send follows, with the Memory.
 	Recall(q wire.Question)
-	// Probe sees whether the hub answers at all. If it does, Send follows, with a Probe.
+	// Probe checks whether the hub answers at all. If it does, Send follows, with a Probe.
 	Probe()
 
 	// Answered passes on the site's reply to Ask.
@@ -52,10 +52,11 @@ type Host interface {
 	KeepReceipts(receipts map[source.Key]int64)
 }
 
-// JobWorker is the node's end of orders and surveys. Its methods do not call back.
+// JobWorker runs prefetch orders on this node, and describes the node for the live page. Its methods must not call the
+// Node.
 type JobWorker interface {
-	// Status carries out a job poll's orders, and describes the node.
+	// Status starts or renews the jobs for the orders in a poll, and returns the node's reply to it.
 	Status(poll *wire.JobPoll) *wire.NodeStatus
-	// Heard passes on a JobStatus or a Summary.
+	// Heard is given each JobStatus and Summary that the coordinator sends to this node.
 	Heard(msg wire.Message)
 }

@@ -11,14 +11,14 @@ import (
 const (
 	// defaultInventoryPage makes a page 32 KiB, which holds up a heartbeat for 13 ms on a link of 20 Mbit/s.
 	defaultInventoryPage = 4096
-	// firstPageShare is the part of a page that may go with a session's first report. A new coordinator reads the first
-	// reports of the whole site before it can work, so a longer inventory waits until it is asked for.
+	// A session's first report includes the inventory if that is at most 1/firstPageShare of a page. A new coordinator
+	// reads the first reports of the whole site before it can work, so a longer inventory waits until it is asked for.
 	firstPageShare = 16
 )
 
 // inventory is a member's progress in listing its stored files to the coordinator.
 type inventory struct {
-	// used is set if this session's coordinator is believed to take inventories.
+	// used is set if this session's coordinator is believed to accept inventories. Older releases do not.
 	used bool
 	// unlisted are the files that were only stored when the session began. Some may have been reported since.
 	unlisted []*holding

@@ -24,7 +24,8 @@ func (n *Node) accept(granted wire.Lease) {
 	n.startLeases(h)
 }
 
-// takes reports whether the node has a reason to work a lease on the file, and knows where to get the pieces.
+// takes reports whether the node should accept a lease: it must want the file or be a helper for it, and must know
+// where to get the pieces.
 func (h *holding) takes(l wire.Lease) bool {
 	if l.Source != nil {
 		return h.helping != wire.NotHelping && l.Source.Usable() && (!l.Audit || h.state == wire.Doubted)
@@ -41,7 +42,8 @@ func (n *Node) startLeases(h *holding) {
 		if l.Key != h.key || l.started {
 			continue
 		}
-		if l.started = true; l.Site == "" {
+		l.started = true
+		if l.Site == "" {
 			n.host.Fetch(l.Lease)
 		} else {
 			n.swarm.Import(l.Lease)
@@ -65,5 +67,6 @@ func (n *Node) revoke(id wire.LeaseID) {
 // Returned says how a lease ended.
 func (n *Node) Returned(ret wire.Return) {
 	n.leases = slices.DeleteFunc(n.leases, func(l *lease) bool { return l.ID == ret.ID })
-	n.reporter.returns, n.reporter.urgent = append(n.reporter.returns, ret), true
+	n.reporter.returns = append(n.reporter.returns, ret)
+	n.reporter.urgent = true
 }

@@ -1,11 +1,20 @@
-// Package core is all of one node's decisions in one state machine: its place
-// in the site, its reports and leases, its swarm, and the coordinator's office
-// when that falls to it. A daemon and a simulation drive it in the same way:
+// Package core holds all of one node's decisions in one state machine, [Node]. The daemon and the simulation drive it
+// in the same way:
 //
-//	m.Wake(now)   // then any number of inputs
-//	next := m.Flush()
+//	n.Wake(now)   // then any number of inputs
+//	next := n.Flush()
 //
-// The package does no I/O and reads no clock.
+// A Node passes each input to the part that it concerns (node.go). Package membership finds the site's coordinator,
+// package swarm trades pieces with other nodes, and package coordinator runs only while this node is the coordinator.
+// The rest is in this package:
+//
+//   - what the node has and wants of each file (holding.go), and which files stay open (openfiles.go);
+//   - what it tells the coordinator (report.go, and inventory.go for files that are only stored);
+//   - the leases that it accepts (lease.go), and what it remembers of their cost (receipt.go);
+//   - fetching files that only other nodes want (helper.go);
+//   - the clock that stops while the process is paused (clock.go).
+//
+// The package does no I/O and reads no clock. It asks a [Host] to do the I/O (host.go).
 package core
 
 import (
@@ -20,7 +29,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Config is a member's settings, and what it finds on its disk.
+// Config is a node's settings, and the state that it saved in an earlier run.
 type Config struct {
 	Site    membership.Config
 	Remotes map[string][]wire.Addr
@@ -38,24 +47,27 @@ type Config struct {
 	ProofReplied func(*wire.ProofReply)
 	// Hub is the address of the hub that this node asks.
 	Hub string
-	// Correct, if set, is told what that hub has just said of a revision to another member.
+	// Correct, if set, is called when the coordinator passes on what that hub has just told another member about a
+	// revision, so that this node can drop a remembered listing that disagrees.
 	Correct func(*wire.Correction)
 	// HelperCache is how many bytes the node will hold for others. If it is zero, the node is never a helper.
 	HelperCache int64
 	// NoLending keeps the node from fetching for other sites, and its whole site while it coordinates.
 	NoLending bool
-	// JobWorker is nil for a member that takes no part in orders and surveys.
+	// JobWorker is nil for a node that takes no part in prefetch orders and status surveys.
 	JobWorker JobWorker
-	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no limit.
+	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
+	// limit.
 	MaxOpenFiles int
 	// InventoryPage is how many stored files the member lists at a time. Zero means the default. A simulation makes it
 	// small, so that a few files take as long to list as a year's.
 	InventoryPage int
 }
 
+// busyTick is the time between ticks while the node is coordinating, looking for a coordinator or trading pieces.
 const busyTick = 100 * time.Millisecond
 
-// Node is one node. It must be used by one goroutine.
+// Node is the state machine of one node. It must be used by one goroutine.
 type Node struct {
 	cfg  Config
 	host Host
@@ -80,14 +92,15 @@ type Node struct {
 	lentRecords map[source.Key]*lentRecord
 }
 
-// New returns a member that has begun to look for its site. Tell it what is on
-// disk, with Stored, before the first Flush.
+// New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
+// the first Flush.
 func New(now time.Time, cfg Config, host Host) *Node {
 	n := &Node{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
 	n.lentRecords = map[source.Key]*lentRecord{}
 	n.swarm = swarm.New(swarm.Config{
-		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand, EnsureOpen: n.EnsureOpen, Returned: n.Returned,
+		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
+		EnsureOpen: n.EnsureOpen, Returned: n.Returned,
 	})
 	n.swarm.Wake(now)
 	n.election = membership.NewElection(now, cfg.Site, host, cfg.Roster)
@@ -189,7 +202,8 @@ func (n *Node) Closed(link wire.Link, cause wire.Cause) {
 	}
 }
 
-// reconcile follows up whatever the election has just decided.
+// reconcile acts on what the election has just decided. It starts or stops this node's coordinator, and when a session
+// with a coordinator begins, it starts the reports afresh and hands over any copy of the budget.
 func (n *Node) reconcile() {
 	roster := n.election.Roster()
 	if n.coordinator != nil && n.coordinator.Roster() != roster {
@@ -218,7 +232,7 @@ func (n *Node) reconcile() {
 	}
 }
 
-// receiveFromCoordinator takes a message from the coordinator.
+// receiveFromCoordinator handles a message that came on this node's session with the coordinator.
 func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	switch msg := msg.(type) {
 	case *wire.Lease:
@@ -246,7 +260,8 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 			n.cfg.ProofReplied(msg)
 		}
 	case *wire.ReplicateBudget:
-		if n.replica.Update(msg); msg.Round != 0 {
+		n.replica.Update(msg)
+		if msg.Round != 0 {
 			n.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
 		}
 	case *wire.Lookup:
@@ -272,5 +287,5 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	}
 }
 
-// Leave hands back the node's leases and its place in the site. It is the last input.
+// Leave tells the site that this node is shutting down, so that nobody waits for it. It must be the last input.
 func (n *Node) Leave() { n.election.Leave(n.now) }

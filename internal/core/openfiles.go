@@ -11,17 +11,18 @@ import (
 )
 
 // An open file costs descriptors, goroutines and a place in the swarm's loops, so their number must not follow the
-// size of a release. The callers bound the files that they want at once. This file bounds the rest: those that nobody is
-// using, and those that are open only for other nodes.
+// size of a release. The callers bound the files that they want at once. This file bounds the rest: those that nobody
+// is using, and those that are open only for other nodes.
 
 const (
-	// closeAfter is how long a file stays open with nobody using it, and maxIdle how many such files do.
+	// closeAfter is how long a file stays open with nobody using it. At most maxIdle such files stay open.
 	closeAfter = 10 * time.Second
 	maxIdle    = 64
 	// minServed is how many files may be open for other nodes, however many this node wants itself. Two nodes that
 	// each want what the other has would otherwise wait for ever.
 	minServed = 64
-	// yieldAfter is how long a file that peers want, but do not ask for, may keep another from being opened.
+	// When other files are waiting to be opened, a file that peers want is closed once they have requested nothing from
+	// it for yieldAfter.
 	yieldAfter = 2 * time.Second
 )
 

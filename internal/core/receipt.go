@@ -6,8 +6,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// receipts are the most that this node's leases have said was spent of each file's
-// slack. A release that loses nothing leaves none, and so costs no write.
+// receipts record, for each file, the most slack that any of this node's leases said had been spent. (The slack is the
+// part of a file that the site may fetch twice.) They are saved on disk and reported, so that a coordinator that has
+// lost the budget does not spend the slack again. A download without faults spends none, and causes no write.
 type receipts struct {
 	spent   map[source.Key]int64
 	unsaved bool
@@ -21,7 +22,8 @@ func newReceipts(saved map[source.Key]int64) receipts {
 
 func (r *receipts) raise(key source.Key, spent int64) {
 	if spent > r.spent[key] {
-		r.spent[key], r.unsaved = spent, true
+		r.spent[key] = spent
+		r.unsaved = true
 	}
 }
 

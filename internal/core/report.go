@@ -8,10 +8,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// peerRequestPause spaces a file's calls for peers.
+// peerRequestPause is the least time between two reports that ask for more peers for the same file.
 const peerRequestPause = 450 * time.Millisecond
 
-// reporter is the state of one session's reports.
+// reporter is the state of the reports that the node sends during one session with a coordinator.
 type reporter struct {
 	session wire.Link
 	first   bool
@@ -29,19 +29,24 @@ func (n *Node) touch(h *holding, urgent bool) {
 	r := &n.reporter
 	r.urgent = r.urgent || urgent
 	if !h.changed {
-		h.changed, r.changed = true, append(r.changed, h)
+		h.changed = true
+		r.changed = append(r.changed, h)
 	}
 }
 
+// report sends the coordinator what has changed, if a report is due or urgent. Reports also show that the node is
+// alive.
 func (n *Node) report() {
-	r, term := &n.reporter, n.election.Term()
-	r.urgent = r.urgent || term != r.term // Leases may be waiting for a majority to know of it.
+	r := &n.reporter
+	term := n.election.Term()
+	// The coordinator holds leases back until a quorum has acknowledged its term, so a new term is reported at once.
+	r.urgent = r.urgent || term != r.term
 	now := n.clock.host(n.now)
 	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < n.election.Interval()-busyTick/2) {
 		return
 	}
-	// A node that cannot hear its coordinator must not look well to it. One that
-	// is merely slow has reports enough to answer.
+	// A node that hears no heartbeats stops reporting, or the coordinator would go on giving it work that it never
+	// receives. A coordinator that is merely slow already has earlier reports to answer.
 	if n.election.Seeking() {
 		return
 	}
@@ -70,7 +75,8 @@ func (n *Node) report() {
 	for _, h := range r.changed {
 		report.Holdings = append(report.Holdings, n.describe(h))
 		h.listed = true
-		if h.changed = false; h.state == wire.Gone && !h.open {
+		h.changed = false
+		if h.state == wire.Gone && !h.open {
 			delete(n.holdings, h.key)
 			n.receipts.drop(h.key)
 		}
@@ -117,7 +123,9 @@ func (n *Node) needs(h *holding) (lonely, starved bool) {
 }
 
 func (n *Node) describe(h *holding) wire.Holding {
-	d := wire.Holding{Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited, Spent: n.receipts.spent[h.key]}
+	d := wire.Holding{
+		Key: h.key, State: h.state, Want: h.want, Held: h.bits, Audited: h.audited, Spent: n.receipts.spent[h.key],
+	}
 	if held := n.swarm.Held(h.key); held != nil && h.state == wire.Partial {
 		d.Held = wire.Pack(held)
 	}
@@ -126,13 +134,15 @@ func (n *Node) describe(h *holding) wire.Holding {
 	if h.key.Kind == source.URL {
 		d.ID = h.id
 	}
-	if d.Lonely, d.Starved = n.needs(h); d.Lonely || d.Starved {
+	d.Lonely, d.Starved = n.needs(h)
+	if d.Lonely || d.Starved {
 		h.askedForPeers = n.now
 	}
 	return d
 }
 
-// Ask puts a question to the site. Host.Answered follows, until an answer is final.
+// Ask asks the coordinator which files a name stands for. Host.Answered follows, perhaps several times with a temporary
+// problem before the final answer.
 func (n *Node) Ask(q wire.Question) {
 	if !slices.Contains(n.questions, q) {
 		n.questions = append(n.questions, q)
@@ -140,7 +150,7 @@ func (n *Node) Ask(q wire.Question) {
 	}
 }
 
-// Withdraw takes a question back.
+// Withdraw cancels an Ask.
 func (n *Node) Withdraw(q wire.Question) {
 	if i := slices.Index(n.questions, q); i >= 0 {
 		n.questions = slices.Delete(n.questions, i, i+1)
@@ -148,11 +158,11 @@ func (n *Node) Withdraw(q wire.Question) {
 	}
 }
 
-// Send sends the coordinator a message, if there is one to send it to. A new
+// Send sends the coordinator a message. Without a session the message is dropped, which is safe because a new
 // coordinator asks again for whatever it needs.
 //
 // A lookup that failed because of this node's own settings is not passed on, since it is no answer for anyone else. The
-// node takes its question back, and the coordinator turns to the next asker.
+// node withdraws its question, and the coordinator turns to the next member that asked.
 func (n *Node) Send(msg wire.Message) {
 	if answer, ok := msg.(*wire.Answer); ok && answer.Problem != nil && answer.Problem.Local {
 		n.Withdraw(answer.Question)

@@ -4,7 +4,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// View is a member's view of itself.
+// View is a summary of a node's state, for `kettle status`.
 type View struct {
 	Coordinator, Successor      wire.Addr
 	Members, Leases, Neighbours int
@@ -15,7 +15,7 @@ type View struct {
 	Isolated string
 }
 
-// View describes the member.
+// View describes the node.
 func (n *Node) View() View {
 	info := n.election.Info()
 	view := View{
@@ -25,12 +25,14 @@ func (n *Node) View() View {
 	view.Helping = n.helping()
 	view.Isolated = n.election.Isolated()
 	for _, addr := range n.swarm.Banned() {
-		view.Warnings = append(view.Warnings, addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
+		view.Warnings = append(view.Warnings,
+			addr.String()+" is shunned for sending wrong data, or none; check its memory, disk and firewall")
 	}
 	return view
 }
 
-// Coordinator returns whom the member follows, if anyone, and whether it is without a majority of its site.
+// Coordinator returns the address of the node's coordinator, if it has one, and whether the node is cut off from the
+// majority of its site.
 func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 	if n.election.Seeking() {
 		return wire.Addr{}, true
@@ -41,7 +43,7 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // CutOff reports whether the node seems to have lost its network.
 func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 
-// WhyNoCoordinator says why the node has no coordinator, or nothing if it has one.
+// WhyNoCoordinator says why the node has no coordinator. It returns an empty string if it has one.
 func (n *Node) WhyNoCoordinator() string {
 	if n.election.Seeking() {
 		return n.election.Warnings()[0]

@@ -1,10 +1,9 @@
-// Package evict decides which files leave a disk that is short of room.
+// Package evict decides which files to remove from a disk that is short of room.
 //
-// The least recently used go first, except that each file has one keeper in the
-// site, which gives it up only after everything else. The keeper follows from
-// who holds the file and from nothing else. So a whole site can evict at once,
-// with no locks and no record of promises, and still keep a copy of everything
-// that it has room for.
+// The least recently used files go first ([Order], [Choose]). But one holder of each file in the site is its keeper,
+// and removes it only after everything else. Who is the keeper depends only on which nodes hold the file ([Rank]). So
+// all the nodes of a site can evict at the same time, without locks or saved state, and the site still keeps one copy
+// of everything that it has room for.
 //
 // The package does no I/O and reads no clock.
 package evict
@@ -35,15 +34,15 @@ func (r Room) Any() bool { return r.Quota > 0 || r.Disk > 0 }
 // File is a stored file.
 type File struct {
 	Key source.Key
-	// ID is set once the file is sealed. Files with the same ID are twins: one
-	// content under several keys, which takes up room until the last of them goes.
+	// ID is set once the file is sealed. Files with the same ID are called twins here: they are the same content under
+	// several keys, and its space is freed only when the last of them is removed.
 	ID   manifest.Hash
 	Used time.Time
 	// Frees is the disk space that removing the file gives back.
 	Frees int64
 	// Pinned files and files in use are never chosen.
 	Pinned, InUse bool
-	// Published says that the file is Pinned because it is part of a published release. It is for explanations.
+	// Published says that the file is Pinned because it is part of a published release. It is used only in messages.
 	Published bool
 	// Kept is set if this node is the file's keeper.
 	Kept bool
@@ -66,7 +65,7 @@ func Order(files []File, need Room) []File {
 	return order
 }
 
-// unite returns a copy of files in which whatever protects a file protects its twins.
+// unite returns a copy of files in which twins share their protections and their latest use.
 func unite(files []File) []File {
 	all := map[manifest.Hash]File{}
 	for _, f := range files {
@@ -82,7 +81,9 @@ func unite(files []File) []File {
 }
 
 func (f File) protectedBy(twin File) File {
-	f.Pinned, f.InUse, f.Kept = f.Pinned || twin.Pinned, f.InUse || twin.InUse, f.Kept || twin.Kept
+	f.Pinned = f.Pinned || twin.Pinned
+	f.InUse = f.InUse || twin.InUse
+	f.Kept = f.Kept || twin.Kept
 	f.Published = f.Published || twin.Published
 	if twin.Used.After(f.Used) {
 		f.Used = twin.Used
@@ -100,12 +101,13 @@ func Distinct(files []File) []File {
 	})
 }
 
-// Choose returns the files to remove, and what is still lacking without them.
+// Choose returns the files to remove, and how much room is still lacking once they are gone.
 func Choose(files []File, need Room) (chosen []File, lacking Room) {
 	for _, f := range Order(files, need) {
 		switch {
 		case len(chosen) > 0 && !f.ID.IsZero() && f.ID == chosen[len(chosen)-1].ID:
-			chosen, need.Disk = append(chosen, f), need.Disk-f.Frees
+			chosen = append(chosen, f)
+			need.Disk -= f.Frees
 		case f.helps(need):
 			chosen = append(chosen, f)
 			need = Room{Quota: need.Quota - f.Key.Size, Disk: need.Disk - f.Frees}
@@ -118,10 +120,9 @@ func (f File) helps(need Room) bool {
 	return (need.Quota > 0 && f.Key.Size > 0) || (need.Disk > 0 && f.Frees > 0)
 }
 
-// Rank orders the holders of a file, each known by a hash of its name. The
-// lowest is the keeper. Every file orders them differently: nodes that pulled
-// the same releases evict the same files, and one keeper of them all would
-// have no room.
+// Rank orders the holders of a file, each given as a hash of its address. The holder with the lowest rank is the
+// keeper. The order differs from file to file, because nodes that pulled the same releases evict the same files, and a
+// single keeper would have no room for them all.
 func Rank(holder uint64, key source.Key) uint64 {
 	// This is SplitMix64's finaliser. It is one to one, so holders never tie.
 	x := holder ^ binary.BigEndian.Uint64(key.Digest[:])

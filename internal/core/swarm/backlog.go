@@ -7,11 +7,11 @@ type Backlog struct {
 	// Lacking counts the bytes that the node lacks, and Offered those of them that
 	// a neighbour has. Both round up to whole pieces.
 	Lacking, Offered int64
-	// Asked counts the offered bytes that are on their way.
+	// Asked counts the offered bytes that have been requested.
 	Asked int64
-	// Unasked counts the offered pieces that are not.
+	// Unasked counts the offered pieces that have not been requested.
 	Unasked int
-	// Suppliers counts the neighbours that have any of them.
+	// Suppliers counts the neighbours that have any piece that the node lacks.
 	Suppliers int
 }
 
@@ -25,7 +25,7 @@ func (s *Swarm) Backlog() Backlog {
 		}
 		obtainable := f.held.Clone()
 		for _, v := range f.views {
-			if v.has != nil && !v.neighbour.foreign && v.has.DifferenceCardinality(f.held) > 0 {
+			if v.has != nil && !v.neighbour.remote && v.has.DifferenceCardinality(f.held) > 0 {
 				obtainable.InPlaceUnion(v.has)
 				suppliers[v.neighbour.link.Peer()] = true
 			}
@@ -39,8 +39,8 @@ func (s *Swarm) Backlog() Backlog {
 	return b
 }
 
-// Behind reports whether the node needs over a second for what it could ask for
-// now. It would be slow to fetch, and slower to pass pieces on.
+// Behind reports whether the node needs over a second to download what its neighbours already have. The coordinator
+// avoids such a node as a fetcher, since its link is full and it would pass pieces on late.
 func (s *Swarm) Behind() bool { return s.behind }
 
 func (s *Swarm) updateBacklog() {
@@ -48,7 +48,7 @@ func (s *Swarm) updateBacklog() {
 	if s.down.rate > 0 {
 		b = s.Backlog()
 	}
-	// With a supplier or two, it is as likely that they are slow.
+	// With only one or two suppliers, the cause may just as well be their links as this node's.
 	s.behind = b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.down.rate
 	s.undersupplied = b.Unasked >= wellAhead && s.down.hasRoom(downloadSlots*2/3)
 }

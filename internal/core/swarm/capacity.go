@@ -20,14 +20,15 @@ type capacity struct {
 	sampled time.Time
 	// reached is set if the link has been seen full. Until then the rate is only a lower bound.
 	reached bool
-	// inflated is set once coded pieces have counted toward the rate. They count at their full length, which
-	// suits the rest of their release, but may be far more than the link can carry of the next one.
+	// inflated is set once coded pieces have counted toward the rate. They count at their decoded length. That is right
+	// for the rest of their release, but may be far more than the link can carry of the next one.
 	inflated bool
 
 	// load is what the link has been doing since the last call of elapse.
 	load load
 
-	// These make up the current sample. Crowded is the part of busy with enough peers to fill the link.
+	// These make up the current sample. Busy is the time with transfers under way, and crowded is the part of it with
+	// enough peers to fill the link.
 	bytes         int64
 	busy, crowded time.Duration
 }
@@ -95,7 +96,7 @@ func (c *capacity) count(bytes int64) {
 	}
 }
 
-// update ends the current sample if it says enough.
+// update ends the current sample and adjusts the rate, if the sample is large enough to be trusted.
 func (c *capacity) update(now time.Time) {
 	// A frame that is partly across has not been counted yet.
 	sample := float64(c.bytes+wire.MinData) / max(c.busy, time.Microsecond).Seconds()
@@ -127,10 +128,11 @@ func (c *capacity) update(now time.Time) {
 // clearlyFaster reports whether a short sample already shows that a fast link carries more than its estimate.
 // Bytes are counted in lumps of up to a whole transfer, so the sample must be several times what is under way.
 func (c *capacity) clearlyFaster(sample float64) bool {
-	return sample > max(1.25*c.rate, 2*coreRate) && c.busy >= shortSampleTime && c.bytes >= max(4*c.load.bytes, fastSampleBytes)
+	return sample > max(1.25*c.rate, 2*coreRate) && c.busy >= shortSampleTime &&
+		c.bytes >= max(4*c.load.bytes, fastSampleBytes)
 }
 
-// timeoutFor returns how long so many bytes usually take on one of the link's slots, at a rate.
+// timeoutFor returns how long to allow for so many bytes on a link of the given rate, which other transfers share.
 func timeoutFor(bytes int64, rate float64) time.Duration {
 	if rate == 0 {
 		return defaultTimeout
@@ -163,22 +165,22 @@ func (s *Swarm) Rates() wire.LinkRates {
 	return wire.LinkRates{Up: int64(s.up.rate), Down: int64(s.down.rate)}
 }
 
-// shareRates tells a neighbour of the estimates, if they have changed enough to matter. The
-// rate of the downlink matters only to a neighbour that is sending.
+// shareRates sends a neighbour the estimates of this node's link, if they have changed enough to matter. The rate of
+// the downlink matters only to a neighbour that is sending to this node.
 func (s *Swarm) shareRates(n *neighbour) {
 	differ := func(a, b int64) bool { return 2*max(a, b) > 3*min(a, b) }
 	rates := s.Rates()
 	changed := differ(rates.Up, n.toldRates.Up) || (len(n.requests) > 0 && differ(rates.Down, n.toldRates.Down))
 	due := n.toldRates.Up == 0 && rates.Up > 0 || s.now.Sub(n.toldAt) >= s.affordablePause()
-	if changed && due && !n.foreign && len(n.views) > 0 {
+	if changed && due && !n.remote && len(n.views) > 0 {
 		n.toldRates = rates
 		n.toldAt = s.now
 		n.link.Send(&rates)
 	}
 }
 
-// rankUplinks finds the uplink that others are compared with: that of the second fastest
-// neighbour. Beside the very fastest, who may be a lone server, all would look slow.
+// rankUplinks marks the neighbours whose uplinks are slow. It compares them with the second fastest neighbour, because
+// the fastest may be a single server beside which all the others would look slow.
 func (s *Swarm) rankUplinks() {
 	var first, second int64
 	known := 0

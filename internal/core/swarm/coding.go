@@ -2,9 +2,9 @@ package swarm
 
 import "github.com/kettle-swarm/kettle/internal/wire"
 
-// Pieces may be sent coded, or as deltas against a file that both ends store. The host does that, and the swarm
-// knows only when to allow it and what it saved. It is allowed between sites, and inside one for the files of
-// which the node may have an earlier version.
+// Pieces may be sent compressed, or as deltas against a base: a file that both ends store. The host does the coding,
+// and the swarm knows only when to allow it and what it saved. It is always allowed between sites. Inside a site it is
+// allowed for files of which the node may have an earlier version.
 
 // Saving is what coding did for some pieces.
 type Saving struct {
@@ -20,17 +20,18 @@ func (s *Saving) Add(other Saving) {
 	s.Delta = s.Delta || other.Delta
 }
 
-// allowCoding comes before a request that belongs to no import.
+// allowCoding tells a neighbour, where that is allowed, that it may answer the next request with a coded piece. It is
+// not used for imports, which always allow it.
 func (s *Swarm) allowCoding(n *neighbour, f *file) {
-	// Once a neighbour codes, the terms are settled for every file: those of another may name bases
-	// that this one must not use.
-	n.codes = n.codes || n.foreign || f.hasBase
+	// Once a neighbour may send coded pieces, it must be told again for every file. What it was told for one file may
+	// name bases that must not be used for another.
+	n.codes = n.codes || n.remote || f.hasBase
 	if n.codes {
 		s.Host.AcceptCoded(n.link, f.key)
 	}
 }
 
-// Saved says what coding did for the piece that answers a request. It comes before Arrived.
+// Saved says how many bytes coding saved on the piece that answers a request. Call it before Arrived.
 func (s *Swarm) Saved(link wire.Link, id uint32, saving Saving) {
 	n := s.neighbourOn(link)
 	if n == nil {
@@ -40,7 +41,7 @@ func (s *Swarm) Saved(link wire.Link, id uint32, saving Saving) {
 	case r == nil:
 	case r.job != nil:
 		r.job.saving.Add(saving)
-	case !n.foreign && saving.Bytes > r.bytes/4: // Less is within the error of an estimate.
+	case !n.remote && saving.Bytes > r.bytes/4: // Less is within the error of an estimate.
 		r.shrank = true
 		s.down.inflated = true
 	}

@@ -11,7 +11,7 @@ import (
 // auditTime is how long a repair from another site may take.
 const auditTime = 30 * time.Second
 
-// importJob is a lease whose source is a node of another site.
+// importJob is the progress of an import: a lease whose pieces come from a node of another site.
 type importJob struct {
 	wire.Lease
 	from  *neighbour
@@ -69,7 +69,7 @@ func (s *Swarm) pursueImport(job *importJob) (done bool) {
 		f := s.files[job.Key]
 		job.failed = f != nil && f.wants()
 		return true
-	case job.Audit: // The view is all that repair needs.
+	case job.Audit: // An audit requests nothing. It keeps the view open for repair.go to use.
 		return s.now.Sub(job.began) > auditTime
 	case v.has == nil:
 		job.failed = s.now.Sub(job.began) > 2*defaultTimeout

@@ -8,17 +8,17 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// moveLateTransfers cancels what a neighbour is sending far more slowly than a good one
-// would, if a sound neighbour has the same piece. The next request for the piece resumes
-// it, so only what is in flight at that moment is lost.
+// moveLateTransfers cancels the requests to a neighbour that is sending far more slowly than a good one would, if a
+// healthy neighbour has the same piece. The next request for the piece resumes it, so only what is in flight at that
+// moment is lost.
 func (s *Swarm) moveLateTransfers(n *neighbour) {
-	if len(n.requests) == 0 || n.foreign || !s.late(n) {
+	if len(n.requests) == 0 || n.remote || !s.late(n) {
 		return
 	}
 	s.deprioritise(n)
 	for _, r := range n.requests {
 		elsewhere := slices.ContainsFunc(r.file.views, func(v *view) bool {
-			return v.has != nil && v.has.Test(uint(r.piece)) && s.sound(v.neighbour)
+			return v.has != nil && v.has.Test(uint(r.piece)) && s.healthy(v.neighbour)
 		})
 		if elsewhere && !r.cancelled && !r.file.repair.guided {
 			n.cancel(r)
@@ -39,7 +39,7 @@ func (s *Swarm) late(n *neighbour) bool {
 // usualRate returns the rate between this node and a good neighbour with nothing else to do.
 func (s *Swarm) usualRate() float64 { return slowerOf(s.down.rate, float64(s.goodUplink)) }
 
-// blockTimeout returns how long a neighbour may take over one block, which is the least progress that shows.
+// blockTimeout returns how long a neighbour may take to send one block, the smallest unit in which progress is seen.
 func (s *Swarm) blockTimeout(n *neighbour) time.Duration {
 	// A peer states its own rate, so it must not be able to buy unlimited time with that.
 	const limit = time.Minute
@@ -51,6 +51,7 @@ func (s *Swarm) longWait() time.Duration {
 	return max(defaultTimeout, lateFactor*timeoutFor(manifest.MinPieceLength, s.usualRate()))
 }
 
+// deprioritise stops asking a neighbour, for a while, for pieces that other neighbours have.
 func (s *Swarm) deprioritise(n *neighbour) {
 	if n.deprioritised.IsZero() {
 		n.invalidatePicks()

@@ -7,7 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Meet takes an introduction.
+// Meet connects to the peers that the coordinator, or a busy neighbour, has named for a file.
 func (s *Swarm) Meet(m *wire.Introduce) {
 	f := s.files[m.Key]
 	if f == nil || !f.wants() {
@@ -21,8 +21,9 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 	}
 }
 
-// approach offers a file to a peer. A rescuer is asked however many neighbours
-// the file has, and even if it has been asked before.
+// approach starts to trade a file with a peer, dialling it if the file needs more neighbours. A rescuer is a peer known
+// to have pieces that no neighbour has. It is asked however many neighbours the file has, and even if it has been asked
+// before.
 func (s *Swarm) approach(f *file, addr wire.Addr, rescuer bool) {
 	n := s.neighbourAt(addr, s.Site)
 	if n != nil && rescuer && !s.keepForRescue(n) {
@@ -38,8 +39,9 @@ func (s *Swarm) approach(f *file, addr wire.Addr, rescuer bool) {
 	}
 }
 
-// keepForRescue reports whether a link is still worth asking on, and drops it if not. After
-// a cut has healed, TCP leaves an old link silent for as long again.
+// keepForRescue reports whether an existing link to a rescuer is still worth using. It drops a link that has stayed
+// silent since the last rescue, so that a new one is dialled: after a partition has healed, TCP's backoff can keep an
+// old connection silent for as long as the partition lasted.
 func (s *Swarm) keepForRescue(n *neighbour) bool {
 	if n.rescueAskedAt.IsZero() {
 		n.rescueAskedAt = s.now
@@ -51,7 +53,8 @@ func (s *Swarm) keepForRescue(n *neighbour) bool {
 	return true
 }
 
-// Needs says what a file needs from the coordinator.
+// Needs says what to ask the coordinator for. A file is lonely if it has too few neighbours, and starved if none of
+// them has a piece that this node lacks.
 func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
 	f := s.files[key]
 	if f == nil || !f.wants() || (f.held != nil && f.held.All() && f.state != wire.Doubted) {
@@ -62,40 +65,42 @@ func (s *Swarm) Needs(key source.Key) (lonely, starved bool) {
 
 // supplies reports whether a neighbour has pieces of a file that this node lacks, and is fit to send them.
 func (s *Swarm) supplies(v *view) bool {
-	f, n := v.file, v.neighbour
-	if v.has == nil || f.held == nil || n.foreign || n.slow || s.stuck(n) {
+	f := v.file
+	n := v.neighbour
+	if v.has == nil || f.held == nil || n.remote || n.slow || s.stuck(n) {
 		return false
 	}
 	return v.sealed || (!f.repair.guided && v.has.DifferenceCardinality(f.held) > 0)
 }
 
-// lonely reports whether a file has too few neighbours. The hopeful count takes
-// in the links that are still being dialled.
+// lonely reports whether a file has too few neighbours. If hopeful is set, links that are still being dialled count
+// too.
 func (s *Swarm) lonely(f *file, hopeful bool) bool {
 	var dialled, all []wire.Addr
 	for _, v := range f.views {
 		n := v.neighbour
 		counts := v.has != nil || (hopeful && !n.heard)
-		if !counts || n.foreign || n.slow || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
+		if !counts || n.remote || n.slow || s.stuck(n) || slices.Contains(all, n.link.Peer()) {
 			continue
 		}
-		if all = append(all, n.link.Peer()); n.outbound {
+		all = append(all, n.link.Peer())
+		if n.outbound {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
 	return (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && s.undersupplied)
 }
 
-// addConnections opens more links to the neighbours that have much to give, if the links that
-// are open run so fast that their cores may be the limit. One core decrypts, hashes and stores all
-// that comes over a link, so more links are the way to use more cores.
+// addConnections opens more links to the neighbours that have many pieces to give, if the download is so fast that the
+// CPU may be the limit. One core decrypts, hashes and stores all that comes over a link, so more links are the way to
+// use more cores.
 func (s *Swarm) addConnections() {
 	wanted := min(int(s.down.rate/coreRate)+1, maxConnections)
 	if len(s.neighbours) >= wanted {
 		return
 	}
 	rich := slices.DeleteFunc(slices.Clone(s.neighbours), func(n *neighbour) bool {
-		return !s.sound(n) || len(n.requests) == 0 || !slices.ContainsFunc(n.views, func(v *view) bool {
+		return !s.healthy(n) || len(n.requests) == 0 || !slices.ContainsFunc(n.views, func(v *view) bool {
 			f := v.file
 			return v.has != nil && f.wants() && f.held != nil && v.has.DifferenceCardinality(f.held) >= 2*wellAhead
 		})

@@ -11,22 +11,22 @@ import (
 type neighbour struct {
 	link     wire.Link
 	outbound bool
-	foreign  bool // in another site
+	remote   bool // in another site
 	extra    bool // opened beside another link to the same peer
 	opened   time.Time
 	heard    bool
 	used     time.Time // when it last had a view
 	traded   time.Time // when a piece was last asked of it or granted to it
 
-	// rescueAskedAt is when it was first asked to rescue this node, if it has said nothing since.
+	// rescueAskedAt is when it was first approached as a rescuer, or zero if it has sent anything since.
 	rescueAskedAt time.Time
-	// owesLayer is set from a request for a layer until one comes.
+	// owesLayer is set while a request for a file's piece hashes is unanswered.
 	owesLayer bool
 
 	views []*view
 	turn  int // the view to ask from next
 
-	// rates are its own estimates of its link, and toldRates the last that it has had of ours.
+	// rates are the neighbour's estimates of its own link. toldRates are the estimates of ours that it was last sent.
 	rates, toldRates wire.LinkRates
 	toldAt           time.Time
 	// slow is set while its uplink is far slower than those of other neighbours.
@@ -36,9 +36,11 @@ type neighbour struct {
 	uploader
 }
 
-// sound reports whether the neighbour can be expected to deliver promptly.
-func (s *Swarm) sound(n *neighbour) bool {
-	return !n.foreign && !n.slow && !s.now.Before(n.deprioritised) && !s.stuck(n)
+func (n *neighbour) is(addr wire.Addr) bool { return n.link.Peer() == addr }
+
+// healthy reports whether the neighbour can be expected to deliver promptly.
+func (s *Swarm) healthy(n *neighbour) bool {
+	return !n.remote && !n.slow && !s.now.Before(n.deprioritised) && !s.stuck(n)
 }
 
 // stuck reports whether the neighbour owes an answer or data, and has sent none for too long.
@@ -60,33 +62,34 @@ func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
 
 func (s *Swarm) neighbourAt(addr wire.Addr, site string) *neighbour {
 	for _, n := range s.neighbours {
-		if n.link.Peer() == addr && n.link.Site() == site && (n.outbound || !n.foreign) {
+		if n.link.Peer() == addr && n.link.Site() == site && (n.outbound || !n.remote) {
 			return n
 		}
 	}
 	return nil
 }
 
-// link takes a link on, and offers on it every file that the node wants. It
-// returns nil if the peer is not welcome.
+// link adds a neighbour, and sends it a bitfield for every file that the node wants. It closes the link and returns nil
+// if the peer is banned or there is no room.
 func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
 	if s.bans(link.Peer()) || !s.makeRoom() {
 		link.Close()
 		return nil
 	}
-	n := &neighbour{link: link, outbound: outbound, foreign: link.Site() != s.Site, opened: s.now, used: s.now, traded: s.now}
+	n := &neighbour{
+		link: link, outbound: outbound, remote: link.Site() != s.Site, opened: s.now, used: s.now, traded: s.now,
+	}
 	s.neighbours = append(s.neighbours, n)
 	for _, f := range s.order {
-		if f.wants() && !n.foreign {
+		if f.wants() && !n.remote {
 			s.offer(s.addView(n, f), true)
 		}
 	}
 	return n
 }
 
-// makeRoom reports whether there is room for another neighbour. If need be it drops
-// the one that has been idle for longest, so that squatters cannot lock others out. It
-// never breaks off a transfer for that.
+// makeRoom reports whether there is room for another neighbour. If need be it drops the one that has been idle for
+// longest, so that idle connections cannot lock others out. It never interrupts a transfer for that.
 func (s *Swarm) makeRoom() bool {
 	if len(s.neighbours) < maxNeighbours {
 		return true
@@ -122,7 +125,8 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 		link.Close()
 		return
 	}
-	n.heard, n.rescueAskedAt = true, time.Time{}
+	n.heard = true
+	n.rescueAskedAt = time.Time{}
 	switch m := m.(type) {
 	case *wire.Bitfield:
 		s.hearBitfield(n, m)
@@ -176,7 +180,8 @@ func (s *Swarm) drop(n *neighbour) {
 	s.neighbours = slices.DeleteFunc(s.neighbours, func(other *neighbour) bool { return other == n })
 }
 
-// watch holds a neighbour to its deadlines.
+// watch does one tick's work for a neighbour. It drops a link that is unused or silent, and otherwise acknowledges its
+// data and deals with late transfers.
 func (s *Swarm) watch(n *neighbour) {
 	s.noteProgress(n)
 	if len(n.requests) == 0 && !n.owesLayer {
@@ -201,7 +206,8 @@ func (s *Swarm) watch(n *neighbour) {
 	s.shareRates(n)
 }
 
-// invalidatePicks has every view that depends on how sound the neighbour is looked at again.
+// invalidatePicks makes the next pick search all of the neighbour's files again. Call it when the neighbour's health
+// changes, since that affects what is requested from the others too.
 func (n *neighbour) invalidatePicks() {
 	for _, v := range n.views {
 		v.file.invalidatePicks()

@@ -6,22 +6,23 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A message costs more CPU in waking its receiver than a small piece costs to
-// hash, so news of pieces goes out in batches. Delay matters only when it is left
-// over at the end: the pause is a small share of the time a download has taken,
-// and none once the file is nearly whole.
+// Waking a neighbour for a message costs more CPU than hashing a small piece, so Have messages are sent in batches. A
+// delay matters only if it makes the download end later. So the pause between batches is 1/newsShare of the time that
+// the download has taken, and there is none once the file is nearly complete.
 const (
 	newsShare    = 100
 	maxNewsPause = 100 * time.Millisecond
 )
 
-// sendHaves tells the neighbours of gained pieces if it is time to, and else
-// returns when it will be.
+// sendHaves announces newly gained pieces to the neighbours. If it is too soon for that, it returns when to try again.
 func (s *Swarm) sendHaves() (due time.Time) {
-	pause, news, scarce := maxNewsPause, false, false
+	pause := maxNewsPause
+	news := false
+	scarce := false
 	for _, f := range s.order {
 		if f.news {
-			pause, news = min(pause, f.newsPause(s.now)), true
+			pause = min(pause, f.newsPause(s.now))
+			news = true
 			scarce = scarce || (f.state != wire.Sealed && f.unsent.Any())
 		}
 	}
@@ -31,7 +32,8 @@ func (s *Swarm) sendHaves() (due time.Time) {
 	if !scarce {
 		pause = max(pause, s.affordablePause())
 	}
-	if due = s.told.Add(pause); s.now.Before(due) {
+	due = s.told.Add(pause)
+	if s.now.Before(due) {
 		return due
 	}
 	s.told = s.now
@@ -70,8 +72,8 @@ func (f *file) newsPause(now time.Time) time.Duration {
 	return now.Sub(f.began) / newsShare
 }
 
-// needsNews reports whether the neighbour lacks a piece that it has not been told
-// of. Other pieces wait, and go with the next request.
+// needsNews reports whether the neighbour lacks any of the pieces that it has not been told about. If not, those pieces
+// can wait to be announced with the next request to it.
 func (v *view) needsNews() bool {
 	for _, piece := range v.untold[v.weighed:] {
 		if v.has == nil || (v.wants && !v.has.Test(uint(piece))) {
@@ -86,5 +88,6 @@ func (v *view) tell() {
 	if len(v.untold) > 0 {
 		v.neighbour.link.Send(&wire.Have{Key: v.file.key, Pieces: v.untold})
 	}
-	v.untold, v.weighed = nil, 0
+	v.untold = nil
+	v.weighed = 0
 }

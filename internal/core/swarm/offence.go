@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// A peer is banned at its third strike over one file. Strikes are spaced, and
-	// counted by file, so that an honest node has time to find out about each rotten one.
+	// A peer gets a strike for wrong data, and is banned at its third strike for one file. Strikes are at least
+	// strikePause apart and are counted by file, so that an honest node has time to notice each corrupt file on its
+	// disk.
 	maxStrikes   = 3
 	strikePause  = 2 * time.Second
 	banTime      = 5 * time.Minute
 	maxOffenders = 128
-	// maxSpoiled is how many files a peer may have strikes over.
+	// maxSpoiled is for how many different files a peer may have strikes before it is banned.
 	maxSpoiled = 16
 )
 
@@ -24,7 +25,7 @@ const (
 type offender struct {
 	strikes map[source.Key]int
 	last    time.Time
-	// A banned peer is refused. A suspect is still asked; see await.
+	// Links to a banned peer are refused. A suspect is reported to the coordinator but still asked; see suspect.go.
 	banned, suspect bool
 }
 
@@ -33,7 +34,8 @@ func (s *Swarm) strike(addr wire.Addr, key source.Key) {
 		return
 	}
 	o := s.record(addr)
-	if o.strikes[key]++; o.strikes[key] == maxStrikes || len(o.strikes) > maxSpoiled {
+	o.strikes[key]++
+	if o.strikes[key] == maxStrikes || len(o.strikes) > maxSpoiled {
 		s.Ban(addr)
 	}
 }
@@ -76,7 +78,9 @@ func (s *Swarm) Banned() []wire.Addr {
 	if len(s.offenders) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool { return !s.bans(addr) && !s.offenders[addr].suspect })
+	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool {
+		return !s.bans(addr) && !s.offenders[addr].suspect
+	})
 }
 
 func (s *Swarm) expireOffenders() {

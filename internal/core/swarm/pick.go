@@ -6,39 +6,40 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// rarities is how many degrees of rarity are told apart. A piece that more
-// neighbours than this hold is in no danger.
+// rarities is how many degrees of rarity are told apart. Beyond that, a piece is common enough that the exact number of
+// copies does not matter.
 const rarities = 4
 
-// roaming is the share of an unchained file's requests that may go anywhere. They
-// spread the newest pieces, and keep neighbours different enough to trade. The
-// rest choose among the first 64 that are left, for the whole-file hash to follow.
+// roaming is the share of an unchained file's requests that may be for any piece. Those spread the newest pieces, and
+// keep neighbours different enough to trade. The other requests choose within the earliest group of 64 pieces that has
+// any to offer, so that the whole-file hash can keep up.
 const roaming = 1.0 / 3
 
 // maxUnhashed is how many bytes may be left for the whole-file hash when the last piece arrives.
 // One core gets through them in about a quarter of a second.
 const maxUnhashed = 256 << 20
 
-// pick chooses the piece to ask a neighbour for, and says how many other sound
+// pick chooses the piece to ask a neighbour for, and says how many other healthy
 // neighbours have it. The choice depends on:
 //
 //   - what the neighbour has, less what is held or asked for already;
-//   - how many other sound neighbours have each piece: the rarest wins, and chance
+//   - how many other healthy neighbours have each piece: the rarest wins, and chance
 //     breaks ties, so that neighbours end up with different pieces to trade;
 //   - whether the file is unchained: then mostly the earliest pieces compete;
 //   - whether somebody waits to read the file's header: then the first piece wins;
-//   - whether the neighbour is sound: if not, it is asked only for what nobody else has;
+//   - whether the neighbour is healthy: if not, it is asked only for what nobody else has;
 //   - whether the file is under repair: then only its guide will do, since
 //     the others may hold the same wrong piece.
 func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
-	f, n := v.file, v.neighbour
+	f := v.file
+	n := v.neighbour
 	if f.held == nil || v.has == nil || !v.wanted() || f.state != wire.Partial {
 		return 0, 0, false
 	}
-	if (f.repair.guided && n.link != f.repair.guide) || (n.foreign && !f.repair.guided) {
+	if (f.repair.guided && n.link != f.repair.guide) || (n.remote && !f.repair.guided) {
 		return 0, 0, false
 	}
-	if f.hastened && s.sound(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {
+	if f.hastened && s.healthy(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {
 		return 0, 0, true
 	}
 	var buffer [32][]uint64
@@ -47,16 +48,19 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 		if o.has == nil || o.neighbour.extra || f.repair.guided {
 			continue
 		}
-		if o.neighbour.link.Peer() != n.link.Peer() && s.sound(o.neighbour) {
+		if o.neighbour.link.Peer() != n.link.Peer() && s.healthy(o.neighbour) {
 			others = append(others, o.has.Words())
 		}
 	}
 
-	best, ties := rarities-1, 0
-	if !s.sound(n) {
+	best := rarities - 1
+	ties := 0
+	if !s.healthy(n) {
 		best = 0
 	}
-	has, held, asked := v.has.Words(), f.held.Words(), f.asked.Words()
+	has := v.has.Words()
+	held := f.held.Words()
+	asked := f.asked.Words()
 	window := 0 // how many of the earliest pieces compete, or zero for all
 	switch {
 	case !f.unchained:
@@ -70,7 +74,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 		if open == 0 {
 			continue
 		}
-		if window > 0 && s.sound(n) {
+		if window > 0 && s.healthy(n) {
 			open &= (1<<window - 1) << (bits.TrailingZeros64(open) / window * window)
 		}
 		rarity, rarest := rarestIn(open, others, i)
@@ -78,7 +82,8 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 			continue
 		}
 		if rarity < best {
-			best, ties = rarity, 0
+			best = rarity
+			ties = 0
 		}
 		count := bits.OnesCount64(rarest)
 		ties += count

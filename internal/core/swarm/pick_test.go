@@ -13,7 +13,7 @@ import (
 )
 
 // naivePick returns every piece that pick may choose, by counting one at a time.
-func naivePick(open *bitset.BitSet, others []*bitset.BitSet, sound bool) (rarest map[int]bool, copies int) {
+func naivePick(open *bitset.BitSet, others []*bitset.BitSet, healthy bool) (rarest map[int]bool, copies int) {
 	copies = math.MaxInt
 	for piece := range open.EachSet() {
 		count := 0
@@ -22,7 +22,7 @@ func naivePick(open *bitset.BitSet, others []*bitset.BitSet, sound bool) (rarest
 				count = min(count+1, rarities-1)
 			}
 		}
-		if count > copies || (count > 0 && !sound) {
+		if count > copies || (count > 0 && !healthy) {
 			continue
 		}
 		if count < copies {
@@ -43,8 +43,8 @@ func TestPickAgreesWithCountingOneByOne(t *testing.T) {
 		f, has := r.files[r.key], set("has")
 		f.held, f.asked = set("held"), set("asked")
 		n := r.neighbourOn(r.meet(0, has))
-		sound := rapid.Bool().Draw(t, "sound")
-		if !sound {
+		healthy := rapid.Bool().Draw(t, "sound")
+		if !healthy {
 			r.deprioritise(n)
 		}
 		var others []*bitset.BitSet
@@ -57,7 +57,7 @@ func TestPickAgreesWithCountingOneByOne(t *testing.T) {
 			}
 		}
 
-		want, copies := naivePick(has.Difference(f.held).Difference(f.asked), others, sound)
+		want, copies := naivePick(has.Difference(f.held).Difference(f.asked), others, healthy)
 		piece, counted, ok := r.pick(n.view(r.key))
 		if ok != (len(want) > 0) || (ok && (!want[piece] || counted != copies)) {
 			t.Fatalf("picked %d (%d copies, ok %v); the rarest, with %d copies, are %v", piece, counted, ok, copies, want)

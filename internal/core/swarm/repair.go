@@ -7,17 +7,17 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// layerPause spaces the requests for a layer.
+// layerPause is the least time between two requests for a file's piece hashes (its layer).
 const layerPause = time.Second
 
-// repair is the way back from a wrong digest: take a sealed neighbour's piece
-// hashes, drop the pieces that differ, and get those from the same guide. It is not
-// trusted: the digest is checked again afterwards, and if it is still wrong, nobody
-// else can be to blame.
+// repair is the state of mending a file that has every piece but the wrong digest. The node asks a neighbour with a
+// sealed copy, the guide, for its piece hashes. It drops the pieces that differ, and downloads them again from the
+// guide alone. The guide is not trusted: the digest is checked again afterwards, and if it is still wrong, the guide
+// gets a strike.
 type repair struct {
-	guide  wire.Link // whose layer was last asked for
+	guide  wire.Link // the neighbour that was last asked for its piece hashes
 	asked  time.Time
-	guided bool // its layer has been adopted
+	guided bool // its hashes have arrived, and the pieces that differ are being replaced
 }
 
 func (s *Swarm) pursueRepair(f *file) {
@@ -32,7 +32,9 @@ func (s *Swarm) pursueRepair(f *file) {
 		f.invalidatePicks()
 	case len(guides) > 0 && !r.guided && s.now.Sub(r.asked) > layerPause:
 		n := guides[s.Rand.IntN(len(guides))].neighbour
-		r.guide, r.asked, n.owesLayer = n.link, s.now, true
+		r.guide = n.link
+		r.asked = s.now
+		n.owesLayer = true
 		r.guide.Send(&wire.Layer{Key: f.key})
 		s.await(f, r.guide.Peer(), r.guide.Site())
 	}
@@ -51,7 +53,7 @@ func (s *Swarm) hearLayer(n *neighbour, m *wire.Layer) {
 	}
 }
 
-// reviewRepair takes the verdict on a file that was under repair.
+// reviewRepair ends a repair once the file's digest has been checked again, and starts another if it is still wrong.
 func (s *Swarm) reviewRepair(f *file) {
 	if f.state == wire.Partial {
 		return

@@ -11,7 +11,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// maxUseless is how many useless substitutes cost a neighbour its choice of piece.
+// maxUseless is how many times a neighbour may send an unneeded piece in place of the one requested, before it is no
+// longer allowed to substitute.
 const maxUseless = 8
 
 // downloader is this node's receiving side of one link.
@@ -20,14 +21,15 @@ type downloader struct {
 	// started is when the neighbour could start on the oldest request, and startedFrom the progress then.
 	started     time.Time
 	startedFrom int64
-	// progress is the link's count of bytes, which last grew when moved.
+	// progress is how many piece bytes have come over the link, and moved is when that last grew.
 	progress int64
 	moved    time.Time
 	// reported is the progress in the last Ack, which went out at reportedAt.
 	reported   int64
 	reportedAt time.Time
 
-	// waitingSince is when this node was put in the neighbour's line, or zero if it may ask at will.
+	// waitingSince is when the neighbour put this node in its upload queue. While it is set, the node waits for a Ready
+	// before it sends another request.
 	waitingSince time.Time
 	// codes is set once the neighbour has been told that it may send coded frames.
 	codes bool
@@ -42,7 +44,7 @@ type request struct {
 	id        uint32
 	file      *file
 	piece     int
-	bytes     int64 // that were lacking of the piece
+	bytes     int64 // how much of the piece was still missing
 	cancelled bool
 	shrank    bool // its piece came in far fewer bytes
 	job       *importJob
@@ -53,15 +55,16 @@ type Outcome uint8
 
 // The outcomes of a piece.
 const (
-	// Stored means that it matched its claim, and is now held.
+	// Stored means that the piece matched its hash, and is now held.
 	Stored Outcome = iota
 	// Unused means that it was not needed, or could not be written.
 	Unused
-	// Wrong means that it did not match its claim.
+	// Wrong means that it did not match its hash.
 	Wrong
 )
 
-// requestPieces answers the invitations, and then asks whoever may be asked while the link has room.
+// requestPieces answers each neighbour's Ready, and then sends requests to the others for as long as the downlink has
+// room.
 func (s *Swarm) requestPieces() {
 	s.sumDownloads()
 	for _, n := range s.neighbours {
@@ -95,7 +98,7 @@ func (s *Swarm) answerInvitation(n *neighbour) {
 
 // mayAsk reports whether to send a neighbour a request without an invitation.
 func (s *Swarm) mayAsk(n *neighbour) bool {
-	// A neighbour that has frozen would keep us in line for ever, so it is asked again now and then.
+	// A neighbour that has frozen would never send Ready, so it is asked again now and then.
 	wait := s.longWait()
 	if n.slow {
 		wait *= lateFactor // Even its answers are a burden on its uplink.
@@ -114,11 +117,12 @@ func (s *Swarm) mayAsk(n *neighbour) bool {
 	if n.rates.Up == 0 {
 		rate = s.down.rate / uploadSlots
 	}
-	return len(n.requests) < maxRequests && s.sound(n) && (float64(owed) < rate*horizon.Seconds() || slotShare(owed) < 1)
+	return len(n.requests) < maxRequests && s.healthy(n) &&
+		(float64(owed) < rate*horizon.Seconds() || slotShare(owed) < 1)
 }
 
-// sumDownloads sums up the open requests. Those that were cancelled, and those of a
-// neighbour that is stuck, take no room.
+// sumDownloads works out the load on the downlink. Requests that were cancelled, and those to a neighbour that is
+// stuck, take no slots.
 func (s *Swarm) sumDownloads() {
 	var l load
 	large := 0
@@ -130,7 +134,7 @@ func (s *Swarm) sumDownloads() {
 				live += r.bytes
 			}
 		}
-		if n.foreign || all == 0 {
+		if n.remote || all == 0 {
 			continue
 		}
 		if all >= manifest.MinPieceLength/2 && !n.slow {
@@ -162,7 +166,9 @@ func (s *Swarm) askOne(n *neighbour, suggested *view) bool {
 		if p, c, ok := s.pick(v); !ok {
 			v.exhausted = true
 		} else if best == nil || c < copies {
-			best, piece, copies = v, p, c
+			best = v
+			piece = p
+			copies = c
 		}
 	}
 	if best == nil {
@@ -178,8 +184,8 @@ func (s *Swarm) askOne(n *neighbour, suggested *view) bool {
 	return true
 }
 
-// candidates returns the views that may have something to ask for. The release nearest
-// to done comes first. Within a release the suggested view does, and the others take turns.
+// candidates returns the views that may have something to request. The release with the least left to download comes
+// first. Within a release the suggested view comes first, and the others take turns.
 func (n *neighbour) candidates(suggested *view) (views []*view) {
 	if suggested != nil {
 		views = append(views, suggested)
@@ -198,7 +204,8 @@ func (n *neighbour) candidates(suggested *view) (views []*view) {
 func (s *Swarm) updateReleaseLeft() {
 	left := map[uint64]int64{}
 	for _, f := range s.order {
-		if left[f.release] += f.key.Size; f.held != nil {
+		left[f.release] += f.key.Size
+		if f.held != nil {
 			left[f.release] -= min(f.key.Size, int64(f.held.Count())*f.layout.PieceLength)
 		}
 	}
@@ -225,7 +232,7 @@ func (s *Swarm) ask(n *neighbour, r *request, orAny bool) {
 	}
 	// Between sites the leases limit what is in flight, and an invitation would cost a long round trip.
 	n.link.Send(&wire.Request{
-		ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny && offset == 0, Offset: offset, Paced: !n.foreign,
+		ID: r.id, Key: r.file.key, Index: r.piece, OrAny: orAny && offset == 0, Offset: offset, Paced: !n.remote,
 		Suppliers: uint8(min(s.down.load.peers, math.MaxUint8)),
 	})
 }
@@ -244,7 +251,7 @@ func (s *Swarm) noteProgress(n *neighbour) {
 	if progress == n.progress {
 		return
 	}
-	if !n.foreign {
+	if !n.remote {
 		s.down.count(progress - n.progress)
 	}
 	if !n.slow {
@@ -255,9 +262,9 @@ func (s *Swarm) noteProgress(n *neighbour) {
 	n.resetNoProgress()
 }
 
-// acknowledge tells a neighbour how far its uploads have come, and of a request that has ended.
+// acknowledge tells a neighbour how many bytes have arrived from it, and which request has ended, if any.
 func (s *Swarm) acknowledge(n *neighbour, ended uint32) {
-	if !n.foreign {
+	if !n.remote {
 		n.reported = n.link.Progress()
 		n.reportedAt = s.now
 		r := n.request(ended)
@@ -274,9 +281,10 @@ func (n *neighbour) request(id uint32) *request {
 	return nil
 }
 
-// Arrived takes the end of a piece's data.
+// Arrived is called when all of a piece has come from a neighbour and has been checked.
 func (s *Swarm) Arrived(link wire.Link, piece *wire.Piece, outcome Outcome) {
-	f, n := s.files[piece.Key], s.neighbourOn(link)
+	f := s.files[piece.Key]
+	n := s.neighbourOn(link)
 	var r *request
 	if n != nil {
 		r = n.request(piece.ID)
@@ -320,8 +328,8 @@ func (s *Swarm) refused(n *neighbour, id uint32) {
 	s.finish(n, r, false)
 }
 
-// hearBusy takes a neighbour's word that it has no room. That shows it to be alive, however
-// long the wait. If no other neighbour has anything to give, those that it names may.
+// hearBusy handles a neighbour's reply that it has no free upload slot. That shows it to be alive, however long the
+// wait. If no other neighbour has anything to give, the node tries the peers that the reply names.
 func (s *Swarm) hearBusy(n *neighbour, m *wire.Busy) {
 	r := n.request(m.ID)
 	if r == nil {
@@ -373,7 +381,7 @@ func (n *neighbour) cancel(r *request) {
 	n.link.Send(&wire.Cancel{ID: r.id})
 }
 
-// abandon stops asking for a file.
+// abandon cancels all requests for a file.
 func (s *Swarm) abandon(f *file) {
 	s.cancel(func(r *request) bool { return r.file == f })
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A node sends only a few pieces at once, so that each arrives soon and can be passed on.
-// A request for which there is no room is answered with Busy, and its sender waits in line.
-// When a slot comes free, the node sends Ready to the next in line, who only then chooses
-// a piece. So no piece is ever tied up in a queue while another neighbour could send it.
+// A node uploads only a few pieces at once, so that each arrives soon and can be passed on. A request for which there
+// is no free slot is answered with Busy, and the neighbour joins the upload queue. When a slot comes free, the node
+// invites the next neighbour in the queue with Ready, and only then does that neighbour choose a piece. So no piece is
+// ever tied up in one node's queue while another node could send it.
 
 // maxReferrals is how many other sources a Busy names.
 const maxReferrals = 3
@@ -22,13 +22,13 @@ type uploader struct {
 	uploads      []upload
 	acked        int64     // the bytes in the neighbour's last Ack
 	uploadsMoved time.Time // when its uploads last moved, or it was last invited
-	// queued is when the neighbour joined the line, or zero if it is not in it.
+	// queued is when the neighbour joined the upload queue, or zero if it is not in it.
 	queued time.Time
 	// invited is set from a Ready until its answer.
 	invited bool
 	// suppliers is how many others were sending to the neighbour when it last asked.
 	suppliers uint8
-	// lacks is how many of this node's pieces it wanted at the last tick.
+	// lacks is how many of this node's pieces the neighbour still wanted at the last tick.
 	lacks uint
 }
 
@@ -55,7 +55,7 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 		if n.queued.IsZero() {
 			n.queued = s.now
 		}
-		others := slices.DeleteFunc(slices.Clone(f.recipients), func(addr wire.Addr) bool { return addr == n.link.Peer() })
+		others := slices.DeleteFunc(slices.Clone(f.recipients), n.is)
 		n.link.Send(&wire.Busy{ID: m.ID, Peers: others})
 		return
 	}
@@ -64,7 +64,7 @@ func (s *Swarm) serve(n *neighbour, m *wire.Request) {
 		piece.Index = f.scarcest(m.Index)
 	}
 	scarce := f.hasUnsent() && f.unsent.Test(uint(piece.Index))
-	if !n.foreign && !n.slow {
+	if !n.remote && !n.slow {
 		f.passedOn(piece.Index, n)
 	}
 	if m.Paced {
@@ -82,20 +82,22 @@ func (s *Swarm) admits(n *neighbour, f *file) bool {
 	if s.sparesUplink() && (n.slow || !f.hasUnsent()) {
 		return false
 	}
-	// An uplink that carries one piece at a time starts with the tiny files, which the origin cannot send again.
+	// An uplink that carries one piece at a time starts with the tiny files. They are too small to have slack, so the
+	// site cannot fetch them from the origin a second time.
 	if scarce := n.unsentFile(); s.sendsSingly() && scarce != nil && scarce.key.Tiny() && !f.key.Tiny() {
 		return false
 	}
-	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, func(other *neighbour) bool { return other != n && s.mayInvite(other) }) {
+	waiting := func(other *neighbour) bool { return other != n && s.mayInvite(other) }
+	if len(n.uploads) >= maxRequests || slices.ContainsFunc(s.neighbours, waiting) {
 		return false
 	}
 	s.sumUploads()
 	return len(n.uploads) > 0 || s.up.hasRoom(uploadSlots)
 }
 
-// sparesUplink reports whether the node sends only the pieces that nobody else may have. A slow
-// uploader does so while good neighbours are sending to it. It could add little, and its
-// uploads would delay its own requests by seconds.
+// sparesUplink reports whether the node should upload only the pieces that nobody else may have. A node with a slow
+// uplink does so while good neighbours are sending to it, because it could add little to the swarm, and its uploads
+// would delay its own requests by seconds.
 func (s *Swarm) sparesUplink() bool {
 	return s.isSlow(int64(s.up.rate)) && s.now.Sub(s.supplied) < s.longWait()
 }
@@ -105,7 +107,7 @@ func (s *Swarm) mayInvite(n *neighbour) bool {
 	return n.inLine() && (!s.sparesUplink() || (!n.slow && n.unsentFile() != nil))
 }
 
-// inLine reports whether the neighbour is waiting for a slot, and has none.
+// inLine reports whether the neighbour is in the upload queue, and has neither an invitation nor an upload.
 func (n *neighbour) inLine() bool { return !n.queued.IsZero() && !n.invited && len(n.uploads) == 0 }
 
 // pace tells the host what rate to expect on a link. Until the node has measured its
@@ -118,8 +120,8 @@ func (s *Swarm) pace(n *neighbour) {
 	s.Host.Pace(n.link, int64(rate))
 }
 
-// scarcest returns the piece to send to someone who asked for one, and accepts any that
-// this node has yet to pass on. So a lone holder sends every piece before it repeats any.
+// scarcest returns the piece to send for a request that allows a substitute. It prefers pieces that this node has yet
+// to pass on, so that the only holder of a file sends every piece once before it repeats any.
 func (f *file) scarcest(asked int) int {
 	if f.unsent.Test(uint(asked)) || !f.hasUnsent() {
 		return asked
@@ -139,7 +141,7 @@ func (f *file) hasUnsent() bool {
 		return false
 	}
 	for _, v := range f.views {
-		if v.has != nil && !v.neighbour.foreign && !v.neighbour.slow {
+		if v.has != nil && !v.neighbour.remote && !v.neighbour.slow {
 			f.unsent.InPlaceDifference(v.has)
 		}
 	}
@@ -157,14 +159,15 @@ func (f *file) passedOn(piece int, n *neighbour) {
 	}
 }
 
-// takeBackScarce counts as unsent again the pieces that went only to a neighbour that has turned out slow.
+// takeBackScarce marks as unsent again the pieces that were sent only to this neighbour, which has turned out to be
+// slow.
 func (n *neighbour) takeBackScarce() {
 	for _, v := range n.views {
 		for _, piece := range v.entrusted {
 			v.file.unsent.SetTo(uint(piece), v.file.held.Test(uint(piece)))
 		}
 		v.entrusted = nil
-		v.file.recipients = slices.DeleteFunc(v.file.recipients, func(addr wire.Addr) bool { return addr == n.link.Peer() })
+		v.file.recipients = slices.DeleteFunc(v.file.recipients, n.is)
 	}
 }
 
@@ -196,8 +199,8 @@ func (s *Swarm) hearAck(n *neighbour, m *wire.Ack) {
 	}
 }
 
-// sumUploads sums up the uploads and invitations. One that has stalled takes no
-// room, so a frozen neighbour cannot keep a slot from the others.
+// sumUploads works out the load on the uplink from the uploads and invitations. One that has stalled takes no slot, so
+// a frozen neighbour cannot keep the others waiting.
 func (s *Swarm) sumUploads() {
 	var l load
 	large := 0
@@ -225,8 +228,8 @@ func (s *Swarm) sumUploads() {
 	s.up.load = l
 }
 
-// sendsSingly reports whether the uplink is slow, or may be. It then carries one piece at a time, so
-// that this piece gets out.
+// sendsSingly reports whether the uplink is slow or not yet measured. It then carries one piece at a time, so that some
+// piece is complete and can be passed on as early as possible.
 func (s *Swarm) sendsSingly() bool { return s.up.rate == 0 || s.isSlow(int64(s.up.rate)) }
 
 // uploadWeight returns how many slots the uploads to one neighbour take.
@@ -258,8 +261,8 @@ func (s *Swarm) invite() {
 	}
 }
 
-// nextInLine returns the neighbour to invite, or nil. Pieces that only this node has go
-// first, to a neighbour that can pass them on. Otherwise the strongest claim wins.
+// nextInLine returns the neighbour to invite, or nil. A neighbour that wants pieces which only this node has, and that
+// can pass them on, comes first. Otherwise the one with the highest priority does.
 func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 	var best *neighbour
 	var scarce *file
@@ -276,7 +279,8 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 			better = s.priority(n) > s.priority(best)
 		}
 		if better {
-			best, scarce = n, f
+			best = n
+			scarce = f
 		}
 	}
 	if scarce == nil {
@@ -285,8 +289,8 @@ func (s *Swarm) nextInLine() (*neighbour, *wire.Ready) {
 	return best, &wire.Ready{Key: scarce.key}
 }
 
-// priority weighs a neighbour's time in line by how far behind it is. With equal turns, a node that
-// has fallen behind would stay behind to the end, and it is the last to finish that counts.
+// priority is a neighbour's time in the upload queue, weighted by how many pieces it lacks. With equal turns, a node
+// that has fallen behind would stay behind to the end, and the aim is to shorten the wait of the last node.
 func (s *Swarm) priority(n *neighbour) float64 {
 	return (s.now.Sub(n.queued) + time.Millisecond).Seconds() * float64(min(1+n.lacks, maxPriority))
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// retrySuspects spaces the attempts to get a piece from a suspect.
+// retrySuspects is the time between attempts to get a piece from a suspect.
 const retrySuspects = time.Second
 
 // noProgressTimer is how long a file has waited on one peer since it last gained a piece.
@@ -15,11 +15,12 @@ type noProgressTimer struct {
 	last   time.Time
 }
 
-// await notes that a file is at a standstill, and that a peer is said to have what
-// it needs. A holder that the coordinator hears but that gives nothing would stop
-// the site for ever, so after DeadAfter it is a suspect, which counts as dead like
-// a silent one. Like a silent one, it may only have been cut off, and can come back.
-// Another site's node is simply banned, since the origin bound does not count on it.
+// await notes that a file is making no progress, and that the given peer is said to have what it needs.
+//
+// A peer that still reports to the coordinator but sends no pieces would stop the site for ever, because the origin is
+// not asked for what it holds. So after DeadAfter it becomes a suspect. Suspects are reported, and the coordinator then
+// ignores their pieces. A suspect may only have been cut off from this node, so it is cleared if it sends a piece. A
+// node of another site is simply banned, since the bound on origin bytes does not depend on it.
 func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	// Longer gaps are time in which the peer was not being asked.
 	const maxGap = 2 * time.Second
@@ -27,7 +28,8 @@ func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	if known {
 		v.waited += min(s.now.Sub(v.last), maxGap)
 	}
-	switch v.last = s.now; {
+	v.last = s.now
+	switch {
 	case v.waited > s.DeadAfter:
 		delete(f.noProgress, addr)
 		if site == s.Site {
@@ -40,8 +42,8 @@ func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	}
 }
 
-// pursueSuspects keeps asking the suspects, since the coordinator no longer
-// introduces them, and the origin is sending what they may hold.
+// pursueSuspects keeps asking the suspects for pieces. The coordinator no longer introduces them, and any piece that
+// they do send need not be fetched from the origin again.
 func (s *Swarm) pursueSuspects() {
 	if len(s.offenders) == 0 || s.now.Sub(s.pursued) < retrySuspects {
 		return
@@ -51,7 +53,7 @@ func (s *Swarm) pursueSuspects() {
 		if !s.offenders[addr].suspect {
 			continue
 		}
-		// TCP would retry a dial into a cut less and less often.
+		// Dial afresh, because TCP retries an unanswered connection less and less often.
 		if n := s.neighbourAt(addr, s.Site); n != nil && !n.heard && s.stuck(n) {
 			s.drop(n)
 		}
@@ -63,15 +65,15 @@ func (s *Swarm) pursueSuspects() {
 	}
 }
 
-// resetNoProgress restarts the wait of every file that is shared with a neighbour. One that is sending, or has said that it is
-// busy, is not asked for the other files meanwhile, so their wait is no sign that it is dead.
+// resetNoProgress restarts the neighbour's timer for every file that is shared with it. While a neighbour is sending
+// one file, or has said that it is busy, it is not asked for the others, so their wait is no sign of a fault.
 func (n *neighbour) resetNoProgress() {
 	for _, v := range n.views {
 		delete(v.file.noProgress, n.link.Peer())
 	}
 }
 
-// clearSuspicion ends the suspicion of a peer that has given a piece.
+// clearSuspicion is called when a peer has sent a good piece, or has answered with Busy.
 func (s *Swarm) clearSuspicion(addr wire.Addr) {
 	if o := s.offenders[addr]; o != nil {
 		o.suspect = false

@@ -1,10 +1,15 @@
-// Package swarm trades pieces with a few neighbours: it decides whom to link to,
-// what to tell them, and which piece to ask of whom.
+// Package swarm trades pieces with a few other nodes, its neighbours. It decides which nodes to connect to, what to
+// tell them, and which piece to request from which.
 //
-// A node that gains a piece (view.go) announces it to the neighbours that lack it (news.go).
-// One of them picks it (pick.go) and requests it (request.go), and the node sends it when
-// its link has room (serve.go). A transfer that is late moves to another neighbour (late.go).
-// One estimate of the node's link (capacity.go) decides how much is sent and asked for at once.
+// The coordinator introduces nodes to each other (meet.go), and each pair that connects (neighbour.go) exchanges
+// bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
+// picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go). An
+// estimate of the node's own link (capacity.go) decides how much is sent and requested at once. Pieces from other sites
+// come only under a lease (import.go).
+//
+// When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
+// banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
+// digest is compared with a neighbour's sealed copy (repair.go). Most constants are in tuning.go.
 //
 // The package does no I/O and reads no clock.
 package swarm
@@ -21,7 +26,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Host does a swarm's I/O. No method blocks or calls back.
+// Host does a swarm's I/O. No method may block or call the Swarm.
 type Host interface {
 	wire.Dialer
 	// Upload sends a piece from its offset on, or refuses its request. The host adds the piece's hashes.
@@ -31,14 +36,14 @@ type Host interface {
 	Pace(to wire.Link, rate int64)
 	// Begun returns how much the host has kept of a piece whose transfer was broken off.
 	Begun(key source.Key, piece int) int64
-	// AcceptCoded comes before requests for a file whose pieces may be sent coded. The host settles
-	// the terms with the peer, and decodes.
+	// AcceptCoded is called before requesting pieces that may be sent coded. The host agrees on the codings with the
+	// peer, and decodes what arrives.
 	AcceptCoded(from wire.Link, key source.Key)
-	// CancelUpload refuses a request, unless its piece has gone out.
+	// CancelUpload stops an upload and refuses its request, unless the whole piece has been sent already.
 	CancelUpload(to wire.Link, request uint32)
 	// SendLayer sends a sealed file's piece hashes.
 	SendLayer(to wire.Link, key source.Key)
-	// Adopt drops the pieces that differ from a layer. A Load follows.
+	// Adopt drops the pieces whose hashes differ from the given ones. Swarm.Load follows.
 	Adopt(key source.Key, layer []manifest.Hash)
 	// Recheck hashes a piece again. A Load follows if anything was dropped.
 	Recheck(key source.Key, piece int)
@@ -47,19 +52,19 @@ type Host interface {
 // Config is what a swarm needs from its node.
 type Config struct {
 	Site string
-	// DeadAfter is how long a holder may give nothing to a file that waits on it.
+	// DeadAfter is how long a peer that holds needed pieces may send none before it is reported as a suspect.
 	DeadAfter time.Duration
 	Host      Host
 	Rand      *rand.Rand
-	// EnsureOpen is told of a file that a peer asks for and the swarm lacks. It adds
-	// the file, if the node has it.
+	// EnsureOpen is called when a peer asks for a file that is not in the swarm. If the node has the file, it must call
+	// Add.
 	EnsureOpen func(source.Key)
 	// Returned is told how a lease from another site ended.
 	Returned func(wire.Return)
 }
 
-// Swarm is one node's part in the swarms of all its files. Links belong to
-// neighbours, and carry every file that both ends have a part in.
+// Swarm is one node's state for trading all of its open files. The link to a neighbour carries every file that either
+// end wants from the other.
 type Swarm struct {
 	Config
 	now time.Time
@@ -72,16 +77,17 @@ type Swarm struct {
 	pursued    time.Time // when the suspects were last asked
 
 	requests uint32    // the last request ID
-	told     time.Time // when news last went out
+	told     time.Time // when Have messages were last sent
 
 	up, down capacity
 	// goodUplink is the upload rate of a good neighbour, or zero; see rankUplinks.
 	goodUplink int64
-	// supplied is when a neighbour that is not slow last sent data, or put this node in its line.
+	// supplied is when a neighbour that is not slow last sent data, or answered a request with Busy.
 	supplied time.Time
 	// behind is set if, at the last tick, the neighbours had much more than the node had asked for.
 	behind bool
-	// undersupplied is set if, at the last tick, its downlink had room for those pieces, but their holders had none.
+	// undersupplied is set if, at the last tick, the downlink had room and the neighbours had many pieces that the node
+	// had not been able to request. The node then looks for more neighbours.
 	undersupplied bool
 }
 
@@ -90,27 +96,28 @@ type file struct {
 	key         source.Key
 	layout      manifest.Layout
 	state       wire.State
-	release     uint64    // that it is wanted for, or zero
-	releaseLeft int64     // the bytes lacking of that release, as of the last tick
+	release     uint64    // the release that it is wanted for, or zero
+	releaseLeft int64     // the bytes that the node lacks of that release, as of the last tick
 	began       time.Time // when it was last wanted anew
 	news        bool      // a piece has been gained since the neighbours were told
 	// hasBase is set if the node may store an earlier version, so that neighbours could send it deltas.
 	hasBase bool
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
 	requested time.Time
-	// hastened is set if somebody waits for the first piece alone.
+	// hastened is set if a caller is waiting for the first piece, to read the file's header.
 	hastened bool
-	// unchained is set once a piece may be held without the whole-file hash's state
-	// at its start. The hash cannot cover such a piece until all before it are in,
-	// so a file that then filled at random would end with a pass over all of it.
+	// unchained is set once the node may hold a piece that came without the state of the whole-file SHA-256 at its
+	// start. Such a piece cannot be added to that hash until all the earlier pieces are here. So the node then
+	// downloads mostly in order, or it would have to read the whole file again at the end.
 	unchained bool
 
 	held *bitset.BitSet // nil until loaded
 	// asked are the pieces with a request that has not been cancelled.
 	asked *bitset.BitSet
-	// unsent are the pieces that no neighbour gave us, and that we have given to none.
+	// unsent are the pieces that the rest of the site may be able to get only from this node: no good uploader gave
+	// them to it, and it has passed them to none.
 	unsent *bitset.BitSet
-	// recipients are the last few neighbours that were given pieces.
+	// recipients are the last few neighbours that were sent pieces. A Busy names them as other places to ask.
 	recipients []wire.Addr
 	views      []*view
 	repair     repair
@@ -136,7 +143,8 @@ func (s *Swarm) Wake(now time.Time) {
 func (s *Swarm) Add(key source.Key) {
 	if s.files[key] == nil {
 		f := &file{key: key, layout: key.Layout(), noProgress: map[wire.Addr]noProgressTimer{}}
-		s.files[key], s.order = f, append(s.order, f)
+		s.files[key] = f
+		s.order = append(s.order, f)
 	}
 }
 
@@ -155,15 +163,17 @@ func (s *Swarm) Remove(key source.Key) {
 	s.order = slices.DeleteFunc(s.order, func(other *file) bool { return other == f })
 }
 
-// Load replaces what the swarm believes an added file's disk to hold.
+// Load sets the state and the held pieces of a file that has been added.
 func (s *Swarm) Load(key source.Key, state wire.State, held *bitset.BitSet) {
 	f := s.files[key]
 	if f.held == nil {
-		f.asked, f.unsent = bitset.New(held.Len()), held.Clone()
+		f.asked = bitset.New(held.Len())
+		f.unsent = held.Clone()
 		f.unchained = held.Any()
 		f.requested = s.now
 	}
-	f.state, f.held = state, held
+	f.state = state
+	f.held = held
 	f.unsent.InPlaceIntersection(held)
 	s.reviewRepair(f)
 	s.announce(f)
@@ -174,14 +184,15 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 	f := s.files[key]
 	before := f.wants()
 	f.hasBase = want.HasBase
-	if f.release = want.Release; f.wants() != before {
+	f.release = want.Release
+	if f.wants() != before {
 		clear(f.noProgress)
 		f.began = s.now
 		s.announce(f)
 	}
 }
 
-// Hasten has a file's first piece asked for before any other.
+// Hasten makes a file's first piece the next to be requested.
 func (s *Swarm) Hasten(key source.Key) {
 	if f := s.files[key]; f != nil {
 		f.hastened = true
@@ -221,7 +232,7 @@ func (s *Swarm) Busy() bool {
 	return slices.ContainsFunc(s.order, func(f *file) bool { return f.wants() || len(f.views) > 0 })
 }
 
-// Tick acts on whatever has taken too long.
+// Tick checks the deadlines, and updates the summaries that are too costly to keep current on every input.
 func (s *Swarm) Tick() {
 	s.rankUplinks()
 	s.updateBacklog()

@@ -14,14 +14,14 @@ const (
 	// downloadSlots is the same for receiving. It is larger, so that a sender that has
 	// room seldom finds the peer that it invites without any.
 	downloadSlots = 10.0
-	// horizon is how much work may be queued on a link whatever the number of slots:
-	// enough to cover an exchange of messages with a busy machine, too little to sit on
-	// pieces that others could send.
+	// horizon is how much work may be queued on a link even when its slots are full. It is long enough to cover a round
+	// trip to a busy machine, and short enough not to tie up pieces that other nodes could send.
 	horizon = 120 * time.Millisecond
 	// maxQueueing is how long a message may wait behind piece data on a very thin link. It is well
 	// under the time after which a coordinator and its member take each other for silent.
 	maxQueueing = 250 * time.Millisecond
-	// maxPriority bounds the weight of a neighbour's place in line, so that a newcomer cannot starve the others.
+	// maxPriority bounds the weight that missing pieces give a neighbour in the upload queue, so that a newcomer cannot
+	// starve the others.
 	maxPriority = 64
 	// maxRequests bounds the open requests on one link.
 	maxRequests = 16
@@ -40,7 +40,8 @@ const (
 	// for a file and has fewer than enough in all.
 	minDialled = 4
 	enough     = 8
-	// One that has fallen behind by wellAhead pieces looks until it has plenty.
+	// A node that has room to download, and wellAhead offered pieces that it has been unable to request, goes on
+	// looking until it has plenty.
 	wellAhead = 8
 	plenty    = 16
 	// maxNeighbours is a hard bound, far above what introductions lead to.
@@ -55,14 +56,15 @@ const (
 	shortSampleTime = 20 * time.Millisecond
 	// minSampleBytes is enough frames that one more or less hardly matters.
 	minSampleBytes = 8 * wire.MinData
-	// fastSampleBytes is more than any burst that a shaper lets through.
+	// fastSampleBytes is more than any burst that a traffic shaper lets through.
 	fastSampleBytes = 32 << 20
-	// ackPause spaces the acknowledgements of a piece that is still on its way.
+	// ackPause is the time between acknowledgements of a piece that is still arriving.
 	ackPause = sampleTime / 2
-	// forgetRateAfter is how long an estimate outlives its last sample. A link that looked
-	// slow is avoided, so only forgetting gives it another chance.
+	// forgetRateAfter is how long an estimate is kept after its last sample. Other nodes avoid a link that looked slow,
+	// so it would never be measured again unless the estimate were forgotten.
 	forgetRateAfter = 2 * time.Minute
-	// forgetInflatedAfter is the same for an estimate that includes coded pieces: a pause between releases.
+	// forgetInflatedAfter is the same for an estimate that includes coded pieces. It is short, so that the estimate is
+	// forgotten between one release and the next.
 	forgetInflatedAfter = 2 * sampleTime
 	// slowFactor is how many times slower than other uplinks one must be to be avoided.
 	slowFactor = 10
@@ -72,7 +74,7 @@ const (
 const (
 	// minTimeout outlasts one retransmission timeout of TCP.
 	minTimeout = 300 * time.Millisecond
-	// defaultTimeout stands in until the link has been measured.
+	// defaultTimeout is used until the link has been measured.
 	defaultTimeout = time.Second
 	// lateFactor is how many times slower than usual a transfer must be to be moved elsewhere.
 	lateFactor = 4
@@ -80,6 +82,6 @@ const (
 	deprioritiseTime = 3 * time.Second
 	// dropAfter is how long a link may owe data and send none before it is closed.
 	dropAfter = 10 * time.Second
-	// linger keeps an unused link for the next file of a release.
+	// linger is how long an unused link stays open, in case the next file of a release needs it.
 	linger = 3 * time.Second
 )

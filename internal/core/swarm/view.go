@@ -9,26 +9,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// view is one file as it stands between this node and one neighbour. It lasts
-// while either of them wants the file.
+// view is what this node and one neighbour know about each other's copy of one file. It lasts while either of them
+// wants the file.
 type view struct {
 	file      *file
 	neighbour *neighbour
 
-	has           *bitset.BitSet // nil until the neighbour's offer arrives
+	has           *bitset.BitSet // the neighbour's pieces, or nil until its bitfield arrives
 	sealed, wants bool
-	// offered is set once the neighbour has been sent this node's pieces.
+	// offered is set once the neighbour has been sent this node's bitfield.
 	offered bool
 	// entrusted are the pieces that this node has passed on to this neighbour and to no other.
 	entrusted []int
 
-	// untold are the pieces gained since the neighbour was last told. The first
-	// weighed of them are known to be of no use to it.
+	// untold are the pieces gained since the last Have or Bitfield to the neighbour. needsNews has already found that
+	// the neighbour has no use for untold[:weighed].
 	untold  []int
 	weighed int
-	// useless counts the pieces that it sent in place of those asked for, to no use.
+	// useless counts the unneeded pieces that the neighbour sent in place of those requested.
 	useless int
-	// exhausted is set when there was nothing to ask for, until that may have changed.
+	// exhausted is set when pick found nothing to request, and is cleared when that may have changed.
 	exhausted bool
 }
 
@@ -43,7 +43,8 @@ func (n *neighbour) view(key source.Key) *view {
 
 func (s *Swarm) addView(n *neighbour, f *file) *view {
 	v := &view{file: f, neighbour: n}
-	n.views, f.views = append(n.views, v), append(f.views, v)
+	n.views = append(n.views, v)
+	f.views = append(f.views, v)
 	return v
 }
 
@@ -55,7 +56,7 @@ func (s *Swarm) dropView(v *view) {
 	v.file.invalidatePicks()
 }
 
-// invalidatePicks has every view of the file looked at again.
+// invalidatePicks makes the next pick search every neighbour's copy of the file again.
 func (f *file) invalidatePicks() {
 	for _, v := range f.views {
 		v.exhausted = false
@@ -65,16 +66,18 @@ func (f *file) invalidatePicks() {
 // wanted reports whether this node wants the file from this neighbour. Another
 // site's nodes are asked for pieces only on links that a lease opened.
 func (v *view) wanted() bool {
-	return v.file.wants() && (!v.neighbour.foreign || v.neighbour.outbound)
+	return v.file.wants() && (!v.neighbour.remote || v.neighbour.outbound)
 }
 
-// offer tells the neighbour all that this node has, once that is known.
+// offer sends the neighbour this node's bitfield, unless the file is still being loaded.
 func (s *Swarm) offer(v *view, ask bool) {
 	f := v.file
 	if f.held == nil {
 		return
 	}
-	v.untold, v.weighed, v.exhausted = nil, 0, false
+	v.untold = nil
+	v.weighed = 0
+	v.exhausted = false
 	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
 		Key: f.key, Held: wire.Pack(f.held), Sealed: f.state == wire.Sealed, Wants: v.wanted(), Ask: ask,
@@ -88,7 +91,7 @@ func (s *Swarm) offer(v *view, ask bool) {
 func (s *Swarm) announce(f *file) {
 	if f.wants() {
 		for _, n := range s.neighbours {
-			if !n.foreign && n.view(f.key) == nil {
+			if !n.remote && n.view(f.key) == nil {
 				s.addView(n, f)
 			}
 		}
@@ -116,9 +119,11 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	if fresh {
 		v = s.addView(n, f)
 	}
-	// Where the two first offers have crossed, ours is the answer to its question.
+	// If both ends sent their first bitfields at the same time, ours already answers the neighbour's Ask.
 	answered := v.has == nil && v.offered
-	v.has, v.sealed, v.wants = m.Held.Unpack(f.layout.Pieces()), m.Sealed, m.Wants
+	v.has = m.Held.Unpack(f.layout.Pieces())
+	v.sealed = m.Sealed
+	v.wants = m.Wants
 	f.invalidatePicks()
 	switch {
 	case !v.wanted() && !v.wants:
@@ -153,7 +158,7 @@ func (s *Swarm) gain(f *file, piece int) bool {
 	clear(f.noProgress)
 	f.news = true
 	for _, v := range f.views {
-		if !v.neighbour.foreign {
+		if !v.neighbour.remote {
 			v.untold = append(v.untold, piece)
 		}
 	}
