@@ -59,7 +59,7 @@ it cannot read the set of files, so its copy of the budget is marked as not to b
 - Every round of planning looked at every file that had holdings. With many small files that was a fifth of the coordinator's time.
 
 Of 30,000 schedules aimed at stored files, two broke the bound, and both do so without the index too. Another 20,000 on a later commit
-all passed. [simulation.md](../docs/design/simulation.md#can-it-fail) shows what fails with each rule removed.
+all passed. [The record of the checks](first-independent-checks.md#can-it-fail) shows what fails with each rule removed.
 
 ## What is left
 

@@ -40,4 +40,4 @@ A restarted coordinator of 600 lacked 6 MiB and took in 23. I had guessed at its
 and it got no piece twice. What it does receive is a thousand TLS handshakes, and hundreds of packets a second that are little but headers. The check allowed
 for headers by a tenth of what the node said it had sent. It now takes them off by the kernel's count of packets, and allows less for the rest.
 My first version also took off TLS's 22 bytes a packet, and a review found that too lenient: acknowledgements have none. Headers proved to be about half of a coordinator's excess.
-[promises.md](../docs/reference/promises.md#the-independent-check) compares the two checks.
+[The record of the checks](first-independent-checks.md#on-one-machine) compares the two checks.

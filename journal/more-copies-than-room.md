@@ -45,7 +45,7 @@ It never filled, but three runs of 1,000 nodes had to be stopped:
 2. At 640 KiB/s, with a larger share of the processors, it did so after 9. The volume bypassed the page cache, so each read for a
    neighbour blocked, and Go gives each blocked call a thread and keeps it. Daemons had 15 each after five minutes, and rising.
 3. We capped each node's link at 1.5 MiB/s, to smooth the bursts. The swarm then ran at a quarter of the origin's rate. That is
-   a [weakness of Kettle's](../docs/reference/limits.md#smaller-things), and no help to the lab.
+   a [weakness of Kettle's](../docs/reference/limits.md), and no help to the lab.
 
 What worked (`9cd866a`) was to leave each write in the page cache for 30 s, where neighbours' reads find it. Daemons ended with
 11 threads each. A file that is opened only for reading bypasses the cache, so the lab's check reads what is stored.

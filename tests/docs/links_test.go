@@ -41,6 +41,18 @@ func TestRelativeLinksResolve(t *testing.T) {
 	}
 }
 
+func TestEveryPageIsInAnIndex(t *testing.T) {
+	for _, page := range pages(t) {
+		folder, name, _ := strings.Cut(page, "/")
+		if (folder != "docs" && folder != "journal") || name == "README.md" {
+			continue
+		}
+		if index := folder + "/README.md"; !strings.Contains(withoutCodeBlocks(t, index), "]("+name+")") {
+			t.Errorf("%s does not link to %s; add a line for it", index, name)
+		}
+	}
+}
+
 // pages returns the Markdown files at the repository's root, and those in the folders that hold documents.
 func pages(t *testing.T) []string {
 	t.Helper()
