@@ -19,7 +19,8 @@ const (
 	RepoRefused
 )
 
-// Verdict is the hub's answer on one matter of access. The zero value means that none is known.
+// Verdict is the hub's last answer to one question of access: allowed or refused. The zero value means that none is
+// known.
 type Verdict struct {
 	Refused bool `cbor:"1,keyasint,omitzero"`
 	// At is when a node learnt of it, by that node's clock.

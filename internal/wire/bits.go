@@ -2,8 +2,8 @@ package wire
 
 import "github.com/bits-and-blooms/bitset"
 
-// Bits is a set of pieces in transit. Each word is XORed with the one before,
-// which turns runs of held pieces, like runs of missing ones, into one-byte zeros.
+// Bits is a set of pieces as it is sent. Each word is XORed with the one before. That turns runs of held pieces, like
+// runs of missing ones, into zeros, which CBOR encodes in one byte each.
 type Bits []uint64
 
 // Pack copies a set into its wire form.
@@ -14,7 +14,8 @@ func Pack(set *bitset.BitSet) Bits {
 	bits := make(Bits, len(set.Words()))
 	var previous uint64
 	for i, word := range set.Words() {
-		bits[i], previous = word^previous, word
+		bits[i] = word ^ previous
+		previous = word
 	}
 	return bits
 }

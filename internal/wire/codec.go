@@ -34,7 +34,8 @@ var frames = [...]Message{
 	1: Hello{},
 
 	10: CoordinatorInfo{}, 11: Relay{}, 12: Join{}, 13: Goodbye{}, 14: Heartbeat{}, 15: Report{},
-	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{}, 21: ReplicateBudget{}, 22: ReplicateAck{}, 23: Remind{},
+	16: Lease{}, 17: Revoke{}, 18: Prove{}, 19: Introduce{}, 20: Notice{},
+	21: ReplicateBudget{}, 22: ReplicateAck{}, 23: Remind{},
 
 	30: Lookup{}, 31: Answer{}, 32: Withdraw{}, 33: Recall{}, 34: Memory{}, 35: Probe{},
 	36: UsesHub{}, 37: LookupProgress{}, 38: Correction{},
@@ -95,7 +96,8 @@ func PutHeader(b []byte, frame byte, length int) {
 
 // ParseHeader reads a frame header, and refuses an oversized frame.
 func ParseHeader(b []byte) (frame byte, length int, err error) {
-	frame, n := b[0], binary.BigEndian.Uint32(b[1:])
+	frame = b[0]
+	n := binary.BigEndian.Uint32(b[1:])
 	if int64(n) > int64(limit(frame)) {
 		return 0, 0, fmt.Errorf("%w: frame of %d bytes", ErrGarbled, n)
 	}

@@ -1,8 +1,8 @@
 package wire
 
 const (
-	// CodedFrame is the type of the frames that carry a piece's bytes in fewer. Its body is the number of bytes that
-	// it stands for, big-endian, and then blocks as package codec makes them.
+	// CodedFrame is the type of the frames that carry a piece's bytes compressed or as a delta. The body is the decoded
+	// length, big-endian, followed by blocks in the format of package codec.
 	CodedFrame = 100
 	// CodedPrefix is the length of that number.
 	CodedPrefix = 4

@@ -5,13 +5,13 @@ import "github.com/kettle-swarm/kettle/internal/source"
 // MaxSurplus bounds the keys of a Surplus.
 const MaxSurplus = 256
 
-// Surplus names files that a member thinks of evicting. A Keep answers it.
+// Surplus tells the coordinator which files a member is about to evict. A Keep answers it.
 type Surplus struct {
 	ID   uint64       `cbor:"1,keyasint"`
 	Keys []source.Key `cbor:"2,keyasint"`
 }
 
-// Keep names those files of a Surplus of which the member is the site's keeper.
+// Keep names those files of a Surplus that the member should evict last, because it is the site's keeper of them.
 type Keep struct {
 	ID   uint64       `cbor:"1,keyasint"`
 	Keys []source.Key `cbor:"2,keyasint,omitempty"`

@@ -35,7 +35,8 @@ type scanner struct {
 }
 
 func (s *scanner) head() (major byte, argument uint64) {
-	major, argument = s.rest[0]>>5, uint64(s.rest[0]&31)
+	major = s.rest[0] >> 5
+	argument = uint64(s.rest[0] & 31)
 	s.rest = s.rest[1:]
 	if argument < 24 {
 		return major, argument
@@ -58,7 +59,8 @@ func (s *scanner) item(t reflect.Type) (text []byte, argument uint64) {
 	major, argument := s.head()
 	switch major {
 	case majorBytes, majorText:
-		text, s.rest = s.rest[:argument], s.rest[argument:]
+		text = s.rest[:argument]
+		s.rest = s.rest[argument:]
 		if t != nil && t.Kind() == reflect.Slice {
 			s.bytes += len(text) * int(t.Elem().Size())
 		}

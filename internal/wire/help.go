@@ -17,7 +17,8 @@ const (
 	NotHelping Helping = iota
 	// Cached means that the pieces are in the helper's cache, from which the coordinator has them dropped.
 	Cached
-	// Stored means that the pieces go to the helper's store, and stay. It had part of the file, or was told to.
+	// Stored means that the pieces are written to the helper's disk, and stay there. That happens if it had part of the
+	// file already, or was sent Help.Store.
 	Stored
 )
 

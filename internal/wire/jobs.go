@@ -12,7 +12,7 @@ import (
 const (
 	// MaxOrders is how many orders a site takes at once.
 	MaxOrders = 16
-	// MaxReleases is how many releases a status or a summary describes.
+	// MaxReleases is how many releases a NodeStatus or a Summary describes.
 	MaxReleases = 12
 	// MaxOutlined is how many files of a release are outlined: the largest.
 	MaxOutlined = 256
@@ -24,9 +24,9 @@ const (
 	maxMachines = 1 << 16
 )
 
-// Order asks the machines that it selects to get a release. It goes from a member
-// to its coordinator, and on to the other sites that it names. Coordinators forget
-// it within seconds, so its issuer keeps sending it, and gets JobStatuses meanwhile.
+// Order asks the machines that it selects to download a release. It goes from a member to its coordinator, and on to
+// the other sites that it names. Coordinators forget it within seconds, so its issuer keeps sending it, and gets a
+// JobStatus from each site meanwhile.
 type Order struct {
 	// ID is random, so it outlives any coordinator.
 	ID uint64 `cbor:"1,keyasint" json:"id"`
@@ -92,12 +92,11 @@ type Progress struct {
 	// Rate is recent, in bytes a second.
 	Rate    int64         `cbor:"4,keyasint,omitzero" json:"rate"`
 	Elapsed time.Duration `cbor:"5,keyasint,omitzero" json:"elapsed"`
-	// Why says what the job waits for, or failed of.
+	// Why says what the job is waiting for, or why it failed.
 	Why string `cbor:"6,keyasint,omitzero" json:"why,omitempty"`
 }
 
-// JobPoll asks a member for its NodeStatus. It is sent only while an order stands or
-// someone is looking.
+// JobPoll asks a member for its NodeStatus. It is sent only while there is an Order or a Survey.
 type JobPoll struct {
 	// Orders are those that select the member.
 	Orders []Order `cbor:"1,keyasint,omitempty"`
@@ -197,7 +196,8 @@ func (o Order) Pinned() source.Target {
 }
 
 func (t *JobStatus) valid() bool {
-	return short(t.Site) && short(t.Unsure) && upTo(maxSites, t.Others, short) && upTo(maxMachines, t.Machines, Machine.valid)
+	return short(t.Site) && short(t.Unsure) && upTo(maxSites, t.Others, short) &&
+		upTo(maxMachines, t.Machines, Machine.valid)
 }
 
 func (m Machine) valid() bool { return m.Addr.IsValid() && short(m.Name) && m.Progress.valid() }

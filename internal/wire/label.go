@@ -48,8 +48,9 @@ func (s Selector) Check() error {
 	}
 	for _, text := range s {
 		t := parseLabelTerm(text)
-		if !isWord(t.key) || len(t.values) > MaxLabels || slices.ContainsFunc(t.values, func(v string) bool { return !isWord(v) }) {
-			return errcode.New(errcode.Invalid, "select machines by KEY=VALUE, KEY=A|B, KEY!=VALUE, KEY or !KEY, not %q", text)
+		if !isWord(t.key) || !upTo(MaxLabels, t.values, isWord) {
+			return errcode.New(errcode.Invalid,
+				"select machines by KEY=VALUE, KEY=A|B, KEY!=VALUE, KEY or !KEY, not %q", text)
 		}
 	}
 	return nil

@@ -19,7 +19,8 @@ func limit(frame byte) int {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
-	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice, ReplicateAck, Withdraw, Recall, Probe,
+	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice,
+		ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Ack, LinkRates,
 		Survey, Surplus, Keep:
 		return SmallMessage

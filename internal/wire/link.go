@@ -1,5 +1,9 @@
-// Package wire defines what nodes say to each other, and the link over which
-// they say it. docs/reference/protocol.md is its prose form.
+// Package wire defines the messages that nodes send each other, and the [Link] that carries them (link.go). It decides
+// only how they are encoded (codec.go) and which ones a node accepts (valid.go, limit.go, footprint.go).
+//
+// The messages are grouped by conversation: between a member and its coordinator (site.go, and inventory.go, lookup.go,
+// access.go, help.go, evict.go, jobs.go and summary.go for one subject each), between neighbours that trade pieces
+// (swarm.go, coding.go), between the coordinators of two sites (remote.go), and about published names (names.go).
 package wire
 
 import "net/netip"

@@ -8,7 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Question is a target as one token sees it. Equal questions share an answer.
+// Question asks which files a target stands for, when read with one token. Equal questions share an answer.
 type Question struct {
 	Target source.Target `cbor:"1,keyasint"`
 	// Credential is a keyed fingerprint of the token, or zero for none.
@@ -18,7 +18,8 @@ type Question struct {
 	Refusal Refusal `cbor:"20,keyasint,omitzero"`
 }
 
-// OfMemory reports whether the question is for the nodes' memories alone, and is never put to the origin.
+// OfMemory reports whether the question is answered only from the listings that nodes have saved, and is never put to
+// the origin.
 func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal != 0 }
 
 // Lookup asks the coordinator what a target means. Sent the other way, it tells
@@ -35,8 +36,8 @@ type Lookup struct {
 	ForOthers bool `cbor:"40,keyasint,omitzero"`
 }
 
-// Answer replies to a Lookup. A passing problem is not final: it says what the
-// asker is waiting for.
+// Answer replies to a Lookup. If its problem is a temporary one, it says what the asker is waiting for, and another
+// Answer follows.
 type Answer struct {
 	Question Question        `cbor:"1,keyasint"`
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
@@ -57,7 +58,7 @@ type Recall struct {
 	Question Question `cbor:"1,keyasint"`
 }
 
-// Memory replies to a Recall.
+// Memory replies to a Recall, with the best listing that the sender has saved, if any.
 type Memory struct {
 	Question Question        `cbor:"1,keyasint"`
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`

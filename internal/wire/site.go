@@ -14,11 +14,11 @@ type CoordinatorInfo struct {
 	Ask bool `cbor:"1,keyasint,omitzero"`
 	// Coordinator is unset while the sender seeks one.
 	Coordinator Addr `cbor:"2,keyasint,omitzero"`
-	// Members is the size of that coordinator's following.
+	// Members is how many members follow that coordinator.
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Eligible is set if the sender would coordinate when its turn came, and not only as a last resort.
 	Eligible bool `cbor:"4,keyasint,omitzero"`
-	// Syncing is set while the sender's roster may be old or empty, and it heeds a Remind.
+	// Syncing is set while the sender's roster may be old or empty. It then accepts a Remind.
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
@@ -31,7 +31,7 @@ type Remind struct {
 	Roster []Addr `cbor:"1,keyasint,omitempty"`
 }
 
-// Relay asks a follower to join the rest of this link to its coordinator.
+// Relay asks a member to forward the rest of this link to its coordinator, which the sender cannot reach.
 type Relay struct{}
 
 // Join starts a member's session. A full Report follows it.
@@ -42,8 +42,8 @@ type Join struct {
 	Digest uint64 `cbor:"3,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat that the member has had.
 	Term uint64 `cbor:"5,keyasint,omitzero"`
-	// Behind is set from the member's start until it has had a Heartbeat with a term and without Behind. Until then
-	// it may have forgotten a later term, and is no witness that there was none.
+	// Behind is set from the member's start until it has had a Heartbeat with a term and without Behind. Until then it
+	// may have forgotten a later term, so its Term does not show that there was none.
 	Behind bool `cbor:"6,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
@@ -82,7 +82,7 @@ type Heartbeat struct {
 // MaxSlow bounds Heartbeat.Slow.
 const MaxSlow = 16
 
-// Intake says how pieces are entering the site, so that a member can explain its pace.
+// Intake says from where pieces are entering the site, so that a member can explain the speed of its downloads.
 type Intake struct {
 	Origin bool `cbor:"1,keyasint,omitzero"`
 	Remote bool `cbor:"2,keyasint,omitzero"`
@@ -99,7 +99,7 @@ type Report struct {
 	Returns    []Return `cbor:"3,keyasint,omitempty"`
 	Neighbours int      `cbor:"4,keyasint,omitzero"`
 	Banned     []Addr   `cbor:"5,keyasint,omitempty"`
-	// Behind says that the member's link is full with catching up.
+	// Behind says that the member's downlink is full with pieces that its neighbours already have.
 	Behind bool `cbor:"6,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
@@ -120,7 +120,7 @@ const (
 	Gone State = iota
 	// Unproven means that something is on disk that has to be hashed again.
 	Unproven
-	// Partial means that the pieces in Held are verified against their claims.
+	// Partial means that the member has the pieces in Held, each checked against the hash that came with it.
 	Partial
 	// Doubted means that every piece is held, and the whole has the wrong digest.
 	Doubted
@@ -134,7 +134,7 @@ type Holding struct {
 	State State      `cbor:"2,keyasint,omitzero"`
 	// Held is set in state Partial.
 	Held Bits `cbor:"3,keyasint,omitempty"`
-	// ID is set in state Sealed for URL keys, where nothing else exposes a split.
+	// ID is set in state Sealed for URL keys. They have no digest, so only comparing IDs shows that two copies differ.
 	ID   manifest.Hash `cbor:"4,keyasint,omitzero"`
 	Want Want          `cbor:"5,keyasint,omitzero"`
 	// Lonely asks for more neighbours.
@@ -143,16 +143,16 @@ type Holding struct {
 	Starved bool `cbor:"7,keyasint,omitzero"`
 	// Audited is, in state Doubted, how many pieces from the start the origin has confirmed.
 	Audited int `cbor:"8,keyasint,omitzero"`
-	// Spent is the member's receipt: the highest Lease.Spent that it has had for the file.
+	// Spent is the highest Lease.Spent that the member has had for the file.
 	Spent int64 `cbor:"9,keyasint,omitzero"`
-	// Opening is set until the member has a wanted file open. A disk that has frozen never
-	// gets so far, and a lease on it would hold up the whole site.
+	// Opening is set until the member has opened a wanted file. It gets no lease meanwhile, because if its disk has
+	// hung, that lease would hold up the whole site.
 	Opening bool `cbor:"20,keyasint,omitzero"`
 	// Helping is set from a Help until its end.
 	Helping Helping `cbor:"40,keyasint,omitzero"`
 }
 
-// Want describes a member's want for a file. The zero value is no want.
+// Want says whether and how a member wants a file. The zero value means that it does not.
 type Want struct {
 	// Release is the same nonzero number for all files of one pull. The
 	// origin link is shared out between releases.
@@ -167,7 +167,7 @@ type Want struct {
 	// HasBase is set if the member stores a file that may be an earlier version of this one.
 	// Another site might then send it only the differences.
 	HasBase bool `cbor:"70,keyasint,omitzero"`
-	// Elsewhere is set if the origin is not the hub, so that neither's failures are taken for the other's.
+	// Elsewhere is set if the origin is not the hub, so that a failure of one is not blamed on the other.
 	Elsewhere bool `cbor:"80,keyasint,omitzero"`
 }
 
@@ -189,8 +189,8 @@ type Lease struct {
 	// Audit has the member compare its doubted copy with the source's: first the
 	// run, then the rest.
 	Audit bool `cbor:"7,keyasint,omitzero"`
-	// Spent is the file's slack that is used up, this lease included. The member
-	// keeps it on disk, for a coordinator that has lost the accounts.
+	// Spent is how much of the file's slack is used up, this lease included. The member keeps it on disk, and reports
+	// it to any later coordinator, which may have lost the budget.
 	Spent int64 `cbor:"8,keyasint,omitzero"`
 	// Source is set in a helper's lease, since a helper has no pull that would tell it where the file is.
 	Source *Source `cbor:"40,keyasint,omitzero"`
@@ -214,7 +214,8 @@ type Return struct {
 	// which keeps the shortest return within [MaxFootprint].
 	Bytes   int64         `cbor:"2,keyasint,omitzero"`
 	Elapsed time.Duration `cbor:"3,keyasint"`
-	// Wasted bounds what the source sent that became no new piece: of an audit, everything.
+	// Wasted is an upper bound on the bytes that the source sent and that became no new piece. For an audit, that is
+	// all of them.
 	Wasted int64 `cbor:"4,keyasint,omitzero"`
 	// Problem is set if the source failed.
 	Problem *errcode.Error `cbor:"5,keyasint,omitzero"`
@@ -244,8 +245,8 @@ type Prove struct {
 type Introduce struct {
 	Key   source.Key `cbor:"1,keyasint"`
 	Peers []Addr     `cbor:"2,keyasint"`
-	// Rescue is set when the peers have what the member is starved of, so that
-	// it dials them however many neighbours it has.
+	// Rescue is set when the peers have pieces that none of the member's neighbours has. The member then dials them
+	// however many neighbours it has.
 	Rescue bool `cbor:"3,keyasint,omitzero"`
 }
 
@@ -259,8 +260,8 @@ type Notice struct {
 	Agreed manifest.Hash `cbor:"4,keyasint,omitzero"`
 }
 
-// ReplicateBudget updates a successor's copy of what no member can report. A successor
-// sends its copy back when it starts a session.
+// ReplicateBudget updates a replica's copy of the budget, which a new coordinator cannot learn from the members'
+// reports. A replica sends its copy to the new coordinator when it starts a session.
 type ReplicateBudget struct {
 	// Reset discards the copy first.
 	Reset bool `cbor:"1,keyasint,omitzero"`
@@ -278,7 +279,7 @@ type ReplicateAck struct {
 	Round uint64 `cbor:"1,keyasint"`
 }
 
-// Account is what a file has cost the origin. An empty one is closed.
+// Account is what a file has cost the origin. An empty one deletes the file from the replica's copy.
 type Account struct {
 	Key source.Key `cbor:"1,keyasint"`
 	// Paid are the pieces that a member who is not dead may hold.
@@ -287,7 +288,7 @@ type Account struct {
 	Spent int64 `cbor:"3,keyasint,omitzero"`
 }
 
-// InFlight is what socket buffers are taken to hold of an abandoned response.
+// InFlight is how many bytes of an abandoned response are assumed to be lost in socket buffers.
 const InFlight = 4 << 20
 
 // MaxImport bounds the pieces of a lease from another site, which are all

@@ -10,12 +10,12 @@ import (
 const (
 	// MaxStragglers is how many of a release's stragglers are described.
 	MaxStragglers = 16
-	// MaxCells is how finely a release's pieces are mapped. Each file has at least one cell more.
+	// MaxCells is about how many cells the FileMaps of a release have in all. Each file gets at least one.
 	MaxCells = 512
 )
 
-// Survey asks a coordinator for its site's Summary for the next few seconds. Asked
-// by one of its own members, it passes on the other sites' summaries too.
+// Survey asks a coordinator to send its site's Summary for the next few seconds. If the sender is one of its own
+// members, the coordinator forwards the other sites' summaries too.
 type Survey struct{}
 
 // Summary is a site at a glance. Any local user may see it, so it names nothing

@@ -5,14 +5,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Bitfield states all that the sender has of a file, replacing any earlier offer.
+// Bitfield states all that the sender has of a file. It replaces any earlier Bitfield and Have.
 type Bitfield struct {
 	Key    source.Key `cbor:"1,keyasint"`
 	Held   Bits       `cbor:"2,keyasint,omitempty"`
 	Sealed bool       `cbor:"3,keyasint,omitzero"`
 	// Wants is set while the sender is downloading the file.
 	Wants bool `cbor:"4,keyasint,omitzero"`
-	// Ask requests an Bitfield or a Decline in return.
+	// Ask requests a Bitfield or a Decline in return.
 	Ask bool `cbor:"5,keyasint,omitzero"`
 }
 
@@ -21,7 +21,7 @@ type Decline struct {
 	Key source.Key `cbor:"1,keyasint"`
 }
 
-// Have adds pieces to the sender's offer.
+// Have adds pieces to the sender's last Bitfield.
 type Have struct {
 	Key    source.Key `cbor:"1,keyasint"`
 	Pieces []int      `cbor:"2,keyasint"`
@@ -51,7 +51,7 @@ type Busy struct {
 	Peers []Addr `cbor:"2,keyasint,omitempty"`
 }
 
-// Ready says that the sender has reserved room for one request. The answer is a Request or a Pass.
+// Ready says that the sender has reserved an upload slot for one request. The answer is a Request or a Pass.
 type Ready struct {
 	// Key, if set, is a file with pieces that the sender has not yet passed on to anyone.
 	Key source.Key `cbor:"1,keyasint,omitzero"`
@@ -89,7 +89,8 @@ type Refuse struct {
 	ID uint32 `cbor:"1,keyasint"`
 }
 
-// Piece announces the data frames that answer a request, with their claim.
+// Piece comes before the data frames that answer a request. Hash is the piece's claim: its hash as computed by the node
+// that took it from the origin.
 type Piece struct {
 	ID    uint32        `cbor:"1,keyasint"`
 	Key   source.Key    `cbor:"2,keyasint"`
@@ -103,8 +104,7 @@ type Piece struct {
 	Offset int64 `cbor:"6,keyasint,omitzero"`
 }
 
-// Complaint says that a piece did not match its claim, so that an honest sender
-// looks at its disk.
+// Complaint says that a piece did not match its hash, so that an honest sender checks its disk.
 type Complaint struct {
 	Key   source.Key `cbor:"1,keyasint"`
 	Index int        `cbor:"2,keyasint,omitzero"`

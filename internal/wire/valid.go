@@ -114,7 +114,8 @@ func (l Lease) valid() bool {
 	if s := l.Source; s != nil && (!s.Valid() || s.Key != l.Key || l.Site != "") {
 		return false
 	}
-	return (l.Site != "") == validAddr(l.From) && inFile(l.Key, l.First) && l.Count > 0 && l.Count <= l.Key.Layout().Pieces()-l.First
+	return (l.Site != "") == validAddr(l.From) && inFile(l.Key, l.First) &&
+		l.Count > 0 && l.Count <= l.Key.Layout().Pieces()-l.First
 }
 
 func (r Return) valid() bool {

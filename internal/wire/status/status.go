@@ -41,8 +41,8 @@ type Node struct {
 	Counts    Counts `json:"counts"`
 }
 
-// Counts are a daemon's mishaps and housekeeping since it started. Each is also
-// the metric kettle_KEY_total, where KEY is its name in JSON.
+// Counts are a daemon's failures, evictions and waits since it started. Each is also the metric kettle_KEY_total, where
+// KEY is its name in JSON.
 type Counts struct {
 	// OriginWasted bounds the bytes that the origin sent and that became no piece.
 	OriginWasted int64 `json:"origin_wasted_bytes"`
