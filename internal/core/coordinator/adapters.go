@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// lookupSite is the coordinator as its broker sees it.
+// lookupSite implements [lookup.Site] for a coordinator.
 type lookupSite struct{ *Coordinator }
 
 func (c lookupSite) Send(to wire.Addr, m wire.Message) { c.send(to, m) }
@@ -46,7 +46,7 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 	return asked, everyone
 }
 
-// jobsSite is the coordinator as its board sees it.
+// jobsSite implements [jobs.Site] for a coordinator.
 type jobsSite struct{ *Coordinator }
 
 func newBoard(c *Coordinator) *jobs.Board {
@@ -70,9 +70,11 @@ func (c jobsSite) Members() (members []jobs.Recipient) {
 
 func (c jobsSite) Unsure() string { return c.roster.Blocked(c.now) }
 
-// Warnings leaves out the alarms' own words, which have identifiers in them.
+// Warnings replaces the warnings about conflicting identifiers with a general one, since any user may see the result.
 func (c jobsSite) Warnings() []string {
-	warnings := slices.DeleteFunc(slices.Clone(c.roster.Warnings), func(w string) bool { return slices.Contains(c.alarms, w) })
+	warnings := slices.DeleteFunc(slices.Clone(c.roster.Warnings), func(w string) bool {
+		return slices.Contains(c.alarms, w)
+	})
 	if len(c.alarms) > 0 {
 		warnings = append(warnings, "a URL's file has two identifiers in this site; the daemons' logs say which")
 	}

@@ -1,6 +1,22 @@
-// Package coordinator is the testSite that one node of each site holds. It reads
-// the members' reports into the tracker, and from it grants leases, shares
-// lookups and introduces peers. All of its state is soft.
+// Package coordinator is the role that one elected node plays in each site. It learns from the members' reports who has
+// and wants which files (report.go), and from that it decides who fetches which pieces from the origin. It carries no
+// pieces itself.
+//
+// [Coordinator] passes each input to the part that it concerns (coordinator.go). The larger parts are packages:
+//
+//   - availability tracks who has and wants what;
+//   - lease chooses the fetchers, within what budget allows a file to cost and what uplink says a link can carry;
+//   - lookup asks the origin once for the whole site which files a name stands for;
+//   - possession shares the checks that a repository really has a private file;
+//   - federation polls the other sites, whose polls are answered in remote.go;
+//   - jobs runs prefetch orders, and collects the status of the site.
+//
+// This package introduces peers to each other (mesh.go), has stored files hashed again (prover.go), says who must keep
+// a file (keeper.go), compares the copies of files that have no digest (identifier.go), and probes the hub (hub.go).
+//
+// A new coordinator rebuilds most of this from reports. The budget cannot be rebuilt, so it is copied to the next
+// members in the line of succession before any lease is sent (replicate.go). Package membership elects the coordinator,
+// and replaces one that has died or frozen.
 //
 // The package does no I/O and reads no clock.
 package coordinator
@@ -22,7 +38,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// warnBlockedAfter is how long a new coordinator may be blocked before that is worth a warning.
+// warnBlockedAfter is how long a new coordinator may be unable to grant leases before it warns of that.
 const warnBlockedAfter = 3 * time.Second
 
 // Config is what a coordinator needs beyond its roster.
@@ -42,8 +58,8 @@ type Config struct {
 	WallTime func(time.Time) time.Time
 }
 
-// Coordinator lives for as long as its node leads one roster. It passes each input
-// to the part that it concerns, and decides only when to plan and to dispatch.
+// Coordinator exists from when its node is elected until it steps down. It passes each input to the part that it
+// concerns, and itself decides only when to plan leases and when to send them.
 type Coordinator struct {
 	cfg     Config
 	began   time.Time
@@ -60,17 +76,17 @@ type Coordinator struct {
 	lookups  *lookup.Broker
 	proofs   possession.Table
 	board    *jobs.Board
-	alarms   []string // of source keys with two identifiers
+	alarms   []string // warnings about files whose copies have different identifiers
 
 	now    time.Time // of the input being handled
 	urgent bool      // something has happened that should not wait for a tick
 }
 
-// New takes testSite, with whatever copy the last coordinator left this node.
+// New starts a coordinator. Inherited is this node's copy of the last coordinator's budget, and may be empty.
 func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.Copy) *Coordinator {
 	c := &Coordinator{
-		cfg: cfg, began: now, now: now, roster: roster, tracker: availability.New(), sites: federation.New(cfg.Dialer, cfg.Remotes),
-		coverage: roster.Coverage(),
+		cfg: cfg, began: now, now: now, roster: roster, tracker: availability.New(),
+		sites: federation.New(cfg.Dialer, cfg.Remotes), coverage: roster.Coverage(),
 	}
 	c.replicas = replicas{self: cfg.Self, roster: roster, tracker: c.tracker}
 	c.table = lease.New(lease.Config{
@@ -82,7 +98,8 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
-	c.lookups, c.board = lookup.New(lookupSite{c}, &c.hub), newBoard(c)
+	c.lookups = lookup.New(lookupSite{c}, &c.hub)
+	c.board = newBoard(c)
 	return c
 }
 
@@ -102,8 +119,7 @@ func (c *Coordinator) Reconfigure(remotes map[string][]wire.Addr, originRate, wa
 // Roster returns the roster that this coordinator leads.
 func (c *Coordinator) Roster() *membership.Roster { return c.roster }
 
-// Resign ends the links that only a coordinator has. It returns the accounts, for
-// whoever comes next.
+// Resign closes the links to other sites. It returns the budget, to be handed to the next coordinator.
 func (c *Coordinator) Resign() budget.Copy {
 	c.sites.Close()
 	return c.replicas.sent
@@ -162,9 +178,10 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	}
 }
 
-// Tick lets time pass.
+// Tick does the periodic work, and makes the next Flush plan leases.
 func (c *Coordinator) Tick(now time.Time) {
-	c.now, c.urgent = now, true
+	c.now = now
+	c.urgent = true
 	c.probe(now)
 	c.lookups.Tick(now)
 	c.board.Tick(now)
@@ -208,7 +225,8 @@ func (c *Coordinator) dispatch(now time.Time) {
 	}
 }
 
-// plan drafts a round of leases, and sends the accounts ahead of them.
+// plan drafts a round of leases, and sends the replicas the budget that includes them. The leases themselves are sent
+// later, by dispatch.
 func (c *Coordinator) plan(now time.Time) {
 	successors := c.replicas.candidates()
 	if c.replicas.dismiss(successors) {

@@ -8,7 +8,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// usesHub takes which hub a member asks, and what it will ask there for others.
+// usesHub records which hub a member uses, and whether it is willing to fetch and look up for others.
 func (c *Coordinator) usesHub(member wire.Addr, m *wire.UsesHub) {
 	c.lookups.UsesHub(member, m.Address)
 	if m.Cache > 0 {
@@ -17,8 +17,8 @@ func (c *Coordinator) usesHub(member wire.Addr, m *wire.UsesHub) {
 	c.table.Offered(c.tracker.Member(member), lease.Offer{Hub: m.Address, Cache: m.Cache, Lends: m.Lends})
 }
 
-// probe has members try the hub when it is in doubt who can reach it, so that one machine's bad route is not taken
-// for the site's.
+// probe has some members try the hub when it is unclear who can reach it, so that one machine's bad route is not
+// mistaken for an outage of the whole site.
 func (c *Coordinator) probe(now time.Time) {
 	busy := len(c.tracker.Wanted()) > 0 || len(c.lookups.Askers()) > 0
 	for _, member := range c.hub.Review(now, busy, c.askersFirst) {

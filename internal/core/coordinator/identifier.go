@@ -13,10 +13,13 @@ import (
 
 const maxAlarms = 8
 
-// checkIdentifier raises the alarm when one URL key has two manifests. With no
-// digest from the origin, nothing says which is right. A member that waits to
-// deliver the file is told either way. Asked is set if the report answers a request for a stored copy's identifier.
-func (c *Coordinator) checkIdentifier(from *availability.Member, f *availability.File, sealed wire.Holding, asked bool) {
+// checkIdentifier compares the identifier of a newly sealed copy of a URL's file with those of the site's other copies.
+// Such a file has no digest from the origin, so if two copies differ nothing says which is right, and every pull of the
+// file fails. If they agree, the member is told that it may deliver the file. Asked is set if the report answers the
+// coordinator's request for the identifier of a stored copy.
+func (c *Coordinator) checkIdentifier(
+	from *availability.Member, f *availability.File, sealed wire.Holding, asked bool,
+) {
 	if f.Key.Kind != source.URL || sealed.State != wire.Sealed {
 		return
 	}
@@ -31,7 +34,8 @@ func (c *Coordinator) checkIdentifier(from *availability.Member, f *availability
 		"source key %s has two identifiers in this site, %s and %s, and its origin gives no digest to settle it; "+
 			"remove the file with `kettle rm` and pull it again", f.Key, f.Holdings[i].ID, sealed.ID)
 	// Every local user can read a warning, and an identifier is enough to pull by.
-	alarm := fmt.Sprintf("a file of %d bytes from a bare URL has two identifiers in this site; pulls of it fail and say which", f.Key.Size)
+	alarm := fmt.Sprintf("a file of %d bytes from a bare URL has two identifiers in this site; "+
+		"pulls of it fail and say which", f.Key.Size)
 	if len(c.alarms) < maxAlarms && !slices.Contains(c.alarms, alarm) {
 		c.alarms = append(c.alarms, alarm)
 	}

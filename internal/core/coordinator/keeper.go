@@ -7,9 +7,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// keep tells a member which of the files that it would evict it is the keeper of.
+// keep answers a member that is about to evict files, with those of them that it should evict last because it is the
+// site's keeper of them. See package evict.
 func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
-	m, keep := c.tracker.Member(addr), &wire.Keep{ID: surplus.ID}
+	m := c.tracker.Member(addr)
+	keep := &wire.Keep{ID: surplus.ID}
 	for _, key := range surplus.Keys {
 		if c.keeps(m, key) {
 			keep.Keys = append(keep.Keys, key)
@@ -18,8 +20,9 @@ func (c *Coordinator) keep(addr wire.Addr, surplus *wire.Surplus) {
 	c.send(addr, keep)
 }
 
-// keeps reports whether no usable member has a better claim to keep a file. A sealed copy has a better claim than any
-// other. While some members' files are not known yet, this errs towards more keepers.
+// keeps reports whether a member is the keeper of a file: no usable member comes before it. Sealed copies come before
+// the others, and evict.Rank decides among equals. While some members' files are not known yet, this errs towards more
+// keepers.
 func (c *Coordinator) keeps(m *availability.Member, key source.Key) bool {
 	// A member that has not listed the file yet is taken to have it sealed, so that it yields to sealed copies only.
 	known := !m.Listed()

@@ -13,13 +13,14 @@ import (
 )
 
 const (
-	// introductions is how many peers a lonely member is given. All but one are
-	// from its own rack if possible; that one keeps the racks joined.
+	// introductions is how many peers are named to a member that has too few neighbours. If possible all but one are
+	// from its own rack. The other is from anywhere, which keeps the racks connected.
 	introductions = 4
-	// spreadTime is how long the mesh gets to spread a piece by itself.
+	// spreadTime is how long a new piece is given to spread before a member that lacks it is sent to its holders.
 	spreadTime = 500 * time.Millisecond
-	// rescuesPerSample keeps a mesh that is merely slow from being sent, all of
-	// it, to the few who are ahead. One link is enough to join two islands.
+	// rescuesPerSample bounds the rescues for one file in each spreadTime. Otherwise, when pieces are merely spreading
+	// slowly, every member would be sent to the few that are ahead. One link is enough to join two groups that have no
+	// connection.
 	rescuesPerSample = 8
 	// crowded is more neighbours than a member looks for by itself.
 	crowded = 20
@@ -31,19 +32,19 @@ const (
 type mesh struct {
 	rand    *rand.Rand
 	send    func(wire.Addr, wire.Message)
-	files   map[source.Key]*spread // of the files that were wanted as of ripened
+	files   map[source.Key]*spread // for each file that was wanted at the last sample
 	sampled time.Time
 }
 
-// spread is which pieces of a file everyone ought to be able to get by now.
+// spread has the last two samples of the pieces that the site holds of one file. Expected is the older one: those
+// pieces have had time to spread, so every member ought to be able to get them.
 type spread struct {
 	expected, latest *bitset.BitSet
-	rescues          int   // since the last ripening
-	bestUplink       int64 // of those that hold or want the file
+	rescues          int   // since the last sample
+	bestUplink       int64 // of the members that hold or want the file
 }
 
-// sample counts as ripe what the site held at the last ripening, and reports whether
-// one was due.
+// sample records which pieces the site holds, once every spreadTime. It reports whether a sample was due.
 func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 	if now.Sub(w.sampled) < spreadTime {
 		return false
@@ -59,14 +60,17 @@ func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 		}
 		files[f.Key] = s
 	}
-	w.files, w.sampled = files, now
+	w.files = files
+	w.sampled = now
 	return true
 }
 
-// introduce answers one holding's call for peers. It prefers those in met, who
-// were picked for the report's other files, so that one link serves a whole
-// release; it returns met with its own picks added.
-func (w *mesh) introduce(m *availability.Member, f *availability.File, h wire.Holding, met []*availability.Member) []*availability.Member {
+// introduce names peers to a member whose report asks for them for one file. It prefers the members in met, which were
+// chosen for the other files of the same report, so that one link serves a whole release. It returns met with its own
+// choices added.
+func (w *mesh) introduce(
+	m *availability.Member, f *availability.File, h wire.Holding, met []*availability.Member,
+) []*availability.Member {
 	if h.Starved {
 		w.rescue(m, f)
 	}
@@ -94,7 +98,8 @@ func (w *mesh) introduce(m *availability.Member, f *availability.File, h wire.Ho
 			break
 		}
 		other.Neighbours++
-		peers, met = append(peers, other.Addr), append(met, other)
+		peers = append(peers, other.Addr)
+		met = append(met, other)
 	}
 	if len(peers) > 0 {
 		w.send(m.Addr, &wire.Introduce{Key: f.Key, Peers: peers})
@@ -102,9 +107,10 @@ func (w *mesh) introduce(m *availability.Member, f *availability.File, h wire.Ho
 	return met
 }
 
-// rescue introduces a starved member to someone who has what it needs.
+// rescue introduces a member whose neighbours have nothing that it needs to a member that does.
 func (w *mesh) rescue(m *availability.Member, f *availability.File) {
-	s, own := w.files[f.Key], m.Holding(f.Key)
+	s := w.files[f.Key]
+	own := m.Holding(f.Key)
 	if s == nil || s.rescues == rescuesPerSample {
 		return
 	}
@@ -118,8 +124,8 @@ func (w *mesh) rescue(m *availability.Member, f *availability.File) {
 		}
 		return h.Usable() && h.Held().IntersectionCardinality(needed) > 0
 	}
-	// A holder that is far slower than the others, or has its hands full, gains nothing from
-	// another neighbour. Once in a while one is tried anyway, in case its neighbours are useless.
+	// A holder that is far slower than the others, or has many neighbours already, could not serve another well. One
+	// such holder is still tried in each sample, in case its present neighbours are not passing pieces on.
 	other := w.draw(f, func(h *availability.Holding) bool {
 		slow := h.Member.Uplink > 0 && h.Member.Uplink < s.bestUplink/slowFactor
 		return !slow && h.Member.Neighbours < crowded && supplies(h)
@@ -134,9 +140,9 @@ func (w *mesh) rescue(m *availability.Member, f *availability.File) {
 	}
 }
 
-// draw returns the less busy of two suitable members drawn at random, or nil.
-// One draw would crowd the early arrivals; the least busy of all would string the
-// late ones into a chain.
+// draw picks two suitable members at random, and returns the one with fewer neighbours, or nil. With one pick, the
+// members that arrived early would collect too many neighbours. With the least busy of all, those that arrive late
+// would form a chain.
 func (w *mesh) draw(f *availability.File, suits func(*availability.Holding) bool) *availability.Member {
 	var best *availability.Member
 	for range 2 {

@@ -9,10 +9,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// proveAgain spaces the requests that a member hash a file.
+// proveAgain is how long to wait before asking a member again to hash a file.
 const proveAgain = 2 * time.Second
 
-// prover has members hash what they have on disk, when the site may need it.
+// prover asks members to hash the unproven files on their disks, when the site needs those files. A file is unproven
+// after a restart if the node cannot be sure that it is unchanged.
 type prover struct {
 	send  func(wire.Addr, wire.Message)
 	asked map[proveRequest]time.Time
@@ -42,7 +43,7 @@ func (p *prover) expire(now time.Time) {
 	maps.DeleteFunc(p.asked, func(_ proveRequest, at time.Time) bool { return now.Sub(at) > proveAgain })
 }
 
-// forget says that a member's session is over, and the requests with it.
+// forget drops the requests to a member whose session has ended.
 func (p *prover) forget(m *availability.Member) {
 	maps.DeleteFunc(p.asked, func(request proveRequest, _ time.Time) bool { return request.member == m })
 }

@@ -58,7 +58,8 @@ func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 	unsure := blocked || c.coverage.Awaited() > 0
 	answered := map[source.Key]bool{}
 	for _, key := range poll.Keys {
-		f, lending := c.tracker.Lookup(c.now, key), !blocked && c.table.Lending(c.now, key)
+		f := c.tracker.Lookup(c.now, key)
+		lending := !blocked && c.table.Lending(c.now, key)
 		if (f == nil && !lending && !unsure) || answered[key] || !key.Valid() {
 			continue
 		}

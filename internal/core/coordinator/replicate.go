@@ -47,7 +47,8 @@ func (rs *replicas) candidates() []*membership.Entry {
 	rs.unresponsive = slices.DeleteFunc(rs.unresponsive, func(link wire.Link) bool {
 		return rs.roster.Sender(link) == nil
 	})
-	members := slices.DeleteFunc(rs.roster.Present(replicaCount+1+len(rs.unresponsive)), func(m *membership.Entry) bool {
+	members := rs.roster.Present(replicaCount + 1 + len(rs.unresponsive))
+	members = slices.DeleteFunc(members, func(m *membership.Entry) bool {
 		return m.Addr == rs.self || slices.Contains(rs.unresponsive, m.Link)
 	})
 	return members[:min(len(members), replicaCount)]

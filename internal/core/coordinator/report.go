@@ -7,13 +7,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// report takes a member's report. Holdings come before leases, so that a run is
-// never seen as neither held nor leased.
+// report handles a member's report. It records the holdings before the returned leases, so that fetched pieces are
+// never seen as neither held nor leased, which would have them fetched again.
 func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	first := c.roster.Reported(c.now, from, r)
 	c.applyRosterChanges()
 	m := c.tracker.Member(from.Addr)
-	m.Rack, m.Neighbours, m.Behind, m.Reported = from.Rack, r.Neighbours, r.Behind, c.now
+	m.Rack = from.Rack
+	m.Neighbours = r.Neighbours
+	m.Behind = r.Behind
+	m.Reported = c.now
 	m.Uplink = r.Rates.Up
 	if r.Behind {
 		m.Uplink = min(r.Rates.Up, r.Rates.Down) // It cannot pass pieces on faster than it gets them.
@@ -50,8 +53,9 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	}
 }
 
-// record puts a holding in the tracker, and returns its file unless the member has
-// no more part in it. A new want is acted on at once, or told what it waits for.
+// record updates the tracker with one holding. It returns the file, or nil if the member no longer has a holding for
+// it. If the member has just begun to want the file, leases are planned at once, and the member is told of any reason
+// why the file is not moving.
 func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availability.File {
 	old := m.Holding(h.Key)
 	newWant := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven || old.Opening)
@@ -75,7 +79,7 @@ func (c *Coordinator) forgetSession(m *availability.Member) {
 	c.prover.forget(m)
 }
 
-// applyRosterChanges carries the roster's changes into everything that depends on them.
+// applyRosterChanges tells each part of the coordinator which members have become present, silent or dead.
 func (c *Coordinator) applyRosterChanges() {
 	for _, change := range c.roster.Changes() {
 		m := c.tracker.Member(change.Addr)

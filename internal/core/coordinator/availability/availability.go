@@ -1,9 +1,12 @@
-// Package availability is the coordinator's knowledge of who holds and wants what. It
-// is built from reports alone, so a successor can build it again.
+// Package availability tracks which members of a site hold and want which pieces, like a BitTorrent tracker. The
+// coordinator fills a [Tracker] from the members' reports, and plans leases and introductions from it.
 //
-// A file that is in use has a [Holding] for each member that has a part in it. The many files that are only stored are
-// in a compact index instead (index.go), move between the two as they are needed (stored.go), and are learned in the
-// background (inventory.go, requests.go).
+// A file that is in use has a [Holding] for each member that holds or wants it (availability.go), and a [Tally] that
+// sums those up (file.go). The holdings of a member that others accuse of sending wrong data or none are left out
+// (accusation.go). The many files that are only stored are in a compact index instead (index.go). They are learned in
+// the background (inventory.go, requests.go), and become holdings when they are needed (stored.go).
+//
+// The package does no I/O and reads no clock.
 package availability
 
 import (
@@ -27,7 +30,7 @@ const (
 	maxWants    = 1 << 12
 )
 
-// Tracker covers every member that is not dead.
+// Tracker records the files of every member that is not dead.
 type Tracker struct {
 	members map[wire.Addr]*Member
 	files   map[source.Key]*File
@@ -43,7 +46,8 @@ type Tracker struct {
 	swept  time.Time
 
 	situation Situation
-	// learning are the members whose inventories are incomplete. Present and silent sum them up, as of the last review.
+	// learning are the members whose inventories are incomplete. Present and silent sum up which requests they have
+	// answered, as of the last review.
 	learning        []*Member
 	present, silent unanswered
 	// earlier are the files that the site was known to have before those members' sessions began. The value says
@@ -54,15 +58,15 @@ type Tracker struct {
 	requests
 }
 
-// Member is a node of the site.
+// Member is the tracker's record of one node of the site.
 type Member struct {
 	Addr wire.Addr
 	Rack string
-	// Rank is site.Rank of the address.
+	// Rank is membership.Rank of the address, a hash that orders the members.
 	Rank uint64
 	// Neighbours is how many peers the member trades with.
 	Neighbours int
-	// Behind is set while its link is full with catching up.
+	// Behind is set while its downlink is full with pieces that its neighbours already have.
 	Behind bool
 	// Uplink is the rate at which it has lately sent pieces, in bytes a second, or zero if that is unknown.
 	Uplink int64
@@ -84,7 +88,7 @@ func (m *Member) Present() bool { return m.present }
 // Holding returns what the member has of a file, or nil.
 func (m *Member) Holding(key source.Key) *Holding { return m.holdings[key] }
 
-// Holding is one member's part in one file.
+// Holding is what one member has and wants of one file.
 type Holding struct {
 	Member *Member
 	State  wire.State
@@ -101,13 +105,13 @@ type Holding struct {
 
 	file       *File
 	held       *bitset.BitSet // in state Partial
-	discounted bool           // as of the file's tally
+	discounted bool           // the member is accused, so the file's tally leaves this holding out
 }
 
 // Usable reports whether the member can be counted on to supply or fetch the file:
 // it is present, and no accusation stands against it.
 func (h *Holding) Usable() bool {
-	h.file.Tally() // That weighs the accusations.
+	h.file.Tally() // That brings h.discounted up to date.
 	return h.Member.present && !h.discounted
 }
 
@@ -153,7 +157,7 @@ func (t *Tracker) Keys() []source.Key {
 	return slices.SortedFunc(maps.Keys(t.files), source.Key.Compare)
 }
 
-// Wanted returns the files that someone waits for, oldest want first.
+// Wanted returns the files that some member is waiting for, in the order in which they were first wanted.
 func (t *Tracker) Wanted() []*File {
 	t.wanted = slices.DeleteFunc(t.wanted, func(f *File) bool {
 		f.listed = f.wanters > 0
@@ -192,8 +196,7 @@ func (t *Tracker) MarkDead(m *Member) {
 	t.order = slices.DeleteFunc(t.order, func(other *Member) bool { return other == m })
 }
 
-// Update records one holding from a report. It returns the file, or nil if the
-// member has no more part in it.
+// Update records one holding from a report. It returns the file, or nil if the member now has no Holding for it.
 func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 	h := m.holdings[report.Key]
 	if h == nil && m.indexed {
@@ -217,20 +220,25 @@ func (t *Tracker) Update(m *Member, report wire.Holding) *File {
 		t.activate(f)
 	}
 	h.countWant(-1)
-	h.State, h.Want, h.ID, h.held = report.State, report.Want, report.ID, nil
-	h.Audited, h.Spent = report.Audited, report.Spent
+	h.State = report.State
+	h.Want = report.Want
+	h.ID = report.ID
+	h.held = nil
+	h.Audited = report.Audited
+	h.Spent = report.Spent
 	h.Opening = report.Opening
 	h.FromIndex = false
 	h.Helping = report.Helping
 	if h.Wants() && m.wants == maxWants {
-		h.Want = wire.Want{} // It is heard when the member next pleads.
+		h.Want = wire.Want{} // The member will report it again when it asks for peers.
 	}
 	if h.State == wire.Partial {
 		h.held = report.Held.Unpack(f.Layout.Pieces())
 	}
 	h.countWant(+1)
 	if f.wanters > 0 && !f.listed {
-		f.listed, t.wanted = true, append(t.wanted, f)
+		f.listed = true
+		t.wanted = append(t.wanted, f)
 	}
 	t.touch(f)
 	return f
@@ -256,7 +264,8 @@ func (t *Tracker) add(m *Member, key source.Key) *Holding {
 	f := t.open(key)
 	h := &Holding{Member: m, file: f}
 	m.pieces += f.Layout.Pieces()
-	m.holdings[key], f.Holdings = h, append(f.Holdings, h)
+	m.holdings[key] = h
+	f.Holdings = append(f.Holdings, h)
 	return h
 }
 

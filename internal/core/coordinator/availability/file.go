@@ -29,11 +29,12 @@ type File struct {
 	mayBeStored bool      // when it was last reviewed as wanted
 }
 
-// Tally sums up a file's holdings, less the discounted. Twice ⊆ Once ⊆ Paid.
+// Tally sums up a file's holdings, leaving out those of accused members. Twice ⊆ Once ⊆ Paid.
 type Tally struct {
-	// Once and Twice are the pieces that so many usable members hold.
+	// Once and Twice are the pieces that at least one, and at least two, usable members hold.
 	Once, Twice *bitset.BitSet
-	// Paid adds the pieces that silent members hold, and all that any member might prove.
+	// Paid are the pieces that the site may already have, so that fetching them from the origin costs slack. It adds to
+	// Once the pieces of silent members, and every piece if some member has an unproven copy.
 	Paid *bitset.BitSet
 
 	// These list usable members only.
@@ -91,7 +92,9 @@ func (t *Tally) add(h *Holding) {
 		t.SilentSealed = t.SilentSealed || h.State == wire.Sealed
 		return
 	}
-	once, twice, paid := t.Once.Words(), t.Twice.Words(), t.Paid.Words()
+	once := t.Once.Words()
+	twice := t.Twice.Words()
+	paid := t.Paid.Words()
 	for i, word := range h.Held().Words() {
 		twice[i] |= once[i] & word
 		once[i] |= word

@@ -35,16 +35,18 @@ type inventory struct {
 	state inventoryState
 	// indexed is set if the member lists its stored files by fingerprint. Earlier releases report them as holdings.
 	indexed bool
-	// coveredBefore is the first term of another coordinator's in which the member may have got unknown files.
+	// coveredBefore says how long the member stays covered: until another coordinator opens this term or a later one,
+	// under which the member may get files that are unknown here.
 	coveredBefore uint64
 
-	// These are IDs of requests. Answers to requests before the session's first say nothing about the earlier keys.
+	// These are IDs of InventoryRequests: the first that named the needed files in this session, the last that asked
+	// for a page, and the last that the member has answered.
 	firstRequest, lastPage, answered uint64
 	// identify are the keys whose identifiers the member is about to be asked for.
 	identify []source.Key
 }
 
-// Situation is what the tracker needs to know of the coordinator's standing.
+// Situation is what the tracker needs to know from the rest of the coordinator.
 type Situation struct {
 	// ForeignTerm is the latest term that another coordinator opened.
 	ForeignTerm uint64
@@ -158,7 +160,7 @@ func (t *Tracker) Review(now time.Time, s Situation) {
 // unanswered sums up some members whose inventories are incomplete.
 type unanswered struct{ covered, uncovered laggard }
 
-// laggard is the last request that every member of a group has answered.
+// laggard is the member of a group that has answered the fewest requests, if the group has any members.
 type laggard struct {
 	exists   bool
 	answered uint64

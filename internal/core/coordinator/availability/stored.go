@@ -19,7 +19,7 @@ const (
 	suppliersPerWanter = 2
 	// idleAfter is how long a file keeps its holdings after it was last needed.
 	idleAfter = 10 * time.Second
-	// sweepPause spaces the searches for idle files.
+	// sweepPause is the time between searches for idle files.
 	sweepPause = time.Second
 	// maxLookedUp bounds the files that Lookup keeps, since another site may ask about any number of them.
 	maxLookedUp = 1 << 16

@@ -1,5 +1,8 @@
-// Package federation is what one site's coordinator knows of the other sites. It
-// polls their coordinators; nothing is agreed, so no site ever waits for another.
+// Package federation tells one site's coordinator what the other sites have. It polls their coordinators, and finds the
+// new one when that changes (remote.go). It also chooses the members that other sites are told to download from
+// (suppliers.go). The sites never have to agree on anything, so none waits for another.
+//
+// The package does no I/O and reads no clock.
 package federation
 
 import (
@@ -17,9 +20,9 @@ import (
 const (
 	busyPoll = 100 * time.Millisecond
 	idlePoll = time.Second
-	// staleAfter is how long a poll may go unanswered before the site is written off.
+	// staleAfter is how long a poll may go unanswered before the site counts as unreachable.
 	staleAfter = 1500 * time.Millisecond
-	// redialAfter is how long before another of its nodes is tried.
+	// redialAfter is how long it may go unanswered before another node of the site is tried.
 	redialAfter = 2500 * time.Millisecond
 	retryPause  = 250 * time.Millisecond
 )
@@ -37,7 +40,7 @@ type Site struct {
 
 	dialer    wire.Dialer
 	seeds     []wire.Addr
-	learnt    []wire.Addr // where its last site status said to look
+	learnt    []wire.Addr // the successors that its coordinator last named
 	attempts  int
 	link      wire.Link
 	asked     time.Time
@@ -83,7 +86,7 @@ func (sites Sites) SetSeeds(seeds map[string][]wire.Addr) {
 // Reachable reports whether the site answers.
 func (s *Site) Reachable() bool { return s.reachable }
 
-// Unknown reports whether the site has neither answered nor failed to yet.
+// Unknown reports whether the first poll of the site is still under way.
 func (s *Site) Unknown() bool { return !s.reachable && s.trouble == "" }
 
 // Availability returns what a reachable site has of a file, or nil if it has not been asked.
@@ -97,7 +100,7 @@ func (s *Site) Send(m wire.Message) bool {
 	return s.reachable
 }
 
-// Poll asks each site that is due about the given files.
+// Poll asks about the given files at each site whose next poll is due.
 func (sites Sites) Poll(now time.Time, keys []source.Key) {
 	for _, s := range sites {
 		s.poll(now, keys)
@@ -143,11 +146,14 @@ func (s *Site) ask(now time.Time, keys []source.Key) {
 		poll.Borrows = s.Borrows()
 	}
 	s.link.Send(poll)
-	s.asked, s.pending, s.polled = now, true, keys
+	s.asked = now
+	s.pending = true
+	s.polled = keys
 }
 
 func (s *Site) lose(cause wire.Cause) {
-	s.reachable, s.files = false, nil
+	s.reachable = false
+	s.files = nil
 	s.trouble = fmt.Sprintf("remote site %q at %s: %s", s.Name, s.link.Peer(), cause)
 }
 
@@ -161,13 +167,14 @@ func (sites Sites) On(link wire.Link) *Site {
 	return nil
 }
 
-// Redirect takes the reply of a node that does not coordinate the site.
+// Redirect handles the reply of a node that is not the site's coordinator, by polling the one that it names.
 func (s *Site) Redirect(now time.Time, info *wire.CoordinatorInfo) {
 	if s.reachable {
 		s.lose(wire.Broken)
 	}
 	s.link.Close()
-	s.link, s.pending = nil, false
+	s.link = nil
+	s.pending = false
 	if info.Coordinator.IsValid() {
 		s.link = s.dialer.Dial(info.Coordinator, s.Name, wire.ForRemote)
 		s.ask(now, s.polled)
@@ -176,8 +183,12 @@ func (s *Site) Redirect(now time.Time, info *wire.CoordinatorInfo) {
 
 // Read takes the site's reply to a poll.
 func (s *Site) Read(b *wire.SiteStatus) {
-	s.pending, s.reachable, s.trouble, s.attempts = false, true, "", 0
-	s.Rate, s.learnt = b.Rate, b.Successors
+	s.pending = false
+	s.reachable = true
+	s.trouble = ""
+	s.attempts = 0
+	s.Rate = b.Rate
+	s.learnt = b.Successors
 	s.files = make(map[source.Key]*Availability, len(s.polled))
 	for _, key := range s.polled {
 		s.files[key] = readAvailability(wire.Availability{Key: key})
@@ -206,7 +217,8 @@ func readAvailability(w wire.Availability) *Availability {
 // Closed takes the end of the site's link.
 func (s *Site) Closed(cause wire.Cause) {
 	s.lose(cause)
-	s.link, s.pending = nil, false
+	s.link = nil
+	s.pending = false
 }
 
 // Warnings explains each site that does not answer.

@@ -1,10 +1,10 @@
-// Package jobs is how operators reach a site's machines: orders to get a
-// release, and surveys for the live page.
+// Package jobs lets operators act on all of a site's machines at once. An order (`kettle prefetch`) has chosen machines
+// download a release, and a survey collects their progress for the live page.
 //
-// Both are subscriptions that lapse unless renewed, so a new coordinator needs
-// nothing from the last one, and a site that nobody watches does no work. While any
-// stands, the coordinator's Board job polls the members in rounds, and sums up the
-// statuses that they write from their Logbooks.
+// Both are subscriptions that expire unless they are renewed. So a new coordinator needs nothing from the last one, and
+// a site that nobody watches does no work. While there are any, the coordinator's [Board] polls the members in rounds
+// (board.go), and sums up their replies (summary.go, straggler.go). Each member writes its reply from its [Logbook] of
+// recent releases (logbook.go) and the progress of its jobs (job.go).
 //
 // The package does no I/O and reads no clock.
 package jobs
@@ -38,7 +38,7 @@ func period(members int) time.Duration {
 type Site interface {
 	// Members lists the members that are not dead.
 	Members() []Recipient
-	// Unsure says why the roll may be incomplete, or nothing.
+	// Unsure says why that list may be incomplete. It is empty if the list is complete.
 	Unsure() string
 	Warnings() []string
 	// Fetching returns a file's pieces that are on their way from the origin.
@@ -47,14 +47,14 @@ type Site interface {
 	Forward(site string, m wire.Message)
 }
 
-// Recipient is an entry of the roll.
+// Recipient is a member that a board can poll.
 type Recipient struct {
 	Addr wire.Addr
 	// Link is nil while the member is silent.
 	Link wire.Link
 }
 
-// Config places a board in its site.
+// Config connects a board to its coordinator. Name is the site's name, and Others are those of the other sites.
 type Config struct {
 	Self    wire.Addr
 	Name    string
@@ -71,9 +71,9 @@ type Board struct {
 	orders   []*order
 	viewers  []*subscription
 
-	began   time.Time          // when the last round did
-	awaited map[wire.Addr]bool // nil between rounds
-	hurry   bool               // the next round should not wait for its time
+	began   time.Time          // when the last round began
+	awaited map[wire.Addr]bool // the members that have yet to reply; nil between rounds
+	hurry   bool               // the next round should start early
 }
 
 // subscription is where to send each round's results.
@@ -126,14 +126,17 @@ func (b *Board) find(id uint64) int {
 func (b *Board) post(o *order) {
 	if len(b.orders) == wire.MaxOrders && b.find(o.ID) < 0 {
 		o.link.Send(&wire.JobStatus{
-			Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: "the site is busy with too many other prefetches",
+			Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others,
+			Unsure: "the site is busy with too many other prefetches",
 		})
 		return
 	}
 	if i := b.find(o.ID); i < 0 {
-		b.orders, b.hurry = append(b.orders, o), true
+		b.orders = append(b.orders, o)
+		b.hurry = true
 	} else if !b.orders[i].Withdrawn {
-		b.orders[i], b.hurry = o, b.hurry || o.Withdrawn
+		b.orders[i] = o
+		b.hurry = b.hurry || o.Withdrawn
 	}
 	for _, site := range b.cfg.Others {
 		if o.local() && o.covers(site) {
@@ -150,7 +153,7 @@ func (b *Board) view(s *subscription) {
 	}
 }
 
-// ReceiveStatus takes a member's status.
+// ReceiveStatus records a member's reply to a poll.
 func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
 	kept := *node
 	kept.Outlines = nil
@@ -179,16 +182,19 @@ func (b *Board) Tick(now time.Time) {
 	b.orders = slices.DeleteFunc(b.orders, func(o *order) bool { return now.Sub(o.renewed) > lapse })
 	b.viewers = slices.DeleteFunc(b.viewers, func(v *subscription) bool { return now.Sub(v.renewed) > lapse })
 	if len(b.orders)+len(b.viewers) > 0 && (b.hurry || due) && b.awaited == nil {
-		b.began, b.hurry = now, false
+		b.began = now
+		b.hurry = false
 		b.poll(b.sortedMembers())
 	}
 }
 
 func (b *Board) sortedMembers() []Recipient {
-	return slices.SortedFunc(slices.Values(b.cfg.Site.Members()), func(a, b Recipient) int { return a.Addr.Compare(b.Addr) })
+	return slices.SortedFunc(slices.Values(b.cfg.Site.Members()), func(a, b Recipient) int {
+		return a.Addr.Compare(b.Addr)
+	})
 }
 
-func (b *Board) poll(roll []Recipient) {
+func (b *Board) poll(recipients []Recipient) {
 	if slices.ContainsFunc(b.viewers, (*subscription).local) {
 		for _, site := range b.cfg.Others {
 			b.cfg.Site.Forward(site, &wire.Survey{})
@@ -196,7 +202,7 @@ func (b *Board) poll(roll []Recipient) {
 	}
 	b.awaited = map[wire.Addr]bool{}
 	asked := map[uint64]bool{}
-	for _, m := range roll {
+	for _, m := range recipients {
 		node := b.statuses[m.Addr]
 		if m.Link == nil || node == nil {
 			continue
@@ -215,8 +221,8 @@ func (b *Board) poll(roll []Recipient) {
 	maps.DeleteFunc(b.outlines, func(id uint64, _ wire.Outline) bool { return !asked[id] })
 }
 
-// lacking returns the releases that a member should outline: those of which it is
-// the first in this round to be seen, and that nobody has outlined yet.
+// lacking returns the releases whose outlines a member should be asked for. Each missing outline is asked of the first
+// member in the round that has the release.
 func (b *Board) lacking(node *wire.NodeStatus, seen map[uint64]bool) (ids []uint64) {
 	for _, job := range node.Releases {
 		if !seen[job.ID] && b.outlines[job.ID].ID == 0 {
@@ -228,26 +234,26 @@ func (b *Board) lacking(node *wire.NodeStatus, seen map[uint64]bool) (ids []uint
 	return ids
 }
 
-func (b *Board) publish(roll []Recipient) {
+func (b *Board) publish(recipients []Recipient) {
 	for _, o := range b.orders {
 		if !o.Withdrawn {
-			o.link.Send(b.jobStatus(o, roll))
+			o.link.Send(b.jobStatus(o, recipients))
 		}
 	}
 	if len(b.viewers) > 0 {
-		summary := b.summary(roll)
+		summary := b.summary(recipients)
 		for _, v := range b.viewers {
 			v.link.Send(summary)
 		}
 	}
 }
 
-func (b *Board) jobStatus(o *order, roll []Recipient) *wire.JobStatus {
+func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 	t := &wire.JobStatus{Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure())}
 	if !o.covers(b.cfg.Name) {
 		return t
 	}
-	for _, m := range roll {
+	for _, m := range recipients {
 		node := b.statuses[m.Addr]
 		if node == nil {
 			t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Progress: wire.Progress{Phase: wire.Unknown}})
@@ -264,15 +270,18 @@ func (b *Board) jobStatus(o *order, roll []Recipient) *wire.JobStatus {
 
 func (m Recipient) machine(node *wire.NodeStatus, job wire.Job) wire.Machine {
 	if m.Link == nil && job.Phase == wire.Working {
-		job.Phase, job.Rate, job.Why = wire.Silent, 0, ""
+		job.Phase = wire.Silent
+		job.Rate = 0
+		job.Why = ""
 	}
 	return wire.Machine{Addr: m.Addr, Name: node.Name, Progress: job.Progress}
 }
 
-// Clip makes any text fit a message.
+// Clip shortens a text to what a message may hold, and makes it valid UTF-8.
 func Clip(text string) string {
 	const more = "…"
-	if text = strings.ToValidUTF8(text, "?"); len(text) > wire.MaxText {
+	text = strings.ToValidUTF8(text, "?")
+	if len(text) > wire.MaxText {
 		return strings.ToValidUTF8(text[:wire.MaxText-len(more)], "") + more
 	}
 	return text

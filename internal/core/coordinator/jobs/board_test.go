@@ -70,13 +70,13 @@ func newSite(members int) *site {
 	return s
 }
 
-func (s *site) Members() (roll []jobs.Recipient) {
+func (s *site) Members() (recipients []jobs.Recipient) {
 	for _, m := range s.members {
-		if roll = append(roll, jobs.Recipient{Addr: m.addr}); !m.silent {
-			roll[len(roll)-1].Link = &m.link
+		if recipients = append(recipients, jobs.Recipient{Addr: m.addr}); !m.silent {
+			recipients[len(recipients)-1].Link = &m.link
 		}
 	}
-	return roll
+	return recipients
 }
 
 func (*site) Unsure() string                               { return "" }

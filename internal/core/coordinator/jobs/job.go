@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Job follows a member's work on one order, or all of its pulls of one release.
+// Job tracks a member's progress with one order, or with all of its own pulls of one release.
 type Job struct {
 	id           uint64
 	files        map[string]*part // by path
@@ -40,8 +40,11 @@ func (j *Job) Want(now time.Time, files []source.Entry) {
 			j.open++
 		}
 	}
-	if j.why, j.failed = "", false; j.open > 0 && !j.ended.IsZero() {
-		j.began, j.ended = now, time.Time{}
+	j.why = ""
+	j.failed = false
+	if j.open > 0 && !j.ended.IsZero() {
+		j.began = now
+		j.ended = time.Time{}
 	}
 }
 
@@ -60,32 +63,44 @@ func (j *Job) Update(now time.Time, f status.File) {
 		j.Want(now, nil)
 	}
 	if !p.sealed {
-		p.held, p.waiting, p.received = min(f.Held, p.size), f.Waiting, f.Received
+		p.held = min(f.Held, p.size)
+		p.waiting = f.Waiting
+		p.received = f.Received
 	}
 }
 
 // Sealed says that a file is complete, verified and durable.
 func (j *Job) Sealed(now time.Time, path string) {
 	if p := j.files[path]; p != nil && !p.sealed {
-		p.sealed, p.held, p.waiting = true, p.size, ""
-		if j.open--; j.open == 0 {
+		p.sealed = true
+		p.held = p.size
+		p.waiting = ""
+		j.open--
+		if j.open == 0 {
 			j.ended = now
 		}
 	}
 }
 
 // Fail ends the job.
-func (j *Job) Fail(now time.Time, why string) { j.failed, j.why, j.ended = true, why, now }
+func (j *Job) Fail(now time.Time, why string) {
+	j.failed = true
+	j.why = why
+	j.ended = now
+}
 
-// Describe returns the job's entry for a status.
+// Describe returns the job's entry in the member's NodeStatus.
 func (j *Job) Describe(now time.Time) wire.Job {
 	d := wire.Job{ID: j.id}
 	var waiting string
 	for _, p := range j.files {
-		d.Held, d.Size, d.Received = d.Held+p.held, d.Size+p.size, d.Received.Plus(p.received)
+		d.Held += p.held
+		d.Size += p.size
+		d.Received = d.Received.Plus(p.received)
 		waiting = max(waiting, p.waiting) // any, but always the same one
 	}
-	if d.Why = Clip(j.why); j.ended.IsZero() {
+	d.Why = Clip(j.why)
+	if j.ended.IsZero() {
 		if d.Why == "" {
 			d.Why = Clip(waiting)
 		}
@@ -93,7 +108,9 @@ func (j *Job) Describe(now time.Time) wire.Job {
 		d.Rate = j.meter.Read(now, d.Received.Total())
 		return d
 	}
-	d.Phase, d.Elapsed, d.Rest = wire.Done, max(j.ended.Sub(j.began), 0), max(now.Sub(j.ended), 0)
+	d.Phase = wire.Done
+	d.Elapsed = max(j.ended.Sub(j.began), 0)
+	d.Rest = max(now.Sub(j.ended), 0)
 	if j.failed {
 		d.Phase = wire.Failed
 	}
@@ -104,7 +121,7 @@ func (j *Job) Describe(now time.Time) wire.Job {
 type Meter struct {
 	read, moved time.Time
 	count       int64
-	// bytes and seconds fade together, so their ratio is right from the second reading on.
+	// bytes and seconds decay at the same rate, so their ratio is right from the second reading on.
 	bytes, seconds float64
 }
 
@@ -121,8 +138,10 @@ func (m *Meter) Read(now time.Time, count int64) int64 {
 	if count != m.count {
 		m.moved = now
 	}
-	// Fading alone would never reach zero.
-	if m.read, m.count = now, count; m.seconds < memory.Seconds()/10 || now.Sub(m.moved) > 5*memory {
+	// The decay alone would never bring the rate to zero.
+	m.read = now
+	m.count = count
+	if m.seconds < memory.Seconds()/10 || now.Sub(m.moved) > 5*memory {
 		return 0
 	}
 	return int64(m.bytes / m.seconds)

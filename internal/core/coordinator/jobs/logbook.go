@@ -12,7 +12,7 @@ import (
 const (
 	// keepFor is how long a release stays on the page after its last pull.
 	keepFor = time.Hour
-	// maxKept bounds the files of the releases that nobody pulls any more.
+	// maxKept bounds the total number of files in the releases that are kept after their last pull.
 	maxKept = 8192
 )
 
@@ -39,7 +39,8 @@ func (l *Logbook) Begin(now time.Time, id uint64, listing source.Listing, want [
 		e = &Entry{Job: NewJob(now, id), outline: outline(id, listing), private: listing.Secret()}
 	}
 	l.entries = slices.Insert(l.entries, 0, e)
-	if e.pulls++; e.pulls == 1 {
+	e.pulls++
+	if e.pulls == 1 {
 		e.dropUnsealed()
 	}
 	e.Want(now, want)
@@ -48,13 +49,14 @@ func (l *Logbook) Begin(now time.Time, id uint64, listing source.Listing, want [
 
 // End records the end of a pull. Failure is nil if it succeeded or was cancelled.
 func (l *Logbook) End(now time.Time, e *Entry, failure error) {
-	if e.pulls--; e.pulls > 0 || e.open == 0 {
+	e.pulls--
+	if e.pulls > 0 || e.open == 0 {
 		l.prune(now)
 		return
 	}
 	if failure != nil {
 		e.Fail(now, failure.Error())
-	} else { // What nobody waits for any more is not late.
+	} else { // A cancelled pull must not show as a straggler.
 		l.entries = slices.DeleteFunc(l.entries, func(other *Entry) bool { return other == e })
 	}
 	l.prune(now)
@@ -71,23 +73,27 @@ func (e *Entry) dropUnsealed() {
 }
 
 func (l *Logbook) prune(now time.Time) {
-	entries, files := 0, 0
+	entries := 0
+	files := 0
 	l.entries = slices.DeleteFunc(l.entries, func(e *Entry) bool {
 		if e.pulls > 0 {
 			return false
 		}
-		entries, files = entries+1, files+len(e.files)
+		entries++
+		files += len(e.files)
 		return entries > wire.MaxReleases || files > maxKept || now.Sub(e.ended) > keepFor
 	})
 }
 
-// Fill adds to a status the releases and outlines that a job poll asks for.
+// Fill adds to a member's reply the releases and outlines that the poll asks for.
 func (l *Logbook) Fill(now time.Time, node *wire.NodeStatus, m *wire.JobPoll) {
 	if !m.Survey {
 		return
 	}
 	l.prune(now)
-	entries := slices.SortedStableFunc(slices.Values(l.entries), func(a, b *Entry) int { return min(b.pulls, 1) - min(a.pulls, 1) })
+	entries := slices.SortedStableFunc(slices.Values(l.entries), func(a, b *Entry) int {
+		return min(b.pulls, 1) - min(a.pulls, 1)
+	})
 	for _, e := range entries[:min(len(entries), wire.MaxReleases)] {
 		job := e.Describe(now)
 		if e.private && job.Why != "" { // Reasons quote repositories and paths.
@@ -101,12 +107,15 @@ func (l *Logbook) Fill(now time.Time, node *wire.NodeStatus, m *wire.JobPoll) {
 }
 
 func outline(id uint64, listing source.Listing) wire.Outline {
-	files := slices.SortedStableFunc(slices.Values(listing.Files), func(a, b source.Entry) int { return cmp.Compare(b.Key.Size, a.Key.Size) })
+	files := slices.SortedStableFunc(slices.Values(listing.Files), func(a, b source.Entry) int {
+		return cmp.Compare(b.Key.Size, a.Key.Size)
+	})
 	files = files[:min(len(files), wire.MaxOutlined)]
 	o := wire.Outline{ID: id}
 	if !listing.Secret() && len(files) > 0 {
-		// What has no repository goes by its largest file.
-		o.Name, o.Commit = Clip(cmp.Or(listing.Repo, files[0].Path)), Clip(listing.Commit)
+		// A release that is not from a repository is named after its largest file.
+		o.Name = Clip(cmp.Or(listing.Repo, files[0].Path))
+		o.Commit = Clip(listing.Commit)
 	}
 	slices.SortFunc(files, func(a, b source.Entry) int { return cmp.Compare(a.Path, b.Path) })
 	for _, e := range files {

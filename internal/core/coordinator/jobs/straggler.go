@@ -26,7 +26,8 @@ func Stragglers(machines []wire.Machine) (indexes []int) {
 		}
 	}
 	limit := math.Inf(1)
-	if slices.Sort(waits); len(waits) > 0 {
+	slices.Sort(waits)
+	if len(waits) > 0 {
 		limit = lagFactor*waits[(len(waits)-1)/2] + lagGrace.Seconds()
 	}
 	for i, m := range machines {
@@ -37,7 +38,8 @@ func Stragglers(machines []wire.Machine) (indexes []int) {
 	}
 	gravity := map[wire.Phase]int{wire.Failed: 2, wire.Silent: 1, wire.Unknown: 1}
 	slices.SortStableFunc(indexes, func(i, j int) int {
-		a, b := machines[i], machines[j]
+		a := machines[i]
+		b := machines[j]
 		return cmp.Or(cmp.Compare(gravity[b.Phase], gravity[a.Phase]), cmp.Compare(b.Size-b.Held, a.Size-a.Held))
 	})
 	return indexes

@@ -17,26 +17,27 @@ import (
 type participants struct {
 	wire.Release
 	machines []wire.Machine
-	places   []int // of each machine in the roll
+	places   []int // each machine's index in the site's list of members
 }
 
-func (b *Board) summary(roll []Recipient) *wire.Summary {
+func (b *Board) summary(recipients []Recipient) *wire.Summary {
 	s := &wire.Summary{Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others}
 	for _, warning := range b.cfg.Site.Warnings() {
 		s.Warnings = append(s.Warnings, Clip(warning))
 	}
 	byRelease := map[uint64]*participants{}
-	for place, m := range roll {
+	for place, m := range recipients {
 		node := cmp.Or(b.statuses[m.Addr], &wire.NodeStatus{})
 		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: node.Name})))
-		if s.Received = s.Received.Plus(node.Received); m.Link == nil {
+		s.Received = s.Received.Plus(node.Received)
+		if m.Link == nil {
 			s.Silent = append(s.Silent, place)
 		} else {
 			s.Rates = s.Rates.Plus(node.Rates)
 		}
 		for _, job := range node.Releases {
 			if b.outlines[job.ID].ID == 0 {
-				continue // It would pass for private until its outline comes.
+				continue // Without its outline, the release would be shown as private.
 			}
 			if byRelease[job.ID] == nil {
 				byRelease[job.ID] = &participants{Release: wire.Release{ID: job.ID, Rest: math.MaxInt64}}
@@ -48,20 +49,28 @@ func (b *Board) summary(roll []Recipient) *wire.Summary {
 		return cmp.Or(cmp.Compare(a.Rest, b.Rest), cmp.Compare(b.Wanted, a.Wanted), cmp.Compare(a.ID, b.ID))
 	})
 	for _, c := range recent[:min(len(recent), wire.MaxReleases)] {
-		s.Releases = append(s.Releases, b.release(c, len(roll)))
+		s.Releases = append(s.Releases, b.release(c, len(recipients)))
 	}
 	return s
 }
 
 func (c *participants) add(place int, m wire.Machine, job wire.Job) {
-	c.machines, c.places = append(c.machines, m), append(c.places, place)
-	c.Held, c.Wanted, c.Rate, c.Received = c.Held+m.Held, c.Wanted+m.Size, c.Rate+m.Rate, c.Received.Plus(job.Received)
-	c.Size, c.Longest, c.Rest = max(c.Size, m.Size), max(c.Longest, m.Elapsed), min(c.Rest, job.Rest)
+	c.machines = append(c.machines, m)
+	c.places = append(c.places, place)
+	c.Held += m.Held
+	c.Wanted += m.Size
+	c.Rate += m.Rate
+	c.Received = c.Received.Plus(job.Received)
+	c.Size = max(c.Size, m.Size)
+	c.Longest = max(c.Longest, m.Elapsed)
+	c.Rest = min(c.Rest, job.Rest)
 }
 
 func (b *Board) release(c *participants, members int) wire.Release {
-	r, outline := c.Release, b.outlines[c.ID]
-	r.Name, r.Commit = outline.Name, outline.Commit
+	r := c.Release
+	outline := b.outlines[c.ID]
+	r.Name = outline.Name
+	r.Commit = outline.Commit
 	r.Levels = bytes.Repeat([]byte{wire.LevelUninvolved}, members)
 	for i, m := range c.machines {
 		r.Levels[c.places[i]] = level(m.Progress)
@@ -93,7 +102,7 @@ func level(p wire.Progress) byte {
 	}
 }
 
-// mapFiles maps those of a release's files that the site holds or wants.
+// mapFiles returns how many copies there are of the pieces of each file of a release that the site holds or wants.
 func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
 	var total int64
 	for _, f := range outline.Files {
@@ -111,11 +120,12 @@ func (b *Board) mapFiles(outline wire.Outline) (files []wire.FileMap) {
 	return files
 }
 
-// copies counts one piece of each cell. Counting them all would take the
-// coordinator members × pieces steps, and only the rarest need to be exact: the
-// tracker already knows which those are.
+// copies divides a file into cells, and counts the copies of one piece in each. Counting every piece would take members
+// × pieces steps. Only the counts of zero and one need to be exact, and the tracker has those already.
 func copies(f *availability.File, stored int, fetching *bitset.BitSet, cells int) []int {
-	counts, samples, pieces := make([]int, cells), make([]uint, cells), f.Layout.Pieces()
+	counts := make([]int, cells)
+	samples := make([]uint, cells)
+	pieces := f.Layout.Pieces()
 	for cell := range cells {
 		samples[cell] = uint(cell * pieces / cells)
 		counts[cell] = stored

@@ -1,8 +1,12 @@
-// Package lookup lets a site ask the origin each question once. One of the
-// members that ask puts the question, with its own token, and all get the answer.
+// Package lookup finds out which files a name stands for, with one request to the origin for the whole site. Members
+// send their questions to the coordinator's [Broker]. It picks one of them as the agent, which asks the origin with its
+// own token, and sends the answer, a listing, to all of them (broker.go). If none of them can reach the hub, another
+// member asks instead (helper.go).
 //
-// A listing is one hub's word, so only members that use the same hub share an answer. While that hub is failing, the
-// listings that nodes remember stand in. The real lookup goes on meanwhile, and its answer corrects those memories.
+// Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
+// sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
+// with the best (memory.go) that the hub has not refused since (verdicts.go). The real lookup goes on meanwhile, and
+// its answer corrects the saved listings (history.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -26,11 +30,11 @@ const (
 	// forgetAfter is how long a question is kept after its last asker.
 	forgetAfter = time.Minute
 
-	// hedgeAfter is how long one member may take before another tries too.
+	// hedgeAfter is how long one agent may take before a second is sent as well.
 	hedgeAfter = 2 * time.Second
-	// recallAfter is how long the origin may fail before memory stands in.
+	// recallAfter is how long the origin may fail before a saved listing is used instead.
 	recallAfter = 3 * time.Second
-	// lastChance is how long a hub that is out of reach has, in case it has just come back.
+	// lastChance is how long to wait for a hub that is known to be unreachable, in case it has just come back.
 	lastChance = 250 * time.Millisecond
 	maxBackoff = 2 * time.Second
 	// maxLate is how many members may go on with a lookup after its askers have had an answer.
@@ -45,8 +49,8 @@ const (
 // Site is how a broker reaches the members and the other sites.
 type Site interface {
 	Send(to wire.Addr, m wire.Message)
-	// Broadcast sends a recall to every member present and, if abroad is set, to
-	// the other sites. It returns how many will reply, and whether that is everyone.
+	// Broadcast sends a recall to every member that is present and, if remote is set, to the other sites. It returns
+	// how many will reply, and whether that is everyone.
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
 	// SendToSites sends a message to the other sites that can be reached.
 	SendToSites(m wire.Message)
@@ -54,7 +58,7 @@ type Site interface {
 	WallTime(now time.Time) time.Time
 }
 
-// Broker is the coordinator's open questions.
+// Broker holds the questions that members have asked the coordinator, and their recent answers.
 type Broker struct {
 	site     Site
 	hub      *uplink.Contact
@@ -75,13 +79,13 @@ type query struct {
 	moved time.Time
 
 	agents  []wire.Addr // those who are asking the origin for the members that wait
-	late    []wire.Addr // those who are still asking it, although memory has stood in
-	helpers []wire.Addr // those of either that were sent without having asked
+	late    []wire.Addr // those who are still asking it, although the askers have had an answer
+	helpers []wire.Addr // those agents, late or not, who are asking only for others
 	turn    int
 	hedgeAt time.Time // when another agent joins those that are asking
 
-	// problem is why the origin is failing now. It is nil from when the origin shows life, and for a new wait that gets
-	// an attempt of its own: an old failure says nothing about the present.
+	// problem is why the origin is failing now. It is cleared when the origin sends anything, and when a new wait
+	// begins that will get an attempt of its own, since an old failure says nothing about the present.
 	problem      *errcode.Error
 	failingSince time.Time
 	retryAt      time.Time
@@ -93,7 +97,7 @@ type query struct {
 	nextRecall time.Time
 
 	answer   *wire.Answer
-	weight   int // of answer
+	weight   int // the memory that answer takes
 	answered time.Time
 	fresh    time.Duration
 	told     map[wire.Addr]bool
@@ -101,7 +105,7 @@ type query struct {
 	witnesses witnesses
 }
 
-// New returns an empty broker, which shares what it learns of the hub.
+// New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
 	return &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
 }
@@ -109,7 +113,7 @@ func New(site Site, hub *uplink.Contact) *Broker {
 // UsesHub takes the address of a member's hub.
 func (b *Broker) UsesHub(member wire.Addr, address string) { b.hubs.set(member, address) }
 
-// Warnings names the members and sites whose hub may say something else than the others' does.
+// Warnings names the members and sites whose hub may give different answers from that of the others.
 func (b *Broker) Warnings(now time.Time) []string {
 	return slices.Concat(b.hubs.warnings(), b.history.warnings(now), b.disputes.warnings())
 }
@@ -147,7 +151,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, q wire.Question) {
 	in.touched = now
 	if in.reusable(now, from) {
 		if in.answer.Remembered && in.problem != nil {
-			b.site.Send(from, &wire.Answer{Question: q, Problem: in.problem}) // It says why memory stands in.
+			b.site.Send(from, &wire.Answer{Question: q, Problem: in.problem}) // It says why a saved listing is used.
 		}
 		b.tell(in, from)
 		return
@@ -169,8 +173,9 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, q wire.Question) {
 	b.pursue(now, in)
 }
 
-// reusable reports whether the last answer will do for a member. One that asks again wants to know whether the branch
-// has moved. A remembered answer lasts only until the origin may be tried again.
+// reusable reports whether the last answer can be given to a member. It cannot if the member has had it already, since
+// a member that asks again wants to know whether the branch has moved. An answer from a saved listing is reused only
+// until the origin may be tried again.
 func (in *query) reusable(now time.Time, member wire.Addr) bool {
 	if in.answer == nil || in.told[member] || now.Sub(in.answered) >= in.fresh {
 		return false
@@ -181,7 +186,8 @@ func (in *query) reusable(now time.Time, member wire.Addr) bool {
 // makeRoom reports whether a member may open another question, and if need be
 // forgets one that nobody waits on.
 func (b *Broker) makeRoom(from wire.Addr) bool {
-	own, idle := 0, -1
+	own := 0
+	idle := -1
 	for i, in := range slices.Backward(b.queries) {
 		if len(in.waiting) == 0 {
 			idle = i
@@ -259,7 +265,7 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 	return addrs
 }
 
-// Tick lets time pass.
+// Tick does whatever is due for each question, and forgets those that nobody has asked lately.
 func (b *Broker) Tick(now time.Time) {
 	b.tickRecalls(now)
 	b.disputes.expire(now)
@@ -269,13 +275,14 @@ func (b *Broker) Tick(now time.Time) {
 	})
 }
 
-// pursue does whatever is due for a question that members wait on.
+// pursue does whatever is due for a question that members wait on. It starts a search of the saved listings if the
+// origin is slow or failing, and sends another agent to the origin if it is time to.
 func (b *Broker) pursue(now time.Time, in *query) {
 	if len(in.waiting) == 0 {
 		return
 	}
 	byID := in.OfMemory()
-	// A URL's lookup may be its whole download, so it is neither hedged nor timed.
+	// Looking up a URL may mean downloading the whole file, so it gets neither a deadline nor a second agent.
 	slow := in.ofHub() && now.Sub(in.moved) > b.patience(now)
 	failed := in.problem != nil && (now.Sub(in.failingSince) > recallAfter || in.wasRemembered())
 	if (byID || slow || failed) && !in.recalling && !now.Before(in.nextRecall) && !in.throttledBriefly(now) {
@@ -299,7 +306,7 @@ func (b *Broker) pursue(now time.Time, in *query) {
 	}
 }
 
-// patience is how long a lookup may get no further before memory stands in.
+// patience returns how long a lookup may make no progress before a saved listing is used instead.
 func (b *Broker) patience(now time.Time) time.Duration {
 	if b.hub.Lost(now) {
 		return lastChance
@@ -319,7 +326,7 @@ func (in *query) throttledBriefly(now time.Time) bool {
 }
 
 // Progressed says that the hub has just sent a member more of an answer. Such a lookup is not failing, however long it
-// takes, so it needs neither memory nor a second agent.
+// takes, so it needs neither a saved listing nor a second agent.
 func (b *Broker) Progressed(now time.Time, from wire.Addr, q wire.Question) {
 	in := b.find(from, q)
 	if in == nil || !in.sent(from) {
@@ -369,7 +376,8 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	}
 }
 
-// accept passes on the origin's answer, which may be a refusal, and corrects what the members remember by it.
+// accept passes the origin's answer, which may be a refusal, to the askers. It also sends the members a Correction, so
+// that they drop saved listings that disagree.
 func (b *Broker) accept(now time.Time, in *query, agent wire.Addr, answer *wire.Answer) {
 	in.problem = nil
 	in.failingSince = time.Time{}
@@ -387,12 +395,12 @@ func (b *Broker) accept(now time.Time, in *query, agent wire.Addr, answer *wire.
 		}
 	}
 	b.conclude(now, in, answer)
-	// The other agents' lookups may have begun earlier, so their answers could take the branch back.
+	// The other agents' lookups may have begun earlier, so their answers could name an older commit. Ignore them.
 	in.late = nil
 }
 
-// retry takes a failure that may pass. Only a rate limit can put the next attempt off for long: otherwise memory would
-// go on standing in for a hub that has recovered.
+// retry schedules another attempt after a temporary failure. Only a rate limit can put that off for long, or saved
+// listings would go on being used after the hub had recovered.
 func (b *Broker) retry(now time.Time, in *query, answer *wire.Answer) {
 	why := answer.Problem
 	pause := why.RetryAfter
@@ -415,8 +423,8 @@ func (b *Broker) retry(now time.Time, in *query, answer *wire.Answer) {
 	}
 }
 
-// recallFor has memory stand in for the origin. If a bare server has said that the
-// URL is gone, that is the answer unless a listing turns up.
+// recallFor searches the saved listings, and answers the askers with the best one. Gone is set if a plain HTTP server
+// has said that the URL does not exist. That is then the answer, unless a public listing is found.
 func (b *Broker) recallFor(now time.Time, in *query, gone *errcode.Error) {
 	if len(b.recalls) >= 2*maxQuestions {
 		return
@@ -425,23 +433,26 @@ func (b *Broker) recallFor(now time.Time, in *query, gone *errcode.Error) {
 	began := now
 	b.recall(now, in.Question, in.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
 		l := found.Listing
-		in.recalling, in.nextRecall = false, now.Add(recallTimeout)
+		in.recalling = false
+		in.nextRecall = now.Add(recallTimeout)
 		answer := &wire.Answer{Question: in.Question}
 		byID := in.OfMemory()
 		switch {
 		case len(in.waiting) == 0:
 			return
 		case gone == nil && !byID && in.moved.After(began) && in.problem == nil:
-			return // The origin has shown life since the search began.
+			return // The origin has sent something since the search began.
 		case l != nil && (gone == nil || !l.Private):
-			answer.Listing, answer.Remembered = l, !byID
+			answer.Listing = l
+			answer.Remembered = !byID
 		case gone != nil:
 			answer.Problem = gone
 		case byID && everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", in.Target.ID)
 		case byID:
-			answer.Problem = errcode.New(errcode.Unavailable, "no node that answers knows %s, and some do not answer", in.Target.ID)
+			answer.Problem = errcode.New(errcode.Unavailable,
+				"no node that answers knows %s, and some do not answer", in.Target.ID)
 			for _, addr := range in.waiting {
 				b.site.Send(addr, answer)
 			}
@@ -458,7 +469,9 @@ func (b *Broker) conclude(now time.Time, in *query, answer *wire.Answer) {
 	if in.Refusal != 0 && answer.Listing == nil {
 		in.fresh = 0 // An operator who reads the refusal may pin the release at once.
 	}
-	in.answer, in.answered, in.told = answer, now, map[wire.Addr]bool{}
+	in.answer = answer
+	in.answered = now
+	in.told = map[wire.Addr]bool{}
 	for _, addr := range in.waiting {
 		b.tell(in, addr)
 	}
@@ -478,8 +491,10 @@ func (b *Broker) keep(latest *query) {
 		if in == latest {
 			continue
 		}
-		if kept += in.weight; kept > maxKept {
-			in.answer, in.weight = nil, 0
+		kept += in.weight
+		if kept > maxKept {
+			in.answer = nil
+			in.weight = 0
 		}
 	}
 }

@@ -11,9 +11,10 @@ import (
 // confirmedFor is how long a confirmed file list is handed on before some member has to read it from the hub again.
 const confirmedFor = time.Minute
 
-// witnesses are the members that have read the latest file list of a question from the hub themselves. One member's
-// list proves nothing, since the hub's address may lead elsewhere on that machine. Once a second has read the same,
-// later agents need only ask which commit the revision names, and whether they may read it.
+// witnesses records which members have read a question's latest file list from the hub themselves. One member's list
+// proves nothing, since the hub's address may lead elsewhere on that machine. Once a second member has read the same
+// list, it is confirmed and is handed to later agents. They need only ask the hub which commit the revision names, and
+// whether they may read it.
 type witnesses struct {
 	commit    string
 	sum       manifest.Hash

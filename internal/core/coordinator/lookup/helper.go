@@ -8,9 +8,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// When none of the members that ask a question can reach the hub, a helper puts it: a member that reaches the same hub
-// and did not ask. The askers' token stays on their machines, so the helper asks with none. What the hub shows to
-// anybody is a good answer for every token. Anything else is an answer only for askers that have no token either.
+// When none of the members that ask a question can reach the hub, a helper asks for them: a member that reaches the
+// same hub and has no interest in the answer. The askers' token stays on their machines, so the helper asks without
+// one. A public listing is a valid answer for every token. A refusal is an answer only for askers that have no token
+// either.
 
 // Helps says that a member is ready to put questions for others. It holds until the member's next UsesHub.
 func (b *Broker) Helps(member wire.Addr) {
@@ -58,7 +59,8 @@ func (b *Broker) askHelper(now time.Time, in *query) bool {
 	return true
 }
 
-// screen returns what a helper's answer means for the askers.
+// screen turns a helper's answer into one for the askers. If they have a token, a refusal of the helper says nothing
+// about them, so they are told instead that their token cannot reach the hub.
 func (b *Broker) screen(in *query, helper wire.Addr, answer *wire.Answer) *wire.Answer {
 	why := answer.Problem
 	hidden := (why != nil && !why.Passing()) || (why == nil && answer.Listing.Private)
@@ -66,9 +68,10 @@ func (b *Broker) screen(in *query, helper wire.Addr, answer *wire.Answer) *wire.
 		return answer
 	}
 	in.needsToken = errcode.New(errcode.Unavailable,
-		"this machine cannot reach the hub, and others cannot ask for it: the hub shows %s only to a token, if at all, "+
-			"and a token never leaves its machine; pull it once with the same token on a machine that reaches the hub, "+
-			"such as %s, or give this daemon a way there with HTTPS_PROXY", in.Target.Repo, helper)
+		"this machine cannot reach the hub, and others cannot ask for it: the hub shows %s only to a token, "+
+			"if at all, and a token never leaves its machine; pull it once with the same token on a machine "+
+			"that reaches the hub, such as %s, or give this daemon a way there with HTTPS_PROXY",
+		in.Target.Repo, helper)
 	in.problem = nil // The askers are told again.
 	return &wire.Answer{Question: in.Question, Problem: in.needsToken}
 }

@@ -16,8 +16,8 @@ const (
 	warnFor = time.Hour
 )
 
-// history is the last thing that each hub said of each revision, in the order in which the coordinator heard it. That
-// order owes nothing to any node's wall clock.
+// history is each hub's latest answer for each revision. Latest means the last that the coordinator received, so no
+// node's wall clock can affect it.
 type history struct {
 	observations []*observation
 
@@ -31,7 +31,7 @@ type observation struct {
 	hub       string
 	agent     wire.Addr
 	announced time.Time
-	informed  int // how many arrivals have been told
+	informed  int // the value of hubs.arrivals when the members were last told
 }
 
 // last returns what a hub last said of a target, or nil.
@@ -59,8 +59,8 @@ func (h *history) heardFrom(hub string) bool {
 	return slices.ContainsFunc(h.observations, func(s *observation) bool { return s.hub == hub })
 }
 
-// record notes what a hub told an agent. It returns how many of the hubs' arrivals know that already, and counts the
-// rest as told.
+// record notes what a hub told an agent. Arrivals is the present value of hubs.arrivals. It returns the number up to
+// which members have been told of this answer already, and assumes that the caller tells the later ones.
 func (h *history) record(now time.Time, hub string, agent wire.Addr, said *wire.Correction, arrivals int) int {
 	news := &observation{Correction: *said, hub: hub, agent: agent, announced: now, informed: arrivals}
 	old := h.last(hub, said.Target)

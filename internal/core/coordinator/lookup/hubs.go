@@ -16,7 +16,8 @@ const maxNamed = 4
 type hubs struct {
 	of    map[wire.Addr]user
 	count map[string]int // of members, by address
-	// arrivals counts the sessions that have named a hub.
+	// arrivals counts the sessions that have named a hub. It numbers the members, so that a repeated Correction is sent
+	// only to those that have arrived since the last one.
 	arrivals int
 }
 

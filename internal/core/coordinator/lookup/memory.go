@@ -21,7 +21,7 @@ type memory struct {
 	taken time.Time
 }
 
-// judge says whether a reply may stand in for the origin's answer to a recall's question, and how it ranks.
+// judge decides whether the saved listing in a reply may be used in place of the origin's answer, and how it ranks.
 func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory, remote bool) (memory, bool) {
 	target := r.question.Target
 	if m.Listing == nil || !m.Listing.Answers(target) {
@@ -36,12 +36,13 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 		return offered, true
 	}
 
-	hub, usual := b.hubs.of[from].address, b.hubs.usual()
+	hub := b.hubs.of[from].address
+	usual := b.hubs.usual()
 	switch {
 	case !remote && hub == r.hub:
 		offered.trusted = true
 	case !remote && hub != "" && hub != usual:
-		return memory{}, false // Nobody else takes an odd member's word.
+		return memory{}, false // A listing from an unusual hub is used only for that hub's own users.
 	case r.hub != "" && r.hub != usual && b.history.heardFrom(r.hub):
 		return memory{}, false // The askers have a working hub that is not the site's.
 	case remote:
@@ -70,7 +71,7 @@ func (m memory) outranks(other memory) bool {
 	case m.trusted != other.trusted:
 		return m.trusted
 	case m.remote != other.remote && m.listing.Commit != "" && m.listing.Commit == other.listing.Commit:
-		return other.remote // About one commit, this site's own hub is the better witness.
+		return other.remote // For the same commit, prefer what this site's own hub said.
 	case m.taken.Equal(other.taken):
 		return m.listing.Taken.After(other.listing.Taken)
 	default:

@@ -12,10 +12,10 @@ import (
 // own members in turn, get twice that.
 const recallTimeout = time.Second
 
-// recall is a search of the nodes' memories for the best listing.
+// recall is a search of the nodes' saved listings for the best answer to a question.
 type recall struct {
 	question wire.Question
-	hub      string // whose word is wanted
+	hub      string // the hub that the askers use
 	pending  int
 	replied  map[wire.Addr]bool
 	everyone bool
@@ -53,7 +53,8 @@ func (b *Broker) recall(now time.Time, q wire.Question, hub string, remote bool,
 		r.pending, r.everyone = b.site.Broadcast(request, remote)
 		return
 	}
-	// Nodes stop offering what the hub has refused, so the refusal of an odd member's hub must not reach the others.
+	// Nodes stop offering a listing once they hear that the hub has refused it. So a refusal by a hub that is not the
+	// site's usual one is sent only to the members that use that hub.
 	r.everyone = true
 	for _, member := range b.hubs.users(hub, 0) {
 		b.site.Send(member, request)

@@ -20,7 +20,7 @@ type dispute struct {
 	found       time.Time
 }
 
-// disputes holds the evidence by site. The memory of such a site is not used.
+// disputes holds the evidence by site. The saved listings of such a site are not used.
 type disputes map[string]dispute
 
 // Compare takes what another site's hub said of a revision. If this site's hub has listed the same commit, Compare

@@ -6,10 +6,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A node that was away when the hub refused a caller still offers that caller its listing. So every node also says what
-// it knows of the caller's access, and a listing stands in only if no refusal is newer than the hub's last permission.
+// A node that was down when the hub refused a caller would still offer that caller its saved listing. So every node
+// also replies with what it knows of the caller's access, and a saved listing is used only if no refusal is newer than
+// the hub's last permission.
 
-// offers are the best listings that a recall has found, one for each ground on which a listing may be refused.
+// offers are the best listings that a recall has found. One of each kind is kept, because different refusals rule out
+// each kind.
 type offers struct{ pinned, public, private memory }
 
 func (o *offers) add(m memory) {
@@ -24,7 +26,7 @@ func (o *offers) add(m memory) {
 	}
 }
 
-// best returns the best listing that the verdicts leave standing. It may be empty.
+// best returns the best listing that the verdicts do not rule out. It may be empty.
 func (o *offers) best(v wire.Verdicts) memory {
 	allowed := []memory{o.pinned}
 	if !refusedSince(v.Anyone, o.public.taken) && !refusedSince(v.Revision, o.public.taken) {

@@ -1,5 +1,5 @@
-// Package possession lets a site check once, instead of once for each machine, that a repository really has a file that is
-// private elsewhere. The members that need the proof take turns to ask the origin for it.
+// Package possession lets a site check once, instead of once for each machine, that a repository really has a file that
+// is private elsewhere. The members that need the proof take turns to ask the origin for it.
 //
 // Only a success is shared. A failure may be due to one caller's token, so the next member gets its turn.
 //
@@ -32,7 +32,7 @@ type subject struct {
 
 type entry struct {
 	proven bool
-	// turn is the query that is being proven, until turnEnds.
+	// turn is the ID of the query whose sender is asking the origin. Others wait for it until turnEnds.
 	turn     uint64
 	turnEnds time.Time
 }

@@ -8,9 +8,9 @@ import (
 // burst is how far a route may run ahead of its rate.
 const burst = 200 * time.Millisecond
 
-// Bucket holds a route to a rate. It delays grants, and never slows a lease that is
-// under way. So it holds for the whole site, and no deadline on progress can notice
-// it. A lease may overdraw the bucket, which later ones then wait for.
+// Bucket is a token bucket that limits a link to a rate. It delays new leases, and never slows one that is under way.
+// So the limit holds for the whole site, and does not make any lease look late. A lease may take more than the bucket
+// holds, and later leases then wait until that is repaid.
 type Bucket struct {
 	// Rate is in bytes a second. Zero means no limit.
 	Rate int64
@@ -39,7 +39,7 @@ func (b *Bucket) Empty() bool { return b.Rate > 0 && b.tokens <= 0 }
 // Take counts the bytes of a lease.
 func (b *Bucket) Take(bytes int64) { b.add(-float64(bytes)) }
 
-// Refund gives back bytes that never came.
+// Refund returns the bytes of a lease that were not transferred.
 func (b *Bucket) Refund(bytes int64) { b.add(float64(bytes)) }
 
 func (b *Bucket) add(bytes float64) { b.tokens = min(b.tokens+bytes, float64(b.Rate)*burst.Seconds()) }

@@ -9,11 +9,11 @@ const (
 	probePause = time.Second
 )
 
-// Contact is whether the site can reach its hub at all. A [Health] lasts only as long as
-// one release is wanted, and this outlives them. It does not go stale, since a hub
-// that owes an answer is probed until it gives one. The zero value is in contact.
+// Contact tracks whether the site can reach its hub at all. Unlike a [Health], which lasts only while one release is
+// wanted, it lasts as long as the coordinator. It stays current because a hub that has not answered is probed until it
+// does. The zero value assumes that the hub is reachable.
 type Contact struct {
-	// missed is since when an answer has been owed, or zero.
+	// missed is since when the hub has left every request unanswered, or zero. probed is when it was last probed.
 	missed, probed time.Time
 	reach
 }
@@ -21,7 +21,8 @@ type Contact struct {
 // Expect says that the hub has been asked something, and has not answered.
 func (c *Contact) Expect(now time.Time) {
 	if c.missed.IsZero() {
-		c.missed, c.probed = now, now
+		c.missed = now
+		c.probed = now
 	}
 }
 

@@ -8,18 +8,18 @@ import (
 )
 
 const (
-	// FailingAfter failures in a row leave a source one lease at a time.
+	// FailingAfter is how many leases in a row must fail before a source is given only one at a time.
 	FailingAfter = 3
 	// DownAfter is how long it may fail before other sites are asked instead.
 	DownAfter = 2 * time.Second
-	// LongPause is the longest pause that is sat out before other sites are asked instead.
+	// LongPause is the longest pause, at the source's request, that the site waits out before it asks other sites.
 	LongPause  = 5 * DownAfter
 	maxBackoff = 2 * time.Second
 	// unrangedWait is how long a source that has begun to ignore Range is given to recover.
 	unrangedWait = 30 * time.Second
 )
 
-// Health is how a source has behaved lately. The zero value is a healthy one.
+// Health is how a source of pieces, the origin or another site, has behaved lately. The zero value is healthy.
 type Health struct {
 	// These describe the failures since the last delivery.
 	failures int
@@ -27,14 +27,14 @@ type Health struct {
 	backoff  time.Duration
 	problem  *errcode.Error
 
-	// until is the end of a pause. A delivery does not end one that the source asked for.
+	// until is when the source may be given leases again. A successful lease does not bring that forward.
 	until time.Time
 	// silent is set by Silence, which may be well before any lease fails.
 	silent bool
 	// crawling is set if its last delivery kept stalling.
 	crawling bool
-	// unranged is when it was last seen to ignore Range persistently. A whole file
-	// that arrives says nothing against that.
+	// unranged is when it last ignored the Range header while it was failing. The delivery of a whole file does not
+	// clear this, since that needs no Range.
 	unranged time.Time
 	// unrangedSince is when it first ignored Range after the last range that it served.
 	unrangedSince time.Time
@@ -59,7 +59,9 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 	if h.failures == 0 {
 		h.since = granted
 	}
-	h.failures, h.problem, h.crawling = h.failures+1, ret.Problem, h.crawling || ret.Crawled
+	h.failures++
+	h.problem = ret.Problem
+	h.crawling = h.crawling || ret.Crawled
 	if ret.Problem.Kind == errcode.Unranged && h.unrangedSince.IsZero() {
 		h.unrangedSince = now
 	}
@@ -68,7 +70,7 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 	}
 	wait := ret.Problem.RetryAfter
 	if h.Failing() && !now.Before(h.until) {
-		// It grows slowly, since the whole site sits out whatever of it outlasts the outage.
+		// The backoff grows slowly, because the whole site waits for whatever is left of it when the outage ends.
 		h.backoff = min(max(h.backoff*5/4, 100*time.Millisecond), maxBackoff)
 		if ret.Problem.Kind == errcode.Unranged { // Unlike other failures, each try costs bytes.
 			h.backoff = min(2*h.backoff, maxBackoff)
@@ -80,11 +82,11 @@ func (h *Health) failed(now, granted time.Time, ret wire.Return) {
 	}
 }
 
-// Silence says that the source is out of reach, or that all its leases are overdue by
-// DownAfter. It stands until one delivers.
+// Silence says that the source is out of reach, or that all its leases are overdue by DownAfter. It counts as silent
+// until a lease delivers.
 func (h *Health) Silence() { h.silent = true }
 
-// Silent reports whether Silence stands.
+// Silent reports whether no lease has delivered since Silence was called.
 func (h *Health) Silent() bool { return h.silent }
 
 // Failing reports whether the source's last few leases all failed.
@@ -103,7 +105,7 @@ func (h *Health) Allows(now time.Time, running int) bool {
 	return !now.Before(h.until) && (!h.Failing() || running == 0)
 }
 
-// Obstacle returns the problem for which the source is being spared, or nil.
+// Obstacle returns the error because of which the source gets few or no leases, or nil.
 func (h *Health) Obstacle(now time.Time) *errcode.Error {
 	if h.Failing() || now.Before(h.until) {
 		return h.problem
@@ -111,12 +113,12 @@ func (h *Health) Obstacle(now time.Time) *errcode.Error {
 	return nil
 }
 
-// IgnoresRange reports whether to ask for whole files. It lapses, since they are
-// slower and cost more to lose.
+// IgnoresRange reports whether the source has lately ignored Range, so that whole files must be requested. That
+// expires, because whole files are slower to spread and cost more when a fetcher fails.
 func (h *Health) IgnoresRange(now time.Time) bool { return now.Sub(h.unranged) < unrangedWait }
 
-// Unrecovered reports whether the source has served no range for so long that they are not worth
-// waiting for. The wait is the source's and not a file's, so a release of many files sits it out once.
+// Unrecovered reports whether the source has ignored Range for so long that the site should stop waiting for it to
+// recover. The time is kept for the source and not for each file, so a release of many files waits only once.
 func (h *Health) Unrecovered(now time.Time) bool {
 	return !h.unrangedSince.IsZero() && now.Sub(h.unrangedSince) > unrangedWait
 }

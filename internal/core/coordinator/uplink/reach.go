@@ -8,10 +8,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// In some sites only a few machines can reach the hub. This file finds out which, with no setting.
+// In some sites only a few machines can reach the hub. This file finds out which, without any configuration.
 //
-// A member that gets nothing from the hub is probed. It is cut off if the hub ignores that probe too, and answers
-// somebody else meanwhile. In an outage nobody is answered, so nobody counts as cut off.
+// A member that gets no answer from the hub is told to probe it. The member counts as cut off if that probe goes
+// unanswered too, while the hub answers somebody else. In an outage nobody is answered, so nobody counts as cut off.
+// While the site needs the hub and too few members are known to reach it, a search probes more and more of them.
 
 const (
 	// searchGrowth is how many times more members are probed each round, until the search ends.
@@ -21,7 +22,7 @@ const (
 	searchAgain = 30 * time.Second
 )
 
-// reach is what is known of each member's own way to the hub.
+// reach records which members can reach the hub.
 type reach struct {
 	ways map[wire.Addr]*way
 	// heard is when the hub last answered any member.
@@ -33,10 +34,10 @@ type reach struct {
 	round time.Time // when the last round was
 }
 
-// way is one member's way to the hub.
+// way is what is known of one member's route to the hub.
 type way struct {
 	answered bool
-	// doubted is since when the hub has owed the member an answer, or zero.
+	// doubted is since when a request of the member's has gone unanswered, or zero.
 	doubted time.Time
 	// probed and lastProbed are the member's first and latest probes since then, or zero.
 	probed, lastProbed time.Time
@@ -109,12 +110,14 @@ func (c *Contact) Reaching() []wire.Addr {
 	return slices.DeleteFunc(members, func(member wire.Addr) bool { return !c.ways[member].reaches() })
 }
 
-// Review decides who is cut off, and returns the members that should probe the hub now. Members lists those that are
-// present, with the ones that wait for something first. It is called only when a probe may be due.
+// Review decides which members are cut off, and returns those that should probe the hub now. Busy says whether anybody
+// is waiting for the hub. The members function lists those that are present, starting with the ones that are waiting,
+// and is called only when a probe may be due.
 func (c *Contact) Review(now time.Time, busy bool, members func() []wire.Addr) (probes []wire.Addr) {
 	c.reaching = 0
 	c.cutOff = 0
-	doubted, ignored := false, false
+	doubted := false
+	ignored := false
 	for _, w := range c.ways {
 		w.cutOff = w.cutOff || (!w.probed.IsZero() && now.Sub(w.probed) >= probePause && c.heard.After(w.probed))
 		switch {

@@ -1,7 +1,9 @@
-// Package uplink measures the ways into a site: the origin link, and the link from
-// each other site. A [Route] finds how many leases fill a link, a [Health] says
-// whether the source behind it works, and a [Bucket] holds it to a rate. A
-// [Contact] says whether the hub can be reached at all.
+// Package uplink measures the links over which pieces enter a site: the one to the origin, and the one from each other
+// site. It decides how many leases a link should carry, and whether it should be used at all.
+//
+// A [Route] finds how many leases fill a link, and how long each should be (route.go). A [Health] says whether the
+// source behind the link is working (health.go). A [Bucket] limits a link to a configured rate (bucket.go). A [Contact]
+// says whether the hub can be reached (contact.go), and by which members (reach.go).
 //
 // The package does no I/O and reads no clock.
 package uplink
@@ -14,8 +16,8 @@ import (
 )
 
 const (
-	// MinSlots fills a 2 Gbit/s link from a hub that gives 40 MB/s a connection,
-	// with enough over to hide each request's round trip.
+	// A slot is room on a link for one lease whose bytes are flowing. MinSlots fills a 2 Gbit/s link from a hub that
+	// gives 40 MB/s a connection, with enough to spare to hide each request's round trip.
 	MinSlots = 8
 	// MaxSlots bounds the search for more.
 	MaxSlots = 128
@@ -24,7 +26,7 @@ const (
 	// runTime is how long a lease should take: long enough to dwarf a request's
 	// latency, short enough that losing one costs little.
 	runTime = time.Second
-	// trialRest is the pause after more slots failed to help.
+	// trialRest is how long to wait before trying more slots again, after they failed to raise the throughput.
 	trialRest = 20 * time.Second
 )
 
@@ -32,8 +34,8 @@ const (
 type Route struct {
 	slots   int           // MinSlots ≤ slots ≤ MaxSlots
 	rate    float64       // bytes a second that one lease gets once it flows; zero until known
-	latency time.Duration // until a lease's first byte
-	delay   time.Duration // until a lease that is granted is sent
+	latency time.Duration // from a lease's request to its first byte
+	delay   time.Duration // from drafting a lease to sending it, which waits for the replicas
 
 	// After each epoch, the route tries more slots, and keeps them if they raised the total.
 	epoch     epochSums
@@ -41,8 +43,8 @@ type Route struct {
 	restUntil time.Time
 }
 
-// Epoch names the leases that were granted at one number of slots, with work
-// enough to fill them. The zero value is in no epoch.
+// Epoch numbers a period of measurement, during which the number of slots stayed the same and there was enough work to
+// fill them. The zero value stands for no epoch.
 type Epoch int
 
 // epochSums sums up the leases of an epoch that have returned.
@@ -64,7 +66,7 @@ type Sample struct {
 	wire.Return
 	// Epoch is the one in which it was granted.
 	Epoch Epoch
-	// TooShort is set if it was so short that it measures latency, and not rate.
+	// TooShort is set if the lease was so short that its time shows only the latency, and not the rate.
 	TooShort bool
 }
 
@@ -85,8 +87,8 @@ func (r *Route) Delivers(bytes int64, d time.Duration) bool {
 	return r.rate*d.Seconds() > float64(bytes)
 }
 
-// Delayed learns how long leases waited to be sent. The estimate rises fast and falls
-// slowly, since even a link that loses packets is quick most of the time.
+// Delayed records how long some drafted leases waited to be sent. The estimate rises fast and falls slowly, since even
+// a link that loses packets is quick most of the time.
 func (r *Route) Delayed(wait time.Duration) {
 	if wait > r.delay {
 		r.delay += (wait - r.delay) / 2
@@ -103,8 +105,8 @@ func (r *Route) RunBytes() (bytes int64, known bool) {
 	return int64(r.rate * max(runTime, maxOverlap*r.gap()).Seconds()), r.rate > 0
 }
 
-// Load returns how much of a slot a lease of some bytes fills. It fills the slot
-// only while bytes flow, so leases overlap if the origin is far, or a successor slow.
+// Load returns how much of a slot a lease of some bytes fills. A lease fills its slot only while bytes flow. So more
+// leases run at once if the origin is far away, or if the replicas are slow to confirm them.
 func (r *Route) Load(bytes int64) float64 {
 	share := min(1, float64(bytes)/wire.MaxData)
 	if r.rate > 0 {
@@ -117,14 +119,15 @@ func (r *Route) Load(bytes int64) float64 {
 	return max(share, 1.0/maxOverlap)
 }
 
-// Lateness returns by how much a lease of some age has overrun three times the usual.
+// Lateness returns how far a lease of the given size and age is past its deadline, which is one second plus three times
+// the usual duration. It is negative for a lease that is on time.
 func (r *Route) Lateness(bytes int64, age time.Duration) time.Duration {
 	const modest = 64 << 10 // bytes a second, taken until a rate is known
 	usual := float64(bytes)/cmp.Or(r.rate, modest) + r.latency.Seconds()
 	return age - time.Second - time.Duration(3*usual*float64(time.Second))
 }
 
-// Drags reports whether a lease is late, or has run long with nothing to compare it to.
+// Drags reports whether a lease is late, or has run for longer than runTime while the usual rate is unknown.
 func (r *Route) Drags(bytes int64, age time.Duration) bool {
 	return r.Lateness(bytes, age) > 0 || (r.rate == 0 && age > runTime)
 }
@@ -146,11 +149,13 @@ func (r *Route) Observe(now time.Time, s Sample) (slow bool) {
 	if r.rate == 0 {
 		r.rate = rate
 	}
-	// The last leases of a download have the link to themselves. Letting them
-	// count in full would make the next download's leases look overdue.
+	// The last leases of a download have the link to themselves, so one sample may count for at most twice the
+	// estimate. Otherwise the next download's leases would look overdue.
 	r.rate += (min(rate, 2*r.rate) - r.rate) / 4
 	if e := &r.epoch; s.Epoch == e.id {
-		e.bytes, e.elapsed, e.returned = e.bytes+s.Bytes, e.elapsed+flowed, e.returned+1
+		e.bytes += s.Bytes
+		e.elapsed += flowed
+		e.returned++
 		if e.returned >= r.epochLength() {
 			r.endEpoch(now)
 		}
@@ -158,8 +163,8 @@ func (r *Route) Observe(now time.Time, s Sample) (slow bool) {
 	return slow
 }
 
-// opening reports whether the route has yet to find its link full. Until then every
-// moment costs, so its epochs are short and its trials bold.
+// opening reports whether the route has yet to find the number of slots that fills the link. Until then the link is
+// underused, so epochs are short and each trial doubles the slots, as in TCP's slow start.
 func (r *Route) opening() bool { return r.restUntil.IsZero() }
 
 // epochLength is how many leases must return before an epoch is judged.
@@ -172,18 +177,24 @@ func (r *Route) epochLength() int {
 
 func (r *Route) endEpoch(now time.Time) {
 	total := float64(r.slots) * float64(r.epoch.bytes) / max(r.epoch.elapsed, time.Millisecond).Seconds()
-	step, margin, gain := r.slots/2, 0, 1.15
+	step := r.slots / 2
+	margin := 0
+	gain := 1.15
 	if r.opening() {
-		// The margin covers a gain too small to measure. It is given once, or it would add up.
-		// A doubling must gain much: on a slow link, crowding alone makes leases look faster.
-		step, margin, gain = r.slots, r.before.slots/4, 1.5
+		// The margin keeps a few more slots than were shown to help, in case their gain was too small to measure. It is
+		// added only while opening, or it would accumulate. A doubling must show a large gain, because on a slow link
+		// more leases at once can look faster without being so.
+		step = r.slots
+		margin = r.before.slots / 4
+		gain = 1.5
 	}
 	switch {
 	case r.before.slots != 0 && total < gain*r.before.total:
 		// The link filled part of the way through the step, so that part is kept.
 		used := float64(r.before.slots) * max(1, total/r.before.total)
 		r.resize(min(int(used)+margin, MaxSlots))
-		r.before, r.restUntil = trial{}, now.Add(trialRest)
+		r.before = trial{}
+		r.restUntil = now.Add(trialRest)
 	case now.After(r.restUntil) && r.slots < MaxSlots:
 		r.before = trial{r.slots, total}
 		r.resize(min(r.slots+step, MaxSlots))
@@ -198,9 +209,13 @@ func (r *Route) resize(slots int) {
 	r.slots = slots
 }
 
-// Underfilled says that a slot stayed empty. The epoch then says nothing about the
-// link, and is discarded.
+// Underfilled says that a slot stayed empty for lack of work. The current epoch then says nothing about what the link
+// can carry, and is discarded.
 func (r *Route) Underfilled() { r.epoch = epochSums{id: r.epoch.id + 1} }
 
-// Idle says that all work has ended. The next starts with few slots again.
-func (r *Route) Idle() { r.slots, r.before, r.restUntil = MinSlots, trial{}, time.Time{} }
+// Idle says that no file is wanted any more. The next download starts with MinSlots again.
+func (r *Route) Idle() {
+	r.slots = MinSlots
+	r.before = trial{}
+	r.restUntil = time.Time{}
+}
