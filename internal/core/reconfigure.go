@@ -11,14 +11,14 @@ type Changes struct {
 }
 
 // Reconfigure takes new settings.
-func (m *Node) Reconfigure(c Changes) {
-	m.cfg.Site.Seeds = c.Seeds
-	m.cfg.Remotes = c.Remotes
-	m.cfg.OriginRate = c.OriginRate
-	m.cfg.WANRate = c.WANRate
-	if m.coordinator != nil {
-		m.coordinator.Reconfigure(c.Remotes, c.OriginRate, c.WANRate)
+func (n *Node) Reconfigure(c Changes) {
+	n.cfg.Site.Seeds = c.Seeds
+	n.cfg.Remotes = c.Remotes
+	n.cfg.OriginRate = c.OriginRate
+	n.cfg.WANRate = c.WANRate
+	if n.coordinator != nil {
+		n.coordinator.Reconfigure(c.Remotes, c.OriginRate, c.WANRate)
 	}
-	m.election.SetSeeds(m.now, c.Seeds)
-	m.reconcile()
+	n.election.SetSeeds(n.now, c.Seeds)
+	n.reconcile()
 }

@@ -47,7 +47,7 @@ type Origin interface {
 	// errcode.Unranged.
 	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
 
-	// Owner names who vouches for a target's files. Files that one owner keeps private are given to the callers of
+	// Owner names who is answerable for a target's files. Files that one owner keeps private are given to the callers of
 	// another only on proof. Except on the hub it is an HTTP URL, by whose server the operator allows the target.
 	Owner(target source.Target, token string) string
 }

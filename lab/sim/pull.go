@@ -41,7 +41,7 @@ type pull struct {
 	machine *machine
 	began   time.Duration
 	lacks   []source.Key
-	// asking is set until the listing has come, and wishing from then on. Neither
+	// asking is set until the listing has come, and wanting from then on. Neither
 	// is while no process runs.
 	asking, wanting bool
 }

@@ -24,7 +24,7 @@ func (s step) jobStatus() wire.JobStatus {
 	phases := map[rune]wire.Phase{'w': wire.Working, 'd': wire.Done, 'f': wire.Failed, 's': wire.Silent, '?': wire.Unknown}
 	t := wire.JobStatus{Order: 1, Site: s.site, Others: []string{"far"}}
 	if s.unsure {
-		t.Unsure = "gathering"
+		t.Unsure = "syncing"
 	}
 	for i, letter := range s.machines {
 		if phase, listed := phases[letter]; listed {

@@ -63,7 +63,7 @@ function renderFigures(summaries) {
   const total = (value) => sum(summaries, value);
   const silent = total((s) => s.silent?.length ?? 0), absent = Object.keys(fleet.sites).length - summaries.length;
   const origin = total((s) => s.received.origin), saved = total((s) => fromPeers(s.received));
-  const abroad = total((s) => s.rates.remote), coded = total((s) => s.received.saved ?? 0);
+  const remote = total((s) => s.rates.remote), coded = total((s) => s.received.saved ?? 0);
   fill($("#figures"), {
     machines: number(total((s) => s.machines.length) - silent),
     machinesNote: list(`in ${count(summaries.length, "site")}`, silent && `${number(silent)} more silent`,
@@ -71,7 +71,7 @@ function renderFigures(summaries) {
     origin: rate(total((s) => s.rates.origin)),
     originNote: `${size(origin)} since the daemons started`,
     peers: rate(total((s) => fromPeers(s.rates))),
-    peersNote: list(abroad ? `${rate(abroad)} of it between sites` : "within sites", coded && `${size(coded)} saved by coding`),
+    peersNote: list(remote ? `${rate(remote)} of it between sites` : "within sites", coded && `${size(coded)} saved by coding`),
     saved: size(saved),
     savedNote: saved ? `${percent(saved, saved + origin)} of all that machines received` : "nothing shared yet",
   });

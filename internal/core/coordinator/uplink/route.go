@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// A slot is room on a link for one lease whose bytes are flowing. MinSlots fills a 2 Gbit/s link from a hub that
-	// gives 40 MB/s a connection, with enough to spare to hide each request's round trip.
+	// MinSlots is the least number of slots, a slot being room on the link for one lease whose bytes are flowing. It
+	// fills a 2 Gbit/s link from a hub that gives 40 MB/s a connection, with enough to spare to hide each request's
+	// round trip.
 	MinSlots = 8
 	// MaxSlots bounds the search for more.
 	MaxSlots = 128
