@@ -10,7 +10,7 @@ type Changes struct {
 	OriginRate, WANRate int64
 }
 
-// Reconfigure takes new settings.
+// Reconfigure applies changed settings to a running node.
 func (n *Node) Reconfigure(c Changes) {
 	n.cfg.Site.Seeds = c.Seeds
 	n.cfg.Remotes = c.Remotes

@@ -75,19 +75,19 @@ func (f *file) newsPause(now time.Time) time.Duration {
 // needsNews reports whether the neighbour lacks any of the pieces that it has not been told about. If not, those pieces
 // can wait to be announced with the next request to it.
 func (v *view) needsNews() bool {
-	for _, piece := range v.untold[v.weighed:] {
+	for _, piece := range v.unannounced[v.checked:] {
 		if v.has == nil || (v.wants && !v.has.Test(uint(piece))) {
 			return true
 		}
 	}
-	v.weighed = len(v.untold)
+	v.checked = len(v.unannounced)
 	return false
 }
 
 func (v *view) tell() {
-	if len(v.untold) > 0 {
-		v.neighbour.link.Send(&wire.Have{Key: v.file.key, Pieces: v.untold})
+	if len(v.unannounced) > 0 {
+		v.neighbour.link.Send(&wire.Have{Key: v.file.key, Pieces: v.unannounced})
 	}
-	v.untold = nil
-	v.weighed = 0
+	v.unannounced = nil
+	v.checked = 0
 }

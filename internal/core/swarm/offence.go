@@ -17,8 +17,8 @@ const (
 	strikePause  = 2 * time.Second
 	banTime      = 5 * time.Minute
 	maxOffenders = 128
-	// maxSpoiled is for how many different files a peer may have strikes before it is banned.
-	maxSpoiled = 16
+	// maxFilesWithStrikes is for how many different files a peer may have strikes before it is banned.
+	maxFilesWithStrikes = 16
 )
 
 // offender is a peer that has sent something wrong, or nothing.
@@ -35,7 +35,7 @@ func (s *Swarm) strike(addr wire.Addr, key source.Key) {
 	}
 	o := s.record(addr)
 	o.strikes[key]++
-	if o.strikes[key] == maxStrikes || len(o.strikes) > maxSpoiled {
+	if o.strikes[key] == maxStrikes || len(o.strikes) > maxFilesWithStrikes {
 		s.Ban(addr)
 	}
 }

@@ -10,10 +10,10 @@ import (
 // copies does not matter.
 const rarities = 4
 
-// roaming is the share of an unchained file's requests that may be for any piece. Those spread the newest pieces, and
-// keep neighbours different enough to trade. The other requests choose within the earliest group of 64 pieces that has
-// any to offer, so that the whole-file hash can keep up.
-const roaming = 1.0 / 3
+// outOfOrderShare is the share of an unchained file's requests that may be for any piece. Those spread the newest
+// pieces, and keep neighbours different enough to trade. The other requests choose within the earliest group of 64
+// pieces that has any to offer, so that the whole-file hash can keep up.
+const outOfOrderShare = 1.0 / 3
 
 // maxUnhashed is how many bytes may be left for the whole-file hash when the last piece arrives.
 // One core gets through them in about a quarter of a second.
@@ -66,7 +66,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	case !f.unchained:
 	case f.hashMayLag():
 		window = int(min(maxUnhashed/f.layout.PieceLength, 64))
-	case s.Rand.Float64() > roaming:
+	case s.Rand.Float64() > outOfOrderShare:
 		window = 64
 	}
 	for i := 0; i < len(has) && (window == 0 || ties == 0); i++ {

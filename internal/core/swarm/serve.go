@@ -151,7 +151,7 @@ func (f *file) hasUnsent() bool {
 // passedOn notes that a piece is going to a peer who can spread it.
 func (f *file) passedOn(piece int, n *neighbour) {
 	if v := n.view(f.key); v != nil && f.unsent.Test(uint(piece)) {
-		v.entrusted = append(v.entrusted, piece)
+		v.sentOnlyHere = append(v.sentOnlyHere, piece)
 	}
 	f.unsent.Clear(uint(piece))
 	if to := n.link.Peer(); !slices.Contains(f.recipients, to) {
@@ -163,10 +163,10 @@ func (f *file) passedOn(piece int, n *neighbour) {
 // slow.
 func (n *neighbour) takeBackScarce() {
 	for _, v := range n.views {
-		for _, piece := range v.entrusted {
+		for _, piece := range v.sentOnlyHere {
 			v.file.unsent.SetTo(uint(piece), v.file.held.Test(uint(piece)))
 		}
-		v.entrusted = nil
+		v.sentOnlyHere = nil
 		v.file.recipients = slices.DeleteFunc(v.file.recipients, n.is)
 	}
 }

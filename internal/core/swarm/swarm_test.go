@@ -131,9 +131,9 @@ func TestAHolderThatWasCutOffIsCountedOnAgain(t *testing.T) {
 func TestRotInSeveralFilesIsNoCrime(t *testing.T) {
 	r := newRig(4, 0, 1)
 	link := r.meet(1, r.run(0, 4))
-	for n := range 2 * maxSpoiled {
+	for n := range 2 * maxFilesWithStrikes {
 		r.Arrived(link, &wire.Piece{Key: wiretest.Key(n, 4)}, Wrong)
-		if r.pass(strikePause, func() { link.Bytes++ }); link.Closed != (n >= maxSpoiled) {
+		if r.pass(strikePause, func() { link.Bytes++ }); link.Closed != (n >= maxFilesWithStrikes) {
 			t.Fatalf("after a wrong piece in each of %d files, banned is %v", n+1, link.Closed)
 		}
 	}

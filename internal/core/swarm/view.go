@@ -19,13 +19,13 @@ type view struct {
 	sealed, wants bool
 	// offered is set once the neighbour has been sent this node's bitfield.
 	offered bool
-	// entrusted are the pieces that this node has passed on to this neighbour and to no other.
-	entrusted []int
+	// sentOnlyHere are the pieces that this node has passed on to this neighbour and to no other.
+	sentOnlyHere []int
 
-	// untold are the pieces gained since the last Have or Bitfield to the neighbour. needsNews has already found that
-	// the neighbour has no use for untold[:weighed].
-	untold  []int
-	weighed int
+	// unannounced are the pieces gained since the last Have or Bitfield to the neighbour. needsNews has already found
+	// that the neighbour has no use for unannounced[:checked].
+	unannounced []int
+	checked     int
 	// useless counts the unneeded pieces that the neighbour sent in place of those requested.
 	useless int
 	// exhausted is set when pick found nothing to request, and is cleared when that may have changed.
@@ -75,8 +75,8 @@ func (s *Swarm) offer(v *view, ask bool) {
 	if f.held == nil {
 		return
 	}
-	v.untold = nil
-	v.weighed = 0
+	v.unannounced = nil
+	v.checked = 0
 	v.exhausted = false
 	v.offered = true
 	v.neighbour.link.Send(&wire.Bitfield{
@@ -159,7 +159,7 @@ func (s *Swarm) gain(f *file, piece int) bool {
 	f.news = true
 	for _, v := range f.views {
 		if !v.neighbour.remote {
-			v.untold = append(v.untold, piece)
+			v.unannounced = append(v.unannounced, piece)
 		}
 	}
 	s.cancel(func(r *request) bool { return r.file == f && r.piece == piece && r.job == nil })

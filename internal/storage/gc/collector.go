@@ -74,40 +74,40 @@ type Collector struct {
 
 // New returns a collector, and holds its store to the quota.
 func New(cfg Config, host Host) *Collector {
-	j := &Collector{
+	g := &Collector{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
 		holds: hold.Open(cfg.Data, cfg.Store, cfg.Log), deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
-	j.storeLimits(cfg.Quota, cfg.KeepFree)
-	return j
+	g.storeLimits(cfg.Quota, cfg.KeepFree)
+	return g
 }
 
 // SetLimits replaces Config.Quota and Config.KeepFree, and has the patrol apply them at once.
-func (j *Collector) SetLimits(quota, keepFree int64) {
-	j.storeLimits(quota, keepFree)
+func (g *Collector) SetLimits(quota, keepFree int64) {
+	g.storeLimits(quota, keepFree)
 	select {
-	case j.nudge <- struct{}{}:
+	case g.nudge <- struct{}{}:
 	default:
 	}
 }
 
-func (j *Collector) storeLimits(quota, keepFree int64) {
-	j.cfg.Store.SetQuota(quota)
-	j.quota.Store(quota)
-	j.keepFree.Store(keepFree)
+func (g *Collector) storeLimits(quota, keepFree int64) {
+	g.cfg.Store.SetQuota(quota)
+	g.quota.Store(quota)
+	g.keepFree.Store(keepFree)
 }
 
 // Holds returns the node's holds. The host must count their files as wanted.
-func (j *Collector) Holds() *hold.Set { return j.holds }
+func (g *Collector) Holds() *hold.Set { return g.holds }
 
 // Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
-func (j *Collector) Evicted() (all, kept int64) { return j.evicted.Load(), j.evictedLastCopy.Load() }
+func (g *Collector) Evicted() (all, kept int64) { return g.evicted.Load(), g.evictedLastCopy.Load() }
 
-func (j *Collector) onDuty(ctx context.Context, job func() error) error {
+func (g *Collector) onDuty(ctx context.Context, job func() error) error {
 	select {
-	case j.duty <- struct{}{}:
-		defer func() { <-j.duty }()
+	case g.duty <- struct{}{}:
+		defer func() { <-g.duty }()
 		return job()
 	case <-ctx.Done():
 		return ctx.Err()
@@ -115,81 +115,81 @@ func (j *Collector) onDuty(ctx context.Context, job func() error) error {
 }
 
 // Await returns once any removal that is under way has ended. Later ones see whatever protects a file by now.
-func (j *Collector) Await(ctx context.Context) error {
-	return j.onDuty(ctx, func() error { return nil })
+func (g *Collector) Await(ctx context.Context) error {
+	return g.onDuty(ctx, func() error { return nil })
 }
 
 // Patrol keeps the store within its limits until ctx ends.
-func (j *Collector) Patrol(ctx context.Context) {
+func (g *Collector) Patrol(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := sweepPause
 		var err error
-		if j.quota.Load() > 0 || j.keepFree.Load() > 0 {
-			err = j.onDuty(ctx, func() error { return j.sweep(ctx) })
+		if g.quota.Load() > 0 || g.keepFree.Load() > 0 {
+			err = g.onDuty(ctx, func() error { return g.sweep(ctx) })
 		}
 		if errors.Is(err, errNoCoordinator) {
 			pause = time.Second
 		} else if err != nil && ctx.Err() == nil {
-			j.cfg.Log.Warn("cannot keep the store within its limits", "error", err)
+			g.cfg.Log.Warn("cannot keep the store within its limits", "error", err)
 		}
 		select {
 		case <-ctx.Done():
-		case <-j.nudge:
+		case <-g.nudge:
 		case <-time.After(pause):
 		}
 	}
 }
 
 // sweep is in no hurry, so it evicts nothing without the coordinator's word.
-func (j *Collector) sweep(ctx context.Context) error {
-	need, err := j.excess()
+func (g *Collector) sweep(ctx context.Context) error {
+	need, err := g.excess()
 	if err != nil || !need.Any() {
 		return err
 	}
-	files, _, err := j.survey()
+	files, _, err := g.survey()
 	if err != nil {
 		return err
 	}
-	chosen, err := j.choose(ctx, files, need)
+	chosen, err := g.choose(ctx, files, need)
 	if err != nil {
 		return err
 	}
-	return j.evict(ctx, chosen, need)
+	return g.evict(ctx, chosen, need)
 }
 
 // excess returns by how much the store is over its limits.
-func (j *Collector) excess() (need evict.Room, err error) {
-	need, err = j.shortage()
-	need.Disk += j.keepFree.Load()
+func (g *Collector) excess() (need evict.Room, err error) {
+	need, err = g.shortage()
+	need.Disk += g.keepFree.Load()
 	return need, err
 }
 
 // Open is store.Open, evicting what it takes. It evicts nothing in vain.
-func (j *Collector) Open(ctx context.Context, key source.Key) (*storage.File, error) {
+func (g *Collector) Open(ctx context.Context, key source.Key) (*storage.File, error) {
 	var file *storage.File
-	err := j.withRoom(ctx, key, func() (err error) {
-		file, err = j.cfg.Store.Open(ctx, key)
+	err := g.withRoom(ctx, key, func() (err error) {
+		file, err = g.cfg.Store.Open(ctx, key)
 		return err
 	})
 	return file, err
 }
 
 // Admit is the same for a file that is open already.
-func (j *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
-	return j.withRoom(ctx, key, file.Admit)
+func (g *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
+	return g.withRoom(ctx, key, file.Admit)
 }
 
 // withRoom calls admit, and again after making room for key if it failed for lack of that.
-func (j *Collector) withRoom(ctx context.Context, key source.Key, admit func() error) error {
-	defer offer(j.nudge, struct{}{})
+func (g *Collector) withRoom(ctx context.Context, key source.Key, admit func() error) error {
+	defer offer(g.nudge, struct{}{})
 	refusal := admit()
 	if !errcode.Is(refusal, errcode.NoSpace) {
 		return refusal
 	}
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again bool
-		err := j.onDuty(ctx, func() (err error) {
-			if again, err = j.makeRoom(ctx, key, refusal); err == nil {
+		err := g.onDuty(ctx, func() (err error) {
+			if again, err = g.makeRoom(ctx, key, refusal); err == nil {
 				err = admit()
 				tries++ // Another pull may have taken the room.
 				again = errcode.Is(err, errcode.NoSpace) && tries < roomTries
@@ -202,35 +202,35 @@ func (j *Collector) withRoom(ctx context.Context, key source.Key, admit func() e
 	}
 }
 
-func (j *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
-	need.Quota, need.Disk, err = j.cfg.Store.Shortage(keys...)
+func (g *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
+	need.Quota, need.Disk, err = g.cfg.Store.Shortage(keys...)
 	return need, err
 }
 
 // makeRoom evicts enough for key and the files that are being pulled with it, or
 // evicts nothing and returns refusal with the reason. Soon is set if there will be
 // room once neighbours have what they came for.
-func (j *Collector) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
-	keys, err := j.host.Companions(key)
+func (g *Collector) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
+	keys, err := g.host.Companions(key)
 	if err != nil {
 		return false, err
 	}
 	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
 		return false, refusal
 	}
-	return j.evictFor(ctx, keys, refusal)
+	return g.evictFor(ctx, keys, refusal)
 }
 
 // WithRoomFor calls store, which adds a file of some size, and again after making room if it failed for lack of that.
-func (j *Collector) WithRoomFor(ctx context.Context, size int64, store func() error) error {
-	defer offer(j.nudge, struct{}{})
+func (g *Collector) WithRoomFor(ctx context.Context, size int64, store func() error) error {
+	defer offer(g.nudge, struct{}{})
 	refusal := store()
 	if !errcode.Is(refusal, errcode.NoSpace) {
 		return refusal
 	}
 	unhashed := source.Key{Kind: source.SHA256, Size: size}
-	err := j.onDuty(ctx, func() error {
-		_, err := j.evictFor(ctx, []source.Key{unhashed}, refusal)
+	err := g.onDuty(ctx, func() error {
+		_, err := g.evictFor(ctx, []source.Key{unhashed}, refusal)
 		return err
 	})
 	if err != nil {
@@ -240,16 +240,16 @@ func (j *Collector) WithRoomFor(ctx context.Context, size int64, store func() er
 }
 
 // evictFor is makeRoom, given all the files that need the room.
-func (j *Collector) evictFor(ctx context.Context, keys []source.Key, refusal error) (soon bool, _ error) {
-	if err := j.host.CloseAbandoned(ctx); err != nil {
+func (g *Collector) evictFor(ctx context.Context, keys []source.Key, refusal error) (soon bool, _ error) {
+	if err := g.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}
-	j.holds.List() // Holds that have ended may have copies of their own.
-	need, err := j.shortage(keys...)
+	g.holds.List() // Holds that have ended may have copies of their own.
+	need, err := g.shortage(keys...)
 	if err != nil || !need.Any() {
 		return false, err
 	}
-	files, traded, err := j.survey()
+	files, traded, err := g.survey()
 	if err != nil {
 		return false, err
 	}
@@ -259,23 +259,23 @@ func (j *Collector) evictFor(ctx context.Context, keys []source.Key, refusal err
 		}
 	}
 	if _, lacking := evict.Choose(files, need); lacking.Any() {
-		why := j.noRoom(refusal, files, lacking)
+		why := g.noRoom(refusal, files, lacking)
 		for i, f := range files {
 			files[i].InUse = f.InUse && !traded[f.Key]
 		}
 		_, lacking = evict.Choose(files, need)
 		return !lacking.Any(), why
 	}
-	chosen, err := j.choose(ctx, files, need)
+	chosen, err := g.choose(ctx, files, need)
 	if err != nil && !errors.Is(err, errNoCoordinator) {
 		return false, err
 	}
-	return false, j.evict(ctx, chosen, need)
+	return false, g.evict(ctx, chosen, need)
 }
 
 // noRoom adds to a refusal what keeps the space that eviction could not free.
-func (j *Collector) noRoom(refusal error, files []evict.File, lacking evict.Room) error {
-	space := inventory.DivideSpace(files, j.holds.List(), j.deliveries.current(files))
+func (g *Collector) noRoom(refusal error, files []evict.File, lacking evict.Room) error {
+	space := inventory.DivideSpace(files, g.holds.List(), g.deliveries.current(files))
 	if lacking.Disk <= 0 { // The quota does not mind users' copies.
 		space.Delivered = 0
 	}

@@ -24,8 +24,8 @@ type deliveryNotes struct {
 }
 
 // NoteDelivery records that a user is pulling files into a folder, in a way that may share the store's blocks.
-func (j *Collector) NoteDelivery(uid int, folder string, files []source.Entry) {
-	notes := &j.deliveries
+func (g *Collector) NoteDelivery(uid int, folder string, files []source.Entry) {
+	notes := &g.deliveries
 	notes.mu.Lock()
 	defer notes.mu.Unlock()
 	path := filepath.Join(notes.dir, fmt.Sprintf("%d-%.24s", uid, source.Listing{Files: files}.Sum()))

@@ -14,19 +14,19 @@ import (
 )
 
 // survey describes every stored file. Traded are those that only the swarm is using.
-func (j *Collector) survey() (files []evict.File, traded map[source.Key]bool, err error) {
-	pins, err := j.pins.read()
+func (g *Collector) survey() (files []evict.File, traded map[source.Key]bool, err error) {
+	pins, err := g.pins.read()
 	if err != nil {
 		return nil, nil, err
 	}
-	kept, err := j.published()
+	kept, err := g.published()
 	if err != nil {
 		return nil, nil, err
 	}
 	published := inventory.Keys(kept)
-	j.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
-	pinned, frees := inventory.Keys(pins), j.cfg.Store.Frees()
-	records := j.cfg.Store.Inventory()
+	g.holds.List() // The links of holds that have ended must be gone before the files' links are counted.
+	pinned, frees := inventory.Keys(pins), g.cfg.Store.Frees()
+	records := g.cfg.Store.Inventory()
 	publishedContent := map[manifest.Hash]bool{} // A small file is also stored under its name in git.
 	for _, r := range records {
 		publishedContent[r.ID] = publishedContent[r.ID] || published[r.Key] && r.Sealed
@@ -40,7 +40,7 @@ func (j *Collector) survey() (files []evict.File, traded map[source.Key]bool, er
 			Pinned: pinned[r.Key] || published[r.Key], Published: published[r.Key],
 		})
 	}
-	uses, err := j.host.Uses(keys)
+	uses, err := g.host.Uses(keys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -55,11 +55,11 @@ var errNoCoordinator = errcode.New(errcode.Unavailable, "no coordinator says whi
 
 // choose is evict.Choose, asking the coordinator about as few files as it can.
 // With errNoCoordinator it still returns a choice, made by age alone.
-func (j *Collector) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
+func (g *Collector) choose(ctx context.Context, files []evict.File, need evict.Room) (_ []evict.File, err error) {
 	order := evict.Order(files, need)
 	for asked := 0; asked < len(order) && err == nil; {
 		batch := order[asked:min(asked+wire.MaxSurplus, len(order))]
-		err = j.markKept(ctx, batch)
+		err = g.markKept(ctx, batch)
 		asked += len(batch)
 		chosen, lacking := evict.Choose(order[:asked], need)
 		if !lacking.Any() && !slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept }) {
@@ -70,21 +70,21 @@ func (j *Collector) choose(ctx context.Context, files []evict.File, need evict.R
 	return chosen, err
 }
 
-func (j *Collector) markKept(ctx context.Context, files []evict.File) error {
-	j.asked++
-	surplus := &wire.Surplus{ID: j.asked}
+func (g *Collector) markKept(ctx context.Context, files []evict.File) error {
+	g.asked++
+	surplus := &wire.Surplus{ID: g.asked}
 	for _, f := range files {
 		surplus.Keys = append(surplus.Keys, f.Key)
 	}
 	for range keepTries {
-		j.host.Ask(surplus)
+		g.host.Ask(surplus)
 		for timeout := time.After(keepPause); timeout != nil; {
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
 			case <-timeout:
 				timeout = nil
-			case keep := <-j.keeps:
+			case keep := <-g.keeps:
 				if keep.ID != surplus.ID {
 					continue
 				}
@@ -100,42 +100,42 @@ func (j *Collector) markKept(ctx context.Context, files []evict.File) error {
 
 // Kept takes the coordinator's answer, and never blocks. If there is no room, that is
 // for late answers, which the next question clears away.
-func (j *Collector) Kept(keep *wire.Keep) { offer(j.keeps, keep) }
+func (g *Collector) Kept(keep *wire.Keep) { offer(g.keeps, keep) }
 
-func (j *Collector) evict(ctx context.Context, files []evict.File, need evict.Room) error {
-	before, _ := j.cfg.Store.Free()
+func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room) error {
+	before, _ := g.cfg.Store.Free()
 	var freed int64
 	var gone []evict.File
-	defer func() { j.count(gone) }()
+	defer func() { g.count(gone) }()
 	for _, f := range files {
-		removed, err := j.host.Remove(ctx, f.Key, false)
+		removed, err := g.host.Remove(ctx, f.Key, false)
 		if err != nil {
 			return err
 		}
 		if removed {
 			freed, gone = freed+f.Frees, append(gone, f)
-			j.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
+			g.cfg.Log.Info("evicted a file", "key", f.Key, "used", f.Used, "freed", f.Frees, "last_copy", f.Kept)
 		}
 	}
 	if need.Disk > 0 {
-		j.awaitFree(ctx, before+min(freed, need.Disk))
+		g.awaitFree(ctx, before+min(freed, need.Disk))
 	}
 	return nil
 }
 
-func (j *Collector) count(evicted []evict.File) {
+func (g *Collector) count(evicted []evict.File) {
 	for _, f := range evict.Distinct(evicted) {
-		if j.evicted.Add(f.Key.Size); f.Kept {
-			j.evictedLastCopy.Add(f.Key.Size)
+		if g.evicted.Add(f.Key.Size); f.Kept {
+			g.evictedLastCopy.Add(f.Key.Size)
 		}
 	}
 }
 
 // awaitFree waits a little for the disk to show so much free. XFS frees blocks in
 // the background, and going on at once would find it as short as before.
-func (j *Collector) awaitFree(ctx context.Context, bytes int64) {
+func (g *Collector) awaitFree(ctx context.Context, bytes int64) {
 	for deadline := time.Now().Add(freeingTime); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(freeingTime / 200) {
-		if free, err := j.cfg.Store.Free(); err != nil || free >= bytes {
+		if free, err := g.cfg.Store.Free(); err != nil || free >= bytes {
 			return
 		}
 	}

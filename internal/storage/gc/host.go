@@ -44,18 +44,18 @@ type Publications interface {
 	Titles(sum manifest.Hash) []inventory.Title
 }
 
-func (j *Collector) published() ([]inventory.Release, error) {
-	if j.cfg.Published == nil {
+func (g *Collector) published() ([]inventory.Release, error) {
+	if g.cfg.Published == nil {
 		return nil, nil
 	}
-	return j.cfg.Published.Kept()
+	return g.cfg.Published.Kept()
 }
 
 // releasesOf returns the release that a remembered listing is of, once for each name that it is published under.
-func (j *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
+func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
 	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
-	if j.cfg.Published != nil && item.Origin() == source.NoOrigin {
-		for _, title := range j.cfg.Published.Titles(item.Sum()) {
+	if g.cfg.Published != nil && item.Origin() == source.NoOrigin {
+		for _, title := range g.cfg.Published.Titles(item.Sum()) {
 			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths})
 		}
 	}

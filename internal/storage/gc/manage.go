@@ -16,13 +16,13 @@ import (
 
 // Manage lists, removes, pins or verifies stored files. Users who are not operators may only list them,
 // without the names of private ones, and end their own holds.
-func (j *Collector) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
+func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
 	if !caller.Operator && r.Action != inventory.List && r.Action != inventory.Unhold {
 		return inventory.Report{}, errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle %s`; try sudo", r.Action)
 	}
-	c := &chore{Collector: j, request: r, counted: map[fate]bool{}}
+	c := &chore{Collector: g, request: r, counted: map[fate]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
-	err := j.onDuty(ctx, func() error {
+	err := g.onDuty(ctx, func() error {
 		if err := c.takeSnapshot(caller); err != nil {
 			return err
 		}
@@ -32,19 +32,19 @@ func (j *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 		err = c.verify(ctx)
 	}
 	if err == nil {
-		err = j.onDuty(ctx, c.divideSpace)
+		err = g.onDuty(ctx, c.divideSpace)
 	}
 	if err == nil {
-		c.report.Usage, err = j.Usage()
+		c.report.Usage, err = g.Usage()
 	}
 	return c.report, err
 }
 
 // Usage says how full the store is.
-func (j *Collector) Usage() (u inventory.Usage, err error) {
-	u.Quota = j.quota.Load()
-	u.Files, u.Bytes = j.cfg.Store.Size()
-	u.Free, err = j.cfg.Store.Free()
+func (g *Collector) Usage() (u inventory.Usage, err error) {
+	u.Quota = g.quota.Load()
+	u.Files, u.Bytes = g.cfg.Store.Size()
+	u.Free, err = g.cfg.Store.Free()
 	return u, err
 }
 

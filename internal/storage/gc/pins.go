@@ -19,7 +19,7 @@ type pinFile string
 func newPinFile(data string) pinFile { return pinFile(filepath.Join(data, "pins")) }
 
 // Pins returns the pinned releases. It need not wait for other work, because their file is replaced in one step.
-func (j *Collector) Pins() ([]inventory.Release, error) { return j.pins.read() }
+func (g *Collector) Pins() ([]inventory.Release, error) { return g.pins.read() }
 
 func (p pinFile) read() (pins []inventory.Release, _ error) {
 	text, err := os.ReadFile(string(p))

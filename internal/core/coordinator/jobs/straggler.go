@@ -36,11 +36,11 @@ func Stragglers(machines []wire.Machine) (indexes []int) {
 			indexes = append(indexes, i)
 		}
 	}
-	gravity := map[wire.Phase]int{wire.Failed: 2, wire.Silent: 1, wire.Unknown: 1}
+	severity := map[wire.Phase]int{wire.Failed: 2, wire.Silent: 1, wire.Unknown: 1}
 	slices.SortStableFunc(indexes, func(i, j int) int {
 		a := machines[i]
 		b := machines[j]
-		return cmp.Or(cmp.Compare(gravity[b.Phase], gravity[a.Phase]), cmp.Compare(b.Size-b.Held, a.Size-a.Held))
+		return cmp.Or(cmp.Compare(severity[b.Phase], severity[a.Phase]), cmp.Compare(b.Size-b.Held, a.Size-a.Held))
 	})
 	return indexes
 }

@@ -119,68 +119,69 @@ func (b *Broker) Warnings(now time.Time) []string {
 }
 
 // hubFor returns the hub that would answer a member's question, or nothing if the question is not for a hub.
-func (b *Broker) hubFor(member wire.Addr, q wire.Question) string {
-	if q.Target.Origin() != source.HubOrigin {
+func (b *Broker) hubFor(member wire.Addr, question wire.Question) string {
+	if question.Target.Origin() != source.HubOrigin {
 		return ""
 	}
 	return b.hubs.of[member].address
 }
 
-func (b *Broker) find(member wire.Addr, q wire.Question) *query {
-	hub := b.hubFor(member, q)
-	for _, in := range b.queries {
-		if in.Question == q && in.hub == hub {
-			return in
+func (b *Broker) find(member wire.Addr, question wire.Question) *query {
+	hub := b.hubFor(member, question)
+	for _, q := range b.queries {
+		if q.Question == question && q.hub == hub {
+			return q
 		}
 	}
 	return nil
 }
 
 // Ask takes a member's question.
-func (b *Broker) Ask(now time.Time, from wire.Addr, q wire.Question) {
-	in := b.find(from, q)
-	if in == nil {
+func (b *Broker) Ask(now time.Time, from wire.Addr, question wire.Question) {
+	q := b.find(from, question)
+	if q == nil {
 		if !b.makeRoom(from) {
-			b.site.Send(from, &wire.Answer{Question: q, Problem: errcode.New(errcode.Invalid,
+			b.site.Send(from, &wire.Answer{Question: question, Problem: errcode.New(errcode.Invalid,
 				"the site has too many different lookups under way; try again in a minute")})
 			return
 		}
-		in = &query{Question: q, hub: b.hubFor(from, q)}
-		b.queries = append(b.queries, in)
+		q = &query{Question: question, hub: b.hubFor(from, question)}
+		b.queries = append(b.queries, q)
 	}
-	in.touched = now
-	if in.reusable(now, from) {
-		if in.answer.Remembered && in.problem != nil {
-			b.site.Send(from, &wire.Answer{Question: q, Problem: in.problem}) // It says why a saved listing is used.
+	q.touched = now
+	if q.reusable(now, from) {
+		if q.answer.Remembered && q.problem != nil {
+			// Tell the member why a saved listing is used.
+			b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
 		}
-		b.tell(in, from)
+		b.tell(q, from)
 		return
 	}
-	if len(in.waiting) == 0 {
-		in.moved = now
-		in.needsToken = nil
-		if !now.Before(in.retryAt) {
-			in.problem = nil
-			in.failingSince = time.Time{}
+	if len(q.waiting) == 0 {
+		q.moved = now
+		q.needsToken = nil
+		if !now.Before(q.retryAt) {
+			q.problem = nil
+			q.failingSince = time.Time{}
 		}
 	}
-	if !slices.Contains(in.waiting, from) {
-		in.waiting = append(in.waiting, from)
+	if !slices.Contains(q.waiting, from) {
+		q.waiting = append(q.waiting, from)
 	}
-	if in.problem != nil {
-		b.site.Send(from, &wire.Answer{Question: q, Problem: in.problem})
+	if q.problem != nil {
+		b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
 	}
-	b.pursue(now, in)
+	b.pursue(now, q)
 }
 
 // reusable reports whether the last answer can be given to a member. It cannot if the member has had it already, since
 // a member that asks again wants to know whether the branch has moved. An answer from a saved listing is reused only
 // until the origin may be tried again.
-func (in *query) reusable(now time.Time, member wire.Addr) bool {
-	if in.answer == nil || in.told[member] || now.Sub(in.answered) >= in.fresh {
+func (q *query) reusable(now time.Time, member wire.Addr) bool {
+	if q.answer == nil || q.told[member] || now.Sub(q.answered) >= q.fresh {
 		return false
 	}
-	return !in.answer.Remembered || now.Before(in.retryAt) || now.Sub(in.answered) < minFresh
+	return !q.answer.Remembered || now.Before(q.retryAt) || now.Sub(q.answered) < minFresh
 }
 
 // makeRoom reports whether a member may open another question, and if need be
@@ -188,10 +189,10 @@ func (in *query) reusable(now time.Time, member wire.Addr) bool {
 func (b *Broker) makeRoom(from wire.Addr) bool {
 	own := 0
 	idle := -1
-	for i, in := range slices.Backward(b.queries) {
-		if len(in.waiting) == 0 {
+	for i, q := range slices.Backward(b.queries) {
+		if len(q.waiting) == 0 {
 			idle = i
-		} else if in.waiting[0] == from {
+		} else if q.waiting[0] == from {
 			own++
 		}
 	}
@@ -203,58 +204,58 @@ func (b *Broker) makeRoom(from wire.Addr) bool {
 
 // Askers returns the members that wait for an answer, once for each question.
 func (b *Broker) Askers() (members []wire.Addr) {
-	for _, in := range b.queries {
-		members = append(members, in.waiting...)
+	for _, q := range b.queries {
+		members = append(members, q.waiting...)
 	}
 	return members
 }
 
 // Withdraw takes a member off one question.
-func (b *Broker) Withdraw(from wire.Addr, q wire.Question) {
-	if in := b.find(from, q); in != nil {
-		in.drop(from)
+func (b *Broker) Withdraw(from wire.Addr, question wire.Question) {
+	if q := b.find(from, question); q != nil {
+		q.drop(from)
 	}
 }
 
 // Forget takes a member off every question, when its session has ended.
 func (b *Broker) Forget(addr wire.Addr) {
-	for _, in := range b.queries {
-		in.drop(addr)
+	for _, q := range b.queries {
+		q.drop(addr)
 	}
 	b.hubs.set(addr, "")
 }
 
 // Silent stops counting on a member to put questions to the origin.
 func (b *Broker) Silent(addr wire.Addr) {
-	for _, in := range b.queries {
-		in.dismiss(addr)
+	for _, q := range b.queries {
+		q.dismiss(addr)
 	}
 }
 
 // drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
-func (in *query) drop(addr wire.Addr) {
-	in.waiting = without(in.waiting, addr)
-	if slices.Contains(in.agents, addr) {
-		in.dismiss(addr)
-		in.makeLate(addr)
+func (q *query) drop(addr wire.Addr) {
+	q.waiting = without(q.waiting, addr)
+	if slices.Contains(q.agents, addr) {
+		q.dismiss(addr)
+		q.makeLate(addr)
 	}
 }
 
-func (in *query) dismiss(addr wire.Addr) {
-	if slices.Contains(in.agents, addr) {
-		in.agents = without(in.agents, addr)
-		in.hedgeAt = time.Time{}
+func (q *query) dismiss(addr wire.Addr) {
+	if slices.Contains(q.agents, addr) {
+		q.agents = without(q.agents, addr)
+		q.hedgeAt = time.Time{}
 	}
 }
 
-func (in *query) makeLate(agents ...wire.Addr) {
-	in.late = append(in.late, agents...)
-	in.late = in.late[max(len(in.late)-maxLate, 0):]
+func (q *query) makeLate(agents ...wire.Addr) {
+	q.late = append(q.late, agents...)
+	q.late = q.late[max(len(q.late)-maxLate, 0):]
 }
 
 // sent reports whether a member was sent to ask the origin, and has not answered yet.
-func (in *query) sent(addr wire.Addr) bool {
-	return slices.Contains(in.agents, addr) || slices.Contains(in.late, addr)
+func (q *query) sent(addr wire.Addr) bool {
+	return slices.Contains(q.agents, addr) || slices.Contains(q.late, addr)
 }
 
 // without removes the first occurrence of an address.
@@ -269,178 +270,178 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 func (b *Broker) Tick(now time.Time) {
 	b.tickRecalls(now)
 	b.disputes.expire(now)
-	b.queries = slices.DeleteFunc(b.queries, func(in *query) bool {
-		b.pursue(now, in)
-		return len(in.waiting) == 0 && now.Sub(in.touched) > forgetAfter
+	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool {
+		b.pursue(now, q)
+		return len(q.waiting) == 0 && now.Sub(q.touched) > forgetAfter
 	})
 }
 
 // pursue does whatever is due for a question that members wait on. It starts a search of the saved listings if the
 // origin is slow or failing, and sends another agent to the origin if it is time to.
-func (b *Broker) pursue(now time.Time, in *query) {
-	if len(in.waiting) == 0 {
+func (b *Broker) pursue(now time.Time, q *query) {
+	if len(q.waiting) == 0 {
 		return
 	}
-	byID := in.OfMemory()
+	byID := q.OfMemory()
 	// Looking up a URL may mean downloading the whole file, so it gets neither a deadline nor a second agent.
-	slow := in.ofHub() && now.Sub(in.moved) > b.patience(now)
-	failed := in.problem != nil && (now.Sub(in.failingSince) > recallAfter || in.wasRemembered())
-	if (byID || slow || failed) && !in.recalling && !now.Before(in.nextRecall) && !in.throttledBriefly(now) {
-		b.recallFor(now, in, nil)
+	slow := q.ofHub() && now.Sub(q.moved) > b.progressTimeout(now)
+	failed := q.problem != nil && (now.Sub(q.failingSince) > recallAfter || q.wasRemembered())
+	if (byID || slow || failed) && !q.recalling && !now.Before(q.nextRecall) && !q.throttledBriefly(now) {
+		b.recallFor(now, q, nil)
 	}
-	if byID || len(in.waiting) == 0 || b.askHelper(now, in) || now.Before(in.retryAt) || now.Before(in.hedgeAt) ||
-		(len(in.agents) > 0 && in.Target.Origin() == source.HTTPOrigin) {
+	if byID || len(q.waiting) == 0 || b.askHelper(now, q) || now.Before(q.retryAt) || now.Before(q.hedgeAt) ||
+		(len(q.agents) > 0 && q.Target.Origin() == source.HTTPOrigin) {
 		return
 	}
-	agent := b.nextAgent(in)
-	if slices.Contains(in.agents, agent) {
+	agent := b.nextAgent(q)
+	if slices.Contains(q.agents, agent) {
 		return
 	}
-	in.agents = append(in.agents, agent)
-	in.helpers = without(in.helpers, agent)
-	in.hedgeAt = now.Add(hedgeAfter << min(len(in.agents)-1, 5))
-	b.site.Send(agent, &wire.Lookup{Question: in.Question, Confirmed: in.confirmed(now)})
-	if in.ofHub() {
+	q.agents = append(q.agents, agent)
+	q.helpers = without(q.helpers, agent)
+	q.hedgeAt = now.Add(hedgeAfter << min(len(q.agents)-1, 5))
+	b.site.Send(agent, &wire.Lookup{Question: q.Question, Confirmed: q.confirmed(now)})
+	if q.ofHub() {
 		b.hub.Expect(now)
 		b.hub.Doubt(now, agent)
 	}
 }
 
-// patience returns how long a lookup may make no progress before a saved listing is used instead.
-func (b *Broker) patience(now time.Time) time.Duration {
+// progressTimeout returns how long a lookup may make no progress before a saved listing is used instead.
+func (b *Broker) progressTimeout(now time.Time) time.Duration {
 	if b.hub.Lost(now) {
 		return lastChance
 	}
 	return uplink.LostAfter
 }
 
-func (in *query) ofHub() bool { return in.Target.Origin() == source.HubOrigin }
+func (q *query) ofHub() bool { return q.Target.Origin() == source.HubOrigin }
 
-func (in *query) wasRemembered() bool { return in.answer != nil && in.answer.Remembered }
+func (q *query) wasRemembered() bool { return q.answer != nil && q.answer.Remembered }
 
 // throttledBriefly reports whether the origin has promised a real answer soon.
-func (in *query) throttledBriefly(now time.Time) bool {
+func (q *query) throttledBriefly(now time.Time) bool {
 	const brief = 10 * time.Second
-	return in.problem != nil && in.problem.Kind == errcode.Throttled && in.retryAt.Sub(in.failingSince) < brief &&
-		now.Sub(in.failingSince) < brief
+	return q.problem != nil && q.problem.Kind == errcode.Throttled && q.retryAt.Sub(q.failingSince) < brief &&
+		now.Sub(q.failingSince) < brief
 }
 
 // Progressed says that the hub has just sent a member more of an answer. Such a lookup is not failing, however long it
 // takes, so it needs neither a saved listing nor a second agent.
-func (b *Broker) Progressed(now time.Time, from wire.Addr, q wire.Question) {
-	in := b.find(from, q)
-	if in == nil || !in.sent(from) {
+func (b *Broker) Progressed(now time.Time, from wire.Addr, question wire.Question) {
+	q := b.find(from, question)
+	if q == nil || !q.sent(from) {
 		return
 	}
-	if in.ofHub() {
+	if q.ofHub() {
 		b.hub.Reached(now, from)
 	}
-	in.problem = nil
-	in.moved = now
-	in.touched = now
-	in.hedgeAt = now.Add(hedgeAfter)
+	q.problem = nil
+	q.moved = now
+	q.touched = now
+	q.hedgeAt = now.Add(hedgeAfter)
 }
 
 // Answered takes what the origin told a member.
 func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
-	in := b.find(from, answer.Question)
-	if in == nil || !in.sent(from) {
+	q := b.find(from, answer.Question)
+	if q == nil || !q.sent(from) {
 		return
 	}
-	if slices.Contains(in.agents, from) {
-		in.dismiss(from)
+	if slices.Contains(q.agents, from) {
+		q.dismiss(from)
 	} else {
-		in.late = without(in.late, from)
+		q.late = without(q.late, from)
 	}
-	if answer.Listing != nil && !answer.Listing.Answers(in.Target) {
-		answer = &wire.Answer{Question: in.Question, Problem: errcode.New(errcode.Unavailable,
+	if answer.Listing != nil && !answer.Listing.Answers(q.Target) {
+		answer = &wire.Answer{Question: q.Question, Problem: errcode.New(errcode.Unavailable,
 			"%s answered with a listing of something else; check that node", from)}
 	}
-	if why := answer.Problem; in.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
+	if why := answer.Problem; q.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
 		b.hub.Reached(now, from)
 	}
-	if slices.Contains(in.helpers, from) {
-		in.helpers = without(in.helpers, from)
-		answer = b.screen(in, from, answer)
+	if slices.Contains(q.helpers, from) {
+		q.helpers = without(q.helpers, from)
+		answer = b.interpretForAskers(q, from, answer)
 	}
 	switch why := answer.Problem; {
 	case why == nil:
-		b.accept(now, in, from, answer)
+		b.accept(now, q, from, answer)
 	case why.Passing():
-		b.retry(now, in, answer)
-	case !in.ofHub() && why.Kind == errcode.FileNotFound:
-		in.hedgeAt = now.Add(2 * recallTimeout)
-		b.recallFor(now, in, why)
+		b.retry(now, q, answer)
+	case !q.ofHub() && why.Kind == errcode.FileNotFound:
+		q.hedgeAt = now.Add(2 * recallTimeout)
+		b.recallFor(now, q, why)
 	default:
-		b.accept(now, in, from, answer)
+		b.accept(now, q, from, answer)
 	}
 }
 
 // accept passes the origin's answer, which may be a refusal, to the askers. It also sends the members a Correction, so
 // that they drop saved listings that disagree.
-func (b *Broker) accept(now time.Time, in *query, agent wire.Addr, answer *wire.Answer) {
-	in.problem = nil
-	in.failingSince = time.Time{}
-	in.retryAt = time.Time{}
-	in.backoff = 0
-	if in.ofHub() && answer.Listing != nil {
-		correction := wire.NewCorrection(in.Target, answer.Listing)
-		in.witnesses.add(now, agent, correction, answer.Handed)
-		informed := b.history.record(now, in.hub, agent, correction, b.hubs.arrivals)
-		for _, member := range b.hubs.users(in.hub, informed) {
+func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.Answer) {
+	q.problem = nil
+	q.failingSince = time.Time{}
+	q.retryAt = time.Time{}
+	q.backoff = 0
+	if q.ofHub() && answer.Listing != nil {
+		correction := wire.NewCorrection(q.Target, answer.Listing)
+		q.witnesses.add(now, agent, correction, answer.Handed)
+		informed := b.history.record(now, q.hub, agent, correction, b.hubs.arrivals)
+		for _, member := range b.hubs.users(q.hub, informed) {
 			b.site.Send(member, correction)
 		}
-		if informed == 0 && in.hub != "" && in.hub == b.hubs.usual() {
+		if informed == 0 && q.hub != "" && q.hub == b.hubs.usual() {
 			b.site.SendToSites(correction)
 		}
 	}
-	b.conclude(now, in, answer)
+	b.conclude(now, q, answer)
 	// The other agents' lookups may have begun earlier, so their answers could name an older commit. Ignore them.
-	in.late = nil
+	q.late = nil
 }
 
 // retry schedules another attempt after a temporary failure. Only a rate limit can put that off for long, or saved
 // listings would go on being used after the hub had recovered.
-func (b *Broker) retry(now time.Time, in *query, answer *wire.Answer) {
+func (b *Broker) retry(now time.Time, q *query, answer *wire.Answer) {
 	why := answer.Problem
 	pause := why.RetryAfter
 	if why.Kind != errcode.Throttled {
 		pause = min(pause, maxFresh)
 	}
-	in.backoff = min(max(2*in.backoff, 100*time.Millisecond), maxBackoff)
-	in.retryAt = now.Add(max(in.backoff, pause))
-	if in.failingSince.IsZero() {
-		in.failingSince = now
+	q.backoff = min(max(2*q.backoff, 100*time.Millisecond), maxBackoff)
+	q.retryAt = now.Add(max(q.backoff, pause))
+	if q.failingSince.IsZero() {
+		q.failingSince = now
 	}
-	if in.problem == nil || in.problem.Kind != why.Kind {
-		for _, addr := range in.waiting {
+	if q.problem == nil || q.problem.Kind != why.Kind {
+		for _, addr := range q.waiting {
 			b.site.Send(addr, answer)
 		}
 	}
-	in.problem = why
-	if in.needsToken != nil && why.Kind == errcode.Unavailable {
-		in.problem = in.needsToken
+	q.problem = why
+	if q.needsToken != nil && why.Kind == errcode.Unavailable {
+		q.problem = q.needsToken
 	}
 }
 
 // recallFor searches the saved listings, and answers the askers with the best one. Gone is set if a plain HTTP server
 // has said that the URL does not exist. That is then the answer, unless a public listing is found.
-func (b *Broker) recallFor(now time.Time, in *query, gone *errcode.Error) {
+func (b *Broker) recallFor(now time.Time, q *query, gone *errcode.Error) {
 	if len(b.recalls) >= 2*maxQuestions {
 		return
 	}
-	in.recalling = true
+	q.recalling = true
 	began := now
-	b.recall(now, in.Question, in.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
+	b.recall(now, q.Question, q.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
 		l := found.Listing
-		in.recalling = false
-		in.nextRecall = now.Add(recallTimeout)
-		answer := &wire.Answer{Question: in.Question}
-		byID := in.OfMemory()
+		q.recalling = false
+		q.nextRecall = now.Add(recallTimeout)
+		answer := &wire.Answer{Question: q.Question}
+		byID := q.OfMemory()
 		switch {
-		case len(in.waiting) == 0:
+		case len(q.waiting) == 0:
 			return
-		case gone == nil && !byID && in.moved.After(began) && in.problem == nil:
+		case gone == nil && !byID && q.moved.After(began) && q.problem == nil:
 			return // The origin has sent something since the search began.
 		case l != nil && (gone == nil || !l.Private):
 			answer.Listing = l
@@ -449,57 +450,57 @@ func (b *Broker) recallFor(now time.Time, in *query, gone *errcode.Error) {
 			answer.Problem = gone
 		case byID && everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound,
-				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", in.Target.ID)
+				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
 			answer.Problem = errcode.New(errcode.Unavailable,
-				"no node that answers knows %s, and some do not answer", in.Target.ID)
-			for _, addr := range in.waiting {
+				"no node that answers knows %s, and some do not answer", q.Target.ID)
+			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
 			}
 			return
 		default:
 			return
 		}
-		b.conclude(now, in, answer)
+		b.conclude(now, q, answer)
 	})
 }
 
-func (b *Broker) conclude(now time.Time, in *query, answer *wire.Answer) {
-	in.fresh = min(max(2*in.fresh, minFresh), maxFresh)
-	if in.Refusal != 0 && answer.Listing == nil {
-		in.fresh = 0 // An operator who reads the refusal may pin the release at once.
+func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
+	q.fresh = min(max(2*q.fresh, minFresh), maxFresh)
+	if q.Refusal != 0 && answer.Listing == nil {
+		q.fresh = 0 // An operator who reads the refusal may pin the release at once.
 	}
-	in.answer = answer
-	in.answered = now
-	in.told = map[wire.Addr]bool{}
-	for _, addr := range in.waiting {
-		b.tell(in, addr)
+	q.answer = answer
+	q.answered = now
+	q.told = map[wire.Addr]bool{}
+	for _, addr := range q.waiting {
+		b.tell(q, addr)
 	}
-	in.makeLate(in.agents...)
-	in.waiting = nil
-	in.agents = nil
-	in.hedgeAt = time.Time{}
-	in.nextRecall = time.Time{}
-	b.keep(in)
+	q.makeLate(q.agents...)
+	q.waiting = nil
+	q.agents = nil
+	q.hedgeAt = time.Time{}
+	q.nextRecall = time.Time{}
+	b.keep(q)
 }
 
 // keep makes room for a question's answer by forgetting older ones.
 func (b *Broker) keep(latest *query) {
 	latest.weight = wire.Weight(latest.answer)
 	kept := latest.weight
-	for _, in := range slices.Backward(b.queries) {
-		if in == latest {
+	for _, q := range slices.Backward(b.queries) {
+		if q == latest {
 			continue
 		}
-		kept += in.weight
+		kept += q.weight
 		if kept > maxKept {
-			in.answer = nil
-			in.weight = 0
+			q.answer = nil
+			q.weight = 0
 		}
 	}
 }
 
-func (b *Broker) tell(in *query, addr wire.Addr) {
-	in.told[addr] = true
-	b.site.Send(addr, in.answer)
+func (b *Broker) tell(q *query, addr wire.Addr) {
+	q.told[addr] = true
+	b.site.Send(addr, q.answer)
 }

@@ -50,9 +50,9 @@ func (s *site) Broadcast(*wire.Recall, bool) (int, bool) {
 	return members, s.everyone
 }
 
-func (s *site) ask(q wire.Question, askers ...int) {
+func (s *site) ask(question wire.Question, askers ...int) {
 	for _, n := range askers {
-		s.Ask(s.now, wiretest.Addr(n), q)
+		s.Ask(s.now, wiretest.Addr(n), question)
 	}
 }
 
@@ -67,10 +67,10 @@ func (s *site) agents() (agents []wire.Addr) {
 }
 
 // origin answers the lookups under way, and returns how many there were.
-func (s *site) origin(q wire.Question, l *source.Listing, why *errcode.Error) int {
+func (s *site) origin(question wire.Question, l *source.Listing, why *errcode.Error) int {
 	agents := s.agents()
 	for _, agent := range agents {
-		s.Answered(s.now, agent, &wire.Answer{Question: q, Listing: l, Problem: why})
+		s.Answered(s.now, agent, &wire.Answer{Question: question, Listing: l, Problem: why})
 	}
 	return len(agents)
 }
@@ -92,9 +92,9 @@ func (s *site) passUntil(limit time.Duration, done func() bool) bool {
 	return false
 }
 
-func (s *site) remember(q wire.Question, listings ...*source.Listing) {
+func (s *site) remember(question wire.Question, listings ...*source.Listing) {
 	for n, l := range listings {
-		s.Remembered(s.now, wiretest.Addr(n), &wire.Memory{Question: q, Listing: l})
+		s.Remembered(s.now, wiretest.Addr(n), &wire.Memory{Question: question, Listing: l})
 	}
 }
 
@@ -195,11 +195,11 @@ func TestTheNewestMemoryStandsInForADeadHub(t *testing.T) {
 }
 
 func TestASilentHubIsWaitedForOnlyOnce(t *testing.T) {
-	s, q := newSite(), branch
+	s, question := newSite(), branch
 	recalledWithin := func(repo string, limit time.Duration) bool {
-		q.Target.Repo, s.recalls = repo, 0
-		s.ask(q, 0)
-		defer s.Withdraw(wiretest.Addr(0), q)
+		question.Target.Repo, s.recalls = repo, 0
+		s.ask(question, 0)
+		defer s.Withdraw(wiretest.Addr(0), question)
 		return s.passUntil(limit, func() bool { return s.recalls > 0 })
 	}
 	if recalledWithin("org/first", 5*time.Second) {
@@ -232,7 +232,7 @@ func TestMemoryDoesNotOverruleTheHubOnAccess(t *testing.T) {
 
 func TestAnIdentifier(t *testing.T) {
 	entry := source.Entry{Path: "f", Key: wiretest.Key(1, 2), Root: manifest.Hash{9}}
-	q := wire.Question{Target: source.Target{ID: manifest.FileID(entry.Key.Size, entry.Key.Digest, entry.Root)}}
+	question := wire.Question{Target: source.Target{ID: manifest.FileID(entry.Key.Size, entry.Key.Digest, entry.Root)}}
 	truth := &source.Listing{Commit: "true", Files: []source.Entry{entry}}
 	entry.Root[0]++
 	wrong := &source.Listing{Files: []source.Entry{entry}}
@@ -254,11 +254,11 @@ func TestAnIdentifier(t *testing.T) {
 	} {
 		s := newSite()
 		s.everyone = !c.absent
-		s.ask(q, 0)
+		s.ask(question, 0)
 		for range members { // Saying it again is not another member's word.
-			s.remember(q, c.replies[0])
+			s.remember(question, c.replies[0])
 		}
-		s.remember(q, c.replies...)
+		s.remember(question, c.replies...)
 		var a *wire.Answer
 		s.passUntil(time.Minute, func() bool { a = s.answer(0); return a.Listing != nil || a.Problem != nil })
 		if a.Listing != nil && a.Listing.Commit != c.commit || a.Problem != nil && a.Problem.Kind != c.problem || *a == (wire.Answer{}) {
@@ -271,10 +271,10 @@ func TestAnIdentifier(t *testing.T) {
 }
 
 func TestOneMemberCannotUseUpTheBroker(t *testing.T) {
-	s, q := newSite(), branch
+	s, question := newSite(), branch
 	for i := range 5000 {
-		q.Credential[0], q.Credential[1] = byte(i), byte(i>>8)+1
-		s.ask(q, 0)
+		question.Credential[0], question.Credential[1] = byte(i), byte(i>>8)+1
+		s.ask(question, 0)
 	}
 	s.agents()
 	s.ask(branch, 1)

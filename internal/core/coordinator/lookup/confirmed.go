@@ -34,10 +34,10 @@ func (w *witnesses) add(now time.Time, agent wire.Addr, said *wire.Correction, h
 }
 
 // confirmed returns the listing that the next agent may be handed, or nil.
-func (in *query) confirmed(now time.Time) *source.Listing {
-	if in.hub == "" || in.answer == nil || in.answer.Listing == nil || in.answer.Remembered ||
-		now.Sub(in.witnesses.confirmed) >= confirmedFor || in.answer.Listing.Sum() != in.witnesses.sum {
+func (q *query) confirmed(now time.Time) *source.Listing {
+	if q.hub == "" || q.answer == nil || q.answer.Listing == nil || q.answer.Remembered ||
+		now.Sub(q.witnesses.confirmed) >= confirmedFor || q.answer.Listing.Sum() != q.witnesses.sum {
 		return nil
 	}
-	return in.answer.Listing
+	return q.answer.Listing
 }

@@ -23,55 +23,55 @@ func (b *Broker) Helps(member wire.Addr) {
 
 // nextAgent returns the asker whose turn it is to put a question, passing over those that cannot reach the hub
 // unless that is all of them.
-func (b *Broker) nextAgent(in *query) wire.Addr {
-	in.turn++
-	for i := range in.waiting {
-		if agent := in.waiting[(in.turn+i)%len(in.waiting)]; !in.ofHub() || b.hub.Reaches(agent) {
+func (b *Broker) nextAgent(q *query) wire.Addr {
+	q.turn++
+	for i := range q.waiting {
+		if agent := q.waiting[(q.turn+i)%len(q.waiting)]; !q.ofHub() || b.hub.Reaches(agent) {
 			return agent
 		}
 	}
-	return in.waiting[in.turn%len(in.waiting)]
+	return q.waiting[q.turn%len(q.waiting)]
 }
 
 // askHelper has a helper put a question if no asker can, and reports whether one is doing so.
-func (b *Broker) askHelper(now time.Time, in *query) bool {
-	if !in.ofHub() || in.needsToken != nil || !b.hub.Divided() || slices.ContainsFunc(in.waiting, b.hub.Reaches) {
+func (b *Broker) askHelper(now time.Time, q *query) bool {
+	if !q.ofHub() || q.needsToken != nil || !b.hub.Divided() || slices.ContainsFunc(q.waiting, b.hub.Reaches) {
 		return false
 	}
-	asking := slices.ContainsFunc(in.agents, func(agent wire.Addr) bool { return slices.Contains(in.helpers, agent) })
-	if now.Before(in.retryAt) || (asking && now.Before(in.hedgeAt)) {
+	asking := slices.ContainsFunc(q.agents, func(agent wire.Addr) bool { return slices.Contains(q.helpers, agent) })
+	if now.Before(q.retryAt) || (asking && now.Before(q.hedgeAt)) {
 		return asking
 	}
 	able := slices.DeleteFunc(b.hub.Reaching(), func(member wire.Addr) bool {
 		u := b.hubs.of[member]
-		return !u.helps || u.address != in.hub || slices.Contains(in.agents, member)
+		return !u.helps || u.address != q.hub || slices.Contains(q.agents, member)
 	})
 	if len(able) == 0 {
 		return asking
 	}
-	in.turn++
-	helper := able[in.turn%len(able)]
-	in.agents = append(in.agents, helper)
-	in.helpers = append(without(in.helpers, helper), helper)
-	in.hedgeAt = now.Add(hedgeAfter)
-	b.site.Send(helper, &wire.Lookup{Question: in.Question, ForOthers: true})
+	q.turn++
+	helper := able[q.turn%len(able)]
+	q.agents = append(q.agents, helper)
+	q.helpers = append(without(q.helpers, helper), helper)
+	q.hedgeAt = now.Add(hedgeAfter)
+	b.site.Send(helper, &wire.Lookup{Question: q.Question, ForOthers: true})
 	b.hub.Doubt(now, helper)
 	return true
 }
 
-// screen turns a helper's answer into one for the askers. If they have a token, a refusal of the helper says nothing
-// about them, so they are told instead that their token cannot reach the hub.
-func (b *Broker) screen(in *query, helper wire.Addr, answer *wire.Answer) *wire.Answer {
+// interpretForAskers turns a helper's answer into one for the askers. If they have a token, a refusal of the helper
+// says nothing about them, so they are told instead that their token cannot reach the hub.
+func (b *Broker) interpretForAskers(q *query, helper wire.Addr, answer *wire.Answer) *wire.Answer {
 	why := answer.Problem
 	hidden := (why != nil && !why.Passing()) || (why == nil && answer.Listing.Private)
-	if !hidden || in.Credential == [16]byte{} || (why != nil && why.Kind == errcode.RevisionNotFound) {
+	if !hidden || q.Credential == [16]byte{} || (why != nil && why.Kind == errcode.RevisionNotFound) {
 		return answer
 	}
-	in.needsToken = errcode.New(errcode.Unavailable,
+	q.needsToken = errcode.New(errcode.Unavailable,
 		"this machine cannot reach the hub, and others cannot ask for it: the hub shows %s only to a token, "+
 			"if at all, and a token never leaves its machine; pull it once with the same token on a machine "+
 			"that reaches the hub, such as %s, or give this daemon a way there with HTTPS_PROXY",
-		in.Target.Repo, helper)
-	in.problem = nil // The askers are told again.
-	return &wire.Answer{Question: in.Question, Problem: in.needsToken}
+		q.Target.Repo, helper)
+	q.problem = nil // The askers are told again.
+	return &wire.Answer{Question: q.Question, Problem: q.needsToken}
 }

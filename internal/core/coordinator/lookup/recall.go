@@ -28,28 +28,30 @@ type recall struct {
 
 // Recall searches this site's memory on behalf of another site. Sites may reach one hub by different addresses, so the
 // addresses are not compared. Each site answers for the hub that most of its members use.
-func (b *Broker) Recall(now time.Time, site string, q wire.Question, reply func(*wire.Memory)) {
-	if _, disputed := b.disputes[site]; disputed && q.Target.Origin() == source.HubOrigin {
-		reply(&wire.Memory{Question: q})
+func (b *Broker) Recall(now time.Time, site string, question wire.Question, reply func(*wire.Memory)) {
+	if _, disputed := b.disputes[site]; disputed && question.Target.Origin() == source.HubOrigin {
+		reply(&wire.Memory{Question: question})
 	} else if len(b.recalls) < maxQuestions {
 		hub := b.hubs.usual()
-		b.recall(now, q, hub, false, func(_ time.Time, found *wire.Memory, _ bool) {
+		b.recall(now, question, hub, false, func(_ time.Time, found *wire.Memory, _ bool) {
 			found.Members = b.hubs.count[hub]
 			reply(found)
 		})
 	}
 }
 
-func (b *Broker) recall(now time.Time, q wire.Question, hub string, remote bool,
+func (b *Broker) recall(now time.Time, question wire.Question, hub string, remote bool,
 	done func(time.Time, *wire.Memory, bool),
 ) {
-	r := &recall{question: q, hub: hub, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{}}
+	r := &recall{
+		question: question, hub: hub, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{},
+	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
 	}
 	b.recalls = append(b.recalls, r)
-	request := &wire.Recall{Question: q}
-	if q.Refusal == 0 || hub == "" || hub == b.hubs.usual() {
+	request := &wire.Recall{Question: question}
+	if question.Refusal == 0 || hub == "" || hub == b.hubs.usual() {
 		r.pending, r.everyone = b.site.Broadcast(request, remote)
 		return
 	}

@@ -24,7 +24,7 @@ const (
 
 // reach records which members can reach the hub.
 type reach struct {
-	ways map[wire.Addr]*way
+	paths map[wire.Addr]*hubPath
 	// heard is when the hub last answered any member.
 	heard time.Time
 	// reaching and cutOff count the members of each kind, as of the last round.
@@ -34,8 +34,8 @@ type reach struct {
 	round time.Time // when the last round was
 }
 
-// way is what is known of one member's route to the hub.
-type way struct {
+// hubPath is what is known of one member's route to the hub.
+type hubPath struct {
 	answered bool
 	// doubted is since when a request of the member's has gone unanswered, or zero.
 	doubted time.Time
@@ -44,23 +44,23 @@ type way struct {
 	cutOff             bool
 }
 
-func (w *way) reaches() bool { return w != nil && w.answered && w.probed.IsZero() }
+func (w *hubPath) reaches() bool { return w != nil && w.answered && w.probed.IsZero() }
 
-func (r *reach) way(member wire.Addr) *way {
-	if r.ways == nil {
-		r.ways = map[wire.Addr]*way{}
+func (r *reach) path(member wire.Addr) *hubPath {
+	if r.paths == nil {
+		r.paths = map[wire.Addr]*hubPath{}
 	}
-	if r.ways[member] == nil {
-		r.ways[member] = &way{}
+	if r.paths[member] == nil {
+		r.paths[member] = &hubPath{}
 	}
-	return r.ways[member]
+	return r.paths[member]
 }
 
 // Reached says that the hub has answered a member, whatever it said.
 func (c *Contact) Reached(now time.Time, member wire.Addr) {
 	if !c.missed.IsZero() && now.Sub(c.missed) > probePause {
 		// This may be the end of an outage, so the probes that were ignored say little. All are due again.
-		for _, w := range c.ways {
+		for _, w := range c.paths {
 			w.lastProbed = time.Time{}
 		}
 		c.batch = MinSlots / searchGrowth
@@ -68,30 +68,30 @@ func (c *Contact) Reached(now time.Time, member wire.Addr) {
 	}
 	c.Heard()
 	c.heard = now
-	*c.way(member) = way{answered: true}
+	*c.path(member) = hubPath{answered: true}
 }
 
 // Doubt says that a member has asked the hub something, and has had no answer. It is probed unless one comes soon.
 func (c *Contact) Doubt(now time.Time, member wire.Addr) {
-	if w := c.way(member); w.doubted.IsZero() {
+	if w := c.path(member); w.doubted.IsZero() {
 		w.doubted = now
 	}
 }
 
 // Silent stops counting on a member to reach the hub. If it was cut off, it is taken to stay so.
 func (c *Contact) Silent(member wire.Addr) {
-	if w := c.ways[member]; w != nil && !w.cutOff {
-		delete(c.ways, member)
+	if w := c.paths[member]; w != nil && !w.cutOff {
+		delete(c.paths, member)
 	}
 }
 
 // Forget drops what is known of a member that is dead.
-func (c *Contact) Forget(member wire.Addr) { delete(c.ways, member) }
+func (c *Contact) Forget(member wire.Addr) { delete(c.paths, member) }
 
 // Reaches reports whether a member can be expected to reach the hub. One that has not tried is taken to be like most
 // of those that have.
 func (c *Contact) Reaches(member wire.Addr) bool {
-	switch w := c.ways[member]; {
+	switch w := c.paths[member]; {
 	case !c.Divided() || w.reaches():
 		return true
 	case w != nil && w.cutOff:
@@ -106,8 +106,8 @@ func (c *Contact) Divided() bool { return c.cutOff > 0 && c.reaching > 0 }
 
 // Reaching returns the members that the hub is known to answer, in order.
 func (c *Contact) Reaching() []wire.Addr {
-	members := slices.SortedFunc(maps.Keys(c.ways), wire.Addr.Compare)
-	return slices.DeleteFunc(members, func(member wire.Addr) bool { return !c.ways[member].reaches() })
+	members := slices.SortedFunc(maps.Keys(c.paths), wire.Addr.Compare)
+	return slices.DeleteFunc(members, func(member wire.Addr) bool { return !c.paths[member].reaches() })
 }
 
 // Review decides which members are cut off, and returns those that should probe the hub now. Busy says whether anybody
@@ -118,7 +118,7 @@ func (c *Contact) Review(now time.Time, busy bool, members func() []wire.Addr) (
 	c.cutOff = 0
 	doubted := false
 	ignored := false
-	for _, w := range c.ways {
+	for _, w := range c.paths {
 		w.cutOff = w.cutOff || (!w.probed.IsZero() && now.Sub(w.probed) >= probePause && c.heard.After(w.probed))
 		switch {
 		case w.cutOff:
@@ -147,7 +147,7 @@ func (c *Contact) Review(now time.Time, busy bool, members func() []wire.Addr) (
 }
 
 // suspect reports whether the member has waited long enough for an answer to be given its first probe.
-func (w *way) suspect(now time.Time) bool {
+func (w *hubPath) suspect(now time.Time) bool {
 	return !w.doubted.IsZero() && w.probed.IsZero() && now.Sub(w.doubted) >= probePause
 }
 
@@ -161,7 +161,7 @@ func (c *Contact) choose(now time.Time, members []wire.Addr, searching bool) (pr
 	}
 	var longest wire.Addr
 	for _, member := range members {
-		w := c.way(member)
+		w := c.path(member)
 		unknown := !w.reaches() || !c.missed.IsZero()
 		switch {
 		case w.suspect(now):
@@ -169,15 +169,15 @@ func (c *Contact) choose(now time.Time, members []wire.Addr, searching bool) (pr
 		case room > 0 && unknown && now.Sub(w.lastProbed) > searchAgain:
 			room--
 			probes = append(probes, member)
-		case (w.cutOff || !c.missed.IsZero()) && (!longest.IsValid() || c.ways[member].sooner(c.ways[longest])):
+		case (w.cutOff || !c.missed.IsZero()) && (!longest.IsValid() || c.paths[member].sooner(c.paths[longest])):
 			longest = member
 		}
 	}
-	if longest.IsValid() && (len(probes) == 0 || c.ways[longest].answered) {
+	if longest.IsValid() && (len(probes) == 0 || c.paths[longest].answered) {
 		probes = append(probes, longest)
 	}
 	for _, member := range probes {
-		w := c.ways[member]
+		w := c.paths[member]
 		if w.probed.IsZero() {
 			w.probed = now
 		}
@@ -187,7 +187,7 @@ func (c *Contact) choose(now time.Time, members []wire.Addr, searching bool) (pr
 }
 
 // sooner reports whether a member's turn to be probed again comes before another's. Those that are cut off come last.
-func (w *way) sooner(other *way) bool {
+func (w *hubPath) sooner(other *hubPath) bool {
 	if w.cutOff != other.cutOff {
 		return other.cutOff
 	}
