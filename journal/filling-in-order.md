@@ -58,3 +58,22 @@ With 140 GB the row then ended 1.3 s after the hub's last byte. With node links 
 my estimate. In a site of two, half of each node's pieces come from the origin, far ahead, and the lab's volume reads back slowly.
 
 Only the two versions that were on main were committed. The rest were a few lines behind a switch.
+
+## Roaming has to stop (2027-01-05)
+
+The arithmetic above says what is wrong: any share that roams until the end thins out the gaps, so the prefix has to advance
+ever faster, and the tail grows with the file. The last word of 64 pieces is also a whole GiB in a large file.
+
+Now no request roams once the node holds more beyond its first gap than it still lacks, and the pieces that compete
+span at most 256 MiB. The hash then needs only about twice the link's speed. The rule applies only with more than 256 MiB
+beyond the gap, so small files and swarms that keep up are as before. One run each, on a quiet machine:
+
+| | Last piece to seal, s | Worst wait / floor |
+|---|---|---|
+| `slow-pair`, 16 GiB, before | 0.84, 1.14 | 1.068 |
+| after | 0.09, 0.14 | 1.045 |
+| `slow-nodes`, 4 GiB, before | 0.07 to 0.30 | 1.026 |
+| after | 0.13 to 0.20 | 1.031 |
+
+In a model of 140 GB with a hash four times as fast as the link, 0.8 to 2.0 GiB were left to hash at the last piece, and now
+under 0.5. The model is a unit test. The real 140 GB run was not repeated.
