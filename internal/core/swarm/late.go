@@ -12,10 +12,13 @@ import (
 // healthy neighbour has the same piece. The next request for the piece resumes it, so only what is in flight at that
 // moment is lost.
 func (s *Swarm) moveLateTransfers(n *neighbour) {
-	if len(n.requests) == 0 || n.remote || !s.late(n) {
+	// Nothing from another site is worth waiting for once a neighbour in this one has it.
+	if len(n.requests) == 0 || (!n.remote && !s.late(n)) {
 		return
 	}
-	s.deprioritise(n)
+	if !n.remote {
+		s.deprioritise(n)
+	}
 	for _, r := range n.requests {
 		elsewhere := slices.ContainsFunc(r.file.views, func(v *view) bool {
 			return v.has != nil && v.has.Test(uint(r.piece)) && s.healthy(v.neighbour)

@@ -1,11 +1,11 @@
 package lease
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/federation"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -13,78 +13,124 @@ import (
 // only by its cost: each return says how many bytes it saved. A link's rate, and the length and the deadline
 // of each lease on it, are reckoned in the bytes that really cross.
 
-// minRatio bounds how far a wrong forecast can overdraw a link.
-const minRatio = 1.0 / 128
+const (
+	// minRatio keeps a run of unchanged tensors from making the next ones look free.
+	minRatio = 1.0 / 128
+	// maxOverdraft is how many seconds of its rate a link's leases may take if none of them shrinks after all.
+	maxOverdraft = 4
+	// maxTried is how many suppliers a member tries in the search for one with a base. A site that holds a file offers three.
+	maxTried = 3
+)
 
 // savings is how one release has been coding on the link from one site.
 type savings struct {
 	// ratio is the share of the next lease's bytes that is expected to cross the link.
-	ratio float64
-	// partners has an entry for each member that has imported. It is the supplier from which the member last
-	// had a delta, which shows that both have a base, or zero.
-	partners map[wire.Addr]wire.Addr
+	ratio     float64
+	importers map[wire.Addr]importer
+}
+
+// importer is one member's record of imports.
+type importer struct {
+	// tried are the suppliers of its first few leases.
+	tried []wire.Addr
+	// partner is the supplier that served it last, or last with a delta. It is zero after a failure.
+	partner wire.Addr
+	// delta is set if the partner has sent a delta, which shows that both have a base.
+	delta bool
 }
 
 func (l *importLink) savingsOf(release uint64) *savings {
 	if l.savings[release] == nil {
-		l.savings[release] = &savings{ratio: 1, partners: map[wire.Addr]wire.Addr{}}
+		l.savings[release] = &savings{ratio: 1, importers: map[wire.Addr]importer{}}
 	}
 	return l.savings[release]
+}
+
+// affordable returns how many pieces of some length the link's rate allows the next lease, at a forecast ratio.
+func (l *importLink) affordable(pieceLength int64, ratio float64) int {
+	pieces := l.bucket.Pieces(int64(float64(pieceLength) * ratio))
+	if l.bucket.Rate == 0 {
+		return pieces
+	}
+	return min(pieces, max(1, int(maxOverdraft*l.bucket.Rate/int64(l.Slots())/pieceLength)))
 }
 
 // observe learns from a lease that has ended. The forecast moves half of the way to each result,
 // so it falls step by step, and one lease that codes badly raises it at once.
 func (s *savings) observe(l *lease, ret wire.Return) {
-	partner := s.partners[l.to.Addr]
+	record := s.importers[l.to.Addr]
 	switch {
 	case ret.Problem != nil || l.askedBack(): // However well they code, the two must not keep all the work.
-		partner = wire.Addr{}
+		record = importer{tried: record.tried}
 	case ret.Bytes < l.Key.Layout().PieceLength: // A configuration file says nothing about the weights.
 		return
-	case ret.Delta:
-		partner = l.From
+	case ret.Delta || !record.delta:
+		record.partner = l.From
+		record.delta = ret.Delta
 	}
-	s.partners[l.to.Addr] = partner
+	if len(record.tried) < maxTried {
+		record.tried = append(record.tried, l.From)
+	}
+	s.importers[l.to.Addr] = record
 	if ret.Bytes > 0 {
 		s.ratio = max((s.ratio+float64(ret.Bytes-ret.Saved)/float64(ret.Bytes))/2, minRatio)
 	}
 }
 
-// hasBase reports whether a member has had deltas, or expects them and has not been tried.
+// hasBase reports whether a member has had deltas, or expects them and has suppliers left to try.
 func (s *savings) hasBase(h *availability.Holding) bool {
-	partner, tried := s.partners[h.Member.Addr]
-	return partner.IsValid() || (h.Want.HasBase && !tried)
+	record := s.importers[h.Member.Addr]
+	return record.delta || (h.Want.HasBase && len(record.tried) < maxTried)
 }
 
-// chooseSupplier returns the node of another site from which a member takes a lease. A new connection costs four
-// round trips, in which many deltas could cross, so a member keeps to its partner unless they are at work already.
-// Otherwise chance decides, among the suppliers that are known to have a base if there are any.
+// onTrial reports whether a member is one of the first few to import, and has suppliers left to try. It may have a
+// base without knowing, since shards that are cut differently have other sizes.
+func (s *savings) onTrial(h *availability.Holding) bool {
+	record, begun := s.importers[h.Member.Addr]
+	return len(record.tried) < maxTried && (begun || len(s.importers) < uplink.MinSlots)
+}
+
+// chooseSupplier returns the node of another site from which a member takes a lease. Suppliers that have sent deltas
+// come first, and until there are any, those that the member has not tried. Then it keeps to its partner, unless the
+// two are at work already: a new connection costs four round trips, and one that has idled starts slowly.
 func (p *plan) chooseSupplier(to *availability.Member, all []federation.Supplier, s *savings) federation.Supplier {
-	var based []federation.Supplier
-	partners := slices.Collect(maps.Values(s.partners))
+	record := s.importers[to.Addr]
+	based := map[wire.Addr]bool{}
+	for _, other := range s.importers {
+		if other.delta {
+			based[other.partner] = true
+		}
+	}
+	searching := len(based) == 0 && len(record.tried) < maxTried
+	var best federation.Supplier
+	var bestCost []int
 	for _, supplier := range all {
-		working := func(l *lease) bool { return l.to == to && l.From == supplier.Addr }
-		if supplier.Addr == s.partners[to.Addr] && p.leases.running(working) == 0 {
-			return supplier
+		working := p.leases.running(func(l *lease) bool { return l.to == to && l.From == supplier.Addr })
+		cost := []int{
+			flag(!based[supplier.Addr]),
+			flag(searching && slices.Contains(record.tried, supplier.Addr)),
+			flag(supplier.Addr != record.partner || working > 0),
+			p.cfg.Rand.Int(),
 		}
-		if slices.Contains(partners, supplier.Addr) {
-			based = append(based, supplier)
+		if bestCost == nil || slices.Compare(cost, bestCost) < 0 {
+			best = supplier
+			bestCost = cost
 		}
 	}
-	if len(based) == 0 {
-		based = all
-	}
-	return based[p.cfg.Rand.IntN(len(based))]
+	return best
 }
 
 // chooseImporter returns the member to take a lease from another site: if possible, one that has a base and is fit.
 func (p *plan) chooseImporter(n *need, s *savings) *availability.Member {
-	based := p.choose(n, n.tally.Wanters, func(h *availability.Holding) bool {
-		m := h.Member
-		return filling(h) && s.hasBase(h) && !m.Behind && !p.fetchers.deprioritised(p.now, m) && !n.uploaders.weak(m)
-	})
-	if based != nil {
-		return based
+	for _, preferred := range []func(*availability.Holding) bool{s.hasBase, s.onTrial} {
+		to := p.choose(n, n.tally.Wanters, func(h *availability.Holding) bool {
+			m := h.Member
+			fit := !m.Behind && !p.fetchers.deprioritised(p.now, m) && !n.uploaders.weak(m)
+			return fit && filling(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, len(n.tally.Wanters)))
+		})
+		if to != nil {
+			return to
+		}
 	}
 	return p.choose(n, n.tally.Wanters, filling)
 }

@@ -82,3 +82,19 @@ func TestAMemberThatWronglyExpectsABaseDoesNotGetEveryImport(t *testing.T) {
 		t.Errorf("%d members imported", len(leases))
 	}
 }
+
+func TestAnIdleOriginRacesAnImportThatHasStalled(t *testing.T) {
+	p := newPair(1 << 30)
+	p[1].hold(p[1].members[0], key, 0, pieces)
+	p[0].want(key, p[0].members...)
+	imports := 0
+	p[0].stalls = func(*wire.Lease) bool {
+		imports++
+		return imports == 3
+	}
+	// The stalled import is not late, and so not taken back, for more than a second.
+	p.pass(time.Second)
+	if imports < 3 || !p[0].members[0].held[key].All() {
+		t.Errorf("after %d imports, %d of %d pieces are in", imports, p[0].members[0].held[key].Count(), pieces)
+	}
+}

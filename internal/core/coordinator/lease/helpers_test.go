@@ -37,6 +37,8 @@ type site struct {
 	refused map[uint64]*errcode.Error
 	// crawls says that it stalls all through what it does send.
 	crawls bool
+	// stalls, if set, says which imports never end.
+	stalls func(*wire.Lease) bool
 	// code, if set, adds what coding did to the return of each import.
 	code func(*member, *wire.Lease, *wire.Return)
 }
@@ -144,6 +146,9 @@ func (s *site) pass(d time.Duration) {
 }
 
 func (s *site) work(m *member, l *wire.Lease) {
+	if l.Site != "" && s.stalls != nil && s.stalls(l) {
+		return
+	}
 	ret := wire.Return{ID: l.ID, Elapsed: tick}
 	switch {
 	case l.Site != "":

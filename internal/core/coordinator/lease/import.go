@@ -42,7 +42,10 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	}
 	n, pieces := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
 	left := p.lacking
-	if n == nil { // A link that would idle races the origin, whose last leases may be slow.
+	// A link that would idle races the origin, whose last leases may be slow. While it still
+	// brings pieces that nothing else does, a race would only slow those down.
+	races := n == nil && p.leases.running(func(l *lease) bool { return l.Site == site.Name && !l.races }) == 0
+	if races {
 		for _, other := range p.needs {
 			left += other.Bytes(other.contested)
 		}
@@ -53,7 +56,7 @@ func (p *plan) grantImport(site *federation.Site) bool {
 		return false
 	}
 	coded := link.savingsOf(n.release)
-	allowed := link.bucket.Pieces(int64(float64(n.Layout.PieceLength) * coded.ratio))
+	allowed := link.affordable(n.Layout.PieceLength, coded.ratio)
 	limit := min(p.runLength(link.Route, n, left, coded.ratio), allowed, wire.MaxImport)
 	theirs := site.Availability(n.Key)
 	first, _ := pieces.Intersection(theirs.Held).NextSet(0)
@@ -64,6 +67,7 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	w.From, w.Site = supplier.Addr, site.Name
 	l := p.grant(n, w, to)
 	l.ratio = coded.ratio
+	l.races = races
 	link.bucket.Take(l.linkBytes())
 	return true
 }

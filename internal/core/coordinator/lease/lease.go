@@ -25,6 +25,8 @@ type lease struct {
 	// round is set while the lease is a draft, which its holder has not been sent.
 	round   uint64
 	revoked time.Time // zero until it is asked back
+	// races is set for an import of pieces that the origin is bringing too.
+	races bool
 	// lapsed is set once its holder has gone silent, maybe with the pieces.
 	lapsed bool
 	// milestone moves each time the holder has brought another usual run.

@@ -52,6 +52,9 @@ type need struct {
 	contested *bitset.BitSet
 	// returnable are the pieces that the site once lent, and takes back from other sites instead of the origin.
 	returnable *bitset.BitSet
+	// overdue are the pieces whose imports are taking longer than usual, if the sites pool their links. A connection
+	// that has lost packets can stall for a second or more, so an origin link with nothing else to do races them.
+	overdue *bitset.BitSet
 	// pool is nil unless the sites pool their origin links.
 	pool *pool
 }
@@ -88,9 +91,16 @@ func (p *plan) assess(f *availability.File) *need {
 		n.watch.strandedSince = p.now
 	}
 	n.contested = f.None()
+	n.overdue = f.None()
 	if p.cfg.WANRate > 0 {
 		n.contested = coming.Difference(n.tally.Once)
 		n.contested.InPlaceDifference(p.leases.pieces(f, func(l *lease) bool { return l.brings() && l.imports() }))
+		n.overdue = p.leases.pieces(f, func(l *lease) bool {
+			return l.brings() && l.imports() && p.route(l.Lease).Overdue(l.linkBytes(), p.now.Sub(l.granted))
+		})
+		n.overdue.InPlaceDifference(n.tally.Once)
+		n.overdue.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
+		n.overdue.InPlaceDifference(n.budget.Paid)
 		if n.lacking.Any() {
 			n.pool = p.divide(n)
 		}

@@ -33,6 +33,7 @@ const (
 	heldRemotely           // it would come from another site, given time
 	comingRemotely         // another site is fetching it
 	secondCopy             // the site has it, on one slow member
+	importOverdue          // it should have come from another site by now
 )
 
 // offer returns the file's most urgent run that its slack covers, or nil.
@@ -65,6 +66,11 @@ func (p *plan) offer(n *need) *offer {
 		}
 		waited := p.now.Sub(cmp.Or(n.relieved, n.watch.unreplicated.since))
 		affords = func(bytes int64) bool { return n.affordsAfter(waited, bytes) }
+	}
+	if pieces.None() && p.lacking == 0 {
+		pieces = n.overdue
+		o.urgency = importOverdue
+		affords = n.budget.Affords
 	}
 	if pieces.None() {
 		return nil

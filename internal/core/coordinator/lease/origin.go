@@ -106,7 +106,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		if n.origin == nil || n.pause != nil || n.proving() {
 			continue
 		}
-		if (n.lacking.None() && n.unreplicatedPieces.None()) || p.mending(n) || p.aheadOfAskers(n) {
+		if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {
 			continue
 		}
 		leases, counted := counts[n.release]

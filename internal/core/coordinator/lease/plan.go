@@ -119,6 +119,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	n.lacking.InPlaceDifference(pieces)
 	n.unreplicatedPieces.InPlaceDifference(pieces)
 	n.contested.InPlaceDifference(pieces)
+	n.overdue.InPlaceDifference(pieces)
 	if l.fetches() {
 		l.charged = n.budget.Charge(pieces)
 		l.Spent = n.budget.Spent()

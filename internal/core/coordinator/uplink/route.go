@@ -128,6 +128,11 @@ func (r *Route) Lateness(bytes int64, age time.Duration) time.Duration {
 	return age - time.Second - time.Duration(3*usual*float64(time.Second))
 }
 
+// Overdue reports whether a lease of some age has taken longer than is usual for its bytes.
+func (r *Route) Overdue(bytes int64, age time.Duration) bool {
+	return r.rate > 0 && (age-r.latency).Seconds() > float64(bytes)/r.rate
+}
+
 // Drags reports whether a lease is late, or has run for longer than runTime while the usual rate is unknown.
 func (r *Route) Drags(bytes int64, age time.Duration) bool {
 	return r.Lateness(bytes, age) > 0 || (r.rate == 0 && age > runTime)
