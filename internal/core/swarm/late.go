@@ -51,7 +51,7 @@ func (s *Swarm) blockTimeout(n *neighbour) time.Duration {
 
 // longWait returns a time in which a piece usually spreads by several hops.
 func (s *Swarm) longWait() time.Duration {
-	return max(defaultTimeout, lateFactor*timeoutFor(manifest.MinPieceLength, s.usualRate()))
+	return min(max(defaultTimeout, lateFactor*timeoutFor(manifest.MinPieceLength, s.usualRate())), maxLongWait)
 }
 
 // deprioritise stops asking a neighbour, for a while, for pieces that other neighbours have.

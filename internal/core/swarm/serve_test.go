@@ -173,3 +173,21 @@ func TestOnlyACrowdLowersTheEstimateOfALink(t *testing.T) {
 		}
 	}
 }
+
+// After a cut, a node's estimates of its own link can be far too low.
+func TestANodeThatLooksSlowServesOnceNobodySuppliesIt(t *testing.T) {
+	r := newRig(4, 3, 1)
+	r.up = capacity{rate: testRate / 100, sampled: r.now}
+	r.down = capacity{rate: 1000, sampled: r.now}
+	r.files[r.key].unsent.ClearAll()
+	link := r.meet(1, r.run(0, 0))
+	r.Receive(link, &wire.LinkRates{Up: testRate})
+	link.Bytes++
+	r.Tick()
+	if r.Receive(link, &wire.Request{ID: 1, Key: r.key, Paced: true}); len(wiretest.Take[wire.Busy](link)) != 1 {
+		t.Fatal("a slow node that is being supplied took on an upload")
+	}
+	if r.pass(deadAfter/4, nil); len(wiretest.Take[wire.Ready](link)) != 1 {
+		t.Error("it goes on sparing its uplink, although it may have the only copy")
+	}
+}

@@ -80,6 +80,8 @@ const (
 	lateFactor = 4
 	// deprioritiseTime is how long a neighbour is avoided after it was late or sent a wrong piece.
 	deprioritiseTime = 3 * time.Second
+	// maxLongWait keeps an estimate that is far too low from stopping the swarm.
+	maxLongWait = 10 * time.Second
 	// dropAfter is how long a link may owe data and send none before it is closed.
 	dropAfter = 10 * time.Second
 	// linger is how long an unused link stays open, in case the next file of a release needs it.
