@@ -294,7 +294,9 @@ func (c *Coverage) forget(addr wire.Addr) {
 // That holds only for so long: a minority goes on alone after Config.SplitWait, and exactly half of the site may do so
 // as soon as it misses the other half.
 func (c *Coverage) witnessed(now time.Time) bool {
-	witnesses := c.roster.count(func(m *Entry) bool { return c.gap.witnesses[m.Addr] && c.hasReported(m) && m.Present() })
+	witnesses := c.roster.count(func(m *Entry) bool {
+		return c.gap.witnesses[m.Addr] && c.hasReported(m) && m.Present()
+	})
 	age := now.Sub(c.gap.since)
 	if 2*witnesses == c.gap.voters {
 		return age < silenceTimeout(c.roster.interval())

@@ -45,7 +45,8 @@ func (e *Election) Isolated() string {
 
 // Unanswered reports whether the last few reports have had no reply. It is the earliest sign that the node is cut off.
 func (e *Election) Unanswered(now time.Time) bool {
-	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() || (e.roster != nil && !e.roster.quorumPresent())
+	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() ||
+		(e.roster != nil && !e.roster.quorumPresent())
 }
 
 // Successor returns who is next in line, if anyone.

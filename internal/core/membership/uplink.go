@@ -80,7 +80,8 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	median := r.medianUplink()
 	r.fitInterval(median)
 	least := median / slowFactor
-	steppedDown, fast := 0, 0
+	steppedDown := 0
+	fast := 0
 	for m := range r.all {
 		m.uplink.slow = m.uplink.rate > 0 && m.uplink.rate < least
 		if now.Sub(m.uplink.steppedDown) < stepDownFor {

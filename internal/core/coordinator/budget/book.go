@@ -158,7 +158,8 @@ func (b *Book) Changed() []wire.Account {
 	slices.SortFunc(keys, source.Key.Compare)
 	var accounts []wire.Account
 	for _, key := range slices.Compact(keys) {
-		f, a := b.tracker.File(key), b.accounts[key]
+		f := b.tracker.File(key)
+		a := b.accounts[key]
 		switch {
 		case f != nil:
 			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: b.open(key).spent})

@@ -95,7 +95,8 @@ func (b Budget) Permitted(pieces *bitset.BitSet) *bitset.BitSet {
 	if !b.unknown {
 		return pieces
 	}
-	size, layout := b.file.Key.Size, b.file.Layout
+	size := b.file.Key.Size
+	layout := b.file.Layout
 	first := int((size - unknownBudgetSlack(size) + layout.PieceLength - 1) / layout.PieceLength)
 	return pieces.Intersection(b.file.Run(first, layout.Pieces()-first))
 }

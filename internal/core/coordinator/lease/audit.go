@@ -9,22 +9,23 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// auditWait is how long a wrong digest waits for some other node, here or in
-// another site, to seal the file. Its hashes would find the bad piece for free.
+// auditWait is how long to wait, before asking the origin, for some other node in any site to seal a doubted file. Its
+// piece hashes would identify the bad piece at no cost to the origin.
 const auditWait = 2 * time.Second
 
-// askAgain spaces the audits against one other site.
+// askAgain is how long to wait before asking the same site again to help with an audit.
 const askAgain = 30 * time.Second
 
-// maxHandovers is how often a slow auditor is replaced. If the next ones are slow too, it is the origin that is.
+// maxHandovers is how often a slow auditor is replaced. If its replacements are slow too, the origin is the cause.
 const maxHandovers = 2
 
-// audit is the search for the wrong claim in a doubted file. One member does it
-// for the site: once it has sealed, the others compare their hashes with its own.
+// audit is the search for the bad piece in a doubted file: one that has all its pieces, each matching the hash that
+// came with it, but the wrong digest. One member compares its copy with the origin's on behalf of the site. Once it has
+// sealed the file, the others compare their piece hashes with that member's.
 type audit struct {
 	since   time.Time // zero while nobody doubts the file
 	retryAt time.Time
-	next    int                  // where an audit should start, so that a lost one is not repeated
+	next    int                  // the first piece that no audit has confirmed, so that a new auditor resumes there
 	asked   map[string]time.Time // when each other site last failed to help
 	// advanced is when next last grew, and handovers how often the audit has been taken from a slow member.
 	advanced  time.Time
@@ -32,7 +33,7 @@ type audit struct {
 	problem   *errcode.Error // why the origin last ended an audit, if it did
 }
 
-// arrangeAudit starts the search for a doubted file's wrong claim, and ends it.
+// arrangeAudit grants a lease to audit a doubted file when one is needed, and revokes it when it no longer is.
 func (p *plan) arrangeAudit(n *need) {
 	a := &n.watch.audit
 	if !n.doubted() || n.tally.SilentSealed || n.MayBeStored() {
@@ -50,7 +51,8 @@ func (p *plan) arrangeAudit(n *need) {
 		return
 	}
 	if a.since.IsZero() {
-		a.since, a.asked = p.now, map[string]time.Time{}
+		a.since = p.now
+		a.asked = map[string]time.Time{}
 	}
 	p.followAudit(n)
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
@@ -71,7 +73,8 @@ func (p *plan) arrangeAudit(n *need) {
 	able := func(h *availability.Holding) bool { return h.Wants() && (remote || p.mayAudit(n, h)) }
 	if to := p.choose(n, n.tally.Doubted, able); to != nil {
 		p.grant(n, w, to)
-		if !remote && n.ofHub { // An audit is too patient to show soon that its member cannot reach the hub.
+		// An audit's timeouts are long, so probe now whether its member reaches the hub.
+		if !remote && n.ofHub {
 			p.cfg.Hub.Doubt(p.now, to.Addr)
 		}
 	}
@@ -121,9 +124,9 @@ func (p *plan) followAudit(n *need) {
 	a.advanced = p.now
 }
 
-// mending reports whether an audit at the origin will bring what the file lacks: it drops
-// a piece before it reads it again, and tells of the new one only with its seal. Like any
-// lease, it is not waited for once it may be hung.
+// mending reports whether an audit at the origin will bring the pieces that the file lacks. An auditor drops a bad
+// piece before it reads it again, and reports the new one only when it seals the file. Like any other lease, an audit
+// is not waited for beyond hungAfter.
 func (p *plan) mending(n *need) bool {
 	return p.now.Sub(n.watch.auditedAt) < auditWait || p.leases.running(func(l *lease) bool {
 		return l.Audit && l.Key == n.Key && !l.imports() && p.now.Sub(l.granted) < hungAfter
@@ -136,8 +139,8 @@ func (p *plan) maySeal(n *need) bool {
 	return others && p.now.Sub(n.watch.audit.since) < auditWait
 }
 
-// mayBeRight reports whether a silent member may have the file right: it has gone on
-// with a lease, or it holds the other copy of a piece that was fetched twice.
+// mayBeRight reports whether a silent member may have a correct copy of the file: it may have finished a lease since it
+// fell silent, or it may hold the other copy of a piece that was fetched twice.
 func (p *plan) mayBeRight(n *need) bool {
 	silent := slices.ContainsFunc(n.Holdings, func(h *availability.Holding) bool { return !h.Member.Present() })
 	return p.Awaiting || (silent && n.budget.Spent() > 0) ||
@@ -160,12 +163,12 @@ func (p *plan) sealedRemotely(n *need) (wire.Addr, string) {
 	return wire.Addr{}, ""
 }
 
-// audited takes the end of an audit's lease. Only what the origin's bytes say can fail the file
-// for the whole site. After any other failure the audit is given out again, to another member if there is one.
+// audited handles the end of an audit's lease. The file fails for the whole site only if the origin's own bytes are
+// wrong or have changed. After any other failure the audit is granted again, to another member if there is one.
 func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	w := t.watch(l.Key)
 	a := &w.audit
-	a.retryAt = now.Add(auditWait) // Its seal may be a report behind.
+	a.retryAt = now.Add(auditWait) // The auditor's next report may say that it has sealed the file.
 	if l.imports() {
 		if a.asked != nil {
 			a.asked[l.Site] = now

@@ -33,9 +33,9 @@ func (p *plan) arrangeBorrowing() {
 	}
 }
 
-// borrow returns what to ask a site to fetch of a file. Its share is of the pieces that no site has or is fetching.
-// After that it may take any other that no pooling site has, since a site that holds the whole file can send it only
-// so fast.
+// borrow returns what to ask another site to fetch of a file. The lender first fetches its share of the pieces that no
+// site has or is fetching. After that it may fetch any other piece that no pooling site has, even one that some other
+// site stores, since the link from that site can carry only so much.
 func (p *plan) borrow(n *need, s *wire.Source, site string) wire.Borrow {
 	b := wire.Borrow{Source: *s, Release: n.release, Lacks: wire.Pack(n.All().Difference(n.tally.Once))}
 	if n.pool == nil || p.Blocked != "" {

@@ -20,10 +20,10 @@ import (
 // disk, or if only other sites wanted it and all of them have it. A full cache stops leases, and loses nothing.
 
 const (
-	// tendPause spaces the looks at the caches.
-	tendPause = 50 * time.Millisecond
-	// keptShare is the part of a cache that may fill before delivered pieces are dropped. Until then they serve
-	// latecomers, and stand in for an asker that fails.
+	// cacheReviewPause is the time between checks of the helpers' caches.
+	cacheReviewPause = 50 * time.Millisecond
+	// Pieces that an asker has stored are dropped only once a cache is more than 1/keptShare full. Until then they
+	// serve members that ask later, and survive the failure of that asker.
 	keptShare = 4
 	// keepUndelivered is how long helpers keep pieces that nobody else has, once nobody waits for them.
 	keepUndelivered = 5 * time.Minute
@@ -67,12 +67,13 @@ func (p *plan) committed(m *availability.Member) int64 {
 
 // tendCaches has helpers drop the pieces that have been delivered, and dismisses those of files that nobody waits for.
 func (p *plan) tendCaches() {
-	if len(p.helpers.teams) == 0 || p.now.Sub(p.helpers.tended) < tendPause {
+	if len(p.helpers.teams) == 0 || p.now.Sub(p.helpers.reviewed) < cacheReviewPause {
 		return
 	}
-	p.helpers.tended = p.now
+	p.helpers.reviewed = p.now
 	for _, key := range p.helpers.keys() {
-		team, f := p.helpers.teams[key], p.cfg.Tracker.File(key)
+		team := p.helpers.teams[key]
+		f := p.cfg.Tracker.File(key)
 		maps.DeleteFunc(team.barred, func(_ *availability.Member, until time.Time) bool { return p.now.After(until) })
 		// A silent asker still counts, and so may a member that has yet to report.
 		if p.Blocked != "" || p.Awaiting || p.borrowed(key) || (f != nil && wanted(f)) {
@@ -81,7 +82,7 @@ func (p *plan) tendCaches() {
 		if idle := p.now.Sub(team.needed); idle > helpLinger && (idle > keepUndelivered || !p.worthKeeping(f, team)) {
 			p.dismiss(key, f)
 		} else if f != nil {
-			p.tend(f, team)
+			p.trimCaches(f, team)
 		}
 	}
 }
@@ -109,7 +110,8 @@ func (p *plan) worthKeeping(f *availability.File, team *team) (worth bool) {
 	return worth
 }
 
-// dismiss ends the help with a file. A helper that does not hear of it brings the team back with its next report.
+// dismiss tells the helpers of a file to stop. If one misses the message, its next report recreates the team, and it is
+// told again.
 func (p *plan) dismiss(key source.Key, f *availability.File) {
 	delete(p.helpers.teams, key)
 	if f == nil {
@@ -124,8 +126,8 @@ func (p *plan) dismiss(key source.Key, f *availability.File) {
 	p.book.WriteOff(f, f.Tally().Once.Difference(p.delivered(f, stored(f))))
 }
 
-// tend makes room in the caches that hold pieces of a file. A piece that only weak uploaders have goes last.
-func (p *plan) tend(f *availability.File, team *team) {
+// trimCaches makes room in the caches that hold pieces of a file. A piece that only weak uploaders have goes last.
+func (p *plan) trimCaches(f *availability.File, team *team) {
 	team.weak.note(f)
 	delivered := sync.OnceValue(func() *bitset.BitSet { return p.delivered(f, team.weak.spreadable(f)) })
 	taken := sync.OnceValue(func() *bitset.BitSet { return delivered().Union(team.weak.taken(p.now, f)) })

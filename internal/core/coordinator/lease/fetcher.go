@@ -18,17 +18,18 @@ const (
 // fetchers are the members that have had a lease.
 type fetchers struct {
 	records map[*availability.Member]*fetcher
-	// spread is how long a run that they fetch usually takes to gain a second copy.
+	// spread is how long a fetched run usually takes to reach a second member.
 	spread time.Duration
 }
 
-// fetcher is a member's record with leases.
+// fetcher is how a member has done with its leases.
 type fetcher struct {
-	// deprioritised is until when others are preferred: it was slow, or sat on pieces.
+	// deprioritised is until when other members are preferred, because this one was slow to fetch or to pass pieces on.
 	deprioritised time.Time
-	backoff       time.Duration // its last time on the bench
-	// resting is until when others get a turn, after a lease of its has failed. That says nothing about how it passes
-	// pieces on, and a failure of the origin leaves every fetcher resting.
+	backoff       time.Duration // how long it was last deprioritised for
+	// resting is until when other members get a turn, after one of this member's leases has failed. It is kept apart
+	// from deprioritised because it says nothing about the member's speed: a failure of the origin leaves every fetcher
+	// resting.
 	resting time.Time
 	denials int
 	// granted counts its leases.
@@ -64,8 +65,8 @@ func (fs *fetchers) resting(now time.Time, m *availability.Member) bool {
 	return record != nil && now.Before(record.resting)
 }
 
-// deprioritise sets a fetcher aside, for longer each time: a slow machine stays slow, and
-// one more try near the end of a download would be everyone's tail.
+// deprioritise makes other members preferred for a while, which is longer each time. A slow machine usually stays slow,
+// and one more lease to it near the end of a download would delay everybody.
 func (f *fetcher) deprioritise(now time.Time) {
 	if !now.Before(f.deprioritised) {
 		f.backoff = min(max(4*f.backoff, minDeprioritise), maxDeprioritise)
@@ -83,10 +84,13 @@ func (f *fetcher) denied() bool {
 	return f.denials%uplink.FailingAfter == 0
 }
 
-// choose returns the best of the eligible members to take a lease, or nil. Leases
-// spread over as many members as there are slots, and then stay with them, since
-// each new fetcher costs the hub a request.
-func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool) *availability.Member {
+// choose returns the best of the eligible members to take a lease, or nil. That is the one with the fewest leases,
+// after adding a handicap, counted in leases, for being behind, deprioritised, resting, the coordinator or a weak
+// uploader. Once there are as many fetchers as slots, members that have had no lease get a handicap too, since each new
+// fetcher costs the hub a request.
+func (p *plan) choose(
+	n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool,
+) *availability.Member {
 	load := p.loads(n)
 	unfit := func(m *availability.Member) int { return flag(m.Behind || p.fetchers.deprioritised(p.now, m)) }
 	resting := func(m *availability.Member) int { return flag(p.fetchers.resting(p.now, m)) }
@@ -98,24 +102,26 @@ func (p *plan) choose(n *need, candidates []*availability.Holding, eligible func
 		if !eligible(h) || h.Opening {
 			continue
 		}
-		m, untried := h.Member, p.fetchers.records[h.Member] == nil
+		m := h.Member
+		untried := p.fetchers.records[h.Member] == nil
 		cost := [...]int{
 			max(handicap*unfit(m), restHandicap*resting(m)) + restHandicap*flag(p.spares(m, len(candidates))) +
 				p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots() && !n.probing()) + load[m],
 			2*unfit(m) + resting(m),
-			flag(slices.Contains(p.Succession, m.Addr)), // so that one fault does not take both roles
+			flag(slices.Contains(p.Succession, m.Addr)), // so that one fault does not hit both a fetcher and a replica
 			flag(untried),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
-			best, bestCost = m, cost
+			best = m
+			bestCost = cost
 		}
 	}
 	return best
 }
 
-// handicapOf returns how many leases it counts for to be set aside. If most members are, the fault is not theirs, and the
-// few left must not get all.
+// handicapOf returns the handicap, in leases, of the members that are set aside. If most members are, the fault is
+// probably not theirs, and the handicap is small so that the few others do not get all the work.
 func handicapOf(candidates []*availability.Holding, setAside func(*availability.Member) int) int {
 	count := 0
 	for _, h := range candidates {
@@ -127,10 +133,9 @@ func handicapOf(candidates []*availability.Holding, setAside func(*availability.
 	return uplink.MaxSlots
 }
 
-// loads returns how many leases each member has, as it counts for a file. A tiny file
-// has no slack, so the silence of its fetcher stops the release. Where such files only
-// accompany large ones, they go to one member together: it counts as having less than
-// none, for as long as it keeps up.
+// loads returns how many leases each member has, for choosing the fetcher of a file. A tiny file has no slack, so if
+// its fetcher falls silent the whole release waits. To make that less likely, the tiny files that accompany large ones
+// all go to one member: its load counts as -1 for as long as it keeps up.
 func (p *plan) loads(n *need) map[*availability.Member]int {
 	load := map[*availability.Member]int{}
 	for _, l := range p.leases {
@@ -147,9 +152,9 @@ func (p *plan) loads(n *need) map[*availability.Member]int {
 	return load
 }
 
-// spares reports whether a member is the coordinator, and others can do its fetching.
-// Should its link slow down, responses would bury its beats, and the site would have to
-// wait for the one node that has both the latest accounts and pieces that nobody else has.
+// spares reports whether a member is the coordinator, and there are others who can fetch instead. If the coordinator's
+// link slowed down, its downloads would delay its heartbeats. The site would then have to wait for the one node that
+// has both the latest budget and pieces that nobody else has.
 func (p *plan) spares(m *availability.Member, candidates int) bool {
 	return candidates > 2 && p.coordinates(m)
 }

@@ -19,13 +19,14 @@ import (
 // A helper is a member that fetches a file that it did not ask for. It takes ordinary leases under the file's ordinary
 // budget, and the tracker counts its cached pieces like anybody's, so the origin bound needs no rule for it.
 //
-// This file finds helpers, and a source for them. cache.go decides what they keep, and lend.go and borrow.go put them
-// to work for other sites. All of it is soft state: helpers say what they are in their reports.
+// This file finds the helpers, and where they can get the file. cache.go decides what they keep, weak.go uses them in
+// place of askers with slow uplinks, and lend.go and borrow.go use them for other sites. An asker is a member that
+// wants the file itself. None of this state is replicated, since helpers say what they are doing in their reports.
 
 const (
 	// replyWait is how long a member has to answer a Help or a Locate before another is asked.
 	replyWait = time.Second
-	// locatePause spaces the requests for a file's source, after one that gave none.
+	// locatePause is how long to wait before asking again for a file's source, after a reply that gave none.
 	locatePause = 5 * time.Second
 	// helpLinger is how long helpers keep a file that nobody waits for. It outlasts the restart of an asker, and the
 	// change of a borrowing site's coordinator.
@@ -53,8 +54,8 @@ type helpers struct {
 	// pausedUntil is the end of the pause that the origin last asked of a helper. Helpers send no token, so they share
 	// one quota.
 	pausedUntil time.Time
-	// tended is when the caches were last looked at.
-	tended time.Time
+	// reviewed is when the caches were last looked at.
+	reviewed time.Time
 }
 
 // team is the helpers of one file.
@@ -107,7 +108,8 @@ func (t *Table) Offered(m *availability.Member, offer Offer) { t.helpers.offers[
 // Helps takes the report of a helper's holding, and reports whether it is a new helper's.
 func (t *Table) Helps(now time.Time, m *availability.Member, f *availability.File) (joined bool) {
 	team := t.helpers.team(now, f.Key)
-	if _, joined = team.invited[m]; !joined {
+	_, joined = team.invited[m]
+	if !joined {
 		return false
 	}
 	delete(team.invited, m)
@@ -125,7 +127,7 @@ func (t *Table) Helps(now time.Time, m *availability.Member, f *availability.Fil
 	return true
 }
 
-// Located takes an asker's word on where helpers can get a file.
+// Located records an asker's reply about where helpers can get a file.
 func (t *Table) Located(now time.Time, m *availability.Member, s *wire.Source) {
 	team := t.helpers.teams[s.Key]
 	if team == nil {
@@ -157,7 +159,9 @@ func (p *plan) locate(n *need, team *team) *wire.Source {
 	if (s != nil && s.Link == "") || p.now.Before(team.locateAt) {
 		return s
 	}
-	askers := slices.DeleteFunc(slices.Clone(n.tally.Wanters), func(h *availability.Holding) bool { return !h.Want.Origin })
+	askers := slices.DeleteFunc(slices.Clone(n.tally.Wanters), func(h *availability.Holding) bool {
+		return !h.Want.Origin
+	})
 	if len(askers) > 0 {
 		p.cfg.Send(askers[team.turn%len(askers)].Member.Addr, &wire.Locate{Key: n.Key})
 		team.turn++
@@ -230,7 +234,9 @@ func (p *plan) sharesHub(m *availability.Member, team *team) bool {
 }
 
 // recruit returns the holdings of a file's helpers that are fit for a job, and invites others until there are size.
-func (p *plan) recruit(key source.Key, team *team, size int, fit func(*availability.Member) bool) []*availability.Holding {
+func (p *plan) recruit(
+	key source.Key, team *team, size int, fit func(*availability.Member) bool,
+) []*availability.Holding {
 	suits := func(m *availability.Member) bool {
 		return p.helpers.offers[m].Cache >= key.Layout().PieceLength && !p.now.Before(team.barred[m]) && fit(m)
 	}
@@ -269,7 +275,8 @@ func (p *plan) recruit(key source.Key, team *team, size int, fit func(*availabil
 	// A member with a part of the file that it no longer wants is the last choice, since its disk would fill with it.
 	if f := p.cfg.Tracker.File(key); f != nil && len(members)+len(team.invited) == 0 {
 		for _, h := range f.Holdings {
-			if h.State != wire.Sealed && !h.Want.Any() && h.Helping == wire.NotHelping && h.Usable() && suits(h.Member) {
+			if h.State != wire.Sealed && !h.Want.Any() && h.Helping == wire.NotHelping &&
+				h.Usable() && suits(h.Member) {
 				team.invited[h.Member] = p.now
 				p.cfg.Send(h.Member.Addr, &wire.Help{Key: key})
 				break
@@ -352,8 +359,8 @@ func (p *plan) storeOnHelper(n *need) {
 	team.storeAt = p.now.Add(replyWait)
 }
 
-// aheadOfAskers reports whether helpers are so far ahead of the askers that they should fetch no more of a file for now.
-// A cache dies with its process, so what only caches hold is kept to what the slack could replace.
+// aheadOfAskers reports whether helpers are so far ahead of the askers that they should fetch no more of a file for
+// now. A cache dies with its process, so what only caches hold is kept to what the slack could replace.
 func (p *plan) aheadOfAskers(n *need) bool {
 	if n.source == nil {
 		return false
@@ -399,7 +406,7 @@ func (t *Table) blameHelper(now time.Time, l *lease, why *errcode.Error) *errcod
 	return nil
 }
 
-// cutOffAdvice says why nobody can fetch a file for askers that cannot reach the hub, or nothing if somebody can.
+// cutOffAdvice says why nobody can fetch a file for askers that cannot reach the hub. It is empty if somebody can.
 func (p *plan) cutOffAdvice(n *need) string {
 	const lead = "no machine that asked for them can reach the hub, and "
 	team := p.helpers.teams[n.Key]
@@ -412,7 +419,8 @@ func (p *plan) cutOffAdvice(n *need) string {
 		return lead + "no other may fetch a private file, since a token never leaves its machine; " +
 			"pull it once on a machine that reaches the hub, or give this daemon a way there with HTTPS_PROXY"
 	case team.source != nil && n.source == nil:
-		return lead + "none that can is able to help; check that they have the same --hub, and a --helper-cache above zero"
+		return lead + "none that can is able to help; " +
+			"check that they have the same --hub, and a --helper-cache above zero"
 	default:
 		return ""
 	}

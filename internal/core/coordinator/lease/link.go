@@ -12,7 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// throttledFor is how long after holding a grant back the origin rate counts as binding.
+// throttledFor is how long after it last delayed a lease the origin rate is reported as what limits the site.
 const throttledFor = 2 * time.Second
 
 // originLink is the site's link to the origin.
@@ -87,9 +87,12 @@ func (t *Table) HasRoom() bool { return t.leases.running((*lease).fetches) < t.o
 
 // Intake says how pieces are entering the site.
 func (t *Table) Intake(now time.Time) wire.Intake {
-	intake := wire.Intake{Origin: t.leases.running((*lease).fetches) > 0, Remote: t.leases.running((*lease).imports) > 0}
+	intake := wire.Intake{
+		Origin: t.leases.running((*lease).fetches) > 0, Remote: t.leases.running((*lease).imports) > 0,
+	}
 	if now.Sub(t.origin.throttled) < throttledFor {
-		intake.Origin, intake.Limit = true, t.cfg.OriginRate
+		intake.Origin = true
+		intake.Limit = t.cfg.OriginRate
 	}
 	return intake
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// noticePause keeps passing hitches from being announced to a whole site.
+// noticePause is how long a file must be held up before the members are told why, and the least time between two
+// notices. It keeps brief delays from being announced to a whole site.
 const noticePause = time.Second
 
 // notice is what a file's wanters were last told.
@@ -36,7 +37,8 @@ func (p *plan) explain(n *need) {
 	if p.hopeless(n) {
 		p.fail(n.Key, n.origin.Obstacle(p.now))
 	}
-	told, waiting := &n.watch.notice, p.obstacle(n)
+	told := &n.watch.notice
+	waiting := p.obstacle(n)
 	if (waiting == "" && told.waiting == "") || told.quiet.IsZero() {
 		told.quiet = p.now.Add(noticePause)
 	}
@@ -150,7 +152,8 @@ func describe(pieces *bitset.BitSet) string {
 		if end-first > 1 {
 			text = fmt.Sprintf("%d-%d", first, end-1)
 		}
-		runs, first = append(runs, text), end
+		runs = append(runs, text)
+		first = end
 	}
 	return fmt.Sprintf("%d of %d pieces (%s)", pieces.Count(), pieces.Len(), strings.Join(runs, ", "))
 }

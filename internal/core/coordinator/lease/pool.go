@@ -8,12 +8,12 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-// stripes is how many parts a pooled file is dealt out in.
+// stripes is how many parts a file is cut into, to be shared among the sites that pool their origin links.
 const stripes = 128
 
-// pool is how the sites that want a file divide the origin's work. Each site
-// works it out alone. Where they disagree, a piece is fetched twice or is taken
-// up as another's share: nothing waits for agreement.
+// pool is how the sites that want a file divide the work of fetching it from the origin. Each site works out the shares
+// by itself, and never waits for the others to agree. Where they disagree, a piece is either fetched by two sites, or
+// fetched later by a site that has finished its own share.
 type pool struct {
 	partners       []partner      // in order of name
 	share          *bitset.BitSet // this site's
@@ -60,13 +60,15 @@ func (pl *pool) shareOf(n *need, site string) *bitset.BitSet {
 			s.rate = 1
 		}
 		if s.name == site {
-			low, high = total, total+s.rate
+			low = total
+			high = total + s.rate
 		}
 		total += s.rate
 	}
 	// Multiples of the golden ratio fill [0, 1) evenly at every length, so all
 	// sites advance through the file together, and a change of rates moves few stripes.
-	share, pieces := n.None(), n.Layout.Pieces()
+	share := n.None()
+	pieces := n.Layout.Pieces()
 	width := max(1, pieces/stripes)
 	for first := 0; first < pieces; first += width {
 		_, at := math.Modf(float64(first/width+int(n.Key.Digest[0])) * math.Phi)
@@ -77,8 +79,8 @@ func (pl *pool) shareOf(n *need, site string) *bitset.BitSet {
 	return share
 }
 
-// narrow returns the most urgent of some pieces. It never returns none of them,
-// which is why pooling cannot be slower than fetching alone.
+// narrow returns the most urgent of some pieces. The result is never empty, so a site never leaves its origin link idle
+// for another's sake, and pooling cannot be slower than fetching alone.
 func (pl *pool) narrow(pieces *bitset.BitSet) (*bitset.BitSet, urgency) {
 	untouched := pieces.Difference(pl.held).Difference(pl.fetching)
 	if own := untouched.Intersection(pl.share); own.Any() {

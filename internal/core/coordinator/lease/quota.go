@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A hub counts requests by token, so the pause that a 429 asks for binds only the token that got it.
+// A hub counts requests by token, so the pause that a 429 response asks for applies only to the token that got it.
 // Members with other tokens go on fetching, and everyone who wants the file gets the pieces from them.
 
 // quota names one token's requests for one release. Releases are kept apart because they may
@@ -32,7 +32,8 @@ func (p *pause) long(now time.Time) bool { return p != nil && p.until.Sub(now) >
 // String explains the pause. It gives the whole length and not what is left, since every
 // change of the text is sent to every member that waits.
 func (p *pause) String() string {
-	return fmt.Sprintf("%s (it asked for a pause of %s, and nobody in the site wants the file with a token that may go on)",
+	return fmt.Sprintf("%s (it asked for a pause of %s, "+
+		"and nobody in the site wants the file with a token that may go on)",
 		p.problem.Message, p.problem.RetryAfter.Round(time.Second))
 }
 

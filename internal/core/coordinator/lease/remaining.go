@@ -24,8 +24,8 @@ func remainingOf(files []*availability.File) remaining {
 	return b
 }
 
-// leadWanter returns the wanter on whose behalf a file is fetched: one that knows the
-// origin, and of those the one whose release is nearest to done.
+// leadWanter returns the member whose want decides how a file is fetched. It prefers one that knows the origin, and
+// among those the one whose release has the least left to fetch.
 func (b remaining) leadWanter(wanters []*availability.Holding) *availability.Holding {
 	best := wanters[0]
 	for _, h := range wanters[1:] {
@@ -39,8 +39,7 @@ func (b remaining) leadWanter(wanters []*availability.Holding) *availability.Hol
 	return best
 }
 
-// rank is lowest for the release that should have a link's next slot. Every
-// release keeps one lease running, and the rest go in inverse proportion to what
-// is left. An equal split would double a small release's wait to spare a large
-// one a few percent.
+// rank is lowest for the release that should have a link's next slot. Every release keeps one lease running, and the
+// other slots are shared in inverse proportion to what each has left. An equal split would double a small release's
+// wait to save a large one a few percent.
 func (b remaining) rank(release uint64, running int) int64 { return int64(running) * b[release] }

@@ -10,7 +10,7 @@ import (
 const (
 	// returnWait is how long a revoked lease has to come back, before it lapses.
 	returnWait = 2 * time.Second
-	// hungAfter is how long a member that reports may sit on a lease, whatever the cost.
+	// hungAfter is how late a lease of a present member may be before it is revoked, whatever that costs.
 	hungAfter = time.Minute
 )
 
@@ -18,7 +18,9 @@ const (
 func (p *plan) revive() {
 	for _, l := range p.leases {
 		if l.lapsed && !l.askedBack() && l.to.Present() {
-			l.lapsed, l.granted, l.epoch = false, p.now, 0
+			l.lapsed = false
+			l.granted = p.now
+			l.epoch = 0
 		}
 	}
 }
@@ -38,8 +40,8 @@ func (p *plan) noteSilence() {
 	}
 }
 
-// review takes back the leases that others would finish sooner, and gives up on
-// those that a member with a hung disk never returns.
+// review revokes the leases that other members would finish sooner. It also writes off those that were revoked long ago
+// and never returned, as happens when a member's disk hangs.
 func (p *plan) review() {
 	for _, n := range p.needs {
 		p.takeBack(n)
@@ -50,8 +52,8 @@ func (p *plan) review() {
 	p.writeOff(func(l *lease) bool { return l.lapsed && l.to.Present() && p.now.Sub(l.revoked) > hungAfter })
 }
 
-// takeBack revokes a file's late leases. Breaking off an import is free. Those on
-// the origin are charged only when they return, so their costs are added up here.
+// takeBack revokes a file's late leases. Interrupting an import costs the origin nothing. Interrupting a lease on the
+// origin costs slack, but that is charged only when the lease is returned, so the pending costs are added up here.
 func (p *plan) takeBack(n *need) {
 	var risked int64
 	for _, l := range p.leases {
@@ -74,9 +76,10 @@ func (p *plan) takeBack(n *need) {
 				p.revoke(p.now, l)
 			}
 		case late > 0 && (len(n.fetchers) > 1 || cutOff):
-			// Nobody does better with a failing origin, and a slow answer must get its chance.
+			// Another member would do no better with a failing origin, and would have to restart a whole-file download.
 			helps := cutOff || (!l.Whole() && (n.origin == nil || !n.origin.Failing()))
-			if risked += l.abandonCost(); late > hungAfter || (helps && n.affordsAfter(late, risked)) {
+			risked += l.abandonCost()
+			if late > hungAfter || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
 				p.fetchers.of(l.to).deprioritise(p.now)
 			}
@@ -95,7 +98,8 @@ func (p *plan) lateness(l *lease) time.Duration {
 	late := route.Lateness(bytes, p.now.Sub(l.granted))
 	run, known := route.RunBytes()
 	run = max(run, l.onLink(l.Key.Layout().PieceLength))
-	h, f := l.to.Holding(l.Key), p.cfg.Tracker.File(l.Key)
+	h := l.to.Holding(l.Key)
+	f := p.cfg.Tracker.File(l.Key)
 	if !known || h == nil || run >= l.linkBytes() || l.Audit {
 		return late
 	}

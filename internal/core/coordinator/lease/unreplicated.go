@@ -9,10 +9,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 )
 
-// unreplicated finds the pieces of a file that are in the site, and are not spreading.
+// unreplicated finds the pieces of a file that are in the site but are not spreading, because their holders are slow to
+// upload. The site may spend slack to fetch a second copy of those.
 type unreplicated struct {
 	lone []loneRun
-	// lingering are the pieces that only deprioritised members have held since a time.
+	// lingering are the pieces that have had only deprioritised or weak holders since the given time.
 	lingering *bitset.BitSet
 	since     time.Time
 }
@@ -24,8 +25,8 @@ type loneRun struct {
 	since        time.Time
 }
 
-// awaited reports whether any other member has got as far as the run. Members fill
-// a file mostly in order, so a run that all are far from is not held back by its fetcher.
+// awaited reports whether some other member has nearly all the pieces before the run. Members download a file mostly in
+// order, so until then it is not the fetcher's fault that nobody has taken the run.
 func (r loneRun) awaited(f *availability.File) bool {
 	const near = 64 // pieces
 	earlier := f.Run(0, r.first)
@@ -40,16 +41,19 @@ func (h *unreplicated) follow(now time.Time, l *lease) {
 	h.lone = append(h.lone, loneRun{first: l.First, count: l.Count, by: l.to, since: now})
 }
 
-// review returns a new set of the unreplicated pieces, and deprioritises the fetchers that sit on them.
+// review returns a new set of the pieces that are not spreading, and deprioritises the members that fetched them.
 func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers, u uploaders) *bitset.BitSet {
-	unreplicatedPieces, tally := f.None(), f.Tally()
+	unreplicatedPieces := f.None()
+	tally := f.Tally()
 	patience := max(time.Second, 4*fs.spread)
 	h.lone = slices.DeleteFunc(h.lone, func(r loneRun) bool {
 		own := r.by.Holding(f.Key)
-		if own == nil || !slices.ContainsFunc(tally.Wanters, func(other *availability.Holding) bool { return other != own }) {
+		other := func(h *availability.Holding) bool { return h != own }
+		if own == nil || !slices.ContainsFunc(tally.Wanters, other) {
 			return true
 		}
-		lone, age := f.Run(r.first, r.count), now.Sub(r.since)
+		lone := f.Run(r.first, r.count)
+		age := now.Sub(r.since)
 		lone.InPlaceIntersection(own.Held())
 		lone.InPlaceDifference(tally.Twice)
 		if lone.None() {
@@ -66,20 +70,22 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers,
 		return false
 	})
 	// A second copy is no help if it is on a member as slow as the first.
-	if h.linger(now, heldOnlyBy(f, func(m *availability.Member) bool { return fs.deprioritised(now, m) || (u.shared && u.weak(m)) })); now.Sub(h.since) > patience {
+	slow := func(m *availability.Member) bool { return fs.deprioritised(now, m) || (u.shared && u.weak(m)) }
+	h.linger(now, heldOnlyBy(f, slow))
+	if now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
 	return unreplicatedPieces
 }
 
-// linger keeps those of the lingering pieces that still do. When none is left, it
-// starts again with the present ones.
+// linger narrows the lingering pieces to those in the given set. When none is left, it starts again with that set.
 func (h *unreplicated) linger(now time.Time, pieces *bitset.BitSet) {
 	if h.lingering != nil {
 		h.lingering.InPlaceIntersection(pieces)
 	}
 	if h.lingering == nil || h.lingering.None() {
-		h.lingering, h.since = pieces, now
+		h.lingering = pieces
+		h.since = now
 	}
 }
 

@@ -9,10 +9,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 )
 
-// A lease is worth only what its fetcher passes on. Each member reports how fast it has
-// lately sent pieces, which makes it a proven uploader or a weak one. A member that has
-// sent nothing lately is unproven. Pieces that no proven uploader holds are at risk: if
-// their holders turn out to be weak, they must be fetched again out of the file's slack.
+// A fetched piece helps the site only once its fetcher has passed it on. Each member reports how fast it has lately
+// sent pieces, which makes it a proven uploader or a weak one. A member that has sent nothing lately is unproven.
+// Pieces that no proven uploader holds are at risk: if their holders turn out to be weak, they must be fetched again
+// out of the file's slack.
 
 // weakFactor is how many times slower than a good uplink a weak one is.
 const weakFactor = 4
@@ -57,8 +57,8 @@ func (u uploaders) proven(m *availability.Member) bool { return m.Uplink > 0 && 
 
 func (u uploaders) weak(m *availability.Member) bool { return m.Uplink > 0 && m.Uplink < u.least }
 
-// uploadHandicap returns how many leases a member's uplink counts for when a fetcher is chosen.
-// An unproven member gets its turn, unless the file could not afford to lose its work.
+// uploadHandicap returns the handicap, in leases, that a member gets for its uplink when a fetcher is chosen. An
+// unproven member gets little or none, unless the file's slack could not replace what it would fetch.
 func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
 	switch u := n.uploaders; {
 	case !u.shared || u.proven(m):
@@ -87,7 +87,8 @@ func (u uploaders) atRisk(f *availability.File) *bitset.BitSet {
 	pieces := f.Tally().Once.Clone()
 	for _, h := range f.Holdings {
 		if u.proven(h.Member) && h.Usable() {
-			if pieces.InPlaceDifference(h.Held()); pieces.None() {
+			pieces.InPlaceDifference(h.Held())
+			if pieces.None() {
 				break
 			}
 		}
@@ -98,7 +99,8 @@ func (u uploaders) atRisk(f *availability.File) *bitset.BitSet {
 // overexposed reports whether the slack could not replace what is at risk of the file, and one more piece.
 func (n *need) overexposed() bool { return !n.budget.AffordsOptional(n.exposed + n.Layout.PieceLength) }
 
-// risk ranks a file by how much more of it would be out of the slack's reach with one more lease. Lower is better.
+// risk ranks a file by how much of it would be exposed after one more lease, in thousandths. It is zero while the slack
+// could replace all of that. Lower is better.
 func (p *plan) risk(n *need) int64 {
 	const whole = 1000
 	exposed := n.exposed

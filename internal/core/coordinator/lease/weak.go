@@ -10,9 +10,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 )
 
-// If nobody who asks for a file can upload well, every piece that they fetch is trapped behind a thin uplink: the other
-// askers wait for it, and so does everyone who asks later. So helpers fetch instead, send each piece to every asker,
-// and keep it for latecomers as long as they have room.
+// If every member that asks for a file has a slow uplink, each piece that one of them fetches reaches the others only
+// slowly, and the same goes for everyone who asks later. So helpers fetch instead. They send each piece to every asker,
+// and keep it for later askers for as long as they have room.
 
 const (
 	// directAskers is how many weak askers are introduced to each helper. They cannot get its pieces from each other.
@@ -30,9 +30,9 @@ type weakAskers struct {
 	least int64
 	// members were too slow when they were last measured. An idle member's own estimate is soon forgotten.
 	members map[*availability.Member]bool
-	// ripe are the pieces that some asker has had for takeTime, and ripening those that it had at ripened.
-	ripe, ripening *bitset.BitSet
-	ripened        time.Time
+	// settled are the pieces that some asker has had on disk for takeTime. Latest are those on disk as of sampled.
+	settled, latest *bitset.BitSet
+	sampled         time.Time
 }
 
 // bestUplink returns the fastest known uplink of the members that want a file or have sealed it, or zero.
@@ -50,7 +50,8 @@ func bestUplink(n *need) (best int64) {
 // usually the askers' own downlinks. But estimates waver, so those that have proved twice as fast as any asker are
 // kept until an asker keeps up with the origin.
 func (p *plan) relieveWeakAskers(n *need) {
-	best, origin := bestUplink(n), p.origin.Throughput()
+	best := bestUplink(n)
+	origin := p.origin.Throughput()
 	weak := weakFactor*best < origin
 	begun := p.helpers.teams[n.Key] != nil && p.helpers.teams[n.Key].weak.least > 0
 	if best == 0 || best >= origin || (!weak && !begun) || slices.ContainsFunc(n.tally.Sealed, unmeasured) {
@@ -115,14 +116,14 @@ func (w *weakAskers) spreadable(f *availability.File) *bitset.BitSet {
 // taken returns the pieces that every asker has, or has had time to get.
 func (w *weakAskers) taken(now time.Time, f *availability.File) *bitset.BitSet {
 	onDisk := stored(f)
-	if now.Sub(w.ripened) > takeTime {
-		w.ripe = w.ripening
-		w.ripening = onDisk
-		w.ripened = now
+	if now.Sub(w.sampled) > takeTime {
+		w.settled = w.latest
+		w.latest = onDisk
+		w.sampled = now
 	}
 	pieces := f.All().Difference(lackedByAskers(f))
-	if w.ripe != nil {
-		pieces.InPlaceUnion(w.ripe)
+	if w.settled != nil {
+		pieces.InPlaceUnion(w.settled)
 	}
 	return pieces.Intersection(onDisk)
 }
