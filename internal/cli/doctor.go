@@ -20,7 +20,8 @@ func newDoctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check this machine's key, ports, seeds, hub, disk and version",
 		Long: `Check the daemon, the fleet key, the ports, the seeds, every known member, other
-sites, the hub and the disk, and compare versions. Say what to do about each fault.
+sites, the hub and the disk, and compare versions and the settings that a site
+should share. Say what to do about each fault.
 
 It takes the settings of "kettle serve". Given no --listen, it uses those that a
 daemon last ran with in the data folder. Exit 1 if a check fails; warnings exit 0.`,

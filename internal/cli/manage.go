@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
@@ -29,6 +32,11 @@ const operatorHelp = "\nOnly root and the daemon's own user may run this."
 type manageOptions struct {
 	request inventory.Request
 	json    bool
+
+	// These choose other machines.
+	selection fleet.Selection
+	all       bool
+	patience  time.Duration
 }
 
 func newManageCommands() []*cobra.Command {
@@ -81,20 +89,32 @@ func newManageCommand(action inventory.Action, arguments, short, more string) (*
 		cmd.Args = cobra.MinimumNArgs(1)
 	}
 	cmd.Flags().BoolVar(&opts.json, "json", false, "print JSON")
+	switch action {
+	case inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin:
+		addFleetFlags(cmd, opts)
+	default:
+	}
 	config.AddClientFlags(cmd.Flags())
 	return cmd, opts
 }
 
 func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
-	settings, err := config.Load(cmd.Flags())
-	if err != nil {
-		return err
-	}
 	for _, name := range names {
 		if url, err := source.NormalizeURL(name); err == nil {
 			name = url
 		}
 		opts.request.Names = append(opts.request.Names, name)
+	}
+	if opts.all || opts.selection.Any() {
+		return runManageFleet(cmd, opts)
+	}
+	// An empty variable in a script must not turn a command for other machines into one for this machine.
+	if slices.ContainsFunc([]string{"site", "label", "host"}, cmd.Flags().Changed) {
+		return errcode.New(errcode.Invalid, "--site, --label and --host cannot be empty")
+	}
+	settings, err := config.Load(clientFlags(cmd))
+	if err != nil {
+		return err
 	}
 	report, err := manage(cmd.Context(), settings, opts.request)
 	if err != nil {
@@ -138,7 +158,7 @@ func manage(ctx context.Context, settings config.Settings, request inventory.Req
 
 // completeRelease asks a daemon, and never starts a node.
 func completeRelease(cmd *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	settings, err := config.Load(cmd.Flags())
+	settings, err := config.Load(clientFlags(cmd))
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}

@@ -79,6 +79,7 @@ var (
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}
 	_ local.Namer      = controlled{}
+	_ local.FleetAsker = controlled{}
 	_ local.HubUser    = controlled{}
 )
 

@@ -16,13 +16,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 type prefetchOptions struct {
-	sites, selector             []string
+	selection                   fleet.Selection
 	all, follow, json           bool
 	filter                      source.Filter
 	expect                      int
@@ -59,8 +59,7 @@ daemon uses its own AWS settings and credentials, and yours are not used.`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringSliceVar(&opts.sites, "site", nil, "only machines of the site `NAME`; repeatable")
-	f.StringSliceVar(&opts.selector, "label", nil, "only machines that meet `TERM`: KEY=VALUE, KEY=A|B, KEY!=VALUE, KEY or !KEY; repeatable")
+	addSelectionFlags(f, &opts.selection)
 	f.BoolVar(&opts.all, "all", false, "every machine of every site")
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
@@ -76,18 +75,18 @@ daemon uses its own AWS settings and credentials, and yours are not used.`,
 
 func (o prefetchOptions) check(target source.Target) error {
 	var mistake string
-	switch chosen := len(o.sites)+len(o.selector) > 0; {
+	switch {
 	case target.Origin() == source.HTTPOrigin:
 		mistake = "a URL cannot be pinned to one version; give a repository as [datasets/]ORG/NAME[@REV], " +
 			"or pull this on one machine and prefetch the identifier that is printed"
-	case chosen == o.all:
-		mistake = "choose the machines with --site and --label, or else with --all"
+	case o.selection.Any() == o.all:
+		mistake = "choose the machines with --site, --label and --host, or else with --all"
 	case o.follow && target.Origin() == source.NoOrigin:
 		mistake = "--follow needs a branch of a repository, or an s3:// prefix"
 	case o.interval <= 0 || o.patience < 0 || o.timeout < 0 || o.expect < 0:
 		mistake = "--interval must be positive, and --patience, --timeout and --expect cannot be negative"
 	default:
-		return wire.Selector(o.selector).Check()
+		return o.selection.Check()
 	}
 	return errcode.New(errcode.Invalid, "%s", mistake)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,8 +31,8 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 	listing := resolved.Listing
 	order := wire.Order{
 		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
-		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.sites, Selector: p.selector,
-	}
+		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.selection.Sites, Selector: p.selection.Selector,
+	}.ForHosts(p.selection.Hosts)
 	switch p.target.Origin() {
 	case source.HubOrigin:
 		order.Commit = listing.Commit
@@ -134,6 +135,9 @@ func (p *prefetcher) verdict(ctx context.Context, st prefetch.Status, err error)
 		return explainEnd(ctx, err, p.timeout, summary)
 	case st.Failed > 0:
 		return errors.New(summary)
+	case len(st.UnknownHosts) > 0 && st.Counted():
+		return fmt.Errorf("%s, but no selected machine is called %s; `kettle nodes` lists them",
+			summary, strings.Join(st.UnknownHosts, " or "))
 	case st.Machines == 0 && st.Counted():
 		return errors.New("no machine is selected; machines get their labels from `kettle serve --label`")
 	case st.Machines < st.Expect && st.Counted():

@@ -64,8 +64,9 @@ crosses each site's link to the hub about once.`,
 	addGroup(root, "Getting and sharing files:", newPullCommand(), newPathCommand(), newRunCommand(),
 		newPrefetchCommand(), newAddCommand())
 	addGroup(root, "Publishing your own releases:", newPublishCommand(), newUnpublishCommand())
-	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newDoctorCommand())
-	addGroup(root, "Managing this machine's store:", newManageCommands()...)
+	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newNodesCommand(),
+		newDoctorCommand())
+	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
 	return root
 }

@@ -98,6 +98,9 @@ func describeNode(s status.Node) string {
 	if s.Diagnosis != "" {
 		row("Pace", "%s", s.Diagnosis)
 	}
+	for _, h := range s.Holdups {
+		row("Holdup", "%s is holding up %s: %s", hostName(h.Name, h.Addr), count(h.Waiting, "machine", "machines"), h.Why)
+	}
 	for _, warning := range s.Warnings {
 		row("Warning", "%s", warning)
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -56,6 +57,8 @@ type Config struct {
 	NoLending bool
 	// JobWorker is nil for a node that takes no part in prefetch orders and status surveys.
 	JobWorker JobWorker
+	// Operations, if set, is given each Command, CommandResult, MachineList and Holdups. It must not call back.
+	Operations func(wire.Message)
 	// MaxOpenFiles is how many files may be open before those that other nodes ask for have to wait. Zero means no
 	// limit.
 	MaxOpenFiles int
@@ -78,6 +81,7 @@ type Node struct {
 	election    *membership.Election
 	coordinator *coordinator.Coordinator // nil unless this node coordinates
 	replica     budget.Copy
+	names       jobs.Directory
 	swarm       *swarm.Swarm
 
 	holdings  map[source.Key]*holding
@@ -214,8 +218,8 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter,
-			WallTime:  func(t time.Time) time.Time { return n.clock.host(t) },
+			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names,
+			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}
 	if session := n.election.Session(); session != n.reporter.session {
@@ -284,6 +288,16 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		if n.cfg.JobWorker != nil {
 			n.cfg.JobWorker.Heard(msg)
 		}
+	case *wire.Command, *wire.CommandResult, *wire.MachineList, *wire.Holdups:
+		n.operations(msg)
+	}
+}
+
+func (n *Node) operations(msg wire.Message) {
+	if list, ok := msg.(*wire.MachineList); ok && list.ID == 0 {
+		n.names.Update(list)
+	} else if n.cfg.Operations != nil {
+		n.cfg.Operations(msg)
 	}
 }
 

@@ -115,6 +115,7 @@ type Node struct {
 	collector *gc.Collector
 	jobWorker *jobs.Worker
 	console   *jobs.Console
+	fleet     *fleetEnds
 	names     *names.Service
 	roster    *rosterFile
 
@@ -182,7 +183,10 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
 		return nil, err
 	}
-	n.jobWorker = jobs.NewWorker(jobs.Config{Labels: cfg.Labels, Fingerprint: n.fingerprint, Log: cfg.Log}, n.loop.Loop, jobHost{n})
+	n.jobWorker = jobs.NewWorker(jobs.Config{
+		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
+	}, n.loop.Loop, jobHost{n})
+	n.fleet = newFleetEnds(n)
 	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
 	n.wants = newWants(n.loop, &n.counters)
 	n.openFiles = newOpenFiles(n.loop, files, n.wants, cfg.Log)
@@ -236,6 +240,7 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
 		ProofReplied: n.proofReplies.deliver,
+		Operations:   n.fleet.heard,
 		JobWorker:    jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}

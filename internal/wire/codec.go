@@ -57,6 +57,8 @@ var frames = [...]Message{
 
 	101: Coding{}, // 100 is CodedFrame.
 
+	128: MachineQuery{}, 129: MachineList{}, 130: Command{}, 131: CommandResult{}, 132: Holdups{},
+
 	115: NameRequest{}, 116: NameReply{},
 }
 

@@ -48,6 +48,8 @@ type Order struct {
 	// credentials. Target.ID is then the ObjectsSum that the listing must have. Earlier releases hang up on an order
 	// whose target is a URL, whereas this way they report that no node knows the identifier.
 	Objects string `cbor:"80,keyasint,omitzero" json:"objects,omitempty"`
+	// Hosts, if set, limits the order to the machines that it names; see ForHosts.
+	Hosts Hosts `cbor:"110,keyasint,omitempty" json:"hosts,omitempty"`
 }
 
 // JobStatus is how far one site's machines have come with an order.
@@ -115,6 +117,8 @@ type NodeStatus struct {
 	Jobs     []Job        `cbor:"5,keyasint,omitempty"`
 	Releases []Job        `cbor:"6,keyasint,omitempty"`
 	Outlines []Outline    `cbor:"7,keyasint,omitempty"`
+	// Build is the member's release of Kettle. Only those that take commands send it.
+	Build string `cbor:"110,keyasint,omitzero"`
 }
 
 // Job is a member's progress with the order, or the release, of that ID.
@@ -176,7 +180,7 @@ func (o Order) Valid() bool {
 	return o.ID != 0 && err == nil && target == o.Target && target.URL == "" && short(target.String()) &&
 		pinned == o.Pinned() && short(o.Commit) && (target.Repo == "") == (o.Commit == "") &&
 		upTo(maxPatterns, o.Include, short) && upTo(maxPatterns, o.Exclude, short) &&
-		upTo(maxSites, o.Sites, short) && o.Selector.Check() == nil
+		upTo(maxSites, o.Sites, short) && o.Selector.Check() == nil && o.Hosts.Check() == nil
 }
 
 // Named returns the target as the order's issuer gave it.
@@ -213,7 +217,7 @@ func (m *JobPoll) valid() bool {
 }
 
 func (c *NodeStatus) valid() bool {
-	return short(c.Name) && c.Labels.Check() == nil && validBytes(c.Received) && validBytes(c.Rates) &&
+	return short(c.Name) && short(c.Build) && c.Labels.Check() == nil && validBytes(c.Received) && validBytes(c.Rates) &&
 		upTo(MaxOrders, c.Jobs, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)
 }

@@ -28,6 +28,10 @@ func limit(frame byte) int {
 		return SmallMessage
 	case Help, Locate, Source, Coding:
 		return SmallMessage
+	case MachineQuery, Command, Holdups:
+		return SmallMessage
+	case CommandResult:
+		return MaxResult + SmallMessage
 	case Remind, Heartbeat, Have, Order, JobPoll, NodeStatus:
 		return 2 << 20
 	case Layer:

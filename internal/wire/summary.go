@@ -33,6 +33,7 @@ type Summary struct {
 	Rates    status.Bytes `cbor:"8,keyasint,omitzero" json:"rates"`
 	// Releases start with the most recent.
 	Releases []Release `cbor:"9,keyasint,omitempty" json:"releases,omitempty"`
+	Holdups  []Holdup  `cbor:"110,keyasint,omitempty" json:"holdups,omitempty"`
 }
 
 // Release is how far a site has come with one release.
@@ -85,6 +86,7 @@ func (s *Summary) valid() bool {
 	listed := func(i int) bool { return i >= 0 && i < len(s.Machines) }
 	return short(s.Site) && upTo(maxSites, s.Others, short) && upTo(maxSites, s.Warnings, short) &&
 		upTo(maxMachines, s.Machines, short) && upTo(len(s.Machines), s.Silent, listed) &&
+		upTo(MaxHoldups, s.Holdups, Holdup.valid) &&
 		upTo(MaxReleases, s.Releases, func(r Release) bool { return len(r.Levels) == len(s.Machines) && r.valid() })
 }
 

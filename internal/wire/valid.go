@@ -75,6 +75,8 @@ func valid(m Message) bool {
 		return m.valid()
 	case *NodeStatus:
 		return m.valid()
+	case *MachineList, *Command, *CommandResult, *Holdups:
+		return validCommand(m)
 	case *Summary, *NameRequest, *NameReply:
 		return m.(interface{ valid() bool }).valid()
 	default:

@@ -96,6 +96,11 @@ var examples = []Message{
 		Name: "gpu-1", Labels: []string{"gpu=h100"}, Releases: []Job{{ID: 1, Progress: machine.Progress, Received: status.Bytes{Site: 1}}},
 		Outlines: []Outline{{ID: 1, Files: []OutlinedFile{{Path: "a", Key: key}}}},
 	},
+	&MachineQuery{ID: 1},
+	&MachineList{ID: 1, Site: "a", Machines: []MachineInfo{{Addr: addr, Name: "gpu-1", Build: "v1", Silent: true}}},
+	&Command{ID: 1, Site: "a", To: []Addr{addr}, Body: []byte("{}")},
+	&CommandResult{ID: 1, Site: "a", From: addr, Body: []byte("{}")},
+	&Holdups{Machines: []Holdup{{Addr: addr, Why: "it is silent", Waiting: 2}}},
 	&Survey{},
 	&Summary{Site: "a", Coordinator: addr, Machines: []string{"gpu-1"}, Silent: []int{0}, Releases: []Release{
 		{ID: 1, Levels: []byte{50}, Stragglers: []Machine{machine}, Files: []FileMap{{Size: 1, Cells: []int{CellFetching}}}},

@@ -23,6 +23,7 @@
 //	volumes               → volumes
 //	resolve order         → waiting…, listing
 //	order                 → jobStatus…
+//	fleet                 → machine…, fleet
 //
 // A problem may take the place of any reply, and ends the exchange.
 package local
@@ -33,6 +34,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -66,6 +68,7 @@ type request struct {
 	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
 	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
 	Order        *wire.Order        `json:"order,omitempty"`
+	Fleet        *fleet.Request     `json:"fleet,omitempty"`
 }
 
 type resolveRequest struct {
@@ -94,6 +97,8 @@ type reply struct {
 	ID          manifest.Hash     `json:"id,omitzero"`
 	Publication *Publication      `json:"publication,omitempty"`
 	JobStatus   *jobStatus        `json:"turnout,omitempty"`
+	Machine     *fleet.Machine    `json:"machine,omitempty"`
+	Fleet       *fleet.Report     `json:"fleet,omitempty"` // without its machines
 }
 
 // Resolved is what a target turned out to mean.

@@ -152,6 +152,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.dispatch(ctx, r.request)
 	case r.Volumes != nil:
 		return x.volumes(*r.Volumes)
+	case r.Fleet != nil:
+		return x.askFleet(ctx, *r.Fleet)
 	case r.Hub:
 		return x.hub()
 	case r.Status:

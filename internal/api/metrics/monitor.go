@@ -85,6 +85,8 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	gauge("has_quorum", "Whether the node is in touch with a majority of its site.", one(s.Quorum))
 	gauge("is_coordinator", "Whether the node coordinates its site.", one(s.Coordinator == s.Listen))
 	gauge("warnings", "Warnings in kettle status.", int64(len(s.Warnings)))
+	gauge("holding_up", "Machines that are waiting for this one, which is slow to pass pieces on.", holdingUp(s))
+	gauge("site_holdups", "Machines of the site that others are waiting for; kettle status names them.", int64(len(s.Holdups)))
 	gauge("leases", "Leases that the node is working on.", int64(s.Leases))
 	gauge("helping_files", "Files that the node is fetching or holding only for others.", int64(s.Helping))
 	gauge("neighbours", "Links on which the node trades pieces.", int64(s.Neighbours))
@@ -120,6 +122,15 @@ func writeMetrics(w io.Writer, s status.Node, usage inventory.Usage, diskErr err
 	if diskErr == nil {
 		gauge("disk_free_bytes", "Free disk space, less what downloads have yet to write.", usage.Free)
 	}
+}
+
+func holdingUp(s status.Node) int64 {
+	for _, h := range s.Holdups {
+		if h.Addr == s.Listen {
+			return int64(h.Waiting)
+		}
+	}
+	return 0
 }
 
 func one(b bool) int64 {

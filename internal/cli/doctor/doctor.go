@@ -88,6 +88,9 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	if e.self.TLS != nil {
 		findings = append(findings, e.checkPeers(ctx)...)
 	}
+	if e.daemon != nil && e.daemon.Coordinator != "" {
+		findings = append(findings, e.checkSiteSettings(ctx))
+	}
 	wait.Wait()
 	return append(append(findings, hub), e.checkStorage(ctx)...)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/doctor"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -82,6 +83,10 @@ func (daemon) Manage(context.Context, inventory.Request, inventory.Caller) (inve
 	return inventory.Report{}, nil
 }
 
+func (daemon) AskFleet(context.Context, fleet.Request) (fleet.Report, error) {
+	return fleet.Report{}, nil
+}
+
 // start runs a daemon with the machine's settings as they are now.
 func (m *machine) start(change func(*status.Node)) {
 	d := daemon{status: status.Node{Site: m.Site, Listen: m.Listen, Version: version, Members: 1, Coordinator: m.Listen}}
@@ -106,7 +111,7 @@ func TestASoundMachinePassesEveryCheck(t *testing.T) {
 			t.Errorf("found %+v", f)
 		}
 	}
-	if want := "daemon, key, ports, seeds, members, site lima, version, hub, disk"; strings.Join(got, ", ") != want {
+	if want := "daemon, key, ports, seeds, members, site lima, version, alike, hub, disk"; strings.Join(got, ", ") != want {
 		t.Errorf("checked %q, want %s", got, want)
 	}
 }

@@ -141,6 +141,9 @@ func (c *Campaign) Status(now time.Time) Status {
 		st.Sites, st.Over = append(st.Sites, row), st.Over && over
 	}
 	st.sum()
+	if st.Over { // With many hosts, this is too much work to do at every update.
+		st.UnknownHosts = slices.DeleteFunc(slices.Clone(c.order.Hosts), st.has)
+	}
 	if st.Machines < c.terms.Expect && st.Elapsed <= c.terms.Patience {
 		st.Over = false // They may be booting.
 	}

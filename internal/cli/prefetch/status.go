@@ -15,6 +15,8 @@ type Status struct {
 	// Stragglers hold the order up, worst first. Unfinished are all that are not done.
 	Stragglers []Straggler `json:"stragglers"`
 	Unfinished []Straggler `json:"-"`
+	// UnknownHosts are the order's hosts that name no selected machine.
+	UnknownHosts []string `json:"unknown_hosts,omitempty"`
 	// Waiting says why no site has been heard from.
 	Waiting string        `json:"waiting,omitempty"`
 	Elapsed time.Duration `json:"-"`
@@ -62,7 +64,13 @@ func (st Status) Counted() bool {
 
 // Complete reports whether the machines are counted, enough, and all done.
 func (st Status) Complete() bool {
-	return st.Counted() && st.Machines >= st.Expect && st.Done == st.Machines
+	return st.Counted() && st.Machines >= st.Expect && st.Done == st.Machines && len(st.UnknownHosts) == 0
+}
+
+// has reports whether a host names any of the selected machines.
+func (st *Status) has(host string) bool {
+	named := func(m wire.Machine) bool { return wire.Hosts{host}.Match(m.Addr, m.Name) }
+	return slices.ContainsFunc(st.Sites, func(s Site) bool { return slices.ContainsFunc(s.machines, named) })
 }
 
 func (st *Status) sum() {

@@ -50,7 +50,7 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 type jobsSite struct{ *Coordinator }
 
 func newBoard(c *Coordinator) *jobs.Board {
-	cfg := jobs.Config{Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}}
+	cfg := jobs.Config{Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}, Inherited: c.cfg.Directory}
 	for _, s := range c.sites {
 		cfg.Others = append(cfg.Others, s.Name)
 	}
@@ -67,6 +67,17 @@ func (c jobsSite) Members() (members []jobs.Recipient) {
 	}
 	return members
 }
+
+func (c jobsSite) Successors() (links []wire.Link) {
+	for _, m := range c.replicas.candidates() {
+		if m.Link != nil {
+			links = append(links, m.Link)
+		}
+	}
+	return links
+}
+
+func (c jobsSite) Holdups() []wire.Holdup { return c.table.Holdups(c.now) }
 
 func (c jobsSite) Unsure() string { return c.roster.Blocked(c.now) }
 

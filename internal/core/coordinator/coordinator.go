@@ -52,6 +52,9 @@ type Config struct {
 	NoLending bool
 	DeadAfter time.Duration
 
+	// Directory is what earlier coordinators told this node of the machines' names.
+	Directory jobs.Directory
+
 	Dialer wire.Dialer
 	Rand   *rand.Rand
 	// WallTime, if set, converts the coordinator's time to the time of day.
@@ -173,7 +176,9 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.hub.Reached(now, from.Addr)
 	case *wire.NodeStatus:
 		c.board.ReceiveStatus(from.Addr, m)
-	case *wire.Order, *wire.Survey:
+	case *wire.CommandResult:
+		c.board.Result(from.Addr, m)
+	case *wire.Order, *wire.Survey, *wire.MachineQuery, *wire.Command:
 		c.board.Receive(now, link, m)
 	}
 }

@@ -26,7 +26,8 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 		if ours := c.lookups.Compare(now, link.Site(), link.Peer(), m); ours != nil && polled == nil {
 			link.Send(ours)
 		}
-	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary:
+	case *wire.Order, *wire.JobStatus, *wire.Survey, *wire.Summary,
+		*wire.MachineQuery, *wire.MachineList, *wire.Command, *wire.CommandResult:
 		c.board.Receive(now, link, m)
 	case *wire.CoordinatorInfo:
 		if polled != nil {

@@ -34,6 +34,8 @@ type Host interface {
 // Config is a job worker's settings.
 type Config struct {
 	Labels wire.Labels
+	// Build is the release of Kettle.
+	Build string
 	// Fingerprint is a hash that is keyed with the fleet key.
 	Fingerprint func(text string) [16]byte
 	Log         *slog.Logger
@@ -69,7 +71,7 @@ func (c *Worker) locked(f func(now time.Time)) {
 
 // Status carries out a job poll's orders, and describes the node. Only the loop calls it.
 func (c *Worker) Status(m *wire.JobPoll) *wire.NodeStatus {
-	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Received: c.host.Received()}
+	reply := &wire.NodeStatus{Name: c.name, Labels: c.cfg.Labels, Build: jobs.Clip(c.cfg.Build), Received: c.host.Received()}
 	c.locked(func(now time.Time) {
 		reply.Rates = status.Bytes{
 			Origin: c.origin.Read(now, reply.Received.Origin),

@@ -39,6 +39,16 @@ type Node struct {
 	// Diagnosis says, in a sentence, why pulls are no faster than they are.
 	Diagnosis string `json:"diagnosis,omitempty"`
 	Counts    Counts `json:"counts"`
+	// Holdups are the machines of the site that others are waiting for.
+	Holdups []Holdup `json:"holdups,omitempty"`
+}
+
+// Holdup is a machine that so many others are waiting for, and why.
+type Holdup struct {
+	Addr    string `json:"addr"`
+	Name    string `json:"name,omitempty"`
+	Why     string `json:"why"`
+	Waiting int    `json:"waiting"`
 }
 
 // Counts are a daemon's failures, evictions and waits since it started. Each is also the metric kettle_KEY_total, where

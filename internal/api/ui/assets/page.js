@@ -50,7 +50,8 @@ function render() {
   if (summaries.length > 0) renderFigures(summaries);
   renderFound(summaries, all);
   repeat($("#sites"), "site", Object.entries(fleet.sites), renderSite);
-  lines($("#warnings"), summaries.flatMap((s) => (s.warnings ?? []).map((w) => `${s.site}: ${w}`)));
+  lines($("#warnings"), summaries.flatMap((s) =>
+    [...(s.holdups ?? []).map(describeHoldup), ...(s.warnings ?? [])].map((w) => `${s.site}: ${w}`)));
   repeat($("#releases"), "release", open, renderRelease);
   repeat($("#history tbody"), "finished", finished, renderFinished);
   $("#history").hidden = finished.length === 0;
@@ -75,6 +76,10 @@ function renderFigures(summaries) {
     saved: size(saved),
     savedNote: saved ? `${percent(saved, saved + origin)} of all that machines received` : "nothing shared yet",
   });
+}
+
+function describeHoldup({ name, addr, waiting, why }) {
+  return `${name ? `${name} (${addr})` : addr} is holding up ${waiting} ${waiting === 1 ? "machine" : "machines"}: ${why}`;
 }
 
 function renderSite(card, [name, summary]) {

@@ -26,6 +26,8 @@ const (
 	lapse = 5 * time.Second
 	// maxViewers is how many nodes can watch a site at once.
 	maxViewers = 64
+	// reviewPause spaces the work that goes on while nobody watches.
+	reviewPause = time.Second
 )
 
 // period is the time between rounds. It grows with the site, so that the
@@ -45,6 +47,10 @@ type Site interface {
 	Fetching(f *availability.File) *bitset.BitSet
 	// Forward sends a message to another site's coordinator, if it answers.
 	Forward(site string, m wire.Message)
+	// Successors returns the sessions of the members that are next in line to coordinate.
+	Successors() []wire.Link
+	// Holdups returns the members that others are waiting for at this moment, the worst first.
+	Holdups() []wire.Holdup
 }
 
 // Recipient is a member that a board can poll.
@@ -61,6 +67,8 @@ type Config struct {
 	Others  []string
 	Tracker *availability.Tracker
 	Site    Site
+	// Inherited is what earlier coordinators told this node.
+	Inherited Directory
 }
 
 // Board is the coordinator's side of orders and surveys.
@@ -70,6 +78,11 @@ type Board struct {
 	outlines map[uint64]wire.Outline
 	orders   []*order
 	viewers  []*subscription
+	routes   map[uint64]*subscription // by the ID of a query or a command
+
+	directory map[wire.Addr]*listed
+	holdups   holdups
+	reviewed  time.Time // when those two last were
 
 	began   time.Time          // when the last round began
 	awaited map[wire.Addr]bool // the members that have yet to reply; nil between rounds
@@ -95,17 +108,32 @@ func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Co
 
 // NewBoard returns an empty board.
 func NewBoard(cfg Config) *Board {
-	return &Board{cfg: cfg, statuses: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{}}
+	b := &Board{
+		cfg: cfg, statuses: map[wire.Addr]*wire.NodeStatus{}, outlines: map[uint64]wire.Outline{},
+		routes: map[uint64]*subscription{}, directory: map[wire.Addr]*listed{},
+	}
+	for addr, info := range cfg.Inherited.machines {
+		b.directory[addr] = &listed{MachineInfo: info}
+	}
+	return b
 }
 
 // Receive takes a message from a member or from another site. It ignores those
-// that are not about orders or surveys.
+// that are not about orders, surveys or commands.
 func (b *Board) Receive(now time.Time, link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Order:
 		b.post(&order{*m, subscription{link, now}})
 	case *wire.Survey:
 		b.view(&subscription{link, now})
+	case *wire.MachineQuery:
+		b.query(now, link, m)
+	case *wire.Command:
+		b.command(now, link, m)
+	case *wire.MachineList:
+		b.passBack(link, m.ID, m.Site, m)
+	case *wire.CommandResult:
+		b.passBack(link, m.ID, m.Site, m)
 	case *wire.JobStatus:
 		if i := b.find(m.Order); i >= 0 && b.orders[i].local() && m.Site == link.Site() {
 			b.orders[i].link.Send(m)
@@ -158,6 +186,7 @@ func (b *Board) ReceiveStatus(from wire.Addr, node *wire.NodeStatus) {
 	kept := *node
 	kept.Outlines = nil
 	b.statuses[from] = &kept
+	b.enter(from, node)
 	delete(b.awaited, from)
 	for _, outline := range node.Outlines {
 		if _, asked := b.outlines[outline.ID]; asked {
@@ -174,6 +203,12 @@ func (b *Board) Forget(addr wire.Addr) {
 
 // Tick ends a round when all have answered or its time is up, and starts the next.
 func (b *Board) Tick(now time.Time) {
+	if now.Sub(b.reviewed) >= reviewPause && len(b.statuses) > 0 {
+		b.reviewed = now
+		maps.DeleteFunc(b.routes, func(_ uint64, s *subscription) bool { return now.Sub(s.renewed) > lapse })
+		b.reviewDirectory(now)
+		b.reviewHoldups(now)
+	}
 	due := now.Sub(b.began) >= period(len(b.statuses))
 	if b.awaited != nil && (due || len(b.awaited) == 0) {
 		b.awaited = nil
@@ -209,8 +244,10 @@ func (b *Board) poll(recipients []Recipient) {
 		}
 		poll := &wire.JobPoll{Survey: len(b.viewers) > 0, Outline: b.lacking(node, asked)}
 		for _, o := range b.orders {
-			if o.covers(b.cfg.Name) && o.Selector.Match(node.Labels) {
-				poll.Orders = append(poll.Orders, o.Order)
+			if o.covers(b.cfg.Name) && o.Selects(m.Addr, node) {
+				own := o.Order
+				own.Hosts = nil // The list may be as long as the site, and the member has no use for it.
+				poll.Orders = append(poll.Orders, own)
 			}
 		}
 		if poll.Survey || len(poll.Orders) > 0 {
@@ -256,8 +293,12 @@ func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 	for _, m := range recipients {
 		node := b.statuses[m.Addr]
 		if node == nil {
-			t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Progress: wire.Progress{Phase: wire.Unknown}})
-		} else if o.Selector.Match(node.Labels) {
+			name := b.name(m.Addr)
+			if len(o.Hosts) == 0 || name == "" || o.Hosts.Match(m.Addr, name) {
+				unknown := wire.Machine{Addr: m.Addr, Name: name, Progress: wire.Progress{Phase: wire.Unknown}}
+				t.Machines = append(t.Machines, unknown)
+			}
+		} else if o.Selects(m.Addr, node) {
 			var job wire.Job
 			if i := slices.IndexFunc(node.Jobs, func(j wire.Job) bool { return j.ID == o.ID }); i >= 0 {
 				job = node.Jobs[i]

@@ -79,6 +79,8 @@ func (s *site) Members() (recipients []jobs.Recipient) {
 	return recipients
 }
 
+func (*site) Successors() []wire.Link                      { return nil }
+func (*site) Holdups() []wire.Holdup                       { return nil }
 func (*site) Unsure() string                               { return "" }
 func (*site) Warnings() []string                           { return nil }
 func (s *site) Fetching(*availability.File) *bitset.BitSet { return s.fetching }

@@ -21,14 +21,14 @@ type participants struct {
 }
 
 func (b *Board) summary(recipients []Recipient) *wire.Summary {
-	s := &wire.Summary{Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others}
+	s := &wire.Summary{Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others, Holdups: b.holdups.named}
 	for _, warning := range b.cfg.Site.Warnings() {
 		s.Warnings = append(s.Warnings, Clip(warning))
 	}
 	byRelease := map[uint64]*participants{}
 	for place, m := range recipients {
 		node := cmp.Or(b.statuses[m.Addr], &wire.NodeStatus{})
-		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: node.Name})))
+		s.Machines = append(s.Machines, Clip(Name(wire.Machine{Addr: m.Addr, Name: b.name(m.Addr)})))
 		s.Received = s.Received.Plus(node.Received)
 		if m.Link == nil {
 			s.Silent = append(s.Silent, place)

@@ -1,0 +1,53 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// checkSiteSettings compares the settings that a site's machines should share. Most are applied by whichever machine
+// coordinates, so a difference shows only after a takeover.
+func (e *exam) checkSiteSettings(ctx context.Context) Finding {
+	ctx, cancel := context.WithTimeout(ctx, 4*patience)
+	defer cancel()
+	request := fleet.Request{Selection: fleet.Selection{Sites: []string{e.daemon.Site}}, Patience: patience}
+	report, err := local.Client{Data: e.Data}.AskFleet(ctx, request)
+	if err != nil {
+		return find("alike", Warning, "the site's settings could not be compared: %v", err)
+	}
+	return compareSettings(report.Machines)
+}
+
+func compareSettings(machines []fleet.Machine) Finding {
+	users := map[string]map[string][]wire.Addr{} // by setting and value
+	compared := 0
+	for _, m := range machines {
+		compared += min(len(m.Settings), 1)
+		for setting, value := range m.Settings {
+			if users[setting] == nil {
+				users[setting] = map[string][]wire.Addr{}
+			}
+			users[setting][value] = append(users[setting][value], m.Addr)
+		}
+	}
+	maps.DeleteFunc(users, func(_ string, values map[string][]wire.Addr) bool { return len(values) == 1 })
+	if len(users) == 0 {
+		return find("alike", OK, "the site's shared settings are the same on the %d that answered", compared)
+	}
+	f := find("alike", Warning, "some settings differ within the site; give every machine the same, since any may coordinate")
+	for _, setting := range slices.Sorted(maps.Keys(users)) {
+		values := users[setting]
+		commonestFirst := func(a, b string) int { return cmp.Or(len(values[b])-len(values[a]), cmp.Compare(a, b)) }
+		for _, value := range slices.SortedFunc(maps.Keys(values), commonestFirst) {
+			f.Message += fmt.Sprintf("\n--%s is %s on %s", setting, value, name(values[value]))
+		}
+	}
+	return f
+}

@@ -1,0 +1,78 @@
+package lease
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Holdups returns the members that others are waiting for at this moment, those with the most waiters first. It only
+// explains: no decision depends on it. A member that is slow or silent is not listed while others can do without it.
+func (t *Table) Holdups(now time.Time) []wire.Holdup {
+	found := map[wire.Addr]wire.Holdup{}
+	for _, f := range t.cfg.Tracker.Wanted() {
+		t.findHoldups(now, f, func(m *availability.Member, pieces *bitset.BitSet, why string) {
+			if waiting := waitingFor(f, m, pieces); waiting > found[m.Addr].Waiting {
+				found[m.Addr] = wire.Holdup{Addr: m.Addr, Why: why, Waiting: waiting}
+			}
+		})
+	}
+	return slices.SortedFunc(maps.Values(found), func(a, b wire.Holdup) int {
+		return cmp.Or(cmp.Compare(b.Waiting, a.Waiting), a.Addr.Compare(b.Addr))
+	})
+}
+
+// findHoldups calls blame for each member that some pieces of a file depend on, and that does not deliver them.
+func (t *Table) findHoldups(now time.Time, f *availability.File,
+	blame func(m *availability.Member, pieces *bitset.BitSet, why string),
+) {
+	tally := f.Tally()
+	absent := f.All().Difference(tally.Once)
+	absent.InPlaceDifference(t.leases.pieces(f, func(l *lease) bool { return l.brings() && !l.lapsed }))
+	for _, l := range t.leases {
+		if l.Key == f.Key && l.lapsed && !l.to.Present() {
+			blame(l.to, f.Run(l.First, l.Count).Intersection(absent), "it fell silent while it was fetching pieces for the site")
+		}
+	}
+	u := judgeUploaders(tally.Wanters, t.origin.Throughput()/int64(t.origin.Slots()))
+	slow := func(m *availability.Member) bool { return u.weak(m) || t.fetchers.deprioritised(now, m) }
+	stuck := heldOnlyBy(f, slow)
+	for _, h := range f.Holdings {
+		switch m := h.Member; {
+		case !m.Present() && h.State == wire.Unproven:
+			blame(m, absent, "it is silent, and may store pieces that no other machine has")
+		case !m.Present():
+			blame(m, h.Held().Intersection(absent), "it is silent, and holds pieces that no other machine has")
+		case !h.Usable():
+		case h.State == wire.Unproven:
+			blame(m, absent, "it has not finished opening its stored copy; its disk may be slow or frozen")
+		case stuck.None() || !slow(m):
+		case u.weak(m):
+			blame(m, h.Held().Intersection(stuck), fmt.Sprintf("it uploads at only %s/s, and no faster machine has some "+
+				"of its pieces", humanize.IBytes(uint64(m.Uplink))))
+		default:
+			blame(m, h.Held().Intersection(stuck), "it is slow to pass on pieces that it fetched; check its uplink and its disk")
+		}
+	}
+}
+
+// waitingFor counts the members, other than one, that want a file and lack any of some pieces.
+func waitingFor(f *availability.File, other *availability.Member, pieces *bitset.BitSet) (count int) {
+	if pieces.None() {
+		return 0
+	}
+	for _, h := range f.Tally().Wanters {
+		if h.Member != other && pieces.DifferenceCardinality(h.Held()) > 0 {
+			count++
+		}
+	}
+	return count
+}

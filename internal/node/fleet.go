@@ -1,0 +1,99 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	coordjobs "github.com/kettle-swarm/kettle/internal/core/coordinator/jobs"
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// fleetEnds is the node's part in commands to the fleet, and what it has heard of holdups. The loop owns it, except for
+// the issuer.
+type fleetEnds struct {
+	issuer    *fleet.Issuer
+	responder *fleet.Responder
+
+	holdups   []wire.Holdup
+	holdupsAt time.Time
+}
+
+func newFleetEnds(n *Node) *fleetEnds {
+	post := func(m wire.Message) { n.loop.Post(func() { n.core.Send(m) }) }
+	return &fleetEnds{issuer: fleet.NewIssuer(n.cfg.Site, post), responder: fleet.NewResponder(n.loop.Loop, n, post)}
+}
+
+// heard implements core.Config.Operations.
+func (f *fleetEnds) heard(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Command:
+		f.responder.Obey(m)
+	case *wire.MachineList:
+		f.issuer.Heard(m.ID, m)
+	case *wire.CommandResult:
+		f.issuer.Heard(m.ID, m)
+	case *wire.Holdups:
+		f.holdups = m.Machines
+		f.holdupsAt = time.Now()
+	}
+}
+
+func (f *fleetEnds) currentHoldups() (holdups []status.Holdup) {
+	if time.Since(f.holdupsAt) > coordjobs.HoldupLife {
+		return nil
+	}
+	for _, h := range f.holdups {
+		holdups = append(holdups, status.Holdup{Addr: h.Addr.String(), Name: h.Name, Why: h.Why, Waiting: h.Waiting})
+	}
+	return holdups
+}
+
+// AskFleet is [fleet.Issuer.Do].
+func (n *Node) AskFleet(ctx context.Context, r fleet.Request) (fleet.Report, error) {
+	return n.fleet.issuer.Do(ctx, r)
+}
+
+// SharedSettings implements fleet.Host. They are the settings that apply to the whole site while this node coordinates
+// it, and the keys. Any local user may see them.
+func (n *Node) SharedSettings() map[string]string {
+	cfg := n.reloaded.Load()
+	rate := func(bytes int64) string {
+		if bytes == 0 {
+			return "none"
+		}
+		return humanize.Comma(bytes) + " B/s"
+	}
+	splitWait := cmp.Or(cfg.SplitWait, membership.DefaultSplitWait).String()
+	if cfg.SplitWait == math.MaxInt64 {
+		splitWait = "forever"
+	}
+	var keys []string
+	for _, key := range append([]auth.Key{cfg.Key}, cfg.OldKeys...) {
+		id := key.Fingerprint("key\n") // No token has a line break.
+		keys = append(keys, hex.EncodeToString(id[:4]))
+	}
+	return map[string]string{
+		"origin-rate":      rate(cfg.OriginRate),
+		"wan-rate":         rate(cfg.WANRate),
+		"no-lending":       strconv.FormatBool(cfg.NoLending),
+		"dead-after":       cmp.Or(cfg.DeadAfter, membership.DefaultDeadAfter).String(),
+		"split-wait":       splitWait,
+		"restart-grace":    cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace).String(),
+		"bootstrap-expect": strconv.Itoa(cfg.BootstrapExpect),
+		"remote":           cmp.Or(strings.Join(slices.Sorted(maps.Keys(cfg.Remotes)), ", "), "none"),
+		"key-file":         strings.Join(keys, ", "),
+	}
+}

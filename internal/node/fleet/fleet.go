@@ -1,0 +1,110 @@
+// Package fleet lets one machine list the others, ask how they are, and manage their stores.
+//
+// An Issuer gets each site's list of machines from its coordinator, chooses among them, and sends the chosen a command
+// through the coordinators. A Responder on each machine carries it out once. Nobody but the issuer keeps track, so a
+// command survives a change of coordinator.
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Selection chooses the machines that meet all of its parts. The zero value chooses every machine.
+type Selection struct {
+	Sites    []string      `json:"sites,omitempty"`
+	Selector wire.Selector `json:"selector,omitempty"`
+	Hosts    wire.Hosts    `json:"hosts,omitempty"`
+}
+
+// Any reports whether the selection says anything.
+func (s Selection) Any() bool { return len(s.Sites)+len(s.Selector)+len(s.Hosts) > 0 }
+
+// Check reports the first part that is misspelt.
+func (s Selection) Check() error {
+	if err := s.Selector.Check(); err != nil {
+		return err
+	}
+	return s.Hosts.Check()
+}
+
+func (s Selection) covers(site string) bool {
+	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)
+}
+
+// match reports whether a machine is chosen. Labels cannot rule out one that has not said what its labels are.
+func (s Selection) match(m wire.MachineInfo) bool {
+	return (len(s.Hosts) == 0 || s.Hosts.Match(m.Addr, m.Name)) && (undescribed(m) || s.Selector.Match(m.Labels))
+}
+
+func undescribed(m wire.MachineInfo) bool { return m.Name == "" && m.Build == "" }
+
+// Request is what to ask of which machines.
+type Request struct {
+	Selection Selection `json:"selection"`
+	// Manage is an action on each machine's store. Without one, the machines describe themselves.
+	Manage *inventory.Request `json:"manage,omitempty"`
+	// Patience is how long to wait for a site's list, and then for the next answer from a machine.
+	Patience time.Duration `json:"patience"`
+}
+
+// Report is the outcome of a Request.
+type Report struct {
+	// Machines are in order of site and address.
+	Machines []Machine `json:"machines"`
+	// Unlisted says, for each site whose machines may be missing, why that is.
+	Unlisted map[string]string `json:"unlisted_sites,omitempty"`
+}
+
+// State says whether a machine answered.
+type State string
+
+// The states.
+const (
+	Up State = "up"
+	// Silent machines are in their site's roster, and did not answer.
+	Silent State = "silent"
+	// Gone machines have left their site, or been given up for dead, within the last day.
+	Gone State = "gone"
+	// Outdated machines are in touch with their site, and run a release that takes no commands.
+	Outdated State = "outdated"
+)
+
+// Machine is one machine's part of a Report.
+type Machine struct {
+	Site        string      `json:"site"`
+	Name        string      `json:"name"`
+	Addr        wire.Addr   `json:"addr"`
+	Labels      wire.Labels `json:"labels"`
+	Build       string      `json:"build"`
+	Coordinator bool        `json:"coordinator"`
+	State       State       `json:"state"`
+	// Holdup says why other machines are waiting for this one, if they are.
+	Holdup string `json:"holdup,omitempty"`
+	Answer
+}
+
+// Answer is what a machine says. It is the body of a wire.CommandResult, as JSON.
+type Answer struct {
+	// Problem is why the machine is not ready, or why the action failed there.
+	Problem *errcode.Error `json:"problem,omitempty"`
+
+	// Usage and Settings describe the machine. Settings are those that all machines of a site should share.
+	Usage    *inventory.Usage  `json:"usage,omitempty"`
+	Settings map[string]string `json:"settings,omitempty"`
+
+	// Store is the outcome of an action. Missing are the names that mean nothing on this machine, and Omitted counts the
+	// releases that were too many to send.
+	Store   *inventory.Report `json:"store,omitempty"`
+	Missing []string          `json:"missing,omitempty"`
+	Omitted int               `json:"omitted,omitempty"`
+}
+
+// command is the body of a wire.Command, as JSON.
+type command struct {
+	Manage *inventory.Request `json:"manage,omitempty"`
+}

@@ -1,0 +1,259 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// repeatPause is how long a query or a command goes unanswered before it is sent again.
+	repeatPause = time.Second
+	// backlog is how many answers can wait for one request. Any more are dropped, and asked for again.
+	backlog = 1024
+)
+
+// Issuer sends requests to the fleet. It is safe for concurrent use.
+type Issuer struct {
+	home string
+	send func(wire.Message)
+
+	mu      sync.Mutex
+	inboxes map[uint64]chan wire.Message
+}
+
+// NewIssuer returns the issuer of a node in the site named home. Send passes a message to the coordinator, or drops it.
+func NewIssuer(home string, send func(wire.Message)) *Issuer {
+	return &Issuer{home: home, send: send, inboxes: map[uint64]chan wire.Message{}}
+}
+
+// Heard takes a MachineList or a CommandResult for the request of that ID. It does not block.
+func (i *Issuer) Heard(id uint64, m wire.Message) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	select {
+	case i.inboxes[id] <- m:
+	default:
+	}
+}
+
+// exchange is one request under way. It belongs to the goroutine that called Do.
+type exchange struct {
+	*Issuer
+	Request
+	id    uint64
+	inbox chan wire.Message
+}
+
+// Do carries a request out. If it fails with a mistake in the selection, no machine has been sent anything.
+func (i *Issuer) Do(ctx context.Context, r Request) (Report, error) {
+	if err := r.Selection.Check(); err != nil {
+		return Report{}, err
+	}
+	body, err := json.Marshal(command{Manage: r.Manage})
+	if err != nil || len(body) > wire.MaxCommand {
+		return Report{}, errcode.New(errcode.Invalid, "that is too many names for one command; give fewer at a time")
+	}
+	x := &exchange{Issuer: i, Request: r, id: rand.Uint64() | 1, inbox: make(chan wire.Message, backlog)}
+	i.mu.Lock()
+	i.inboxes[x.id] = x.inbox
+	i.mu.Unlock()
+	defer func() {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		delete(i.inboxes, x.id)
+	}()
+	lists, err := x.gatherLists(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	report, err := x.choose(lists)
+	if err != nil {
+		return Report{}, err
+	}
+	return report, x.ask(ctx, report.Machines, body)
+}
+
+// gatherLists returns the latest list of each site that has answered. It stops early once all that matter are certain.
+func (x *exchange) gatherLists(ctx context.Context) (map[string]*wire.MachineList, error) {
+	lists := map[string]*wire.MachineList{}
+	deadline := time.After(x.Patience)
+	repeat := time.NewTicker(repeatPause)
+	defer repeat.Stop()
+	x.send(&wire.MachineQuery{ID: x.id})
+	for lists[x.home] == nil || len(x.unlisted(lists)) > 0 {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-repeat.C:
+			x.send(&wire.MachineQuery{ID: x.id})
+		case m := <-x.inbox:
+			if list, ok := m.(*wire.MachineList); ok {
+				lists[list.Site] = list
+			}
+		case <-deadline:
+			if lists[x.home] == nil {
+				return nil, errcode.New(errcode.Unavailable, "site %s has no coordinator that answers, or its coordinator "+
+					"runs a kettle that is too old for this; see `kettle status`", x.home)
+			}
+			return lists, nil
+		}
+	}
+	return lists, nil
+}
+
+func (x *exchange) sites(lists map[string]*wire.MachineList) []string {
+	return slices.Sorted(slices.Values(append([]string{x.home}, lists[x.home].Others...)))
+}
+
+// unlisted says why each selected site that lacks a certain list does so.
+func (x *exchange) unlisted(lists map[string]*wire.MachineList) map[string]string {
+	why := map[string]string{}
+	for _, site := range x.sites(lists) {
+		switch list := lists[site]; {
+		case !x.Selection.covers(site):
+		case list == nil:
+			why[site] = "its coordinator does not answer, or runs a kettle that is too old for this"
+		case list.Unsure != "":
+			why[site] = list.Unsure
+		}
+	}
+	return why
+}
+
+// choose returns a report of the selected machines. Those that can be asked are Up, and have no answer yet.
+func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
+	sites := x.sites(lists)
+	for _, site := range x.Selection.Sites {
+		if !slices.Contains(sites, site) {
+			return Report{}, errcode.New(errcode.Invalid,
+				"there is no site %q; this one knows of %s, and learns of others from --remote", site, strings.Join(sites, ", "))
+		}
+	}
+	report := Report{Machines: []Machine{}, Unlisted: x.unlisted(lists)}
+	for _, site := range sites {
+		if list := lists[site]; list != nil && x.Selection.covers(site) {
+			for _, m := range list.Machines {
+				// A machine that is gone is no longer part of its site, unless the operator asks for it by name.
+				if x.Selection.match(m) && (!m.Gone || x.Manage == nil || len(x.Selection.Hosts) > 0) {
+					report.Machines = append(report.Machines, describe(list, m))
+				}
+			}
+		}
+	}
+	slices.SortFunc(report.Machines, func(a, b Machine) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), a.Addr.Compare(b.Addr))
+	})
+	for _, host := range x.Selection.Hosts {
+		named := func(m Machine) bool { return wire.Hosts{host}.Match(m.Addr, m.Name) }
+		if len(report.Unlisted) == 0 && !slices.ContainsFunc(report.Machines, named) {
+			return Report{}, errcode.New(errcode.Invalid, "no selected machine is called %s; `kettle nodes` lists them", host)
+		}
+	}
+	return report, nil
+}
+
+func describe(list *wire.MachineList, info wire.MachineInfo) Machine {
+	m := Machine{
+		Site: list.Site, Name: info.Name, Addr: info.Addr, Labels: append(wire.Labels{}, info.Labels...), Build: info.Build,
+		Coordinator: info.Addr == list.Coordinator, State: Up,
+	}
+	switch {
+	case info.Gone:
+		m.State = Gone
+	case info.Silent || undescribed(info):
+		m.State = Silent
+	case info.Build == "":
+		m.State = Outdated
+	}
+	for _, h := range list.Holdups {
+		if h.Addr == m.Addr {
+			m.Holdup = h.Why
+		}
+	}
+	return m
+}
+
+// recipient is a machine that has yet to answer.
+type recipient struct {
+	*Machine
+	asked time.Time
+}
+
+// ask sends the command to the machines that are up, and fills in their answers. Those that give none become Silent.
+func (x *exchange) ask(ctx context.Context, machines []Machine, body []byte) error {
+	pending := map[string]map[wire.Addr]*recipient{} // by site
+	for i := range machines {
+		if m := &machines[i]; m.State == Up {
+			if pending[m.Site] == nil {
+				pending[m.Site] = map[wire.Addr]*recipient{}
+			}
+			m.State = Silent
+			pending[m.Site][m.Addr] = &recipient{Machine: m}
+		}
+	}
+	deadline := time.NewTimer(x.Patience)
+	defer deadline.Stop()
+	repeat := time.NewTicker(repeatPause / 4)
+	defer repeat.Stop()
+	for len(pending) > 0 {
+		for site, recipients := range pending {
+			if to := due(time.Now(), recipients); len(to) > 0 {
+				x.send(&wire.Command{ID: x.id, Site: site, To: to, Body: body})
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-deadline.C:
+			return nil
+		case <-repeat.C:
+		case m := <-x.inbox:
+			result, ok := m.(*wire.CommandResult)
+			if !ok || pending[result.Site][result.From] == nil {
+				continue
+			}
+			pending[result.Site][result.From].take(result.Body)
+			delete(pending[result.Site], result.From)
+			if len(pending[result.Site]) == 0 {
+				delete(pending, result.Site)
+			}
+			deadline.Reset(x.Patience)
+		}
+	}
+	return nil
+}
+
+func (r *recipient) take(body []byte) {
+	r.State = Up
+	if err := json.Unmarshal(body, &r.Answer); err != nil {
+		r.Answer = Answer{Problem: errcode.New(errcode.Invalid, "its answer cannot be read: %v", err)}
+	}
+}
+
+// due returns the machines of a site to ask now, and marks them as asked. Answers share the coordinator's sessions with
+// heartbeats and leases, so only a few are outstanding at a time. Those that have waited longest go first.
+func due(now time.Time, recipients map[wire.Addr]*recipient) (to []wire.Addr) {
+	waiting := slices.DeleteFunc(slices.Collect(maps.Values(recipients)), func(r *recipient) bool {
+		return now.Sub(r.asked) < repeatPause
+	})
+	room := wire.MaxRecipients - (len(recipients) - len(waiting))
+	if room < min(len(waiting), wire.MaxRecipients/2) { // Each message costs the coordinator a pass over its roster.
+		return nil
+	}
+	slices.SortFunc(waiting, func(a, b *recipient) int { return a.asked.Compare(b.asked) })
+	for _, r := range waiting[:min(room, len(waiting))] {
+		r.asked = now
+		to = append(to, r.Addr)
+	}
+	return to
+}

@@ -1,0 +1,171 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+const (
+	// resultLife is how long a result is kept after its issuer last asked for it.
+	resultLife = time.Minute
+	// maxResults bounds the commands that are running or remembered. Any more wait for their issuers to repeat them.
+	maxResults = 256
+	// maxReleases is how many releases a machine describes in one answer.
+	maxReleases = 500
+	// readyPatience is how long the machine's disk gets to show that it works.
+	readyPatience = 2 * time.Second
+)
+
+// Host is the node that a responder answers for.
+type Host interface {
+	Ready(ctx context.Context) error
+	Usage() (inventory.Usage, error)
+	Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error)
+	// SharedSettings returns the settings that all machines of a site should have alike.
+	SharedSettings() map[string]string
+}
+
+// Responder carries out the commands that reach a node. The loop owns it.
+type Responder struct {
+	loop    *loop.Loop
+	host    Host
+	send    func(wire.Message)
+	results map[uint64]*result
+}
+
+// result is a command's answer. It has no body while the command runs.
+type result struct {
+	body   []byte
+	expiry *time.Timer
+}
+
+// NewResponder returns a responder that passes its results to the coordinator with send, which must not be called on
+// the loop.
+func NewResponder(l *loop.Loop, host Host, send func(wire.Message)) *Responder {
+	return &Responder{loop: l, host: host, send: send, results: map[uint64]*result{}}
+}
+
+// Obey starts a command, or sends its result again. Only the loop calls it.
+func (r *Responder) Obey(c *wire.Command) {
+	if known := r.results[c.ID]; known != nil {
+		if known.body != nil {
+			known.expiry.Reset(resultLife)
+			again := &wire.CommandResult{ID: c.ID, Body: known.body}
+			r.loop.Work(func() { r.send(again) })
+		}
+		return
+	}
+	if len(r.results) == maxResults {
+		return
+	}
+	started := &result{}
+	r.results[c.ID] = started
+	r.loop.Work(func() {
+		answer := r.answer(r.loop.Context(), c.Body)
+		body := encode(answer)
+		r.send(&wire.CommandResult{ID: c.ID, Body: body})
+		r.loop.Post(func() {
+			if answer.Store == nil { // A description or a failure is better made afresh, should it be asked for again.
+				delete(r.results, c.ID)
+				return
+			}
+			started.body = body
+			started.expiry = time.AfterFunc(resultLife, func() { r.loop.Post(func() { delete(r.results, c.ID) }) })
+		})
+	})
+}
+
+func encode(answer Answer) []byte {
+	body, err := json.Marshal(answer)
+	if err != nil || len(body) > wire.MaxResult {
+		return encode(Answer{Problem: errcode.New(errcode.Invalid, "the answer is too long to send; name fewer releases")})
+	}
+	return body
+}
+
+func (r *Responder) answer(ctx context.Context, body []byte) Answer {
+	var c command
+	if err := json.Unmarshal(body, &c); err != nil {
+		return Answer{Problem: errcode.New(errcode.Invalid, "this daemon does not understand the command; upgrade it")}
+	}
+	if c.Manage == nil {
+		return r.describe(ctx)
+	}
+	answer, err := r.manage(ctx, *c.Manage)
+	if err != nil {
+		return Answer{Problem: errcode.From(err)}
+	}
+	return answer
+}
+
+func (r *Responder) describe(ctx context.Context) Answer {
+	answer := Answer{Settings: r.host.SharedSettings()}
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	if err := r.host.Ready(ctx); err != nil {
+		answer.Problem = errcode.New(errcode.Unavailable, "%v", err)
+	}
+	if ctx.Err() != nil { // The disk may be frozen, and asking for its free space could then block.
+		return answer
+	}
+	if usage, err := r.host.Usage(); err == nil {
+		answer.Usage = &usage
+	}
+	return answer
+}
+
+// manage acts on those of the names that the machine has. An operator of another machine may remove or pin a private
+// release by its name, but is told no private names and no user's folders.
+func (r *Responder) manage(ctx context.Context, request inventory.Request) (answer Answer, err error) {
+	allowed := []inventory.Action{inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin}
+	if !slices.Contains(allowed, request.Action) {
+		return answer, errcode.New(errcode.Invalid, "`kettle %s` must be run on the machine itself", request.Action)
+	}
+	const nobody = -1
+	caller := inventory.Caller{UID: nobody, Operator: len(request.Names) > 0}
+	names := request.Names
+	request.Names = nil
+	for _, name := range names {
+		switch _, err := r.host.Manage(ctx, inventory.Request{Action: inventory.List, Names: []string{name}}, caller); {
+		case errcode.Is(err, errcode.FileNotFound):
+			answer.Missing = append(answer.Missing, name)
+		case err != nil:
+			return answer, err
+		default:
+			request.Names = append(request.Names, name)
+		}
+	}
+	answer.Store = &inventory.Report{Releases: []inventory.Summary{}}
+	if len(names) > 0 && len(request.Names) == 0 {
+		return answer, nil
+	}
+	report, err := r.host.Manage(ctx, request, caller)
+	if err != nil {
+		return answer, err
+	}
+	releases := report.Releases[:min(len(report.Releases), maxReleases)]
+	answer.Omitted = len(report.Releases) - len(releases)
+	report.Releases = []inventory.Summary{}
+	for _, s := range releases {
+		s.Deliveries = nil
+		if s.Private && !slices.ContainsFunc(names, func(name string) bool { return spells(name, s.Name) }) {
+			s.Title = inventory.Title{Name: "(private)", Private: true}
+		}
+		report.Releases = append(report.Releases, s)
+	}
+	answer.Store = &report
+	return answer, nil
+}
+
+// spells reports whether an operator's argument has a release's name in it, and not only the start of a hash.
+func spells(argument, name string) bool {
+	return argument == name || strings.HasPrefix(argument, name+"@")
+}
