@@ -21,7 +21,7 @@ release would still begin in another site.
 than that wait. It is worse, too: the pull gets a remembered commit although the hub is well. The third design comes to this if its probes
 are never answered. So crippled, it took 12.7 MB of a release from the other site, 3 s after a hub with a delay of 300 ms had come back.
 
-**A probe** keeps the memory true. `route.Contact` holds one fact: since when the hub has owed an answer. A lookup or a failed lease starts
+**A probe** keeps the memory true. `uplink.Contact` holds one fact: since when the hub has owed an answer. A lookup or a failed lease starts
 that clock, any answer stops it, and while it runs the members take turns to send a `HEAD`, one a second. After 6 s, the same wait that a
 lookup had, the hub is out of reach. Questions then wait a quarter of a second, and releases start in the state that overdue leases
 already led to. So leases on the origin go out as before, under the same accounts, and the first to deliver ends the imports.

@@ -27,7 +27,7 @@ in its own `--join` never founds.
 
 So the site looks harder. The old design had two weak points. Only the coordinator looked, and it is often the node in trouble.
 And being found taught the seed nothing until it had enrolled and had a beat. Now whoever meets a gathering node sends it the
-roster, and from then on the majority rule does the rest. That replaced the roster in `Enrol`. In the schedules that I read of
+roster, and from then on the majority rule does the rest. That replaced the roster in `Join`. In the schedules that I read of
 those that are left, the cut mostly begins within a quarter of a second of the seed's start, before anyone has reached it.
 
 I had two things wrong. I first saved the roster at once only when it had doubled, reasoning about majorities; but a node also

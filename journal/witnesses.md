@@ -11,7 +11,7 @@ were the new check's own mistake, which forgot that a wrong piece has to be repl
 Most of the rest had one cause. A coordinator trusted its accounts if a majority was present, on the argument
 that any two majorities share a member who would know of a later term. But the shared member may have
 restarted and forgotten, or the other side may have counted it out. Three special cases patched this in three
-places. They are now one rule, in `site/term.go`: after a takeover, a freeze or a lost majority, only nodes
+places. They are now one rule (today in `membership/coverage.go`): after a takeover, a freeze or a lost majority, only nodes
 that ran throughout count, against the roster as it was. Saving terms on disk was the other way. It was not
 built: it would put a sync in the path of leases, and a wiped disk would still need this rule.
 
