@@ -37,3 +37,10 @@ sent on a change and every three seconds while there are any.
 Being the only holder of a piece is not enough to be named: that would blame a healthy holder whenever the one machine that wants
 the file downloads slowly. A machine is named when pieces depend on it *and* the lease table has its own reason to doubt it, for
 two seconds in a row. No decision depends on the result, so a wrong name costs no bytes.
+
+## What is new in an organisation
+
+The simplest rule is to prefetch whichever repository changes. But owners edit the READMEs of old models all the time, and each
+edit would put 140 GB on every machine. Going by the date of creation alone fails the other way, since releases are often
+uploaded in private weeks ahead. So a repository is new when it *appears* in the list, and has changed within 30 days. The list
+has each repository's commit, so following costs one request a look for each page of it, however many are followed.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	_ "embed"
 	"fmt"
@@ -21,22 +22,43 @@ var demoScenario []byte
 func newDemoCommand() *cobra.Command {
 	var kettle string
 	var overrides []string
+	var pause bool
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a release reach a few dozen nodes in three sites",
 		Long: `Demo builds Kettle, starts a stand-in hub and real nodes on loopback, and shows a
-release reaching all of them. It needs no root, and leaves nothing behind.`,
+release reaching all of them. It says where the nodes serve their live page.
+It needs no root, and leaves nothing behind.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return runDemo(cmd.Context(), kettle, overrides, cmd.OutOrStdout())
+			var keys io.Reader
+			if pause {
+				keys = cmd.InOrStdin()
+			}
+			return runDemo(cmd.Context(), kettle, overrides, keys, cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&kettle, "kettle", "", "the kettle `BINARY` (default: build ./cmd/kettle)")
 	cmd.Flags().StringArrayVar(&overrides, "set", nil, "override `KEY=VALUE` in the demo's scenario, as for run")
+	cmd.Flags().BoolVar(&pause, "pause", false, "wait for Enter before and after the release, to leave time for the page")
 	return cmd
 }
 
-func runDemo(ctx context.Context, kettle string, overrides []string, stdout io.Writer) error {
+// awaitEnter returns once a line has been typed, the input has ended, or ctx has.
+func awaitEnter(ctx context.Context, keys io.Reader) {
+	typed := make(chan struct{})
+	go func() { // A read cannot be interrupted, and the process ends soon after ctx does.
+		defer close(typed)
+		bufio.NewScanner(keys).Scan()
+	}()
+	select {
+	case <-typed:
+	case <-ctx.Done():
+	}
+}
+
+// runDemo waits for Enter before and after the release, unless keys is nil.
+func runDemo(ctx context.Context, kettle string, overrides []string, keys io.Reader, stdout io.Writer) error {
 	s, err := scenario.Parse("demo", demoScenario, overrides...)
 	if err != nil {
 		return err
@@ -49,7 +71,24 @@ func runDemo(ctx context.Context, kettle string, overrides []string, stdout io.W
 	if kettle == "" {
 		view.Say("building kettle")
 	}
-	h, err := runner.Run(ctx, plan, runner.Options{Client: &client.Kettle{Binary: kettle}, Say: view.Say, Watch: view.Watch})
+	options := runner.Options{Client: &client.Kettle{Binary: kettle}, Say: view.Say, Watch: view.Watch}
+	options.Ready = func(nodes []client.Node) {
+		advice := "--pause leaves more time for it"
+		if keys != nil {
+			advice = "press Enter to start the release"
+		}
+		_, _ = fmt.Fprintf(stdout, "The live page is at http://%s/ (%s)\n", client.Endpoint(nodes[0]), advice)
+		if keys != nil {
+			awaitEnter(ctx, keys)
+		}
+	}
+	if keys != nil {
+		options.Done = func([]client.Node) {
+			view.Say("press Enter to stop the nodes")
+			awaitEnter(ctx, keys)
+		}
+	}
+	h, err := runner.Run(ctx, plan, options)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
@@ -27,6 +28,7 @@ type prefetchOptions struct {
 	filter                      source.Filter
 	expect                      int
 	timeout, patience, interval time.Duration
+	since                       config.Age
 }
 
 func newPrefetchCommand() *cobra.Command {
@@ -42,12 +44,16 @@ durable. Otherwise the machines that do not are listed, and the code is 5 if
 trying again may help, else 1. Interrupting the command stops the machines, and
 running it again resumes them.
 
+With --follow, the target may also be an organisation, as ORG/ or 'ORG/NAME-*'.
+Each repository that appears there is prefetched, and so are its later commits.
+
 Only root and the daemon's user may run it. Your token is not sent to other
 machines: for a private repository, each daemon uses its own. For s3://, each
 daemon uses its own AWS settings and credentials, and yours are not used.`,
 		Example: `  kettle prefetch org/model --site paris
   kettle prefetch org/model@v2 --label 'gpu=h100|b200' --exclude 'original/'
-  kettle prefetch org/model@nightly --all --follow`,
+  kettle prefetch org/model@nightly --all --follow
+  kettle prefetch org/ --label gpu --follow`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			err := runPrefetch(cmd, opts, args[0])
@@ -66,8 +72,10 @@ daemon uses its own AWS settings and credentials, and yours are not used.`,
 	f.IntVar(&opts.expect, "expect", 0, "fail unless at least `N` machines are selected")
 	f.DurationVar(&opts.patience, "patience", time.Minute, "how long to wait for a machine or site that does not answer")
 	f.DurationVar(&opts.timeout, "timeout", 0, "give up on a commit after this long (default never)")
-	f.BoolVar(&opts.follow, "follow", false, "keep running, and prefetch each new commit of the branch")
-	f.DurationVar(&opts.interval, "interval", time.Minute, "how often --follow looks at the branch")
+	f.BoolVar(&opts.follow, "follow", false, "keep running, and prefetch each new commit or repository")
+	f.DurationVar(&opts.interval, "interval", time.Minute, "how often --follow looks at the hub")
+	f.Var(&opts.since, "since",
+		"when following an organisation, also take the repositories created within this long, such as 2d")
 	f.BoolVar(&opts.json, "json", false, "print one JSON event a line")
 	config.AddClientFlags(f)
 	return cmd
@@ -91,8 +99,24 @@ func (o prefetchOptions) check(target source.Target) error {
 	return errcode.New(errcode.Invalid, "%s", mistake)
 }
 
+// parse returns the argument's target. For an organisation, that is only a stand-in for its repositories.
+func (o prefetchOptions) parse(argument string) (target source.Target, org *prefetch.Organisation, err error) {
+	switch isOrganisation := prefetch.IsOrganisation(argument); {
+	case isOrganisation && !o.follow:
+		return target, nil, errcode.New(errcode.Invalid, "%s is many repositories; name one, or add --follow to "+
+			"prefetch those that appear from now on", argument)
+	case isOrganisation:
+		org, err = prefetch.NewOrganisation(argument, time.Duration(o.since))
+		return source.Target{Repo: argument, Revision: source.DefaultRevision}, org, err
+	case o.since != 0:
+		return target, nil, errcode.New(errcode.Invalid, "--since is for following an organisation, given as ORG/")
+	}
+	target, err = source.ParseTarget(argument)
+	return target, nil, err
+}
+
 func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) error {
-	target, err := source.ParseTarget(argument)
+	target, org, err := opts.parse(argument)
 	if err != nil {
 		return err
 	}
@@ -108,6 +132,9 @@ func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) erro
 		p.view = progress.FleetForPrograms(cmd.OutOrStdout())
 	}
 	ctx := cmd.Context()
+	if org != nil {
+		return p.followOrganisation(ctx, org)
+	}
 	pinning, cancel, _ := limit(ctx, opts.timeout)
 	defer cancel()
 	if short := strings.ToLower(argument); source.IsShortID(short) {
@@ -139,6 +166,8 @@ type prefetcher struct {
 	target   source.Target
 	settings config.Settings
 	view     *progress.Fleet
+	// stallLimit, if set, ends an order on which no machine has made progress for so long.
+	stallLimit time.Duration
 }
 
 // withDaemon calls use again whenever the daemon has gone away, until ctx ends.

@@ -93,6 +93,8 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 	c := prefetch.New(time.Now(), order, terms)
 	ticker := time.NewTicker(statusPause)
 	defer ticker.Stop()
+	var held int64
+	moved := time.Now()
 	for {
 		var err error
 		select {
@@ -103,6 +105,13 @@ func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefe
 		case <-ticker.C:
 		}
 		status := c.Status(time.Now())
+		if status.Held != held {
+			held = status.Held
+			moved = time.Now()
+		}
+		if p.stallLimit > 0 && time.Since(moved) > p.stallLimit {
+			return status, errStalled
+		}
 		if err != nil || status.Over {
 			return status, err
 		}
@@ -131,6 +140,8 @@ func (p *prefetcher) verdict(ctx context.Context, st prefetch.Status, err error)
 	switch {
 	case st.Complete():
 		return nil
+	case errors.Is(err, errStalled):
+		return err
 	case err != nil:
 		return explainEnd(ctx, err, p.timeout, summary)
 	case st.Failed > 0:

@@ -68,7 +68,7 @@ func (k *Kettle) Serve(n Node) []string {
 	args := []string{
 		k.Binary, "serve", "--data", n.Data, "--site", n.Site, "--listen", n.Listen.String(),
 		"--join", strings.Join(n.Join, ","), "--key-file", k.keyFile, "--hub", n.Hub,
-		"--endpoint", netip.AddrPortFrom(n.Listen.Addr(), n.Listen.Port()+endpointOffset).String(),
+		"--endpoint", Endpoint(n).String(),
 	}
 	for _, site := range slices.Sorted(maps.Keys(n.Remotes)) {
 		args = append(args, "--remote", site+"="+strings.Join(n.Remotes[site], ","))
@@ -77,6 +77,11 @@ func (k *Kettle) Serve(n Node) []string {
 		args = append(args, "--wan-rate", strconv.FormatInt(n.WANRate, 10))
 	}
 	return append(args, n.Flags...)
+}
+
+// Endpoint returns where a Kettle node serves hub clients and the live page.
+func Endpoint(n Node) netip.AddrPort {
+	return netip.AddrPortFrom(n.Listen.Addr(), n.Listen.Port()+endpointOffset)
 }
 
 // Status implements [Client].

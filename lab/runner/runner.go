@@ -36,6 +36,9 @@ type Options struct {
 	Say func(text string)
 	// Watch, if set, is shown the run several times a second while pulls last.
 	Watch func(Snapshot)
+	// Ready, if set, is given the nodes once their sites have formed, and Done once the pulls have ended. The run waits
+	// for each, with its daemons running.
+	Ready, Done func(nodes []client.Node)
 }
 
 // A run is one execution of a plan.
@@ -86,7 +89,19 @@ func (r *run) warmUp(ctx context.Context) error {
 		return err
 	}
 	r.say("every node sees its whole site after %.1f s", time.Since(start).Seconds())
+	r.pause(r.Ready)
 	return r.hold(ctx)
+}
+
+func (r *run) pause(hook func([]client.Node)) {
+	if hook == nil {
+		return
+	}
+	var nodes []client.Node
+	for _, m := range r.machines {
+		nodes = append(nodes, m.Node)
+	}
+	hook(nodes)
 }
 
 // play is the timed part. When it returns, every process has ended.
@@ -119,6 +134,7 @@ func (r *run) play(ctx context.Context) error {
 	var faultErr error
 	r.history.Faults, faultErr = faults.Wait()
 	_ = r.each(func(m *machine.Machine) error { _, err := m.Status(ctx); return err }) // the dead have no totals
+	r.pause(r.Done)
 	r.shutdown()
 	r.history.End = r.lab.Now()
 	return errors.Join(faultErr, work.Wait())

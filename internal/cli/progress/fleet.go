@@ -80,7 +80,7 @@ func (v *Fleet) Planned(order wire.Order, count int, size int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.commit, v.shown = order.Commit, time.Now()
-	v.say("plan", fields{"commit": order.Commit, "files": count, "size": size},
+	v.say("plan", fields{"target": order.Named().String(), "commit": order.Commit, "files": count, "size": size},
 		fmt.Sprintf("Prefetching %s: %s", order.Named(), list(files(count), Size(size), commit(order.Commit))))
 }
 
