@@ -45,6 +45,10 @@ A ballast adds a fixed amount, whereas a higher `GOGC` would multiply the heap o
 node uses more than four cores. The result is 2.1 times curl. At 4.3 s of CPU a GiB, 32 cores cannot do better than
 about 1.2 times, so what is left to gain is in the first few tenths of a second, and in CPU.
 
+The extra links cost nothing measurable at lower rates. In three alternating runs at half size, `cold-60` took 5.8 to 6.1 s of CPU a GiB
+before and 5.7 to 6.0 after, with waits of 1.006 to 1.009 and 1.008 to 1.016 times the floor. `line-rate` took 4.1 to 4.2 before and
+4.1 to 4.3 after, and its wait fell from 1.04 to 1.01. (Its first run, on untouched memory, took 1.54.)
+
 ## One file
 
 The kernel lets one buffered write into an inode at a time. I believed that Kettle left that lock idle between writers, and
