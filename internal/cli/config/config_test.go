@@ -87,7 +87,9 @@ func (h hosts) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, err
 
 func TestDaemon(t *testing.T) {
 	dns := hosts{"seeds": {netip.MustParseAddr("10.0.0.3"), netip.MustParseAddr("::ffff:10.0.0.2")}}
+	dns["self"] = []netip.Addr{netip.MustParseAddr("127.0.1.1")}
 	for args, want := range map[string]string{
+		"--join self:7,10.0.0.2:7":             "[10.0.0.1:7 10.0.0.2:7] map[] 0",
 		"--join seeds:7,10.0.0.2:7":            "[10.0.0.2:7 10.0.0.3:7] map[] 0",
 		"--join gone:7,10.0.0.2:7":             "[10.0.0.2:7] map[] 1",
 		"--remote a=gone:7 --remote b=seeds:8": "[] map[b:[10.0.0.2:8 10.0.0.3:8]] 0",

@@ -206,6 +206,9 @@ func (a *Addresses) resolve(ctx context.Context, dns Resolver, seeds []string) (
 			slices.SortFunc(ips, func(x, y netip.Addr) int { return x.Unmap().Compare(y.Unmap()) })
 		}
 		for _, ip := range ips {
+			if ip.Unmap() == ownNameAddress() && host != ip.String() && a.Listen.IsValid() && elsewhere(a.Listen) {
+				ip = a.Listen.Addr() // Otherwise a seed would not know that it is one.
+			}
 			if addr := netip.AddrPortFrom(ip.Unmap(), uint16(port)); !slices.Contains(found, addr) {
 				found = append(found, addr)
 			}

@@ -109,7 +109,6 @@ func (l listenSpec) candidates(ctx context.Context, dns Resolver, seeds []string
 	}
 	slices.SortFunc(ips, netip.Addr.Compare) // Name servers vary the order.
 	found, err := usable(ips, "%s resolves to %v, and this machine has no such address", l.name, ips)
-	// Debian and Ubuntu put the machine's own name at 127.0.1.1 in /etc/hosts.
 	if err == nil && found[0].IsLoopback() && slices.ContainsFunc(seedAddresses(ctx, dns, seeds), elsewhere) {
 		return nil, fmt.Errorf("%s resolves to %s here, which the seeds cannot reach; "+
 			"correct /etc/hosts, or give an interface, a network or just the port", l.name, found[0])
@@ -117,18 +116,23 @@ func (l listenSpec) candidates(ctx context.Context, dns Resolver, seeds []string
 	return found, err
 }
 
+// ownNameAddress is where Debian and Ubuntu put the machine's own name in /etc/hosts.
+func ownNameAddress() netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 1, 1}) }
+
 func elsewhere(seed netip.AddrPort) bool { return !seed.Addr().IsLoopback() }
 
 // routed returns the addresses from which the machine reaches its seeds, or without seeds its default route's.
 func (l listenSpec) routed(ctx context.Context, dns Resolver, seeds []string) ([]netip.Addr, error) {
-	targets := seedAddresses(ctx, dns, seeds)
+	all := seedAddresses(ctx, dns, seeds)
+	targets := slices.DeleteFunc(slices.Clone(all), func(seed netip.AddrPort) bool { return seed.Addr() == ownNameAddress() })
 	var ips []netip.Addr
 	for _, seed := range targets { // A seed must listen where the others look for it.
 		if seed.Port() == l.port && IsLocal(seed.Addr()) {
 			ips = append(ips, seed.Addr())
 		}
 	}
-	if len(seeds) == 0 { // These are reserved for documentation, so only a default route leads to them.
+	if len(targets) == 0 && len(all) >= len(seeds) { // There is no seed but this machine.
+		// These are reserved for documentation, so only a default route leads to them.
 		targets = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:9"), netip.MustParseAddrPort("[2001:db8::1]:9")}
 	}
 	for _, target := range targets {
