@@ -1,0 +1,40 @@
+package lease_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
+	key := wiretest.Key(1, 16)
+	for why, spoil := range map[string]func(*site, *member){
+		"it is silent":       (*site).silence,
+		"it uploads at only": func(_ *site, m *member) { m.Uplink = 1 << 10 },
+		"its disk may be slow or frozen": func(s *site, m *member) {
+			s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Unproven})
+		},
+	} {
+		s := newSite(4)
+		holder, spare := s.members[0], s.members[1]
+		for _, m := range s.members {
+			m.Uplink = 100 << 20
+		}
+		s.hold(holder, key, 0, 16)
+		s.want(key, s.members[2:]...)
+		if got := s.Holdups(s.now); len(got) > 0 {
+			t.Errorf("a healthy holder is blamed: %+v", got)
+		}
+		spoil(s, holder)
+		got := s.Holdups(s.now)
+		if len(got) != 1 || got[0].Addr != holder.Addr || got[0].Waiting != 2 || !strings.Contains(got[0].Why, why) {
+			t.Errorf("got %+v, want that two wait for the holder because %s", got, why)
+		}
+		s.hold(spare, key, 0, 16)
+		if got := s.Holdups(s.now); len(got) > 0 {
+			t.Errorf("a member that nobody needs is blamed: %+v", got)
+		}
+	}
+}
