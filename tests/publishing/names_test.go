@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/weights"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -240,6 +241,15 @@ func TestASiteLearnsANamespaceFromOneThatDoesNotNameIt(t *testing.T) {
 		return response.StatusCode == http.StatusForbidden
 	})
 	f.expect(far, "team/policy", "one")
+}
+
+func TestTheHubsOwnAddressForASmallFileIsNotRelayed(t *testing.T) {
+	f := start(t, 1, 0)
+	commit := f.Hub.Versions(impostor.Name, hub.DefaultBranch)[0].Commit
+	response, _ := f.request("GET", f.here[0].URL+"/api/resolve-cache/models/team/policy/"+commit+"/config.json")
+	if response.StatusCode != http.StatusForbidden {
+		t.Errorf("the endpoint answered %s for the hub's team/policy", response.Status)
+	}
 }
 
 func TestANewMachineNeverAsksTheHub(t *testing.T) {

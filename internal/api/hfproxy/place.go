@@ -32,6 +32,10 @@ func parsePlace(parts []string) place {
 		p.api = true
 		parts = parts[1:]
 	}
+	if p.api && len(parts) > 1 && parts[0] == "resolve-cache" {
+		// The hub serves small files at api/resolve-cache/KIND/REPO/COMMIT/PATH.
+		return place{api: true, repo: parsePlace(parts[1:]).repo, verb: parts[0]}
+	}
 	var prefix string
 	switch {
 	case len(parts) > 1 && parts[0] == "models":
