@@ -19,6 +19,10 @@ would have saved a link for each member, but names would then stop under a coord
 is simply the first member in line that answers. With two old nodes, one of them coordinating, three new ones published and
 pulled 1 GiB.
 
+A registrar at first answered from its table alone, since members tell it their news. A coordinator that was paused through a
+publish then woke and said that the new tag did not exist, four times in four. Asking only the next few members in line would
+be cheaper, but they can be cut off with it. So it now needs a majority's answers from the last 250 ms, which requests share.
+
 ## Who decides a tag
 
 Merging alone would turn every race between two sites into a permanent conflict. A majority of sites would prevent conflicts,

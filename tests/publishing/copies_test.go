@@ -3,9 +3,11 @@ package publishing
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -181,6 +183,31 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 	f.here[0].Boot()
 	f.refused(notFound, f.here[0], "pull team/policy@v1", "unpublished")
 	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
+}
+
+func TestARegistrarThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
+	f := start(t, 5, 0)
+	f.publish(f.here[4], "one", "team/policy@v1")
+	i := slices.IndexFunc(f.here, func(n *cluster.Node) bool {
+		return strings.Contains(n.Status(), `"coordinator":"`+n.Listen+`"`)
+	})
+	paused := f.here[i]
+	paused.Signal(syscall.SIGSTOP)
+	f.publish(without(f.here, paused)[0], "two", "team/policy@v2")
+
+	// The pulls wait in the paused node's socket, and so are the first thing that it sees.
+	pulls := map[string]func() cluster.Result{}
+	for _, target := range slices.Repeat([]string{"team/policy", "team/policy@v2"}, 4) {
+		dir := f.Me().Home
+		pulls[dir] = paused.Start("kettle", "pull", "--data", paused.Data, target, "--to", dir)
+	}
+	time.Sleep(time.Second)
+	paused.Signal(syscall.SIGCONT)
+	for dir, wait := range pulls {
+		if r := wait(); wordIn(dir) != "two" {
+			t.Errorf("a pull that began after v2 was published gave %q: %+v", wordIn(dir), r)
+		}
+	}
 }
 
 func TestAPublishOutlastsFaultsWhileTheCopyIsMade(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -22,11 +24,20 @@ type registrar struct {
 	wake chan struct{}
 	// lacking has since when each binding has had too few whole copies. Only run uses it.
 	lacking map[uint64]time.Time
+	// counting lets requests share one count of the members.
+	counting singleflight.Group
 
 	pollers sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
 	members map[wire.Addr]*poller
 	sites   map[string]*poller
 	notice  wire.NamePoll
+	count   headCount // the latest
+}
+
+// headCount is the outcome of polling all members at once.
+type headCount struct {
+	began    time.Time
+	majority bool
 }
 
 // poller keeps in touch with one member, or with one other site through any of its nodes.
@@ -70,7 +81,7 @@ func (r *registrar) run() {
 			polling = true
 			ask = wire.NameSync{Reach: wire.ReachFleet, Spread: true}
 		}
-		r.refresh(r.ctx, ask)
+		r.gather(r.ctx, ask)
 		r.repair(registry.NewCopyIndex(r.keepers(wire.ReachFleet)))
 	}
 }
@@ -202,9 +213,64 @@ func distinct(lists ...[]wire.Addr) (addrs []wire.Addr) {
 	return addrs
 }
 
-// refresh is Service.refresh on the registrar. Members tell it their news at once, so it waits only for those that it
+// refresh is Service.refresh on the registrar. It speaks for the site only if a majority has just answered: while this
+// node was paused or cut off, the others may have published through another registrar.
+func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameReply {
+	current := make(chan bool, 1)
+	go func() { current <- !r.inUse() || r.confirmMajority(ctx) }()
+	reply := r.gather(ctx, ask)
+	if !<-current && !slices.Contains(reply.Unanswered, r.cfg.Site) {
+		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
+		slices.Sort(reply.Unanswered)
+	}
+	return reply
+}
+
+// confirmMajority reports whether most of the site has answered polls that began at most headCountLife before the call.
+// The table then has every change that has reached a majority.
+func (r *registrar) confirmMajority(ctx context.Context) bool {
+	oldest := time.Now().Add(-headCountLife)
+	for {
+		r.pollers.Lock()
+		count := r.count
+		r.pollers.Unlock()
+		if count.began.After(oldest) {
+			return count.majority
+		}
+		select {
+		case <-r.counting.DoChan("", func() (any, error) { r.countHeads(); return nil, nil }):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// countHeads polls every member. It returns as soon as a majority has answered, so a silent member delays nobody.
+func (r *registrar) countHeads() {
+	began := time.Now()
+	members, _ := r.enlist(true)
+	ended := make(chan *poller, len(members))
+	for _, p := range members {
+		go func() {
+			r.await(r.ctx, []*poller{p}, false)
+			ended <- p
+		}()
+	}
+	balance := 1 - len(members) // As in hasMajority, with every member counted as silent until its poll has ended.
+	for left := len(members); left > 0 && balance <= 0; left-- {
+		p := <-ended
+		r.pollers.Lock()
+		balance += 1 + p.vote()
+		r.pollers.Unlock()
+	}
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	r.count = headCount{began, balance > 0}
+}
+
+// gather brings the table up to date. Members tell the registrar their news at once, so it waits only for those that it
 // has never tried. Other sites are asked anew.
-func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) (reply wire.NameReply) {
+func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.NameReply) {
 	everyone := r.inUse()
 	members, sites := r.enlist(everyone)
 	if ask.Reach < wire.ReachFleet {
@@ -215,7 +281,7 @@ func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) (reply wire.
 	r.pollers.Unlock()
 	r.await(ctx, slices.Concat(untried, sites), ask.Spread)
 	if !everyone && r.inUse() { // The sample has shown that there is more to learn.
-		return r.refresh(ctx, ask)
+		return r.gather(ctx, ask)
 	}
 
 	r.mu.Lock()
@@ -238,17 +304,25 @@ func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) (reply wire.
 	return reply
 }
 
-// hasMajority reports whether most of the site answers, the registrar included. Older releases do not count either way.
+// hasMajority reports whether most of the site answers, the registrar included.
 func hasMajority(members []*poller) bool {
 	balance := 1
 	for _, p := range members {
-		if p.tried && p.err == nil {
-			balance++
-		} else if !errors.Is(p.err, errHungUp) {
-			balance--
-		}
+		balance += p.vote()
 	}
 	return balance > 0
+}
+
+// vote is 1 if a member answered its last poll, and -1 if not. A member of an older release counts neither way.
+func (p *poller) vote() int {
+	switch {
+	case p.tried && p.err == nil:
+		return 1
+	case errors.Is(p.err, errHungUp):
+		return 0
+	default:
+		return -1
+	}
 }
 
 // await has each poller make a poll that starts now or later, and waits for them. Requests that come together share one.

@@ -140,6 +140,9 @@ func (s *Service) viaRegistrar(ctx context.Context, hops int, here func(*registr
 		switch {
 		case own != nil:
 			here(own)
+			if own.ctx.Err() != nil { // The role ended meanwhile, and its polls with it.
+				continue
+			}
 			return ctx.Err()
 		case !addr.IsValid() || hops >= maxHops:
 			return errNoRegistrar

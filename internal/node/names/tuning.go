@@ -16,6 +16,10 @@ const (
 	// retryPatience is how long a request waits for a peer that failed to answer the last time. It is enough for one
 	// that is back, and keeps a dead one from slowing every pull.
 	retryPatience = 500 * time.Millisecond
+	// headCountLife is how long a majority's answers let the registrar speak for its site. It bounds the polls that a
+	// crowd of lookups can cause. It is shorter than retryPatience, which is the least that a publish through another
+	// registrar waits for a silent node.
+	headCountLife = retryPatience / 2
 	// skipTime is how long a member that did not answer is passed over as the registrar.
 	skipTime = 10 * time.Second
 	// maxHops ends a request that goes round between nodes which disagree on the registrar.
