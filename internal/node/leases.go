@@ -7,6 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -19,6 +20,7 @@ type leases struct {
 	wants     *wants
 	counters  *counters
 	log       *slog.Logger
+	xet       *xetSource // nil unless the node uses Xet
 	running   map[wire.LeaseID]context.CancelFunc
 }
 
@@ -29,7 +31,9 @@ func newLeases(l *coreLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *counter
 // Fetch implements core.Host.
 func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
+	reader := l.wants.reader(lease.Key)
 	if lease.Source != nil {
+		reader = access.Owner{}
 		x = &want{location: helperLocation(lease.Source)} // A helper sends no token, not even its own callers'.
 	}
 	ctx, cancel := context.WithCancel(sl.ctx)
@@ -42,8 +46,13 @@ func (l *leases) Fetch(lease wire.Lease) {
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
-				Fetched: func(piece int) { l.fetchedInto(sl, piece) },
-				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
+				OpenXet: l.xet.opener(x.location, x.token, reader),
+				Saved: func(bytes int64) {
+					l.loop.Post(func() { l.counters.save(sl, bytes, l.openFiles.isPrivate(sl.key)) })
+				},
+				FellBack: func(why error) { l.log.Info("going on with plain ranges", "key", lease.Key, "error", why) },
+				Fetched:  func(piece int) { l.fetchedInto(sl, piece) },
+				Audited:  func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
 			})
 			if throttled(ret) {
 				ret.Credential = x.credential

@@ -27,6 +27,8 @@ type openFiles struct {
 	collector *gc.Collector
 	// private says which files are private. That goes with each piece that is sent or received.
 	private *access.Ledger
+	// onDoubt, if set, is called when a file's pieces do not add up to its digest, and the disk is not at fault.
+	onDoubt func()
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.

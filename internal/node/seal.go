@@ -30,6 +30,9 @@ func (s *openFiles) seal(sl *slot) (result func()) {
 				"since_last_piece", took)
 		}
 		sl.doubted = state == wire.Doubted
+		if sl.doubted && s.onDoubt != nil {
+			s.onDoubt()
+		}
 		s.load(sl, true)
 		if state == wire.Sealed {
 			s.loop.core.AwaitAgreement(sl.key, func() { s.wants.sealed(record, sl.file.Path(), s.progress(sl.key)) })

@@ -2,11 +2,13 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -49,6 +51,7 @@ type body struct {
 	stranded          int64 // what it may have sent into a link that went down, if no byte has come since
 	fruitless, stalls int   // since the last byte
 	allStalls         int
+	savedEarlier      int64 // by responses that have ended
 
 	response *response // nil between responses
 }
@@ -61,6 +64,12 @@ type response struct {
 	limit    time.Duration
 	longest  time.Duration
 	answered atomic.Bool // its headers have come
+}
+
+// A saver is a reader whose bytes did not all cross the origin link.
+type saver interface {
+	// Saved returns the bytes that it has given, less those that it has cost.
+	Saved() int64
 }
 
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
@@ -83,6 +92,11 @@ func (b *body) Read(p []byte) (int, error) {
 			}
 			return n, nil
 		}
+		if b.ctx.Err() == nil && errors.Is(err, hf.ErrXet) {
+			b.job.FellBack(err)
+			b.job.OpenXet = nil
+			continue
+		}
 		if b.fruitless++; b.ctx.Err() != nil || !errcode.Is(errcode.From(err), errcode.Unavailable) || !b.worthResuming() {
 			return 0, err
 		}
@@ -96,6 +110,9 @@ func (b *body) limit() time.Duration {
 	limit := max(b.fetcher.patience.get(), min(3*b.job.Location.Delay, maxPatience/2))
 	if b.job.Key.Tiny() {
 		return max(limit, tinyPatience)
+	}
+	if b.job.OpenXet != nil { // It takes twice the round trips.
+		return 2 * limit
 	}
 	return limit
 }
@@ -148,7 +165,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
 		b.response = r
 		r.watchdog.start(r.limit)
-		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+		r.ReadCloser, err = b.request(ctx)
 		r.answered.Store(err == nil)
 		if errcode.Is(err, errcode.Unranged) {
 			b.abandoned += min(b.job.Key.Size, wire.MaxData)
@@ -165,6 +182,12 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		return n, nil
 	}
 	b.hangUp()
+	if b.ctx.Err() == nil && errors.Is(err, hf.ErrXet) {
+		if stalled { // The link may have gone down with bytes on their way. The plain range will show whether it has.
+			b.stranded = min(b.left, wire.MaxData)
+		}
+		return 0, err
+	}
 	if stalled {
 		// A link that was working a moment ago may have gone down with bytes on their way. The
 		// origin counts those, so the file's slack must too. A link that was down already carried none,
@@ -184,8 +207,27 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	return 0, err
 }
 
+// request asks for all that is left.
+func (b *body) request(ctx context.Context) (io.ReadCloser, error) {
+	if b.job.OpenXet != nil {
+		return b.job.OpenXet(ctx, b.offset, b.left)
+	}
+	return b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
+}
+
+// saved returns the bytes received so far, less those that crossed the link for them.
+func (b *body) saved() int64 {
+	if r := b.response; r != nil {
+		if s, ok := r.ReadCloser.(saver); ok {
+			return b.savedEarlier + s.Saved()
+		}
+	}
+	return b.savedEarlier
+}
+
 func (b *body) hangUp() {
 	r := b.response
+	b.savedEarlier = b.saved()
 	if r.ReadCloser != nil {
 		if b.ctx.Err() != nil {
 			b.abandoned += min(b.left, wire.InFlight)
