@@ -78,6 +78,7 @@ func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body
 
 func (b *body) Read(p []byte) (int, error) {
 	for {
+		savedBefore := b.saved()
 		n, err := b.readOnce(p[:min(int64(len(p)), b.left)])
 		if n > 0 {
 			if b.received == 0 {
@@ -88,7 +89,7 @@ func (b *body) Read(p []byte) (int, error) {
 			b.stranded = 0
 			b.fetcher.heard.Store(new(time.Now()))
 			if b.fetcher.Pace != nil { // The watchdog is stopped, so this is not taken for a stall.
-				b.fetcher.Pace(b.ctx, n)
+				b.fetcher.Pace(b.ctx, n-int(b.saved()-savedBefore))
 			}
 			return n, nil
 		}
