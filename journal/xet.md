@@ -1,0 +1,55 @@
+# Xet from the hub
+
+2027-01-05
+
+A healthy release is within 1% of one copy through the origin link, so a single site can only get faster by moving fewer
+bytes. The hub's Xet service stores files as compressed chunks, which files share. All numbers here are from the lab's
+hub and its synthetic BF16 weights. The real service has not been tried, which is why `--xet` is off by default.
+
+## A cheaper way to read a range, and nothing more
+
+Leases, pieces and claims are as they were. A fetcher asks for the terms of its lease's range, and the coordinator
+learns only `Return.Saved`, as it does for coded pieces between sites. So there is no new message or field.
+
+A download is of whole chunks, of about 64 KiB, so each lease pays for part of a chunk at both ends. On a lease of one
+256 KiB piece that is more than compression saves, and on content that does not compress it would eat the slack. The
+answer gives each download's length, so a term is fetched as a plain range unless its download is at least 32 KiB
+shorter. Xet then never costs more than plain ranges, and random bytes cost exactly 1.000.
+
+## Finding what is already here
+
+| Option | Verdict |
+|---|---|
+| Keep each file's terms on disk when it is fetched | Only the fetchers would have them, and only for their leases. |
+| Compare samples of tensors, without Xet | It misses sparse changes, and a wrong guess fails the whole site's seal. |
+| Ask the hub for the old file's terms | Chosen. It needs no new state, works for files that came from peers, and has the hub check the caller's access. |
+
+Only the last was built. Equal xorb and index mean equal bytes, but the hub does not say where in a term a chunk starts, so
+the node cuts its old file again, and checks that this gives the term's number of chunks.
+
+I assumed that there is one way to cut. The test against the official JavaScript uploader failed at its 41st chunk, which
+had 8,128 bytes, under the stated least of 8,192. Both uploaders start hashing 65 bytes early, and only the Rust one
+ignores a match there. I then guessed that this affects one chunk in 200. But 20 of the 256 constants begin with 16 zero
+bits, so the very first byte matches for one chunk in twelve. Both ways are now tried, and the count decides. The Rust way
+is written from its source, and has not been run against it.
+
+Deltas between sites can read a base without checking it, since the piece has a known hash. Here the fetcher *makes* the
+claim, so one rotten byte in its old file would send the whole site into an audit. Every piece of a base is therefore
+hashed as it is read. For the same reason audits and proofs of possession never use Xet.
+
+## Results
+
+The worst wait, over a floor that counts raw bytes. One run each.
+
+| Shards, origin link, nodes | BF16: bytes | wait | Only attention changed (17%): bytes | wait |
+|---|---|---|---|---|
+| 2 of 512 MiB, 32 MiB/s, 6 (`scenarios/xet.toml`) | 0.896 | 0.910 | 0.151 | 0.169 |
+| 1 of 64 MiB, no limit, 1 (`tests/coding`) | 0.94 to 0.95 | | 0.16 to 0.17 | |
+
+The xorbs have 0.865 of the bytes. The rest is the ends of leases, so small files and slow links gain less.
+
+## Left undone
+
+- Origin leases do not prefer members that hold an older file. Where only some do, the gain is their share of the leases.
+- Only a file of the same path is tried, so shards that are cut differently get compression alone.
+- Version 1 of the reconstruction API is not spoken. A hub without version 2 is read by plain ranges.
