@@ -1,0 +1,63 @@
+package fleet_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/fleet"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// The site has 1,000 machines, and loses a tenth of all messages. The first hundred never answer.
+func TestALargeSiteIsAskedAFewMachinesAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const machines, deaf = 1000, 100
+		random := rand.New(rand.NewPCG(1, 2))
+		lost := func() bool { return random.IntN(10) == 0 }
+		var infos []wire.MachineInfo
+		for n := range machines {
+			infos = append(infos, wire.MachineInfo{Addr: wiretest.Addr(n), Name: "gpu", Build: "v1"})
+		}
+		answers := func(addr wire.Addr) bool { return addr.Compare(wiretest.Addr(deaf)) >= 0 }
+		unanswered := map[wire.Addr]time.Time{}
+		var issuer *fleet.Issuer
+		issuer = fleet.NewIssuer("a", func(m wire.Message) {
+			switch m := m.(type) {
+			case *wire.MachineQuery:
+				if !lost() {
+					issuer.Heard(m.ID, &wire.MachineList{ID: m.ID, Site: "a", Machines: infos})
+				}
+			case *wire.Command:
+				for _, addr := range m.To {
+					if answers(addr) && !lost() {
+						delete(unanswered, addr)
+						issuer.Heard(m.ID, &wire.CommandResult{ID: m.ID, Site: "a", From: addr, Body: []byte("{}")})
+					} else {
+						unanswered[addr] = time.Now()
+					}
+				}
+				outstanding := 0
+				for _, asked := range unanswered {
+					if time.Since(asked) < time.Second {
+						outstanding++
+					}
+				}
+				if outstanding > wire.MaxRecipients || len(m.To) > wire.MaxRecipients {
+					t.Fatalf("%d machines are asked at once, and %d have yet to answer", len(m.To), outstanding)
+				}
+			}
+		})
+		report, err := issuer.Do(t.Context(), fleet.Request{Patience: 15 * time.Second})
+		if err != nil || len(report.Machines) != machines {
+			t.Fatalf("got %d machines, %v", len(report.Machines), err)
+		}
+		for _, m := range report.Machines {
+			if (m.State == fleet.Up) != answers(m.Addr) {
+				t.Errorf("%s is %s", m.Addr, m.State)
+			}
+		}
+	})
+}
