@@ -75,6 +75,9 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 	if !ok || theirs.Version != wire.Version || !theirs.From.IsValid() {
 		return hello, errVersion
 	}
+	if theirs.Site != t.cfg.Site {
+		tolerateLoss(s.socket)
+	}
 	return *theirs, nil
 }
 

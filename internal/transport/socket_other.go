@@ -12,6 +12,8 @@ func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
 
 func limitUnsent(net.Conn) {}
 
+func tolerateLoss(net.Conn) {}
+
 func measurePath(net.Conn) (roundTrip time.Duration, segment int64) { return 0, 0 }
 
 func countDelivered(net.Conn) (sent, acknowledged int64) { return 0, 0 }

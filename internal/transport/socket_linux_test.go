@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAConnectionUnderRenoSwitchesToBBR(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for _, name := range []string{"bbr", "reno"} {
+		control(conn, func(fd int) { err = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) })
+		if err != nil {
+			t.Skipf("this user cannot choose %s: %v", name, err)
+		}
+	}
+	tolerateLoss(conn)
+	control(conn, func(fd int) {
+		if name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
+			t.Errorf("the connection runs under %q; error: %v", name, err)
+		}
+	})
+}
