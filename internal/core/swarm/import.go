@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,14 +27,64 @@ type importJob struct {
 
 // Import starts on a lease from another site, for a file that is loaded.
 func (s *Swarm) Import(l wire.Lease) {
-	job := &importJob{Lease: l, from: s.neighbourAt(l.From, l.Site), began: s.now}
+	job := &importJob{Lease: l, began: s.now}
 	s.imports = append(s.imports, job)
-	if job.from == nil {
-		job.from = s.dial(l.From, l.Site)
+	links := s.linksTo(l.From, l.Site)
+	if s.needsLink(l, len(links)) {
+		if n := s.dial(l.From, l.Site); n != nil {
+			links = append(links, n)
+		}
 	}
-	if job.from != nil && job.from.view(l.Key) == nil {
-		s.offer(s.addView(job.from, s.files[l.Key]), true)
+	if len(links) == 0 {
+		return
 	}
+	// All links are readied for the file, so that a later lease need not wait a round trip for that.
+	for _, n := range links {
+		if n.view(l.Key) == nil {
+			s.offer(s.addView(n, s.files[l.Key]), true)
+		}
+	}
+	job.from = slices.MinFunc(links, func(a, b *neighbour) int { return cmp.Compare(s.importCost(a), s.importCost(b)) })
+}
+
+// linksTo returns the links that this node has opened to a node of another site, oldest first.
+func (s *Swarm) linksTo(addr wire.Addr, site string) (links []*neighbour) {
+	for _, n := range s.neighbours {
+		if n.outbound && n.link.Peer() == addr && n.link.Site() == site {
+			links = append(links, n)
+		}
+	}
+	return links
+}
+
+// needsLink reports whether a lease's supplier has more imports than its links should carry, which is one flowing and
+// one queued on each. Over a long distance a connection is limited by its window and by losses. In this way the
+// coordinator's search for the number of leases that fills the path also finds the number of connections.
+func (s *Swarm) needsLink(l wire.Lease, links int) bool {
+	jobs := 0
+	for _, job := range s.imports {
+		if job.From == l.From && job.Site == l.Site {
+			jobs++
+		}
+	}
+	return links == 0 || (links < min((jobs+1)/2, maxConnections) && len(s.neighbours) < maxNeighbours/2)
+}
+
+// importCost ranks the links to a supplier by how many imports are ahead on each. A link that is still being
+// opened counts as having one and a half, since its handshake takes four round trips.
+func (s *Swarm) importCost(n *neighbour) (cost float64) {
+	if !n.heard {
+		cost = 1.5
+	}
+	if s.stuck(n) { // Its leases may have been taken back, but what they asked for is still in the way.
+		cost += maxConnections
+	}
+	for _, job := range s.imports {
+		if job.from == n {
+			cost++
+		}
+	}
+	return cost
 }
 
 // Revoke ends a lease from another site.
