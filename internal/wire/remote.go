@@ -32,6 +32,10 @@ type Availability struct {
 	Proving bool `cbor:"5,keyasint,omitzero"`
 	// Unsure is set if a member may hold more: one that is silent, has yet to report, or doubts its copy.
 	Unsure bool `cbor:"40,keyasint,omitzero"`
+	// Waiting is set if members want the file, and the site lacks some of it.
+	Waiting bool `cbor:"120,keyasint,omitzero"`
+	// Importing are the pieces on their way from other sites.
+	Importing Bits `cbor:"121,keyasint,omitempty"`
 }
 
 // Supplier is a member that another site may take pieces from.

@@ -76,6 +76,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 			Pooling: lending || (!blocked && c.table.Pooling(c.now, f)),
 			Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
 			Unsure:  unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid),
+			Waiting: len(f.Tally().Wanters) > 0 && !f.Tally().Once.All(), Importing: wire.Pack(c.table.Importing(f)),
 		})
 	}
 	return b

@@ -58,6 +58,8 @@ type Availability struct {
 	Pooling        bool
 	Proving        bool
 	Unsure         bool
+	Waiting        bool
+	Importing      *bitset.BitSet
 }
 
 // Supplier is a node of another site, and what it holds.
@@ -204,7 +206,7 @@ func readAvailability(w wire.Availability) *Availability {
 	pieces := w.Key.Layout().Pieces()
 	file := &Availability{
 		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,
-		Unsure: w.Unsure,
+		Unsure: w.Unsure, Waiting: w.Waiting, Importing: w.Importing.Unpack(pieces),
 	}
 	for _, supplier := range w.Suppliers {
 		held := supplier.Held.Unpack(pieces)

@@ -16,7 +16,12 @@ const minImportShare = 1.0 / 32
 
 // mayImport reports whether pieces of the file may cross between sites.
 func (p *plan) mayImport(n *need) bool {
-	return p.cfg.WANRate > 0 || n.origin == nil || n.origin.Crawling() || n.origin.Down(p.now) || n.pause.long(p.now)
+	return p.cfg.WANRate > 0 || p.originFails(n)
+}
+
+// originFails reports whether the origin cannot be counted on for a file.
+func (p *plan) originFails(n *need) bool {
+	return n.origin == nil || n.origin.Crawling() || n.origin.Down(p.now) || n.pause.long(p.now)
 }
 
 func (p *plan) reachable(name string) bool {
@@ -37,10 +42,11 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	link := p.importLink(site.Name)
 	link.bucket.Refill(p.now)
 	running := p.leases.running(func(l *lease) bool { return l.Site == site.Name })
-	if p.importLoad(site.Name) > float64(link.Slots())-minImportShare || !link.health.Allows(p.now, running) {
+	full := p.importLoad(site.Name) > float64(link.Slots())-minImportShare/importsPerSlot
+	if full || !link.health.Allows(p.now, running) {
 		return false
 	}
-	n, pieces := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
+	n, pieces, urgent := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
 	left := p.lacking
 	// A link that would idle races the origin, whose last leases may be slow. While it still
 	// brings pieces that nothing else does, a race would only slow those down.
@@ -49,7 +55,7 @@ func (p *plan) grantImport(site *federation.Site) bool {
 		for _, other := range p.needs {
 			left += other.Bytes(other.contested)
 		}
-		n, pieces = p.nextImport(site, func(n *need) *bitset.BitSet { return n.contested })
+		n, pieces, urgent = p.nextImport(site, func(n *need) *bitset.BitSet { return n.contested })
 	}
 	if n == nil || link.bucket.Empty() {
 		link.Underfilled()
@@ -59,7 +65,11 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	allowed := link.affordable(n.Layout.PieceLength, coded.ratio)
 	limit := min(p.runLength(link.Route, n, left, coded.ratio), allowed, wire.MaxImport)
 	theirs := site.Availability(n.Key)
-	first, _ := pieces.Intersection(theirs.Held).NextSet(0)
+	var from uint
+	if urgent == othersShare { // Other sites are after the same pieces.
+		from = p.cfg.Rand.UintN(pieces.Len())
+	}
+	first := uint(n.firstRun(pieces, from, 1).First)
 	suppliers := slices.DeleteFunc(slices.Clone(theirs.Suppliers), func(s federation.Supplier) bool { return !s.Held.Test(first) })
 	to := p.chooseImporter(n, coded)
 	supplier := p.chooseSupplier(to, suppliers, coded)
@@ -72,12 +82,16 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	return true
 }
 
+// importsPerSlot lets a second lease wait behind each one that is flowing. Otherwise a connection would fall idle for a
+// round trip after every lease, and TCP is slow to take up such gaps on the others.
+const importsPerSlot = 2
+
 // importLoad returns how many of the slots of the link from a site are filled. A lease on a small file spends nearly all
 // its time on round trips, so several share a slot, up to one piece's worth.
 func (p *plan) importLoad(site string) (load float64) {
 	for _, l := range p.leases {
 		if l.Site == site && !l.lapsed {
-			load += min(max(float64(l.Bytes())/manifest.MinPieceLength, minImportShare), 1)
+			load += min(max(float64(l.Bytes())/manifest.MinPieceLength, minImportShare), 1) / importsPerSlot
 		}
 	}
 	return load
@@ -85,26 +99,32 @@ func (p *plan) importLoad(site string) (load float64) {
 
 // nextImport returns the file to take from a site next, and its pieces of the kind that
 // is sought. It shares the link between releases as the origin's is.
-func (p *plan) nextImport(site *federation.Site, sought func(*need) *bitset.BitSet) (best *need, pieces *bitset.BitSet) {
+func (p *plan) nextImport(
+	site *federation.Site, sought func(*need) *bitset.BitSet,
+) (best *need, pieces *bitset.BitSet, urgent urgency) {
 	var bestCost []int64
 	running := map[uint64]int{}
 	for _, l := range p.leases {
 		running[l.release] += flag(l.Site == site.Name && !l.lapsed)
 	}
 	for _, n := range p.needs {
-		if sought(n).None() {
+		if sought(n).None() || p.alone(n) {
 			continue
 		}
 		theirs := site.Availability(n.Key)
 		if theirs == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(theirs.Held) == 0 || !p.hasImporter(n) {
 			continue
 		}
-		cost := []int64{p.remaining.rank(n.release, running[n.release]), n.Bytes(n.lacking)}
+		first, u := p.preferred(n, theirs, sought(n).Intersection(theirs.Held))
+		cost := []int64{p.remaining.rank(n.release, running[n.release]), int64(u), n.Bytes(n.lacking)}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
-			best, pieces, bestCost = n, sought(n), cost
+			best = n
+			pieces = first
+			urgent = u
+			bestCost = cost
 		}
 	}
-	return best, pieces
+	return best, pieces, urgent
 }
 
 // hasImporter reports whether any member may be given an import of the file. One that

@@ -57,6 +57,8 @@ type need struct {
 	overdue *bitset.BitSet
 	// pool is nil unless the sites pool their origin links.
 	pool *pool
+	// takers is how the sites that wait for the file divide it, if another has all of it. It is nil until first needed.
+	takers *pool
 }
 
 func (p *plan) assess(f *availability.File) *need {
@@ -101,7 +103,7 @@ func (p *plan) assess(f *availability.File) *need {
 		n.overdue.InPlaceDifference(n.tally.Once)
 		n.overdue.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
 		n.overdue.InPlaceDifference(n.budget.Paid)
-		if n.lacking.Any() {
+		if n.lacking.Any() && !p.alone(n) {
 			n.pool = p.divide(n)
 		}
 	}

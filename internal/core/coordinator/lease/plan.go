@@ -68,6 +68,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 			p.needs, p.lacking = append(p.needs, n), p.lacking+n.Bytes(n.lacking)
 		}
 	}
+	p.watchSharing()
 	p.assessLoans()
 	p.review()
 	p.tendCaches()

@@ -54,6 +54,7 @@ type Table struct {
 	watches  map[source.Key]*watch
 	origin   originLink
 	imports  map[string]*importLink
+	sharing  sharing
 	helpers  helpers
 	// loans are what other sites ask this one to fetch, and lentRecords what it has fetched for them.
 	loans       []*loan
@@ -210,6 +211,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 		ret.Problem = errcode.New(errcode.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
 	}
 	ret.Bytes, ret.Wasted = min(ret.Bytes, l.Bytes()), min(ret.Wasted, l.Bytes()+wire.InFlight)
+	l.addTo(&t.sharing.returned, ret.Bytes)
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
