@@ -26,10 +26,12 @@ func limitUnsent(conn net.Conn) {
 
 // tolerateLoss switches a connection to BBR, if it has a congestion control that takes every lost packet for
 // congestion. At 120 ms and one loss in a thousand, that would hold it to half a megabyte a second. The kernel refuses
-// where BBR is missing, is not allowed for this user, or the route has a locked choice. The connection then stays as it is.
+// where BBR is missing, is not allowed for this user, or the route has a locked choice. The connection then stays
+// as it is.
 func tolerateLoss(conn net.Conn) {
 	control(conn, func(fd int) {
-		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "cubic" || name == "reno" {
+		name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		if name == "cubic" || name == "reno" {
 			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		}
 	})

@@ -14,7 +14,8 @@ func TestImportsFromOneSupplierSpreadOverConnections(t *testing.T) {
 	for round := range 2 {
 		for i := range leases {
 			piece := round*leases + i
-			r.Import(wire.Lease{ID: wire.LeaseID(piece + 1), Key: r.key, First: piece, Count: 1, From: supplier, Site: "b"})
+			id := wire.LeaseID(piece + 1)
+			r.Import(wire.Lease{ID: id, Key: r.key, First: piece, Count: 1, From: supplier, Site: "b"})
 		}
 		links := r.linksTo(supplier, "b")
 		if len(links) != leases/2 {

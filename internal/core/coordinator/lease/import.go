@@ -2,6 +2,7 @@ package lease
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -86,13 +87,23 @@ func (p *plan) grantImport(site *federation.Site) bool {
 // round trip after every lease, and TCP is slow to take up such gaps on the others.
 const importsPerSlot = 2
 
+// quickPiece is the longest that a piece may take for a slot to be shared like that. On a thinner link the gaps do not
+// matter, and a longer queue would only delay the last pieces.
+const quickPiece = time.Second
+
 // importLoad returns how many of the slots of the link from a site are filled. A lease on a small file spends nearly all
 // its time on round trips, so several share a slot, up to one piece's worth.
 func (p *plan) importLoad(site string) (load float64) {
+	link := p.importLink(site)
 	for _, l := range p.leases {
-		if l.Site == site && !l.lapsed {
-			load += min(max(float64(l.Bytes())/manifest.MinPieceLength, minImportShare), 1) / importsPerSlot
+		if l.Site != site || l.lapsed {
+			continue
 		}
+		share := min(max(float64(l.Bytes())/manifest.MinPieceLength, minImportShare), 1)
+		if link.Throughput() == 0 || link.Delivers(l.onLink(l.Key.Layout().PieceLength), quickPiece) {
+			share /= importsPerSlot
+		}
+		load += share
 	}
 	return load
 }

@@ -12,7 +12,8 @@ const (
 	judgedWindows = 3
 	// importPause is how long they then stay paused, before they get another try.
 	importPause = 5 * time.Minute
-	// minShare is how much of the total imports must bring, and how much the origin must have lost, to stand out from noise.
+	// minShare is how much of the total imports must bring, and how much the origin must have lost, to stand
+	// out from noise.
 	minShare = 0.15
 	// minGain is by how much imports must raise the total to be worth the crowding.
 	minGain = 1.1
@@ -42,7 +43,8 @@ type Sharing struct {
 	recent   []rates
 
 	pausedUntil time.Time
-	// owed is the rate that the origin has to deliver during the pause, and missed counts the windows in a row without it.
+	// owed is the rate that the origin has to deliver during the pause, and missed counts the windows in a
+	// row without it.
 	owed   float64
 	missed int
 }
