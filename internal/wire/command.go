@@ -95,11 +95,13 @@ type Hosts []string
 // Check reports the first entry that is misspelt.
 func (h Hosts) Check() error {
 	if len(h) > MaxHosts {
-		return errcode.New(errcode.Invalid, "up to %d hosts can be named, not %d; use a wildcard or a label", MaxHosts, len(h))
+		return errcode.New(errcode.Invalid,
+			"up to %d hosts can be named, not %d; use a wildcard or a label", MaxHosts, len(h))
 	}
 	for _, pattern := range h {
 		if _, err := path.Match(pattern, ""); err != nil || pattern == "" || !short(pattern) {
-			return errcode.New(errcode.Invalid, "a host is a name, an address or a pattern such as gpu-1*, not %q", pattern)
+			return errcode.New(errcode.Invalid,
+				"a host is a name, an address or a pattern such as gpu-1*, not %q", pattern)
 		}
 	}
 	return nil
@@ -112,7 +114,8 @@ func (h Hosts) Match(addr Addr, name string) bool {
 	spellings := []string{name, first, addr.Addr().String(), addr.String()}
 	return slices.ContainsFunc(h, func(pattern string) bool {
 		pattern = strings.ToLower(pattern)
-		if !strings.ContainsAny(pattern, "*?[") || pattern == addr.String() { // An IPv6 address has brackets of its own.
+		// The brackets of an IPv6 address are not a wildcard.
+		if !strings.ContainsAny(pattern, "*?[") || pattern == addr.String() {
 			return slices.Contains(spellings, pattern)
 		}
 		return slices.ContainsFunc(spellings, func(spelling string) bool {

@@ -217,7 +217,8 @@ func (m *JobPoll) valid() bool {
 }
 
 func (c *NodeStatus) valid() bool {
-	return short(c.Name) && short(c.Build) && c.Labels.Check() == nil && validBytes(c.Received) && validBytes(c.Rates) &&
+	return short(c.Name) && short(c.Build) && c.Labels.Check() == nil &&
+		validBytes(c.Received) && validBytes(c.Rates) &&
 		upTo(MaxOrders, c.Jobs, Job.valid) && upTo(MaxReleases, c.Releases, Job.valid) &&
 		upTo(MaxReleases, c.Outlines, Outline.valid)
 }

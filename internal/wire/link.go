@@ -2,8 +2,9 @@
 // only how they are encoded (codec.go) and which ones a node accepts (valid.go, limit.go, footprint.go).
 //
 // The messages are grouped by conversation: between a member and its coordinator (site.go, and inventory.go, lookup.go,
-// access.go, help.go, evict.go, jobs.go and summary.go for one subject each), between neighbours that trade pieces
-// (swarm.go, coding.go), between the coordinators of two sites (remote.go), and about published names (names.go).
+// access.go, help.go, evict.go, jobs.go, command.go and summary.go for one subject each), between neighbours that trade
+// pieces (swarm.go, coding.go), between the coordinators of two sites (remote.go), and about published names
+// (names.go).
 package wire
 
 import "net/netip"

@@ -50,7 +50,9 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 type jobsSite struct{ *Coordinator }
 
 func newBoard(c *Coordinator) *jobs.Board {
-	cfg := jobs.Config{Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}, Inherited: c.cfg.Directory}
+	cfg := jobs.Config{
+		Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}, Inherited: c.cfg.Directory,
+	}
 	for _, s := range c.sites {
 		cfg.Others = append(cfg.Others, s.Name)
 	}

@@ -21,7 +21,10 @@ func Addr(n int) wire.Addr {
 
 // Key returns the key of the nth file, which has up to 1,024 whole pieces.
 func Key(n, pieces int) source.Key {
-	return source.Key{Kind: source.SHA256, Digest: manifest.Hash{byte(n), byte(n >> 8)}, Size: int64(pieces) * manifest.MinPieceLength}
+	return source.Key{
+		Kind: source.SHA256, Digest: manifest.Hash{byte(n), byte(n >> 8)},
+		Size: int64(pieces) * manifest.MinPieceLength,
+	}
 }
 
 // Run returns the set of a file's pieces from first up to, and not including, end.

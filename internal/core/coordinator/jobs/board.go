@@ -6,6 +6,9 @@
 // (board.go), and sums up their replies (summary.go, straggler.go). Each member writes its reply from its [Logbook] of
 // recent releases (logbook.go) and the progress of its jobs (job.go).
 //
+// The board also lists the site's machines by name (directory.go), relays operators' commands to them (relay.go), and
+// tells the members which machines are holding others up (holdup.go).
+//
 // The package does no I/O and reads no clock.
 package jobs
 
@@ -26,7 +29,7 @@ const (
 	lapse = 5 * time.Second
 	// maxViewers is how many nodes can watch a site at once.
 	maxViewers = 64
-	// reviewPause spaces the work that goes on while nobody watches.
+	// reviewPause is the time between reviews of the directory and the holdups, which go on while nobody watches.
 	reviewPause = time.Second
 )
 
@@ -82,7 +85,7 @@ type Board struct {
 
 	directory map[wire.Addr]*listed
 	holdups   holdups
-	reviewed  time.Time // when those two last were
+	reviewed  time.Time // when the directory and the holdups were last reviewed
 
 	began   time.Time          // when the last round began
 	awaited map[wire.Addr]bool // the members that have yet to reply; nil between rounds

@@ -46,7 +46,9 @@ type listed struct {
 func (b *Board) enter(addr wire.Addr, status *wire.NodeStatus) {
 	e := b.directory[addr]
 	if e == nil || e.Name != status.Name || e.Build != status.Build || !slices.Equal(e.Labels, status.Labels) {
-		e = &listed{MachineInfo: wire.MachineInfo{Addr: addr, Name: status.Name, Labels: status.Labels, Build: status.Build}}
+		e = &listed{MachineInfo: wire.MachineInfo{
+			Addr: addr, Name: status.Name, Labels: status.Labels, Build: status.Build,
+		}}
 		b.directory[addr] = e
 	}
 	e.missed = time.Time{}
@@ -76,7 +78,9 @@ func (b *Board) reviewDirectory(now time.Time) {
 		page := &wire.MachineList{Site: b.cfg.Name}
 		for _, e := range b.directory {
 			if len(page.Machines) < copyPage && !slices.Contains(e.copies, link) {
-				e.copies = slices.DeleteFunc(e.copies, func(l wire.Link) bool { return !slices.Contains(successors, l) })
+				e.copies = slices.DeleteFunc(e.copies, func(l wire.Link) bool {
+					return !slices.Contains(successors, l)
+				})
 				e.copies = append(e.copies, link)
 				page.Machines = append(page.Machines, e.MachineInfo)
 			}

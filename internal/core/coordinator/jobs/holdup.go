@@ -12,7 +12,7 @@ const (
 	// holdupGrace is how long others must have waited for a machine before it is named. Most waits end sooner, since
 	// the site works around them.
 	holdupGrace = 2 * time.Second
-	// holdupPause spaces the repeats of a list of holdups that has not changed.
+	// holdupPause is the time between repeats of a list of holdups that has not changed.
 	holdupPause = 3 * time.Second
 	// HoldupLife is how long a member believes the last list.
 	HoldupLife = 2 * holdupPause

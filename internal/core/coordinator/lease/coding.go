@@ -9,16 +9,17 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Pieces may cross between sites coded, or as deltas against a file that both ends store. The table knows this
-// only by its cost: each return says how many bytes it saved. A link's rate, and the length and the deadline
-// of each lease on it, are reckoned in the bytes that really cross.
+// Pieces may cross between sites compressed, or as deltas against a file that both ends store. The table sees only the
+// result: each returned lease says how many bytes it saved. A link's rate, and the length and the deadline of each
+// lease on it, are counted in the bytes that really cross.
 
 const (
 	// minRatio keeps a run of unchanged tensors from making the next ones look free.
 	minRatio = 1.0 / 128
 	// maxOverdraft is how many seconds of its rate a link's leases may take if none of them shrinks after all.
 	maxOverdraft = 4
-	// maxTried is how many suppliers a member tries in the search for one with a base. A site that holds a file offers three.
+	// maxTried is how many suppliers a member tries in the search for one with a base. A site that holds a file offers
+	// three.
 	maxTried = 3
 )
 
@@ -60,7 +61,7 @@ func (l *importLink) affordable(pieceLength int64, ratio float64) int {
 func (s *savings) observe(l *lease, ret wire.Return) {
 	record := s.importers[l.to.Addr]
 	switch {
-	case ret.Problem != nil || l.askedBack(): // However well they code, the two must not keep all the work.
+	case ret.Problem != nil || l.askedBack(): // A pair that fails must not keep all the work, however well it codes.
 		record = importer{tried: record.tried}
 	case ret.Bytes < l.Key.Layout().PieceLength: // A configuration file says nothing about the weights.
 		return
@@ -141,7 +142,8 @@ func (l *lease) linkBytes() int64 { return l.onLink(l.Bytes()) }
 // onLink is the same for some of the lease's bytes.
 func (l *lease) onLink(bytes int64) int64 { return int64(float64(bytes) * l.ratio) }
 
-// imported ends a lease from another site. The rate was charged with a forecast, which is now put right.
+// imported ends a lease from another site. The rate limit was charged with a forecast of its bytes, which is now
+// corrected.
 func (t *Table) imported(l *lease, ret wire.Return) {
 	link := t.importLink(l.Site)
 	link.bucket.Refund(l.onLink(ret.Bytes) - (ret.Bytes - ret.Saved))

@@ -39,7 +39,8 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 	absent.InPlaceDifference(t.leases.pieces(f, func(l *lease) bool { return l.brings() && !l.lapsed }))
 	for _, l := range t.leases {
 		if l.Key == f.Key && l.lapsed && !l.to.Present() {
-			blame(l.to, f.Run(l.First, l.Count).Intersection(absent), "it fell silent while it was fetching pieces for the site")
+			blame(l.to, f.Run(l.First, l.Count).Intersection(absent),
+				"it fell silent while it was fetching pieces for the site")
 		}
 	}
 	u := judgeUploaders(tally.Wanters, t.origin.Throughput()/int64(t.origin.Slots()))
@@ -56,10 +57,12 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 			blame(m, absent, "it has not finished opening its stored copy; its disk may be slow or frozen")
 		case stuck.None() || !slow(m):
 		case u.weak(m):
-			blame(m, h.Held().Intersection(stuck), fmt.Sprintf("it uploads at only %s/s, and no faster machine has some "+
-				"of its pieces", humanize.IBytes(uint64(m.Uplink))))
+			blame(m, h.Held().Intersection(stuck), fmt.Sprintf(
+				"it uploads at only %s/s, and no faster machine has some of its pieces",
+				humanize.IBytes(uint64(m.Uplink))))
 		default:
-			blame(m, h.Held().Intersection(stuck), "it is slow to pass on pieces that it fetched; check its uplink and its disk")
+			blame(m, h.Held().Intersection(stuck),
+				"it is slow to pass on pieces that it fetched; check its uplink and its disk")
 		}
 	}
 }

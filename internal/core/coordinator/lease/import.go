@@ -49,8 +49,8 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	}
 	n, pieces, urgent := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
 	left := p.lacking
-	// A link that would idle races the origin, whose last leases may be slow. While it still
-	// brings pieces that nothing else does, a race would only slow those down.
+	// Rather than idle, the link also asks for pieces that the origin is still sending, since the origin's last leases
+	// may be slow. It does not while it has other imports running, which that would only slow down.
 	races := n == nil && p.leases.running(func(l *lease) bool { return l.Site == site.Name && !l.races }) == 0
 	if races {
 		for _, other := range p.needs {
@@ -71,11 +71,14 @@ func (p *plan) grantImport(site *federation.Site) bool {
 		from = p.cfg.Rand.UintN(pieces.Len())
 	}
 	first := uint(n.firstRun(pieces, from, 1).First)
-	suppliers := slices.DeleteFunc(slices.Clone(theirs.Suppliers), func(s federation.Supplier) bool { return !s.Held.Test(first) })
+	suppliers := slices.DeleteFunc(slices.Clone(theirs.Suppliers), func(s federation.Supplier) bool {
+		return !s.Held.Test(first)
+	})
 	to := p.chooseImporter(n, coded)
 	supplier := p.chooseSupplier(to, suppliers, coded)
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
-	w.From, w.Site = supplier.Addr, site.Name
+	w.From = supplier.Addr
+	w.Site = site.Name
 	l := p.grant(n, w, to)
 	l.ratio = coded.ratio
 	l.races = races
@@ -91,8 +94,8 @@ const importsPerSlot = 2
 // matter, and a longer queue would only delay the last pieces.
 const quickPiece = time.Second
 
-// importLoad returns how many of the slots of the link from a site are filled. A lease on a small file spends nearly all
-// its time on round trips, so several share a slot, up to one piece's worth.
+// importLoad returns how many of the slots of the link from a site are filled. A lease on a small file spends nearly
+// all its time on round trips, so several share a slot, up to one piece's worth.
 func (p *plan) importLoad(site string) (load float64) {
 	link := p.importLink(site)
 	for _, l := range p.leases {
@@ -108,8 +111,8 @@ func (p *plan) importLoad(site string) (load float64) {
 	return load
 }
 
-// nextImport returns the file to take from a site next, and its pieces of the kind that
-// is sought. It shares the link between releases as the origin's is.
+// nextImport returns the file to import from a site next, and those of its pieces that sought selects. It shares the
+// link between releases by the same rule as the origin link.
 func (p *plan) nextImport(
 	site *federation.Site, sought func(*need) *bitset.BitSet,
 ) (best *need, pieces *bitset.BitSet, urgent urgency) {
@@ -123,7 +126,8 @@ func (p *plan) nextImport(
 			continue
 		}
 		theirs := site.Availability(n.Key)
-		if theirs == nil || !p.mayImport(n) || n.proving() || sought(n).IntersectionCardinality(theirs.Held) == 0 || !p.hasImporter(n) {
+		if theirs == nil || !p.mayImport(n) || n.proving() ||
+			sought(n).IntersectionCardinality(theirs.Held) == 0 || !p.hasImporter(n) {
 			continue
 		}
 		first, u := p.preferred(n, theirs, sought(n).Intersection(theirs.Held))
@@ -138,8 +142,8 @@ func (p *plan) nextImport(
 	return best, pieces, urgent
 }
 
-// hasImporter reports whether any member may be given an import of the file. One that
-// has none would always be next, since nothing of it runs, and would hold up the rest.
+// hasImporter reports whether any member can be given an import of the file. A file without one must be skipped, or it
+// would be chosen every time, since it has no lease running, and would hold up the other files.
 func (p *plan) hasImporter(n *need) bool {
 	return slices.ContainsFunc(n.tally.Wanters, filling)
 }

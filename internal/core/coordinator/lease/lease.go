@@ -11,9 +11,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// lease is a granted lease, until it is returned or written off. It starts as a
-// draft, and runs once it is dispatched. Then it may be revoked, or lapse, or both.
-// Unless it has lapsed, no other lease from the same source covers its pieces.
+// lease is the table's record of a lease, until it is returned or written off. It starts as a draft, and runs once it
+// is dispatched to its fetcher. It may then be revoked, or lapse because its fetcher has gone silent, or both. Unless
+// it has lapsed, no other lease from the same source covers its pieces.
 type lease struct {
 	wire.Lease
 	to      *availability.Member
@@ -22,14 +22,14 @@ type lease struct {
 	epoch   uplink.Epoch // none if its time says nothing about the link
 	ratio   float64      // the share of its bytes that was expected to cross the link
 	charged int64        // slack paid in advance
-	// round is set while the lease is a draft, which its holder has not been sent.
+	// round is set while the lease is a draft, which its fetcher has not been sent.
 	round   uint64
 	revoked time.Time // zero until it is asked back
 	// races is set for an import of pieces that the origin is bringing too.
 	races bool
-	// lapsed is set once its holder has gone silent, maybe with the pieces.
+	// lapsed is set once its fetcher has gone silent, and may or may not have the pieces.
 	lapsed bool
-	// milestone moves each time the holder has brought another usual run.
+	// milestone is updated each time the fetcher has downloaded as much as a usual lease covers; see plan.lateness.
 	milestone milestone
 }
 
@@ -62,8 +62,7 @@ func (l *lease) overlaps(w wire.Lease) bool {
 	return l.Key == w.Key && l.First < w.First+w.Count && w.First < l.First+l.Count
 }
 
-// abandonCost bounds the bytes lost by breaking off a lease: a piece, and what
-// is on its way.
+// abandonCost bounds the bytes wasted by interrupting a lease: one partial piece, and what is in socket buffers.
 func (l *lease) abandonCost() int64 {
 	return min(l.Bytes(), l.Key.Layout().PieceLength+wire.InFlight)
 }

@@ -60,7 +60,7 @@ func (t *Table) Lending(now time.Time, key source.Key) bool {
 	return !t.unstaffed[key] && (health == nil || !health.Down(now))
 }
 
-// NoteLent takes a member's word on which pieces it has fetched for others, under this coordinator or an earlier one.
+// NoteLent records which pieces a member says it has fetched for other sites, under this coordinator or an earlier one.
 func (t *Table) NoteLent(now time.Time, key source.Key, pieces *bitset.BitSet) {
 	if r := t.lentRecordOf(now, key); r != nil {
 		r.pieces.InPlaceUnion(pieces)
@@ -71,7 +71,9 @@ func (t *Table) NoteLent(now time.Time, key source.Key, pieces *bitset.BitSet) {
 // lentRecordOf returns a file's record, or nil if there is no room for another.
 func (t *Table) lentRecordOf(now time.Time, key source.Key) *lentRecord {
 	if t.lentRecords[key] == nil {
-		maps.DeleteFunc(t.lentRecords, func(_ source.Key, r *lentRecord) bool { return now.Sub(r.last) > wire.LentLife })
+		maps.DeleteFunc(t.lentRecords, func(_ source.Key, r *lentRecord) bool {
+			return now.Sub(r.last) > wire.LentLife
+		})
 		if len(t.lentRecords) == wire.MaxLent {
 			return nil
 		}

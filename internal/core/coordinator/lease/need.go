@@ -11,18 +11,18 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// optionalWait is how long a saving of time is a luxury. After that the pieces might
-// as well be out of reach, and all of the slack may be spent on them.
+// optionalWait is how long a second fetch that only saves time is limited to part of the slack. After that the pieces
+// might as well be out of reach, and all of the slack may be spent on them.
 const optionalWait = 5 * time.Second
 
-// need is a wanted file as one round sees it.
+// need is what one round of planning has worked out about a wanted file.
 type need struct {
 	*availability.File
 	tally  *availability.Tally
 	watch  *watch
 	budget budget.Budget
 
-	// These are its sponsor's. Origin is nil if nobody who wants the file knows
+	// These come from the want of the member that leadWanter chose. Origin is nil if nobody who wants the file knows
 	// where the origin keeps it.
 	release  uint64
 	origin   *uplink.Health
@@ -66,8 +66,10 @@ func (p *plan) assess(f *availability.File) *need {
 	n.returnable = p.reviewLent(f, n.watch)
 	n.budget = p.book.Budget(p.now, f, p.knowledge())
 	want := p.remaining.leadWanter(n.tally.Wanters).Want
-	if n.release = want.Release; want.Origin {
-		n.origin, n.unranged = p.origin.health(n.release), want.Unranged
+	n.release = want.Release
+	if want.Origin {
+		n.origin = p.origin.health(n.release)
+		n.unranged = want.Unranged
 		n.ofHub = fromHub(f.Key, want)
 		if n.ofHub && p.cfg.Hub.Lost(p.now) {
 			n.origin.Silence()
@@ -76,7 +78,8 @@ func (p *plan) assess(f *availability.File) *need {
 	n.pause = p.origin.pauses.blocking(n.tally.Wanters)
 	n.uploaders = judgeUploaders(n.tally.Wanters, p.origin.Throughput()/int64(p.origin.Slots()))
 	p.chooseFetchers(n)
-	// While the origin is down, the one lease that tests it holds nothing back.
+	// While the origin is down, the pieces of the one lease that tests it still count as lacking, so that they can be
+	// imported.
 	down := n.origin != nil && n.origin.Down(p.now)
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
@@ -89,7 +92,8 @@ func (p *plan) assess(f *availability.File) *need {
 	}
 	n.unreplicatedPieces.InPlaceDifference(coming)
 	// A new coordinator also waits before it fetches stranded pieces, because their holders are probably joining it.
-	if n.watch.strandedSince.IsZero() || n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {
+	if n.watch.strandedSince.IsZero() ||
+		n.lacking.Difference(n.returnable).IntersectionCardinality(n.budget.Paid) == 0 {
 		n.watch.strandedSince = p.now
 	}
 	n.contested = f.None()
@@ -113,12 +117,12 @@ func (p *plan) assess(f *availability.File) *need {
 // underway reports whether any lease is bringing pieces of the file.
 func (p *plan) underway(n *need) bool { return p.leases.pieces(n.File, (*lease).brings).Any() }
 
-// proving reports whether a member's disk may yet turn up what is lacking.
+// proving reports whether the missing pieces may still be found on some member's disk.
 func (n *need) proving() bool {
 	return (len(n.tally.Unproven) > 0 || n.Searching()) && len(n.tally.Sealed) == 0
 }
 
-// doubted reports whether members have every piece, and none has them right.
+// doubted reports whether some member has every piece but the wrong digest, and none has sealed the file.
 func (n *need) doubted() bool { return len(n.tally.Doubted) > 0 && len(n.tally.Sealed) == 0 }
 
 // affordsAfter reports whether so many bytes may be spent to end a wait that has lasted so long.

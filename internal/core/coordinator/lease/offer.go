@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// strandedWait is how long stranded pieces yield to fresh ones, in case their
-	// holder comes back. Longer would leave a hole that stalls the whole-file hash.
+	// A piece is stranded if only silent members hold it. For strandedWait, pieces that were never fetched go first, in
+	// case such a holder comes back. Waiting longer would leave a gap that stalls the whole-file hash.
 	strandedWait = 2 * time.Second
-	// briefRisk is so short a time for a piece that its fetcher is unlikely to die in it.
+	// briefRisk is a time so short that a fetcher is unlikely to die during it. See prudent.
 	briefRisk = 100 * time.Millisecond
 )
 
-// offer is the lease on the origin that one file would like next.
+// offer is one file's proposal for the next lease on the origin.
 type offer struct {
 	*need
 	lease   wire.Lease
@@ -36,12 +36,12 @@ const (
 	importOverdue          // it should have come from another site by now
 )
 
-// offer returns the file's most urgent run that its slack covers, or nil.
+// offer proposes the file's most urgent run of pieces that its budget allows, or returns nil.
 func (p *plan) offer(n *need) *offer {
 	if p.wholeOnly(n) {
 		return &offer{need: n, lease: wire.Lease{Key: n.Key, Count: n.Layout.Pieces()}}
 	}
-	// A file that has been begun tries for ranges again, one at a time.
+	// If the origin ignores Range, a partly fetched file still tries ranges, but only one at a time.
 	if n.unranged || (n.origin.IgnoresRange(p.now) && (n.budget.Paid.None() || p.underway(n))) {
 		return nil
 	}
@@ -49,16 +49,20 @@ func (p *plan) offer(n *need) *offer {
 	if n.origin.Failing() {
 		limit = 1
 	}
-	o, pieces, from := &offer{need: n}, p.wanting(n), uint(0)
+	o := &offer{need: n}
+	pieces := p.wanting(n)
+	from := uint(0)
 	pieces.InPlaceDifference(n.returnable)
 	if n.pool != nil && pieces.Any() {
-		if pieces, o.urgency = n.pool.narrow(pieces); o.urgency != ownShare {
+		pieces, o.urgency = n.pool.narrow(pieces)
+		if o.urgency != ownShare {
 			from = p.cfg.Rand.UintN(pieces.Len()) // Other sites are after the same pieces.
 		}
 	}
 	affords := n.budget.Affords
 	if pieces.None() {
-		pieces, o.urgency = n.unreplicatedPieces, secondCopy
+		pieces = n.unreplicatedPieces
+		o.urgency = secondCopy
 		// Holders send their earliest pieces first, so those are the ones that will get out by themselves.
 		last, _ := pieces.PreviousSet(pieces.Len() - 1)
 		for from = last; from > 0 && last-from+1 < uint(limit) && pieces.Test(from-1); {
@@ -101,13 +105,13 @@ func (p *plan) wholeOnly(n *need) bool {
 	if paid.None() || n.budget.Affords(n.Bytes(paid)) {
 		return true
 	}
-	// No member, alive or silent, has the rest: it is this or nothing.
+	// If no member, present or silent, has some of the pieces, fetching the whole file is the only way to get them.
 	return n.lacking.DifferenceCardinality(paid) > 0 && (n.unranged || n.origin.Unrecovered(p.now))
 }
 
-// prudent reports whether, with one more lease, the file would keep the bound if
-// every fetcher that is at work on it died. Each would take the piece that it had
-// begun, and that has to be fetched again whatever slack is left.
+// prudent reports whether, with one more lease, the file would stay within the bound on origin bytes even if all of its
+// fetchers died. Each would lose the piece that it had begun, which has to be fetched again whether or not any slack is
+// left.
 func (p *plan) prudent(n *need, w wire.Lease) bool {
 	pieces := n.Run(w.First, w.Count)
 	cost := n.budget.Cost(pieces)
@@ -119,7 +123,7 @@ func (p *plan) prudent(n *need, w wire.Lease) bool {
 	unreplaced.InPlaceIntersection(n.lacking)
 	loss := cost + n.Bytes(unreplaced.Difference(pieces))
 	if n.budget.Spent()+loss == 0 && p.origin.Delivers(n.Layout.PieceLength, briefRisk) {
-		return true // It has lost nothing, and round trips are what costs.
+		return true // No slack is spent and pieces arrive quickly, so caution would only add round trips.
 	}
 	return n.budget.Survives(loss + int64(working+1)*n.Layout.PieceLength)
 }

@@ -13,7 +13,8 @@ func (p *plan) grantOrigin() {
 	if len(p.needs)+len(p.lent) == 0 {
 		p.origin.Idle()
 	}
-	needs, slots := slices.Concat(p.needs, p.lent), float64(p.origin.Slots())
+	needs := slices.Concat(p.needs, p.lent)
+	slots := float64(p.origin.Slots())
 	for {
 		load, laggards := p.originLoad()
 		o := p.bestOffer(needs, load >= slots)
@@ -51,10 +52,9 @@ func (p *plan) wouldSpread(o *offer, h *availability.Holding) bool {
 	return o.uploaders.proven(h.Member) || !p.fetchers.deprioritised(p.now, h.Member)
 }
 
-// originLoad returns how many of the origin link's slots are filled, and the members
-// whose leases drag on. Each of those fills one slot, however many leases it holds:
-// the first to ask for a file gets them all, and only a lease to somebody else can
-// tell its slowness from the origin's.
+// originLoad returns how many of the origin link's slots are filled, and the laggards: the members whose leases are
+// taking too long. A laggard fills only one slot, however many leases it holds. The first member to ask for a file gets
+// all of its leases, and only a lease to somebody else can show whether that member or the origin is slow.
 func (p *plan) originLoad() (load float64, laggards map[*availability.Member]bool) {
 	const margin = 0.25 // so that a few milliseconds of latency do not add a lease
 	laggards = map[*availability.Member]bool{}
@@ -70,8 +70,8 @@ func (p *plan) originLoad() (load float64, laggards map[*availability.Member]boo
 	return load + margin + float64(len(laggards)), laggards
 }
 
-// testing returns how many of a release's leases can be expected to show whether a failing origin
-// has recovered. One that drags on cannot, since the fault may be its fetcher's own.
+// testing returns how many of a release's leases can be expected to show whether a failing origin has recovered. One
+// that is taking too long does not count, since the fault may be its fetcher's own.
 func (p *plan) testing(release uint64) int {
 	return p.leases.running(func(l *lease) bool {
 		drags := p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)) || p.lateness(l) > 0
@@ -92,10 +92,10 @@ func (p *plan) throttle(o *offer) bool {
 	return true
 }
 
-// bestOffer shares the link between releases. One that has nothing running does not
-// wait for a slot, which on a slow link can take minutes to come free. Within a release
-// the nearest file to done goes first, but no file has more on its way than its
-// slack could replace, unless the link would otherwise idle: then the least exposed does.
+// bestOffer chooses which file gets the origin link's next lease. If the link is full, only a release with no lease
+// running gets one, because on a slow link a slot can take minutes to come free. Within a release the file with the
+// least left to fetch goes first. But a file yields to the others while more of it is exposed than its slack could
+// replace, and if that is true of all of them, the least exposed goes first.
 func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost [6]int64
@@ -131,7 +131,8 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 			n.Bytes(n.lacking),
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
-			best, bestCost = o, cost
+			best = o
+			bestCost = cost
 		}
 	}
 	return best

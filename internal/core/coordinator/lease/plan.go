@@ -16,7 +16,8 @@ import (
 type Situation struct {
 	// Blocked, if not empty, is why nothing may be leased.
 	Blocked string
-	// BudgetUnknown is set while a member may be running whose holdings nobody knows.
+	// BudgetUnknown is set while the coordinator cannot be sure what an earlier one has spent, because a member that
+	// has not reported may hold pieces.
 	BudgetUnknown bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
@@ -65,7 +66,8 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	for _, f := range t.cfg.Tracker.Wanted() {
 		if len(f.Tally().Wanters) > 0 {
 			n := p.assess(f)
-			p.needs, p.lacking = append(p.needs, n), p.lacking+n.Bytes(n.lacking)
+			p.needs = append(p.needs, n)
+			p.lacking += n.Bytes(n.lacking)
 		}
 	}
 	p.watchSharing()
@@ -94,10 +96,10 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	return remote
 }
 
-// runLength returns how many pieces a route's next lease should have. Runs
-// shrink towards the end of the work that is left, so that the last leases end together,
-// and vary by chance, so that the others do not: the link would idle for a round trip.
-// The slack can replace one run for each slot. Of each piece, only some ratio crosses the link.
+// runLength returns how many pieces a link's next lease should have. Leases get shorter as the work that is left runs
+// out, so that the last ones end together. Their lengths are also randomised, so that the earlier ones do not all end
+// together and leave the link idle for a round trip. None is longer than the slack could replace for each slot. Ratio
+// is the share of a piece's bytes that is expected to cross the link after coding.
 func (p *plan) runLength(r *uplink.Route, n *need, left int64, ratio float64) int {
 	bytes, known := r.RunBytes()
 	if !known {
@@ -108,13 +110,16 @@ func (p *plan) runLength(r *uplink.Route, n *need, left int64, ratio float64) in
 	return max(1, int(float64(bytes)/float64(n.Layout.PieceLength)*(0.5+p.cfg.Rand.Float64())))
 }
 
-// grant drafts a lease, and charges the slack for what the origin has sent before.
+// grant drafts a lease, and charges the file's slack for those of its pieces that the origin has sent before.
 func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	if !p.drafted {
-		p.drafted, p.round = true, p.round+1
+		p.drafted = true
+		p.round++
 	}
 	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
-	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round, ratio: 1}
+	l := &lease{
+		Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round, ratio: 1,
+	}
 	pieces := n.Run(w.First, w.Count)
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)
@@ -132,8 +137,8 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	return l
 }
 
-// supersede revokes the lapsed leases that a new one overlaps. An import leaves
-// those on the origin alone: if it fails, what they had read would be read again.
+// supersede revokes the lapsed leases that a new one overlaps. An import does not revoke a lease on the origin, because
+// if the import then failed, the origin would have to send those pieces again.
 func (p *plan) supersede(by *lease) {
 	for _, l := range p.leases {
 		if l.lapsed && l.overlaps(by.Lease) && (l.imports() || !by.imports()) {

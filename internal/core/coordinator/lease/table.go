@@ -1,10 +1,20 @@
-// Package lease decides who brings which pieces into a site, and from where.
+// Package lease decides who brings which pieces into a site, and from where. A lease is permission for one member, its
+// fetcher, to download a run of consecutive pieces from the origin or from another site.
 //
-// A [Table] follows the leases that exist. Each call of [Table.Plan] is a round of
-// decisions, which looks at every wanted file afresh: it takes back leases that are
-// late, fills the links from other sites and the origin, arranges audits, and
-// explains what is not moving. Package account says what a file may cost, and package
-// route what a link can carry.
+// A [Table] keeps the leases that exist (table.go). Each call of [Table.Plan] is one round of decisions (plan.go):
+//
+//   - it works out what the site lacks of every wanted file (need.go), and which pieces are stuck on a slow fetcher
+//     (unreplicated.go);
+//   - it revokes the leases that are late (review.go);
+//   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go);
+//   - it fills the origin link, choosing the file (origin.go), the pieces (offer.go), and then the fetcher (fetcher.go,
+//     uploaders.go);
+//   - it has a file with the wrong digest compared with the origin (audit.go);
+//   - it tells the members why a file is not moving (notice.go, holdup.go).
+//
+// Members that do not want a file may fetch it for others as helpers (helper.go, weak.go, cache.go), also for other
+// sites (lend.go, borrow.go). Package budget says how much a file may cost the origin, and package uplink how much a
+// link can carry.
 //
 // The package does no I/O and reads no clock.
 package lease
@@ -63,14 +73,15 @@ type Table struct {
 	// the borrowed files for which no helper could be found.
 	ownDemand bool
 	unstaffed map[source.Key]bool
-	// round numbers the plans that have granted something.
+	// round counts the plans that have drafted a lease.
 	round uint64
 }
 
-// watch is what the table remembers of a file from one round to the next. Unlike
-// the file's account, no successor needs it.
+// watch is what the table remembers of a file from one round to the next. Unlike the file's budget it is not
+// replicated, since a new coordinator can do without it.
 type watch struct {
-	// strandedSince is when the site last lacked no piece that is paid.
+	// strandedSince is since when the site has lacked some piece that it has already fetched once, or the time of the
+	// last round if it lacks none.
 	strandedSince time.Time
 	// lentMissing is since when no other site has offered some piece that this one lent, or zero.
 	lentMissing time.Time
@@ -102,10 +113,11 @@ func (t *Table) outstanding(f *availability.File) *bitset.BitSet {
 	return pieces
 }
 
-// Book returns the accounts that the table keeps to.
+// Book returns the budgets that limit the table's leases.
 func (t *Table) Book() *budget.Book { return t.book }
 
-// Changed is the book's Changed. It also forgets the files that have left the site.
+// Changed returns the accounts that have changed since the last call. It also forgets the files that have left the
+// site.
 func (t *Table) Changed() []wire.Account {
 	accounts := t.book.Changed()
 	for _, a := range accounts {
@@ -132,16 +144,16 @@ func (t *Table) Drafts() (first, last uint64) {
 	return 0, 0
 }
 
-// Dispatch sends the leases drafted up to a round. Call it only once every
-// successor has that round's accounts: then no byte leaves the origin that the
-// next coordinator does not know of, even if this one has been cut off and does
+// Dispatch sends the leases that were drafted up to a round. Call it only once every replica has that round's budget.
+// Then no byte leaves the origin that the next coordinator does not know of, even if this one has been cut off and does
 // not know it yet.
 func (t *Table) Dispatch(now time.Time, round uint64) {
 	var waited time.Duration
 	for _, l := range t.leases {
 		if l.draft() && l.round <= round {
 			waited = max(waited, now.Sub(l.granted))
-			l.round, l.granted = 0, now
+			l.round = 0
+			l.granted = now
 			t.cfg.Send(l.to.Addr, new(l.Lease))
 		}
 	}
@@ -157,15 +169,14 @@ func (t *Table) Adopt(now time.Time, m *availability.Member, working []wire.Leas
 		switch l, h := t.leases.find(m, w.ID), m.Holding(w.Key); {
 		case l == nil && h != nil:
 			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now, ratio: 1})
-		case l != nil && l.askedBack(): // That may have been lost with the last session.
+		case l != nil && l.askedBack(): // The Revoke may have been lost with the last session.
 			t.cfg.Send(m.Addr, &wire.Revoke{ID: l.ID})
 		}
 	}
 }
 
-// Lapse gives up waiting for a member that has gone silent. Its leases are revoked
-// only as their pieces are leased again: breaking one off costs bytes, which a small
-// file cannot afford.
+// Lapse stops counting on the leases of a member that has gone silent. They are revoked only when their pieces are
+// leased to somebody else, because interrupting a download wastes bytes, which a small file cannot afford.
 func (t *Table) Lapse(now time.Time, m *availability.Member) {
 	t.retract(now, func(l *lease) bool { return l.to == m })
 	for _, l := range t.leases {
@@ -205,19 +216,21 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 		t.audited(now, l, ret)
 		return
 	}
-	// A lease may be taken back before its holder has run out of patience. If that
-	// hid the silence, a dead link would never count as down.
+	// A lease may be revoked before its fetcher's own timeout. If it had brought nothing, that still counts as a
+	// failure, or an origin that sends nothing would never count as down.
 	if ret.Bytes == 0 && ret.Problem == nil && l.askedBack() && !l.lapsed {
-		ret.Problem = errcode.New(errcode.Unavailable, "the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
+		ret.Problem = errcode.New(errcode.Unavailable,
+			"the origin sent nothing for %s", ret.Elapsed.Round(100*time.Millisecond))
 	}
-	ret.Bytes, ret.Wasted = min(ret.Bytes, l.Bytes()), min(ret.Wasted, l.Bytes()+wire.InFlight)
+	ret.Bytes = min(ret.Bytes, l.Bytes())
+	ret.Wasted = min(ret.Wasted, l.Bytes()+wire.InFlight)
 	l.addTo(&t.sharing.returned, ret.Bytes)
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
-		scrap := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
+		tooShort := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
 		// A lease that its fetcher copied from an older file, all but a little, says nothing about the origin's rate.
-		scrap = scrap || (l.fetches() && ret.Saved > 0 && ret.Bytes-ret.Saved < ret.Bytes/4)
-		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: scrap}
+		tooShort = tooShort || (l.fetches() && ret.Saved > 0 && ret.Bytes-ret.Saved < ret.Bytes/4)
+		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: tooShort}
 		sample.Bytes -= ret.Saved
 		if slow := t.route(l.Lease).Observe(now, sample); slow {
 			t.fetchers.of(l.to).deprioritise(now)
@@ -249,7 +262,8 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	wasFailing := health.Failing()
 	health.Record(now, l.granted, l.Lease, ret)
 	if health.Failing() && !wasFailing {
-		// Drafts pile up behind a slow replica. A failing origin gets one lease at a time, and each may cost slack.
+		// Drafts pile up while a replica is slow to confirm them. Withdraw them, because a failing origin gets one
+		// lease at a time, and each failure may cost slack.
 		t.retract(now, func(other *lease) bool { return other.fetches() && other.release == l.release })
 	}
 }
@@ -298,8 +312,8 @@ func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 	}
 }
 
-// writeOff drops leases that will never be returned. Whatever they leave to be
-// fetched again, the origin may have sent already.
+// writeOff drops leases that will never be returned. The origin may have sent their pieces already, so those that the
+// site still lacks are charged to the file's slack.
 func (t *Table) writeOff(gone func(*lease) bool) {
 	for _, l := range t.leases.take(gone) {
 		t.book.Touch(l.Key)

@@ -4,6 +4,7 @@
 // A [Route] finds how many leases fill a link, and how long each should be (route.go). A [Health] says whether the
 // source behind the link is working (health.go). A [Bucket] limits a link to a configured rate (bucket.go). A [Contact]
 // says whether the hub can be reached (contact.go), and by which members (reach.go).
+// A [Sharing] detects that the origin and the other sites come over one and the same link (sharing.go).
 //
 // The package does no I/O and reads no clock.
 package uplink

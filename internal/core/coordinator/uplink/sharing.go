@@ -28,11 +28,11 @@ type Intake struct{ Origin, Imported int64 }
 // rates are those of one window, in bytes a second.
 type rates struct{ origin, total float64 }
 
-// Sharing finds out whether imports only take their bytes from the origin, as they do where one link carries both.
-// They gain nothing then, and the distant connections lose to the near ones and stall.
+// Sharing detects that imports from other sites only take bandwidth away from the origin, as happens where one link
+// carries both. Imports then gain nothing, and their distant connections lose to the near ones and stall.
 //
-// The sign of it is a total that is no higher than the origin has delivered by itself. A hub that has slowed down looks
-// the same, so the proof is a pause, which lasts only while the origin makes up for the imports.
+// The sign of it is a total rate that is no higher than the origin has delivered by itself. A hub that has slowed down
+// looks the same, so imports are paused as a test, and stay paused only while the origin makes up for them.
 type Sharing struct {
 	began time.Time // of this window; zero if none is open
 	start Intake
