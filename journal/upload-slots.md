@@ -66,6 +66,8 @@ Six download slots instead of ten cost 1.16 to 1.36, because senders then invite
 - **Estimates that feed on themselves.** Slots in proportion to the peer's rate made more transfers, hence smaller shares, hence
   more transfers. They now follow its square root. Bytes counted without their time made one link look a thousand times faster,
   and so every other one slow. Only a sample taken with several peers at once may lower an estimate.
+- **Fewer downloads on a thin downlink.** One or two senders give only a share of their links, so an estimate that had fallen too low
+  confirmed itself: a healthy node crawled at 53 KB/s for 18 s. A node now always has room for five downloads.
 - **A first frame of 16 KiB** made weak uplinks look three times faster than they were. Frames now go down to 4 KiB.
 - **Strict priority for good uploaders** starved the weak machines. They get it only for pieces that nobody else has.
 - **Chatter.** On an uplink of 9 KB/s, announcements, rate updates and acknowledgements to 35 neighbours filled the link. The node's

@@ -67,10 +67,6 @@ func slotShare(bytes int64) float64 { return min(1, float64(bytes)/(manifest.Min
 
 // hasRoom reports whether the link could finish one more transfer promptly.
 func (c *capacity) hasRoom(slots float64) bool {
-	// Every transfer has two frames in flight at least, and the node's messages queue behind them.
-	if c.reached && c.load.peers > 0 && float64((c.load.peers+1)*2*wire.MinData) > c.rate*maxQueueing.Seconds() {
-		return false
-	}
 	// On a very fast link each transfer is limited by its core, so the usual number would not fill it.
 	if float64(max(c.load.peers+1, uploadSlots))*coreRate < c.rate && c.load.peers < maxConnections {
 		return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func TestBytesThatWereNotTimedDoNotRaiseTheEstimateOfALink(t *testing.T) {
@@ -42,5 +43,16 @@ func TestConnectionsAreAddedOnlyAsFarAsTheLinkCanUseThem(t *testing.T) {
 		if r.Neighbours() != want {
 			t.Errorf("at %.0f bytes a second there are %d links, want %d", rate, r.Neighbours(), want)
 		}
+	}
+}
+
+func TestALowEstimateOfTheDownlinkLeavesRoomToCorrectIt(t *testing.T) {
+	r := newRig(100, 0, 1)
+	r.down = capacity{rate: 5000, sampled: r.now, reached: true}
+	for n := range 2 * minDownloads {
+		r.Receive(r.meet(n, r.run(0, 100)), &wire.LinkRates{Up: testRate})
+	}
+	if r.Flush(); r.down.load.peers < minDownloads {
+		t.Errorf("only %d of %d willing neighbours were asked", r.down.load.peers, 2*minDownloads)
 	}
 }

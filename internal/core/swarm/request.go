@@ -146,7 +146,7 @@ func (s *Swarm) sumDownloads() {
 			}
 		}
 		if live > 0 && !s.stuck(n) {
-			l.slots += s.down.slotsFor(n.rates.Up) * slotShare(live)
+			l.slots += min(s.down.slotsFor(n.rates.Up), downloadSlots/minDownloads) * slotShare(live)
 			l.bytes += live
 		}
 	}

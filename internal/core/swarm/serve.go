@@ -92,7 +92,21 @@ func (s *Swarm) admits(n *neighbour, f *file) bool {
 		return false
 	}
 	s.sumUploads()
-	return len(n.uploads) > 0 || s.up.hasRoom(uploadSlots)
+	return len(n.uploads) > 0 || s.hasUploadRoom()
+}
+
+// hasUploadRoom reports whether the uplink can take one more upload. Each has two frames in flight at least, and the
+// node's messages queue behind them, so a very thin uplink takes fewer than it has slots.
+//
+// The downlink has no such limit. One or two downloads get only a share of their senders' links, so an estimate that was
+// too low would confirm itself for ever.
+func (s *Swarm) hasUploadRoom() bool {
+	up := &s.up
+	queued := float64((up.load.peers + 1) * 2 * wire.MinData)
+	if up.reached && up.load.peers > 0 && queued > up.rate*maxQueueing.Seconds() {
+		return false
+	}
+	return up.hasRoom(uploadSlots)
 }
 
 // sparesUplink reports whether the node should upload only the pieces that nobody else may have. A node with a slow
@@ -245,7 +259,7 @@ func (s *Swarm) uploadWeight(n *neighbour) float64 {
 
 // invite offers the free upload slots to the neighbours that are waiting for one.
 func (s *Swarm) invite() {
-	for s.sumUploads(); s.up.hasRoom(uploadSlots); s.sumUploads() {
+	for s.sumUploads(); s.hasUploadRoom(); s.sumUploads() {
 		n, ready := s.nextInLine()
 		if n == nil {
 			return

@@ -14,6 +14,8 @@ const (
 	// downloadSlots is the same for receiving. It is larger, so that a sender that has
 	// room seldom finds the peer that it invites without any.
 	downloadSlots = 10.0
+	// minDownloads is how many senders, each giving a share of its link, can show that a downlink is faster than it seemed.
+	minDownloads = 5
 	// horizon is how much work may be queued on a link even when its slots are full. It is long enough to cover a round
 	// trip to a busy machine, and short enough not to tie up pieces that other nodes could send.
 	horizon = 120 * time.Millisecond
