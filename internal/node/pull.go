@@ -195,6 +195,12 @@ func (p *pull) show() error {
 	if err := cmp.Or(err, hopeless); err != nil {
 		return err
 	}
+	// The keepers of an unpublished release have removed it, so waiting would be for ever.
+	if slices.ContainsFunc(files, func(f status.File) bool { return f.Waiting != "" }) {
+		if err := p.node.names.Withdrawn(p.listing); err != nil {
+			return err
+		}
+	}
 	for i, x := range p.wants {
 		// Only a grant says that the file is proven for this pull.
 		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {

@@ -185,6 +185,19 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
 }
 
+func TestAPullThatAnUnpublishLeavesWithoutASourceFails(t *testing.T) {
+	f := start(t, 3, 0)
+	keepers := f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), f.here)
+	slow := without(f.here, keepers...)[0]
+	slow.Restart("--download-rate", "256KiB")
+	pulling := slow.Start("kettle", "pull", "--data", slow.Data, "team/policy", "--to", f.Me().Home, "--timeout", "1m")
+	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	f.kettle(0, keepers[0], "unpublish", "team/policy@v1")
+	if r := pulling(); r.Code != notFound || !strings.Contains(r.Stderr, "was unpublished") {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestARegistrarThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	f := start(t, 5, 0)
 	f.publish(f.here[4], "one", "team/policy@v1")

@@ -74,6 +74,20 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 	}
 }
 
+// Withdrawn returns an error if a listing is of a published tag that has been unpublished since. It does no I/O.
+func (s *Service) Withdrawn(listing source.Listing) error {
+	if listing.Published == nil {
+		return nil
+	}
+	var tagged []wire.Binding
+	s.read(func(t *registry.Table) { tagged = t.Tagged(listing.Repo, listing.Published.Tag) })
+	if len(tagged) == 0 || slices.ContainsFunc(tagged, wire.Binding.Live) {
+		return nil
+	}
+	return errcode.New(errcode.RevisionNotFound,
+		"%s was unpublished during the pull, and no machine is sending the rest; pull another tag", tagged[0])
+}
+
 // Identified returns the files of a published release by its identifier, or nil if no published release has that. The
 // table knows that such a release exists even while its keepers are out of reach, and a search of the nodes' catalogs
 // would call it unknown.
