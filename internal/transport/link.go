@@ -22,6 +22,8 @@ type link struct {
 	cancel    context.CancelFunc
 	progress  atomic.Int64
 	socket    atomic.Pointer[net.Conn] // nil until TCP has connected
+	// established is set once the handshake has ended.
+	established atomic.Bool
 	// paced is set once Pace has been called, and rate is what it last said.
 	paced atomic.Bool
 	rate  atomic.Int64
@@ -49,7 +51,7 @@ func (l *link) Delivery() wire.Delivery {
 		return wire.Delivery{}
 	}
 	sent, acknowledged := countDelivered(*socket)
-	return wire.Delivery{Accepted: true, Sent: sent, Acknowledged: acknowledged}
+	return wire.Delivery{Accepted: true, Established: l.established.Load(), Sent: sent, Acknowledged: acknowledged}
 }
 
 func (l *link) Send(m wire.Message) {
@@ -86,6 +88,7 @@ func (l *link) Close() {
 func (l *link) start(s *stream) { l.transport.running.Go(func() { l.run(s) }) }
 
 func (l *link) run(s *stream) {
+	l.established.Store(true)
 	context.AfterFunc(l.ctx, s.close)
 	l.transport.credentials.admit(s)
 	defer l.transport.credentials.forget(s)

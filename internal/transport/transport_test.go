@@ -142,7 +142,7 @@ func TestDeliveryIsKnownBeforeTheHandshakeEnds(t *testing.T) {
 	const hello = 100 // Every TLS greeting is longer.
 	for deadline := time.Now().Add(handshakeTimeout / 2); ; time.Sleep(time.Millisecond) {
 		d := link.Delivery()
-		if d.Accepted && d.Acknowledged == d.Sent && (d.Sent > hello || runtime.GOOS != "linux") {
+		if d.Accepted && !d.Established && d.Acknowledged == d.Sent && (d.Sent > hello || runtime.GOOS != "linux") {
 			return
 		}
 		if time.Now().After(deadline) {

@@ -55,6 +55,8 @@ type Link interface {
 type Delivery struct {
 	// Accepted is set once the peer's machine has accepted the connection, which may be long before the handshake ends.
 	Accepted bool
+	// Established is set once the handshake has ended, which shows that the peer's process was running.
+	Established bool
 	// Sent counts the bytes that have been written to the connection, and Acknowledged those that have arrived. Both
 	// stay zero where the system does not tell.
 	Sent, Acknowledged int64

@@ -106,6 +106,7 @@ func (l *link) establish(host *process) {
 	default:
 		l.other = host.newLink(l.owner.machine, l.purpose)
 		l.other.other = l
+		l.delivery.Established = true
 		l.pump()
 	}
 }

@@ -132,15 +132,13 @@ func (m *machine) boot() {
 			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
 			BootstrapExpect: w.BootstrapExpect,
 		},
+		Hub:     "https://hub",
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
 		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending,
 		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	cfg.InventoryPage = w.InventoryPage
-	if m.site.Gateways > 0 { // A member makes lookups only for those that name the same hub.
-		cfg.Hub = "https://hub"
-	}
 	for _, other := range w.sites {
 		if other != m.site {
 			cfg.Remotes[other.name] = other.seeds

@@ -78,3 +78,29 @@ func TestAStuckFetcherDoesNotHideThatTheHubIsBack(t *testing.T) {
 		wantWithin(t, s, 20*time.Second)
 	}
 }
+
+// The throttle fills both links with origin data, so that the member loses its session and a probe takes many seconds.
+// The cut that follows is shorter than DeadAfter, so the member must not be given up, nor its audit repeated.
+func TestCongestionDoesNotCountTowardAMembersDeath(t *testing.T) {
+	const ms = time.Millisecond
+	for _, cut := range []time.Duration{11 * time.Second, 16872 * ms} {
+		s := sim.Scenario{
+			Seed: 173, BootSpread: time.Second, Tokens: 1,
+			DeadAfter: 15 * time.Second, SplitWait: 40 * time.Second, RestartGrace: 5 * time.Second,
+			Sites: []sim.Site{{
+				Nodes: 2, Seeds: 2, Link: 12 * sim.MiB, Origin: 8 * sim.MiB, Connection: 50 * sim.MiB,
+				Latency: 2 * ms, HubDelay: 2 * ms,
+			}},
+			Releases: [][]int64{{6465030, 8255506, 7791337, 4136870}},
+			Pulls:    []sim.Pull{{Node: 0, At: 3752 * ms}, {Node: 1, At: 3683 * ms}},
+			Faults: []sim.Fault{
+				{Kind: sim.FlipBit, Progress: 0.54},
+				{Kind: sim.Throttle, Aim: sim.Successor, Count: 2, InRepair: true, For: 6467 * ms},
+				{Kind: sim.Split, Aim: sim.Successor, Count: 1, InRepair: true, Delay: 6479 * ms, For: cut},
+			},
+		}
+		if r := sim.Run(s, nil); r.Err != nil {
+			t.Errorf("%s%v", s, r.Err)
+		}
+	}
+}

@@ -63,6 +63,17 @@ type rejection struct {
 	cause wire.Cause
 }
 
+// noteHandshakes counts a probe's completed handshake as a sign of life. On a congested link the answer to the probe
+// may take seconds more, and if a cut began in that time, the member would be declared dead that much too early. Only
+// the first handshake of a silence counts, so that a process that accepts links but never answers still dies.
+func (r *Roster) noteHandshakes(now time.Time) {
+	for _, p := range r.probes.open {
+		if m := r.members[p.link.Peer()]; m != nil && !m.greeted.After(m.heard) && p.link.Delivery().Established {
+			m.greeted = now
+		}
+	}
+}
+
 // judgeSilences marks the members that have not been heard as silent, and later as dead.
 func (r *Roster) judgeSilences(now time.Time) {
 	deadAfter := r.deadAfter(now)
@@ -70,9 +81,10 @@ func (r *Roster) judgeSilences(now time.Time) {
 	var dead []wire.Addr
 	for m := range r.all {
 		quiet := now.Sub(m.heard)
+		overdue := quiet > deadAfter && now.Sub(m.greeted) > deadAfter
 		switch {
 		case quiet <= silentAfter && !m.exited():
-		case m.Addr != r.cfg.Self && (quiet > deadAfter || m.stayedDown(now, r.cfg.RestartGrace)):
+		case m.Addr != r.cfg.Self && (overdue || m.stayedDown(now, r.cfg.RestartGrace)):
 			dead = append(dead, m.Addr)
 		default:
 			r.setPresence(m, Silent)

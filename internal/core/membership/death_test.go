@@ -103,3 +103,20 @@ func TestAMemberThatAnswersProbesIsAlive(t *testing.T) {
 	}
 	o.wantAlive("although it has not managed to join", 2, true)
 }
+
+func TestOnlyTheFirstHandshakeOfASilenceIsASignOfLife(t *testing.T) {
+	o := running(t, 3)
+	o.pass(o.cfg.DeadAfter/2, 0, 1)
+	shakeHands := func(d time.Duration) {
+		for range d / step {
+			if link := o.dialer.To(everyone[2]); link != nil {
+				link.TCP = wire.Delivery{Accepted: true, Established: true}
+			}
+			o.pass(step, 0, 1)
+		}
+	}
+	shakeHands(o.cfg.DeadAfter - time.Second)
+	o.wantAlive("within DeadAfter of the first handshake", 2, true)
+	shakeHands(3 * time.Second)
+	o.wantAlive("after it", 2, false)
+}

@@ -54,6 +54,8 @@ type Entry struct {
 
 	presence Presence
 	heard    time.Time
+	// greeted is when a probe first completed its handshake with the member after heard; see noteHandshakes.
+	greeted  time.Time
 	refusals refusals
 	uplink   uplink
 
