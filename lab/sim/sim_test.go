@@ -37,49 +37,26 @@ func TestRandomFaultsAmongHelpers(t *testing.T) {
 	}
 }
 
-// Each of these schedules once broke the core. They mean the same only while Draw does, so the rules of membership
-// and of the budget also have written scenarios, in coordination_test.go.
+// Each of these schedules once broke the core. They mean the same only while Draw does, so most rules of membership
+// and of the budget have written scenarios instead, in coordination_test.go.
 func TestSchedulesThatOnceFailed(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
-		"revoked leases hid a dead origin link":                    {63, 918, 4397},
-		"a cut-off coordinator went on leasing":                    {527, 567, 889},
-		"both sides of a first boot had a majority":                {461, 747, 6845, 8329},
-		"exited members were not awaited":                          {2093, 2127, 3436},
-		"a seed with no roster founded a second site":              {751, 2882, 3840, 9774, 141644, 144054},
-		"a stale copy of the accounts was believed":                {263, 9915, 11758, 16203},
-		"two coordinators both won a tie":                          {11256, 15319},
-		"a link stayed silent after its cut had healed":            {357, 1250, 11583, 16156},
-		"a coordinator that yielded lost its accounts":             {1037},
-		"drafts from before a split were sent after it":            {26892, 30901},
-		"revoking a lapsed lease overdrew a small file":            {17269},
-		"an audit clung to a dead origin link":                     {926},
-		"a relayed member misnamed its coordinator for ever":       {1712},
-		"a restarted node confirmed stale accounts":                {6142, 19474},
-		"a silent seed was not awaited at a first boot":            {15927, 17524, 215680, 600164, 737019},
-		"a file was audited though a silent node had it right":     {10660, 235587, 801612},
-		"half a site took over after the other half had leased":    {215114, 227104},
-		"a frozen coordinator believed what it read on waking":     {204550, 217199, 264170, 415247},
-		"reports held up by a cut passed for new ones":             {235742, 633333},
-		"a newcomer tipped a tie that the other side never saw":    {208253},
-		"a node woke to a lease that had been given away":          {216264},
-		"a seed restarted before it had saved the roster":          {217769},
-		"a node that restarted behind a cut was given up":          {253664},
-		"slack was spent twice when all the accounts were lost":    {217031},
-		"a successor never called on the dead":                     {309073, 339176},
-		"a holder stayed banned after its cut had healed":          {723429, 1025131, 1030691},
-		"a holder was banned for one rotten piece a file":          {2021620},
-		"only the coordinator looked for a wiped seed":             {6673, 534003, 537818},
-		"a first seed left before it had saved the roster":         {1020024, 1027619},
-		"a newcomer never heard of the dead":                       {542106},
-		"a guess that was right hid a roster that was old":         {41004767},
-		"members were slower to look than a seed to found":         {43081683},
-		"a successor took heartbeats from before a freeze for new": {2385608718},
-		"a first seed slept through the life of another seed":      {2385639468},
-		"a suspect of another site was dialled in this one":        {2006326, 2027610},
-		"a guide behind a silent link was suspected":               {2152401338},
-		"a successor woke to a site that had gone on":              {659239244},
-		"a piece was leased while an audit read it again":          {44021063},
-		"a restart forgot the dead, who had a site of their own":   {43061031, 44060119},
+		"revoked leases hid a dead origin link":                {63, 918, 4397},
+		"a link stayed silent after its cut had healed":        {357, 1250, 11583, 16156},
+		"a coordinator that yielded lost its accounts":         {1037},
+		"drafts from before a split were sent after it":        {26892, 30901},
+		"revoking a lapsed lease overdrew a small file":        {17269},
+		"an audit clung to a dead origin link":                 {926},
+		"a relayed member misnamed its coordinator for ever":   {1712},
+		"a file was audited though a silent node had it right": {10660, 235587, 801612},
+		"reports held up by a cut passed for new ones":         {235742, 633333},
+		"a seed restarted before it had saved the roster":      {217769},
+		"a holder stayed banned after its cut had healed":      {723429, 1025131, 1030691},
+		"a holder was banned for one rotten piece a file":      {2021620},
+		"a first seed left before it had saved the roster":     {1020024, 1027619},
+		"a suspect of another site was dialled in this one":    {2006326, 2027610},
+		"a guide behind a silent link was suspected":           {2152401338},
+		"a piece was leased while an audit read it again":      {44021063},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

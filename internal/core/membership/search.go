@@ -19,6 +19,8 @@ type search struct {
 	lag time.Duration
 	// quickest is the least time that any candidate has taken to answer, or zero.
 	quickest time.Duration
+	// patient is set if the node has just yielded to another coordinator; see bePatient.
+	patient bool
 
 	ahead []wire.Addr // the nodes that would coordinate before this node
 	hints []wire.Addr // nodes that may know of a coordinator
@@ -76,9 +78,11 @@ func (e *Election) ahead() []wire.Addr {
 }
 
 // bePatient is for a search that knows of a running coordinator. If the answers are late, it is probably this node's
-// own link that is slow, and it would gain nothing by leading again.
+// own link that is slow, and it would gain nothing by leading again. It would even lose the handshakes under way, and
+// so might never get to join.
 func (s *search) bePatient() {
 	if s != nil {
+		s.patient = true
 		s.timeout *= 4
 	}
 }
@@ -111,7 +115,7 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 	}
 	lead = true
 	for _, addr := range s.hints {
-		if c := s.candidate(now, addr); c.info == nil && !c.failed {
+		if c := s.candidate(now, addr); c.info == nil && (!c.failed || s.awaitsHandshake(c)) {
 			lead = false
 		}
 	}
@@ -125,6 +129,11 @@ func (s *search) step(now time.Time) (found *candidate, lead bool) {
 		lead = false // Someone still hears a coordinator.
 	}
 	return nil, s.walk(now) && lead
+}
+
+// awaitsHandshake reports whether to go on waiting for a candidate whose time is up.
+func (s *search) awaitsHandshake(c *candidate) bool {
+	return s.patient && c.link != nil && c.shakingHands()
 }
 
 // onlyRoute reports whether a candidate can reach a coordinator that this node cannot. It must have gone on following
