@@ -1,12 +1,12 @@
 package xorb
 
-// minChunk is meant to be the least length of any chunk but a file's last.
-const minChunk = 8 << 10
+// MinChunk is meant to be the least length of any chunk but a file's last.
+const MinChunk = 8 << 10
 
 // An Uploader is one of the official clients. They cut about one chunk in twelve differently.
 type Uploader int
 
-// The uploaders.
+// The uploaders. Where JavaScript's chunk has at least MinChunk bytes, Rust's is the same.
 const (
 	// Rust is hf_xet, which Python's huggingface_hub uses.
 	Rust Uploader = iota
@@ -20,13 +20,16 @@ const (
 // A chunk ends where the top 16 bits of a rolling hash are zero. Each step shifts the hash by one bit,
 // so it depends only on the last 64 bytes, and equal content is cut alike wherever it lies in a file.
 func (u Uploader) Cut(data []byte) int {
-	const window = 64
+	const start = MinChunk - 64 - 1
 	data = data[:min(len(data), MaxChunk)]
+	if len(data) <= start {
+		return len(data)
+	}
 	var hash uint64
-	for i := minChunk - window - 1; i < len(data); i++ {
-		hash = hash<<1 + gear[data[i]]
-		if hash>>48 == 0 && (i+1 >= minChunk || u == JavaScript) {
-			return i + 1
+	for i, b := range data[start:] {
+		hash = hash<<1 + gear[b]
+		if hash < 1<<48 && (start+i+1 >= MinChunk || u == JavaScript) {
+			return start + i + 1
 		}
 	}
 	return len(data)

@@ -60,7 +60,7 @@ func TestCutsAreWithinBounds(t *testing.T) {
 	rand.NewChaCha8([32]byte{}).Read(data[1<<20:])
 	for len(data) > MaxChunk {
 		n := Rust.Cut(data)
-		if n < minChunk || n > MaxChunk || Rust.Cut(data[:n]) != n {
+		if n < MinChunk || n > MaxChunk || Rust.Cut(data[:n]) != n {
 			t.Fatalf("a chunk of %d bytes", n)
 		}
 		data = data[n:]

@@ -62,10 +62,15 @@ func (t *heldTerm) findStarts(content io.ReaderAt) []int32 {
 		if err != nil {
 			return nil
 		}
-		for uploader, starts := range cuts {
-			if last(starts) == at {
-				cuts[uploader] = append(starts, int32(at+xorb.Uploader(uploader).Cut(window)))
+		var length int
+		for _, uploader := range [...]xorb.Uploader{xorb.JavaScript, xorb.Rust} {
+			if last(cuts[uploader]) != at {
+				continue
 			}
+			if length < xorb.MinChunk { // Otherwise the two agree, and cutting once is enough.
+				length = uploader.Cut(window)
+			}
+			cuts[uploader] = append(cuts[uploader], int32(at+length))
 		}
 		n, _ := r.Discard(min(last(cuts[xorb.Rust]), last(cuts[xorb.JavaScript])) - at) // These are in the buffer.
 		at += n
