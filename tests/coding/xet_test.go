@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 const compressed = 0.97
 
 var large = weights.Checkpoint{Model: "a", Size: 64 << 20, Shards: 1}
+
+// largeFiles saves each test from generating them.
+var largeFiles = sync.OnceValue(func() []hub.File { return filesOf(large) })
 
 func adapted(label string) weights.Checkpoint {
 	c := large
@@ -80,7 +84,7 @@ func (s lone) commit(repo string, c weights.Checkpoint) {
 
 func TestXetCompressesAndReuses(t *testing.T) {
 	s := startLone(t,
-		hub.Repo{Name: "org/base", Xet: true, Files: filesOf(large)},
+		hub.Repo{Name: "org/base", Xet: true, Files: largeFiles()},
 		hub.Repo{Name: "other/tuned", Xet: true, Files: filesOf(adapted("tuned"))},
 		hub.Repo{Name: "org/noise", Xet: true, Files: []hub.File{{Path: "noise", Size: 8 << 20}}},
 		hub.Repo{Name: "org/without-xet", Files: filesOf(first)},
@@ -101,7 +105,7 @@ func TestXetIsOffByDefault(t *testing.T) {
 
 func TestXetUsesAPrivateFileOnlyForItsOwnRepository(t *testing.T) {
 	s := startLone(t,
-		hub.Repo{Name: "org/secret", Xet: true, Access: hub.Private, Tokens: []string{token}, Files: filesOf(large)},
+		hub.Repo{Name: "org/secret", Xet: true, Access: hub.Private, Tokens: []string{token}, Files: largeFiles()},
 		hub.Repo{Name: "any/guess", Xet: true, Files: filesOf(adapted("guess"))},
 	)
 	owner := "HF_TOKEN=" + token
@@ -116,7 +120,7 @@ func TestXetUsesAPrivateFileOnlyForItsOwnRepository(t *testing.T) {
 }
 
 func TestXetDoesNotCopyFromADamagedFile(t *testing.T) {
-	s := startLone(t, hub.Repo{Name: "org/base", Xet: true, Files: filesOf(large)})
+	s := startLone(t, hub.Repo{Name: "org/base", Xet: true, Files: largeFiles()})
 	s.pull("org/base")
 	sealed, _ := filepath.Glob(filepath.Join(s.node.Data, "store", "*", "*.sealed"))
 	if len(sealed) != 1 {
@@ -135,7 +139,7 @@ func TestXetDoesNotCopyFromADamagedFile(t *testing.T) {
 
 func TestWrongBytesFromXetAreRepairedAndEndItsUse(t *testing.T) {
 	s := startLone(t,
-		hub.Repo{Name: "org/base", Xet: true, Files: filesOf(large)},
+		hub.Repo{Name: "org/base", Xet: true, Files: largeFiles()},
 		hub.Repo{Name: "org/next", Xet: true, Files: filesOf(adapted("next"))},
 	)
 	s.Inject(hub.Fault{Kind: hub.FlipBit, OnlyXet: true})
@@ -146,6 +150,7 @@ func TestWrongBytesFromXetAreRepairedAndEndItsUse(t *testing.T) {
 }
 
 func TestPlainRangesWhileXetMisbehaves(t *testing.T) {
+	files := filesOf(weights.Checkpoint{Model: "a", Size: 32 << 20, Shards: 1})
 	for _, c := range []struct {
 		fault hub.Fault
 		most  float64
@@ -159,7 +164,7 @@ func TestPlainRangesWhileXetMisbehaves(t *testing.T) {
 		{hub.Fault{Kind: hub.Stall}, 1.05},
 	} {
 		t.Run(string(c.fault.Kind), func(t *testing.T) {
-			s := startLone(t, hub.Repo{Name: "org/base", Xet: true, Files: filesOf(large)})
+			s := startLone(t, hub.Repo{Name: "org/base", Xet: true, Files: files})
 			c.fault.OnlyXet = true
 			s.Inject(c.fault)
 			if sent, _ := s.pull("org/base"); sent > c.most {
