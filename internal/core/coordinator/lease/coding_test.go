@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -96,5 +98,33 @@ func TestAnIdleOriginRacesAnImportThatHasStalled(t *testing.T) {
 	p.pass(time.Second)
 	if imports < 3 || !p[0].members[0].held[key].All() {
 		t.Errorf("after %d imports, %d of %d pieces are in", imports, p[0].members[0].held[key].Count(), pieces)
+	}
+}
+
+func TestTheOriginRateCountsTheBytesThatCross(t *testing.T) {
+	fetched := func(spared float64) float64 {
+		s := configure(lease.Config{Site: "a", OriginRate: 4 << 20}, 8)
+		s.spared = spared
+		s.want(large, s.members...)
+		s.pass(20 * time.Second)
+		return float64(s.sent[large])
+	}
+	if gain := fetched(0.5) / fetched(0); gain < 1.7 || gain > 2.1 {
+		t.Errorf("with half of the bytes saved, %.2f times as many pieces came", gain)
+	}
+}
+
+func TestLeasesThatSpareTheLinkShareASlot(t *testing.T) {
+	s := newSite(8)
+	s.spared = 0.9
+	s.want(large, s.members...)
+	s.pass(2 * tick)
+	s.plan()
+	var running int
+	for _, m := range s.members {
+		running += len(m.leases)
+	}
+	if running != 2*uplink.MinSlots {
+		t.Errorf("%d leases run in %d slots, want two in each", running, uplink.MinSlots)
 	}
 }
