@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -111,20 +110,5 @@ func TestTheOriginRateCountsTheBytesThatCross(t *testing.T) {
 	}
 	if gain := fetched(0.5) / fetched(0); gain < 1.7 || gain > 2.1 {
 		t.Errorf("with half of the bytes saved, %.2f times as many pieces came", gain)
-	}
-}
-
-func TestLeasesThatSpareTheLinkShareASlot(t *testing.T) {
-	s := newSite(8)
-	s.spared = 0.9
-	s.want(large, s.members...)
-	s.pass(2 * tick)
-	s.plan()
-	var running int
-	for _, m := range s.members {
-		running += len(m.leases)
-	}
-	if running != 2*uplink.MinSlots {
-		t.Errorf("%d leases run in %d slots, want two in each", running, uplink.MinSlots)
 	}
 }

@@ -23,29 +23,13 @@ type originLink struct {
 	throttled time.Time
 	// releases has a health for each that is wanted, since they may come from different servers.
 	releases map[uint64]*uplink.Health
-	// spared is the share of each release's bytes that its fetchers have lately kept off the link.
-	spared map[uint64]float64
-	pauses pauses
+	pauses   pauses
 }
 
 func newOriginLink(rate int64) originLink {
 	return originLink{
 		Route: uplink.New(), bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}, pauses: pauses{},
-		spared: map[uint64]float64{},
 	}
-}
-
-// observeSaving learns from a lease how much of a release crosses the link.
-func (o *originLink) observeSaving(release uint64, ret wire.Return) {
-	if ret.Bytes > 0 {
-		o.spared[release] += (float64(ret.Saved)/float64(ret.Bytes) - o.spared[release]) / 4
-	}
-}
-
-// load returns how much of a slot a lease fills. One that is mostly copied from an older file leaves the link to others.
-// It still counts for half, so that a wrong forecast makes no lease late, and puts at most twice the bytes at risk.
-func (o *originLink) load(l *lease) float64 {
-	return o.Load(l.Bytes()) * max(1-o.spared[l.release], 0.5)
 }
 
 func (o *originLink) health(release uint64) *uplink.Health {

@@ -64,7 +64,7 @@ func (p *plan) originLoad() (load float64, laggards map[*availability.Member]boo
 		case p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)):
 			laggards[l.to] = true
 		default:
-			load += p.origin.load(l)
+			load += p.origin.Load(l.Bytes())
 		}
 	}
 	return load + margin + float64(len(laggards)), laggards

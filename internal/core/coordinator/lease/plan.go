@@ -90,7 +90,6 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		return !slices.ContainsFunc(slices.Concat(p.needs, p.lent), func(n *need) bool { return n.release == release })
 	}
 	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
-	maps.DeleteFunc(t.origin.spared, func(release uint64, _ float64) bool { return over(release) })
 	for _, link := range t.imports {
 		maps.DeleteFunc(link.savings, func(release uint64, _ *savings) bool { return over(release) })
 	}

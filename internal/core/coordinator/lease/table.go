@@ -247,7 +247,6 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 // fetched ends a lease on the origin.
 func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	t.origin.bucket.Refund(l.Bytes() - ret.Bytes + ret.Saved)
-	t.origin.observeSaving(l.release, ret)
 	t.book.Settle(l.Key, l.charged, ret)
 	if ret.Bytes > 0 && l.charged == 0 {
 		t.watch(l.Key).unreplicated.follow(now, l)
