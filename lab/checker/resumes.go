@@ -37,7 +37,7 @@ func checkHeldExists(x *history.Index, v *Verdict) {
 	}
 	supply := map[string][]step{}
 	for _, r := range x.Hub.Responses {
-		supply[r.File] = append(supply[r.File], step{r.Start, r.Sent})
+		supply[r.File] = append(supply[r.File], step{r.Start, r.Sent + r.Spared})
 	}
 	for _, a := range x.Adds {
 		supply[a.File] = append(supply[a.File], step{-forever, x.File(a.File).Size})

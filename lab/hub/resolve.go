@@ -77,8 +77,7 @@ func (x *exchange) routeCDN() handler {
 	}
 	if rest, ok := cutPrefix(splitPath(x.r.URL), "xorbs", "default"); ok {
 		x.xet = true
-		stored := x.xorbBlob(rest[0])
-		return handler{history.CDN, func() { x.serveCDN(stored) }}
+		return x.routeXorb(rest[0])
 	}
 	var sum string
 	if rest, ok := cutPrefix(splitPath(x.r.URL), "xet-bridge"); ok {

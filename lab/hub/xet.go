@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kettle-swarm/kettle/lab/history"
 )
 
 // xetFileInfo is the type of answer that the JavaScript client asks of the resolver, in place of a redirect.
@@ -97,6 +99,8 @@ func (x *exchange) serveReconstruction(file *xetFile) {
 		x.reply(http.StatusRequestedRangeNotSatisfiable, "text/plain", nil)
 		return
 	}
+	shared := x.hub.xet.sharedBytes(file, from, to)
+	x.amend(func(r *history.Response) { r.File, r.Spared = file.blob.sha256, shared })
 	terms := file.terms(from, to)
 	xorbs := map[string][]any{}
 	for _, t := range terms {
@@ -119,16 +123,19 @@ func (x *exchange) serveReconstruction(file *xetFile) {
 	})
 }
 
-// xorbBlob returns the xorb that a link names, as content that counts toward the link's file, or nil.
-func (x *exchange) xorbBlob(hash string) *blob {
+// routeXorb returns the handler for a xorb. It is served as content that counts toward the file in its link.
+func (x *exchange) routeXorb(hash string) handler {
 	query := x.r.URL.Query()
 	stored, file := x.hub.xet.xorb(hash), x.hub.xet.file(query.Get("File"))
 	if stored == nil || file == nil {
-		return nil
+		return handler{history.CDN, func() { x.serveCDN(nil) }}
 	}
 	x.path = file.path
 	x.shift, _ = strconv.ParseInt(query.Get("Shift"), 10, 64)
-	return &blob{data: bytes.NewReader(stored.data), size: int64(len(stored.data)), sha256: file.blob.sha256}
+	return handler{history.CDN, func() {
+		defer x.amend(func(r *history.Response) { r.Spared = stored.gain(r.Offset-x.shift, r.Offset-x.shift+r.Sent) })
+		x.serveCDN(&blob{data: bytes.NewReader(stored.data), size: int64(len(stored.data)), sha256: file.blob.sha256})
+	}}
 }
 
 // wantsXetFileInfo reports whether a caller of the resolver would rather be told of Xet than be redirected.

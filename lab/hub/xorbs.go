@@ -26,12 +26,14 @@ const (
 type xetStore struct {
 	mu     sync.RWMutex // guards the maps, whose values never change once it is released
 	chunks map[[sha256.Size]byte]chunkPlace
+	shared map[chunkPlace]bool // the chunks that several files have
 	xorbs  map[string]*storedXorb
 	files  map[string]*xetFile // by Xet hash
 }
 
 type storedXorb struct {
 	hash string
+	from *xetFile // whose upload made it
 	data []byte
 	// starts has the offset in data of each chunk, and then the length of data.
 	starts []int64
@@ -56,6 +58,7 @@ type fileChunk struct {
 func newXetStore() *xetStore {
 	return &xetStore{
 		chunks: map[[sha256.Size]byte]chunkPlace{}, xorbs: map[string]*storedXorb{}, files: map[string]*xetFile{},
+		shared: map[chunkPlace]bool{},
 	}
 }
 
@@ -80,7 +83,7 @@ func (s *xetStore) upload(b *blob, path string) {
 			if open == nil || len(fresh) == maxXorbChunks || freshBytes+len(chunk) > maxXorbBytes {
 				open.pack(fresh)
 				name := sha256.Sum256(fmt.Append(nil, b.sha256, offset))
-				open = &storedXorb{hash: hex.EncodeToString(name[:])}
+				open = &storedXorb{hash: hex.EncodeToString(name[:]), from: file}
 				s.xorbs[open.hash] = open
 				fresh = nil
 				freshBytes = 0
@@ -88,6 +91,9 @@ func (s *xetStore) upload(b *blob, path string) {
 			s.chunks[sum] = chunkPlace{open, len(fresh)}
 			fresh = append(fresh, chunk)
 			freshBytes += len(chunk)
+		}
+		if place := s.chunks[sum]; place.xorb.from != file {
+			s.shared[place] = true
 		}
 		file.chunks = append(file.chunks, fileChunk{s.chunks[sum], offset, int64(len(chunk))})
 		offset += int64(len(chunk))
@@ -161,4 +167,27 @@ func (s *xetStore) xorb(hash string) *storedXorb {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.xorbs[hash]
+}
+
+// sharedBytes returns how much of a range of a file lies in chunks that another file has too.
+func (s *xetStore) sharedBytes(file *xetFile, from, to int64) (bytes int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, c := range file.chunks {
+		if overlap := min(c.offset+c.length, to) - max(c.offset, from); overlap > 0 && s.shared[c.chunkPlace] {
+			bytes += overlap
+		}
+	}
+	return bytes
+}
+
+// gain returns how many bytes decoding adds to the chunks that lie wholly within a range of the xorb.
+func (x *storedXorb) gain(from, to int64) (bytes int64) {
+	for i, start := range x.starts[:len(x.starts)-1] {
+		if end := x.starts[i+1]; start >= from && end <= to {
+			header, _ := xorb.ParseHeader([xorb.HeaderSize]byte(x.data[start:])) // packChunk wrote it
+			bytes += int64(header.Length) - (end - start)
+		}
+	}
+	return bytes
 }
