@@ -43,10 +43,21 @@ The worst wait, over a floor that counts raw bytes. One run each.
 
 | Shards, origin link, nodes | BF16: bytes | wait | Only attention changed (17%): bytes | wait |
 |---|---|---|---|---|
+| 4 of 1.25 GB, 2 Gbit/s, 3 | 0.870 | 0.899 | 0.15 | 0.201 |
+| 1 of 5 GB, 2 Gbit/s, 3 | 0.869 | 0.893 | 0.147 | 0.449 |
+| 2 of 256 MiB, 32 MiB/s, 10, of which 5 are killed | 0.90 | 0.933 | 0.155 | 0.176 |
 | 2 of 512 MiB, 32 MiB/s, 6 (`scenarios/xet.toml`) | 0.896 | 0.910 | 0.151 | 0.169 |
 | 1 of 64 MiB, no limit, 1 (`tests/coding`) | 0.94 to 0.95 | | 0.16 to 0.17 | |
 
 The xorbs have 0.865 of the bytes. The rest is the ends of leases, so small files and slow links gain less.
+
+I put the 0.449 down to the origin link idling while leases copy from disk, and let two such leases share a slot
+(802f7c9). That gave 0.396 on the single file, together with faster cutting, and 0.225 against 0.201 on four shards, which
+is within the noise of a busy machine. The hub's log showed why: its last request came after 4 s of the 8. The nodes spent the
+rest passing one file around and hashing it. The rule was removed.
+
+With fetchers killed, the checker said that nodes held bytes which the hub had never sent. It took bytes on the link for bytes
+of the file. The hub now logs what each Xet answer spares, and the check adds exactly that.
 
 ## Left undone
 
