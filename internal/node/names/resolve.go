@@ -74,18 +74,19 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 	}
 }
 
-// Withdrawn returns an error if a listing is of a published tag that has been unpublished since. It does no I/O.
+// Withdrawn returns an error if a listing was published, and no tag of its name has that content any more. It does no
+// I/O.
 func (s *Service) Withdrawn(listing source.Listing) error {
 	if listing.Published == nil {
 		return nil
 	}
-	var tagged []wire.Binding
-	s.read(func(t *registry.Table) { tagged = t.Tagged(listing.Repo, listing.Published.Tag) })
-	if len(tagged) == 0 || slices.ContainsFunc(tagged, wire.Binding.Live) {
+	var named []wire.Binding
+	s.read(func(t *registry.Table) { named = t.Named(listing.Repo) })
+	named = slices.DeleteFunc(named, func(b wire.Binding) bool { return b.Commit() != listing.Commit })
+	if len(named) == 0 || slices.ContainsFunc(named, wire.Binding.Live) {
 		return nil
 	}
-	return errcode.New(errcode.RevisionNotFound,
-		"%s was unpublished during the pull, and no machine is sending the rest; pull another tag", tagged[0])
+	return errcode.New(errcode.RevisionNotFound, "%s was unpublished meanwhile; ask for another tag", named[0])
 }
 
 // Identified returns the files of a published release by its identifier, or nil if no published release has that. The
