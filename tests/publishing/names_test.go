@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -249,6 +250,19 @@ func TestTheHubsOwnAddressForASmallFileIsNotRelayed(t *testing.T) {
 	response, _ := f.request("GET", f.here[0].URL+"/api/resolve-cache/models/team/policy/"+commit+"/config.json")
 	if response.StatusCode != http.StatusForbidden {
 		t.Errorf("the endpoint answered %s for the hub's team/policy", response.Status)
+	}
+}
+
+func TestTheEndpointForgetsAnUnpublishedCommitAsSoonAsABranch(t *testing.T) {
+	f := start(t, 2, 0)
+	file := f.here[0].URL + "/team/policy/resolve/" + f.publish(f.here[1], "one", "team/policy@v1")[:40] + "/config.json"
+	if _, body := f.request("GET", file); string(body) != "one" {
+		t.Fatalf("the endpoint sent %q", body)
+	}
+	f.kettle(0, f.here[1], "unpublish", "team/policy@v1")
+	time.Sleep(10 * time.Second) // twice as long as a branch is taken not to have moved
+	if response, _ := f.request("HEAD", file); response.Header.Get("X-Error-Code") != "RepoNotFound" {
+		t.Errorf("the endpoint answered %s for an unpublished commit", response.Status)
 	}
 }
 

@@ -187,7 +187,8 @@ func (m *Mirror) askNode(ctx context.Context, q question) (listing source.Listin
 // keep returns the work of remembering a commit's listing, or a refusal.
 func (m *Mirror) keep(a answer) work[answer] {
 	life := node.AccessLife // A commit never changes, but who may read it can.
-	if a.err != nil {
+	// A refusal can be lifted at any time, and a published commit can be unpublished.
+	if a.err != nil || a.listing.Published != nil {
 		life = m.timing.branch
 	}
 	return func(ctx context.Context, offer func(answer)) error { return hold(ctx, offer, a, life) }
