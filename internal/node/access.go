@@ -12,31 +12,32 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// This file holds the one rule about who may have a file: a caller gets it only while the hub has lately let that
-// caller read the commit that lists it. Every way into the node gets its listing from Resolve and its bytes from Fetch,
+// This file enforces the rule about who may have a file: a caller gets it only if the hub has recently let that caller
+// read the commit that lists it. Every interface of the node gets its listing from Resolve and its bytes from Fetch,
 // and both apply the rule. What nodes remember about an identifier only says which commit to ask the hub about.
 //
-// The question goes through the site's shared lookup, so the hub hears it once for each token and not for each node,
-// and remembered listings stand in while the hub is failing.
+// Lookups go through the site's coordinator, so the hub is asked once for each token and not once for each node. While
+// the hub is failing, nodes answer with the listings that they remember.
 
 const (
 	// AccessLife is how long the hub's permission is relied on before it is asked again. Whatever keeps the result of
 	// Resolve must not keep it for longer.
 	AccessLife = 30 * time.Second
-	// accessLimit is the age of a permission at which a new fetch waits for the next one. With the few seconds for
-	// which a site shares an answer, it stays under a minute.
+	// accessLimit is the age at which a permission is too old to start a fetch with, so the fetch waits for a new one.
+	// Even with the few seconds for which a site reuses an answer, revoked access ends within a minute.
 	accessLimit = 45 * time.Second
 
 	// pinSearchTime is how long the fleet has to find a pin after a refusal.
 	pinSearchTime = 2500 * time.Millisecond
-	// anonymousTime is how long a remembered listing is held back, to ask without a token that the hub has put off.
+	// anonymousTime bounds the anonymous lookup that is tried when the hub has rate-limited a caller's token. A
+	// remembered listing is used only after that.
 	anonymousTime = pinSearchTime + 500*time.Millisecond
 	// maxSources is how many repositories are tried for one identifier.
 	maxSources = 4
 )
 
-// Resolve pins a target to a listing that the token may see. Remembered is set if the origin could not say and an
-// earlier listing stands in. It waits out passing failures, and tells waiting what they are.
+// Resolve returns the listing of a target's files, if the token may read them. It sets remembered if the origin could
+// not answer and an earlier listing was used instead. It retries temporary failures, and calls waiting with the reason.
 func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	switch target.Origin() {
@@ -49,8 +50,8 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 	}
 }
 
-// resolveURL asks an origin other than the hub. Each credential is a question of its own, so the origin itself checks
-// every one, even if the site has the files already.
+// resolveURL resolves a target at an origin other than the hub. Callers with different credentials do not share
+// lookups, so the origin checks each credential itself, even if the site has the files already.
 func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	q := n.question(target, token)
@@ -66,8 +67,8 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 	return listing, remembered, err
 }
 
-// resolveRepo asks the hub about a repository, unless its name is the fleet's own. Only an operator's pin overrules a
-// refusal.
+// resolveRepo asks the hub about a repository, unless the name is in one of the fleet's own namespaces. If the hub
+// refuses, it succeeds only for a release that an operator has pinned.
 func (n *Node) resolveRepo(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	if own, err := n.OwnsName(ctx, target.Repo, waiting); err != nil {
@@ -78,12 +79,12 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 	}
 	q := n.question(target, token)
 	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
-	if n.names.Owns(target.Repo) { // The news of the namespace has overtaken the hub's answer.
+	if n.names.Owns(target.Repo) { // The node learnt of the namespace while the hub was being asked.
 		return n.resolveRepo(ctx, target, token, waiting)
 	}
 	if err == nil && remembered && token != "" && !listing.Private && n.Throttled(target.Repo, token) {
-		// Anyone can use up a token's quota at will. The listing is offered because it was public, and the hub may be
-		// well able to say whether it still is.
+		// The remembered listing was public when it was saved. A caller could exhaust its token's quota on purpose to
+		// keep getting it, so ask the hub anonymously whether the repository is still public.
 		brief, cancel := context.WithTimeout(ctx, anonymousTime)
 		defer cancel()
 		public, fromMemory, why := n.resolveRepo(brief, target, "", func(string) {})
@@ -95,11 +96,12 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 			listing, remembered, err = n.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
 		}
 	}
-	return n.heed(ctx, q, token, listing, remembered, err)
+	return n.applyAnswer(ctx, q, token, listing, remembered, err)
 }
 
-// heed takes note of the hub's permission or refusal, and returns what the caller gets.
-func (n *Node) heed(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
+// applyAnswer records the hub's permission or refusal, and returns what the caller gets: the listing, a pinned release
+// in its place, or the error.
+func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
 ) (source.Listing, bool, error) {
 	if q.Refusal = refusalIn(err, token); q.Refusal != 0 {
 		var pinned bool
@@ -152,7 +154,8 @@ func withPinAdvice(err error, target source.Target) error {
 }
 
 // resolveID turns an identifier into files, and has the hub confirm the caller's access to them. The same content may
-// be in several repositories. After a refusal the nodes pass over the one that refused, so asking again finds the next.
+// be in several repositories. After a refusal, nodes briefly skip the repository that refused, so asking again finds
+// the next one.
 func (n *Node) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	if files, err := n.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
@@ -204,9 +207,9 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 	return listing, remembered, nil
 }
 
-// keepAccess returns a context that ends, with the refusal as its cause, if the hub takes a listing away from the
-// token. It asks again in the background, so a hub that is slow or failing does not hold up a fetch that is under way.
-// The caller must call stop.
+// keepAccess returns a context that is cancelled, with the refusal as its cause, if the origin revokes the token's
+// access to a listing. It checks in the background, so a hub that is slow or failing does not hold up a fetch that is
+// under way. The caller must call stop.
 func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token string) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	if err := n.renew(ctx, listing, token, accessLimit); err != nil {
@@ -235,7 +238,7 @@ func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token str
 }
 
 // renew asks the origin again for each of a listing's permissions that is older than maxAge. It returns an error only
-// if access has been taken away. A branch that was rewritten has lost its old commits, but no access.
+// if access has been revoked. A commit that no longer exists, as after a forced push, does not count as that.
 func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration) error {
 	for _, commit := range listing.Permissions() {
 		q := n.question(permitted(commit, listing), token)

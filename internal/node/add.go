@@ -16,7 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Addition is a file that came by other means.
+// Addition is a local file that a user gives to the node with `kettle add` or `kettle publish`.
 type Addition struct {
 	// Path is the file's place in its release.
 	Path string
@@ -47,12 +47,12 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
 		return id, nil
 	}
-	return id, n.publish(listing, ids)
+	return id, n.saveAdded(listing, ids)
 }
 
-// publish lets added files be pulled by identifier: by anyone, unless that would
-// open up a private repository.
-func (n *Node) publish(listing source.Listing, ids map[string]manifest.Hash) error {
+// saveAdded saves the listing of added files, so that they can be pulled by identifier. If some of them belong to a
+// private repository, only the credentials that may read that repository can use the listing.
+func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := (collectorHost{n.openFiles, n.resolver}).AwaitListings(); err != nil {
 		return err

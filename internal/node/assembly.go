@@ -10,16 +10,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// errMixed says that a piece was wrong, and that it is unknown which of its senders is to blame.
+// errMixed reports a wrong piece whose parts came from several peers, so that none of them can be blamed.
 var errMixed = errors.New("a piece from several peers did not match its claim")
 
-// assemblies are the pieces of one file that peers have begun to send. An assembly outlives
-// the transfer that began it, so that another peer can send the rest. It is safe for concurrent use.
+// assemblies are the partly received pieces of one file. An assembly outlives the transfer that began it, so that
+// another peer can send the rest. It is safe for concurrent use.
 type assemblies struct {
 	mu     sync.Mutex // guards what follows, and is never held during I/O
 	pieces map[int]*assembly
-	// suspect are the pieces that were wrong after a resumption. They are taken from one peer at a time
-	// from then on, so that the peer who spoils them is found out.
+	// suspect are the pieces that failed with errMixed. They are never resumed again, so each later copy comes from a
+	// single peer, who can be blamed if it is wrong.
 	suspect map[int]bool
 }
 
@@ -34,7 +34,7 @@ type assembly struct {
 	mu     sync.Mutex // guards what follows
 	writer *storage.Writer
 	first  *sink
-	mixed  bool // another sink than the first has written
+	mixed  bool // more than one transfer has written to it
 	err    error
 }
 
@@ -91,7 +91,7 @@ func (a *assembly) write(from *sink, chunk []byte, offset int64) error {
 	return nil
 }
 
-// commit verifies the piece, and holds it.
+// commit verifies the piece, and adds it to the file.
 func (a *assembly) commit() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -14,11 +14,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// offerLife is how long a list of bases stands on a link. Every file that is sealed changes the list, and a release
-// of thousands of files must not send it for each.
+// offerLife is how long a node waits before it sends a peer a new list of bases, the stored files against which the
+// peer may send deltas. Every sealed file changes the list, and a release of thousands of files must not resend it each
+// time.
 const offerLife = 10 * time.Second
 
-// codedLinks is what this node and its peers have told each other about coded frames.
+// codedLinks tracks, for each link, what its two ends have told each other about the compressed and delta-coded frames
+// that they accept.
 type codedLinks struct {
 	// library is safe for concurrent use.
 	library *coding.Library
@@ -68,7 +70,7 @@ func (c *codedLinks) AcceptCoded(from wire.Link, key source.Key) {
 	c.sent[from] = sentTerms{Coding: terms, at: time.Now()}
 }
 
-// review has the bases listed again before the next request on each link.
+// review makes the node recompute its list of bases before the next request on each link.
 func (c *codedLinks) review() { c.changed = time.Now() }
 
 func (c *codedLinks) hear(link wire.Link, terms *wire.Coding) {
@@ -94,8 +96,8 @@ func (c *codedLinks) coder(to wire.Link, key source.Key, file io.ReaderAt) trans
 	}
 }
 
-// reader returns the private repository through which every caller who waits for a file was let in,
-// or zero if they did not all come through the same one.
+// reader returns the private repository that granted access to every caller who waits for a file. It returns zero if
+// the file is public, or if the callers got access through different repositories.
 func (w *wants) reader(key source.Key) access.Owner {
 	waiting := w.byKey[key]
 	if len(waiting) == 0 || slices.ContainsFunc(waiting, func(x *want) bool { return x.owner != waiting[0].owner }) {
@@ -106,8 +108,9 @@ func (w *wants) reader(key source.Key) access.Owner {
 
 func (s *openFiles) isPrivate(key source.Key) bool { return len(s.private.Owners(key)) > 0 }
 
-// shownTo returns a file's progress as someone may see it who was let in by the private repository of some owner, or
-// by none. How well a private file codes says something about its content and its base, so others are not told.
+// shownTo returns a file's progress as it may be shown to a reader of the given private repository, or to anyone if
+// that is zero. The bytes saved by coding say something about a private file's content and its base, so they are hidden
+// from others.
 func (s *openFiles) shownTo(reader access.Owner, f status.File) status.File {
 	if s.private.PrivateElsewhere(f.Key, reader) {
 		f.Received.Saved = 0

@@ -7,7 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// counters is what the node has counted since it started. Nothing is decided by it.
+// counters holds the node's statistics since it started. They are only reported, and affect no decision.
 type counters struct {
 	received status.Bytes
 	counts   status.Counts
@@ -28,7 +28,7 @@ func (t *counters) save(sl *slot, bytes int64, private bool) {
 	}
 }
 
-// gaugeSpan is how far back a gauge looks: between once and twice this.
+// gaugeSpan sets the period that a gauge averages over, which is between one and two spans.
 const gaugeSpan = 2 * time.Second
 
 // gauge measures how pieces have been arriving lately.
@@ -41,12 +41,13 @@ type gauge struct {
 type reading struct {
 	at    time.Time
 	bytes int64
-	// Of the time that pieces from peers took to arrive, storing went on the store.
+	// arriving is the total time that pieces from peers took to arrive, and storing is the part of it that was spent
+	// writing to the store.
 	arriving, storing time.Duration
 }
 
-// observe is given the bytes received so far. While nothing is wanted, the past
-// is dropped, so that a pull that has just begun is not averaged with idleness.
+// observe records the total of bytes received so far. While the node is idle it discards earlier readings, so that the
+// rate of a new pull is not averaged with the idle time.
 func (g *gauge) observe(now time.Time, bytes int64, idle bool) {
 	g.at, g.bytes = now, bytes
 	if idle {

@@ -21,8 +21,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// fleetEnds is the node's part in commands to the fleet, and what it has heard of holdups. The loop owns it, except for
-// the issuer.
+// fleetEnds issues commands to the fleet and responds to those of other nodes. It also keeps the coordinator's latest
+// list of holdups, the machines that others are waiting for. The loop owns it, except for the issuer.
 type fleetEnds struct {
 	issuer    *fleet.Issuer
 	responder *fleet.Responder

@@ -16,8 +16,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// passOverTime is how long a search for an identifier leaves out a repository that has just refused the caller. It
-// covers the retries of one pull.
+// passOverTime is how long a search for an identifier skips a repository that has just refused the caller. It is long
+// enough for the retries of one pull.
 const passOverTime = 10 * time.Second
 
 // gate is what this node remembers of the hub's permissions and refusals. It decides which remembered listings the node
@@ -31,7 +31,7 @@ type gate struct {
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent
-	// throttles has the lookups that the hub has lately put off, by repository.
+	// throttles has the lookups that the hub has recently rate-limited, by repository.
 	throttles recent
 }
 
@@ -41,7 +41,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		return nil, err
 	}
 	g := &gate{ledger: ledger, catalog: listings, log: log}
-	// A private file is just as private under its other digests.
+	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
 		if owners := ledger.Owners(twin); len(owners) > 0 {
 			return ledger.MarkPrivate([]source.Key{key}, owners...)
@@ -91,11 +91,12 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 	refused := map[access.Caller]bool{}
 	if l.Private {
 		refused[caller] = false
-		if l.Origin() == source.HubOrigin { // A URL may be open to all, and be signed all the same.
+		if l.Origin() == source.HubOrigin { // A signed URL does not imply that the file is closed to others.
 			refused[anyone] = true
 		}
 	} else {
-		// A public listing is dated, and so is evidence enough. Only a refusal needs taking back.
+		// A public listing carries its date, so it needs no verdict of its own. Only an earlier refusal has to be
+		// withdrawn.
 		for _, c := range []access.Caller{anyone, caller} {
 			if g.ledger.Verdict(c).Refused {
 				refused[c] = false
@@ -117,7 +118,7 @@ func permitted(commit source.Target, l source.Listing) source.Target {
 	return commit
 }
 
-// asked notes that a question about a commit has just been answered, and took no access away.
+// asked records that the origin has just been asked about a commit, and did not revoke access.
 func (g *gate) asked(q wire.Question) { g.permissions.add(q.Target, q.Credential) }
 
 func (g *gate) askedWithin(q wire.Question, age time.Duration) bool {
@@ -148,7 +149,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	return memory
 }
 
-// anyCallerOf stands for everyone who asks for a revision.
+// anyCallerOf returns the ledger's key for a verdict on a revision, which applies to every caller.
 func anyCallerOf(target source.Target) access.Caller {
 	return access.Caller{Repo: access.OwnerOf(strings.ToLower(target.Repo) + "@" + target.Revision)}
 }
@@ -161,8 +162,8 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 	if q.Target.ID.IsZero() {
 		return !g.ledger.Verdict(callerOf(item, q.Credential)).Refused
 	}
-	// The asker will put the commits to the hub, so an old refusal need not hide them. A recent one must, or the
-	// asker would never hear of another repository with the same files.
+	// The asking node checks these commits with the hub, so an old refusal need not hide the listing. A recent one
+	// must, or that node would never be offered another repository with the same files.
 	commits := item.Commits()
 	if item.Private && len(commits) == 0 {
 		return false
@@ -179,8 +180,8 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 	return access.Caller{Repo: ledgerName(item.Target()), Credential: credential}
 }
 
-// refused takes the news that the hub has refused some node's question. It is saved even if this node has no such
-// listing, because a node that has one may be away.
+// refused records that the hub has refused a lookup by some node. It is saved even if this node has no such listing,
+// because a node that has one may be down, and will hear of the refusal from this one.
 func (g *gate) refused(q wire.Question) {
 	g.refusals.add(q.Target, q.Credential)
 	if q.Refusal == wire.RevisionRefused {
@@ -219,7 +220,8 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 	return listing, ok
 }
 
-// recent remembers for a short while when something last happened to a caller and a commit. The zero value is empty.
+// recent records, for up to accessLimit, when each pair of a commit and a credential was last added. The zero value is
+// empty.
 type recent struct {
 	mu    sync.Mutex
 	times map[wire.Question]time.Time

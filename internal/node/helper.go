@@ -11,8 +11,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// This file is the node's part as a helper, which fetches a file for others, and its part as an asker that tells
-// helpers where a file is.
+// A helper is a node that fetches a file only for others, through a cache in memory. This file has the helper's side of
+// that, and also the side of the node that wants the file and tells helpers where to get it.
 
 // OpenCache implements core.Host. The slot is never marked as loaded, so peers cannot write to it.
 func (s *openFiles) OpenCache(key source.Key) {
@@ -84,12 +84,12 @@ func (l *leases) prepare(sl *slot, lease wire.Lease) error {
 	if sl.cache != nil || lease.Audit {
 		return nil
 	}
-	// Finding out by writing would cost the origin a piece for every full disk.
+	// Check for space first. If the write failed instead, the piece would already have been taken from the origin.
 	return l.openFiles.store.Room(lease.Bytes())
 }
 
-// Locate implements core.Host. A public file is named, and a helper asks its own hub for it. For a private file this
-// node gets the hub's signed link with its caller's token, and hands over only the link.
+// Locate implements core.Host. For a public file it sends the repository, commit and path, and the helper asks its own
+// hub. For a private file this node gets the hub's signed link with its caller's token, and sends only the link.
 func (l *resolver) Locate(key source.Key) {
 	x := l.openFiles.wants.best(key)
 	if x == nil || l.locating[key] {
@@ -125,7 +125,7 @@ func (l *resolver) sendSource(s *wire.Source) {
 	l.loop.core.Send(s)
 }
 
-// lookUpForOthers puts a question for members that cannot reach the hub. It sends no token, and saves nothing.
+// lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves nothing to disk.
 func (l *resolver) lookUpForOthers(q wire.Question) {
 	if q.Target.Origin() != source.HubOrigin || l.lookups >= maxDetached {
 		return

@@ -14,8 +14,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// inbox is the transport's handler. It runs on the links' goroutines, so piece
-// bytes go to the store without passing through the loop.
+// inbox implements transport.Handler. Its methods run on the links' goroutines, so piece data goes to the store without
+// passing through the loop.
 type inbox struct {
 	loop      *coreLoop
 	openFiles *openFiles
@@ -116,7 +116,7 @@ func (s *sink) Commit() {
 	})
 }
 
-// outcome runs on the loop.
+// outcome counts the finished transfer, and says how it ended. It runs on the loop.
 func (s *sink) outcome() swarm.Outcome {
 	length := s.piece.Key.Layout().Length(s.piece.Index)
 	_, wrongBase := errors.AsType[*codec.BaseError](s.err)

@@ -12,7 +12,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// leases runs the fetches from the origin.
+// leases carries out the leases that the coordinator grants to this node. Each is a run of pieces to fetch from the
+// origin, on a goroutine of its own.
 type leases struct {
 	loop      *coreLoop
 	fetcher   *fetch.Fetcher

@@ -22,7 +22,7 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 		if sl := n.openFiles.loadedSlot(r.Key); sl != nil {
 			file.Layer = sl.file.Layer()
 		}
-		// The hashes may have changed since the seal, but its root has not.
+		// A repair may have changed the piece hashes since the file was sealed, so check them against the sealed root.
 		if len(file.Layer) != file.Layout.Pieces() || manifest.Root(file.Layout, file.Layer) != r.Root {
 			return storage.ErrChanged
 		}
@@ -44,10 +44,12 @@ func (n *Node) Share(key source.Key, data *os.File, to storage.Recipient, link f
 	return n.openFiles.store.Share(key, data, to, link)
 }
 
-// Head returns the first piece of a file that is being fetched, or has it fetched
-// next. The piece matches its claim, but the claim may yet prove wrong.
+// Head returns the first piece of a file that is still being fetched. If the node lacks that piece, Head asks for it to
+// be fetched next and returns false. The piece matches the hash that came with it, but that hash is not proven until
+// the file is sealed.
 //
-// A file that is private elsewhere has no early piece: it has to be sealed before its source can be tested.
+// Head also returns false for a file that is private in another repository, because the check in proof.go needs the
+// sealed file.
 func (n *Node) Head(loc source.Location) (storage.Excerpt, bool) {
 	key := loc.Key
 	if sl := n.openFiles.loadedSlot(key); sl != nil {
@@ -59,7 +61,7 @@ func (n *Node) Head(loc source.Location) (storage.Excerpt, bool) {
 	return storage.Excerpt{}, false
 }
 
-// Doubt has a piece of an open file hashed again, before any later fetch of it.
+// Doubt makes the node hash a piece of an open file again, before it serves any later Fetch of the file.
 func (n *Node) Doubt(key source.Key, piece int) {
 	n.loop.Post(func() {
 		if sl := n.openFiles.slots[key]; sl != nil && sl.loaded {

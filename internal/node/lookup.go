@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// maxDetached bounds the lookups that may outlive their askers.
+	// maxDetached bounds the lookups that may go on after their callers have left.
 	maxDetached = 64
 	// maxCorrections bounds the corrections that wait for the disk. The coordinator repeats one that is dropped.
 	maxCorrections = 1 << 10
-	// lookupProgressPause spaces the reports that a lookup is getting further.
+	// lookupProgressPause is the least time between two reports to the coordinator that a lookup is making progress.
 	lookupProgressPause = 250 * time.Millisecond
 
 	// A node reuses a file list that it read from the hub itself, for as long as the revision names the same commit and
@@ -39,8 +39,9 @@ type readListing struct {
 	at         time.Time
 }
 
-// Lookup implements core.Host. A token is sent only for its own caller. The lookup of a repository goes on when the
-// callers have been given a remembered listing or have left, so that even a very slow hub gets to correct the memory.
+// Lookup implements core.Host. A token is used only for the caller that supplied it. The lookup of a repository goes on
+// after its callers have left or been given a remembered listing, so that even a very slow hub eventually corrects what
+// the nodes remember.
 func (l *resolver) Lookup(m *wire.Lookup) {
 	q := m.Question
 	if m.ForOthers {
@@ -91,7 +92,8 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 	})
 }
 
-// askOrigin puts a question to the origin. It also returns the file, if that had to be downloaded to be named.
+// askOrigin makes a lookup at the origin. A file for which the origin gives neither a digest nor a version has to be
+// downloaded to learn its key, and its record is then returned too.
 func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string, known *source.Listing,
 ) (answer *wire.Answer, downloaded []storage.Record) {
 	began := time.Now()
@@ -136,7 +138,7 @@ func (l *resolver) keepRead(q wire.Question, listing *source.Listing, sum manife
 	l.read = slices.Delete(l.read, 0, max(len(l.read)-maxRead, 0))
 }
 
-// correct brings what this node remembers into line with what its hub has just said.
+// correct updates or drops the remembered listings that disagree with what the hub has just said.
 func (l *resolver) correct(c *wire.Correction) {
 	l.read = slices.DeleteFunc(l.read, func(r readListing) bool {
 		return r.listing.Repo == c.Target.Repo && (r.listing.Commit != c.Commit || r.sum != c.Sum)

@@ -1,18 +1,20 @@
-// Package node is the daemon: the shell that gives the core its sockets, its disk
-// and its clock.
+// Package node is the daemon. It connects the core, which makes the decisions but does no I/O, to the network, the disk
+// and the clock.
 //
-// One goroutine, the loop, owns the core and everything here that is not marked
-// otherwise. Slow work runs on other goroutines and posts its result to the loop.
+// One goroutine, the loop, owns the core and everything here that is not marked otherwise. Slow work runs on other
+// goroutines and posts its result to the loop. The core calls the node through core.Host, whose methods are spread over
+// the parts below.
 //
-// A pull goes through the parts in this order:
+// A pull goes through these parts in order. A want is one caller's request for one file, and sealing a file verifies it
+// against the origin's digest and makes it read-only.
 //
-//	resolver   turns a name into a listing
+//	resolver   turns a name into a listing of files
 //	pull       registers a want for each file, on the caller's goroutine
 //	wants      tell the core what is wanted, once an open file has room
 //	openFiles  opens a closed file, and makes room for it
-//	leases     bring pieces from the origin, and the inbox from neighbours
-//	uploads    pass them on
-//	openFiles  seals the file, which grants the wants
+//	leases     fetch pieces from the origin, while the inbox receives them from peers
+//	uploads    send pieces to peers
+//	openFiles  seals the complete file, and hands it to the waiting callers
 package node
 
 import (
@@ -56,7 +58,7 @@ type Config struct {
 	Labels           wire.Labels
 	// Listen is unset for an embedded node, which opens no port.
 	Listen wire.Addr
-	// MovedFrom is the address that the node had until just now, if that was another.
+	// MovedFrom is the node's previous address, if it is restarting because its address has changed.
 	MovedFrom wire.Addr
 	Join      []wire.Addr
 	Key       auth.Key
@@ -82,19 +84,19 @@ type Config struct {
 	Publishers []int
 	// Version is the release of Kettle.
 	Version string
-	// These define dead; see membership.Config. Zero means the default.
+	// These decide when a member is declared dead; see membership.Config. Zero means the default.
 	DeadAfter, SplitWait, RestartGrace time.Duration
 	// BootstrapExpect is as in membership.Config.
 	BootstrapExpect int
 	Log             *slog.Logger
-	// Pulse, if set, is called whenever the node wakes to look at the time: often
-	// under load, seldom when idle. It must not block.
+	// Pulse, if set, is called whenever the node's timer fires, which is often under load and seldom when idle. It must
+	// not block.
 	Pulse func(now time.Time)
 }
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }
 
-// leaveTime is how long goodbyes get to leave the machine.
+// leaveTime is how long a stopping node waits for its goodbye messages to be sent.
 const leaveTime = 50 * time.Millisecond
 
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
@@ -126,14 +128,14 @@ type Node struct {
 	proofReplies proofReplies
 }
 
-// coreLoop is the loop with the core that it owns. The core is set last,
-// since it is made from the parts that need it.
+// coreLoop is the loop together with the core that it owns. Open sets core last, because the core is built from the
+// parts that hold a coreLoop.
 type coreLoop struct {
 	*loop.Loop
 	core *core.Node
 }
 
-// host is the core's view of the node.
+// host implements core.Host. Each embedded part supplies some of the methods.
 type host struct {
 	wire.Dialer
 	*openFiles
@@ -146,13 +148,14 @@ type host struct {
 	*receiptFile
 }
 
-// jobEndpoints is both ends of orders and surveys, as the core sees them.
+// jobEndpoints passes the core's messages about prefetch jobs to the worker, which runs jobs on this machine, and to
+// the console, which issues them.
 type jobEndpoints struct {
 	*jobs.Worker
 	*jobs.Console
 }
 
-// Open takes the data folder and binds the node's address. Run must follow.
+// Open locks the data folder and binds the node's address. The caller must then call Run.
 func Open(cfg Config) (_ *Node, err error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	client, err := origin.New(origin.Config{Hub: cfg.Hub, LocalIP: cfg.Listen.Addr(), Origins: cfg.Origins})
@@ -224,7 +227,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		n.leases.xet = &xetSource{hub: client.Hub, store: files, catalog: listings, private: n.gate.ledger}
 		n.openFiles.onDoubt = client.Hub.DistrustXet
 	}
-	n.core = core.New(time.Now(), n.memberConfig(n.roster.read()), host{
+	n.core = core.New(time.Now(), n.coreConfig(n.roster.read()), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
 	n.loop.core = n.core
@@ -232,7 +235,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-func (n *Node) memberConfig(roster membership.Record) core.Config {
+func (n *Node) coreConfig(roster membership.Record) core.Config {
 	cfg := n.cfg
 	return core.Config{
 		Site: membership.Config{
@@ -252,7 +255,7 @@ func (n *Node) memberConfig(roster membership.Record) core.Config {
 	}
 }
 
-// machine is the core as the loop drives it.
+// machine adapts the core to loop.Machine.
 type machine struct {
 	*core.Node
 	node *Node

@@ -17,7 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// openFiles is the node's open files. It does the core's disk operations.
+// openFiles holds the stored files that are open, and carries out the core's disk operations on them.
 type openFiles struct {
 	loop  *coreLoop
 	store *storage.Store
@@ -25,7 +25,7 @@ type openFiles struct {
 	log   *slog.Logger
 	// collector makes room for wanted files. It is set last, since it needs openFiles.
 	collector *gc.Collector
-	// private says which files are private. That goes with each piece that is sent or received.
+	// private records which files are private. That fact is sent and received with each piece.
 	private *access.Ledger
 	// onDoubt, if set, is called when a file's pieces do not add up to its digest, and the disk is not at fault.
 	onDoubt func()
@@ -36,18 +36,19 @@ type openFiles struct {
 	loaded sync.Map // source.Key to *slot, for the links' goroutines
 }
 
-// slot is one opening of a file.
+// slot is the state of a file from when it is opened until it is closed. Opening it again makes a new slot.
 type slot struct {
 	key    source.Key
 	ctx    context.Context // It ends the slot's operations when it closes.
 	cancel context.CancelFunc
-	// file is set by the first operation. Others may use it once that is over.
+	// file is set by the operation that opens it, and may be used once that has finished.
 	file *storage.File
 	// assemblies are the pieces that are partly here. The links' goroutines use them too.
 	assemblies assemblies
 
-	// cache is set if the pieces are only in memory, for others. When the file moves to the store, successor is the
-	// slot that takes this one's place, and copyTo is its file as soon as that is open.
+	// cache is set if this node is only a helper for the file, and keeps its pieces in memory. When the file moves to
+	// the store, successor is the slot that replaces this one, and copyTo is the successor's file as soon as that is
+	// open.
 	cache     *storage.Cache
 	successor *slot
 	copyTo    atomic.Pointer[storage.File]
@@ -90,8 +91,8 @@ func (s *openFiles) loadedSlot(key source.Key) *slot {
 	return sl
 }
 
-// operate runs an operation on an open file, and then its result on the loop,
-// unless the file has been closed meanwhile. A cache has no operations.
+// operate runs op off the loop, after the file's earlier operations. It then runs the function that op returns on the
+// loop, unless the file has been closed meanwhile. It does nothing for a cached file.
 func (s *openFiles) operate(key source.Key, op func(sl *slot) (result func())) {
 	sl := s.slots[key]
 	if sl.cache != nil {
@@ -152,8 +153,8 @@ func (s *openFiles) turnsOf(key source.Key) *loop.Turns {
 	return s.turns[key]
 }
 
-// refuse ends the wants for a file that could not be opened for writing. What the store
-// has of it stays on offer, or the site would fetch that again.
+// refuse fails the wants for a file that could not be opened for writing. The pieces that the store has are still
+// offered to peers, or the site would fetch them from the origin again.
 func (s *openFiles) refuse(sl *slot, why *errcode.Error) {
 	s.wants.abandon(sl.key, why)
 	s.discard(sl)
@@ -208,8 +209,8 @@ func (s *openFiles) load(sl *slot, proven bool) {
 	s.loop.core.Loaded(sl.key, state, held, record.ID, proven)
 }
 
-// broke ends the pulls of a file that cannot be written. What it holds is still
-// served, if that can be trusted.
+// broke fails the pulls of a file that cannot be written. Its pieces are still served, unless the failure has left them
+// in doubt.
 func (s *openFiles) broke(sl *slot, err error) {
 	if s.slots[sl.key] != sl {
 		return

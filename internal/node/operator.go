@@ -31,8 +31,8 @@ func (n *Node) Hub() string { return cmp.Or(n.cfg.Hub, origin.DefaultHub) }
 // Usage says how full the store is.
 func (n *Node) Usage() (inventory.Usage, error) { return n.collector.Usage() }
 
-// ResolveOrder is Resolve for an operator: without a token of the caller's, the daemon's own
-// is used, as it will be on the other machines.
+// ResolveOrder is Resolve for a prefetch. If the caller has no token it uses the daemon's own, as the machines that
+// carry out the prefetch will.
 func (n *Node) ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	if token != "" {
@@ -45,12 +45,12 @@ func (n *Node) ResolveOrder(ctx context.Context, target source.Target, token str
 	return listing, remembered, err
 }
 
-// Order is [console.Console.Order].
+// Order is [jobs.Console.Order].
 func (n *Node) Order(ctx context.Context, order wire.Order, heard func(home string, t wire.JobStatus)) error {
 	return n.console.Order(ctx, order, heard)
 }
 
-// Survey is [console.Console.Survey].
+// Survey is [jobs.Console.Survey].
 func (n *Node) Survey() (home string, sites map[string]*wire.Summary, err error) {
 	return n.console.Survey()
 }

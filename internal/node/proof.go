@@ -19,9 +19,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// This file makes sure that knowing a digest is not access. Files are stored and swarmed by digest, and anyone can
-// publish a repository that lists any digest. So before a file that is private somewhere else is delivered under a
-// repository's name, that repository has to serve a sample of it.
+// This file keeps anyone from getting a private file just by knowing its digest. Files are stored and shared by digest,
+// and anyone can publish a repository that lists any digest. So before a file that is private somewhere else is
+// delivered under a repository's name, that repository has to serve a sample of it.
 //
 // The fact that a file is private travels with each of its pieces, and is on the receiver's disk before the piece is.
 // A node that has any of the bytes therefore knows, in whichever site it is, and without asking anyone.
@@ -40,19 +40,19 @@ const (
 
 var errOtherBytes = errors.New("the origin sent other bytes")
 
-// ownerOf returns the owner of a file.
+// ownerOf returns the repository, bucket or server that a location belongs to.
 func (n *Node) ownerOf(loc source.Location, token string) access.Owner {
 	return access.OwnerOf(n.resolver.origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token))
 }
 
-// needsProof reports whether a sealed file may be delivered from a location only once that has served a piece of it.
-// A listing gets a file's root only when some node delivers the file under it, so a root stands for an earlier proof.
+// needsProof reports whether a location must serve a sample of a sealed file before the file is delivered from it. A
+// listing gets a file's root only when some node delivers the file under it, so a matching root shows an earlier proof.
 func (n *Node) needsProof(loc source.Location, token string, record storage.Record) bool {
 	return loc.Root != record.Root && n.gate.ledger.PrivateElsewhere(loc.Key, n.ownerOf(loc, token))
 }
 
-// awaitProof returns once some member of the site has seen the location serve a piece of the sealed file at path. It
-// waits out passing failures, and tells waiting what they are.
+// awaitProof returns once some member of the site has seen the location serve a sample of the sealed file at path. It
+// retries temporary failures, and calls waiting with the reason.
 func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path string, waiting func(string)) error {
 	query := wire.ProofQuery{ID: rand.Uint64(), Owner: n.ownerOf(loc, token), Key: loc.Key}
 	for mismatches := 0; ; {
@@ -130,9 +130,9 @@ func (r *proofReplies) deliver(reply *wire.ProofReply) {
 	}
 }
 
-// sample returns the bytes of a file that a proof asks for. The fleet key decides, so that an outsider can neither
-// predict them nor get others by trying again. They are at most a piece, and fit in what the origin bound leaves beside
-// the file's slack. They avoid the start, which holds a header that is easy to guess.
+// sample returns the range of a file that a proof asks for. The range is derived from the fleet key, so an outsider can
+// neither predict it nor get another by trying again. It is at most a piece long, and small enough to keep the site
+// within the origin bound. It avoids the start of the file, which holds a header that is easy to guess.
 func (n *Node) sample(key source.Key) (offset, length int64) {
 	length = min(key.Size/20, key.Layout().PieceLength)
 	if key.Tiny() { // It has no slack.

@@ -22,7 +22,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// This file joins the node to its service for published names.
+// This file connects the node to package names, which manages published names.
 
 func openNames(n *Node) (*names.Service, error) {
 	cfg := n.cfg
@@ -96,7 +96,8 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
 }
 
-// checkQuota fails if some files and those that are published already would pass the quota. None could be evicted.
+// checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files
+// are never evicted, so no room could be made.
 func (n *Node) checkQuota(files []source.Entry) error {
 	if n.cfg.Quota == 0 {
 		return nil
@@ -159,7 +160,7 @@ func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(re
 	return n.names.Expand(ctx, prefix, n.fingerprint(token), waiting)
 }
 
-// namesHost is the node as its service for names sees it.
+// namesHost implements names.Host.
 type namesHost struct{ *Node }
 
 // Dial implements names.Host.
@@ -220,7 +221,7 @@ func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
 
 // Capacity implements names.Host.
 func (n namesHost) Capacity() int64 {
-	usage, _ := n.collector.Usage() // A disk that cannot say has no room.
+	usage, _ := n.collector.Usage() // If that fails, the disk counts as full.
 	capacity := usage.Bytes + usage.Free - n.cfg.KeepFree
 	if usage.Quota > 0 {
 		return min(capacity, usage.Quota)
@@ -228,7 +229,8 @@ func (n namesHost) Capacity() int64 {
 	return capacity
 }
 
-// Complete implements names.Host. The query of a URL may be a secret, and an identifier would be enough to pull by.
+// Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
+// full identifier would be enough to pull the files.
 func (n namesHost) Complete(prefix string, credential catalog.Credential) []manifest.Hash {
 	if (collectorHost{n.openFiles, n.resolver}).AwaitListings() != nil {
 		return nil

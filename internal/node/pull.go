@@ -20,8 +20,8 @@ import (
 
 const progressPause = 500 * time.Millisecond
 
-// Fetch gets the wanted files of a listing. It calls update as they progress, and
-// sealed for each as soon as it is proven, with a path that is valid during the call.
+// Fetch gets some files of a listing. It calls update as they progress. It calls sealed for each file as soon as that
+// is verified, with a path that is valid during the call.
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
@@ -107,8 +107,8 @@ func (p *pull) await(ctx context.Context) error {
 	return nil
 }
 
-// releaseOf is the same nonzero number on every node that wants the same files. A
-// pull of a few shards is a release of its own, and is not kept waiting by the rest.
+// releaseOf returns a nonzero number that is the same on every node that wants the same files. The coordinator
+// schedules by this number, so a pull of a few shards does not wait for the rest of their repository.
 func releaseOf(entries []source.Entry) uint64 {
 	sum := fnv.New64a()
 	for _, e := range entries {
@@ -145,8 +145,8 @@ type pull struct {
 	ids     map[string]manifest.Hash
 }
 
-// want starts as many queued files as there is room for. Every node takes them in the same order, so they still meet
-// in the same swarms.
+// want starts as many queued files as the pull's window allows. Every node takes them in the same order, so the nodes
+// work on the same files at the same time and can trade pieces.
 func (p *pull) want() {
 	var added []*want
 	for ; len(p.queue) > 0 && len(p.wants) < cap(p.granted); p.queue = p.queue[1:] {
@@ -202,7 +202,7 @@ func (p *pull) show() error {
 		}
 	}
 	for i, x := range p.wants {
-		// Only a grant says that the file is proven for this pull.
+		// Hide the identifier, which would show the file as done before it has been verified for this pull.
 		if files[i].Path, files[i].ID = x.location.Path, (manifest.Hash{}); files[i] != p.shown[x] {
 			p.shown[x] = files[i]
 			p.tell(files[i])
@@ -261,13 +261,14 @@ func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	return ctx.Err()
 }
 
-// checkIdentifier holds a pull by identifier to it: the listing came from a peer.
+// checkIdentifier makes sure, in a pull by identifier, that a file really belongs to that identifier. The listing came
+// from a peer, and cannot be trusted.
 func (p *pull) checkIdentifier(entry source.Entry, record storage.Record) error {
 	id := p.question.Target.ID
 	if id.IsZero() || (record.ID == id && len(p.listing.Files) == 1) {
 		return nil
 	}
-	// Roots that add up to the identifier once go on doing so, as each is confirmed.
+	// The listing's roots are checked against the identifier only for the first file, since they do not change.
 	confirmed := len(p.ids) > 0
 	if !confirmed {
 		listed, err := p.listing.ReleaseID()

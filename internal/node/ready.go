@@ -14,9 +14,9 @@ import (
 // probeFile is written and removed again to see whether the disk works.
 const probeFile = "probe"
 
-// Ready says why the node could not do its part in a release now, or returns nil. A rolling restart goes on to the
-// next machine once this one is ready, so nothing that a restart can break may pass. The hub is left out: it fails for
-// all machines at once, and they can still serve each other. The answer may be shown to anyone.
+// Ready returns why the node could not take part in a release now, or nil. A rolling restart moves to the next machine
+// once this one is ready, so Ready must notice everything that a restart can break. It does not check the hub, which
+// fails for all machines at once while they can still serve each other. The error may be shown to anyone.
 func (n *Node) Ready(ctx context.Context) error {
 	var isolated string
 	if err := n.loop.CallWithin(ctx, func() { isolated = n.core.View().Isolated }); err != nil {

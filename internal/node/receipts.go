@@ -6,7 +6,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// receiptFile is the core's receipts on disk.
+// receiptFile saves the core's receipts, which record how much of each file's slack had been spent when this node was
+// last leased part of it. They keep a site from spending the slack again after all of its nodes restart.
 type receiptFile struct {
 	loop  *loop.Loop
 	cfg   Config

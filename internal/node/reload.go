@@ -5,8 +5,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 )
 
-// Reload takes over the keys, the limits on disk and rates, and the seeds of this site and of the others. It ignores the
-// rest of cfg. Pulls and leases carry on, and so do all links but those made with a key that is no longer accepted.
+// Reload applies cfg's keys, its limits on disk and rates, and the seeds of this site and of the others. It ignores the
+// rest of cfg. Pulls and leases carry on, and so do all links except those made with a key that is no longer accepted.
 func (n *Node) Reload(cfg Config) error {
 	credentials, err := auth.TLS(cfg.Key, cfg.OldKeys...)
 	if err != nil {
@@ -24,5 +24,5 @@ func (n *Node) Reload(cfg Config) error {
 	})
 }
 
-// fingerprint is [auth.Key.Fingerprint], under the key that the node proves now.
+// fingerprint is [auth.Key.Fingerprint], with the node's current fleet key.
 func (n *Node) fingerprint(text string) [16]byte { return n.reloaded.Load().Key.Fingerprint(text) }

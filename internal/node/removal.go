@@ -12,8 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// collectorHost is the collector's view of the node. Its methods block, so the loop
-// must not call them.
+// collectorHost implements gc.Host. Its methods wait for the loop, so the loop must not call them.
 type collectorHost struct {
 	*openFiles
 	resolver *resolver

@@ -17,14 +17,15 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 	return wire.Question{Target: target, Credential: n.fingerprint(token)}
 }
 
-// lookUp puts one question to the site, and waits for the final answer. Only Resolve decides what a caller may have.
+// lookUp sends one question to the site's coordinator, and waits for the final answer. It checks no access, which is
+// left to Resolve.
 func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	target := q.Target
 	a := &asker{answer: make(chan *wire.Answer, 1)}
 	if server := n.resolver.origin.Owner(target, token); target.Confined && target.URL != "" &&
 		!n.cfg.Origins.Allows(server) {
-		// Asking the site could find an answer that another node's rules let through.
+		// This is checked here, since the lookup may be made by another node, which allows other origins.
 		return listing, false, httpclient.Forbidden(server)
 	}
 	if !q.Valid() {
@@ -43,7 +44,7 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 				return listing, false, answer.Problem
 			}
 			if answer.Remembered && a.waiting != "" && a.waiting != said {
-				waiting(a.waiting) // The user should know why memory stood in.
+				waiting(a.waiting) // Tell the user why a remembered listing was used.
 			}
 			return n.confine(target, *answer.Listing), answer.Remembered, checkListing(target, *answer.Listing)
 		case <-ticker.C:
@@ -64,7 +65,7 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 	}
 }
 
-// checkListing repeats the origin client's check, since another node made it.
+// checkListing validates a listing that came from another node, as the origin client would have done here.
 func checkListing(target source.Target, l source.Listing) error {
 	if !target.ID.IsZero() && l.Match(target.ID) == source.Disproven {
 		return errcode.New(errcode.Corrupt, "the coordinator gave a listing that is not %s; look for a faulty node", target.ID)

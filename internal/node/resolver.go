@@ -21,14 +21,14 @@ import (
 // downloadPatience is how long an unversioned download may stall. It cannot be resumed.
 const downloadPatience = 30 * time.Second
 
-// These bound the searches and the probes that others can have this node make at once.
+// These bound how many searches of the catalog, and probes of the hub, other nodes can have this one run at once.
 const (
 	maxRecalls = 1 << 10
 	maxProbes  = 16
 )
 
-// resolver deals in listings: it asks for them, looks them up for the site, and
-// remembers them.
+// resolver gets listings for local callers from the coordinator, makes the lookups at the origin that the coordinator
+// assigns to this node, and saves listings in the catalog.
 type resolver struct {
 	loop      *coreLoop
 	origin    *origin.Client
@@ -39,7 +39,7 @@ type resolver struct {
 	log       *slog.Logger
 
 	questions map[wire.Question]*question
-	// turns makes a recall see every listing saved before it.
+	// turns runs the catalog's operations in order, so that a search sees every listing saved before it.
 	turns   loop.Turns
 	recalls int // waiting their turn
 	probes  int // under way
@@ -51,7 +51,7 @@ type resolver struct {
 	locating map[source.Key]bool
 }
 
-// question is the local callers who wait for one answer.
+// question is a lookup that is under way, with the local callers who wait for its answer.
 type question struct {
 	token  string
 	askers []*asker
@@ -115,7 +115,7 @@ func (l *resolver) Answered(answer *wire.Answer) {
 	delete(l.questions, answer.Question)
 }
 
-// download takes a file that has no name until it has been read.
+// download stores a file whose key cannot be known until all of it has been read.
 func (l *resolver) download(ctx context.Context, target source.Target, token string) (storage.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -172,13 +172,13 @@ func (l *resolver) Probe() {
 
 // save remembers a listing, and closes done when it has.
 func (l *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
-	if listing.Published != nil { // The catalog has the hub's word on names. It gets these files by identifier only.
+	if listing.Published != nil { // Names in the catalog are the hub's, so save these by identifier only.
 		q = wire.Question{}
 		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
 	}
 	return l.turns.Take(l.loop.Loop, func() {
 		if listing.Partial {
-			return // During an outage it would pass for the whole commit.
+			return // During an outage it would be mistaken for the whole commit.
 		}
 		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
 			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.

@@ -9,8 +9,8 @@ import (
 // roomSearch is one attempt to make room for an open file.
 type roomSearch struct{ cancel context.CancelFunc }
 
-// want adds a want. No piece is asked for until there is room for the whole file: a
-// closed file gets its room as it opens, and an open one before the core is told.
+// want registers a want. No piece is requested until there is room for the whole file. Room for a closed file is made
+// when it is opened. For a file that is open already, the core is not told of the want until there is room.
 func (s *openFiles) want(x *want) {
 	key := x.location.Key
 	x.before = s.progress(key).Received
@@ -20,14 +20,14 @@ func (s *openFiles) want(x *want) {
 	s.wants.add(x)
 }
 
-// seekRoom holds a file's wants back while room is made for it, if it is open and
-// may lack pieces. It stays open for peers meanwhile, and also if there is no room.
+// seekRoom keeps a file's wants from the core while room is made for it, if it is open and may lack pieces. The file
+// stays open for peers meanwhile, and also if there is no room.
 func (s *openFiles) seekRoom(key source.Key) {
 	sl := s.slots[key]
 	if sl == nil || sl.cache != nil || sl.loaded && sl.file.Held().All() {
 		return
 	}
-	// The search ends with its wants, so that nothing is evicted for nobody.
+	// The search is cancelled if the wants are dropped, so that nothing is evicted in vain.
 	ctx, cancel := context.WithCancel(sl.ctx)
 	search := &roomSearch{cancel}
 	s.wants.heldBack[key] = search

@@ -11,7 +11,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// rosterFile is the core's roster on disk. An embedded node has none.
+// rosterFile saves the core's roster, and passes it on to the service for published names. An embedded node saves
+// nothing.
 type rosterFile struct {
 	loop  *loop.Loop
 	cfg   Config
@@ -20,7 +21,8 @@ type rosterFile struct {
 	// that come faster than the disk takes them cost one write.
 	unsaved atomic.Pointer[membership.Record]
 
-	// members is the latest roster. Told is set once the service for names has had it, with the next two.
+	// members is the latest roster. told is set once the service for names has been given members, coordinator and
+	// isolated as they are now.
 	members        []wire.Addr
 	coordinator    wire.Addr
 	isolated, told bool

@@ -40,15 +40,16 @@ func (s *openFiles) seal(sl *slot) (result func()) {
 	}
 }
 
-// provable is the part of a [store.File] that prove needs.
+// provable is the part of a [storage.File] that prove needs.
 type provable interface {
 	Seal(ctx context.Context) (storage.Record, error)
 	Verify(ctx context.Context) (ok bool, err error)
 	Touch() error
 }
 
-// prove seals a file, or leaves it Doubted or Partial. It never leaves a sealed
-// file without returning its record, since nothing would then ask again.
+// prove tries to seal a file. It returns Partial if pieces are missing or were bad on this disk, and Doubted if every
+// piece matches its hash but the whole does not match the origin's digest. If the file ends up sealed, prove must
+// return its record, since nothing would call it again.
 func prove(ctx context.Context, file provable, log *slog.Logger) (storage.Record, wire.State, error) {
 	for {
 		record, err := file.Seal(ctx)
@@ -62,7 +63,7 @@ func prove(ctx context.Context, file provable, log *slog.Logger) (storage.Record
 		case !wrongDigest && !errors.Is(err, storage.ErrChanged):
 			return record, wire.Partial, err
 		}
-		// Before any claim is doubted, this machine's own disk is.
+		// Rule out this machine's own disk before doubting the piece hashes.
 		sound, err := file.Verify(ctx)
 		log.Warn("a file does not match its digest", "disk_at_fault", !sound || !wrongDigest)
 		switch {
@@ -71,7 +72,7 @@ func prove(ctx context.Context, file provable, log *slog.Logger) (storage.Record
 		case wrongDigest:
 			return record, wire.Doubted, nil
 		}
-		// The change has been undone, or was a read that failed once.
+		// The data is right after all: the change was undone, or a read failed once. Try to seal it again.
 	}
 }
 

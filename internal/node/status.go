@@ -46,7 +46,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	return *s, nil
 }
 
-// diagnose puts a reason to wait before any bound on speed.
+// diagnose says in a sentence what the pulls are waiting for or, if they are moving, what limits their speed.
 func (n *Node) diagnose(files []status.File, pace core.Pace) string {
 	if adrift := n.core.WhyNoCoordinator(); adrift != "" && len(files)+len(n.resolver.questions) > 0 {
 		return "waiting: " + adrift
@@ -84,7 +84,8 @@ func text(addr wire.Addr) string {
 	return addr.String()
 }
 
-// warnAfter keeps the warnings of a start or a failover out of the log.
+// warnAfter is how long a warning must last before it is logged, which leaves out the brief ones of a start or a
+// failover.
 const warnAfter = 2 * time.Second
 
 // watcher logs the changes in a member's view of its site.

@@ -6,8 +6,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// uploads sends neighbours what the open files hold. The swarm asks only for loaded
-// files, and the bytes are read on the links' goroutines.
+// uploads sends pieces of the open files to peers. The swarm asks only for files that are loaded, and the data is read
+// on the links' goroutines.
 type uploads struct {
 	openFiles *openFiles
 	coded     *codedLinks

@@ -7,8 +7,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// verifyPoll is how often a verification looks whether its file has opened. Each
-// look also keeps the file from being closed as idle.
+// verifyPoll is how often Verify checks whether its file has opened. Each check also keeps the file from being closed
+// as idle.
 const verifyPoll = 5 * time.Millisecond
 
 // Verify reports whether a file that was sealed is still whole. Bad pieces are

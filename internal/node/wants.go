@@ -15,7 +15,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// expiredPatience lets the site try the other callers' signatures, and outlasts a change of coordinator.
+// expiredPatience is how long a pull whose presigned URL has expired waits for the site to make progress. That is
+// enough to try other callers' URLs, even across a change of coordinator.
 const expiredPatience = 5 * time.Second
 
 // wants are the files that local callers are waiting for.
@@ -25,9 +26,9 @@ type wants struct {
 	// bases says whether a file may come as a delta. It is set last, since it needs the store.
 	bases *coding.Library
 	byKey map[source.Key][]*want
-	// heldBack are the files whose wants the core will hear of once there is room.
+	// heldBack are the files whose wants are kept from the core until there is room on the disk.
 	heldBack map[source.Key]*roomSearch
-	// reserved counts the jobs that answer for a file's being on the disk.
+	// reserved counts, for each file, the prefetch jobs and publications that keep it from being evicted.
 	reserved map[source.Key]int
 	// onHold reports whether a user's hold keeps a file on the disk. It must not block.
 	onHold func(source.Key) bool
@@ -35,7 +36,7 @@ type wants struct {
 	throttledUntil map[uint64]time.Time
 }
 
-// want is one caller's claim on one file. The file stays open until it is dropped.
+// want is one caller's request for one file. The file stays open until the want is dropped.
 type want struct {
 	location source.Location
 	token    string
@@ -43,9 +44,9 @@ type want struct {
 	credential uint64
 	release    uint64
 	private    bool
-	// owner stands for the hub's repository that let the caller in, if that is a private one.
+	// owner is the hub's repository that granted the caller access, if that is a private one.
 	owner access.Owner
-	// source stands for whoever listed the file, private or not.
+	// source is the repository or server that listed the file, private or not.
 	source access.Owner
 	// before is what had been received of the file when the want was made.
 	before status.Bytes
@@ -54,7 +55,7 @@ type want struct {
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool
-	// spared is set once another source of the file has turned out to serve other bytes.
+	// spared is set if the file has failed because another want's source served the wrong bytes. This want goes on.
 	spared bool
 	// expired is the origin's refusal of a presigned URL that it had accepted. From then on only peers can supply the
 	// file, and stuckSince is when the site began to wait for pieces that none of them can get.
@@ -90,7 +91,7 @@ func (w *wants) reserve(files []source.Entry, change int) {
 	}
 }
 
-// use is member.Use, with files that are reserved, held back or on hold counted as wanted.
+// use is like core.Node.Use, but also counts files that are reserved, held back or on hold as wanted.
 func (w *wants) use(key source.Key) (wanted, traded bool) {
 	wanted, traded = w.loop.core.Use(key)
 	return wanted || w.reserved[key] > 0 || w.heldBack[key] != nil || w.onHold(key), traded
@@ -111,7 +112,7 @@ func (w *wants) tell(key source.Key) {
 	}
 }
 
-// forget leaves a file with no wants.
+// forget removes all of a file's wants.
 func (w *wants) forget(key source.Key) {
 	delete(w.byKey, key)
 	w.endSearch(key)
@@ -139,10 +140,9 @@ func (w *wants) drop(x *want) {
 	}
 }
 
-// best returns the want on whose behalf a file is fetched, or nil. Of those with an origin, it is
-// the one whose token the origin will serve soonest, and then the latest, whose token and link are
-// the least likely to have lapsed. But a spared want goes before those that came after it, which
-// may be the bad source again.
+// best returns the want on whose behalf a file is fetched, or nil. Among those with an origin it prefers the one whose
+// token the origin will serve soonest, and then the newest, whose token and link are the least likely to have expired.
+// A spared want outranks those made after it, which may name the bad source again.
 func (w *wants) best(key source.Key) *want {
 	var best *want
 	for _, x := range w.byKey[key] {
@@ -200,8 +200,8 @@ func (x *want) giveUp(waiting bool) error {
 // credentialOf shortens a token's fingerprint to the number that wants and returns carry.
 func credentialOf(q wire.Question) uint64 { return binary.BigEndian.Uint64(q.Credential[:]) | 1 }
 
-// companions returns a key, and those that its pull asked for at the same time, or
-// nothing if no pull wants it any more.
+// companions returns a key together with the others that its pull asked for at the same time. It returns nil if no pull
+// wants the key any more.
 func (w *wants) companions(key source.Key) []source.Key {
 	switch x := w.best(key); {
 	case x == nil:
@@ -241,7 +241,8 @@ func (x *want) end(g grant) bool {
 	return true
 }
 
-// sealed grants a file's wants. Those that are held back will get a seal of their own.
+// sealed hands a sealed file to its wants. If they are held back it does nothing, since the file is sealed again once
+// the core has been told of them.
 func (w *wants) sealed(record storage.Record, path string, progress status.File) {
 	if w.heldBack[record.Key] == nil {
 		w.grant(record.Key, grant{record: record, path: path, progress: progress})

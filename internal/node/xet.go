@@ -22,7 +22,8 @@ const (
 	maxListings = 256
 	// searchLife is how long the result of a search is used.
 	searchLife = time.Minute
-	// headerGrowth is how much the size of a shard may differ from that of a file which another repository trained from.
+	// headerGrowth is how much a fine-tuned shard may differ in size from the one that it was trained from. Only their
+	// headers differ in length.
 	headerGrowth = 64 << 10
 )
 
@@ -39,8 +40,8 @@ type xetSource struct {
 	cleaned time.Time
 }
 
-// opener returns how to read a file for callers who were all let in by the private repository of some owner, or by
-// none. It is nil if the node does not use Xet, or the file is not on the hub.
+// opener returns a function that reads ranges of a file by Xet. reader is the private repository that granted the
+// callers access, or zero. The result is nil if the node does not use Xet, or the file is not on the hub.
 func (x *xetSource) opener(loc source.Location, token string, reader access.Owner,
 ) func(context.Context, int64, int64) (io.ReadCloser, error) {
 	if x == nil || loc.Origin() != source.HubOrigin || loc.Key.Kind != source.SHA256 || loc.Key.Tiny() || loc.Link != "" {

@@ -1,5 +1,5 @@
-// Package source names content before its manifest exists: what a user asks
-// for, what the origin lists, and the key under which a swarm meets.
+// Package source names content before its manifest exists: the target that a user asks for, the listing of files that
+// the origin returns, and the key by which nodes identify each file.
 package source
 
 import (

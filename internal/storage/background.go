@@ -8,15 +8,15 @@ import (
 )
 
 const (
-	// syncInterval bounds what a power cut can take away.
+	// syncInterval is how long a written piece may stay unsynced, and so bounds what a power cut can lose.
 	syncInterval = time.Second
-	// writebackBytes is how much may gather before the disk is asked to start on
-	// it, which keeps the sync at the seal short.
+	// writebackBytes is how much may be written before the kernel is asked to start writing it to disk. That keeps the
+	// final sync short when the file is sealed.
 	writebackBytes = 8 << 20
 )
 
-// follow moves the frontier over held pieces that have no true link, by reading
-// them back, until the file is closed.
+// follow advances the whole-file hash over the pieces that arrived without the right starting state, by reading them
+// back from the disk; see table. It runs until the file is closed.
 func (f *File) follow() {
 	for f.Err() == nil {
 		select {
@@ -29,7 +29,7 @@ func (f *File) follow() {
 	}
 }
 
-// relink computes the true link of the piece at the frontier.
+// relink hashes the piece at the frontier from the true starting state, so that the frontier can pass it.
 func (f *File) relink() error {
 	f.mu.Lock()
 	piece, start, drops := f.table.frontier, f.table.state, f.drops
@@ -58,8 +58,8 @@ func (f *File) relink() error {
 	return nil
 }
 
-// regrown reads a file that was cut short as it will be once it has grown back.
-// The seal finds the loss, and only the pieces concerned are dropped.
+// regrown reads zeros beyond the end of a file that someone has truncated. Seal notices the damage later, and then only
+// the affected pieces are dropped.
 type regrown struct{ *File }
 
 func (r regrown) ReadAt(p []byte, off int64) (int, error) {
@@ -141,8 +141,8 @@ func (f *File) syncAll() error {
 	return nil
 }
 
-// syncFile syncs a file. What a failure leaves only in the cache is evicted, so
-// that the next Open does not find it there and take it to be saved.
+// syncFile syncs a file. After a failure it evicts the file from the page cache, so that the next Open does not read
+// unsaved data there and take it for saved.
 func syncFile(file vfs.File) error {
 	err := file.Sync()
 	if err != nil {

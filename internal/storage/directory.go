@@ -68,7 +68,7 @@ func (s *Store) makeDir(dir string, perm fs.FileMode) error {
 		}
 	}
 	if errors.Is(err, fs.ErrExist) {
-		_ = s.fs.SyncDir(parent) // an operator's parent may be closed to us
+		_ = s.fs.SyncDir(parent) // the node may not be allowed to open a parent that it did not make
 		return nil
 	}
 	if err != nil {
@@ -77,14 +77,14 @@ func (s *Store) makeDir(dir string, perm fs.FileMode) error {
 	return s.fs.SyncDir(parent)
 }
 
-// takeInventory reads every ledger's header, and sweeps up after a crash.
+// takeInventory reads every ledger's header, and deletes the files that a crash has left behind.
 func (s *Store) takeInventory() error {
 	names, err := s.fs.List(s.content)
 	if err != nil {
 		return err
 	}
-	// A killed process may have left a seal's rename in the cache. It must not be
-	// undone after a twin has linked to its data.
+	// A killed process may have renamed a sealed file without syncing the directory. Sync it now, or a power cut could
+	// undo the rename after a twin has been linked to that data.
 	if len(names) > 0 {
 		if err := s.fs.SyncDir(s.content); err != nil {
 			return err

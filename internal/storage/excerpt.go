@@ -9,16 +9,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
-// This file copies byte ranges out of a stored file, and lets no byte go
-// before its whole piece has matched its hash. A file that was proven a minute
-// ago may have rotted or been edited since, and a byte sent cannot be called back.
+// This file copies byte ranges out of a stored file, and sends no byte until its whole piece has matched its hash. A
+// file that was verified a minute ago may have been damaged or edited since, and a byte that has been sent cannot be
+// taken back.
 
 // chunkLength divides every piece length.
 const chunkLength = manifest.MinPieceLength
 
 var excerptBuffers = sync.Pool{New: func() any { return new([chunkLength]byte) }}
 
-// Excerpt is data, and the hashes of its first pieces or of all.
+// Excerpt is a file's data with the hashes of its pieces. Layer may cover only the first pieces.
 type Excerpt struct {
 	Data   io.ReaderAt
 	Layout manifest.Layout
@@ -50,8 +50,8 @@ func (f Excerpt) Copy(w io.Writer, start, end int64) (int64, error) {
 	return c.next - start, nil
 }
 
-// copier reads each piece twice, so that a slow reader holds a chunk of memory and
-// not a piece. Cheap checksums, under a secret seed, tie the second reading to the first.
+// copier reads each piece twice, first to verify it and then to send it, so that a slow client ties up one chunk of
+// memory and not a whole piece. Cheap checksums with a secret seed show that the second read returned the same bytes.
 type copier struct {
 	Excerpt
 	buffer    []byte

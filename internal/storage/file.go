@@ -29,9 +29,9 @@ type File struct {
 	workers sync.WaitGroup
 	closing func() error
 
-	// One-slot signals, so that a sender never waits.
-	stalled chan struct{} // the frontier needs a piece read back
-	chained chan struct{} // the frontier has crossed the last link
+	// These channels have room for one signal, so that a sender never waits.
+	stalled chan struct{} // the whole-file hash needs a piece to be read back
+	chained chan struct{} // the whole-file hash is complete
 	dirty   chan struct{} // there is something to sync
 
 	// The locks, in the order in which they are taken.
@@ -48,7 +48,7 @@ type File struct {
 
 	// Guarded by writing.
 	written time.Time // the data's change time after our own last write
-	meddled bool      // that time has since moved by itself
+	meddled bool      // someone else has changed the data since then
 
 	// Guarded by changing.
 	frozen bool      // data has the sealed name, and must not be written
@@ -174,7 +174,7 @@ func (f *File) holds(from, to int64) bool {
 // data. It costs a stat or two. Verify puts a changed file right.
 func (f *File) Changed() bool {
 	if !f.changing.TryLock() {
-		return false // our own renames would show; Seal looks for itself
+		return false // a seal or repair is under way, and its renames would look like a change
 	}
 	defer f.changing.Unlock()
 	return f.changed()
@@ -185,8 +185,8 @@ func (f *File) changed() bool {
 	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)
 }
 
-// look reports whether the data's name still leads to our inode, at its size.
-// It sets spoilt if others have written to a part. The caller holds changing.
+// look reports whether the data's path still names our inode, with the right size. It sets spoilt if someone else has
+// written to an unsealed file. The caller holds changing.
 func (f *File) look() (info vfs.Info, same bool) {
 	suffix := sealedSuffix
 	if !f.frozen {
@@ -243,8 +243,8 @@ func (f *File) close() error {
 	return vfs.Problem(errors.Join(err, f.data.Close(), f.ledger.Close()))
 }
 
-// markClean spares the next Reopen its hashing, if the file is sealed and unchanged.
-// Losing this write costs only time, so it is not synced.
+// markClean records that a sealed file was closed unchanged, so that the next Reopen need not hash it. Losing this
+// write costs only time, so it is not synced.
 func (f *File) markClean() {
 	record, sealed := f.Record()
 	if !sealed {

@@ -12,13 +12,13 @@ import (
 const (
 	formatVersion = "1"
 	formatLabel   = "kettle store format "
-	// formatCopies is how often the marker says its line. Damage to one copy can
-	// then neither invent another version nor hide one.
+	// formatCopies is how many times the format file repeats its line. The majority decides, so damage to one copy
+	// cannot change the version.
 	formatCopies = 3
 )
 
-// checkFormat refuses a store of another version. A missing or damaged marker is
-// written again, without a sync: data that is not ours cannot pass verification.
+// checkFormat refuses a store of another version. A missing or damaged format file is written again. That is safe even
+// without a sync, because data in another format would fail verification.
 func (s *Store) checkFormat(dir string) error {
 	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
 	if err != nil {

@@ -43,8 +43,8 @@ func streamPiece(ctx context.Context, dst io.Writer, src io.ReaderAt, layout man
 	return stream(ctx, dst, src, layout.Offset(piece), layout.Length(piece))
 }
 
-// linker computes a piece's link from chunks of any size. From an unknown start
-// it does no work and ends unknown.
+// linker computes a piece's link: the state of the whole file's SHA-256 after the piece, given the state before it. It
+// takes chunks of any size. If the starting state is unknown it does no work, and the result is unknown too.
 type linker struct {
 	state sha256x.State
 	block [sha256x.BlockSize]byte
@@ -136,9 +136,9 @@ func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims
 	return t, err
 }
 
-// survey hashes data that has no claims, and returns a complete table. One core
-// walks the chain while another hashes pieces. That is never the slower job, so
-// more would only hold more buffers.
+// survey hashes data that has no claims, and returns a complete table. One goroutine computes the whole-file hash while
+// another computes the piece hashes. The first cannot be split and is never the faster, so more goroutines would gain
+// nothing.
 func survey(ctx context.Context, data io.ReaderAt, layout manifest.Layout) (*table, error) {
 	t, layer := newTable(layout), make([]manifest.Hash, layout.Pieces())
 	group, ctx := errgroup.WithContext(ctx)
@@ -179,8 +179,8 @@ func gitKey(ctx context.Context, data io.ReaderAt, size int64) (source.Key, erro
 	return key, err
 }
 
-// checkDigest returns ErrDigest unless data, whose SHA-256 is sum, is what key
-// names. A URL key names anything.
+// checkDigest returns ErrDigest unless data, whose SHA-256 is sum, matches key. A URL key has no digest, so any data
+// matches it.
 func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum manifest.Hash) (err error) {
 	found := key
 	switch key.Kind {
@@ -196,7 +196,7 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 	return err
 }
 
-// comparer fails unless what is written to it continues what is in other.
+// comparer is a writer that fails unless the bytes written to it are the next ones in other.
 type comparer struct{ other io.Reader }
 
 func (c comparer) Write(p []byte) (int, error) {

@@ -17,9 +17,8 @@ import (
 // small files in git itself.
 const maxGitBlob = 64 << 20
 
-// ImportFile takes in a file that came by other means, and never changes it. It
-// returns a sealed record for the file's SHA256 key, then for its GitBlob key if
-// it is small, then for each extra key. They all share one inode.
+// ImportFile adds a local file to the store, and never changes the original. It returns a sealed record for the file's
+// SHA256 key, then for its GitBlob key if it is small, then for each extra key. They all share one inode.
 //
 // A key that is open is completed and sealed through its File, so whoever has it
 // open should look at Held and Err afterwards.
@@ -67,7 +66,7 @@ func (s *Store) ImportStream(ctx context.Context, r io.Reader) (Record, error) {
 	return records[0], nil
 }
 
-// spool copies r to a new, frozen file.
+// spool copies r to a new file, and makes that read-only and durable.
 func (s *Store) spool(ctx context.Context, path string, r io.Reader) error {
 	dst, err := s.fs.Open(path, vfs.Update)
 	if err != nil {
@@ -155,7 +154,8 @@ func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, ste
 	return records, nil
 }
 
-// closedFirst puts open keys last, so that their seals find a twin to share.
+// closedFirst orders the keys so that the open ones come last. When those are sealed, a twin then exists whose inode
+// they can share.
 func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -24,7 +24,7 @@ func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 		_ = f.Close() // it has failed for good, and its owner will find that in Err
 	}
 	defer s.release(key, nil)
-	// Claims first: recovery prefers sealed data, and must be able to prove it.
+	// Write the ledger first. After a crash, recovery prefers the sealed data and needs the claims to verify it.
 	if err := s.writeLedger(key, in.header, in.table.claims()); err != nil {
 		return err
 	}

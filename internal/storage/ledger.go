@@ -13,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// entrySize divides disk.SectorSize, so a power cut never tears an entry.
+// entrySize divides the size of a disk sector, so a power cut never leaves an entry half written.
 const entrySize = 128
 
 // Where an entry's fields start. The bytes between the last two are zero.
@@ -60,12 +60,13 @@ func decodeEntry(b [entrySize]byte, slot int) (e entry, ok bool) {
 type header struct {
 	sum, root manifest.Hash
 	used      time.Time
-	// closed is the sealed data as it was when last closed in a proven state. It
-	// is zero while the file is open, and so after an unclean stop.
+	// closed identifies the sealed data as it was when it was last closed, verified and unchanged. It is zero while the
+	// file is open, and therefore also after a crash.
 	closed mark
 }
 
-// mark identifies one version of sealed data, short of forgery and rot.
+// mark identifies one version of sealed data by its inode and modification time. It does not reveal a forged time, or
+// decay of the disk.
 type mark struct{ inode, modified int64 }
 
 func markOf(info vfs.Info) mark { return mark{int64(info.Inode), info.Modified.UnixNano()} }
@@ -86,8 +87,8 @@ func (h header) record(key source.Key) Record {
 // now returns the time as a header keeps it.
 func now() time.Time { return time.Unix(0, time.Now().UnixNano()) }
 
-// ledger is a file's bookkeeping: a header, then a slot for each piece's claim.
-// It says what to check the data against, never that the data is good.
+// ledger is the file beside the data that holds a header, and then a slot for each piece's claim. It gives the hashes
+// to check the data against, and is never evidence that the data is good.
 type ledger struct{ vfs.File }
 
 func (l ledger) put(slot int, e entry) error {

@@ -22,10 +22,9 @@ func (s *Store) Open(ctx context.Context, key source.Key) (*File, error) {
 	return s.openFile(ctx, key, false)
 }
 
-// Reopen is Open for serving peers, who check every piece themselves. It fails
-// with ErrAbsent instead of creating a file, needs no room for missing pieces,
-// and does not hash a file whose record is Proven; Seal still would. A file that
-// was sealed and is whole comes back sealed.
+// Reopen is like Open, for a file that is only to be served to peers, who verify every piece themselves. It fails with
+// ErrAbsent instead of creating a file, and needs no room for missing pieces. It does not hash a file whose record is
+// Proven, although a later Seal will. A file that was sealed and is still whole is returned sealed.
 func (s *Store) Reopen(ctx context.Context, key source.Key) (*File, error) {
 	f, err := s.openFile(ctx, key, true)
 	if err != nil {
@@ -146,7 +145,8 @@ func (f *File) openFiles() (err error) {
 	if err != nil || !f.frozen || f.stamp.ReadOnly || f.stamp.Links > 1 {
 		return err
 	}
-	// A crash cut the seal short. At worst, deliveries will be copies.
+	// A crash came between renaming the data and making it read-only. If this fails too, deliveries will be copies
+	// instead of links.
 	if s.fs.SyncDir(s.content) == nil {
 		_ = f.data.Freeze()
 	}

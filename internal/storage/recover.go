@@ -8,7 +8,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// resume takes a sealed file's word for its pieces, if its ledger adds up.
+// resume rebuilds a sealed file's table from its ledger, without hashing the data. It returns false if the ledger is
+// inconsistent.
 func (f *File) resume(h header) bool {
 	claims, _ := f.ledger.claims(f.layout.Pieces())
 	if f.table = sealedTable(f.layout, h, claims); f.table == nil {
@@ -52,8 +53,8 @@ func (f *File) recover(ctx context.Context) (err error) {
 	return f.flush() // what a killed process wrote may still be only in the cache
 }
 
-// salvage returns a complete table if the data is whole although its claims are
-// lost, and otherwise nil. A URL key has only the seal's digest to go by.
+// salvage hashes data whose claims have been lost. It returns a complete table if the data matches the file's digest,
+// and otherwise nil. A URL key has no digest, so the one that was saved when it was sealed is used.
 func (f *File) salvage(ctx context.Context, h header) *table {
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil

@@ -28,10 +28,9 @@ func (f *File) Recheck(piece int) (ok bool, err error) {
 	return ok, err
 }
 
-// Verify hashes every held piece again, on all cores, and reports whether all
-// was well. If not, it has dropped the bad pieces as Drop does, and moved data
-// that was removed, replaced or resized to a fresh inode, unsealed. After
-// ErrDigest, it tells a rotten disk from a wrong claim.
+// Verify hashes every held piece again, on all cores, and reports whether all were good. It drops the bad ones as Drop
+// does. If someone has removed, replaced or resized the data, it moves the good pieces to a new inode, unsealed. Call
+// it after ErrDigest to tell a faulty disk from a wrong claim.
 func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
 		info, same := f.look()
@@ -105,9 +104,9 @@ func (f *File) drop(pieces []int) ([]int, error) {
 	return f.repair(pieces, f.frozen)
 }
 
-// repair forgets held pieces and, if move is set, thaws the rest. It returns all
-// the pieces lost. The caller holds changing. Only Close interrupts a repair,
-// since half of one would leave the file useless to its other users.
+// repair drops some held pieces and, if move is set, copies the rest to a new inode. It returns all the pieces that
+// were lost. The caller holds changing. Only Close interrupts a repair, since a half-finished one would leave the file
+// useless to its other users.
 func (f *File) repair(pieces []int, move bool) ([]int, error) {
 	f.syncing.Lock()
 	defer f.syncing.Unlock()

@@ -8,13 +8,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// proofLife is how long a hash of sealed data is relied on. A disk that decays
-// moves no timestamp, and a popular file may stay open for weeks.
+// proofLife is how long sealed data is trusted before Seal hashes it again. Decay of the disk changes no timestamp, and
+// a popular file may stay open for weeks.
 const proofLife = time.Hour
 
-// Seal proves the whole file against its key, and makes it read-only and durable
-// at Path. It fails with ErrIncomplete unless every piece is held, and with
-// ErrDigest, keeping the pieces, if they do not add up to the key's digest.
+// Seal verifies the whole file against its key, and makes it read-only and durable at Path. It fails with ErrIncomplete
+// unless every piece is held. It fails with ErrDigest, and keeps the pieces, if together they do not match the key's
+// digest.
 //
 // Call it before every delivery. It costs one stat if nothing has touched the
 // sealed data since a recent hash. Otherwise it hashes the pieces again, and fails
@@ -56,9 +56,8 @@ func (f *File) change(ctx context.Context, do func(context.Context) error) error
 	return classify(err)
 }
 
-// confirm makes sure that the data is still what was proven. Its user can write
-// to a delivered inode and forge the modification time, so any touch at all, even
-// a new link, calls for hashing.
+// confirm makes sure that the data has not changed since it was verified. A user who has a hard link to it can write to
+// it and forge the modification time, so any change to the inode, even a new link, causes it to be hashed again.
 func (f *File) confirm(ctx context.Context) error {
 	info, same := f.look()
 	if !same {
@@ -113,7 +112,7 @@ func (f *File) seal(ctx context.Context) error {
 	return nil
 }
 
-// awaitSum waits for the frontier of a complete file to cross the last link.
+// awaitSum waits for the whole-file hash of a complete file, and returns it.
 func (f *File) awaitSum(ctx context.Context) (manifest.Hash, error) {
 	for {
 		f.mu.Lock()
@@ -130,10 +129,11 @@ func (f *File) awaitSum(ctx context.Context) (manifest.Hash, error) {
 	}
 }
 
-// freeze gives the data its sealed name, or gives that name to twin instead. The
-// caller holds changing and syncing.
+// freeze renames the data to its sealed name. If twin is set, that file takes the name instead, and the data is
+// deleted. The caller holds changing and syncing.
 func (f *File) freeze(twin string) error {
-	// Data before name: a sealed name with holes could only be repaired by a copy.
+	// Sync the data before renaming it. Sealed data that a power cut had left incomplete could only be repaired by a
+	// copy.
 	if err := f.syncAll(); err != nil {
 		return err
 	}
@@ -149,8 +149,8 @@ func (f *File) freeze(twin string) error {
 	if err := s.fs.SyncDir(s.content); err != nil {
 		return err
 	}
-	// Only now can a power cut not bring the old name back, to data that is
-	// read-only, or gone.
+	// The rename is durable now. Before that, a power cut could have brought the old name back for data that was
+	// read-only or deleted.
 	if twin == "" {
 		return f.settle()
 	}
@@ -162,8 +162,8 @@ func (f *File) freeze(twin string) error {
 	return err
 }
 
-// settle makes the data read-only. The hashes made on its way in stand for it
-// only if nobody else can have written to it up to the moment of the stamp.
+// settle makes the data read-only. The hashes that were computed as it arrived remain valid only if nobody else can
+// have written to it so far. Otherwise the next confirm hashes it again.
 func (f *File) settle() (err error) {
 	f.swapping.Lock()
 	defer f.swapping.Unlock()

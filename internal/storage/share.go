@@ -16,8 +16,8 @@ import (
 // The first delivery chooses the audience, and KEY.audience records it. Once the last outside link is
 // deleted, the next delivery chooses again.
 //
-// An outside link that no record explains may be an added original, or a delivery by an older version.
-// Nobody joins it. So a record that is lost or damaged costs a copy, and never safety.
+// An outside link without a matching record may be an added original, or a delivery by an older version. No further
+// links are made to such an inode. So a record that is lost or damaged costs a copy, and is never unsafe.
 
 // ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.
 var ErrShared = errors.New("the node's copy is linked to an added file, or to a delivery with other rights")
@@ -145,8 +145,8 @@ func (s *Store) forgetAudience(names []source.Key) error {
 	return s.fs.SyncDir(s.content)
 }
 
-// protectOriginal stops further deliveries from linking to an added file. That needs doing only when the file
-// is itself a delivery, since no record explains any other original's link.
+// protectOriginal stops further deliveries from linking to an added file. That is needed only if the file is itself an
+// earlier delivery, since any other original has no audience record.
 func (s *Store) protectOriginal(key source.Key, original *os.File) error {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()

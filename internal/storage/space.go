@@ -52,7 +52,8 @@ func (s *Store) overQuota(keys ...source.Key) int64 {
 	return bytes - s.quota
 }
 
-// checkQuota lets a file that is stored in part be finished. The caller holds mu.
+// checkQuota fails if a new file would exceed the quota. A file that is partly stored may always be finished. The
+// caller holds mu.
 func (s *Store) checkQuota(key source.Key) error {
 	if s.records.has(key) || !key.Valid() || s.overQuota(key) <= 0 {
 		return nil

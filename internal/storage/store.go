@@ -1,11 +1,14 @@
 // Package storage keeps one copy of each file on a machine, piece by piece.
 //
-// Nothing on disk is believed: a piece is held only if it was hashed and found to
-// match its claim, and Seal succeeds only on bytes that this process has hashed.
-// docs/reference/storage.md gives the format and derives the order of writes.
+// Each piece arrives with a [Claim], which gives its hash. A piece is held once it has been hashed and found to match.
+// When all are held, [File.Seal] checks the whole file against the origin's digest and makes it read-only. Keys that
+// name the same bytes are called twins, and share one inode.
 //
-// Everything is safe for concurrent use, except that a Writer serves one
-// goroutine. Failures of the disk are problems of kind NoSpace or Disk.
+// Nothing on disk is trusted. After a crash every piece is hashed again, and Seal succeeds only on bytes that this
+// process has hashed. docs/reference/storage.md gives the format and explains the order of writes.
+//
+// Everything is safe for concurrent use, except that a Writer is for one goroutine. Failures of the disk are returned
+// as errors of kind errcode.NoSpace or errcode.Disk.
 package storage
 
 import (
@@ -41,7 +44,7 @@ var (
 	ErrChanged    = errors.New("the stored file was changed from outside")
 )
 
-// Claim is what travels with a piece.
+// Claim is what a piece's sender says about it. Only sealing the file proves a claim true.
 type Claim struct {
 	Hash manifest.Hash
 	// Start is the state of the whole file's SHA-256 at the piece's first byte,
@@ -54,8 +57,8 @@ type Record struct {
 	Key              source.Key
 	Sealed           bool
 	SHA256, Root, ID manifest.Hash
-	// Proven says that the file was proven by this process, or by one that closed
-	// it cleanly, and showed no outside change when last looked at.
+	// Proven is set if the file was verified by this process, or by an earlier one that closed it cleanly, and showed
+	// no change from outside when it was last checked.
 	Proven bool
 	// Used is when the file was created, last sealed or last touched.
 	Used time.Time
@@ -227,7 +230,7 @@ func (s *Store) acquire(ctx context.Context, key source.Key) (*File, error) {
 	}
 }
 
-// retire turns an open key into a busy one, as if by acquire.
+// retire marks an open key as busy, as acquire does for a closed one. The caller must call release.
 func (s *Store) retire(key source.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -293,8 +296,8 @@ func (s *Store) remember(r Record) {
 	s.records.put(r)
 }
 
-// classify turns an error of the filesystem into a problem, and lets through
-// the errors that callers compare.
+// classify turns an error of the filesystem into an errcode.Error. It leaves alone the errors that callers compare with
+// errors.Is.
 func classify(err error) error {
 	for _, plain := range []error{
 		context.Canceled, context.DeadlineExceeded, ErrOpen, ErrClosed, ErrAbsent, ErrHeld,

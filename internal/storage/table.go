@@ -9,7 +9,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest/sha256x"
 )
 
-// unknown is the state that stands for none. SHA-256 does not reach it.
+// unknown is the zero state, which stands for a state that is not known. SHA-256 does not reach it in practice.
 var unknown sha256x.State
 
 // proof is what this process learnt by hashing a piece.

@@ -9,8 +9,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// twins returns the keys that were sealed with the given content. Their data is
-// unproven.
+// twins returns the keys that were sealed with the given content. Their data may have changed since, so the caller must
+// verify it.
 func (s *Store) twins(sum manifest.Hash, size int64) []source.Key {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -30,8 +30,8 @@ func (s *Store) announceTwins(key source.Key, twins []source.Key) error {
 	return nil
 }
 
-// borrow gives a key that has no data the data and claims of a twin, to be proven
-// like any others, and reports whether it did.
+// borrow links a twin's data and copies its claims to a key that has no data, and reports whether it did. The data is
+// then verified like any other.
 func (s *Store) borrow(key source.Key) bool {
 	if key.Kind != source.SHA256 {
 		return false
@@ -55,9 +55,9 @@ func (s *Store) borrow(key source.Key) bool {
 	return false
 }
 
-// linkTwin returns a temporary link to sealed data with the very bytes of data,
-// and its mark from before the comparison, or "" if there is none. Keeping the
-// older inode keeps its deliveries shared too.
+// linkTwin looks for a sealed file with exactly the bytes of data. It returns a temporary link to that file and its
+// mark from before the comparison, or "" if there is none. Reusing the older inode saves space, since its deliveries
+// keep it on the disk anyway.
 func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) (string, mark) {
 	for _, twin := range s.twins(sum, size) {
 		temp := s.tempPath()

@@ -18,8 +18,8 @@ type Writer struct {
 	err         error
 }
 
-// Write returns a writer for a piece that must match claim. A nil claim means
-// that the bytes come from the origin, and makes the claim from them.
+// Write returns a writer for a piece that must match claim. A nil claim means that the bytes come from the origin, and
+// the claim is then computed from them.
 //
 // A piece may have several writers. Each takes it over with its first chunk,
 // and the one before gets ErrSuperseded.
@@ -62,14 +62,14 @@ func (w *Writer) put(chunk []byte) error {
 	}
 	_, err := f.data.WriteAt(chunk, f.layout.Offset(w.piece)+w.written)
 	if info, err := f.data.Stat(); err == nil {
-		// Truncating takes no descriptor, so the guard would not tell of it.
+		// A file can be truncated without being opened, which vfs.Guard would not notice, so check the size too.
 		f.written, f.meddled = info.Touched, f.meddled || info.Size != f.layout.Size
 	}
 	return vfs.Problem(err)
 }
 
-// passOn ends a put, and gives this core to the next in line. Go queues a woken
-// goroutine behind its waker, who is about to hash for as long as a write takes.
+// passOn releases the lock that put took, and yields to the next waiting writer. Go would otherwise queue that writer
+// behind this goroutine, which is about to spend as long hashing as a write takes.
 func (f *File) passOn() {
 	f.writing.Unlock()
 	if f.putting.Add(-1) > 0 {
@@ -77,15 +77,15 @@ func (f *File) passOn() {
 	}
 }
 
-// watch notices a write to the data since our own last one. Chunks are hashed on
-// their way in and not read back, so otherwise only the seal would, when a repair
-// costs a copy. The caller holds writing.
+// watch checks whether someone else has written to the data since our last write. Chunks are hashed as they arrive and
+// are not read back. Without this check only Seal would notice, and by then a repair costs a copy of the file. The
+// caller holds writing.
 func (f *File) watch() {
 	if info, err := f.data.Stat(); err != nil || !info.Touched.Equal(f.written) {
 		f.written, f.meddled = info.Touched, true
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		clear(f.owners) // their chunks may have been hit
+		clear(f.owners) // their chunks may have been overwritten
 	}
 }
 

@@ -17,8 +17,8 @@ const (
 
 var batches = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchLength) }}
 
-// batched is a TLS connection that writes several records at a time. By itself it
-// would make a system call for each, and wake the peer as often.
+// batched is a TLS connection that writes several records at a time. crypto/tls alone makes a system call for each
+// record, and wakes the peer as often.
 type batched struct {
 	*tls.Conn
 	below *batcher

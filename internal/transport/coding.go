@@ -13,8 +13,8 @@ type Coder struct {
 	// Append appends the blocks that stand for a chunk from some offset of the file, or nothing.
 	// It is called on the link's goroutine.
 	Append func(frame, chunk []byte, offset int64) []byte
-	// Ceiling, if set, is a rate in bytes a second to which the peer holds the link, by asking for no more.
-	// Such a link is slow even though no write to it ever waits.
+	// Ceiling, if set, is the rate in bytes a second to which the peer limits its requests. Coding pays on such a link,
+	// even though no write to it ever waits.
 	Ceiling int64
 }
 
@@ -29,12 +29,13 @@ const (
 	retryCodingAfter = 32
 )
 
-// costs decides for each frame whether to code it. Coding must save more time on the link than it takes at the
-// two ends: a write also waits for a receiver that is short of CPU, and coded frames would only slow that down. So
-// frames go raw on a very fast link, on a busy machine, and if the base is on a slow disk. It belongs to the
-// goroutine that writes.
+// costs decides for each frame whether to code it. Coding must save more time on the link than it takes at both ends
+// together. The receiver's time counts because a write also waits for a receiver that is short of CPU. So frames go raw
+// on a very fast link, on a busy machine, and if a delta's base is on a slow disk. It belongs to the goroutine that
+// writes.
 type costs struct {
-	// coding is in nanoseconds a raw byte, and zero until a frame has been coded. Saving is a share of the bytes.
+	// coding is the time to code a raw byte in nanoseconds, or zero until a frame has been coded. saving is the
+	// fraction of the bytes that coding removes.
 	coding, saving float64
 	// writing and written are decaying sums of the nanoseconds that writes took, and of their bytes.
 	writing, written float64
@@ -54,7 +55,8 @@ func (c *costs) worthCoding(ceiling int64) bool {
 	return false
 }
 
-// coded learns what became of a chunk. One long pause, of the process or its disk, counts for little.
+// coded records the size of a chunk before and after coding, and how long that took. The time is capped, so that one
+// long pause of the process or its disk has little effect.
 func (c *costs) coded(raw, coded int, took time.Duration) {
 	saving := 1 - float64(coded)/float64(raw)
 	if c.coding == 0 {
@@ -65,17 +67,18 @@ func (c *costs) coded(raw, coded int, took time.Duration) {
 	c.saving += (saving - c.saving) / costMemory
 }
 
-// wrote learns how long the link took to accept some bytes.
+// wrote records how long the link took to accept some bytes.
 func (c *costs) wrote(bytes int, took time.Duration) {
 	c.writing += float64(took) - c.writing/costMemory
 	c.written += float64(bytes) - c.written/costMemory
 }
 
-// waited learns how long the link had no room for the next frame.
+// waited records how long the link had no room for the next frame.
 func (c *costs) waited(took time.Duration) { c.writing += float64(took) }
 
-// ownTime returns how much of the time since a write began was the link's own. Paced links take turns on the node's
-// uplink, and if each counted all of its wait, together they would spend several cores to save one link's time.
+// ownTime returns this link's share of the time since a write began. Paced links share the node's uplink. If each
+// counted all of its wait, each would overestimate what coding saves, and together they would spend several cores on
+// it.
 func (l *link) ownTime(began time.Time) time.Duration {
 	if !l.paced.Load() {
 		return time.Since(began)

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// credentials are the keys that the node proves and accepts now, and what the peer of each open link has proven. Links
-// last for weeks, so a key that is withdrawn must end the links that were made with it.
+// credentials holds the current TLS configuration, and the TLS state of each open link. Links last for weeks, so
+// withdrawing a key must close the links that were made with it.
 type credentials struct {
 	mu     sync.Mutex
 	config *tls.Config

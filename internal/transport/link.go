@@ -63,7 +63,7 @@ func (l *link) Send(m wire.Message) {
 	})
 }
 
-// answered returns the open request with an ID, if there is one, and closes it.
+// answered removes and returns the open request with an ID, or nil if there is none.
 func (l *link) answered(id uint32) *wire.Request {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -83,8 +83,8 @@ func (l *link) Close() {
 	}
 }
 
-// start reads from an established stream on a new goroutine. The handshake's has
-// a stack several times the size, and a coordinator would keep one per member.
+// start reads from an established stream on a new goroutine. The goroutine that ran the handshake has grown a stack
+// several times as large, and a coordinator would otherwise keep one of those for each member.
 func (l *link) start(s *stream) { l.transport.running.Go(func() { l.run(s) }) }
 
 func (l *link) run(s *stream) {

@@ -66,7 +66,8 @@ func (r *reader) readMessage(frame byte, length int) error {
 	handler := r.link.transport.cfg.Handler
 	switch m := m.(type) {
 	case *wire.Piece:
-		// Where the origin gives no digest, a piece pushed by anyone would be believed.
+		// Accept only pieces that were requested. For a file whose origin gives no digest, nothing later would catch a
+		// false piece that some peer had pushed.
 		if r.piece != nil || !answers(m, r.link.answered(m.ID)) {
 			return fmt.Errorf("%w: piece out of turn", wire.ErrGarbled)
 		}
@@ -89,7 +90,7 @@ func answers(piece *wire.Piece, request *wire.Request) bool {
 		(piece.Offset == 0 || (piece.Offset == request.Offset && piece.Index == request.Index))
 }
 
-// expects reports whether so many bytes may come next of the piece under way.
+// expects reports whether a data frame of some length may come next in the piece under way.
 func (r *reader) expects(length int) bool {
 	part := length > 0 && int64(length) < r.left && length%wire.MinData == 0
 	return r.piece != nil && (part || int64(length) == r.left)
@@ -112,7 +113,7 @@ func (r *reader) readData(length int) error {
 // fill reads a frame's data, no faster than the download rate. To the sender, that looks like a slower link.
 func (r *reader) fill(data []byte) error {
 	for len(data) > 0 {
-		n, err := r.link.transport.intake.Load().take(r.link.ctx, len(data))
+		n, err := r.link.transport.downloadLimit.Load().take(r.link.ctx, len(data))
 		if err == nil {
 			err = r.stream.readData(data[:n], &r.link.progress)
 		}
@@ -124,7 +125,7 @@ func (r *reader) fill(data []byte) error {
 	return nil
 }
 
-// advance ends the piece under way if so many bytes were its last.
+// advance counts some bytes of the piece under way, and commits it if they were its last.
 func (r *reader) advance(length int64) {
 	r.left -= length
 	if r.left == 0 {

@@ -10,16 +10,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// deferPortChoice leaves the source port to connect. Choosing it at bind would
-// reserve it against every destination.
+// deferPortChoice makes the kernel choose the source port at connect instead of at bind. A port that is chosen at bind
+// cannot be reused for other destinations.
 func deferPortChoice(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	})
 }
 
-// limitUnsent keeps the queue in our hands instead of the kernel's, where a
-// message could not overtake piece data and a cancelled piece could not be dropped.
+// limitUnsent keeps unsent data in the link's queue instead of the kernel's. In the kernel's, a message could not
+// overtake piece data, and a cancelled piece could not be dropped.
 func limitUnsent(conn net.Conn) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*wire.MaxData) })
 }

@@ -42,7 +42,8 @@ func secure(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.
 	return &stream{ReadWriter: batched{session, below}, socket: conn, session: session}
 }
 
-// close skips TLS's goodbye, which can block; frames delimit themselves.
+// close closes the socket without TLS's closing alert, which can block. Frames carry their lengths, so the peer notices
+// a truncated one anyway.
 func (s *stream) close() { _ = s.socket.Close() }
 
 func (s *stream) readHeader() (frame byte, length int, err error) {

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// slicesPerSecond is how finely the rate is dealt out. Links take slices in
-	// turn, so each of even 128 neighbours hears something twice a second and none
-	// takes the node for stalled, as it would while waiting for whole frames.
+	// slicesPerSecond is how many slices each second's bytes are divided into. Links take slices in turn, so even with
+	// 128 peers each gets some data twice a second. If they took whole frames in turn, peers would wait long enough to
+	// think that the node had stalled.
 	slicesPerSecond = 256
-	// burstSlices lets a late timer be made up for.
+	// burstSlices is how many slices may go at once, to catch up after a timer has fired late.
 	burstSlices = 8
 )
 
@@ -33,7 +33,7 @@ func newThrottle(bytesPerSecond int64, waited *atomic.Int64) *throttle {
 	return &throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSlices*slice), slice: slice, waited: waited}
 }
 
-// take waits for the next slice of so many bytes, and returns its length.
+// take waits until the rate allows one slice of at most the given bytes, and returns the slice's length.
 func (t *throttle) take(ctx context.Context, bytes int) (int, error) {
 	if t == nil {
 		return bytes, nil
@@ -62,7 +62,7 @@ func (t *throttle) write(ctx context.Context, w io.Writer, p []byte) error {
 // It returns when the rate allows for them, or ctx ends.
 func (t *Transport) AwaitDownload(ctx context.Context, bytes int) {
 	for bytes > 0 {
-		n, err := t.intake.Load().take(ctx, bytes)
+		n, err := t.downloadLimit.Load().take(ctx, bytes)
 		if err != nil {
 			return
 		}
@@ -75,6 +75,6 @@ func (t *Transport) UploadWait() time.Duration { return time.Duration(t.uploadWa
 
 // SetRates replaces Config.UploadRate and Config.DownloadRate, from each link's next frame on.
 func (t *Transport) SetRates(upload, download int64) {
-	t.throttle.Store(newThrottle(upload, &t.uploadWait))
-	t.intake.Store(newThrottle(download, new(atomic.Int64)))
+	t.uploadLimit.Store(newThrottle(upload, &t.uploadWait))
+	t.downloadLimit.Store(newThrottle(download, new(atomic.Int64)))
 }

@@ -1,5 +1,6 @@
-// Package transport carries links over TCP and mutual TLS. It moves piece bytes
-// between sockets and the node's disk, and hands every message to a Handler.
+// Package transport connects nodes over TCP with mutual TLS. A link is one such connection, and carries both messages
+// and piece data. Messages go to a Handler, and are sent ahead of any queued piece data. Piece data is read from a
+// Source and written to a Sink on the link's own goroutines.
 package transport
 
 import (
@@ -20,14 +21,13 @@ import (
 const (
 	// handshakeTimeout covers the dial, TLS and both hellos.
 	handshakeTimeout = 10 * time.Second
-	// maxHandshakes bounds what strangers can make a node hold, and maxAccepted
-	// what members can.
+	// maxHandshakes bounds the connections that have not yet proven the fleet key, and maxAccepted those that have.
 	maxHandshakes = 2048
 	maxAccepted   = 8192
 )
 
-// Handler hears what links receive. Each link calls it from a goroutine of its
-// own, in order, and reads no further while a call blocks.
+// Handler is given what links receive. Each link calls it from a goroutine of its own, in order, and reads no further
+// while a call blocks.
 type Handler interface {
 	Received(link wire.Link, m wire.Message)
 	// Drain returns once the messages received so far have been acted on.
@@ -39,7 +39,8 @@ type Handler interface {
 	Closed(link wire.Link, cause wire.Cause)
 }
 
-// Sink takes one piece. It keeps its failures to itself: the link reads on.
+// Sink receives the data of one piece. It returns no errors, because the link must read the rest of the piece anyway to
+// reach the frames after it.
 type Sink interface {
 	Write(chunk []byte)
 	// WriteCoded takes the next chunk as the blocks of a coded frame. Room is as long as the chunk, to decode it in.
@@ -72,11 +73,11 @@ type Transport struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
-	handshakes, accepted *crowd
-	bulk                 *semaphore.Weighted      // see bulkBudget
-	throttle, intake     atomic.Pointer[throttle] // of uploads and of downloads
-	uploadWait           atomic.Int64             // nanoseconds, summed over links
-	credentials          credentials
+	handshakes, accepted       *streamSet
+	bulk                       *semaphore.Weighted // see bulkBudget
+	uploadLimit, downloadLimit atomic.Pointer[throttle]
+	uploadWait                 atomic.Int64 // nanoseconds, summed over links
+	credentials                credentials
 
 	sentData, sentControl atomic.Int64
 	// pacedWriters counts the paced links that have something to send.
@@ -86,7 +87,7 @@ type Transport struct {
 // Listen binds the node's address.
 func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
-		cfg: cfg, handshakes: newCrowd(maxHandshakes), accepted: newCrowd(maxAccepted),
+		cfg: cfg, handshakes: newStreamSet(maxHandshakes), accepted: newStreamSet(maxAccepted),
 		bulk: semaphore.NewWeighted(bulkBudget), credentials: credentials{config: cfg.TLS},
 	}
 	t.SetRates(cfg.UploadRate, cfg.DownloadRate)
@@ -181,8 +182,8 @@ func Upload(to wire.Link, piece *wire.Piece, data Source, coder Coder) {
 	}
 }
 
-// Pace says what rate to expect on a link, in bytes a second, or zero if that is unknown. From
-// then on, the link keeps only a moment's worth of data in flight, and sends it in short frames.
+// Pace sets the rate to expect on a link, in bytes a second, or zero if that is unknown. From then on, the link keeps
+// only a few milliseconds of data in flight beyond its round trip, and sends it in short frames.
 func Pace(on wire.Link, rate int64) {
 	if l, ok := on.(*link); ok {
 		l.rate.Store(rate)

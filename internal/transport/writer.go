@@ -8,8 +8,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// A peer that lets a queue grow past these has stopped reading, or asks for more
-// than any window allows. It loses the link, so that memory stays bounded.
+// If a queue grows past these limits, the peer has stopped reading or is asking for too much. The link is then closed,
+// so that memory stays bounded.
 const (
 	maxQueuedMessages = 1 << 15
 	maxQueuedUploads  = 1 << 10
@@ -33,7 +33,7 @@ type queue struct {
 
 func (q *queue) add(m wire.Message) {
 	q.messages = append(q.messages, m)
-	// A listing is one copy for all who ask, so a backlog of them costs nothing more.
+	// All the answers to one lookup share their listing, so queueing them takes little memory.
 	if _, shared := m.(*wire.Answer); !shared {
 		weight := wire.Weight(m)
 		q.weight, q.heaviest = q.weight+weight, max(q.heaviest, weight)
@@ -86,8 +86,8 @@ func (q *queue) refuse(request uint32) {
 	}
 }
 
-// take removes all messages and at most one chunk of some length. With nothing to take, it
-// marks the writer as gone.
+// take removes from the queue all messages, and at most one chunk of up to frameLength bytes. If the queue is empty it
+// returns false, and the writer goroutine must end.
 func (l *link) take(frameLength int64) (messages []wire.Message, c chunk, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -189,7 +189,7 @@ func (l *link) writeData(s *stream, out *bytes.Buffer, kind byte, frames []byte)
 	length, start := len(frames)-headroom, header-out.Len()
 	copy(frames[start:], out.Bytes())
 	wire.PutHeader(frames[header:], kind, length)
-	if throttle := l.transport.throttle.Load(); throttle != nil {
+	if throttle := l.transport.uploadLimit.Load(); throttle != nil {
 		return throttle.write(l.ctx, s, frames[start:])
 	}
 	_, err := s.Write(frames[start:])

@@ -1,5 +1,5 @@
-// Package metrics serves a node's Prometheus metrics and health checks. They name
-// no release and no file, so they are safe to show beyond the machine.
+// Package metrics serves a node's Prometheus metrics and health checks. They name no release and no file, so they are
+// safe to expose outside the machine.
 package metrics
 
 import (

@@ -1,6 +1,6 @@
-// Package config gathers a machine's settings from flags, KETTLE_* variables
-// and a TOML file, in that order of precedence. The flags define the settings:
-// the other two sources are spelled after them and parsed by them.
+// Package config gathers a machine's settings from flags, KETTLE_* variables and a TOML file, in that order of
+// precedence. Each setting is defined once, as a flag. The variables and the file's keys are named after the flags, and
+// parsed by them.
 package config
 
 import (

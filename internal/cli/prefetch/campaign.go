@@ -1,6 +1,6 @@
-// Package prefetch decides how an order is going, from the job statuses that reach its
-// issuer. The issuer holds the only state that must last: which machines were ever
-// selected. So a machine that restarts, or that a coordinator forgets, still counts.
+// Package prefetch tracks the progress of a `kettle prefetch`, from the job statuses that reach the command. The
+// command itself remembers which machines were ever selected, so a machine that restarts, or that a coordinator
+// forgets, still counts.
 //
 // The package does no I/O and reads no clock.
 package prefetch

@@ -1,6 +1,6 @@
-// Package pull is the caller's side of a download: it chooses files from a
-// listing, has the node fetch them, and delivers them with the caller's own
-// permissions. A pull keeps its state here, so that it outlives its node.
+// Package pull is the caller's side of a download: it chooses files from a listing, has the node fetch them, and
+// delivers them with the caller's own permissions. The state of a pull is kept here and not in the node, so a pull
+// survives a restart of its node.
 package pull
 
 import (

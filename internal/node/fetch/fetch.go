@@ -1,5 +1,5 @@
-// Package fetch works leases: it copies runs of pieces from the origin into the
-// store, and audits a file whose pieces do not add up to its digest.
+// Package fetch carries out leases. It copies runs of pieces from the origin into the store. If a file's pieces
+// together do not match its digest, it audits the file: it compares each piece with the origin's to find the wrong one.
 package fetch
 
 import (

@@ -1,5 +1,6 @@
-// Package jobs is a machine's end of orders and surveys: it writes down every
-// pull, answers the coordinator's job polls, and runs the jobs that they bring.
+// Package jobs is a node's part in prefetching and in the live view of the fleet. A Worker records the node's pulls,
+// reports them when the coordinator polls, and runs the prefetch jobs that the polls bring. A Console sends an
+// operator's prefetch orders and surveys to the coordinators.
 package jobs
 
 import (

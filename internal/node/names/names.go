@@ -1,9 +1,10 @@
-// Package names gives releases names of the fleet's own, and keeps two copies of each.
+// Package names manages the releases that are published in the fleet's own namespaces, and keeps two copies of each.
 //
-// Every node has the table of all bindings, which only grows ([registry.Table]). In each site one node is the
-// registrar: the first in the line of succession that answers. It polls the members and the other sites, which spreads
-// the table, and it has lost copies replaced. It knows nothing that the others cannot tell it again, and two registrars
-// at once do no harm. Only the keepers of a release have its files, and those travel through the ordinary swarm.
+// A binding ties a name and a tag to an identifier. Every node has the table of all bindings, which only grows
+// ([registry.Table]). In each site, the first node in the line of succession that answers is the registrar. It polls
+// the members and the other sites, which spreads the table, and it has lost copies replaced. It can rebuild all of its
+// state from the other nodes, and two registrars at once do no harm. Only the nodes that keep a release have its files,
+// which travel through the ordinary swarm.
 //
 //	calls.go      requests and replies over links
 //	sync.go       making two tables equal, and finding the registrar

@@ -1,8 +1,8 @@
 // Package state keeps a site's members on disk across a restart, so that a node
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
-// The file is a heading, then one address a line; the dead have a word before theirs.
-// A damaged line is one member fewer, which the first coordinator met puts right.
+// The file has a heading and then one address on each line, with a prefix on those of dead members. A damaged line is
+// skipped, and the first coordinator that the node joins supplies the missing member.
 package state
 
 import (

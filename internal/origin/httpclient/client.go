@@ -1,5 +1,5 @@
-// Package httpclient is the HTTP that every kind of origin shares. It follows redirects without leaking secrets, holds
-// a response to the range that was asked for, and classifies failures.
+// Package httpclient is the HTTP client that every kind of origin uses. It follows redirects without leaking secrets,
+// checks that a response has the range that was asked for, and classifies failures.
 package httpclient
 
 import (

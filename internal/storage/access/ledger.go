@@ -1,5 +1,5 @@
-// Package access keeps on disk what a node has learnt about who may not have what: which stored files are private,
-// and what the hub last said of each caller.
+// Package access keeps on disk what a node has learnt about access: which stored files are private, and whether the hub
+// last allowed or refused each caller.
 //
 // The file is a log with one fact on each line. It is compacted when it is opened and when it has grown, and a line that
 // cannot be read is skipped.

@@ -1,5 +1,5 @@
-// Package inventory sees a node's files as people do: as releases with names.
-// It is the vocabulary of kettle ls, rm, pin, unpin, unhold, verify and gc.
+// Package inventory groups a node's stored files into named releases. It defines the requests and reports of kettle ls,
+// rm, pin, unpin, unhold, verify and gc.
 //
 // The package does no I/O and reads no clock.
 package inventory

@@ -4,7 +4,8 @@
 //	kept/KEY      a release that the node has promised to keep: its binding and its files
 //	lists/SUM     the files of a release that the node has pulled
 //
-// Other nodes have the bindings and the lists too, so damaged ones are dropped. A damaged promise is reported.
+// Other nodes have the bindings and the lists too, so damaged ones are dropped. Damage to a file in kept/ is reported
+// as an error.
 package published
 
 import (

@@ -1,6 +1,5 @@
-// Package vfs is the seam between the store and the filesystem. It is as
-// narrow as the store allows, so that package disktest can imitate all of it and
-// lose whatever a power cut could lose.
+// Package vfs is the interface between the store and the filesystem. It is kept small so that package vfstest can
+// imitate all of it, including the loss of unsynced writes in a power cut.
 package vfs
 
 import (
