@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 
@@ -57,23 +56,12 @@ func (c *Cache) CopyTo(ctx context.Context, to *File) error {
 	c.copying.Lock()
 	defer c.copying.Unlock()
 	for piece := range c.file.Held().Difference(to.Held()).EachSet() {
-		err := c.copyPiece(ctx, to, int(piece))
-		if err != nil && !errors.Is(err, ErrHeld) && !errors.Is(err, ErrSuperseded) {
+		claim, _ := c.file.Claim(int(piece))
+		if err := to.copyPiece(ctx, c.file, int(piece), claim); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (c *Cache) copyPiece(ctx context.Context, to *File, piece int) error {
-	claim, _ := c.file.Claim(piece)
-	w := to.Write(piece, &claim)
-	defer w.Abort()
-	if err := streamPiece(ctx, w, c.file, c.file.layout, piece); err != nil {
-		return err
-	}
-	_, err := w.Commit()
-	return err
 }
 
 // memory is a cache's data. It has only the methods of a vfs.File that writing and reading pieces need, and no write

@@ -92,7 +92,7 @@ func TestAnUnreadablePieceIsTheOnlyLoss(t *testing.T) {
 func forEachRemedy(t *testing.T, name string, test func(*testing.T, func(*File) *File)) {
 	t.Run(name+"/verify", func(t *testing.T) {
 		test(t, func(f *File) *File {
-			if ok, err := f.Verify(t.Context()); ok || err != nil || f.Changed() {
+			if ok, err := f.Verify(t.Context()); ok || err != nil || looksChanged(f) {
 				t.Fatalf("good is %v (%v)", ok, err)
 			}
 			return f
@@ -128,7 +128,7 @@ func TestADeliveredFileChangedByItsUser(t *testing.T) {
 			record := s.finish(t, f)
 			delivered := filepath.Join(dir, "delivered")
 			check(t, os.Link(f.Path(), delivered))
-			if s.finish(t, f); f.Changed() {
+			if s.finish(t, f); looksChanged(f) {
 				t.Fatal("a delivery is no change")
 			}
 
@@ -137,11 +137,11 @@ func TestADeliveredFileChangedByItsUser(t *testing.T) {
 			}
 			if edit(t, delivered, tc.change); tc.forge {
 				check(t, os.Chtimes(delivered, time.Time{}, record.Modified))
-			} else if !f.Changed() {
+			} else if !looksChanged(f) {
 				t.Error("the change does not show")
 			}
 			_, err := f.Seal(t.Context())
-			if wantError(t, err, ErrChanged); !f.Changed() {
+			if wantError(t, err, ErrChanged); !looksChanged(f) {
 				t.Error("the change was forgotten")
 			}
 
@@ -170,7 +170,7 @@ func TestAWriteToAPartFromOutsideIsNeverSealed(t *testing.T) {
 		small.write(t, f, later...)
 		_, err = f.Seal(t.Context())
 		wantError(t, err, ErrChanged)
-		if ok, err := f.Verify(t.Context()); ok || err != nil || f.Changed() {
+		if ok, err := f.Verify(t.Context()); ok || err != nil || looksChanged(f) {
 			t.Fatalf("good is %v (%v)", ok, err)
 		}
 		small.expect(t, f, 1)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
-	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -12,11 +11,6 @@ import (
 // This file copies byte ranges out of a stored file, and sends no byte until its whole piece has matched its hash. A
 // file that was verified a minute ago may have been damaged or edited since, and a byte that has been sent cannot be
 // taken back.
-
-// chunkLength divides every piece length.
-const chunkLength = manifest.MinPieceLength
-
-var excerptBuffers = sync.Pool{New: func() any { return new([chunkLength]byte) }}
 
 // Excerpt is a file's data with the hashes of its pieces. Layer may cover only the first pieces.
 type Excerpt struct {
@@ -35,8 +29,8 @@ func (e *BadPieceError) Error() string {
 // Copy writes the bytes from start up to end, which Layer must cover, and returns
 // how many it wrote. Its error is a *BadPieceError or comes from w.
 func (f Excerpt) Copy(w io.Writer, start, end int64) (int64, error) {
-	buffer := excerptBuffers.Get().(*[chunkLength]byte)
-	defer excerptBuffers.Put(buffer)
+	buffer := chunks.Get().(*[chunkSize]byte)
+	defer chunks.Put(buffer)
 	c := copier{Excerpt: f, buffer: buffer[:], seed: maphash.MakeSeed(), next: start, end: end}
 	for c.next < end {
 		piece := int(c.next / f.Layout.PieceLength)
@@ -61,7 +55,7 @@ type copier struct {
 }
 
 func (c *copier) read(offset int64) ([]byte, bool) {
-	chunk := c.buffer[:min(chunkLength, c.Layout.Size-offset)]
+	chunk := c.buffer[:min(chunkSize, c.Layout.Size-offset)]
 	n, _ := c.Data.ReadAt(chunk, offset)
 	return chunk, n == len(chunk)
 }
@@ -69,7 +63,7 @@ func (c *copier) read(offset int64) ([]byte, bool) {
 func (c *copier) prove(piece int) bool {
 	hasher, first := manifest.NewPieceHasher(c.Layout), c.Layout.Offset(piece)
 	c.checksums = c.checksums[:0]
-	for offset := first; offset < first+c.Layout.Length(piece); offset += chunkLength {
+	for offset := first; offset < first+c.Layout.Length(piece); offset += chunkSize {
 		chunk, ok := c.read(offset)
 		if !ok {
 			return false
@@ -83,9 +77,9 @@ func (c *copier) prove(piece int) bool {
 func (c *copier) send(w io.Writer, piece int) error {
 	first := c.Layout.Offset(piece)
 	for end := min(c.end, first+c.Layout.Length(piece)); c.next < end; {
-		offset := c.next - c.next%chunkLength
+		offset := c.next - c.next%chunkSize
 		chunk, ok := c.read(offset)
-		if !ok || maphash.Bytes(c.seed, chunk) != c.checksums[(offset-first)/chunkLength] {
+		if !ok || maphash.Bytes(c.seed, chunk) != c.checksums[(offset-first)/chunkSize] {
 			return &BadPieceError{piece}
 		}
 		n, err := w.Write(chunk[c.next-offset : min(int64(len(chunk)), end-offset)])

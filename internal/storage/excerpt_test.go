@@ -15,7 +15,7 @@ import (
 func newExcerpt(size int64) (Excerpt, []byte) {
 	data := make([]byte, size)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	f := Excerpt{Data: bytes.NewReader(data), Layout: manifest.Layout{Size: size, PieceLength: 4 * chunkLength}}
+	f := Excerpt{Data: bytes.NewReader(data), Layout: manifest.Layout{Size: size, PieceLength: 4 * chunkSize}}
 	for piece := range slices.Chunk(data, int(f.Layout.PieceLength)) {
 		f.Layer = append(f.Layer, manifest.HashPiece(f.Layout, piece))
 	}
@@ -23,8 +23,8 @@ func newExcerpt(size int64) (Excerpt, []byte) {
 }
 
 func TestCopy(t *testing.T) {
-	f, data := newExcerpt(9*chunkLength + 1)
-	edges := []int64{0, 1, chunkLength, 4*chunkLength - 1, 4*chunkLength + 1, 9 * chunkLength, f.Layout.Size}
+	f, data := newExcerpt(9*chunkSize + 1)
+	edges := []int64{0, 1, chunkSize, 4*chunkSize - 1, 4*chunkSize + 1, 9 * chunkSize, f.Layout.Size}
 	for i, start := range edges {
 		for _, end := range edges[i:] {
 			var got bytes.Buffer
@@ -44,8 +44,8 @@ func (w writerFunc) Write(p []byte) (int, error) {
 
 func TestNoChangedByteIsWritten(t *testing.T) {
 	// The change comes with the first write: after its piece was proven, or before.
-	for _, at := range []int64{2 * chunkLength, 7 * chunkLength} {
-		f, data := newExcerpt(9 * chunkLength)
+	for _, at := range []int64{2 * chunkSize, 7 * chunkSize} {
+		f, data := newExcerpt(9 * chunkSize)
 		want, got := slices.Clone(data), []byte{}
 		n, err := f.Copy(writerFunc(func(p []byte) { got, data[at] = append(got, p...), ^want[at] }), 0, f.Layout.Size)
 		bad, ok := errors.AsType[*BadPieceError](err)

@@ -170,16 +170,7 @@ func (f *File) holds(from, to int64) bool {
 	return from >= 0
 }
 
-// Changed reports whether someone else has removed, replaced or written to the
-// data. It costs a stat or two. Verify puts a changed file right.
-func (f *File) Changed() bool {
-	if !f.changing.TryLock() {
-		return false // a seal or repair is under way, and its renames would look like a change
-	}
-	defer f.changing.Unlock()
-	return f.changed()
-}
-
+// changed reports whether someone else has removed, replaced or written to the data. The caller holds changing.
 func (f *File) changed() bool {
 	info, same := f.look()
 	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)

@@ -36,7 +36,7 @@ func TestSealsEverySizeUnderEveryKindOfKey(t *testing.T) {
 			store := openStore(t, vfs.OS{}, dir)
 			f := openFile(t, store, key)
 			first := s.finish(t, f)
-			if again := s.finish(t, f); again != first || f.Changed() {
+			if again := s.finish(t, f); again != first || looksChanged(f) {
 				t.Fatalf("%v: sealed as %+v, then as %+v", key, first, again)
 			}
 			check(t, store.Close())
@@ -130,7 +130,7 @@ func TestRacingWritersAndRepairs(t *testing.T) {
 				case 2:
 					_ = put(f, piece, &s.claims[piece], flipped(s.piece(piece)))
 				case 3:
-					if ok, err := f.Verify(t.Context()); err != nil || !ok || f.Changed() {
+					if ok, err := f.Verify(t.Context()); err != nil || !ok || looksChanged(f) {
 						t.Errorf("a held piece went bad (%v)", err)
 					}
 				default:
@@ -167,4 +167,11 @@ func TestADroppedPieceStaysDropped(t *testing.T) {
 	check(t, f.Drop(2))
 	check(t, f.Close())
 	s.expect(t, openFile(t, store, s.key), 0, 1, 3)
+}
+
+// looksChanged reports whether the file's data was changed from outside, as far as a stat can tell.
+func looksChanged(f *File) bool {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	return f.changed()
 }

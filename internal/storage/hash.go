@@ -16,7 +16,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-const chunkSize = 256 << 10
+// chunkSize is how much is read at a time. It divides every piece length.
+const chunkSize = manifest.MinPieceLength
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 

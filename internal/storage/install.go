@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -51,13 +50,7 @@ func (f *File) fill(ctx context.Context, in staged) error {
 			if _, held := f.Claim(piece); held {
 				continue
 			}
-			w := f.Write(piece, &p.Claim)
-			err := streamPiece(ctx, w, in.data, f.layout, piece)
-			if err == nil {
-				_, err = w.Commit()
-			}
-			w.Abort()
-			if err != nil && !errors.Is(err, ErrHeld) && !errors.Is(err, ErrSuperseded) {
+			if err := f.copyPiece(ctx, in.data, piece, p.Claim); err != nil {
 				return err
 			}
 		}

@@ -135,7 +135,7 @@ func TestTwinsShareOneInode(t *testing.T) {
 	small.expect(t, third, 0, 1) // without a download
 	small.finish(t, third)
 	for _, f := range []*File{first, second, third} {
-		if inode(t, fs, f.Path()) != inode(t, fs, first.Path()) || f.Changed() {
+		if inode(t, fs, f.Path()) != inode(t, fs, first.Path()) || looksChanged(f) {
 			t.Errorf("%v has its own inode, or seems changed", f.key)
 		}
 	}

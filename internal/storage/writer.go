@@ -2,7 +2,9 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"runtime"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -145,6 +147,20 @@ func (w *Writer) Commit() (Claim, error) {
 	}
 	signal(f.dirty)
 	return found.Claim, nil
+}
+
+// copyPiece writes a piece from another copy of the file. It is no error if another writer gets there first.
+func (f *File) copyPiece(ctx context.Context, from io.ReaderAt, piece int, claim Claim) error {
+	w := f.Write(piece, &claim)
+	defer w.Abort()
+	err := streamPiece(ctx, w, from, f.layout, piece)
+	if err == nil {
+		_, err = w.Commit()
+	}
+	if errors.Is(err, ErrHeld) || errors.Is(err, ErrSuperseded) {
+		return nil
+	}
+	return err
 }
 
 // Abort gives the piece up. After Commit it does nothing.
