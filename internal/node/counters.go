@@ -15,16 +15,16 @@ type counters struct {
 }
 
 // receive counts verified bytes of an open file.
-func (t *counters) receive(sl *slot, bytes status.Bytes) {
-	sl.received, t.received = sl.received.Plus(bytes), t.received.Plus(bytes)
+func (c *counters) receive(sl *slot, bytes status.Bytes) {
+	sl.received, c.received = sl.received.Plus(bytes), c.received.Plus(bytes)
 }
 
 // save counts the bytes of an open file that coding kept off a link. Every user may read the node's
 // totals, so they leave private files out.
-func (t *counters) save(sl *slot, bytes int64, private bool) {
+func (c *counters) save(sl *slot, bytes int64, private bool) {
 	sl.received.Saved += bytes
 	if !private {
-		t.received.Saved += bytes
+		c.received.Saved += bytes
 	}
 }
 

@@ -90,58 +90,58 @@ func (l *leases) prepare(sl *slot, lease wire.Lease) error {
 
 // Locate implements core.Host. For a public file it sends the repository, commit and path, and the helper asks its own
 // hub. For a private file this node gets the hub's signed link with its caller's token, and sends only the link.
-func (l *resolver) Locate(key source.Key) {
-	x := l.openFiles.wants.best(key)
-	if x == nil || l.locating[key] {
+func (r *resolver) Locate(key source.Key) {
+	x := r.openFiles.wants.best(key)
+	if x == nil || r.locating[key] {
 		return
 	}
 	loc := x.location
-	found := &wire.Source{Key: key, Owners: l.openFiles.private.Owners(key), Delay: loc.Delay}
+	found := &wire.Source{Key: key, Owners: r.openFiles.private.Owners(key), Delay: loc.Delay}
 	if loc.Origin() != source.HubOrigin || !x.private {
 		found.Repo = loc.Repo // Only a file of the hub has one.
 		found.Commit = loc.Commit
 		found.Path = loc.Path
-		l.loop.Post(func() { l.sendSource(found) })
+		r.loop.Post(func() { r.sendSource(found) })
 		return
 	}
-	l.locating[key] = true
-	l.loop.Work(func() {
+	r.locating[key] = true
+	r.loop.Work(func() {
 		var err error
-		found.Link, found.Life, err = l.origin.Hub.SignedLink(l.loop.Context(), loc, x.token)
+		found.Link, found.Life, err = r.origin.Hub.SignedLink(r.loop.Context(), loc, x.token)
 		if err != nil {
-			l.log.Debug("no link to a private file for helpers", "error", errcode.From(err))
+			r.log.Debug("no link to a private file for helpers", "error", errcode.From(err))
 		}
-		l.loop.Post(func() {
-			delete(l.locating, key)
-			l.sendSource(found)
+		r.loop.Post(func() {
+			delete(r.locating, key)
+			r.sendSource(found)
 		})
 	})
 }
 
-func (l *resolver) sendSource(s *wire.Source) {
+func (r *resolver) sendSource(s *wire.Source) {
 	if !s.Valid() { // Its path or link is too long for a message.
 		s = &wire.Source{Key: s.Key}
 	}
-	l.loop.core.Send(s)
+	r.loop.core.Send(s)
 }
 
 // lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves nothing to disk.
-func (l *resolver) lookUpForOthers(q wire.Question) {
-	if q.Target.Origin() != source.HubOrigin || l.lookups >= maxDetached {
+func (r *resolver) lookUpForOthers(q wire.Question) {
+	if q.Target.Origin() != source.HubOrigin || r.lookups >= maxDetached {
 		return
 	}
-	l.lookups++
+	r.lookups++
 	anonymous := wire.Question{Target: q.Target}
-	known := l.known(anonymous)
-	l.loop.Work(func() {
-		answer, _ := l.askOrigin(l.loop.Context(), q, "", known)
-		l.loop.Post(func() {
-			l.lookups--
+	known := r.known(anonymous)
+	r.loop.Work(func() {
+		answer, _ := r.askOrigin(r.loop.Context(), q, "", known)
+		r.loop.Post(func() {
+			r.lookups--
 			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {
-				l.keepRead(anonymous, listing, listing.Sum())
+				r.keepRead(anonymous, listing, listing.Sum())
 			}
 			if answer.Problem == nil || !answer.Problem.Local { // This node's own settings are no answer for others.
-				l.loop.core.Send(answer)
+				r.loop.core.Send(answer)
 			}
 		})
 	})

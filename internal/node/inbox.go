@@ -121,12 +121,12 @@ func (s *sink) outcome() swarm.Outcome {
 	length := s.piece.Key.Layout().Length(s.piece.Index)
 	_, wrongBase := errors.AsType[*codec.BaseError](s.err)
 	switch {
-	case s.err == nil && s.link.Site() == s.site:
-		s.counters.receive(s.slot, status.Bytes{Site: length})
-		s.counters.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
-		return swarm.Stored
 	case s.err == nil:
-		s.counters.receive(s.slot, status.Bytes{Remote: length})
+		received := status.Bytes{Remote: length}
+		if s.link.Site() == s.site {
+			received = status.Bytes{Site: length}
+		}
+		s.counters.receive(s.slot, received)
 		s.counters.save(s.slot, s.saving.Bytes, s.openFiles.isPrivate(s.piece.Key))
 		return swarm.Stored
 	case wrongBase: // Nobody is blamed: this node may have evicted the base, or either copy may have rotted.

@@ -42,51 +42,51 @@ type readListing struct {
 // Lookup implements core.Host. A token is used only for the caller that supplied it. The lookup of a repository goes on
 // after its callers have left or been given a remembered listing, so that even a very slow hub eventually corrects what
 // the nodes remember.
-func (l *resolver) Lookup(m *wire.Lookup) {
+func (r *resolver) Lookup(m *wire.Lookup) {
 	q := m.Question
 	if m.ForOthers {
-		l.lookUpForOthers(q)
+		r.lookUpForOthers(q)
 		return
 	}
-	open := l.questions[q]
+	open := r.questions[q]
 	if open == nil || open.busy {
 		return
 	}
 	open.busy = true
 	ctx := open.ctx
-	if q.Target.Origin() == source.HubOrigin && l.lookups < maxDetached {
-		ctx = l.loop.Context()
+	if q.Target.Origin() == source.HubOrigin && r.lookups < maxDetached {
+		ctx = r.loop.Context()
 	}
-	l.lookups++
-	known := cmp.Or(l.known(q), m.Confirmed)
-	l.loop.Work(func() {
-		answer, downloaded := l.askOrigin(ctx, q, open.token, known)
+	r.lookups++
+	known := cmp.Or(r.known(q), m.Confirmed)
+	r.loop.Work(func() {
+		answer, downloaded := r.askOrigin(ctx, q, open.token, known)
 		var correction *wire.Correction
 		if q.Target.Origin() == source.HubOrigin && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
 			answer.Handed = known != nil && known == m.Confirmed && known.Commit == correction.Commit
 		}
-		l.loop.Post(func() {
+		r.loop.Post(func() {
 			open.busy = false
-			l.lookups--
+			r.lookups--
 			for _, record := range downloaded {
-				l.counters.received.Origin += record.Key.Size
+				r.counters.received.Origin += record.Key.Size
 			}
-			l.openFiles.imported(downloaded)
+			r.openFiles.imported(downloaded)
 			if correction != nil {
-				l.correct(correction)
+				r.correct(correction)
 				if known == nil || known.Commit != correction.Commit {
-					l.keepRead(q, answer.Listing, correction.Sum)
+					r.keepRead(q, answer.Listing, correction.Sum)
 				}
 				if open.ctx.Err() != nil { // No pull will save it.
-					l.save(q, *answer.Listing, nil)
+					r.save(q, *answer.Listing, nil)
 				}
 			}
 			// A request that has outlived its askers may have hung since an outage that is now over. The coordinator
 			// would take its failure for the present state of the hub, and give new askers a remembered listing.
 			outdated := open.ctx.Err() != nil && answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
 			if ctx.Err() == nil && !outdated {
-				l.loop.core.Send(answer)
+				r.loop.core.Send(answer)
 			}
 		})
 	})
@@ -94,21 +94,21 @@ func (l *resolver) Lookup(m *wire.Lookup) {
 
 // askOrigin makes a lookup at the origin. A file for which the origin gives neither a digest nor a version has to be
 // downloaded to learn its key, and its record is then returned too.
-func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string, known *source.Listing,
+func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string, known *source.Listing,
 ) (answer *wire.Answer, downloaded []storage.Record) {
 	began := time.Now()
 	var reported atomic.Int64 // as a time since began
 	ctx = httpclient.WithProgress(ctx, func() {
 		if now := time.Since(began); now-time.Duration(reported.Load()) >= lookupProgressPause {
 			reported.Store(int64(now))
-			l.loop.Post(func() { l.loop.core.Send(&wire.LookupProgress{Question: q}) })
+			r.loop.Post(func() { r.loop.core.Send(&wire.LookupProgress{Question: q}) })
 		}
 	})
-	listing, err := l.origin.Lookup(ctx, q.Target, token, known)
+	listing, err := r.origin.Lookup(ctx, q.Target, token, known)
 	listing.Delay = time.Since(began)
 	if errors.Is(err, httpfile.ErrUnversioned) {
 		var record storage.Record
-		record, err = l.download(ctx, q.Target, token)
+		record, err = r.download(ctx, q.Target, token)
 		if err == nil {
 			listing.Files[0].Key = record.Key
 			downloaded = []storage.Record{record}
@@ -122,35 +122,35 @@ func (l *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 }
 
 // known returns the latest listing that this node has read of a question's repository with its token, or nil.
-func (l *resolver) known(q wire.Question) *source.Listing {
-	l.read = slices.DeleteFunc(l.read, func(r readListing) bool { return time.Since(r.at) > reuseFor })
-	for _, r := range slices.Backward(l.read) {
-		if r.listing.Repo == q.Target.Repo && r.credential == q.Credential {
-			return r.listing
+func (r *resolver) known(q wire.Question) *source.Listing {
+	r.read = slices.DeleteFunc(r.read, func(read readListing) bool { return time.Since(read.at) > reuseFor })
+	for _, read := range slices.Backward(r.read) {
+		if read.listing.Repo == q.Target.Repo && read.credential == q.Credential {
+			return read.listing
 		}
 	}
 	return nil
 }
 
 // keepRead keeps a listing for reuse.
-func (l *resolver) keepRead(q wire.Question, listing *source.Listing, sum manifest.Hash) {
-	l.read = append(l.read, readListing{credential: q.Credential, listing: listing, sum: sum, at: time.Now()})
-	l.read = slices.Delete(l.read, 0, max(len(l.read)-maxRead, 0))
+func (r *resolver) keepRead(q wire.Question, listing *source.Listing, sum manifest.Hash) {
+	r.read = append(r.read, readListing{credential: q.Credential, listing: listing, sum: sum, at: time.Now()})
+	r.read = slices.Delete(r.read, 0, max(len(r.read)-maxRead, 0))
 }
 
 // correct updates or drops the remembered listings that disagree with what the hub has just said.
-func (l *resolver) correct(c *wire.Correction) {
-	l.read = slices.DeleteFunc(l.read, func(r readListing) bool {
-		return r.listing.Repo == c.Target.Repo && (r.listing.Commit != c.Commit || r.sum != c.Sum)
+func (r *resolver) correct(c *wire.Correction) {
+	r.read = slices.DeleteFunc(r.read, func(read readListing) bool {
+		return read.listing.Repo == c.Target.Repo && (read.listing.Commit != c.Commit || read.sum != c.Sum)
 	})
-	if l.corrections == maxCorrections {
+	if r.corrections == maxCorrections {
 		return
 	}
-	l.corrections++
-	l.turns.Take(l.loop.Loop, func() {
-		if err := l.catalog.Correct(c.Target, c.Commit, c.Sum, c.Taken); err != nil {
-			l.log.Warn("cannot correct a remembered listing; check the disk", "target", c.Target, "error", err)
+	r.corrections++
+	r.turns.Take(r.loop.Loop, func() {
+		if err := r.catalog.Correct(c.Target, c.Commit, c.Sum, c.Taken); err != nil {
+			r.log.Warn("cannot correct a remembered listing; check the disk", "target", c.Target, "error", err)
 		}
-		l.loop.Post(func() { l.corrections-- })
+		r.loop.Post(func() { r.corrections-- })
 	})
 }

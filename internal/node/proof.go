@@ -92,15 +92,15 @@ func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery) (proven boo
 	n.proofReplies.Store(query.ID, replies)
 	defer n.proofReplies.Delete(query.ID)
 	for heard := time.Now(); time.Since(heard) < proofSilence; {
-		var adrift bool
+		var noCoordinator bool
 		err := n.loop.Call(func() {
-			adrift = n.core.WhyNoCoordinator() != ""
+			noCoordinator = n.core.WhyNoCoordinator() != ""
 			n.core.Send(&query)
 		})
 		if err != nil {
 			return false, err
 		}
-		if adrift { // A machine that cannot reach its site does not go to the origin alone.
+		if noCoordinator { // A machine that cannot reach its site does not go to the origin alone.
 			heard = time.Now()
 		}
 		select {

@@ -47,14 +47,7 @@ func (h collectorHost) Ask(surplus *wire.Surplus) {
 }
 
 // AwaitListings implements gc.Host.
-func (h collectorHost) AwaitListings() error {
-	var saved <-chan struct{}
-	if err := h.loop.Call(func() { saved = h.resolver.turns.Take(h.loop.Loop, func() {}) }); err != nil {
-		return err
-	}
-	<-saved
-	return nil
-}
+func (h collectorHost) AwaitListings() error { return h.resolver.awaitSaves() }
 
 // CloseAbandoned closes the unfinished files that nobody is using. They keep
 // their pieces, and give back the space that was set aside for the rest.

@@ -72,36 +72,36 @@ func newResolver(l *coreLoop, o *origin.Client, c *catalog.Catalog, s *openFiles
 	}
 }
 
-func (l *resolver) ask(q wire.Question, token string, a *asker) {
-	if l.questions[q] == nil {
-		ctx, cancel := context.WithCancel(l.loop.Context())
-		l.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
+func (r *resolver) ask(q wire.Question, token string, a *asker) {
+	if r.questions[q] == nil {
+		ctx, cancel := context.WithCancel(r.loop.Context())
+		r.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
 	}
-	l.questions[q].askers = append(l.questions[q].askers, a)
-	l.loop.core.Ask(q)
+	r.questions[q].askers = append(r.questions[q].askers, a)
+	r.loop.core.Ask(q)
 }
 
-func (l *resolver) withdraw(q wire.Question, a *asker) {
-	open := l.questions[q]
+func (r *resolver) withdraw(q wire.Question, a *asker) {
+	open := r.questions[q]
 	if open == nil {
 		return
 	}
 	if open.askers = slices.DeleteFunc(open.askers, func(other *asker) bool { return other == a }); len(open.askers) == 0 {
 		open.cancel()
-		delete(l.questions, q)
-		l.loop.core.Withdraw(q)
+		delete(r.questions, q)
+		r.loop.core.Withdraw(q)
 	}
 }
 
 // Answered implements core.Host.
-func (l *resolver) Answered(answer *wire.Answer) {
-	open := l.questions[answer.Question]
+func (r *resolver) Answered(answer *wire.Answer) {
+	open := r.questions[answer.Question]
 	if open == nil {
 		return
 	}
 	if answer.Problem != nil && answer.Problem.Passing() {
 		if q := answer.Question; answer.Problem.Kind == errcode.Throttled {
-			l.gate.throttles.add(source.Target{Repo: q.Target.Repo}, q.Credential)
+			r.gate.throttles.add(source.Target{Repo: q.Target.Repo}, q.Credential)
 		}
 		for _, a := range open.askers {
 			a.waiting = answer.Problem.Message
@@ -112,21 +112,21 @@ func (l *resolver) Answered(answer *wire.Answer) {
 		a.answer <- answer
 	}
 	open.cancel()
-	delete(l.questions, answer.Question)
+	delete(r.questions, answer.Question)
 }
 
 // download stores a file whose key cannot be known until all of it has been read.
-func (l *resolver) download(ctx context.Context, target source.Target, token string) (storage.Record, error) {
+func (r *resolver) download(ctx context.Context, target source.Target, token string) (storage.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
 	defer watchdog.Stop()
-	body, err := l.origin.Files.Download(ctx, target, token)
+	body, err := r.origin.Files.Download(ctx, target, token)
 	if err != nil {
 		return storage.Record{}, err
 	}
 	defer func() { _ = body.Close() }()
-	return l.openFiles.store.ImportStream(ctx, watched{body, watchdog})
+	return r.openFiles.store.ImportStream(ctx, watched{body, watchdog})
 }
 
 type watched struct {
@@ -140,49 +140,59 @@ func (w watched) Read(p []byte) (int, error) {
 }
 
 // Recall implements core.Host.
-func (l *resolver) Recall(q wire.Question) {
-	if l.recalls == maxRecalls {
+func (r *resolver) Recall(q wire.Question) {
+	if r.recalls == maxRecalls {
 		return // The coordinator does not wait long for a reply.
 	}
-	l.recalls++
-	l.turns.Take(l.loop.Loop, func() {
-		memory := l.gate.recall(q)
-		l.loop.Post(func() {
-			l.recalls--
-			l.loop.core.Send(memory)
+	r.recalls++
+	r.turns.Take(r.loop.Loop, func() {
+		memory := r.gate.recall(q)
+		r.loop.Post(func() {
+			r.recalls--
+			r.loop.core.Send(memory)
 		})
 	})
 }
 
 // Probe implements core.Host.
-func (l *resolver) Probe() {
-	if l.probes == maxProbes {
+func (r *resolver) Probe() {
+	if r.probes == maxProbes {
 		return
 	}
-	l.probes++
-	l.loop.Work(func() {
-		answered := l.origin.Probe(l.loop.Context())
-		l.loop.Post(func() {
-			if l.probes--; answered {
-				l.loop.core.Send(&wire.Probe{})
+	r.probes++
+	r.loop.Work(func() {
+		answered := r.origin.Probe(r.loop.Context())
+		r.loop.Post(func() {
+			if r.probes--; answered {
+				r.loop.core.Send(&wire.Probe{})
 			}
 		})
 	})
 }
 
 // save remembers a listing, and closes done when it has.
-func (l *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
+func (r *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
 	if listing.Published != nil { // Names in the catalog are the hub's, so save these by identifier only.
 		q = wire.Question{}
 		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
 	}
-	return l.turns.Take(l.loop.Loop, func() {
+	return r.turns.Take(r.loop.Loop, func() {
 		if listing.Partial {
 			return // During an outage it would be mistaken for the whole commit.
 		}
-		if err := l.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
+		if err := r.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
 			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
-			l.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
+			r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
 		}
 	})
+}
+
+// awaitSaves returns once the listings that are being saved are in the catalog. The loop must not call it.
+func (r *resolver) awaitSaves() error {
+	var saved <-chan struct{}
+	if err := r.loop.Call(func() { saved = r.turns.Take(r.loop.Loop, func() {}) }); err != nil {
+		return err
+	}
+	<-saved
+	return nil
 }

@@ -42,8 +42,8 @@ func (r *rosterFile) read() membership.Record {
 }
 
 // tell passes the roster and the coordinator on, if either has changed.
-func (r *rosterFile) tell(service *names.Service, member *core.Node) {
-	coordinator, isolated := member.Coordinator()
+func (r *rosterFile) tell(service *names.Service, node *core.Node) {
+	coordinator, isolated := node.Coordinator()
 	if !r.told || coordinator != r.coordinator || isolated != r.isolated {
 		r.told = true
 		r.coordinator = coordinator

@@ -48,8 +48,8 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 
 // diagnose says in a sentence what the pulls are waiting for or, if they are moving, what limits their speed.
 func (n *Node) diagnose(files []status.File, pace core.Pace) string {
-	if adrift := n.core.WhyNoCoordinator(); adrift != "" && len(files)+len(n.resolver.questions) > 0 {
-		return "waiting: " + adrift
+	if noCoordinator := n.core.WhyNoCoordinator(); noCoordinator != "" && len(files)+len(n.resolver.questions) > 0 {
+		return "waiting: " + noCoordinator
 	}
 	for _, f := range files {
 		if f.Waiting != "" {
