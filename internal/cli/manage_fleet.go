@@ -12,7 +12,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
@@ -167,13 +166,7 @@ func describeFleetReleases(b *strings.Builder, machines []fleet.Machine) {
 		table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NAME\tVERSION\tSIZE\tWHOLE ON\tIN PART ON\tPINNED ON\tUSED")
 		for _, r := range releases {
-			name, used := r.Name, "never"
-			if len(r.Revisions) > 0 {
-				name += "@" + strings.Join(r.Revisions, ",")
-			}
-			if !r.used.IsZero() {
-				used = humanize.Time(r.used)
-			}
+			name, used := withRevisions(r.Name, r.Revisions), lastUsed(r.used)
 			fmt.Fprintf(table, "%s\t%.12s\t%s\t%d\t%d\t%d\t%s\n",
 				name, r.Version, progress.Size(r.size), r.whole, r.machines-r.whole, r.pinned, used)
 		}

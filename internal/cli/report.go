@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -54,13 +55,7 @@ func describeReleases(b *strings.Builder, releases []inventory.Summary) {
 	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tVERSION\tFILES\tSIZE\tFREES\tUSED\tNOTES")
 	for _, s := range releases {
-		name, used := s.Name, "never"
-		if len(s.Revisions) > 0 {
-			name += "@" + strings.Join(s.Revisions, ",")
-		}
-		if !s.Used.IsZero() {
-			used = humanize.Time(s.Used)
-		}
+		name, used := withRevisions(s.Name, s.Revisions), lastUsed(s.Used)
 		fmt.Fprintf(table, "%s\t%.12s\t%d/%d\t%s\t%s\t%s\t%s\n", name, s.Version, s.Sealed.Files, s.Listed.Files,
 			progress.Size(s.Sealed.Bytes), progress.Size(s.Frees), used, strings.Join(notes(s), ", "))
 	}
@@ -171,3 +166,18 @@ func describeCount(c inventory.Count) string {
 }
 
 func count(n int, one, many string) string { return english.Plural(n, one, many) }
+
+// withRevisions returns a release's name as NAME@REVISION,..., or alone if no revision refers to it.
+func withRevisions(name string, revisions []string) string {
+	if len(revisions) == 0 {
+		return name
+	}
+	return name + "@" + strings.Join(revisions, ",")
+}
+
+func lastUsed(at time.Time) string {
+	if at.IsZero() {
+		return "never"
+	}
+	return humanize.Time(at)
+}
