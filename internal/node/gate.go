@@ -181,7 +181,7 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 }
 
 // refused records that the hub has refused a lookup by some node. It is saved even if this node has no such listing,
-// because a node that has one may be down, and will hear of the refusal from this one.
+// because a node that has one may be down now, and offer it later.
 func (g *gate) refused(q wire.Question) {
 	g.refusals.add(q.Target, q.Credential)
 	if q.Refusal == wire.RevisionRefused {

@@ -30,7 +30,8 @@ type region struct {
 // match is another version of a tensor. The zero value says that there is none.
 type match struct {
 	base *base
-	// shift turns an offset in the file that is being sent into one in the base. The version ends at end, in the former.
+	// shift is added to an offset in the file that is being sent, to give the offset in the base. end is where the
+	// match ends, as an offset in the file that is being sent.
 	shift, end int64
 }
 

@@ -98,7 +98,8 @@ func (l *Library) bases() baseSet {
 	return next
 }
 
-// usable reports whether a base may be used for a caller who may read the private repository of some owner, or none.
+// usable reports whether a base may be used for a caller who has access to the given private repository. A zero owner
+// stands for a caller without such access.
 //
 // The size of a delta, and so the time that it takes, tells how much two files have in common. Someone who could have
 // files of their own making sent against a private base could test guesses at its content. So a private base serves
@@ -111,8 +112,8 @@ func (l *Library) usable(b *base, reader access.Owner) bool {
 	return !l.access.PrivateElsewhere(b.key, reader)
 }
 
-// Offer lists the bases for callers who may all read the private repository of some owner. Without an owner, it lists
-// only public files. It does no I/O.
+// Offer lists the bases that may be used for callers who all have access to the given private repository. With a zero
+// owner it lists only public files. It does no I/O.
 func (l *Library) Offer(reader access.Owner) []uint64 {
 	var ids []uint64
 	for _, b := range l.bases().recent {
@@ -123,8 +124,8 @@ func (l *Library) Offer(reader access.Owner) []uint64 {
 	return ids
 }
 
-// HasLikelyBase guesses whether Offer lists an earlier version of a file, before any of that file is known: training
-// leaves the size of a shard as it was, but for its header. It does no I/O.
+// HasLikelyBase guesses from a file's size whether Offer lists an earlier version of it. Training does not change the
+// size of a shard, except for its header. It does no I/O.
 func (l *Library) HasLikelyBase(key source.Key, reader access.Owner) bool {
 	return key.Size >= minFileSize && slices.ContainsFunc(l.bases().recent, func(b *base) bool {
 		difference := max(b.key.Size-key.Size, key.Size-b.key.Size)

@@ -16,14 +16,14 @@ import (
 const (
 	// window is the least time over which use is measured.
 	window = 80 * time.Millisecond
-	// Cores are added when less than a spare one is left or more than busy of them
-	// are in use, and halved when less than quiet of them have been for calm.
+	// Cores are added when fewer than spare of them are idle, or when the share in use is above busy. Their number is
+	// halved when the share in use has stayed below quiet for the duration calm.
 	spare = 0.5
 	busy  = 0.9
 	quiet = 0.15
 	calm  = 2 * time.Second
-	// On an overloaded machine use stays low however much work waits. There, more
-	// than crowd runnable goroutines a core says the same.
+	// On an overloaded machine the process gets little CPU time however much work is waiting. So cores are also added
+	// when each has more than crowd runnable goroutines.
 	crowd = 32
 	// A node that fills more than a few cores is copying at full speed, and gets more in larger steps.
 	few = 4

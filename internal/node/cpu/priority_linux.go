@@ -14,9 +14,8 @@ const (
 	ioLowestBestEffort = 2<<13 | 7
 )
 
-// LowerPriority lowers the process's CPU and disk priority. Linux keeps both for each
-// thread, and a new thread takes after the one that made it, so Lower goes over
-// the threads until it finds no new one.
+// LowerPriority lowers the process's CPU and disk priority. Linux keeps both for each thread, and a new thread inherits
+// them from the one that made it, so this goes over the threads until it finds no new one.
 func LowerPriority() error {
 	lowered := map[int]bool{}
 	for before := -1; before < len(lowered); {

@@ -16,13 +16,13 @@ import (
 )
 
 const (
-	// maxPasses ends an audit of an origin that is wrong in a new place each time.
+	// maxPasses bounds an audit of an origin that sends a different wrong piece on each pass.
 	maxPasses = 3
 	// An audit compares up to maxBatch pieces at once, and at most one in
 	// batchShare, since it learns only after each batch that it could have stopped.
 	maxBatch   = 8
 	batchShare = 32
-	// The pause before a request is repeated doubles from the one to the other.
+	// The pause before a request is repeated starts at minRetryPause, and doubles up to maxRetryPause.
 	minRetryPause, maxRetryPause = 100 * time.Millisecond, 2 * time.Second
 	// auditPatience is how long one piece may keep failing before the audit goes back to the
 	// coordinator. The trouble may be this machine's or this token's, and another can go on from there.
@@ -33,8 +33,8 @@ const (
 	rangePatience = 30 * time.Second
 )
 
-// errFinished ends an audit that has nothing more to do: the file has sealed, or it has lost
-// a piece to its own disk, which is no matter for the origin.
+// errFinished ends an audit that has nothing more to do. Either the file has been sealed, or a piece has gone bad on
+// this machine's disk, which an ordinary download will replace.
 var errFinished = errors.New("the audit is finished")
 
 // audit is a job that looks for the wrong pieces in a file that does not match its digest.
@@ -49,9 +49,9 @@ type audit struct {
 	differed bool
 }
 
-// run compares the file with the origin piece by piece, replaces the pieces that differ, and
-// stops as soon as the file seals. It returns a Corrupt error, which fails the file for the
-// whole site, only for what the origin's bytes say, and never for how a request was answered.
+// run compares the file with the origin piece by piece, replaces the pieces that differ, and stops as soon as the file
+// can be sealed. A Corrupt error fails the file for the whole site, so run returns one only if the origin's bytes are
+// wrong, and never because a request failed.
 func (a *audit) run(ctx context.Context) error {
 	a.begun = a.job.First > 0
 	ranged := !a.job.Location.Unranged
@@ -188,8 +188,8 @@ func (a *audit) trySeal(ctx context.Context) error {
 	a.differed = true
 	_, err := a.job.File.Seal(ctx)
 	if errors.Is(err, storage.ErrDigest) || errors.Is(err, storage.ErrChanged) {
-		// An audit compares claims, so it would never find a piece that has gone bad on this
-		// machine's disk, and would end by blaming the origin.
+		// An audit compares the origin's pieces with the recorded hashes, not with the disk. Verify the disk first, or
+		// a piece that has gone bad there would be blamed on the origin.
 		var sound bool
 		if sound, err = a.job.File.Verify(ctx); sound {
 			return err
@@ -231,8 +231,8 @@ func (a *audit) hashPiece(ctx context.Context, piece int) (manifest.Hash, error)
 	return hasher.Sum(), err
 }
 
-// retry takes the result of a request, and repeats the request while it fails in a way that may soon
-// pass. Its patience counts from began, so that the time for which a request hung is part of it.
+// retry takes the result of a request, and repeats the request while it fails temporarily. Its time limit counts from
+// began, and so includes the time for which the first request hung.
 func (a *audit) retry(ctx context.Context, began time.Time, err error, again func() error) error {
 	backoff := minRetryPause
 	for ignored := 0; err != nil; err = again() {

@@ -15,15 +15,15 @@ import (
 const (
 	minPatience = 1500 * time.Millisecond
 	maxPatience = 30 * time.Second
-	// tinyPatience outlasts the time that a node takes to notice that it is cut off. That
-	// is longest for a coordinator that cannot send, since reports keep coming for a while.
+	// tinyPatience is longer than a node takes to notice that it is cut off from its peers. That takes longest on a
+	// coordinator that can receive but not send, since reports keep arriving for a while.
 	tinyPatience = 3 * time.Second
 	// probePatience is how long a failed lease is held back to find out whether the link is down.
 	probePatience = 500 * time.Millisecond
-	// maxFruitless is how often in a row a run that has begun is resumed in vain.
+	// maxFruitless is how many times in a row a response may be resumed without bringing any bytes.
 	maxFruitless = 2
 	resumePause  = 50 * time.Millisecond
-	// crawlStalls in one run are no accident.
+	// crawlStalls is the number of stalls in one lease at which the origin counts as crawling.
 	crawlStalls = 3
 )
 
@@ -66,9 +66,9 @@ type response struct {
 	answered atomic.Bool // its headers have come
 }
 
-// A saver is a reader whose bytes did not all cross the origin link.
+// A saver is a reader that returns more bytes than it downloads, as by compression or by copying from a stored file.
 type saver interface {
-	// Saved returns the bytes that it has given, less those that it has cost.
+	// Saved returns the bytes that it has returned, less those that it has downloaded.
 	Saved() int64
 }
 
@@ -118,10 +118,10 @@ func (b *body) limit() time.Duration {
 	return limit
 }
 
-// worthAwaiting reports whether to keep a silent response open. What the origin has sent into a
-// link that is down arrives once it is up again, unless we have hung up, and a tiny file has no
-// slack to send it twice. The link counts as down if the node's peers have been silent too, or
-// if the hub had begun to answer and now ignores a probe as well.
+// worthAwaiting reports whether to keep a silent response open. If the network is down, what the origin has sent will
+// arrive once it is up again, unless we have hung up. That matters for a tiny file, which cannot be sent twice within
+// the origin bound. The network counts as down if the node's peers have been silent too, or if the hub had begun to
+// answer and now ignores a probe as well.
 func (b *body) worthAwaiting(answered bool) bool {
 	switch {
 	case !b.job.Key.Tiny():
@@ -134,8 +134,8 @@ func (b *body) worthAwaiting(answered bool) bool {
 	return !b.hubAnswers(minPatience)
 }
 
-// hubAnswers tells a response that hangs by itself from a link that is down. The hub says nothing about the link to a
-// bare server.
+// hubAnswers probes the hub, to tell a single hung response from a network that is down. That says nothing about the
+// route to any other origin.
 func (b *body) hubAnswers(within time.Duration) bool {
 	ctx, cancel := context.WithTimeout(b.ctx, within)
 	defer cancel()
@@ -190,9 +190,9 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		return 0, err
 	}
 	if stalled {
-		// A link that was working a moment ago may have gone down with bytes on their way. The
-		// origin counts those, so the file's slack must too. A link that was down already carried none,
-		// and one that is up would have delivered them.
+		// If the network was working a moment ago, it may have gone down with bytes in flight. The origin has sent
+		// those, so they count against the file's slack. A network that was down already carried none, and one that is
+		// up would have delivered them.
 		heard := b.fetcher.heard.Load()
 		if heard != nil && began.Sub(*heard) < minPatience && !b.hubAnswers(probePatience) {
 			b.stranded = min(b.left, wire.MaxData)

@@ -23,7 +23,7 @@ type Origin interface {
 	Probe(ctx context.Context) bool
 }
 
-// Job is a lease with all that it takes to work it.
+// Job is a lease with everything that is needed to carry it out.
 type Job struct {
 	wire.Lease
 	Location source.Location
@@ -38,11 +38,11 @@ type Job struct {
 	FellBack func(why error)
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
-	// Audited is called as an audit finds no difference before a piece.
+	// Audited is called when an audit has found that all the pieces before the given one match the origin's.
 	Audited func(before int)
 }
 
-// Fetcher works a node's leases. It is safe for concurrent use.
+// Fetcher carries out a node's leases. It is safe for concurrent use.
 type Fetcher struct {
 	// Pace, if set before the first job, is told of bytes that have arrived, and may delay the next read.
 	Pace func(ctx context.Context, bytes int)
@@ -73,7 +73,7 @@ var errSilent = errcode.New(errcode.Unavailable, "the origin has stopped sending
 
 var chunks = sync.Pool{New: func() any { return new([wire.MaxData]byte) }}
 
-// Run works a job until it is done, it fails or ctx ends.
+// Run carries out a job until it is done, it fails or ctx ends.
 func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	began := time.Now()
 	ret := wire.Return{ID: job.ID}
@@ -148,7 +148,7 @@ func copyPiece(w *storage.Writer, body io.Reader, length int64) (stored bool, er
 	}
 }
 
-// readChunks passes on whole chunks, which hash twice as fast as scraps.
+// readChunks passes the data on in whole chunks, which hash twice as fast as short reads do.
 func readChunks(body io.Reader, length int64, use func([]byte)) error {
 	buffer := chunks.Get().(*[wire.MaxData]byte)
 	defer chunks.Put(buffer)

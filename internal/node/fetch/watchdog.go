@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// lastChance is the end of a watchdog's limit, which is timed separately.
+// lastChance is the length of a watchdog's second step, at the end of its limit.
 const lastChance = 200 * time.Millisecond
 
 // watchdog ends a wait that goes on too long. It expires in two steps, because a

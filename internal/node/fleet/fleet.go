@@ -21,7 +21,7 @@ type Selection struct {
 	Hosts    wire.Hosts    `json:"hosts,omitempty"`
 }
 
-// Any reports whether the selection says anything.
+// Any reports whether any part of the selection is set.
 func (s Selection) Any() bool { return len(s.Sites)+len(s.Selector)+len(s.Hosts) > 0 }
 
 // Check reports the first part that is misspelt.

@@ -165,7 +165,7 @@ func (r *Responder) manage(ctx context.Context, request inventory.Request) (answ
 	return answer, nil
 }
 
-// spells reports whether an operator's argument has a release's name in it, and not only the start of a hash.
+// spells reports whether an operator's argument contains a release's name, and not only the start of a hash.
 func spells(argument, name string) bool {
 	return argument == name || strings.HasPrefix(argument, name+"@")
 }

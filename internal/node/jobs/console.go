@@ -10,15 +10,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// This file is the operator's end of orders and surveys: it keeps them
-// standing with the coordinator, and gathers what comes back.
+// This file is the operator's side of prefetch orders and of surveys, which feed the live view. The coordinator forgets
+// both unless they are renewed, so the console keeps sending them, and collects the replies.
 
 const (
 	// renewPause spaces the renewals of an order or a survey.
 	renewPause = 500 * time.Millisecond
 	// summaryLife is how long a site's summary is shown, and kept, without a newer one.
 	summaryLife = 6 * time.Second
-	// maxStatuses bounds those that wait for a slow command. Newer ones follow.
+	// maxStatuses bounds the job statuses that are queued for a slow command. Dropping one is harmless, since newer
+	// ones follow.
 	maxStatuses = 64
 )
 
@@ -86,8 +87,8 @@ func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err err
 	return c.home, found, nil
 }
 
-// Order keeps an order standing until ctx ends, and passes on its job statuses with the
-// name of this node's site. An order that is withdrawn is sent once.
+// Order keeps renewing an order until ctx ends, and passes on its job statuses with the name of this node's site. The
+// withdrawal of an order is sent only once.
 func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.JobStatus)) error {
 	consoleOrder = consoleOrder.Escaped()
 	if !consoleOrder.Valid() {

@@ -13,23 +13,22 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// jobLapse is how long a job goes on without word of its order. It outlasts
-// a failover, and stops the fleet soon after a command that was killed.
+// jobLapse is how long a job goes on after its order was last renewed. It is longer than a change of coordinator takes,
+// and short enough that the fleet stops soon after the command is killed.
 const jobLapse = time.Minute
 
-// maxJobs allows for those that are lapsing beside those that are ordered.
+// maxJobs leaves room for jobs whose orders have ended but not yet lapsed, besides the current ones.
 const maxJobs = 4 * wire.MaxOrders
 
-// job is the node's work on one order. The loop owns it, except that the
-// job worker's mutex guards the job.
+// job is the node's work on one order. The loop owns it, except for the status in the field job, which Worker.mu
+// guards.
 type job struct {
 	job      *jobs.Job
 	watchdog *time.Timer
 	cancel   context.CancelFunc
 }
 
-// obey starts, renews or stops the job for an order. It returns the job's
-// job, or nil if it has none.
+// obey starts, renews or stops the job for an order. It returns the job's status, or nil if there is no job.
 func (c *Worker) obey(order wire.Order) *jobs.Job {
 	e := c.jobs[order.ID]
 	if order.Withdrawn {
@@ -60,9 +59,8 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 	return e.job
 }
 
-// run carries an order out. If it succeeds, it lasts until ctx ends: the files stay
-// reserved, or the last of them, or another release, could evict the first while the
-// job is reported as done.
+// run carries an order out. After it succeeds it keeps the files reserved until ctx ends. Otherwise later downloads
+// could evict them while the job is still reported as done.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
 	if !order.Private && order.Objects == "" {
 		return c.fetch(ctx, order, "", job) // Tokens stay out of it, since the hub is asked once for each that differs.
@@ -110,8 +108,8 @@ func (c *Worker) list(ctx context.Context, order wire.Order, token string, job *
 		return listing, nil, errcode.New(errcode.Changed, "%s is not as it was when the prefetch began; "+
 			"run it again, and check that every daemon uses the same store", order.Objects)
 	}
-	// The listing will be remembered under the branch, for when the hub is down, and
-	// must not pass for newer than the look at the branch was.
+	// The listing will be remembered under the branch, for when the hub is down. So it must be dated by when the
+	// order's issuer looked the branch up, and not by now.
 	if !order.Taken.IsZero() {
 		listing.Taken = order.Taken
 	}

@@ -10,13 +10,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Note is one pull in the logbook. Any goroutine may use it.
+// Note is the record of one pull, from which the node's status reports are made. Any goroutine may use it.
 type Note struct {
 	worker *Worker
 	entry  *jobs.Entry
 }
 
-// Begin writes down a pull of some files of a listing. End must follow.
+// Begin records the start of a pull of some files of a listing. The caller must call End.
 func (c *Worker) Begin(target source.Target, listing source.Listing, want []source.Entry) Note {
 	note := Note{worker: c}
 	c.locked(func(now time.Time) {

@@ -18,7 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Host is the node that a job worker speaks for.
+// Host is what a Worker needs of its node.
 type Host interface {
 	// Resolve pins a target to a listing, and tells waiting what holds it up.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
@@ -58,7 +58,7 @@ type Worker struct {
 	logbook jobs.Logbook
 }
 
-// NewWorker returns a job worker whose jobs are workers of l.
+// NewWorker returns a Worker that runs its jobs on l's worker goroutines.
 func NewWorker(cfg Config, l *loop.Loop, host Host) *Worker {
 	name, _ := os.Hostname() // Without one, the address will do.
 	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), jobs: map[uint64]*job{}}

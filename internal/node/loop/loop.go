@@ -10,8 +10,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// batch bounds the events handled between two flushes, and those that may queue.
-// A link whose event finds the queue full stops reading.
+// batch bounds the events that are handled between two flushes, and also the queue. Post blocks while the queue is
+// full, so a link then stops reading.
 const batch = 256
 
 // ErrStopped is what a caller gets from a loop that has stopped.
@@ -19,7 +19,7 @@ var ErrStopped = errcode.New(errcode.Unavailable, "the node is stopping; start i
 
 // Machine is the state that a loop owns.
 type Machine interface {
-	// Wake gives the time, before a batch of events.
+	// Wake tells the machine the time, before a batch of events.
 	Wake(now time.Time)
 	// Flush follows a batch, and returns when to wake next without an event.
 	Flush() time.Time
@@ -105,13 +105,13 @@ func (l *Loop) CallWithin(ctx context.Context, event func()) error {
 // Work starts a worker. Only the loop calls it.
 func (l *Loop) Work(job func()) { l.workers.Go(job) }
 
-// Context is the workers' lifetime. It ends with Stop.
+// Context returns the context for workers. Stop cancels it.
 func (l *Loop) Context() context.Context { return l.ctx }
 
 // Stop tells the workers to finish, and releases every caller.
 func (l *Loop) Stop() { l.stop() }
 
-// Wait returns once every worker has.
+// Wait returns once every worker has finished.
 func (l *Loop) Wait() { l.workers.Wait() }
 
 // Turns runs workers one after another, in the order of the calls. The loop owns it.

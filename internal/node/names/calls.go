@@ -13,7 +13,7 @@ import (
 
 var (
 	errSilent = errors.New("the node does not answer")
-	// errHungUp is what a release without published names does.
+	// errHungUp is the result of calling a node that is too old to support published names.
 	errHungUp = errors.New("the node hung up")
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// copies are the published releases that this node keeps.
+// copies are the published releases that this node keeps. A promise is the record on disk that the node keeps one.
 //
 // A copy that was ever whole is given up for only two reasons: its binding has been unpublished, or two nodes that
 // outrank this one have just said that theirs are whole.
@@ -43,7 +43,8 @@ type keptCopy struct {
 	files   []source.Entry
 	// promised is set while the disk has the promise. That of a proposal is never written.
 	promised bool
-	// inherited is set if the promise is from before this process, and relied on if others may count on the files.
+	// inherited is set if the promise was made by an earlier process. relied is set if other nodes may be counting on
+	// these files.
 	inherited, relied bool
 	renewed           time.Time
 

@@ -91,7 +91,7 @@ type Service struct {
 	unsaved []wire.Binding
 	// listed has when a node that lists each namespace was last heard to.
 	listed map[string]time.Time
-	// line is the site's roster, with the coordinator first. It is empty while there is no coordinator.
+	// line is the site's line of succession, with the coordinator first. It is empty while there is no coordinator.
 	line []wire.Addr
 	// isolated is set while the coordinator lacks a majority of the site.
 	isolated bool

@@ -130,8 +130,8 @@ func (r *registrar) startPoller(site string, seeds []wire.Addr) *poller {
 	return p
 }
 
-// pollPause lets a member rest while there is no namespace, since it would call if it had one. Another site may not,
-// because its --remote need not name this one.
+// pollPause returns the time until the next poll. While the fleet has no namespace a member is hardly polled, since it
+// would call the registrar if it had one. Another site is still polled, because its --remote need not name this site.
 func (r *registrar) pollPause(p *poller) time.Duration {
 	if p.site != r.cfg.Site {
 		return pollPause

@@ -114,7 +114,7 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 	return found
 }
 
-// notFound turns the error for something absent into a passing one, if a site that did not answer may have it.
+// notFound turns the error for something absent into a temporary one, if a site that did not answer may have it.
 func notFound(err error, unanswered []string) error {
 	if len(unanswered) == 0 {
 		return err

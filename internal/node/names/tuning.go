@@ -8,8 +8,8 @@ const (
 	pollPause    = 2 * time.Second
 	unpolledTime = 3 * pollPause
 
-	// Each of these covers the one before it: a member answers at once, a site after asking its members, and a
-	// registrar after asking the sites.
+	// Each of these timeouts is longer than the one before: a member answers at once, a site after asking its members,
+	// and a registrar after asking the sites.
 	memberTimeout = 2 * time.Second
 	siteTimeout   = memberTimeout + 2*time.Second
 	callTimeout   = siteTimeout + 2*time.Second

@@ -22,7 +22,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Owner stands for a repository or a URL without showing its name.
+// Owner is a hash that identifies a repository or a URL without showing its name.
 type Owner = [16]byte
 
 // OwnerOf returns the Owner for a repository's name or a URL.

@@ -60,8 +60,8 @@ func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
 	return c, nil
 }
 
-// Save durably remembers that target meant l to the holder of credential. It
-// writes nothing if that is no news.
+// Save durably records that target resolved to l for the holder of credential. It writes nothing if the catalog knew
+// that already.
 //
 // With a repository or URL as target, l must be the origin's whole listing. With
 // any other target, the zero one included, l is recalled by identifier only.

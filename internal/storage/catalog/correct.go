@@ -11,11 +11,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// UseHub says which hub the node asks. A listing is one hub's word, so those that were saved under another hub are no
-// longer recalled by name. Call it before any other method.
+// UseHub sets the hub that the node uses. Different hubs may have different content under one name, so listings that
+// were saved under another hub are no longer recalled by name. Call it before any other method.
 func (c *Catalog) UseHub(address string) { c.hub = address }
 
-// isFrom reports whether the record may be taken as a hub's word.
+// isFrom reports whether the record may be treated as coming from the given hub.
 func (r record) isFrom(hub string) bool { return r.Hub == "" || r.Hub == hub }
 
 // replaces reports whether nothing of a stored record at the same address may be kept beside r. If two lists of one

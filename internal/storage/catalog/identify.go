@@ -56,7 +56,7 @@ func (r record) releases() []source.Listing {
 func (r record) single(file source.Entry) source.Listing {
 	l := r.Listing
 	if name := path.Base(file.Path); name != file.Path {
-		// At the hub that name is another file, or none.
+		// At the hub, the base name would mean another file, or none.
 		l.Requires = l.Commits()
 		file.Path, l.Repo, l.Commit = name, "", ""
 	}

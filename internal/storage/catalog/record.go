@@ -100,7 +100,7 @@ func (r record) merge(news record) record {
 	}
 	maps.Copy(out.IDs, news.IDs)
 
-	// A late report that the repository was once public must not open it up.
+	// A report that the repository was public must not override a newer one that it is private.
 	if news.Listing.Private || news.Listing.Taken.After(r.Listing.Taken) {
 		out.Listing.Private = news.Listing.Private
 	}
@@ -153,7 +153,7 @@ func (r record) selectionsOf(news record) [][]string {
 	return news.Selections
 }
 
-// timeless returns r without its times.
+// timeless returns a copy of r without its timestamps.
 func (r record) timeless() record {
 	r.Listing.Taken = time.Time{}
 	r.Revisions = maps.Clone(r.Revisions)

@@ -57,8 +57,8 @@ type Collector struct {
 	cfg  Config
 	host Host
 
-	// duty is a lock that a context can give up on. It covers choosing files and
-	// removing them, so that two shortages do not count on the same file.
+	// duty is a mutex in the form of a channel, so that waiting for it can be cancelled. It is held while files are
+	// chosen and removed, so that two pulls that need room do not count on evicting the same file.
 	duty  chan struct{}
 	pins  pinFile // guarded by duty
 	asked uint64  // guarded by duty; the last Surplus's ID
@@ -101,7 +101,8 @@ func (g *Collector) storeLimits(quota, keepFree int64) {
 // Holds returns the node's holds. The host must count their files as wanted.
 func (g *Collector) Holds() *hold.Set { return g.holds }
 
-// Evicted returns the bytes evicted so far, and how many of them this node was the keeper of.
+// Evicted returns the bytes evicted so far, and how many of them were in files that the coordinator had asked this node
+// to keep.
 func (g *Collector) Evicted() (all, kept int64) { return g.evicted.Load(), g.evictedLastCopy.Load() }
 
 func (g *Collector) onDuty(ctx context.Context, job func() error) error {
@@ -114,7 +115,8 @@ func (g *Collector) onDuty(ctx context.Context, job func() error) error {
 	}
 }
 
-// Await returns once any removal that is under way has ended. Later ones see whatever protects a file by now.
+// Await returns once any removal that is under way has ended. Later removals respect whatever protected a file before
+// the call.
 func (g *Collector) Await(ctx context.Context) error {
 	return g.onDuty(ctx, func() error { return nil })
 }
@@ -140,7 +142,8 @@ func (g *Collector) Patrol(ctx context.Context) {
 	}
 }
 
-// sweep is in no hurry, so it evicts nothing without the coordinator's word.
+// sweep evicts what is over the limits. No pull is waiting for it, so it evicts nothing unless the coordinator has said
+// which copies the site needs.
 func (g *Collector) sweep(ctx context.Context) error {
 	need, err := g.excess()
 	if err != nil || !need.Any() {
@@ -164,7 +167,8 @@ func (g *Collector) excess() (need evict.Room, err error) {
 	return need, err
 }
 
-// Open is store.Open, evicting what it takes. It evicts nothing in vain.
+// Open is like storage.Store.Open, but evicts files if it needs the room. It evicts nothing unless that makes enough
+// room.
 func (g *Collector) Open(ctx context.Context, key source.Key) (*storage.File, error) {
 	var file *storage.File
 	err := g.withRoom(ctx, key, func() (err error) {
@@ -174,7 +178,7 @@ func (g *Collector) Open(ctx context.Context, key source.Key) (*storage.File, er
 	return file, err
 }
 
-// Admit is the same for a file that is open already.
+// Admit makes room as Open does, for a file that is open already.
 func (g *Collector) Admit(ctx context.Context, key source.Key, file *storage.File) error {
 	return g.withRoom(ctx, key, file.Admit)
 }
@@ -207,9 +211,9 @@ func (g *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
 	return need, err
 }
 
-// makeRoom evicts enough for key and the files that are being pulled with it, or
-// evicts nothing and returns refusal with the reason. Soon is set if there will be
-// room once neighbours have what they came for.
+// makeRoom evicts enough for key and the files that are being pulled with it. If it cannot, it evicts nothing and
+// returns refusal with the reason added. It sets soon if there will be room once peers have finished reading some
+// files.
 func (g *Collector) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
 	keys, err := g.host.Companions(key)
 	if err != nil {

@@ -98,8 +98,8 @@ func (g *Collector) markKept(ctx context.Context, files []evict.File) error {
 	return errNoCoordinator
 }
 
-// Kept takes the coordinator's answer, and never blocks. If there is no room, that is
-// for late answers, which the next question clears away.
+// Kept delivers the coordinator's answer, and never blocks. If the channel is full, it holds only late answers, which
+// the next question discards.
 func (g *Collector) Kept(keep *wire.Keep) { offer(g.keeps, keep) }
 
 func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Room) error {
@@ -131,8 +131,8 @@ func (g *Collector) count(evicted []evict.File) {
 	}
 }
 
-// awaitFree waits a little for the disk to show so much free. XFS frees blocks in
-// the background, and going on at once would find it as short as before.
+// awaitFree waits briefly for the disk to report the given free space. XFS frees blocks in the background, so just
+// after a removal it may still look as full as before.
 func (g *Collector) awaitFree(ctx context.Context, bytes int64) {
 	for deadline := time.Now().Add(freeingTime); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(freeingTime / 200) {
 		if free, err := g.cfg.Store.Free(); err != nil || free >= bytes {

@@ -313,14 +313,15 @@ func (c *chore) spare(f evict.File, why inventory.Reason) {
 	}
 }
 
-// first reports whether a file is the first of its twins to meet this fate.
+// first reports whether no twin of a file has been counted with the same outcome yet, so that shared content is counted
+// once.
 func (c *chore) first(f evict.File, spared inventory.Reason) bool {
 	again := c.counted[fate{f.ID, spared}]
 	c.counted[fate{f.ID, spared}] = !f.ID.IsZero()
 	return !again
 }
 
-// fate is what became of some content: why it was spared, or nothing if it was not.
+// fate is the outcome for some content: the reason why it was not removed, or none if it was.
 type fate struct {
 	id     manifest.Hash
 	spared inventory.Reason

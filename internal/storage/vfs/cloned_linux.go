@@ -25,7 +25,7 @@ type fiemap struct {
 	}
 }
 
-// Cloned implements FS. Deliveries clone whole files, so one extent tells.
+// Cloned implements FS. Deliveries clone whole files, so it is enough to check the first extent.
 func (OS) Cloned(name string) bool {
 	f, err := os.Open(name)
 	if err != nil {

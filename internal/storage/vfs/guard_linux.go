@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sentry learns from the kernel when a file that was open for writing is closed.
-// Our own descriptor stays open, so each such event is a stranger's. The process
-// has one, because a user may have as few as 128 inotify instances.
+// sentry uses inotify to learn when a file that was open for writing is closed. Our own descriptor stays open, so each
+// such event means that someone else had the file open. The process has only one sentry, because a user may have as few
+// as 128 inotify instances.
 type sentry struct {
 	mu       sync.Mutex
 	fd       int

@@ -10,7 +10,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// file implements disk.File.
+// file implements vfs.File.
 type file struct {
 	fs       *FS
 	inode    *inode

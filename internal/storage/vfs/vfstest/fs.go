@@ -22,7 +22,7 @@ import (
 
 // Op is an operation that is about to happen.
 type Op struct {
-	Verb string // the name of the method of disk.FS or disk.File
+	Verb string // the name of the method of vfs.FS or vfs.File
 	Name string // the path; for an open file, the one that it was opened by
 }
 
@@ -33,7 +33,7 @@ var ErrSkip = errors.New("skip the operation")
 // returning an error. It may be called concurrently, and may call the FS.
 type Hook func(Op) error
 
-// FS implements disk.FS. Its paths are absolute. It enforces read-only files, as
+// FS implements vfs.FS. Its paths are absolute. It enforces read-only files, as
 // the real one does for all but root.
 type FS struct {
 	mu       sync.Mutex // guards the rest, and every inode
@@ -160,7 +160,7 @@ func (m *FS) add(name string, n *inode) error {
 	return nil
 }
 
-// Open implements disk.FS.
+// Open implements vfs.FS.
 func (m *FS) Open(name string, access vfs.Access) (vfs.File, error) {
 	f := &file{fs: m, name: name, writable: access != vfs.Read}
 	err := m.do("Open", name, func() error {
@@ -187,7 +187,7 @@ func (m *FS) Open(name string, access vfs.Access) (vfs.File, error) {
 	return f, nil
 }
 
-// Stat implements disk.FS.
+// Stat implements vfs.FS.
 func (m *FS) Stat(name string) (vfs.Info, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -198,7 +198,7 @@ func (m *FS) Stat(name string) (vfs.Info, error) {
 	return m.describe(n), nil
 }
 
-// List implements disk.FS.
+// List implements vfs.FS.
 func (m *FS) List(dir string) ([]string, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -209,17 +209,17 @@ func (m *FS) List(dir string) ([]string, error) {
 	return slices.Sorted(maps.Keys(n.entries)), nil
 }
 
-// Mkdir implements disk.FS.
+// Mkdir implements vfs.FS.
 func (m *FS) Mkdir(dir string, _ fs.FileMode) error {
 	return m.do("Mkdir", dir, func() error { return m.add(dir, newDirectory()) })
 }
 
-// Link implements disk.FS.
+// Link implements vfs.FS.
 func (m *FS) Link(from, to string) error {
 	return m.do("Link", to, func() error { return m.add(to, m.find(from)) })
 }
 
-// Rename implements disk.FS, within one directory.
+// Rename implements vfs.FS, within one directory.
 func (m *FS) Rename(from, to string) error {
 	return m.do("Rename", to, func() error {
 		switch n := m.find(from); {
@@ -235,7 +235,7 @@ func (m *FS) Rename(from, to string) error {
 	})
 }
 
-// Remove implements disk.FS.
+// Remove implements vfs.FS.
 func (m *FS) Remove(name string) error {
 	return m.do("Remove", name, func() error {
 		n := m.find(name)
@@ -248,7 +248,7 @@ func (m *FS) Remove(name string) error {
 	})
 }
 
-// SyncDir implements disk.FS.
+// SyncDir implements vfs.FS.
 func (m *FS) SyncDir(dir string) error {
 	return m.do("SyncDir", dir, func() error {
 		n := m.find(dir)
@@ -260,17 +260,17 @@ func (m *FS) SyncDir(dir string) error {
 	})
 }
 
-// Share implements disk.FS. A real file is always on another filesystem.
+// Share implements vfs.FS. A real file is always on another filesystem.
 func (*FS) Share(*os.File, string) error { return syscall.EXDEV }
 
-// Free implements disk.FS.
+// Free implements vfs.FS.
 func (m *FS) Free(string) (int64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.capacity - m.used(), nil
 }
 
-// Lock implements disk.FS.
+// Lock implements vfs.FS.
 func (m *FS) Lock(name string) (io.Closer, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -293,5 +293,5 @@ func (l lock) Close() error {
 	return nil
 }
 
-// Cloned implements disk.FS. Nothing here makes clones.
+// Cloned implements vfs.FS. Nothing here makes clones.
 func (*FS) Cloned(string) bool { return false }
