@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// guard keeps web pages out. A browser on this machine can reach the loopback
-// interface, and will do so for any page that it shows.
+// guard rejects requests from web pages. A browser on this machine can reach the loopback interface, and will do so for
+// any page that it shows.
 type guard struct {
 	next  http.Handler
 	names []string

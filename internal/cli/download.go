@@ -18,9 +18,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// This file has what people are used to typing after "hf download".
+// This file has the flags and arguments that `kettle pull` shares with `hf download`.
 
-// hubOptions are the hub client's ways of saying what Kettle takes from the target and the environment.
+// hubOptions are the flags of `hf download` for things that Kettle otherwise takes from the target and the environment.
 type hubOptions struct {
 	revision, repoType, token string
 	quiet                     bool

@@ -21,8 +21,8 @@ const redial = 50 * time.Millisecond
 // goes away. It waits for the daemon on a machine that belongs to a site, and
 // elsewhere runs an embedded node if there is no other.
 //
-// It calls use only once a node accepts connections. Until then the missing node is the reason for waiting,
-// and use would replace that with a reason of its own at every attempt.
+// It calls use only once a node accepts connections. Until then the user is told that the node is missing, and a call
+// of use would overwrite that message at every attempt.
 func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
 	attempt := func() error {
 		client := local.Client{Data: settings.Data}

@@ -141,8 +141,8 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	return err
 }
 
-// manage does not wait for a site's daemon as a pull does: nothing is lost by
-// asking again.
+// manage sends a request to this machine's node. Unlike a pull, it does not wait for a daemon that is down, since the
+// command is easy to repeat.
 func manage(ctx context.Context, settings config.Settings, request inventory.Request) (report inventory.Report, err error) {
 	ask := func(node local.Client) (err error) {
 		report, err = node.Manage(ctx, request)

@@ -53,8 +53,8 @@ type service func(ctx context.Context) error
 // runNode runs a node, its socket and other services until ctx ends or one fails.
 func runNode(ctx context.Context, n *node.Node, socket *local.Socket, services ...service) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// The callers go first. They then see a node that went away, and come back,
-	// instead of the errors of one that is stopping.
+	// The services stop before the node. Their callers then see a node that went away and reconnect, instead of getting
+	// errors from one that is stopping.
 	nodeCtx, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return n.Run(nodeCtx) })
 	group.Go(func() error {
@@ -72,7 +72,8 @@ func runNode(ctx context.Context, n *node.Node, socket *local.Socket, services .
 // controlled is a node as the control socket sees it.
 type controlled struct{ *node.Node }
 
-// The socket finds these by assertion, so nothing else would notice their loss.
+// The socket's server finds these interfaces by type assertion, so without these lines a missing method would still
+// compile.
 var (
 	_ local.Manager    = controlled{}
 	_ local.Dispatcher = controlled{}

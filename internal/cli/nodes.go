@@ -79,7 +79,7 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 		return fleet.Report{}, err
 	}
 	daemon := local.Client{Data: settings.Data}
-	// The request itself may rightly take long, so a frozen daemon is found out first.
+	// The request itself may take long, so check first that the daemon is not frozen.
 	ctx, cancel := context.WithTimeout(cmd.Context(), request.Patience)
 	defer cancel()
 	_, err = daemon.Status(ctx)

@@ -211,8 +211,8 @@ func (p *prefetcher) pin(ctx context.Context) (resolved local.Resolved, err erro
 	return resolved, err
 }
 
-// followBranch deploys each commit, until the next one lands. What fails is told
-// and does not end it, since the next commit or the next look may do better.
+// followBranch deploys the branch's commit, and then each later one. Failures are reported and do not end it, since the
+// next attempt may succeed.
 func (p *prefetcher) followBranch(ctx context.Context, resolved local.Resolved) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -254,7 +254,8 @@ func (p *prefetcher) awaitCommit(ctx context.Context, deployed source.Listing) l
 		if resolved.Remembered {
 			p.view.Waiting("the origin is failing, and the newest version that any node remembers is " +
 				cmp.Or(listing.Commit, listing.Files[0].ETag))
-			// Memory may be ahead, if a slow lookup ended after the last look. It must never take the fleet back.
+			// A remembered listing may be newer than the deployed one, if a slow lookup has ended since the last check.
+			// An older one must never roll the fleet back.
 			if !listing.Taken.After(deployed.Taken) || listing.Taken.After(time.Now()) {
 				continue
 			}

@@ -65,7 +65,7 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 	return p.verdict(limited, status, err)
 }
 
-// campaign keeps an order standing until it is over or ctx ends, then withdraws it.
+// campaign keeps renewing an order until it is finished or ctx ends, and then withdraws it.
 func (p *prefetcher) campaign(ctx context.Context, order wire.Order, terms prefetch.Terms) (prefetch.Status, error) {
 	type news struct {
 		home      string

@@ -53,7 +53,7 @@ run, or 127 if it is not found.`,
 }
 
 func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) error {
-	// A slip of the finger should not wait for the downloads.
+	// Report a mistyped command now, and not after the downloads.
 	if _, err := exec.LookPath(command[0]); err != nil {
 		return cannotRun(cmd, err)
 	}

@@ -128,7 +128,8 @@ func (d *daemon) serve(ctx context.Context) error {
 
 // claim takes the data folder, from an embedded node if need be.
 func claim(ctx context.Context, settings config.Settings) (*local.Socket, error) {
-	// The mark comes first, so that a command that yields does not embed again.
+	// Mark the machine as part of a site first, so that a command that gives up the data folder does not start another
+	// embedded node.
 	if err := settings.MarkSite(); err != nil {
 		return nil, dataFolderProblem(err)
 	}

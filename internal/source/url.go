@@ -22,7 +22,7 @@ var defaultPorts = map[string]uint64{"http": 80, "https": 443}
 // NormalizeURL returns the one spelling of a URL that docs/reference/manifest.md fixes.
 // It does not use net/url, whose behaviour may change between releases of Go
 // while every node must keep deriving the same key. Its errors are of kind
-// problem.Invalid.
+// errcode.Invalid.
 func NormalizeURL(url string) (string, error) {
 	scheme, rest, _ := strings.Cut(url, "://")
 	rest, _, _ = strings.Cut(rest, "#")

@@ -190,7 +190,7 @@ func (p *process) load(sl *slot, proven bool) {
 	p.core.Loaded(sl.key, state, sl.file.held.Clone(), manifest.Hash{}, proven)
 }
 
-// Open implements member.Host.
+// Open implements core.Host.
 func (p *process) Open(key source.Key, create bool) {
 	if p.slots[key] != nil {
 		p.storeCached(key)
@@ -217,7 +217,7 @@ func (p *process) Open(key source.Key, create bool) {
 	})
 }
 
-// Close implements member.Host.
+// Close implements core.Host.
 func (p *process) Close(key source.Key) {
 	for _, f := range slices.Clone(p.fetches) {
 		if f.Key == key {
@@ -230,7 +230,7 @@ func (p *process) Close(key source.Key) {
 	delete(p.slots, key)
 }
 
-// Seal implements member.Host.
+// Seal implements core.Host.
 func (p *process) Seal(key source.Key) {
 	p.operate(key, diskDelay, func(sl *slot) {
 		f := sl.file

@@ -24,7 +24,7 @@ type fetch struct {
 	excused              bool // it cannot help reading what the site holds
 }
 
-// Fetch implements member.Host.
+// Fetch implements core.Host.
 func (p *process) Fetch(lease wire.Lease) {
 	f := &fetch{process: p, Lease: lease, file: p.slots[lease.Key].file, began: p.world.now}
 	p.fetches, f.excused = append(p.fetches, f), f.unavoidable()
@@ -40,7 +40,7 @@ func (p *process) Fetch(lease wire.Lease) {
 	})
 }
 
-// Abort implements member.Host.
+// Abort implements core.Host.
 func (p *process) Abort(id wire.LeaseID) {
 	if i := slices.IndexFunc(p.fetches, func(f *fetch) bool { return f.ID == id }); i >= 0 {
 		f := p.fetches[i]

@@ -244,7 +244,7 @@ func (p *process) resume() {
 	p.rouse()
 }
 
-// Remember implements member.Host.
+// Remember implements core.Host.
 func (p *process) Remember(r membership.Record) {
 	p.disk.roster, p.disk.dead = r.Members, r.Dead
 	p.backups = append(p.backups, backup{at: p.world.now, roster: r})
@@ -265,5 +265,5 @@ func (m *machine) restore(at time.Duration) {
 	}
 }
 
-// KeepReceipts implements member.Host.
+// KeepReceipts implements core.Host.
 func (p *process) KeepReceipts(receipts map[source.Key]int64) { p.disk.receipts = receipts }

@@ -97,7 +97,7 @@ func (p *pull) cancel() {
 	}
 }
 
-// Answered implements member.Host.
+// Answered implements core.Host.
 func (p *process) Answered(answer *wire.Answer) {
 	if why := answer.Problem; why != nil {
 		if !why.Passing() {
@@ -140,12 +140,12 @@ func (p *process) deliver(key source.Key) {
 	}
 }
 
-// Failed implements member.Host. No simulated fault is a reason to give up.
+// Failed implements core.Host. No simulated fault is a reason to give up.
 func (p *process) Failed(key source.Key, why *errcode.Error) {
 	p.world.fail("%s's pull of %s failed: %v", p.name, fileName(key), why)
 }
 
-// Lookup implements member.Host.
+// Lookup implements core.Host.
 func (p *process) Lookup(m *wire.Lookup) {
 	asks := slices.ContainsFunc(p.pulls, func(pull *pull) bool { return pull.asking && pull.question == m.Question })
 	if !asks && !m.ForOthers {
@@ -162,12 +162,12 @@ func (p *process) Lookup(m *wire.Lookup) {
 	p.later(takes, func() { p.core.Send(answer) })
 }
 
-// Recall implements member.Host.
+// Recall implements core.Host.
 func (p *process) Recall(q wire.Question) {
 	p.later(diskDelay, func() { p.core.Send(&wire.Memory{Question: q, Listing: p.disk.listings[q]}) })
 }
 
-// Probe implements member.Host.
+// Probe implements core.Host.
 func (p *process) Probe() {
 	if !p.hubSilent() && p.site.hub.faults[HubDown] == 0 {
 		p.later(p.site.HubDelay, func() { p.core.Send(&wire.Probe{}) })

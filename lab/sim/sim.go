@@ -1,5 +1,5 @@
 // Package sim runs whole sites in one goroutine, on a simulated clock. Every node
-// is the real [member.Member]; only its host is made up: links, disks and the hub,
+// is the real [core.Node]; only its host is made up: links, disks and the hub,
 // which move byte counts instead of bytes.
 //
 // A run is a pure function of its [Scenario], so a failure replays from its seed.

@@ -29,8 +29,8 @@ const (
 	unknownDate = "1970-01-01T00:00:00.000Z"
 )
 
-// item is a file or a folder of a tree. It has no Xet hash, which would send a
-// client round the swarm.
+// item is a file or a folder of a tree. It has no Xet hash, with which a client would download from the hub directly
+// and bypass the swarm.
 type item struct {
 	Type       string      `json:"type"`
 	OID        string      `json:"oid"`
@@ -54,8 +54,8 @@ type lastCommit struct {
 	Date  string `json:"date"`
 }
 
-// serveAPI answers the three questions with which clients start a download: a revision, a tree and some paths. They are
-// answered from the listing, so that a crowd costs the hub no more requests than one client.
+// serveAPI answers the three API calls with which clients start a download: revision, tree and paths-info. They are
+// answered from the listing, so that many clients cost the hub no more requests than one.
 func (x *exchange) serveAPI(p place) error {
 	revision := source.DefaultRevision
 	if p.verb == "tree" {

@@ -14,8 +14,8 @@ const (
 	// restartPause is how long clients are told to stay away from a node that is stopping. It covers the rest of the
 	// drain and the daemon's next start.
 	restartPause = 15 * time.Second
-	// quietTime is how long no Python client must have been heard from before the port closes. One asks for the next file
-	// at once, and resumes a response that was cut after a second.
+	// quietTime is how long the port stays open after the last request from a Python client. Such a client asks for its
+	// next file at once, and resumes a response that was cut after a second.
 	quietTime = 2 * time.Second
 )
 
@@ -94,8 +94,8 @@ func (m *Mirror) isStopping() bool {
 	}
 }
 
-// sendAway returns the refusal on which the client will try again. For a GET, huggingface_hub 1.x retries only a 429,
-// and 0.x only a 503.
+// sendAway returns the error status after which this client will retry. For a GET, huggingface_hub 1.x retries only a
+// 429, and 0.x only a 503.
 func (x *exchange) sendAway() refusal {
 	x.sentAway = true
 	seconds := int(restartPause.Seconds())

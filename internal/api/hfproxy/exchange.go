@@ -13,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// pollPause is how often a waiting request looks for something that has no signal.
+// pollPause is how often a waiting request checks a condition for which there is no channel.
 const pollPause = 20 * time.Millisecond
 
 // errSlow ends a wait that has run out of time.
@@ -24,7 +24,7 @@ type exchange struct {
 	*Mirror
 	w http.ResponseWriter
 	r *http.Request
-	// begun is set once the status is out, after which only a cut can report an error.
+	// begun is set once the status has been sent. After that, an error can only be reported by cutting the connection.
 	begun bool
 	// asked is the target by which the hub was asked for the listing that the response rests on.
 	asked source.Target
@@ -47,8 +47,8 @@ func (x *exchange) token() string {
 	return strings.TrimSpace(token)
 }
 
-// await waits until ready is closed or poll, if there is one, reports true. It
-// commits the response to nothing, and keeps the client from giving up.
+// await waits until ready is closed or poll, if there is one, reports true. Meanwhile it keeps the client from timing
+// out, without sending a final status.
 func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-chan time.Time) error {
 	var beats, polls <-chan time.Time
 	if !x.begun && x.needsHeartbeat() {
@@ -77,8 +77,8 @@ func (x *exchange) await(ready <-chan struct{}, poll func() bool, deadline <-cha
 	}
 }
 
-// needsHeartbeat picks out Python, whose clients have short time-outs and skip
-// "100 Continue". Node's fetch is patient, and fails on one.
+// needsHeartbeat reports whether the client is Python's, which has short timeouts and ignores "100 Continue". Node's
+// fetch has long timeouts, and fails if it gets one.
 func (x *exchange) needsHeartbeat() bool { return x.r.ProtoAtLeast(1, 1) && x.isPython() }
 
 func (x *exchange) isPython() bool {
@@ -102,7 +102,7 @@ func (x *exchange) redirect(location string) {
 	x.w.WriteHeader(http.StatusTemporaryRedirect)
 }
 
-// refusal is an error as the hub would put it. Clients choose their exception by code.
+// refusal is an error in the hub's format. Clients choose their exception by its code.
 type refusal struct {
 	status        int
 	code, message string
@@ -113,8 +113,8 @@ func (r refusal) Error() string { return r.message }
 // invalidToken is how the hub tells a token that it does not know from a repository that it does not show.
 const invalidToken = "Invalid credentials in Authorization header"
 
-// absent says that a commit has no such path. Clients remember that for good, so
-// nothing but the hub's own word may be its cause.
+// absent says that a commit has no such path. Clients cache that for good, so it may be sent only if the hub itself has
+// said so.
 func (x *exchange) absent(commit, path string) error {
 	x.set("X-Repo-Commit", commit)
 	return refusal{http.StatusNotFound, "EntryNotFound", strconv.Quote(path) + " does not exist in commit " + commit}

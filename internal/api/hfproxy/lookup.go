@@ -43,7 +43,7 @@ type answer struct {
 	asked source.Target
 }
 
-// lookUp pins a revision to the listing that the caller's token may see.
+// lookUp resolves a revision to the listing that the caller's token may see.
 func (x *exchange) lookUp(repo, revision string) (source.Listing, error) {
 	target, err := parseTarget(repo, revision)
 	if err != nil {
@@ -114,7 +114,7 @@ func (x *exchange) ask(q question) (source.Listing, error) {
 	return x.take(sh)
 }
 
-// take waits for an answer, and marks the response if that is from memory.
+// take waits for an answer, and marks the response if the answer is a remembered listing.
 func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 	if err := x.await(sh.ready, nil, nil); err != nil {
 		return source.Listing{}, err

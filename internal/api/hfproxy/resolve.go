@@ -70,8 +70,8 @@ func (x *exchange) serveBlob(repo, digest string) error {
 	return nil
 }
 
-// pin sends a request for a branch to its commit. The hub's own clients then
-// resume there. Others come back to the branch, which may have moved.
+// pin redirects a request for a branch to its commit. The hub's own clients then resume from that address. Other
+// clients ask for the branch again, which may have moved.
 func (t *transfer) pin(location string) error {
 	var query []string
 	if t.r.Method == http.MethodGet {

@@ -15,12 +15,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// This file keeps a client from sewing two versions of a file into one.
+// This file keeps a client from joining parts of two versions of a file.
 //
-// Clients resume without a validator and check no hash, so a server whose answer
-// for a name can change has to remember what it has handed out. Any complete file
-// includes its last byte. It is therefore enough that, of two parts of different
-// versions, neither is a tail: a part that ends the file.
+// Clients resume without a validator and check no hash. So when the file behind a name can change, the server has to
+// remember which parts it has sent. A client cannot complete a file without a tail, a part that includes the last byte.
+// It is therefore enough never to send parts of two different versions if either of them is a tail.
 
 const (
 	// Memory is how long a client may keep a part and still be protected.
@@ -39,7 +38,8 @@ const (
 	Tail              // a range with the last byte, and without the first
 )
 
-// Ledger is a folder with a page for each name. It is safe for concurrent use.
+// Ledger records which parts have been sent. It is a folder with one file, a page, for each name. It is safe for
+// concurrent use.
 type Ledger struct {
 	dir string
 	now func() time.Time
@@ -99,7 +99,8 @@ func (l *Ledger) Admit(name, version string, part Part) (bool, error) {
 	return true, nil
 }
 
-// remembered allows for a time on a page being up to a renewal behind.
+// remembered reports whether a time on a page is recent enough to count. It allows for the time being up to one renewal
+// old.
 func remembered(now, then time.Time) bool { return now.Sub(then) < Memory+renewal }
 
 func read(path string) (page, error) {

@@ -18,7 +18,7 @@ const (
 	linger = 2 * time.Second
 	// headLinger is shorter, since a client that read a header may want no more.
 	headLinger = 100 * time.Millisecond
-	// maxRepairs bounds how often one response waits for its file to be mended.
+	// maxRepairs bounds how many times one response waits for its file to be repaired.
 	maxRepairs = 3
 	// stallTimeout frees the file of a client that has stopped reading.
 	stallTimeout = 10 * time.Minute
@@ -68,8 +68,8 @@ func (t *transfer) run() error {
 	return errcode.New(errcode.Disk, "the node's copy of %s keeps going bad; check its disk, and what else writes to it", t.entry.Path)
 }
 
-// attempt sends what is left. It fails with store.ErrChanged if the file has gone
-// bad, and a fresh loan will mend it.
+// attempt sends the rest of the response. It fails with storage.ErrChanged if the file has gone bad on disk, and
+// fetching it again will repair it.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
 	loan, leave := t.loans.join(loanName{t.listing.Locate(t.entry), t.token()}, t.borrow())
 	if t.readsHead() {
@@ -110,8 +110,8 @@ func (t *transfer) readsHead() bool {
 
 // obtain waits for a file from which the span may be sent.
 //
-// The first piece is the only one that can leave before the seal, so its hash is
-// the version in the ledger: no tail goes with a head that turned out wrong.
+// Only the first piece can be sent before the file is sealed, so its hash serves as the version in the ledger. If that
+// piece turns out to have been wrong, the ledger then keeps a client from completing the file with it.
 func (t *transfer) obtain(loan *share[storage.Excerpt], deadline <-chan time.Time) (storage.Excerpt, error) {
 	name := t.entry.Key.String()
 	if t.readsHead() {
@@ -145,7 +145,8 @@ func (t *transfer) obtain(loan *share[storage.Excerpt], deadline <-chan time.Tim
 	return loan.value, err
 }
 
-// askAgain restarts the client's clock. The count is for clients that look for loops.
+// askAgain redirects the client to the same file, which restarts its timeout. The address carries a count, for clients
+// that detect redirect loops.
 func (t *transfer) askAgain() {
 	query := t.r.URL.Query()
 	waits, _ := strconv.Atoi(query.Get("wait"))

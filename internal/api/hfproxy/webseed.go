@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
-// errNotSeeded is the same for what is private as for what is absent.
+// errNotSeeded is the answer both for a private file and for a missing one, so that callers cannot tell them apart.
 var errNotSeeded = refusal{status: http.StatusNotFound, message: "this node has no such public file; pull it or add it first"}
 
 // serveWebseed answers the paths that BEP 19 derives from a webseed's URL:

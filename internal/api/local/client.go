@@ -14,9 +14,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Client calls the node that owns a data folder. A call fails with a
-// *problem.Error if the node refuses it, and with ErrUnreachable if the node is
-// absent or goes away.
+// Client calls the node that owns a data folder. A call fails with an *errcode.Error if the node refuses it, and with
+// ErrUnreachable if the node is absent or goes away.
 type Client struct {
 	Data string
 }
@@ -185,7 +184,8 @@ func (c Client) ask(ctx context.Context, question request) (reply, error) {
 	return r, err
 }
 
-// tell leaves failures to next, since a node that hangs up usually says why.
+// tell sends a request. It ignores a failure, because a node that hangs up usually sends the reason first, and next
+// will return that.
 func (c *call) tell(r request, file *os.File) {
 	r.Version = version
 	if err := c.send(r, file); err != nil {

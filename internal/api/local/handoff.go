@@ -48,7 +48,7 @@ func (h *handoff) link(file *os.File) (string, error) {
 // close removes the links that the caller did not take.
 func (h *handoff) close() { removeHandoff(filepath.Join(h.data, h.name)) }
 
-// makeFolder sets the mode apart, so that the umask has no say.
+// makeFolder creates a folder and then sets its mode, so that the umask does not apply.
 func makeFolder(path string, mode os.FileMode) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !os.IsExist(err) {
 		return err
@@ -56,8 +56,8 @@ func makeFolder(path string, mode os.FileMode) error {
 	return os.Chmod(path, mode)
 }
 
-// removeHandoff never descends. A caller can move a folder in whose content only
-// the node could delete.
+// removeHandoff removes a handoff's entries, but does not descend into folders. A caller could otherwise move a folder
+// in, and have the node delete files that the caller may not.
 func removeHandoff(path string) {
 	_ = os.Chmod(path, 0o700)
 	entries, _ := os.ReadDir(path)

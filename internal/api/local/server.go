@@ -16,8 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Node is what the socket gives access to. Its methods wait out any failure
-// that may pass, until their context ends.
+// Node is what the socket gives access to. Its methods retry temporary failures until their context ends.
 type Node interface {
 	// Resolve pins a target to a listing that the token may see.
 	Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (l source.Listing, remembered bool, err error)
@@ -129,7 +128,7 @@ func (x *exchange) next(ctx context.Context) (received, error) {
 	}
 }
 
-// tell sends a reply whose loss needs no handling: read sees the caller leave.
+// tell sends a reply and ignores a failure, since read notices that the caller has left.
 func (x *exchange) tell(r reply) { _ = x.send(r, nil) }
 
 func (x *exchange) answer(ctx context.Context) error {

@@ -151,7 +151,7 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 		next.File.File = next.file
 		files, paths = append(files, *next.File), append(paths, next.File.Path)
 		if next.File.URL != "" && !x.fromOperator() {
-			// A URL has no digest, so the whole fleet would take this caller's word.
+			// A URL has no digest to check the file against, so the whole fleet would have to trust this caller.
 			return errcode.New(errcode.Denied, "only root and the daemon's own user may say what a URL holds; leave out --url")
 		}
 		if !readable(next.file) {

@@ -327,9 +327,8 @@ func (f parent) link(file *os.File, name string) error {
 	return f.root.Rename(temp, name)
 }
 
-// take moves a link that the file's owner made for us, and reports whether it did.
-// It declines one that we could not read, or could never remove from a folder
-// such as /tmp.
+// take renames the hard link that the node has made for us into place, and reports whether it did. It declines a link
+// that we could not read, or could never remove from a sticky folder such as /tmp.
 func (f parent) take(link string, file fs.FileInfo, name string) bool {
 	linked, err := os.Lstat(link)
 	if err != nil || !os.SameFile(linked, file) || unix.Access(link, unix.R_OK) != nil {

@@ -99,7 +99,8 @@ func walk(dir, rel string, step func(f parent, name string) (parent, error)) (pa
 	return f, nil
 }
 
-// makeAll makes the user's own path, in which symbolic links are their business.
+// makeAll creates the folder that the user named. Symbolic links in that path are the user's own choice, and are
+// followed.
 func makeAll(dir string) error {
 	parent := filepath.Dir(dir)
 	err := os.Mkdir(dir, 0o777)

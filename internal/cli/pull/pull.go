@@ -84,7 +84,7 @@ func New(request Request, observer Observer) *Pull {
 func (p *Pull) SetToken(token string) { p.request.Token = token }
 
 // Run carries the pull on through a node. If it fails with
-// control.ErrUnreachable, it may be called again, and goes on with the same commit.
+// local.ErrUnreachable, it may be called again, and goes on with the same commit.
 func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	for {
 		err := p.attempt(ctx, node)
@@ -101,7 +101,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 
 // resolve asks the node for the listing. The caller must close the result.
 func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, error) {
-	// The node trusts no listing of ours, so a pinned commit is resolved again.
+	// The node accepts no listing from a caller, so even a known commit has to be resolved again.
 	target := p.request.Target.Stating(p.request.SHA256)
 	if p.plan.Commit != "" {
 		target.Revision = p.plan.Commit
@@ -182,7 +182,8 @@ func (p *Pull) isPlaced(e source.Entry, private bool) (bool, error) {
 	}
 	root, id, stamped := findStamped(p.source(e, private), p.destination.contentDir(), p.destination.contentPath(e))
 	s := local.Sealed{Entry: e, ID: id, Root: root}
-	// A pull by identifier holds each file to the root in its listing, and leaves any doubt to the node.
+	// In a pull by identifier, each file must have the root that its listing gives. If that is in doubt, the node is
+	// asked for the file.
 	if !stamped || !e.Root.IsZero() && e.Root != root || p.request.checkDigest(s) != nil {
 		return false, nil
 	}
@@ -267,7 +268,7 @@ func (p *Pull) fetch(ctx context.Context, remote *local.Pull, want []int) error 
 			return p.place(ctx, s, file, remote.Listing.Private)
 		})
 	})
-	// A failed delivery hangs up, and so is the cause of any other error.
+	// A failed delivery closes the connection, so it is the cause of any other error.
 	if err := placing.Wait(); err != nil {
 		return err
 	}

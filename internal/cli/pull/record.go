@@ -75,7 +75,7 @@ func (r record) encode() []byte {
 	return packed.Bytes()
 }
 
-// decodeRecord believes nothing: anyone who can write to a folder can write its records.
+// decodeRecord validates everything, since anyone who can write to a folder can write its records.
 func decodeRecord(packed []byte) (r record, ok bool) {
 	if json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxRecord)).Decode(&r) != nil {
 		return record{}, false

@@ -69,8 +69,8 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 	defer cancel()
 	tree := sync.OnceValues(func() ([]source.Entry, error) { return c.tree(ctx, r, repo, name) })
 	if isObjectName(name) && (known == nil || known.Commit != name) {
-		// A commit's tree need not wait for the pin. A branch's must: the tree does
-		// not say which commit it is of, and the branch may move in between.
+		// If the revision is a commit, its tree is requested at once. For a branch that must wait until the commit is
+		// known, because the tree does not name its commit and the branch may move in between.
 		var early sync.WaitGroup
 		early.Go(func() { _, _ = tree() })
 		defer func() { cancel(); early.Wait() }()

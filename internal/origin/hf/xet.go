@@ -22,7 +22,7 @@ import (
 const (
 	// minXetFile leaves out the files for which Xet's requests would take longer than the bytes that it saves.
 	minXetFile = 1 << 20
-	// After a failure Xet is left alone, for a time that doubles from the one to the other.
+	// After a failure Xet is not used for a while. The pause starts at minXetPause, and doubles up to maxXetPause.
 	minXetPause, maxXetPause = 2 * time.Second, time.Hour
 	// xetSilence is how long a caller must have waited before it gave up, for that to count as a failure.
 	xetSilence = time.Second

@@ -12,7 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// Fail returns a problem about the request's subject.
+// Fail returns an error about the request's subject.
 func (r Request) Fail(kind errcode.Kind, format string, args ...any) *errcode.Error {
 	return errcode.New(kind, "%s: %s", r.Subject, fmt.Sprintf(format, args...))
 }
