@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -286,5 +287,19 @@ func TestTheStoresDigestCatchesDamage(t *testing.T) {
 	s.Serve(2)
 	for _, p := range s.pullEverywhere("s3://" + bucket + "/model.bin") {
 		p.ends(0, want)
+	}
+}
+
+// An object with a digest has the same kind of key as a file of the hub.
+func TestAStoreThatWorksIsNotTakenForTheHub(t *testing.T) {
+	s := startStore(cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "a.bin", Size: 100}}}))
+	want := files{"model.bin": s.put("model.bin", 24*mib, withDigest)}
+	n := s.Serve(1)[0]
+	s.Inject(hub.Fault{Kind: hub.Outage})
+	s.pull(n.User, n, "org/model", "--timeout", "8s").ends(timedOut, nil)
+	s.limit.SetLimit(8 * mib)
+	output := s.pull(s.as(n.User, "root"), n, "s3://"+bucket+"/model.bin").ends(0, want)
+	if strings.Contains(output, "little or nothing") {
+		t.Errorf("the hub's outage was blamed on the store:\n%s", output)
 	}
 }
