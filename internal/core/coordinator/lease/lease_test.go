@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -248,6 +249,35 @@ func TestTheTinyFilesOfAReleaseDependOnOneFetcher(t *testing.T) {
 		}
 	}
 	if !slices.Equal(tiny, []int{5}) {
+		t.Errorf("the fetchers of five tiny files have %v of them", tiny)
+	}
+}
+
+// In a site that has just started, no uplink is proven, and the tiny files wait for their turn.
+func TestTinyFilesDependOnOneFetcherAmongUnprovenMembers(t *testing.T) {
+	s := newSite(20)
+	s.want(key, s.members...)
+	for n := range 5 {
+		tiny := wiretest.Key(1, 1)
+		tiny.Size -= int64(n)
+		s.want(tiny, s.members...)
+	}
+	fetched := map[*member]int{}
+	for range 20 * time.Second / tick {
+		s.plan()
+		s.now = s.now.Add(tick)
+		for _, m := range s.members {
+			for _, l := range m.leases {
+				if l.Key != key {
+					fetched[m]++
+				}
+				s.work(m, l)
+			}
+			m.leases = nil
+		}
+		s.trade()
+	}
+	if tiny := slices.Collect(maps.Values(fetched)); !slices.Equal(tiny, []int{5}) {
 		t.Errorf("the fetchers of five tiny files have %v of them", tiny)
 	}
 }
