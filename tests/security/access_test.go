@@ -292,7 +292,7 @@ func TestAnOlderDataFolderKeepsItsFilesPrivate(t *testing.T) {
 	}
 }
 
-func TestATrueMirrorCostsTheSiteOnePiece(t *testing.T) {
+func TestATrueMirrorCostsTheSiteOneSample(t *testing.T) {
 	mirror := listsShardOf(gated, "fan/mirror", shard)
 	c := cluster.New(t, 0, gated, mirror)
 	nodes := c.Serve(5)
