@@ -20,6 +20,9 @@ type input struct {
 	layout manifest.Layout
 	// file is open from before the first chunk is sent until the last is in.
 	file *os.File
+	// doubtful is set if the file's change time has moved, but not its size or modification time. It may only have got a
+	// new link or mode, or a writer may have put the modification time back.
+	doubtful bool
 
 	// Only the collector touches these: the hashes of the finished pieces, and of
 	// the chunks after them.
@@ -74,10 +77,17 @@ func (in *input) finish() error {
 	defer in.close()
 	// Reading on also catches files that misreport their size, as those in /proc do.
 	surplus, _ := in.file.ReadAt(make([]byte, 1), in.Size)
-	if now, err := examine(in.Location, in.Path); err != nil || now != in.Entry || surplus > 0 {
+	if now, err := examine(in.Location, in.Path); err != nil || !in.compare(now) || surplus > 0 {
 		return refuse(in.Location, ErrChanged)
 	}
 	return nil
+}
+
+// compare reports whether the file may still have the content that it had when it was examined. If only reading it
+// again can tell, compare marks it as doubtful.
+func (in *input) compare(now Entry) bool {
+	in.doubtful = in.doubtful || now.changed != in.changed
+	return in.looksLike(now)
 }
 
 func (in *input) close() {

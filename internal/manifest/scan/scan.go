@@ -1,5 +1,5 @@
-// Package scan derives the manifest of a local file or folder. It reads every
-// byte once, hashes on all cores, and uses a fixed amount of memory for data.
+// Package scan derives the manifest of a local file or folder. It hashes on all cores, and uses a fixed amount
+// of memory for data. It reads every byte once, unless a file's change time moves during the scan.
 package scan
 
 import (
@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
@@ -47,6 +48,9 @@ func File(ctx context.Context, path string, opts Options) (manifest.File, error)
 	if err := hashAll(ctx, []*input{file}, whole, opts); err != nil {
 		return manifest.File{}, err
 	}
+	if err := recheck(ctx, []*input{file}, opts); err != nil {
+		return manifest.File{}, err
+	}
 	return manifest.NewFile(entry.Size, manifest.Hash(whole.Sum(nil)), file.pieces)
 }
 
@@ -65,7 +69,10 @@ func Release(ctx context.Context, folder string, opts Options) (manifest.Release
 	if err := hashAll(ctx, inputs, io.Discard, opts); err != nil {
 		return manifest.Release{}, err
 	}
-	if err := checkUnchanged(ctx, folder, entries); err != nil {
+	if err := checkUnchanged(ctx, folder, inputs); err != nil {
+		return manifest.Release{}, err
+	}
+	if err := recheck(ctx, inputs, opts); err != nil {
 		return manifest.Release{}, err
 	}
 	files := make([]manifest.ReleaseFile, len(inputs))
@@ -76,6 +83,30 @@ func Release(ctx context.Context, folder string, opts Options) (manifest.Release
 		}
 	}
 	return manifest.NewRelease(files)
+}
+
+// recheck hashes the doubtful inputs a second time, and fails unless the hashes are the same. Two readings that agree
+// show what a file held between them, whatever its change time does meanwhile.
+func recheck(ctx context.Context, inputs []*input, opts Options) error {
+	var first, second []*input
+	for _, in := range inputs {
+		if in.doubtful {
+			first = append(first, in)
+			second = append(second, newInput(in.Entry, in.layout))
+		}
+	}
+	if len(first) == 0 {
+		return nil
+	}
+	if err := hashAll(ctx, second, io.Discard, Options{Workers: opts.Workers}); err != nil {
+		return err
+	}
+	for i, in := range first {
+		if !slices.Equal(in.pieces, second[i].pieces) {
+			return refuse(in.Location, ErrChanged)
+		}
+	}
+	return nil
 }
 
 // Torrent returns the manifest that is encoded in a file.

@@ -140,6 +140,40 @@ func TestAFileThatChangesIsRefused(t *testing.T) {
 	}
 }
 
+func TestANewLinkIsNotAChange(t *testing.T) {
+	for _, target := range []string{"shard", "."} {
+		folder := t.TempDir()
+		path := filepath.Join(folder, "shard")
+		create(t, path, largeSize)
+		want, err := Path(t.Context(), filepath.Join(folder, target), Options{})
+		must(t, err)
+		awaitTick(t)
+		link := func() { must(t, os.Link(path, filepath.Join(t.TempDir(), "link"))) }
+		got, err := Path(t.Context(), filepath.Join(folder, target), meddle(link))
+		must(t, err)
+		if got.ID() != want.ID() {
+			t.Errorf("%s: got %v, want %v", target, got.ID(), want.ID())
+		}
+	}
+}
+
+func TestANewLinkDoesNotHideAWrite(t *testing.T) {
+	folder := t.TempDir()
+	first := filepath.Join(folder, "first")
+	create(t, first, 3)
+	create(t, filepath.Join(folder, "last"), 1)
+	then := time.Unix(1e9, 0)
+	must(t, os.Chtimes(first, then, then))
+	awaitTick(t)
+	_, err := Release(t.Context(), folder, Options{Progress: func(done, total int64) {
+		if done == total {
+			must(t, errors.Join(overwrite(first, 0), os.Chtimes(first, then, then)))
+			must(t, os.Link(first, filepath.Join(t.TempDir(), "link")))
+		}
+	}})
+	wantChanged(t, err, first)
+}
+
 func TestAFolderThatChangesIsRefused(t *testing.T) {
 	for name, change := range map[string]func(path string) error{
 		"a": func(path string) error { return overwrite(path, 1) },

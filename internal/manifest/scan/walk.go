@@ -22,6 +22,12 @@ type Entry struct {
 	modified, changed int64
 }
 
+// looksLike reports whether two entries are the same, apart from their change times.
+func (e Entry) looksLike(other Entry) bool {
+	other.changed = e.changed
+	return e == other
+}
+
 // Walk returns the files of the release in a folder, in the order of
 // manifest.ComparePaths. It opens none of them.
 func Walk(ctx context.Context, folder string) ([]Entry, error) {
@@ -87,12 +93,12 @@ func examine(location, path string) (Entry, error) {
 }
 
 // checkUnchanged walks the folder again, and names the first file that differs.
-func checkUnchanged(ctx context.Context, folder string, before []Entry) error {
+func checkUnchanged(ctx context.Context, folder string, before []*input) error {
 	after, err := Walk(ctx, folder)
 	if err != nil {
 		return err
 	}
-	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
+	for len(before) > 0 && len(after) > 0 && before[0].compare(after[0]) {
 		before, after = before[1:], after[1:]
 	}
 	switch {
