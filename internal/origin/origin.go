@@ -5,9 +5,9 @@
 //	httpfile  a file on any HTTP server, presigned or not
 //	s3        objects in an S3 bucket
 //
-// A new kind takes a folder beside those, a [source.OriginKind] with the spelling of its targets, an entry in the
-// table in [New], and a case in [Credential] that finds the user's token. The folder httpclient has the HTTP that
-// they share.
+// The folder httpclient has the HTTP code that they share. A new kind needs a folder beside those, a
+// [source.OriginKind], a case in [source.ParseTarget], an entry in the table in [New], and a case in [Credential] that
+// finds the user's token. The steps are in docs/design/architecture.md.
 //
 // The hub has a second way to read a range, in fewer bytes: see [hf.Client.OpenXet].
 //
@@ -49,8 +49,9 @@ type Origin interface {
 	// errcode.Unranged.
 	Open(ctx context.Context, loc source.Location, token string, offset, length int64) (io.ReadCloser, error)
 
-	// Owner names who is answerable for a target's files. Files that one owner keeps private are given to the callers of
-	// another only on proof. Except on the hub it is an HTTP URL, by whose server the operator allows the target.
+	// Owner names the place whose permissions apply to a target's files, such as a repository or a bucket. A file that is
+	// private to one owner is given to a caller of another only on proof that the second owner has it too. For every kind
+	// but the hub it must be an HTTP URL, because its server is checked against the origins that the operator allows.
 	Owner(target source.Target, token string) string
 }
 

@@ -1,5 +1,6 @@
 // Package source names content before its manifest exists: the target that a user asks for, the listing of files that
-// the origin returns, and the key by which nodes identify each file.
+// the origin returns, and the key by which nodes identify each file. An [OriginKind] says which kind of server
+// a name belongs to.
 package source
 
 import (

@@ -6,6 +6,9 @@
 // coordinator is lost they all turn to the first node in line that answers. There is no vote. Several coordinators
 // may exist for a while, but at most one of them has a quorum, and the smaller one yields when two meet.
 //
+// When a coordinator freezes or dies, its members notice the silence (follower.go, with the timeouts in tuning.go), and
+// call the nodes in the line of succession (line.go) until one answers (search.go).
+//
 // Every node runs an [Election], and the coordinator's election also has a [Roster]. These files hold the rules that
 // keep two coordinators from fetching the same piece:
 //
