@@ -99,8 +99,8 @@ func runDemo(ctx context.Context, kettle string, overrides []string, keys io.Rea
 	}
 	_, err = fmt.Fprintf(stdout, `
 %d nodes have the release, and the lab's own hashes match the hub's.
-Waits         %.1f s at most, and none over %.2f times the least its link allows.
-Origin bytes  %.2f copies in the costliest site; without Kettle, one for each node.
+Waits         %.1f s at most, and within %.2f times what the links allow.
+Origin bytes  %.2f copies a site at most; without Kettle, one for each node.
 
 Next: go run ./cmd/kettle-lab run scenarios/faults/kill-coordinator.toml
 `, r.All.Pulls-r.All.Unfinished, r.All.Seconds.Worst, r.All.OverFloor.Worst, r.WorstOrigin)

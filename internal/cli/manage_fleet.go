@@ -180,6 +180,9 @@ func describeFleetRemoval(b *strings.Builder, machines []fleet.Machine, dryRun b
 	add := func(a, b inventory.Count) inventory.Count {
 		return inventory.Count{Files: a.Files + b.Files, Bytes: a.Bytes + b.Bytes}
 	}
+	if len(machines) == 0 { // Every machine has failed, and the caller says why.
+		return
+	}
 	sum := inventory.Report{Spared: map[inventory.Reason]inventory.Count{}}
 	had := 0
 	for _, m := range machines {

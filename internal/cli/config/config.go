@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -104,6 +105,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.BoolVar(&s.NoLending, "no-lending", false, "do not fetch for other sites what this site has not asked for; give every node the same")
 	s.HelperCache = DefaultHelperCache
 	f.Var(&s.HelperCache, "helper-cache", "most memory for pieces that this node fetches only for others; 0 keeps it from doing so")
+	f.Lookup("helper-cache").DefValue = humanize.IBytes(DefaultHelperCache)
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
 	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
 	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")

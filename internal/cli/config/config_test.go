@@ -16,6 +16,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
+// TestMain removes the settings of whoever runs the tests from the environment.
+func TestMain(m *testing.M) {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "KETTLE_") || name == "HF_ENDPOINT" {
+			_ = os.Unsetenv(name) // The name is valid.
+		}
+	}
+	m.Run()
+}
+
 func load(t *testing.T, file string, args ...string) (Settings, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "kettle.toml")

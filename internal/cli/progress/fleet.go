@@ -127,8 +127,12 @@ func (v *Fleet) Ended(st prefetch.Status) {
 	defer v.mu.Unlock()
 	text := strings.Join(unfinished(st), "\n")
 	if st.Complete() {
+		sites := 0
+		for _, site := range st.Sites {
+			sites += min(site.Machines, 1) // A site is asked even if none of its machines is selected.
+		}
 		text = fmt.Sprintf("Verified on %s in %s, in %s.", english.Plural(st.Machines, "machine", ""),
-			english.Plural(len(st.Sites), "site", ""), st.Elapsed.Round(100*time.Millisecond))
+			english.Plural(sites, "site", ""), st.Elapsed.Round(100*time.Millisecond))
 	}
 	v.say("end", fields{
 		"commit": v.commit, "complete": st.Complete(), "seconds": st.Elapsed.Seconds(),

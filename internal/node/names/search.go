@@ -36,7 +36,8 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 		return manifest.Hash{}, ctx.Err()
 	case len(found.IDs) == 0:
 		return manifest.Hash{}, notFound(errcode.New(errcode.FileNotFound,
-			"no node knows an identifier that starts with %s; `kettle ls` shows what a machine has", prefix), found.Unanswered)
+			"no node knows an identifier that starts with %s; `kettle ls` shows what a machine has, and a commit is "+
+				"named as ORG/NAME@COMMIT", prefix), found.Unanswered)
 	case len(found.IDs) > 1:
 		return manifest.Hash{}, errcode.New(errcode.Invalid,
 			"both %s and %s start with %s; give more digits", found.IDs[0], found.IDs[1], prefix)
@@ -51,7 +52,8 @@ func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reas
 		if files != nil {
 			return files, nil
 		}
-		waiting(fmt.Sprintf("no machine that has %s answers; start one of them, or publish the same files again", b))
+		waiting(fmt.Sprintf("no machine that has %s answers; start one of them, check that this site's --remote names "+
+			"theirs, or publish the same files again", b))
 		if !pause(ctx, pollPause, nil) {
 			return nil, ctx.Err()
 		}

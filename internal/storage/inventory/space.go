@@ -109,7 +109,7 @@ func (s Space) Obstacles(name func(uid int) string) string {
 		parts = append(parts, part)
 	}
 	add(s.Pinned, "pinned", "", nil)
-	add(s.Published, "published", "", nil)
+	add(s.Published, "of published releases", "", nil)
 	add(s.Held, "held", "by", s.Holders)
 	add(s.InUse, "in use", "", nil)
 	add(s.Delivered, "shared with delivered copies", "of", s.Recipients)
