@@ -40,3 +40,10 @@ coordinator or replica, several times over.
 
 Real processes agree. Three runs of `cold-60-random-faults`, on a machine that other work kept about half busy, took 1.06, 1.15 and
 1.12 times the floor, with at most 1.01 times the bytes. The three in the benchmarks before this change took 1.18, 1.25 and 1.18.
+
+## A file that lost its slack at the first boot
+
+A fault test then hung for a minute, once, on a loaded machine. A throttled fetcher's lease could not be revoked, because the file had no slack
+left although nothing had been fetched twice. The pulls had arrived before every member had reported, so the coordinator had leased the end of the
+file. When the last report came it found pieces in the site and no copy of the budget, and charged the file for everything that an earlier
+coordinator might have spent. Pieces at the file's end no longer count for that. Before the change 4 of 40 runs took over 20 s; after it the worst took 11.5 s.

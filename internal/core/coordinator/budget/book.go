@@ -124,11 +124,12 @@ func (b *Book) Disinherit() {
 // Reconstruct estimates the slack that was spent, when every member has reported and none had the latest copy of the
 // budget. Each fetcher keeps a receipt of what had been spent when it got its lease, and a file is charged the highest
 // of them. The fetcher with the latest receipt may be dead, so an unfinished file keeps only unknownBudgetSlack.
+// That does not apply if the site has only the file's end, which this coordinator may itself have leased while it waited.
 func (b *Book) Reconstruct() {
 	for _, key := range b.tracker.Keys() {
 		f := b.tracker.File(key)
 		var lost int64
-		if tally := f.Tally(); tally.Paid.Any() && len(tally.Sealed) == 0 {
+		if tally := f.Tally(); tally.Paid.DifferenceCardinality(endOf(f)) > 0 && len(tally.Sealed) == 0 {
 			lost = Slack(key.Size) - unknownBudgetSlack(key.Size)
 		}
 		for _, h := range f.Holdings {

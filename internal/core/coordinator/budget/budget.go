@@ -95,8 +95,12 @@ func (b Budget) Permitted(pieces *bitset.BitSet) *bitset.BitSet {
 	if !b.unknown {
 		return pieces
 	}
-	size := b.file.Key.Size
-	layout := b.file.Layout
-	first := int((size - unknownBudgetSlack(size) + layout.PieceLength - 1) / layout.PieceLength)
-	return pieces.Intersection(b.file.Run(first, layout.Pieces()-first))
+	return pieces.Intersection(endOf(b.file))
+}
+
+// endOf returns the pieces of a file that may be leased while the budget is unknown.
+func endOf(f *availability.File) *bitset.BitSet {
+	size := f.Key.Size
+	first := int((size - unknownBudgetSlack(size) + f.Layout.PieceLength - 1) / f.Layout.PieceLength)
+	return f.Run(first, f.Layout.Pieces()-first)
 }

@@ -89,6 +89,7 @@ func TestLostAccountsAreReconstructed(t *testing.T) {
 		receipt, left int64
 	}{
 		"not begun":                 {wire.Holding{Key: key, State: wire.Partial}, 0, 25},
+		"only its end has come":     {wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(wiretest.Run(key, 96, 100))}, 0, 25},
 		"sealed":                    {wire.Holding{Key: key, State: wire.Sealed}, 0, 25},
 		"sealed, with a receipt":    {wire.Holding{Key: key, State: wire.Sealed}, 10, 15},
 		"under way":                 {half(), 10, 4},
