@@ -199,7 +199,8 @@ func TestAPrivateBaseRevealsNothingToOthers(t *testing.T) {
 
 func TestANeighbourOnAThinLinkSendsDeltas(t *testing.T) {
 	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: filesOf(first)}, hub.Repo{Name: "org/next", Files: filesOf(step)})
-	s := pair{Cluster: c, far: c.Me().Serve("--upload-rate", "8MiB"), near: c.Me().Serve()}
+	// A sender codes only if that is quicker than its link, so the link is slower than a coder under the race detector.
+	s := pair{Cluster: c, far: c.Me().Serve("--upload-rate", "2MiB"), near: c.Me().Serve()}
 	c.Settle()
 	s.wantRatio("the first checkpoint", s.pull("org/model"), 1)
 	// The sender takes a few frames to find that its link is slow.
