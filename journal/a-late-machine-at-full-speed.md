@@ -88,3 +88,22 @@ and leases handle already. So the limit is on reads, from peers and from the ori
 that writes to the disk. The likely reasons are that the kernel's own threads do much of the writing back, and that
 `mq-deadline` ignores levels within a class. Beside a job that fills every core, it slows a pull to 40 MB/s: the node gets a
 tenth of one core, and the governor sees no reason to add another. `download-rate` helped the first job, and kept the pull going beside the second.
+
+That crawl had two causes, and curing either alone left most of it. The governor adds cores when the process uses the ones
+that it has, which a thread of low priority on a busy machine never does. And at niceness 10, every step that runs on one
+thread gets a tenth of a core, however many threads there are. These are pulls of 1 GiB with `--neighbour cpu`, on 32 cores
+that other work was loading too, so only the ratios mean much:
+
+| With `background` | Pull, s | CPU job's speed |
+|---|---|---|
+| As it was: niceness 10 | 11.9 17.7 15.1 13.0 10.5 | 0.96 to 1.28 |
+| Counting the time that threads wait for a core as use | 11.4 8.9 | 0.79 to 1.05 |
+| Every core unless idle | 10.7 6.8 7.8 | 0.88 to 1.02 |
+| Niceness 5 | 6.9 8.1 6.4 | 0.98 to 1.11 |
+| **Every core unless idle, and niceness 5** | 4.0 3.7 5.0 5.1 4.2 3.9 | 0.82 to 1.02 |
+| Without `background` | 1.9 2.9 | 0.98 to 1.00 |
+
+We first guessed that the governor was the whole cause, and that the waits in `/proc/self/task/*/schedstat` would show it
+the real demand. That gained little, and was not committed. The design that we kept takes the same CPU time from the job, in
+a shorter while. It costs about a tenth more CPU at a steady 50 MB/s on a machine with no such job, and 50 MiB more memory at
+full speed. The benchmark page's row for `background` is from before this change.

@@ -43,7 +43,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 		DeadAfter: s.DeadAfter, SplitWait: time.Duration(s.SplitWait), RestartGrace: s.RestartGrace,
 		Quota: int64(s.Quota), KeepFree: int64(s.KeepFree), UploadRate: int64(s.UploadRate), OriginRate: int64(s.OriginRate),
 		DownloadRate:    int64(s.DownloadRate),
-		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor().Adjust,
+		BootstrapExpect: s.BootstrapExpect, Version: version(), Log: log, Pulse: cpu.NewGovernor(s.Background).Adjust,
 	}, nil
 }
 

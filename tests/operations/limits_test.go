@@ -210,7 +210,7 @@ func TestBackgroundLowersEveryThread(t *testing.T) {
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(filepath.Base(thread))
 		// The system call gives 20 less the niceness.
-		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority < 10 {
+		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority < 5 {
 			t.Errorf("thread %d has niceness %d", id, 20-priority)
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	crowd = 32
 	// A node that fills more than a few cores is copying at full speed, and gets more in larger steps.
 	few = 4
+	// A process that uses less than this part of one core is idle. It is well below what niceness leaves to one thread.
+	idle = 0.03
 	// At full speed a heap of a few megabytes is collected dozens of times a second, and each time
 	// every core stops. A ballast lets this much more garbage gather, whatever the heap's size.
 	ballastLength = 32 << 20
@@ -34,18 +36,23 @@ const (
 
 // Governor sets GOMAXPROCS, up to what it was at the start.
 type Governor struct {
-	most, now int
-	measured  time.Time
-	used      time.Duration
-	needed    time.Time // when the cores were last more than quiet
-	ballast   []byte    // never touched; see ballastLength
+	background bool // see NewGovernor
+	most, now  int
+	measured   time.Time
+	used       time.Duration
+	needed     time.Time // when the cores were last more than quiet
+	ballast    []byte    // never touched; see ballastLength
 }
 
 // NewGovernor takes charge of the process's GOMAXPROCS and timer slack. Call it
 // before the process does any work.
-func NewGovernor() *Governor {
+//
+// Background says that the process runs at a low priority; see [LowerPriority]. On a busy machine each of its threads
+// then gets a small part of a core however much work waits, so use says nothing about how many cores are needed. Such a
+// process gets all of them whenever it is not idle.
+func NewGovernor(background bool) *Governor {
 	loosenTimers()
-	g := &Governor{most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
+	g := &Governor{background: background, most: runtime.GOMAXPROCS(1), now: 1, measured: time.Now()}
 	g.used = used()
 	return g
 }
@@ -79,6 +86,9 @@ func (g *Governor) Adjust(now time.Time) {
 // and the number of goroutines that wait for one.
 func (g *Governor) fit(now time.Time, share float64, waiting int) int {
 	switch {
+	case g.background && share*float64(g.now) > idle:
+		g.needed = now
+		return g.most
 	case share > min(busy, 1-spare/float64(g.now)) || waiting > crowd*g.now:
 		g.needed = now
 		if g.now < few {

@@ -46,3 +46,18 @@ func TestCoresThatSufficeAreNotAddedTo(t *testing.T) {
 		t.Errorf("a demand of 3 cores got %d, want 4", g.now)
 	}
 }
+
+func TestALowPriorityProcessGetsEveryCoreOnABusyMachine(t *testing.T) {
+	g := &Governor{background: true, most: 32, now: 1}
+	now := time.Unix(0, 0)
+	if counts := settle(g, &now, 0.005); counts != nil {
+		t.Errorf("an idle process changed its cores: %v", counts)
+	}
+	// Its one thread has work all the time, but other jobs leave it a tenth of a core.
+	if counts := settle(g, &now, 0.1); len(counts) != 1 || g.now != 32 {
+		t.Errorf("a starved process went through %v cores, want 32 at once and for good", counts)
+	}
+	if settle(g, &now, 0.005); g.now != 1 {
+		t.Errorf("idle again, the process kept %d cores", g.now)
+	}
+}
