@@ -133,6 +133,17 @@ func (c *caller) closed(link wire.Link) {
 	}
 }
 
+// dropIdle closes the connections that have no call under way.
+func (c *caller) dropIdle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.byLink {
+		if len(conn.pending) == 0 {
+			c.drop(conn)
+		}
+	}
+}
+
 func (c *caller) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -195,6 +195,9 @@ func (s *Service) follow() {
 		}
 	}
 	s.greet()
+	if !s.inUse() { // When a large site starts, these links would double the registrar's memory.
+		s.calls.dropIdle()
+	}
 	for pause(s.ctx, s.tick(pollPause), s.wake) {
 		s.mu.Lock()
 		forgotten := time.Since(s.polled) > unpolledTime
