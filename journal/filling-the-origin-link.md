@@ -78,3 +78,12 @@ not 15%. Five small runs then stayed at 10 leases, and six of `site-1000` gave 1
 That threshold had a price, which I had not looked for. `narrow-hub` needs 25 leases, so its step from 16 to 32 gains about 1.5 times at best. It now failed,
 the site fell back to 20, and the row went from 1.11 times the floor to 1.36, behind the baseline. All or nothing was the mistake: a step that gains 1.4 times
 shows that the link fills at about 1.4 times the slots, so that many are now kept. Three alternating runs gave 1.30, 1.28 and 1.30 before, and 1.13, 1.13 and 1.11 after.
+
+## Leases that end together (2027-01-05)
+
+With 1,000 daemons on 16 cores, a release took 1.15 and 1.30 times its floor, where the code before [upload slots](upload-slots.md) took 1.06.
+The hub's log showed the link idle for up to two seconds at a time. I first blamed changes of replica, and a trace showed none. A dozen leases that
+start together end together. Their pieces then keep every process busy at once, the coordinator runs late, and it grants the next dozen together again.
+
+Once a route has found its rate, leases are now granted at no more than twice that rate. The same run then took 1.09 and 1.13, and `narrow-hub` and
+`line-rate-far-hub` did not move. The rest is processor time, of which this run now takes 15% to 22% more than it did.

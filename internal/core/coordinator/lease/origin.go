@@ -17,6 +17,9 @@ func (p *plan) grantOrigin() {
 	slots := float64(p.origin.Slots())
 	for {
 		load, laggards := p.originLoad()
+		if load >= 2 && !p.origin.Spaced(p.now) {
+			return
+		}
 		o := p.bestOffer(needs, load >= slots)
 		if o == nil || load >= 2*slots || !p.throttle(o) {
 			if load < slots {
@@ -39,6 +42,7 @@ func (p *plan) grantOrigin() {
 		}
 		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
+		p.origin.Granted(p.now, o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 	}
 }

@@ -43,6 +43,9 @@ type Route struct {
 	epoch     epochSums
 	before    trial // zero unless more slots are on trial
 	restUntil time.Time
+
+	// spacedUntil is how far ahead the leases granted so far have booked the link; see Spaced.
+	spacedUntil time.Time
 }
 
 // Epoch numbers a period of measurement, during which the number of slots stayed the same and there was enough work to
@@ -225,4 +228,23 @@ func (r *Route) Idle() {
 	r.slots = MinSlots
 	r.before = trial{}
 	r.restUntil = time.Time{}
+}
+
+// Spaced reports whether enough time has passed since the last leases to grant another.
+//
+// Leases that start together share the link, and so end together. The site then has all their pieces to spread at
+// once, which delays the coordinator, so the link idles and the next leases start together again. They are therefore
+// granted at no more than twice the link's rate. That does not apply while the route is still finding the rate.
+func (r *Route) Spaced(now time.Time) bool { return r.opening() || !now.Before(r.spacedUntil) }
+
+// Granted notes a lease of so many bytes, for Spaced.
+func (r *Route) Granted(now time.Time, bytes int64) {
+	// credit lets one round make up for the time since the last.
+	const credit = 150 * time.Millisecond
+	if earliest := now.Add(-credit); r.spacedUntil.Before(earliest) || r.opening() {
+		r.spacedUntil = earliest
+	}
+	if throughput := r.Throughput(); throughput > 0 {
+		r.spacedUntil = r.spacedUntil.Add(min(runTime, time.Duration(float64(bytes)/float64(2*throughput)*float64(time.Second))))
+	}
 }
