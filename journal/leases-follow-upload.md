@@ -48,3 +48,6 @@ froze one node at 600 moments, 5 ms apart. These are the runs in which the other
 | A fetcher | 80 ms | 29 | 17 |
 
 The files now share the origin link with other leases, which takes about as long as waiting for the mesh did.
+
+Fetching them later also exposed them to faults that strike in mid-release. In a fault test, a disk filled up between the request for a
+`config.json` and its write, which cost a second copy. A file of one piece now has its space allocated when it is opened.

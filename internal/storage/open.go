@@ -137,6 +137,10 @@ func (f *File) openFiles() (err error) {
 		f.data, err = s.fs.Open(f.Path(), vfs.Read)
 	} else if f.data, err = s.fs.Open(s.path(f.key, partSuffix), vfs.Guard); err == nil {
 		err = f.data.Truncate(f.key.Size) // sparse, so instant
+		if err == nil && f.layout.Pieces() == 1 {
+			// If this write found the disk full, the whole file would have to come from the origin again.
+			vfs.Reserve(f.data, f.key.Size)
+		}
 	}
 	if err == nil {
 		f.stamp, err = f.data.Stat()

@@ -34,3 +34,6 @@ func removeACL(*os.File) error { return nil }
 func addToACL(*os.File, ...int) error { return errors.ErrUnsupported }
 
 func setFolderACL(string, int) error { return errors.ErrUnsupported }
+
+// Reserve does nothing here.
+func Reserve(File, int64) {}

@@ -46,3 +46,10 @@ func (f osFile) StartSync() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYN
 func (f osFile) Evict() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctim.Unix()) }
+
+// Reserve allocates the first bytes of a file on its disk, if the filesystem can, so that writing them needs no more space.
+func Reserve(f File, size int64) {
+	if file, ok := f.(osFile); ok {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+	}
+}

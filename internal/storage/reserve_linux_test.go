@@ -1,0 +1,24 @@
+package storage
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+func TestAFileOfOnePieceHasItsSpaceBeforeItIsFetched(t *testing.T) {
+	store, err := Open(vfs.OS{}, t.TempDir())
+	check(t, err)
+	defer store.Close()
+	key := newSample(100_000).key
+	f, err := store.Open(t.Context(), key)
+	check(t, err)
+	defer f.Close()
+	info, err := os.Stat(store.path(key, partSuffix))
+	check(t, err)
+	if allocated := info.Sys().(*syscall.Stat_t).Blocks * 512; allocated < key.Size {
+		t.Errorf("%d of its %d bytes are allocated", allocated, key.Size)
+	}
+}
