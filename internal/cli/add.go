@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 type addOptions struct {
@@ -58,7 +59,19 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 		return err
 	}
 	defer cancel()
-	files, folder, err := openAdditions(ctx, path, opts.url)
+	entries, folder, err := listAdditions(ctx, path)
+	if err != nil {
+		return err
+	}
+	if opts.url != "" {
+		if folder {
+			return errcode.New(errcode.Invalid, "--url names one file, but %s is a folder", path)
+		}
+		if opts.url, err = source.NormalizeURL(opts.url); err != nil {
+			return err
+		}
+	}
+	files, err := openAdditions(entries)
 	defer func() {
 		for _, f := range files {
 			_ = f.File.Close()
@@ -68,7 +81,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 		return err
 	}
 	for i := range files {
-		files[i].Private = opts.private
+		files[i].URL, files[i].Private = opts.url, opts.private
 	}
 
 	display := progress.ForPeople(cmd.ErrOrStderr())
@@ -85,29 +98,16 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	return err
 }
 
-// openAdditions opens a file, or a folder's files, with the user's permissions.
-// The caller closes the files that it returns, even with an error.
-func openAdditions(ctx context.Context, path, url string) (files []local.Addition, folder bool, err error) {
-	entries, folder, err := listAdditions(ctx, path)
-	if err != nil {
-		return nil, false, err
-	}
-	if url != "" {
-		if folder {
-			return nil, false, errcode.New(errcode.Invalid, "--url names one file, but %s is a folder", path)
-		}
-		if url, err = source.NormalizeURL(url); err != nil {
-			return nil, false, err
-		}
-	}
+// openAdditions opens files with the user's permissions. The caller closes those that it returns, even with an error.
+func openAdditions(entries []scan.Entry) (files []local.Addition, _ error) {
 	for _, e := range entries {
-		file, err := os.Open(e.Location)
+		file, err := vfs.OpenTrusted(e.Location)
 		if err != nil {
-			return files, folder, errcode.New(errcode.Disk, "%v", err)
+			return files, err
 		}
-		files = append(files, local.Addition{Path: e.Path, URL: url, File: file})
+		files = append(files, local.Addition{Path: e.Path, File: file})
 	}
-	return files, folder, nil
+	return files, nil
 }
 
 func listAdditions(ctx context.Context, path string) (entries []scan.Entry, folder bool, _ error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/user"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest/scan"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -23,7 +25,7 @@ Only root, the daemon's own user and the users in "kettle serve --publisher" may
 run this.
 `
 
-// publishOptions are the options of publish and unpublish.
+// publishOptions are the options of publish, unpublish and drain.
 type publishOptions struct {
 	timeout time.Duration
 	json    bool
@@ -76,12 +78,38 @@ to eviction, and delivered copies stay. The tag can never name other content.
 	return cmd
 }
 
+func newDrainCommand() *cobra.Command {
+	var opts publishOptions
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "drain",
+		Short: "Hand this machine's published releases to others, before it is retired",
+		Long: `Have two other machines keep each published release that depends on this one.
+Exit 0 means that this machine may be switched off and wiped. If too few others
+answer, the command waits and says so. It is safe to run on many machines at once.
+
+The machine goes on pulling and serving. It keeps and publishes no release from
+now on, even after a restart, until "kettle drain --undo". Only root and the
+daemon's own user may run this.
+` + exitHelp,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runDrain(cmd, opts, undo) },
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "let this machine keep published releases again")
+	opts.addFlags(cmd)
+	return cmd
+}
+
 func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) error {
 	target, err := source.ParsePublished(name)
 	if err != nil {
 		return err
 	}
-	files, folder, err := openAdditions(cmd.Context(), path, "")
+	entries, folder, err := listAdditions(cmd.Context(), path)
+	if err != nil {
+		return err
+	}
+	files, err := openAdditions(entries)
 	defer func() {
 		for _, f := range files {
 			_ = f.File.Close()
@@ -92,7 +120,13 @@ func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) erro
 	}
 	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
-		return node.Publish(ctx, target, files, folder, waiting)
+		// The node checks the bytes of the files that it was given, but cannot see one come, go or be replaced.
+		return node.Publish(ctx, target, files, folder, waiting, func() error {
+			if now, _, _ := listAdditions(ctx, path); !slices.EqualFunc(now, entries, scan.Entry.LooksLike) {
+				return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", path)
+			}
+			return nil
+		})
 	})
 	if err != nil {
 		return err
@@ -124,7 +158,24 @@ func runUnpublish(cmd *cobra.Command, opts publishOptions, name string) error {
 	return opts.report(cmd, outcome)
 }
 
-// change calls the daemon, and again if that restarts. Both commands are safe to repeat.
+func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
+	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
+	) (local.Publication, error) {
+		return node.Drain(ctx, undo, waiting)
+	})
+	if err != nil {
+		return err
+	}
+	for _, b := range outcome.Bindings {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Two other machines keep %s.\n", b)
+	}
+	if !undo {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Drained. No published release depends on this machine.")
+	}
+	return opts.report(cmd, outcome)
+}
+
+// change calls the daemon, and again if that restarts. All three commands are safe to repeat.
 func (o publishOptions) change(cmd *cobra.Command,
 	call func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error),
 ) (outcome local.Publication, _ error) {

@@ -199,6 +199,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
+	files.Kept = n.names.Keeps
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 		Published: n.names,

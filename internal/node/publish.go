@@ -18,6 +18,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/published"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -65,9 +67,10 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 // MayPublish reports whether the operator has made a user a publisher.
 func (n *Node) MayPublish(uid int) bool { return slices.Contains(n.cfg.Publishers, uid) }
 
-// Publish stores a file, or the files of a folder, and then is [names.Service.Publish].
+// Publish stores a file, or the files of a folder, and then is [names.Service.Publish]. A tag is for good, so nothing is
+// bound if a file has changed meanwhile, or if confirm, which is called once all are stored, fails.
 func (n *Node) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
-	waiting func(reason string),
+	waiting func(reason string), confirm func() error,
 ) (names.Outcome, error) {
 	if err := n.names.Admit(ctx, target.Repo, waiting); err != nil {
 		return names.Outcome{}, err
@@ -75,6 +78,10 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	waiting("the node is storing and hashing the files")
 	var listing source.Listing
 	var id manifest.Hash
+	unchanged, err := n.watchOriginals(files)
+	if err != nil {
+		return names.Outcome{}, err
+	}
 	for _, f := range files {
 		record, release, err := n.storeReserved(ctx, f)
 		if err != nil {
@@ -84,8 +91,10 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
 		id = record.ID
 	}
+	if err := cmp.Or(unchanged(ctx, listing.Files), confirm()); err != nil {
+		return names.Outcome{}, err
+	}
 	if folder {
-		var err error
 		if id, err = listing.ReleaseID(); err != nil {
 			return names.Outcome{}, errcode.New(errcode.Invalid, "%v", err)
 		}
@@ -96,10 +105,38 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
 }
 
+// watchOriginals returns a function that fails unless the files, as they are by then, are what was stored of them. It
+// compares the bytes wherever the times leave a doubt: a new hard link moves the change time too, and a write that
+// closely follows another may not.
+func (n *Node) watchOriginals(files []Addition) (func(context.Context, []source.Entry) error, error) {
+	const clockTick = 2 * time.Second // of the coarsest common filesystem
+	settled := time.Now().Add(-clockTick)
+	before := make([]vfs.Info, len(files))
+	for i, f := range files {
+		var err error
+		if before[i], err = vfs.Describe(f.File); err != nil {
+			return nil, vfs.Problem(err)
+		}
+	}
+	return func(ctx context.Context, stored []source.Entry) error {
+		for i, e := range stored {
+			now, err := vfs.Describe(files[i].File)
+			if err == nil && now == before[i] && now.Touched.Before(settled) {
+				continue
+			}
+			if now.Size != e.Key.Size || !vfs.SameBytes(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size) {
+				return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", e.Path)
+			}
+		}
+		return nil
+	}, nil
+}
+
 // checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files
 // are never evicted, so no room could be made.
 func (n *Node) checkQuota(files []source.Entry) error {
-	if n.cfg.Quota == 0 {
+	quota := n.reloaded.Load().Quota
+	if quota == 0 {
 		return nil
 	}
 	kept, _ := n.names.Kept() // A damaged list stops eviction, and need not stop this too.
@@ -112,10 +149,10 @@ func (n *Node) checkQuota(files []source.Entry) error {
 	for key := range keys {
 		total += key.Size
 	}
-	if len(keys) > before && total > n.cfg.Quota {
+	if len(keys) > before && total > quota {
 		return errcode.New(errcode.NoSpace, "this machine would keep %s of published files, over its --quota of %s; "+
 			"unpublish old tags, or publish from another machine",
-			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(n.cfg.Quota)))
+			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(quota)))
 	}
 	return nil
 }
@@ -127,9 +164,13 @@ func (n *Node) storeReserved(ctx context.Context, f Addition) (record storage.Re
 		return record, nil, errcode.New(errcode.Disk, "%v", err)
 	}
 	for {
-		err = n.collector.WithRoomFor(ctx, info.Size(), func() (err error) {
-			record, err = n.addFile(ctx, Addition{Path: f.Path, File: f.File})
-			return err
+		err = n.collector.WithRoomFor(ctx, info.Size(), func() error {
+			records, err := n.openFiles.store.CopyFile(ctx, f.File)
+			if err != nil {
+				return err
+			}
+			record = records[0]
+			return n.loop.Call(func() { n.openFiles.imported(records) })
 		})
 		if err != nil {
 			return record, nil, err
@@ -155,6 +196,11 @@ func (n *Node) Unpublish(ctx context.Context, target source.Target, waiting func
 	return n.names.Unpublish(ctx, target, waiting)
 }
 
+// Drain is [names.Service.Drain].
+func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
+	return n.names.Drain(ctx, undo, waiting)
+}
+
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
 	return n.names.Expand(ctx, prefix, n.fingerprint(token), waiting)
@@ -168,14 +214,15 @@ func (n namesHost) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.
 	return n.transport.Dial(peer, site, purpose)
 }
 
-// Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing.
+// Secure implements names.Host. It is an ordinary pull from peers, which delivers nothing, and leaves each file
+// with an inode of its own.
 func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, _ error) {
 	if err := n.collector.Await(ctx); err != nil {
 		return nil, err
 	}
 	type sealedFile struct {
 		path     string
-		size     int64
+		key      source.Key
 		modified time.Time
 	}
 	var sealed []sealedFile
@@ -187,10 +234,19 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 				moved()
 			}
 		},
-		func(e source.Entry, r storage.Record, path string) error {
-			sealed = append(sealed, sealedFile{path, e.Key.Size, r.Modified})
-			moved()
-			return nil
+		func(e source.Entry, _ storage.Record, path string) error {
+			sl := n.openFiles.loadedSlot(e.Key)
+			if sl == nil {
+				return storage.ErrClosed
+			}
+			defer moved()
+			return n.collector.WithRoomFor(ctx, e.Key.Size, func() error {
+				record, err := sl.file.Isolate(ctx)
+				if err == nil {
+					sealed = append(sealed, sealedFile{path, e.Key, record.Modified})
+				}
+				return err
+			})
 		})
 	if err != nil {
 		return nil, err
@@ -198,7 +254,8 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 	return func() bool {
 		return n.Has(files) && !slices.ContainsFunc(sealed, func(f sealedFile) bool {
 			info, err := os.Stat(f.path)
-			return err != nil || info.Size() != f.size || !info.ModTime().Equal(f.modified)
+			return err != nil || info.Size() != f.key.Size || !info.ModTime().Equal(f.modified) ||
+				n.openFiles.store.Exposed(f.key)
 		})
 	}, nil
 }
@@ -209,6 +266,17 @@ func (n namesHost) Has(files []source.Entry) bool {
 		record, _ := n.openFiles.store.Record(e.Key)
 		return !record.Sealed
 	})
+}
+
+// Files implements names.Host. Every pull and every addition leaves its list in the catalog.
+func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
+	n.resolver.catalog.Search(source.Target{ID: b.ID}, func(item catalog.Item) bool {
+		if published.Describes(item.Files, b) {
+			files = item.Files
+		}
+		return files != nil
+	})
+	return files
 }
 
 // Discard implements names.Host.
@@ -222,7 +290,7 @@ func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
 // Capacity implements names.Host.
 func (n namesHost) Capacity() int64 {
 	usage, _ := n.collector.Usage() // If that fails, the disk counts as full.
-	capacity := usage.Bytes + usage.Free - n.cfg.KeepFree
+	capacity := usage.Bytes + usage.Free - n.reloaded.Load().KeepFree
 	if usage.Quota > 0 {
 		return min(capacity, usage.Quota)
 	}

@@ -167,6 +167,18 @@ var stories = map[string]func(*life){
 		l.write(1)
 		l.seal()
 	},
+	"repair of a kept file": func(l *life) {
+		l.store.Kept = func(source.Key) bool { return true }
+		l.download(small.key)
+		l.drop(1)
+		l.write(1)
+		l.seal()
+	},
+	"isolation": func(l *life) {
+		l.download(small.key)
+		l.step(func() error { return classify(l.fs.Link(l.file.Path(), "/var/delivery")) })
+		l.step(func() error { _, err := l.file.Isolate(l.t.Context()); return err })
+	},
 	"twins": func(l *life) {
 		l.download(small.gitKey())
 		l.download(small.urlKey())

@@ -307,3 +307,35 @@ func FuzzLedger(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeptFileIsRepairedOnAFullDisk(t *testing.T) {
+	s, fake := newSample(fourPieces), vfstest.New()
+	store := openStore(t, fake, dataDir)
+	store.Kept = func(key source.Key) bool { return key == s.key }
+	for _, key := range []source.Key{s.urlKey(), s.key} {
+		f := openFile(t, store, key)
+		s.finish(t, f)
+		check(t, f.Close())
+	}
+	check(t, fake.Rot(store.path(s.key, sealedSuffix), s.layout.Offset(1)))
+	fake.SetFree(0)
+	f := openFile(t, store, s.key)
+	s.expect(t, f, 0, 2, 3)
+	s.finish(t, f)
+}
+
+func TestAKeptFileIsNeverRepairedThroughAUsersLink(t *testing.T) {
+	fake := vfstest.New()
+	store := openStore(t, fake, dataDir)
+	store.Kept = func(source.Key) bool { return true }
+	f := openFile(t, store, small.key)
+	small.finish(t, f)
+	check(t, fake.Link(f.Path(), "/var/delivery"))
+	check(t, fake.Rot(f.Path(), 0))
+	edited := contents(t, fake, "/var/delivery")
+	_, err := f.Verify(t.Context())
+	check(t, err)
+	if small.finish(t, f); !bytes.Equal(contents(t, fake, "/var/delivery"), edited) {
+		t.Error("the user's file was written")
+	}
+}

@@ -17,7 +17,7 @@ import (
 // The names in the content directory are a source key and one of these suffixes.
 const (
 	partSuffix     = ".part"   // data being written, which has no other name
-	sealedSuffix   = ".sealed" // data that was once sealed, and is never written again
+	sealedSuffix   = ".sealed" // data that was sealed, and is never written under this name
 	ledgerSuffix   = ".ledger"
 	audienceSuffix = ".audience" // who has hard links to the sealed data; see share.go
 	tempSuffix     = ".temp"     // after a number instead of a key; deleted at start

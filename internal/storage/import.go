@@ -23,6 +23,15 @@ const maxGitBlob = 64 << 20
 // A key that is open is completed and sealed through its File, so whoever has it
 // open should look at Held and Err afterwards.
 func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Key) ([]Record, error) {
+	return s.importFile(ctx, src, true, extra)
+}
+
+// CopyFile is like ImportFile, but never takes the original's own inode.
+func (s *Store) CopyFile(ctx context.Context, src *os.File) ([]Record, error) {
+	return s.importFile(ctx, src, false, nil)
+}
+
+func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extra []source.Key) ([]Record, error) {
 	before, err := src.Stat()
 	if err != nil {
 		return nil, vfs.Problem(err)
@@ -32,14 +41,8 @@ func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Ke
 	}
 	temp := s.tempPath()
 	defer func() { _ = s.unlink(temp) }()
-	if s.fs.Share(src, temp) != nil {
-		_ = s.unlink(temp)
-		if err := s.admit(source.Key{}, before.Size()); err != nil {
-			return nil, classify(err)
-		}
-		if err := s.spool(ctx, temp, io.NewSectionReader(src, 0, before.Size())); err != nil {
-			return nil, err
-		}
+	if err := s.duplicate(ctx, temp, src, before.Size(), mayLink); err != nil {
+		return nil, err
 	}
 	records, err := s.ingest(ctx, temp, extra, func() bool {
 		after, err := src.Stat()
@@ -49,6 +52,18 @@ func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Ke
 		err = s.protectOriginal(records[0].Key, src)
 	}
 	return records, classify(err)
+}
+
+// duplicate gives a new path the bytes of src in the cheapest way that works.
+func (s *Store) duplicate(ctx context.Context, path string, src io.ReaderAt, size int64, mayLink bool) error {
+	if s.fs.Share(src, path, mayLink) == nil {
+		return nil
+	}
+	_ = s.unlink(path)
+	if err := s.admit(source.Key{}, size); err != nil {
+		return classify(err)
+	}
+	return s.spool(ctx, path, io.NewSectionReader(src, 0, size))
 }
 
 // ImportStream takes in a download of unknown size, and returns the sealed record

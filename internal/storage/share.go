@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -58,6 +59,9 @@ func (s *Store) Share(key source.Key, data *os.File, to Recipient, link func() e
 	// A name that came or went during the count could hide an outside link.
 	if after, err := vfs.Describe(data); err != nil || after.Links != info.Links || len(names) == 0 {
 		return ErrChanged
+	}
+	if slices.ContainsFunc(names, s.Kept) {
+		return ErrKept
 	}
 	record := fmt.Sprintf("%d %d %s\n", info.Inode, info.Modified.UnixNano(), to.audience())
 	switch {

@@ -77,6 +77,8 @@ type Store struct {
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin func(key, twin source.Key) error
+	// Kept reports whether a SHA-256 key is kept; see kept.go. Set it before any file is opened. It must not block.
+	Kept func(source.Key) bool
 
 	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
 
@@ -97,6 +99,7 @@ type Store struct {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
 		fs:       fs,
+		Kept:     func(source.Key) bool { return false },
 		records:  newRecords(),
 		open:     map[source.Key]*File{},
 		busy:     map[source.Key]chan struct{}{},

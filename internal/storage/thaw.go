@@ -7,29 +7,34 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// thaw moves the held pieces to a fresh inode, which may be written.
-// The old one may be a user's file too, and stays as it is. The caller
-// holds changing, syncing and writing, or has not yet shared the file.
+// thaw makes a file writable again. Its inode may be a user's file too, so the held pieces move to a fresh one, unless
+// reclaim finds that needless. The caller holds changing, syncing and writing, or has not yet shared the file.
 func (f *File) thaw(ctx context.Context) error {
 	s, part := f.store, f.store.path(f.key, partSuffix)
+	inPlace, err := f.reclaim()
 	f.setRecord(Record{Key: f.key, Used: now()})
-	if err := s.unlink(part); err != nil {
-		return err
+	if err == nil && !inPlace {
+		err = f.makeRoomForCopy()
 	}
-	if f.table.bytes == 0 {
-		if err := s.unlink(f.Path()); err != nil { // nothing to keep, and its space may be needed
-			return err
-		}
-	} else if err := s.admit(f.key, f.key.Size); err != nil {
+	if err != nil {
 		return err
 	}
 	fresh, err := s.fs.Open(part, vfs.Guard)
 	if err != nil {
 		return err
 	}
-	t, err := f.copyHeld(ctx, fresh)
+	if err = fresh.Truncate(f.key.Size); err == nil && !inPlace {
+		err = f.copyHeld(ctx, fresh)
+	}
+	var t *table
+	if err == nil { // The original may be changing even now.
+		t, err = prove(ctx, fresh, f.layout, f.table.claims())
+	}
 	if err != nil {
-		_, _ = fresh.Close(), s.unlink(part)
+		_ = fresh.Close()
+		if !inPlace {
+			_ = s.unlink(part)
+		}
 		return err
 	}
 	s.reserve(f.key, f.key.Size-t.bytes)
@@ -60,23 +65,28 @@ func (f *File) thaw(ctx context.Context) error {
 	return f.resetHeader()
 }
 
-// copyHeld copies the held pieces and proves the copy, since the original may be
-// changing even now.
-func (f *File) copyHeld(ctx context.Context, fresh vfs.File) (*table, error) {
-	if err := fresh.Truncate(f.key.Size); err != nil {
-		return nil, err
+func (f *File) makeRoomForCopy() error {
+	s := f.store
+	if err := s.unlink(s.path(f.key, partSuffix)); err != nil {
+		return err
 	}
-	claims := f.table.claims()
-	for piece, claim := range claims {
+	if f.table.bytes == 0 {
+		return s.unlink(f.Path()) // nothing to keep, and its space may be needed
+	}
+	return s.admit(f.key, f.key.Size)
+}
+
+func (f *File) copyHeld(ctx context.Context, fresh vfs.File) error {
+	for piece, claim := range f.table.claims() {
 		if claim.Hash.IsZero() {
 			continue
 		}
 		dst := io.NewOffsetWriter(fresh, f.layout.Offset(piece))
 		if err := streamPiece(ctx, dst, lenient{f.data}, f.layout, piece); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return prove(ctx, fresh, f.layout, claims)
+	return nil
 }
 
 // lenient reads zeros in place of what cannot be read.

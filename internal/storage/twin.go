@@ -59,7 +59,11 @@ func (s *Store) borrow(key source.Key) bool {
 // mark from before the comparison, or "" if there is none. Reusing the older inode saves space, since its deliveries
 // keep it on the disk anyway.
 func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) (string, mark) {
-	for _, twin := range s.twins(sum, size) {
+	twins := s.twins(sum, size)
+	if own := contentKey(sum, size); s.Kept(own) { // The other twins may still have the inode of a delivery.
+		twins = []source.Key{own}
+	}
+	for _, twin := range twins {
 		temp := s.tempPath()
 		if s.fs.Link(s.path(twin, sealedSuffix), temp) != nil {
 			continue

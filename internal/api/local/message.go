@@ -11,8 +11,9 @@
 //	status                → status
 //	hub                   → hub
 //	add, then each file   → id
-//	publish, then each file → waiting…, publication
-//	unpublish             → waiting…, publication
+//	publish, then each file → waiting…, stored
+//	    then keep         → waiting…, publication
+//	unpublish, or drain   → waiting…, publication
 //	expand                → waiting…, id
 //	manage                → report
 //	yield                 → (the end of the connection)
@@ -62,6 +63,7 @@ type request struct {
 	Volumes      *volumesRequest    `json:"volumes,omitempty"`
 	Publish      *publishRequest    `json:"publish,omitempty"`
 	Unpublish    string             `json:"unpublish,omitempty"`
+	Drain        *drainRequest      `json:"drain,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
@@ -95,6 +97,7 @@ type reply struct {
 	Held        *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
 	Volumes     *volumesReply     `json:"volumes,omitempty"`
 	ID          manifest.Hash     `json:"id,omitzero"`
+	Stored      bool              `json:"stored,omitempty"`
 	Publication *Publication      `json:"publication,omitempty"`
 	JobStatus   *jobStatus        `json:"turnout,omitempty"`
 	Machine     *fleet.Machine    `json:"machine,omitempty"`

@@ -13,18 +13,21 @@ import (
 type Namer interface {
 	// MayPublish reports whether a user who is not an operator may publish and unpublish.
 	MayPublish(uid int) bool
-	// Publish returns once a tag is bound to the files, and two machines have both on their disks.
+	// Publish returns once a tag is bound to the files, and two machines have both on their disks. It calls confirm
+	// after storing the files and before binding the tag.
 	Publish(ctx context.Context, target source.Target, files []Addition, folder bool, waiting func(reason string),
-	) (Publication, error)
+		confirm func() error) (Publication, error)
 	// Unpublish ends a tag.
 	Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error)
+	// Drain returns once no published release depends on the node. With undo, it lets the node keep releases again.
+	Drain(ctx context.Context, undo bool, waiting func(reason string)) (Publication, error)
 	// Expand returns the identifier that starts with a prefix.
 	Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error)
 }
 
-// Publication is the outcome of a publish or an unpublish.
+// Publication is the outcome of a publish, an unpublish or a drain.
 type Publication struct {
-	// Bindings has one entry, unless a tag with a conflict was unpublished.
+	// Bindings has one entry, unless a tag with a conflict was unpublished. After a drain it has what was handed over.
 	Bindings []wire.Binding `json:"bindings"`
 	// Keepers are the machines that have promised to keep a published release.
 	Keepers []wire.Addr `json:"keepers,omitempty"`
@@ -37,26 +40,35 @@ type publishRequest struct {
 	Name string `json:"name"`
 }
 
+type drainRequest struct {
+	Undo bool `json:"undo,omitempty"`
+}
+
 type expandRequest struct {
 	Prefix string `json:"prefix"`
 	Token  string `json:"token,omitempty"`
 }
 
-// Publish gives files a name in the fleet.
+// Publish gives files a name in the fleet, unless confirm, which is called once the node has stored them, fails.
 func (c Client) Publish(ctx context.Context, target source.Target, files []Addition, folder bool,
-	waiting func(reason string),
+	waiting func(reason string), confirm func() error,
 ) (Publication, error) {
 	first := request{Publish: &publishRequest{addRequest{len(files), folder}, target.String()}}
-	return publication(c.await(ctx, first, files, waiting))
+	return publication(c.await(ctx, first, files, waiting, confirm))
 }
 
 // Unpublish ends a tag.
 func (c Client) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Publication, error) {
-	return publication(c.await(ctx, request{Unpublish: target.String()}, nil, waiting))
+	return publication(c.await(ctx, request{Unpublish: target.String()}, nil, waiting, nil))
+}
+
+// Drain has other machines take over the published releases that depend on the node, or undoes that.
+func (c Client) Drain(ctx context.Context, undo bool, waiting func(reason string)) (Publication, error) {
+	return publication(c.await(ctx, request{Drain: &drainRequest{undo}}, nil, waiting, nil))
 }
 
 func publication(r reply, err error) (Publication, error) {
-	if err == nil && (r.Publication == nil || len(r.Publication.Bindings) == 0) {
+	if err == nil && r.Publication == nil {
 		err = errUnexpected
 	}
 	if err != nil {
@@ -67,15 +79,17 @@ func publication(r reply, err error) (Publication, error) {
 
 // Expand returns the one identifier in the fleet that starts with a prefix.
 func (c Client) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
-	r, err := c.await(ctx, request{Expand: &expandRequest{prefix, token}}, nil, waiting)
+	r, err := c.await(ctx, request{Expand: &expandRequest{prefix, token}}, nil, waiting, nil)
 	if err == nil && r.ID.IsZero() {
 		err = errUnexpected
 	}
 	return r.ID, err
 }
 
-// await sends a request and its files, and returns the first reply that is not a reason for waiting.
-func (c Client) await(ctx context.Context, first request, files []Addition, waiting func(reason string)) (reply, error) {
+// await sends a request and its files, and returns the first reply that is the outcome.
+func (c Client) await(ctx context.Context, first request, files []Addition, waiting func(reason string),
+	confirm func() error,
+) (reply, error) {
 	call, err := c.start(ctx, first)
 	if err != nil {
 		return reply{}, err
@@ -86,14 +100,21 @@ func (c Client) await(ctx context.Context, first request, files []Addition, wait
 	}
 	for {
 		r, _, err := call.next()
-		if err != nil || r.Waiting == "" {
+		switch {
+		case err == nil && r.Waiting != "":
+			waiting(r.Waiting)
+		case err == nil && r.Stored && confirm != nil:
+			if err := confirm(); err != nil {
+				return reply{}, err
+			}
+			call.tell(request{Keep: true}, nil)
+		default:
 			return r, err
 		}
-		waiting(r.Waiting)
 	}
 }
 
-// names answers Publish, Unpublish and Expand.
+// names answers Publish, Unpublish, Drain and Expand.
 func (x *exchange) names(ctx context.Context, r request) error {
 	node, ok := x.node.(Namer)
 	if !ok {
@@ -114,6 +135,9 @@ func (x *exchange) names(ctx context.Context, r request) error {
 		}
 		return x.send(reply{ID: id}, nil)
 	}
+	if r.Drain != nil && !x.fromOperator() {
+		return errcode.New(errcode.Denied, "only root and the daemon's own user may run `kettle drain`; try sudo")
+	}
 	if uid, err := x.user(); err != nil || !x.fromOperator() && !node.MayPublish(uid) {
 		return errcode.New(errcode.Denied, "only root, the daemon's own user and those that `kettle serve --publisher` "+
 			"lists may publish or unpublish; ask the operator to add you")
@@ -127,6 +151,9 @@ func (x *exchange) names(ctx context.Context, r request) error {
 
 func (x *exchange) changeName(ctx context.Context, node Namer, r request, waiting func(string),
 ) (outcome Publication, err error) {
+	if r.Drain != nil {
+		return node.Drain(ctx, r.Drain.Undo, waiting)
+	}
 	name := r.Unpublish
 	if r.Publish != nil {
 		name = r.Publish.Name
@@ -139,7 +166,15 @@ func (x *exchange) changeName(ctx context.Context, node Namer, r request, waitin
 		return node.Unpublish(ctx, target, waiting)
 	}
 	err = x.withAdditions(ctx, r.Publish.addRequest, func(files []Addition) (err error) {
-		outcome, err = node.Publish(ctx, target, files, r.Publish.Folder, waiting)
+		outcome, err = node.Publish(ctx, target, files, r.Publish.Folder, waiting, func() error {
+			x.tell(reply{Stored: true})
+			answer, err := x.next(ctx)
+			closeIfAny(answer.file)
+			if err == nil && !answer.Keep {
+				err = errUnexpected
+			}
+			return err
+		})
 		return err
 	})
 	return outcome, err

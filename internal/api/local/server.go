@@ -143,7 +143,7 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token)
 	case r.Add != nil:
 		return x.add(ctx, *r.Add)
-	case r.Publish != nil, r.Unpublish != "", r.Expand != nil:
+	case r.Publish != nil, r.Unpublish != "", r.Drain != nil, r.Expand != nil:
 		return x.names(ctx, r.request)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)

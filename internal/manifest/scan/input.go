@@ -87,7 +87,7 @@ func (in *input) finish() error {
 // again can tell, compare marks it as doubtful.
 func (in *input) compare(now Entry) bool {
 	in.doubtful = in.doubtful || now.changed != in.changed
-	return in.looksLike(now)
+	return in.LooksLike(now)
 }
 
 func (in *input) close() {

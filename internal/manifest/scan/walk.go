@@ -22,8 +22,8 @@ type Entry struct {
 	modified, changed int64
 }
 
-// looksLike reports whether two entries are the same, apart from their change times.
-func (e Entry) looksLike(other Entry) bool {
+// LooksLike reports whether two entries are the same, apart from their change times.
+func (e Entry) LooksLike(other Entry) bool {
 	other.changed = e.changed
 	return e == other
 }

@@ -125,12 +125,15 @@ func (c *caller) replied(link wire.Link, reply *wire.NameReply) {
 	}
 }
 
-func (c *caller) closed(link wire.Link) {
+// closed returns the link's peer, unless the link was dropped already.
+func (c *caller) closed(link wire.Link) (was peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if conn := c.byLink[link]; conn != nil {
 		c.drop(conn)
+		was = conn.peer
 	}
+	return was
 }
 
 // dropIdle closes the connections that have no call under way.
@@ -175,7 +178,15 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 }
 
 // Closed takes the end of a ForNames link.
-func (s *Service) Closed(link wire.Link) { s.calls.closed(link) }
+func (s *Service) Closed(link wire.Link) {
+	was := s.calls.closed(link)
+	s.mu.Lock()
+	r := s.registrar
+	s.mu.Unlock()
+	if r != nil {
+		r.lost(was.addr)
+	}
+}
 
 func (s *Service) serve(ctx context.Context, r wire.NameRequest) (reply wire.NameReply, err error) {
 	switch {

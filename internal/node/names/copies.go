@@ -19,8 +19,9 @@ import (
 
 // copies are the published releases that this node keeps. A promise is the record on disk that the node keeps one.
 //
-// A copy that was ever whole is given up for only two reasons: its binding has been unpublished, or two nodes that
-// outrank this one have just said that theirs are whole.
+// A copy that was ever whole is given up for only two reasons: its binding has been unpublished, or two other nodes
+// have just said that theirs are whole. Those must outrank this node, unless it is drained. A drained node never says
+// that, so two nodes cannot each give up their copy on the word of the other.
 type copies struct {
 	service *Service
 	wake    chan struct{}
@@ -34,6 +35,8 @@ type copies struct {
 	refused map[uint64]failure
 	// moved is when any copy last got further. Copies share the node's link and disk, and so may wait for each other.
 	moved time.Time
+	// drained is set while the node is being retired. It changes only with promising held.
+	drained bool
 }
 
 // keptCopy is one release that the node keeps, or is getting in order to.
@@ -57,7 +60,7 @@ type keptCopy struct {
 func newCopies(s *Service, promises map[uint64]published.Promise) *copies {
 	c := &copies{
 		service: s, wake: make(chan struct{}, 1), rechecks: make(chan struct{}, maxRechecks),
-		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(),
+		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(), drained: s.folder.Drained(),
 	}
 	for key, p := range promises {
 		c.byKey[key] = &keptCopy{binding: p.Binding, files: p.Files, promised: p.Files != nil, inherited: true, relied: true}
@@ -94,6 +97,14 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k := c.byKey[key]
+	if c.drained {
+		err := errcode.New(errcode.Invalid, "%s is drained and keeps no releases; use another machine, "+
+			"or run `kettle drain --undo` there", c.service.cfg.Self)
+		if k == nil { // The registrar then asks another node.
+			c.refused[key] = failure{time.Now(), err}
+		}
+		return wire.CopyRefused, err
+	}
 	if now, bound := c.service.binding(key); k != nil && !k.isProposal() && bound && !now.Live() {
 		signal(c.wake) // The same content is being published again, and the old copy has yet to end.
 		return wire.CopyNone, nil
@@ -196,19 +207,9 @@ func (c *copies) secure(ctx context.Context, files []source.Entry, recheck bool)
 // maintain looks after the copies, and saves the table, until the service stops.
 func (c *copies) maintain() {
 	s := c.service
-	var pruned uint64
 	for ok := true; ok; ok = pause(s.ctx, s.tick(checkPause), c.wake) {
 		s.saveOrWarn()
 		c.review(s.ctx)
-		var digest uint64
-		s.read(func(t *registry.Table) { digest = t.Digest() })
-		if digest != pruned {
-			pruned = digest
-			s.folder.PruneLists(func(sum manifest.Hash) (needed bool) {
-				s.read(func(t *registry.Table) { needed = slices.ContainsFunc(t.Listing(sum), wire.Binding.Live) })
-				return needed
-			})
-		}
 	}
 }
 
@@ -260,22 +261,17 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 func (c *copies) settle(key uint64) (_ wire.Binding, discard bool) {
 	c.promising.Lock()
 	defer c.promising.Unlock()
-	saved, _ := c.service.binding(key)
-	if !saved.Live() && c.service.save() != nil {
-		saved = wire.Binding{}
-	}
 	c.mu.Lock()
 	b, bound := c.service.binding(key)
 	k := c.byKey[key]
 	switch {
 	case k == nil:
 	case bound && !b.Live() && !k.isProposal():
-		// The unpublish is saved first, or a restart would find the tag published and the files gone.
-		if b != saved {
-			break
-		}
 		c.forget(key)
 		c.mu.Unlock()
+		// The unpublish is saved first, or a restart would find the tag published and the files gone. But a full disk
+		// takes nothing until they are gone, and then a restart has to hear of it from the other nodes.
+		c.service.saveOrWarn()
 		c.retract(key)
 		return b, true
 	case bound && b.Live() && !k.promised && k.intact != nil:
@@ -317,6 +313,7 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 	if !bound {
 		return nil
 	}
+	began := time.Now()
 	confirmed := map[wire.Addr]bool{}
 	outranked := true
 	for _, other := range order.Others {
@@ -329,22 +326,30 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 			outranked = outranked && registry.Outranks(order.Key, other.Addr, s.cfg.Self)
 		}
 	}
+	c.giveUp(order.Key, func(k *keptCopy) bool {
+		// A node that has asked about this copy meanwhile may be draining, and counting on it. A stalled copy may go
+		// whatever its rank, unless a moment ago it was whole and others may have counted on it.
+		return len(confirmed) >= registry.Copies && k.renewed.Before(began) &&
+			(outranked || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
+	})
+	return nil
+}
+
+// giveUp ends a copy if spare, which is called with mu held, says so.
+func (c *copies) giveUp(key uint64, spare func(*keptCopy) bool) {
 	c.promising.Lock()
 	defer c.promising.Unlock()
 	c.mu.Lock()
-	k := c.byKey[order.Key]
-	// A stalled copy may go whatever its rank, unless a moment ago it was whole and others may have counted on it.
-	spare := k != nil && len(confirmed) >= registry.Copies &&
-		(outranked || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
-	if spare {
-		c.forget(order.Key)
+	k := c.byKey[key]
+	if k == nil || !spare(k) {
+		c.mu.Unlock()
+		return
 	}
+	c.forget(key)
+	b := k.binding
 	c.mu.Unlock()
-	if spare {
-		s.cfg.Log.Info("giving up a spare copy of a published release", "name", b)
-		c.retract(order.Key)
-	}
-	return nil
+	c.service.cfg.Log.Info("giving up a spare copy of a published release", "name", b)
+	c.retract(key)
 }
 
 // report describes the node's copies, and says which of the wanted bindings it has the files of without keeping them.
@@ -364,19 +369,26 @@ func (c *copies) report(wanted []uint64) wire.Keeper {
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: state})
 		said[key] = true
 	}
+	if c.drained {
+		node.Room = 0
+	}
 	for key := range c.refused {
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyRefused})
 		said[key] = true
 	}
 	c.mu.Unlock()
 	for _, key := range wanted {
-		if b, ok := s.binding(key); ok && !said[key] {
-			if files := s.localFiles(b.Sum); files != nil && s.host.Has(files) {
-				node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyCached})
-			}
+		if b, ok := s.binding(key); ok && !said[key] && s.cached(b) {
+			node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyCached})
 		}
 	}
 	return node
+}
+
+// cached reports whether the store has all of a release.
+func (s *Service) cached(b wire.Binding) bool {
+	files := s.localFiles(b.Sum)
+	return files != nil && s.host.Has(files)
 }
 
 // files returns the list with a sum, if some copy has it.
@@ -389,6 +401,18 @@ func (c *copies) files(sum manifest.Hash) []source.Entry {
 		}
 	}
 	return nil
+}
+
+// includes reports whether a copy has a file, or might, since its promise is damaged.
+func (c *copies) includes(key source.Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range c.byKey {
+		if k.files == nil && k.inherited || slices.ContainsFunc(k.files, func(e source.Entry) bool { return e.Key == key }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *copies) releases() (releases []inventory.Release, _ error) {

@@ -14,6 +14,8 @@
 //	copies.go     a keeper's own copies
 //	resolve.go    what a name means
 //	publish.go    publish and unpublish
+//	recruit.go    getting other nodes to keep a release, for a publish or a drain
+//	drain.go      retiring a node
 //
 // In a fleet without namespaces, a member makes one call as it starts, and no more. Only the sites go on polling.
 package names
@@ -54,11 +56,14 @@ type Config struct {
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.
 type Host interface {
 	wire.Dialer
-	// Secure returns once the files are verified and durable, and no eviction that began before the call is still at
-	// work. It calls moved whenever they get further. Intact reports whether they still seem to be as they were then.
+	// Secure returns once the files are verified and durable, share no inode with a user's file, and are safe from any
+	// eviction that began before the call. It calls moved whenever they get further. Intact reports whether they still
+	// seem to be as they were then.
 	Secure(ctx context.Context, files []source.Entry, moved func()) (intact func() bool, err error)
 	// Has reports whether the store has all of some files.
 	Has(files []source.Entry) bool
+	// Files returns a binding's list of files if the node has come across it, and otherwise nil.
+	Files(b wire.Binding) []source.Entry
 	// Discard removes a release's files, unless something else needs them.
 	Discard(ctx context.Context, b wire.Binding)
 	// Capacity returns how many bytes the store could hold.

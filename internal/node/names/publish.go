@@ -1,11 +1,10 @@
 package names
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -14,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Outcome is the result of Publish or Unpublish.
+// Outcome is the result of Publish, Unpublish or Drain.
 type Outcome struct {
 	Bindings []wire.Binding
 	// Keepers are the machines that have promised to keep a published release.
@@ -44,7 +43,7 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	waiting func(reason string),
 ) (Outcome, error) {
 	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: source.Listing{Files: files}.Sum()}
-	p := &publication{Service: s, binding: proposal, files: files, waiting: waiting, failed: map[wire.Addr]failure{}}
+	p := &publication{s.newRecruiter(proposal, files, waiting)}
 	defer s.copies.withdraw(registry.Key(proposal))
 	if err := p.secure(ctx); err != nil {
 		return Outcome{}, err
@@ -59,7 +58,7 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err == nil {
 		err = p.check() // A site that was cut off a moment ago may have bound the tag as well.
 	}
-	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.second.addr}, heard.Unanswered}, err
+	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.chosen[0].Addr}, heard.Unanswered}, err
 }
 
 // Unpublish ends the bindings of a tag. Their keepers then remove the files.
@@ -77,32 +76,13 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 	for _, b := range tagged {
 		s.learn(registry.Unpublished(b))
 	}
-	if err := s.save(); err != nil {
-		return Outcome{}, err
-	}
 	heard, err = s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
-	s.copies.review(ctx)
-	return Outcome{Bindings: tagged, Unanswered: heard.Unanswered}, err
+	s.copies.review(ctx) // On a full disk, this makes the room for the save.
+	return Outcome{Bindings: tagged, Unanswered: heard.Unanswered}, cmp.Or(s.save(), err)
 }
 
-// publication is one call of Publish.
-type publication struct {
-	*Service
-	// binding is a proposal until bind has succeeded.
-	binding wire.Binding
-	files   []source.Entry
-	waiting func(reason string)
-	// second is the other keeper, if one has been chosen, and told is set once it has the list of files.
-	second peer
-	told   bool
-	failed map[wire.Addr]failure
-}
-
-// failure is why a node did not become the second keeper.
-type failure struct {
-	at  time.Time
-	err error
-}
+// publication is one call of Publish. Its binding is a proposal until bind has succeeded.
+type publication struct{ *recruiter }
 
 // check returns an error if the table rules the publication out.
 func (p *publication) check() (err error) {
@@ -112,76 +92,13 @@ func (p *publication) check() (err error) {
 
 // secure returns once this node and another both say that their copies are whole.
 func (p *publication) secure(ctx context.Context) error {
-	for wait := time.Millisecond; ; wait = min(2*wait, retryPause) {
+	return p.recruit(ctx, registry.Copies-1, func() (bool, error) {
 		if err := p.check(); err != nil {
-			return err
+			return false, err
 		}
 		own, err := p.copies.keep(wire.KeepCopy{Binding: p.binding, Files: p.files})
-		if err != nil {
-			return err
-		}
-		if !p.second.addr.IsValid() {
-			if err := p.choose(ctx); err != nil {
-				return err
-			}
-		}
-		if !p.second.addr.IsValid() {
-			wait = pollPause / 2
-		} else if p.askSecond(ctx) == wire.CopyWhole && own == wire.CopyWhole {
-			return nil
-		}
-		if !pause(ctx, wait, nil) {
-			return ctx.Err()
-		}
-	}
-}
-
-// askSecond renews the request to the second keeper, and lets that go if it fails, falls silent or stalls.
-func (p *publication) askSecond(ctx context.Context) wire.CopyState {
-	request := wire.KeepCopy{Binding: p.binding}
-	if !p.told {
-		request.Files = p.files
-	}
-	reply, err := p.ask(ctx, p.second, wire.NameRequest{Keep: &request}, callTimeout)
-	if err == nil && reply.Copy == wire.CopyStalled {
-		err = errcode.New(errcode.Unavailable, "its copy is making no progress")
-	}
-	p.told = err == nil && reply.Copy != wire.CopyNone
-	if err != nil {
-		p.failed[p.second.addr] = failure{time.Now(), err}
-		p.second = peer{}
-		return wire.CopyNone
-	}
-	return reply.Copy
-}
-
-// choose picks the second keeper, if any node can be that now. It fails if all the others lack the room.
-func (p *publication) choose(ctx context.Context) error {
-	heard, err := p.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, p.waiting)
-	if err != nil {
-		return err
-	}
-	self := wire.Keeper{Addr: p.cfg.Self, Site: p.cfg.Site, Rack: p.cfg.Rack}
-	candidates := registry.NewCopyIndex(heard.Keepers).Candidates(registry.Key(p.binding), self)
-	full := 0
-	reason := "no other machine answers, and publishing needs a second copy; start one, or run `kettle doctor`"
-	for _, node := range candidates {
-		last := p.failed[node.Addr]
-		if last.err == nil || time.Since(last.at) > refusalTime || isSilence(last.err) && time.Since(last.at) > unpolledTime {
-			p.second = peerOf(node)
-			p.waiting(fmt.Sprintf("making a second copy on %s", node.Addr))
-			return nil
-		}
-		reason = fmt.Sprintf("no other machine can keep a second copy; on %s: %v", node.Addr, last.err)
-		if errcode.Is(last.err, errcode.NoSpace) {
-			full++
-		}
-	}
-	if full > 0 && full == len(candidates) {
-		return errcode.New(errcode.NoSpace, "%s", reason)
-	}
-	p.waiting(reason)
-	return nil
+		return own == wire.CopyWhole, err
+	})
 }
 
 // bind has the tag bound by the registrar of the first site, in order of name, that answers. Publishers anywhere in the

@@ -24,6 +24,8 @@ type registrar struct {
 	wake chan struct{}
 	// lacking has since when each binding has had too few whole copies. Only run uses it.
 	lacking map[uint64]time.Time
+	// fresh has, for each live binding, until when its publish may still be under way. Only run uses it.
+	fresh map[uint64]time.Time
 	// counting lets requests share one count of the members.
 	counting singleflight.Group
 
@@ -60,9 +62,11 @@ type poller struct {
 // errMinority is a poll of a site whose registrar hears from no majority.
 var errMinority = errors.New("only a part of the site answers")
 
+// newRegistrar is called with Service.mu held.
 func newRegistrar(s *Service) *registrar {
 	r := &registrar{
 		Service: s, wake: make(chan struct{}, 1), members: map[wire.Addr]*poller{}, sites: map[string]*poller{},
+		notice: wire.NamePoll{Warnings: s.warnings}, // They stand until the first round of repair.
 	}
 	r.ctx, r.stop = context.WithCancel(s.ctx)
 	return r
@@ -165,6 +169,7 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
+	before := wholeCopies(p.keepers)
 	p.tried = true
 	p.err = err
 	p.keepers = nil
@@ -173,6 +178,29 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 		if len(reply.Unanswered) > 0 {
 			p.err = errMinority
 		}
+	}
+	if wholeCopies(p.keepers) != before {
+		signal(r.wake)
+	}
+}
+
+func wholeCopies(keepers []wire.Keeper) (count int) {
+	for _, node := range keepers {
+		for _, held := range node.Copies {
+			if held.State == wire.CopyWhole {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// lost has a member polled at once if its link has closed, so that a keeper that was stopped is missed at once.
+func (r *registrar) lost(addr wire.Addr) {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	if p := r.members[addr]; p != nil && wholeCopies(p.keepers) > 0 {
+		signal(p.wake)
 	}
 }
 

@@ -19,8 +19,9 @@ type order struct {
 	request wire.NameRequest
 }
 
-// repair makes one round of keeping every published release at two copies. It counts only the nodes that answer, and
-// acts once a release has been short for the grace period. Acting too early costs a spare copy, which is trimmed later.
+// repair makes one round of keeping every published release at two copies. It counts only the nodes that answer. It
+// warns at once, and acts when a release has been short for the grace period. Acting too early costs a spare copy, which
+// is trimmed later.
 func (r *registrar) repair(index *registry.CopyIndex) {
 	live := map[uint64]wire.Binding{}
 	r.read(func(t *registry.Table) {
@@ -33,9 +34,16 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 	var orders []order
 	var notice wire.NamePoll
 	lacking := map[uint64]time.Time{}
+	fresh := map[uint64]time.Time{}
 	for key, b := range live {
+		until, seen := r.fresh[key]
+		if !seen && r.fresh != nil { // Its keepers may not have been polled since the tag was bound.
+			until = time.Now().Add(2 * pollPause)
+		}
+		fresh[key] = until
 		whole := len(index.Having(key, wire.CopyWhole))
 		if whole >= registry.Copies {
+			fresh[key] = time.Time{}
 			orders = append(orders, r.trimOrders(index, key)...)
 			continue
 		}
@@ -44,10 +52,12 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 			since = time.Now()
 		}
 		lacking[key] = since
+		if time.Now().After(until) {
+			notice.Warnings = append(notice.Warnings, shortage(b, whole))
+		}
 		if time.Since(since) < r.cfg.Grace {
 			continue
 		}
-		notice.Warnings = append(notice.Warnings, shortage(b, whole))
 		if whole == 0 {
 			notice.Wanted = append(notice.Wanted, key)
 		}
@@ -60,7 +70,7 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})
 		}
 	}
-	r.lacking = lacking
+	r.lacking, r.fresh = lacking, fresh
 	r.announce(notice)
 	r.give(orders[:min(len(orders), maxOrders)])
 }
@@ -84,7 +94,7 @@ func shortage(b wire.Binding, whole int) string {
 	return fmt.Sprintf("%s has only one whole copy; a second is made as soon as a machine with room answers", b)
 }
 
-// announce sets what the members are told with each poll.
+// announce sets what the members are told with each poll. New warnings do not wait for the next.
 func (r *registrar) announce(notice wire.NamePoll) {
 	slices.Sort(notice.Warnings)
 	if more := len(notice.Warnings) - maxWarnings; more > 0 {
@@ -94,6 +104,11 @@ func (r *registrar) announce(notice wire.NamePoll) {
 	r.notePoll(notice.Warnings)
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
+	if !slices.Equal(r.notice.Warnings, notice.Warnings) {
+		for _, p := range r.members {
+			signal(p.wake)
+		}
+	}
 	r.notice = notice
 }
 

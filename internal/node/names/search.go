@@ -63,7 +63,7 @@ func (s *Service) filesOf(ctx context.Context, b wire.Binding, waiting func(reas
 	}
 }
 
-// search answers a query from this node, and from all within its reach. It remembers a list of files that it finds.
+// search answers a query from this node, and from all within its reach.
 func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) wire.NameReply {
 	found := &findings{service: s, query: query}
 	if query.Prefix != "" {
@@ -93,9 +93,6 @@ func (s *Service) search(ctx context.Context, query wire.NameSearch, hops int) w
 	if err != nil {
 		found.add(wire.NameReply{Unanswered: []string{s.cfg.Site}})
 	}
-	if found.done() && s.folder.List(query.Sum) == nil {
-		_ = s.folder.SaveList(query.Sum, found.reply.Files) // Otherwise the next pull searches again.
-	}
 	return found.reply
 }
 
@@ -103,7 +100,12 @@ func (s *Service) localFiles(sum manifest.Hash) []source.Entry {
 	if files := s.copies.files(sum); files != nil {
 		return files
 	}
-	return s.folder.List(sum)
+	var bindings []wire.Binding
+	s.read(func(t *registry.Table) { bindings = t.Listing(sum) })
+	if len(bindings) == 0 {
+		return nil
+	}
+	return s.host.Files(bindings[0])
 }
 
 // canvass puts a query to the members and, if it reaches that far, the other sites. For a list of files it tries the

@@ -2,10 +2,9 @@
 //
 //	bindings      every binding that the node has heard of, as a log with one on each line
 //	kept/KEY      a release that the node has promised to keep: its binding and its files
-//	lists/SUM     the files of a release that the node has pulled
+//	drained       an empty file, if the node is being retired and must take on no release
 //
-// Other nodes have the bindings and the lists too, so damaged ones are dropped. Damage to a file in kept/ is reported
-// as an error.
+// Other nodes have the bindings too, so damaged ones are dropped. Damage to a file in kept/ is reported as an error.
 package published
 
 import (
@@ -20,16 +19,15 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
-	logName  = "bindings"
-	keptName = "kept"
-	listName = "lists"
+	logName     = "bindings"
+	keptName    = "kept"
+	drainedName = "drained"
 )
 
 // Folder is the folder "names" in a data folder. It is made by the first write. It is safe for concurrent use.
@@ -92,7 +90,8 @@ func (f *Folder) Promises() (map[uint64]Promise, error) {
 	promises := map[uint64]Promise{}
 	for _, e := range entries {
 		if key, err := strconv.ParseUint(e.Name(), 16, 64); err == nil {
-			promises[key] = read[Promise](f.PromisePath(key))
+			text, _ := os.ReadFile(f.PromisePath(key))
+			promises[key], _ = decode[Promise](text)
 		}
 	}
 	return promises, nil
@@ -105,7 +104,9 @@ func (f *Folder) PromisePath(key uint64) string {
 
 // Promise durably records that the node keeps a release.
 func (f *Folder) Promise(key uint64, p Promise) error {
-	return f.write(keptName, f.PromisePath(key), encode(p))
+	return f.change(keptName, func(dir string) error {
+		return vfs.Replace(f.PromisePath(key), filepath.Join(dir, "draft"), encode(p))
+	})
 }
 
 // Retract undoes Promise.
@@ -113,30 +114,20 @@ func (f *Folder) Retract(key uint64) error {
 	return f.change(keptName, func(string) error { return os.RemoveAll(f.PromisePath(key)) })
 }
 
-// List returns the files with a sum, or nil.
-func (f *Folder) List(sum manifest.Hash) []source.Entry { return read[[]source.Entry](f.listPath(sum)) }
-
-// SaveList remembers the files with a sum.
-func (f *Folder) SaveList(sum manifest.Hash, files []source.Entry) error {
-	return f.write(listName, f.listPath(sum), encode(files))
+// Drained reports whether the node is being retired.
+func (f *Folder) Drained() bool {
+	_, err := os.Stat(filepath.Join(f.path, drainedName))
+	return err == nil
 }
 
-// PruneLists removes the lists that are no longer needed.
-func (f *Folder) PruneLists(needed func(sum manifest.Hash) bool) {
-	entries, _ := os.ReadDir(filepath.Join(f.path, listName))
-	for _, e := range entries {
-		if sum, err := manifest.ParseHash(e.Name()); err == nil && !needed(sum) {
-			_ = os.Remove(f.listPath(sum)) // At worst it takes a little space.
+// SetDrained durably records whether the node is being retired.
+func (f *Folder) SetDrained(drained bool) error {
+	return f.change("", func(dir string) error {
+		if drained {
+			return os.WriteFile(filepath.Join(dir, drainedName), nil, 0o600)
 		}
-	}
-}
-
-func (f *Folder) listPath(sum manifest.Hash) string {
-	return filepath.Join(f.path, listName, sum.String())
-}
-
-func (f *Folder) write(subfolder, path string, text []byte) error {
-	return f.change(subfolder, func(dir string) error { return vfs.Replace(path, filepath.Join(dir, "draft"), text) })
+		return os.RemoveAll(filepath.Join(dir, drainedName))
+	})
 }
 
 // change makes a subfolder, calls edit, and syncs every folder that leads there.
@@ -167,11 +158,4 @@ func decode[T any](line []byte) (value T, ok bool) {
 		return *new(T), false
 	}
 	return value, true
-}
-
-// read returns the value in a file, or zero if that is absent or damaged.
-func read[T any](path string) T {
-	text, _ := os.ReadFile(path)
-	value, _ := decode[T](text)
-	return value
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"syscall"
 	"time"
 
@@ -43,8 +42,8 @@ type FS interface {
 	Remove(name string) error
 	SyncDir(dir string) error
 	// Share creates a file with the content of src without copying it, or fails.
-	// The new file may be src's own inode, so it must never be written.
-	Share(src *os.File, to string) error
+	// With mayLink the new file may be src's own inode. Otherwise it is durable.
+	Share(src io.ReaderAt, to string, mayLink bool) error
 	// Cloned reports whether a file shares its blocks with another, by reflink.
 	Cloned(name string) bool
 	// Free returns how many more bytes fit under dir.
@@ -71,6 +70,8 @@ type File interface {
 	// Freeze makes the file read-only and backdates it, so that any later write
 	// shows in Info.Modified however coarse the filesystem's clock is.
 	Freeze() error
+	// Unfreeze lets the file be opened for writing again.
+	Unfreeze() error
 	// Settle gives up the right to write, and reports whether it is certain that
 	// nobody else has had the file open for writing since it was opened with Guard,
 	// and that every part of it has been written.

@@ -70,12 +70,22 @@ func (OS) SyncDir(dir string) error {
 // Share implements FS by a reflink, or else by a hard link to a file that is
 // read-only and our own. Any other file could be rewritten by accident. A setuid
 // or setgid file is not linked either, since the link would outlive its removal.
-func (OS) Share(src *os.File, to string) error {
+func (OS) Share(from io.ReaderAt, to string, mayLink bool) error {
+	if own, ok := from.(osFile); ok {
+		from = own.File
+	}
+	src, ok := from.(*os.File)
+	if !ok {
+		return errors.ErrUnsupported
+	}
 	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	if errors.Join(Reflink(dst, src), osFile{File: dst}.Freeze(), dst.Close()) == nil {
+	if err = Reflink(dst, src); err == nil {
+		err = errors.Join(osFile{File: dst}.Freeze(), dst.Sync())
+	}
+	if errors.Join(err, dst.Close()) == nil {
 		return nil
 	}
 	if err := os.Remove(to); err != nil {
@@ -85,7 +95,7 @@ func (OS) Share(src *os.File, to string) error {
 	if err != nil {
 		return err
 	}
-	if info.Mode()&^0o555 != 0 || !isOurs(info) {
+	if !mayLink || info.Mode()&^0o555 != 0 || !isOurs(info) {
 		return errors.ErrUnsupported
 	}
 	return LinkOpen(src, nil, to)
@@ -137,6 +147,8 @@ func (f osFile) Freeze() error {
 	}
 	return f.Chmod(0o444)
 }
+
+func (f osFile) Unfreeze() error { return f.Chmod(0o600) }
 
 // Describe describes an open file of the machine's own filesystem.
 func Describe(f *os.File) (Info, error) { return describe(f.Stat()) }

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const searchOnly = os.O_RDONLY
+
 // Reflink is not supported on this system.
 func Reflink(_, _ *os.File) error { return errors.ErrUnsupported }
 

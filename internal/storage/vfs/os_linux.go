@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// searchOnly opens a folder that the caller may enter, even if it may not list it.
+const searchOnly = unix.O_PATH
+
 // Reflink makes dst a copy-on-write clone of src, where the filesystem can.
 func Reflink(dst, src *os.File) error {
 	return os.NewSyscallError("reflink", unix.IoctlFileClone(int(dst.Fd()), int(src.Fd())))

@@ -131,6 +131,13 @@ func (f *file) Freeze() error {
 	})
 }
 
+func (f *file) Unfreeze() error {
+	return f.do("Unfreeze", func(n *inode) error {
+		n.live.readOnly, n.touched = false, f.fs.tick()
+		return nil
+	})
+}
+
 func (f *file) Settle() (undisturbed bool) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()

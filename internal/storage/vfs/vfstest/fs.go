@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"maps"
 	"math"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -261,7 +260,7 @@ func (m *FS) SyncDir(dir string) error {
 }
 
 // Share implements vfs.FS. A real file is always on another filesystem.
-func (*FS) Share(*os.File, string) error { return syscall.EXDEV }
+func (*FS) Share(io.ReaderAt, string, bool) error { return syscall.EXDEV }
 
 // Free implements vfs.FS.
 func (m *FS) Free(string) (int64, error) {

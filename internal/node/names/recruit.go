@@ -1,0 +1,127 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// recruiter gets other nodes to keep one release, for a command that is waiting.
+type recruiter struct {
+	*Service
+	binding wire.Binding
+	files   []source.Entry
+	waiting func(reason string)
+	// chosen are the nodes that are being asked, and told is set for those that have the list of files.
+	chosen []wire.Keeper
+	told   map[wire.Addr]bool
+	failed map[wire.Addr]failure
+}
+
+// failure is why a node did not become a keeper.
+type failure struct {
+	at  time.Time
+	err error
+}
+
+func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting func(reason string)) *recruiter {
+	return &recruiter{
+		Service: s, binding: b, files: files, waiting: waiting, told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{},
+	}
+}
+
+// recruit returns once, in one round, ready reports true and count other nodes say that their copies are whole. An
+// error from ready ends it.
+func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, error)) error {
+	for wait := time.Millisecond; ; wait = min(2*wait, retryPause) {
+		done, err := ready()
+		if err == nil && len(r.chosen) < count {
+			err = r.choose(ctx, count)
+		}
+		if err != nil {
+			return err
+		}
+		if len(r.chosen) < count {
+			done, wait = false, pollPause/2
+		}
+		r.chosen = slices.DeleteFunc(r.chosen, func(node wire.Keeper) bool {
+			whole, err := r.renew(ctx, node)
+			if done = done && whole; err != nil {
+				r.failed[node.Addr] = failure{time.Now(), err}
+			}
+			return err != nil
+		})
+		if done {
+			return nil
+		}
+		if !pause(ctx, wait, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+// renew repeats the request to a node. It fails if that refuses, falls silent or stalls.
+func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ error) {
+	request := wire.KeepCopy{Binding: r.binding}
+	if !r.told[node.Addr] {
+		request.Files = r.files
+	}
+	reply, err := r.ask(ctx, peerOf(node), wire.NameRequest{Keep: &request}, callTimeout)
+	if err == nil && reply.Copy == wire.CopyStalled {
+		err = errcode.New(errcode.Unavailable, "its copy is making no progress")
+	}
+	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
+	return err == nil && reply.Copy == wire.CopyWhole, err
+}
+
+// choose picks nodes until there are count, if enough can be keepers now. It fails if all the others lack the room.
+func (r *recruiter) choose(ctx context.Context, count int) error {
+	heard, err := r.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, r.waiting)
+	if err != nil {
+		return err
+	}
+	index := registry.NewCopyIndex(heard.Keepers)
+	for len(r.chosen) < count {
+		beside := wire.Keeper{Addr: r.cfg.Self, Site: r.cfg.Site, Rack: r.cfg.Rack}
+		if len(r.chosen) > 0 {
+			beside = r.chosen[0]
+		}
+		candidates := slices.DeleteFunc(index.Candidates(registry.Key(r.binding), beside), func(node wire.Keeper) bool {
+			return node.Addr == r.cfg.Self
+		})
+		i := slices.IndexFunc(candidates, func(node wire.Keeper) bool {
+			last := r.failed[node.Addr]
+			return last.err == nil || time.Since(last.at) > refusalTime || isSilence(last.err) && time.Since(last.at) > unpolledTime
+		})
+		if i < 0 {
+			return r.explain(candidates)
+		}
+		r.chosen = append(r.chosen, candidates[i])
+		r.waiting(fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr))
+	}
+	return nil
+}
+
+// explain says why none of the candidates will do, as an error if waiting cannot help.
+func (r *recruiter) explain(candidates []wire.Keeper) error {
+	full := 0
+	reason := fmt.Sprintf("no other machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
+	for _, node := range candidates {
+		err := r.failed[node.Addr].err
+		reason = fmt.Sprintf("no other machine can keep a second copy of %s; on %s: %v", r.binding, node.Addr, err)
+		if errcode.Is(err, errcode.NoSpace) {
+			full++
+		}
+	}
+	if full > 0 && full == len(candidates) {
+		return errcode.New(errcode.NoSpace, "%s", reason)
+	}
+	r.waiting(reason)
+	return nil
+}

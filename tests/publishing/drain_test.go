@@ -1,0 +1,109 @@
+package publishing
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+// patient keeps a site from replacing lost keepers by itself.
+var patient = []string{"--restart-grace", "50s"}
+
+func TestEveryKeeperDrainsAtOnceAndNothingIsLost(t *testing.T) {
+	f := start(t, 2, 0, patient...)
+	old := f.here
+	var ids []string
+	for i := range 4 {
+		ids = append(ids, f.publish(old[i%2], fmt.Sprint(i), fmt.Sprint("team/policy@", i)))
+	}
+	staying := []*cluster.Node{f.Me().Serve(), f.Me().Serve()}
+	f.Settle()
+	var drains []func() cluster.Result
+	for _, n := range old {
+		drains = append(drains, n.Start("kettle", "drain", "--data", n.Data))
+	}
+	for i, wait := range drains {
+		if r := wait(); r.Code != 0 {
+			t.Fatalf("%+v", r)
+		}
+		if kept := f.keepers(old[i : i+1]); len(kept) > 0 {
+			t.Errorf("a drained machine keeps %v", kept)
+		}
+	}
+	for _, n := range f.Nodes {
+		n.Kill()
+	}
+	for _, n := range old {
+		f.wipe(n)
+	}
+	for _, n := range staying {
+		n.Boot()
+	}
+	old[0].Boot()
+	for i, id := range ids {
+		f.awaitTwo(id, staying)
+		f.expect(staying[0], fmt.Sprint("team/policy@", i), fmt.Sprint(i))
+	}
+}
+
+func TestADrainWaitsForTwoOtherMachinesAndOutlastsRestarts(t *testing.T) {
+	f := start(t, 2, 0, patient...)
+	leaving := f.here[1]
+	id := f.publish(leaving, "one", "team/policy@v1")
+	f.refused(unavailable, leaving, "drain --timeout 2s", "team/policy@v1 needs a second copy")
+	leaving.Restart()
+	f.awaitTwo(id, f.here)
+	f.refused(invalid, leaving, "publish "+f.write(checkpoint("two"))+" team/policy@v2", "drain --undo")
+	f.refused(unavailable, f.here[0], "publish "+f.write(checkpoint("two"))+" team/policy@v2 --timeout 2s", "is drained")
+
+	draining := leaving.Start("kettle", "drain", "--data", leaving.Data)
+	leaving.Restart()
+	third := f.Me().Serve()
+	if r := draining(); r.Code != 0 {
+		t.Fatalf("%+v", r)
+	}
+	f.awaitTwo(id, []*cluster.Node{f.here[0], third})
+
+	f.kettle(0, leaving, "drain", "--undo")
+	f.publish(leaving, "two", "team/policy@v2")
+}
+
+func TestADrainHandsOverAPulledCopyThatIsTheLast(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	leaving := without(f.here, keepers...)[0]
+	f.expect(leaving, "team/policy", "one")
+	for _, n := range keepers {
+		f.wipe(n)
+	}
+	for _, n := range keepers {
+		n.Boot()
+	}
+	f.Settle()
+	f.Await("status warns", func() bool { return strings.Contains(leaving.Status(), "whole copy of team/policy@v1") })
+	f.kettle(0, leaving, "drain")
+	f.wipe(leaving)
+	f.expect(keepers[0], "team/policy", "one")
+}
+
+func TestOnlyOperatorsDrain(t *testing.T) {
+	f := start(t, 1, 0)
+	f.User(1001).Run(denied, "kettle", "drain", "--data", f.here[0].Data)
+	f.kettle(0, f.here[0], "drain")
+}
+
+func TestStatusWarnsBeforeAKeeperIsReplaced(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	id := f.publish(f.here[2], "one", "team/policy@v1")
+	staying := without(f.here, f.here[2])
+	f.here[2].Stop()
+	for _, n := range staying {
+		f.Await("status warns", func() bool { return strings.Contains(n.Status(), "team/policy@v1 has only one") })
+	}
+	if keepers := f.keepers(staying)[id[:40]]; len(keepers) != 1 {
+		t.Errorf("the warning came with %d keepers", len(keepers))
+	}
+}

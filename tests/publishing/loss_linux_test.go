@@ -1,0 +1,170 @@
+package publishing
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+const weightsPath = "shards/model.safetensors"
+
+// saveOver writes other weights into the inode that a folder has, as a training job does.
+func (f *fleet) saveOver(dir string) {
+	path := filepath.Join(dir, weightsPath)
+	f.Must(os.Chmod(path, 0o644))
+	f.Must(os.WriteFile(path, checkpoint("other")[weightsPath], 0))
+}
+
+func TestNoFileOfAUserSharesAKeepersInode(t *testing.T) {
+	f := start(t, 2, 0)
+	pull := func(n *cluster.Node, target string) string {
+		return f.kettle(0, n, "pull", target, "--to", f.Me().Home).Stdout
+	}
+	added := f.write(checkpoint("one"))
+	f.Must(os.Chmod(filepath.Join(added, weightsPath), 0o444))
+	id := f.kettle(0, f.here[0], "add", added).Stdout
+	pulled := pull(f.here[1], id)
+	folders := []string{added, pulled, f.kettle(0, f.here[1], "path", id).Stdout}
+
+	f.kettle(0, f.here[1], "publish", pulled, "team/policy@v1")
+	f.publish(f.here[0], "one", "team/policy@best")
+	f.kettle(0, f.here[0], "unpublish", "team/policy@best") // Its files are still those of v1.
+	for _, n := range f.here {
+		n.Restart()
+		f.kettle(0, n, "add", added)
+		folders = append(folders, pull(n, "team/policy"), pull(n, id), f.kettle(0, n, "path", "team/policy").Stdout)
+	}
+	for _, dir := range folders {
+		f.saveOver(dir)
+	}
+	for _, n := range f.here {
+		if said := f.kettle(0, n, "verify"); strings.Contains(said.Stdout+said.Stderr, weightsPath) {
+			t.Errorf("%+v", said)
+		}
+		f.expect(n, "team/policy", "one")
+	}
+}
+
+func TestAMachineThatAddedTheSameFilesBecomesAKeeper(t *testing.T) {
+	f := start(t, 3, 0)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	f.kettle(0, without(f.here, keepers...)[0], "add", f.write(checkpoint("one")))
+	for _, n := range keepers {
+		f.wipe(n)
+	}
+	keepers[0].Boot()
+	f.awaitTwo(id, f.here)
+}
+
+func TestAFormerKeeperStillKnowsTheFiles(t *testing.T) {
+	f := start(t, 3, 0)
+	former := f.here[0]
+	id := f.publish(former, "one", "team/policy@v1")
+	f.kettle(0, former, "drain")
+	f.kettle(0, former, "drain", "--undo")
+	former.Restart()
+	for _, n := range f.here[1:] {
+		f.wipe(n)
+	}
+	f.here[1].Boot()
+	f.awaitTwo(id, f.here)
+}
+
+func TestUnpublishFreesAFullDisk(t *testing.T) {
+	f := start(t, 2, 0)
+	full := f.here[1]
+	full.Kill()
+	if err := syscall.Mount("tmpfs", full.Data, "tmpfs", 0, "size=8m"); err != nil {
+		cluster.Missing(t, "root, to mount a small disk")
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(full.Data, syscall.MNT_DETACH) })
+	full.Boot()
+	f.Settle()
+	for _, n := range f.here { // It is run first on another machine, and then on the full one.
+		f.publish(full, "one", "team/policy@v1")
+		log, err := os.OpenFile(filepath.Join(full.Data, "names/bindings"), os.O_WRONLY|os.O_APPEND, 0)
+		f.Must(err)
+		for err == nil { // Filling the log itself leaves no room even in its last block.
+			_, err = log.WriteString(strings.Repeat(" ", 1<<20))
+		}
+		f.Must(log.Close())
+		f.kettle(0, n, "unpublish", "team/policy@v1")
+		f.Await("the space is free", func() bool {
+			var disk syscall.Statfs_t
+			return syscall.Statfs(full.Data, &disk) == nil && int64(disk.Bavail)*disk.Bsize > 1<<20
+		})
+		f.Must(os.Truncate(log.Name(), 0))
+	}
+}
+
+func TestPublishUsesAReloadedQuota(t *testing.T) {
+	settings := filepath.Join(t.TempDir(), "settings")
+	quota := func(size string) error { return os.WriteFile(settings, fmt.Appendf(nil, "quota = %q", size), 0o600) }
+	if err := quota("1MiB"); err != nil {
+		t.Fatal(err)
+	}
+	f := start(t, 2, 0, "--config", settings)
+	dir := f.write(checkpoint("one"))
+	f.refused(noSpace, f.here[0], "publish "+dir+" team/policy@v1", "--quota")
+	f.Must(quota("1GiB"))
+	f.here[1].Restart()
+	f.here[0].Signal(syscall.SIGHUP)
+	f.Await("publish succeeds", func() bool {
+		return f.here[0].Start("kettle", "publish", "--data", f.here[0].Data, dir, "team/policy@v1")().Code == 0
+	})
+}
+
+// opened reports whether some process has a file open.
+func opened(path string) bool {
+	descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*")
+	for _, fd := range descriptors {
+		if target, _ := os.Readlink(fd); target == path {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAFolderThatChangesDuringAPublishBindsNothing(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	for name, change := range map[string]func(dir string){
+		"written": f.saveOver,
+		"grown":   func(dir string) { f.Must(os.WriteFile(filepath.Join(dir, "late"), nil, 0o644)) },
+		"shrunk":  func(dir string) { f.Must(os.Remove(filepath.Join(dir, "LICENSE"))) },
+	} {
+		dir := f.write(checkpoint("one"))
+		n.Signal(syscall.SIGSTOP)
+		publishing := n.Start("kettle", "publish", "--data", n.Data, dir, "team/policy@"+name)
+		f.Await("the command has opened its last file", func() bool { return opened(filepath.Join(dir, weightsPath)) })
+		change(dir)
+		n.Signal(syscall.SIGCONT)
+		if r := publishing(); r.Code != corrupt || !strings.Contains(r.Stderr, "changed") {
+			t.Errorf("%s: %+v", name, r)
+		}
+		f.refused(notFound, n, "pull team/policy@"+name)
+	}
+}
+
+func TestAnotherUsersLinkLeadsOnlyToThatUsersFiles(t *testing.T) {
+	f := start(t, 2, 0)
+	n, user := f.here[0], f.User(1001)
+	secrets := f.write(map[string][]byte{"key": []byte("secret")})
+	user.Run(0, "sh", "-ec", `mkdir leak sound; echo hers > blob; ln -s ../blob sound/config.json; ln -s sound latest
+		ln -s "$0/key" leak/notes; ln -s "$0" folder`, secrets)
+	for _, path := range []string{"leak", "leak/notes", "folder", "folder/key"} {
+		f.refused(denied, n, "publish "+filepath.Join(user.Home, path)+" team/policy@v1", "symbolic link")
+		f.refused(denied, n, "add "+filepath.Join(user.Home, path), "symbolic link")
+	}
+	f.kettle(0, n, "publish", filepath.Join(user.Home, "latest"), "team/policy@v1")
+
+	own := f.Me().Home
+	f.Must(os.Symlink(filepath.Join(user.Home, "blob"), filepath.Join(own, "config.json")))
+	f.kettle(0, n, "publish", own, "team/policy@v2")
+}
