@@ -18,9 +18,10 @@ type holding struct {
 	state wire.State
 	id    manifest.Hash
 	// bits are the pieces held of a partial file while it is closed. While it is open, the swarm keeps track of them.
-	bits    wire.Bits
-	want    wire.Want
-	audited int // in state Doubted, how many pieces from the start an audit has confirmed
+	bits     wire.Bits
+	want     wire.Want
+	audited  int       // in state Doubted, how many pieces from the start an audit has confirmed
+	replaced wire.Bits // the pieces that were wrong, until that is reported
 
 	helping wire.Helping
 	storing bool // its cached pieces are moving into the store
@@ -162,6 +163,18 @@ func (n *Node) Audited(key source.Key, before int) {
 	if h := n.holdings[key]; h != nil {
 		h.audited = before
 		n.touch(h, false)
+	}
+}
+
+// Mended says that a doubted file has been sealed, and gives its piece hashes from before and after.
+func (n *Node) Mended(key source.Key, doubted, sealed []manifest.Hash) {
+	var replaced bitset.BitSet
+	for piece, hash := range doubted {
+		replaced.SetTo(uint(piece), hash != sealed[piece])
+	}
+	if h := n.holdings[key]; h != nil {
+		h.replaced = wire.Pack(&replaced)
+		n.touch(h, true)
 	}
 }
 

@@ -131,6 +131,7 @@ func (n *Node) describe(h *holding) wire.Holding {
 	}
 	d.Opening = h.storing || (h.want.Any() && n.swarm.Held(h.key) == nil)
 	d.Helping = h.helping
+	d.Replaced, h.replaced = h.replaced, nil
 	if h.key.Kind == source.URL {
 		d.ID = h.id
 	}

@@ -55,6 +55,7 @@ type slot struct {
 
 	loaded     bool
 	doubted    bool
+	spoiled    []manifest.Hash // the piece hashes from when the file was first doubted, until it is sealed
 	rechecking bool
 	received   status.Bytes
 }

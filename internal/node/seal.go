@@ -33,6 +33,12 @@ func (s *openFiles) seal(sl *slot) (result func()) {
 		if sl.doubted && s.onDoubt != nil {
 			s.onDoubt()
 		}
+		if sl.doubted && sl.spoiled == nil {
+			sl.spoiled = sl.file.Layer()
+		} else if state == wire.Sealed && sl.spoiled != nil {
+			s.loop.core.Mended(sl.key, sl.spoiled, sl.file.Layer())
+			sl.spoiled = nil
+		}
 		s.load(sl, true)
 		if state == wire.Sealed {
 			s.loop.core.AwaitAgreement(sl.key, func() { s.wants.sealed(record, sl.file.Path(), s.progress(sl.key)) })

@@ -34,8 +34,8 @@ type Availability struct {
 	Unsure bool `cbor:"40,keyasint,omitzero"`
 	// Waiting is set if members want the file, and the site lacks some of it.
 	Waiting bool `cbor:"120,keyasint,omitzero"`
-	// Importing are the pieces on their way from other sites.
-	Importing Bits `cbor:"121,keyasint,omitempty"`
+	// Imports are the pieces that are on their way from other sites, or have come from them.
+	Imports Bits `cbor:"121,keyasint,omitempty"`
 }
 
 // Supplier is a member that another site may take pieces from.

@@ -69,6 +69,8 @@ type Heartbeat struct {
 	Intake Intake `cbor:"10,keyasint,omitzero"`
 	// Missing are the seeds that are not present, and may start again with an empty disk.
 	Missing []Addr `cbor:"11,keyasint,omitempty"`
+	// Presumed are the seeds that are in the roster only in case the site runs there. They are not known as members.
+	Presumed []Addr `cbor:"12,keyasint,omitempty"`
 	// Behind is set while the coordinator may itself have missed a later term.
 	Behind bool `cbor:"16,keyasint,omitzero"`
 	// NoQuorum is set while the coordinator does not have a majority of its site.
@@ -145,6 +147,8 @@ type Holding struct {
 	Audited int `cbor:"8,keyasint,omitzero"`
 	// Spent is the highest Lease.Spent that the member has had for the file.
 	Spent int64 `cbor:"9,keyasint,omitzero"`
+	// Replaced are the pieces that were wrong, in the first report after a doubted file has been sealed.
+	Replaced Bits `cbor:"10,keyasint,omitempty"`
 	// Opening is set until the member has opened a wanted file. It gets no lease meanwhile, because if its disk has
 	// hung, that lease would hold up the whole site.
 	Opening bool `cbor:"20,keyasint,omitzero"`

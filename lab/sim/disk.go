@@ -147,7 +147,8 @@ type slot struct {
 	file    *file
 	loaded  bool
 	doubted bool
-	cached  bool // the file is in memory, and not on the disk
+	spoiled []manifest.Hash // the piece hashes from when it was first doubted
+	cached  bool            // the file is in memory, and not on the disk
 	// begun is how much has arrived of the pieces that are partly here.
 	begun map[int]int64
 	// busyUntil orders the operations on the file.
@@ -237,6 +238,12 @@ func (p *process) Seal(key source.Key) {
 		f.verify()
 		f.sealed = f.right()
 		sl.doubted = !f.sealed
+		if sl.doubted && f.held.All() && sl.spoiled == nil {
+			sl.spoiled = f.layer()
+		} else if f.sealed && sl.spoiled != nil {
+			p.core.Mended(key, sl.spoiled, f.layer())
+			sl.spoiled = nil
+		}
 		p.load(sl, true)
 		if sl.doubted {
 			p.world.say(p.name, "doubts %s", fileName(key))
@@ -249,11 +256,14 @@ func (p *process) Seal(key source.Key) {
 
 // SendLayer implements swarm.Host.
 func (p *process) SendLayer(to wire.Link, key source.Key) {
-	layer := &wire.Layer{Key: key}
-	for _, c := range p.slots[key].file.contents {
-		layer.Hashes = append(layer.Hashes, c.hash())
+	to.Send(&wire.Layer{Key: key, Hashes: p.slots[key].file.layer()})
+}
+
+func (f *file) layer() (hashes []manifest.Hash) {
+	for _, c := range f.contents {
+		hashes = append(hashes, c.hash())
 	}
-	to.Send(layer)
+	return hashes
 }
 
 // Adopt implements swarm.Host.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -62,7 +63,7 @@ func (w *world) start(s *place, ready func(Fault) bool) {
 
 func (w *world) strike(s *place, f Fault) {
 	switch f.Kind {
-	case HubErrors, HubThrottles, HubStalls, HubDown, IgnoreRange:
+	case HubErrors, HubThrottles, HubStalls, HubDown, IgnoreRange, WrongBytes:
 		w.say("FAULT", "%s in site %s", f.Kind, s.name)
 		s.hub.faults[f.Kind]++
 		w.mend(f, s.name, func() { s.hub.faults[f.Kind]-- })
@@ -233,6 +234,9 @@ func (s *place) coordinator() (coordinator *machine) {
 
 // flaw returns what is wrong with the piece that the hub has just sent, if anything.
 func (w *world) flaw(s *place, key source.Key) uint8 {
+	if s.hub.faults[WrongBytes] > 0 {
+		return math.MaxUint8
+	}
 	if s.hub.faults[FlipBit] == 0 {
 		return 0
 	}

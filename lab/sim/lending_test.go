@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,4 +22,48 @@ func TestSitesThatAskMinutesApartAllBorrow(t *testing.T) {
 		}
 	}
 	wantWithin(t, s, 12*time.Second)
+}
+
+// twoSites returns pooling sites a and b, of three machines each, with machine 0 as the only seed. Nobody pulls yet.
+func twoSites(files int, faults ...sim.Fault) sim.Scenario {
+	s := sim.Cold(1, 3, 0, 4*sim.MiB, faults...)
+	s.Releases = [][]int64{slices.Repeat([]int64{32 * sim.MiB}, files)}
+	s.Ordered = true
+	s.WANRate = 16 * sim.MiB
+	s.Sites[0].Seeds = 1
+	s.Sites = append(s.Sites, s.Sites[0])
+	s.Pulls = nil
+	return s
+}
+
+// Site b lends to site a. Then a loses its only seed, and b the coordinator that knew of a's other machines.
+func TestALenderFindsABorrowerWhoseSeedsAreGone(t *testing.T) {
+	lender := fault(sim.Kill, 22, 23, 0)
+	lender.Site = 1
+	s := twoSites(1, fault(sim.PowerOff, 20, 200, 0), lender)
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}, {Site: 1, Node: 2, At: seconds(40)}}
+	wantWithin(t, s, 8*time.Second)
+}
+
+// The audit of the first spoiled file is the price of finding out. The hub then sends site a each later file once.
+func TestALenderWithAWrongMirrorSpoilsOnlyOneRelease(t *testing.T) {
+	s := twoSites(1, sim.Fault{Kind: sim.WrongBytes, Site: 1, For: sim.Forever})
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
+	first := sim.Run(s, nil)
+	s.Releases = append(s.Releases, s.Releases[0])
+	s.Pulls = append(s.Pulls, sim.Pull{Node: 2, Release: 1, At: seconds(120)})
+	both := sim.Run(s, nil)
+	if second := both.OriginBytes - first.OriginBytes; both.Err != nil || second != 32*sim.MiB {
+		t.Errorf("the second release of 32 MiB cost %d MiB; error: %v", second/sim.MiB, both.Err)
+	}
+}
+
+// Without the precaution, the lender would go on spoiling files for as long as the first audit takes: 2.5 copies.
+func TestALenderIsNotUsedWhileAFileThatItHadAShareInIsDoubted(t *testing.T) {
+	s := twoSites(8, sim.Fault{Kind: sim.WrongBytes, Site: 1, For: sim.Forever})
+	s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}}
+	r := sim.Run(s, nil)
+	if copies := float64(r.OriginBytes) / (8 * 32 * sim.MiB); r.Err != nil || copies > 2 {
+		t.Errorf("the two sites took %.2f copies; error: %v", copies, r.Err)
+	}
 }

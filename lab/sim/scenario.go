@@ -127,6 +127,7 @@ const (
 	HubDown      Kind = "hub-down"      // responses break and requests are refused
 	IgnoreRange  Kind = "ignore-range"  // a range is answered with the whole file
 	FlipBit      Kind = "flip-bit"      // the next piece is wrong
+	WrongBytes   Kind = "wrong-bytes"   // every piece is wrong, and always in the same way
 )
 
 // The faults of the hub that only the victims see.

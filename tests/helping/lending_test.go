@@ -1,6 +1,7 @@
 package helping
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -90,5 +91,18 @@ func TestALinkToAnInternalAddressIsNotFollowed(t *testing.T) {
 	}
 	if fetched > 0 || refused == 0 {
 		t.Errorf("lima fetched %d bytes, and refused %d leases", fetched, refused)
+	}
+}
+
+func TestALenderWithAWrongMirrorIsNamed(t *testing.T) {
+	oslo, lima := twoSites(t, public)
+	_, err := oslo.Hub.Inject(hub.Fault{Kind: hub.FlipBit, Site: "lima"})
+	oslo.Must(err)
+	pull(oslo, oslo.Nodes[0])()
+	oslo.Await("oslo names lima", func() bool {
+		return strings.Contains(strings.Join(statusOf(oslo, oslo.Nodes[1]).Warnings, "\n"), `"lima" sent wrong pieces`)
+	})
+	if warnings := statusOf(lima, lima.Nodes[0]).Warnings; len(warnings) > 0 {
+		t.Errorf("lima warns: %q", warnings)
 	}
 }

@@ -197,7 +197,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	}
 	first, _ := c.table.Drafts()
 	c.replicas.skipUnresponsive(now, first != 0)
-	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.lookups.Warnings(now), c.alarms)
+	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.table.Warnings(now), c.lookups.Warnings(now), c.alarms)
 	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > warnBlockedAfter {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
 	}

@@ -14,6 +14,7 @@ func (c *Coordinator) ReceiveRemote(now time.Time, link wire.Link, m wire.Messag
 	polled := c.sites.On(link)
 	switch m := m.(type) {
 	case *wire.Poll:
+		c.sites.PolledBy(link)
 		c.table.Lend(now, link.Site(), m.Borrows)
 		c.urgent = c.urgent || len(m.Borrows) > 0
 		link.Send(c.siteStatus(m))
@@ -76,7 +77,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 			Pooling: lending || (!blocked && c.table.Pooling(c.now, f)),
 			Proving: len(f.Tally().Unproven) > 0 || f.Searching(),
 			Unsure:  unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid),
-			Waiting: len(f.Tally().Wanters) > 0 && !f.Tally().Once.All(), Importing: wire.Pack(c.table.Importing(f)),
+			Waiting: len(f.Tally().Wanters) > 0 && !f.Tally().Once.All(), Imports: wire.Pack(c.table.Imports(f)),
 		})
 	}
 	return b

@@ -35,6 +35,9 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 		fromIndex := old != nil && old.FromIndex
 		if f := c.record(m, h); f != nil {
 			c.checkIdentifier(m, f, h, fromIndex)
+			if len(h.Replaced) > 0 {
+				c.table.Mended(c.now, h.Key, h.Replaced)
+			}
 			if h.Helping != wire.NotHelping && c.table.Helps(c.now, m, f) {
 				c.urgent = true
 			}

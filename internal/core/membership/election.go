@@ -241,5 +241,6 @@ func (e *Election) resign() {
 	e.session.close()
 	e.session.coordinator = wire.Addr{}
 	e.memory.line = e.roster.line
+	e.memory.presumed = e.roster.presumed()
 	e.roster = nil
 }

@@ -64,6 +64,16 @@ func (l *line) remove(addrs ...wire.Addr) {
 	}
 }
 
+// except returns the line without some addresses. The result must not be changed.
+func (l *line) except(addrs []wire.Addr) *line {
+	if len(addrs) == 0 {
+		return l
+	}
+	rest := &line{order: slices.Clone(l.order), digest: l.digest}
+	rest.remove(addrs...)
+	return rest
+}
+
 func (l *line) addrs() []wire.Addr {
 	addrs := make([]wire.Addr, len(l.order))
 	for i, r := range l.order {

@@ -29,7 +29,8 @@ const (
 // memory is what a node knows of its site, from one coordinator to the next. Only the line and the tombstones outlast
 // a restart.
 type memory struct {
-	line       line // the roster, as last heard
+	line       line        // the roster, as last heard
+	presumed   []wire.Addr // as in wire.Heartbeat
 	tombstones tombstones
 	term       uint64 // the latest that it has heard of
 	saved      uint64 // the digest of the roster on disk
@@ -54,6 +55,7 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 	room := max(0, maxMembers-m.line.size())
 	m.line.add(heartbeat.Joined[:min(len(heartbeat.Joined), room)]...)
 	m.line.remove(heartbeat.Gone...)
+	m.presumed = heartbeat.Presumed
 	for _, addr := range heartbeat.Gone {
 		m.tombstones.add(addr)
 	}
@@ -73,7 +75,7 @@ func (e *Election) Term() uint64 { return e.memory.term }
 // Unsaved returns the record if the roster has changed since the last call. Save it at once, and pass it to NewElection
 // after a restart: a node does not wait for a member that its disk does not list.
 func (e *Election) Unsaved() (record Record, changed bool) {
-	latest := e.latestLine()
+	latest := e.knownLine()
 	if latest.digest == e.memory.saved {
 		return Record{}, false
 	}
@@ -85,12 +87,15 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	return Record{Members: latest.addrs(), Dead: slices.Clone(dead)}, true
 }
 
-// latestLine returns the roster as this node knows it. A coordinator does not wait for its own heartbeat to tell it.
-func (e *Election) latestLine() *line {
+// knownLine returns the nodes that are known to be members. A coordinator does not wait for its own heartbeat to tell it.
+//
+// Only these are saved or passed on. A presumed seed would come back from a disk or in a Remind as a member that may
+// hold anything, and a seed that has been off for a year would hold the site up for Config.DeadAfter.
+func (e *Election) knownLine() *line {
 	if e.roster != nil {
-		return &e.roster.line
+		return e.roster.line.except(e.roster.presumed())
 	}
-	return &e.memory.line
+	return e.memory.line.except(e.memory.presumed)
 }
 
 // eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only

@@ -40,21 +40,9 @@ func (e *Election) probeSeeds(now time.Time) {
 // remind sends the roster to a node that is syncing with a different one. A guessed roster is not passed on, or a seed
 // that was never started would be waited for as if it were a member.
 func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
-	if ours := e.latestLine(); e.memory.trust != guessed && theirs.Syncing && theirs.Roster != ours.digest {
+	if ours := e.knownLine(); e.memory.trust != guessed && theirs.Syncing && theirs.Roster != ours.digest {
 		link.Send(&wire.Remind{Roster: ours.addrs()})
 	}
-}
-
-// awaitedDigest is the digest of the roster without the presumed seeds that the coordinator does not wait for. A node
-// that knows one of them to be a real member then sees a difference, and sends a Remind.
-func (r *Roster) awaitedDigest() uint64 {
-	var presumed line
-	for _, seed := range r.cfg.Seeds {
-		if m := r.members[seed]; m != nil && m.role == presumedVoter && !r.phase.firstBoot() {
-			presumed.add(seed)
-		}
-	}
-	return r.line.digest ^ presumed.digest
 }
 
 // mayBootstrap reports whether this node has no roster, and will start a site unless its search finds one.
@@ -66,7 +54,7 @@ func (e *Election) mayBootstrap() bool {
 // with an old disk would only bring dead members back.
 func (e *Election) hearRemind(now time.Time, roster []wire.Addr) {
 	switch {
-	case len(roster) == 0 || e.latestLine().size()+len(roster) > maxMembers:
+	case len(roster) == 0 || e.knownLine().size()+len(roster) > maxMembers:
 		return
 	case e.mayBootstrap():
 		e.memory.line.add(roster...)

@@ -45,7 +45,9 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, addr := range known.line.addrs() {
-		r.addVoter(now, addr)
+		if m := r.addVoter(now, addr); slices.Contains(known.presumed, addr) && addr != cfg.Self {
+			m.role = presumedVoter
+		}
 	}
 	r.coverage.openGap(last.leaderlessSince(now))
 	if r.phase != takingOver {
@@ -124,7 +126,7 @@ func (r *Roster) Blocked(now time.Time) string {
 func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: r.awaitedDigest(), Indexes: true,
+		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest, Indexes: true,
 	}
 }
 

@@ -112,6 +112,16 @@ func (r *Roster) presumeSeeds(now time.Time) {
 	}
 }
 
+// presumed returns the seeds that have a vote, but whose reports are not waited for. A first boot waits for them all.
+func (r *Roster) presumed() (seeds []wire.Addr) {
+	for _, seed := range r.cfg.Seeds {
+		if m := r.members[seed]; m != nil && m.role == presumedVoter && !r.phase.firstBoot() {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
 // aloneAtFirstBoot reports whether this node's empty disk is the only sign that the site is new. The disk may have been
 // replaced instead, and the seeds that refuse connections may be restarting. A second node without a roster settles it.
 func (r *Roster) aloneAtFirstBoot() bool {

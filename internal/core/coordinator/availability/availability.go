@@ -166,6 +166,12 @@ func (t *Tracker) Wanted() []*File {
 	return t.wanted
 }
 
+// IsWanted reports whether Wanted lists a file.
+func (t *Tracker) IsWanted(key source.Key) bool {
+	f := t.File(key)
+	return f != nil && f.wanters > 0
+}
+
 // Changed returns the keys of the files whose holdings changed since the last call.
 func (t *Tracker) Changed() []source.Key {
 	keys := slices.SortedFunc(maps.Keys(t.changed), source.Key.Compare)

@@ -41,6 +41,7 @@ type Site struct {
 	dialer    wire.Dialer
 	seeds     []wire.Addr
 	learnt    []wire.Addr // the successors that its coordinator last named
+	caller    wire.Addr   // the node of that site that last polled this one, until it has been dialled
 	attempts  int
 	link      wire.Link
 	asked     time.Time
@@ -59,7 +60,12 @@ type Availability struct {
 	Proving        bool
 	Unsure         bool
 	Waiting        bool
-	Importing      *bitset.BitSet
+	Imports        *bitset.BitSet
+}
+
+// Sealed reports whether some node of the site has verified the whole file. It may be called on nil.
+func (a *Availability) Sealed() bool {
+	return a != nil && slices.ContainsFunc(a.Suppliers, func(s Supplier) bool { return s.Sealed })
 }
 
 // Supplier is a node of another site, and what it holds.
@@ -82,6 +88,16 @@ func New(dialer wire.Dialer, seeds map[string][]wire.Addr) Sites {
 func (sites Sites) SetSeeds(seeds map[string][]wire.Addr) {
 	for _, s := range sites {
 		s.seeds = seeds[s.Name]
+	}
+}
+
+// PolledBy takes a poll from another site. Its sender is that site's coordinator, so a site that can find this one is
+// found too, even if all its seeds are gone.
+func (sites Sites) PolledBy(link wire.Link) {
+	for _, s := range sites {
+		if s.Name == link.Site() {
+			s.caller = link.Peer()
+		}
 	}
 }
 
@@ -132,6 +148,9 @@ func (s *Site) poll(now time.Time, keys []source.Key) {
 	}
 	if s.link == nil {
 		addrs := slices.Concat(s.learnt, s.seeds)
+		if s.caller.IsValid() {
+			addrs, s.caller = []wire.Addr{s.caller}, wire.Addr{}
+		}
 		if len(addrs) == 0 {
 			s.trouble = fmt.Sprintf("remote site %q: none of its seeds' names resolves", s.Name)
 			return
@@ -206,7 +225,7 @@ func readAvailability(w wire.Availability) *Availability {
 	pieces := w.Key.Layout().Pieces()
 	file := &Availability{
 		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,
-		Unsure: w.Unsure, Waiting: w.Waiting, Importing: w.Importing.Unpack(pieces),
+		Unsure: w.Unsure, Waiting: w.Waiting, Imports: w.Imports.Unpack(pieces),
 	}
 	for _, supplier := range w.Suppliers {
 		held := supplier.Held.Unpack(pieces)

@@ -26,7 +26,9 @@ func (p *plan) arrangeBorrowing() {
 	for _, site := range p.cfg.Sites {
 		site.Borrows = func() (borrows []wire.Borrow) {
 			for i, n := range needs {
-				borrows = append(borrows, p.borrow(n, sources[i], site.Name))
+				if !p.shuns(site, n) {
+					borrows = append(borrows, p.borrow(n, sources[i], site.Name))
+				}
 			}
 			return borrows
 		}

@@ -80,6 +80,7 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	w.From = supplier.Addr
 	w.Site = site.Name
 	l := p.grant(n, w, to)
+	n.watch.provenance.note(site.Name, theirs, n.Run(w.First, w.Count))
 	l.ratio = coded.ratio
 	l.races = races
 	link.bucket.Take(l.linkBytes())
@@ -126,7 +127,7 @@ func (p *plan) nextImport(
 			continue
 		}
 		theirs := site.Availability(n.Key)
-		if theirs == nil || !p.mayImport(n) || n.proving() ||
+		if theirs == nil || !p.mayImport(n) || n.proving() || p.shuns(site, n) ||
 			sought(n).IntersectionCardinality(theirs.Held) == 0 || !p.hasImporter(n) {
 			continue
 		}

@@ -48,6 +48,8 @@ type importLink struct {
 	*uplink.Route
 	bucket uplink.Bucket
 	health uplink.Health
+	// shunned is until when the site is distrusted, because it sent wrong pieces.
+	shunned time.Time
 	// savings has an entry for each release that is wanted.
 	savings map[uint64]*savings
 }

@@ -107,9 +107,6 @@ func (p *plan) assess(f *availability.File) *need {
 		n.overdue.InPlaceDifference(n.tally.Once)
 		n.overdue.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
 		n.overdue.InPlaceDifference(n.budget.Paid)
-		if n.lacking.Any() && !p.alone(n) {
-			n.pool = p.divide(n)
-		}
 	}
 	return n
 }

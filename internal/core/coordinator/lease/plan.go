@@ -47,6 +47,7 @@ type plan struct {
 	remaining remaining
 	lacking   int64 // bytes, summed over the needs
 	drafted   bool
+	suspect   map[string]bool // by site; see shuns
 
 	// These are worked out when first needed; see volunteers and cacheUse.
 	volunteering []*availability.Member
@@ -63,11 +64,20 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	t.origin.pauses.expire(now, p.remaining)
 	p.revive()
 	p.noteSilence()
+	maps.DeleteFunc(t.watches, func(key source.Key, _ *watch) bool { return !t.cfg.Tracker.IsWanted(key) })
 	for _, f := range t.cfg.Tracker.Wanted() {
-		if len(f.Tally().Wanters) > 0 {
-			n := p.assess(f)
-			p.needs = append(p.needs, n)
-			p.lacking += n.Bytes(n.lacking)
+		if len(f.Tally().Wanters) == 0 { // Those who want it are silent, so no holder is to blame for their wait.
+			t.watch(f.Key).unreplicated = unreplicated{}
+			continue
+		}
+		n := p.assess(f)
+		p.needs = append(p.needs, n)
+		p.lacking += n.Bytes(n.lacking)
+	}
+	p.suspect = p.suspects()
+	for _, n := range p.needs {
+		if p.cfg.WANRate > 0 && n.lacking.Any() && !p.alone(n) {
+			n.pool = p.divide(n)
 		}
 	}
 	p.watchSharing()

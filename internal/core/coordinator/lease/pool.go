@@ -32,6 +32,9 @@ func (p *plan) divide(n *need) *pool {
 	pl := &pool{held: n.None(), fetching: n.None(), pooled: n.None()}
 	pl.partners = []partner{{p.cfg.Site, float64(p.Throughput())}}
 	for _, site := range p.cfg.Sites {
+		if p.shuns(site, n) {
+			continue
+		}
 		theirs := site.Availability(n.Key)
 		if theirs != nil {
 			pl.held.InPlaceUnion(theirs.Held)

@@ -15,9 +15,13 @@ import (
 // the holder about once, and every link between the takers carries part of it. As at the origin, a share is only an
 // order of preference, so a taker that is slow or gone holds nobody up.
 
-// Importing returns the pieces of a file that are on their way from other sites.
-func (t *Table) Importing(f *availability.File) *bitset.BitSet {
-	return t.leases.pieces(f, func(l *lease) bool { return l.imports() && l.brings() })
+// Imports returns the pieces of a wanted file that are on their way from other sites, or have come from them.
+func (t *Table) Imports(f *availability.File) *bitset.BitSet {
+	pieces := t.leases.pieces(f, func(l *lease) bool { return l.imports() && l.brings() })
+	if w := t.watches[f.Key]; w != nil {
+		pieces.InPlaceUnion(f.Tally().Once.Intersection(&w.provenance.imported))
+	}
+	return pieces
 }
 
 // preferred returns the pieces to take first from a site, of some that it holds, and how urgent those are.
@@ -39,7 +43,7 @@ func (p *plan) divideAmongTakers(n *need) *pool {
 			pl.partners = append(pl.partners, partner{name: site.Name})
 			pl.held.InPlaceUnion(theirs.Held)
 			pl.fetching.InPlaceUnion(theirs.Fetching)
-			pl.fetching.InPlaceUnion(theirs.Importing)
+			pl.fetching.InPlaceUnion(theirs.Imports)
 		}
 	}
 	slices.SortFunc(pl.partners, func(a, b partner) int { return cmp.Compare(a.name, b.name) })

@@ -6,7 +6,8 @@
 //   - it works out what the site lacks of every wanted file (need.go), and which pieces are stuck on a slow fetcher
 //     (unreplicated.go);
 //   - it revokes the leases that are late (review.go);
-//   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go);
+//   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go), except from those that send
+//     wrong pieces (provenance.go);
 //   - it fills the origin link, choosing the file (origin.go), the pieces (offer.go), and then the fetcher (fetcher.go,
 //     uploaders.go);
 //   - it has a file with the wrong digest compared with the origin (audit.go);
@@ -77,8 +78,11 @@ type Table struct {
 	round uint64
 }
 
-// watch is what the table remembers of a file from one round to the next. Unlike the file's budget it is not
+// watch is what the table remembers of a wanted file from one round to the next. Unlike the file's budget it is not
 // replicated, since a new coordinator can do without it.
+//
+// Its times measure a wait, so it lasts only while some member wants the file. Otherwise whoever asked next would find
+// that the pieces had long failed to spread, and the site would fetch them again beside an idle holder.
 type watch struct {
 	// strandedSince is since when the site has lacked some piece that it has already fetched once, or the time of the
 	// last round if it lacks none.
@@ -88,6 +92,7 @@ type watch struct {
 	// auditedAt is when the last audit at the origin came back.
 	auditedAt    time.Time
 	unreplicated unreplicated
+	provenance   provenance
 	audit        audit
 	notice       notice
 }
@@ -116,17 +121,8 @@ func (t *Table) outstanding(f *availability.File) *bitset.BitSet {
 // Book returns the budgets that limit the table's leases.
 func (t *Table) Book() *budget.Book { return t.book }
 
-// Changed returns the accounts that have changed since the last call. It also forgets the files that have left the
-// site.
-func (t *Table) Changed() []wire.Account {
-	accounts := t.book.Changed()
-	for _, a := range accounts {
-		if t.cfg.Tracker.File(a.Key) == nil {
-			delete(t.watches, a.Key)
-		}
-	}
-	return accounts
-}
+// Changed returns the accounts that have changed since the last call.
+func (t *Table) Changed() []wire.Account { return t.book.Changed() }
 
 func (t *Table) watch(key source.Key) *watch {
 	if t.watches[key] == nil {

@@ -1,0 +1,46 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/sim"
+)
+
+// Machine 2 asks just before machine 1 has finished, and is gone before it has taken the last pieces. Those must not
+// count as stuck on machine 1 for all the time in which nobody was there to take them.
+func TestALateJoinerTakesNothingFromTheHubBesideAnIdleHolder(t *testing.T) {
+	const size = 15 * sim.MiB
+	for name, gone := range map[string]func(*sim.Scenario){
+		"after a pull that was cancelled": func(s *sim.Scenario) {
+			s.Pulls[1].Cancel = time.Second
+			s.Pulls = append(s.Pulls, sim.Pull{Node: 3, At: seconds(30)})
+		},
+		"after its own pause": func(s *sim.Scenario) { s.Faults = append(s.Faults, fault(sim.Pause, 10.3, 20, 2)) },
+	} {
+		s := story{nodes: 4, size: size, pulls: map[int]float64{1: 5, 2: 9.9}}.scenario(0)
+		s.Sites[0].Link = 3 * sim.MiB
+		gone(&s)
+		if r := sim.Run(s, nil); r.Err != nil || r.OriginBytes != size {
+			t.Errorf("%s, the hub sent %.2f copies; error: %v", name, float64(r.OriginBytes)/size, r.Err)
+		}
+	}
+}
+
+// A restarted site presumes that the seed may be running. That guess must not come back to it as a fact, from another
+// node or from a disk.
+func TestASeedThatHasLongBeenOffDoesNotHoldUpARestartedSite(t *testing.T) {
+	off := fault(sim.PowerOff, 3, forGood, 2)
+	for name, restarts := range map[string][]sim.Fault{
+		"one restart":  {fault(sim.Kill, 34, 35, 0, 1, 3, 4)},
+		"two restarts": {fault(sim.Kill, 30, 31, 0, 1, 3, 4), fault(sim.Kill, 34, 35, 0, 1, 3, 4)},
+		"a restart and the loss of the coordinator": {fault(sim.Kill, 34, 35, 0, 1, 3, 4), fault(sim.Leave, 35.5, 36, 0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := story{nodes: 5, seeds: 3, faults: append(restarts, off), pulls: map[int]float64{4: 37}}
+			if r := sim.Run(st.scenario(0), nil); r.Err != nil || r.Longest > 4*time.Second {
+				t.Errorf("the pull took %s; error: %v", r.Longest, r.Err)
+			}
+		})
+	}
+}
