@@ -44,3 +44,9 @@ them from its own hub. One that only passed them on is not blamed.
 
 I had expected the blame alone to do most of it, but it saved nothing in that release. It is what saves the next one,
 which costs 32 MiB instead of 81. The pause has a price: one flipped bit stops the pooling until that file is repaired.
+
+## What the search found on the way
+
+After these changes `--helpers` seed 815 broke the bound, through an older bug. The site does not count the pieces of a member
+that its askers accuse. If that member was the only helper, it was sent for the same piece again and again: 133 copies
+in a written scenario at 7e69a4a. No member now gets a lease on pieces that it has.

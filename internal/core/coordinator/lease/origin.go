@@ -28,8 +28,11 @@ func (p *plan) grantOrigin() {
 			return
 		}
 		room := p.HasRoom() && !o.origin.Failing()
+		run := o.Run(o.lease.First, o.lease.Count)
 		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
+			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
 			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+				!h.Held().IsSuperSet(run) &&
 				!p.tooSoonForTinyFile(o.need, h.Member) &&
 				(o.urgency != secondCopy || p.wouldSpread(o, h))
 		})

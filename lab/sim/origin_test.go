@@ -44,3 +44,15 @@ func TestASeedThatHasLongBeenOffDoesNotHoldUpARestartedSite(t *testing.T) {
 		})
 	}
 }
+
+// The only gateway sends so slowly that the askers accuse it, and the site stops counting what it holds.
+func TestAnAccusedHelperIsNotSentForPiecesThatItHas(t *testing.T) {
+	for seed := range uint64(4) {
+		faults := []sim.Fault{fault(sim.Sever, 4, 90, 2), fault(sim.SlowUpload, 4, 90, 2)}
+		s := story{nodes: 3, size: 2 * sim.MiB, faults: faults, pulls: map[int]float64{0: 8}}.scenario(seed)
+		s.Sites[0].Gateways = 1
+		if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio > 1.3 {
+			t.Errorf("the hub sent %.2f copies; error: %v", r.WorstRatio, r.Err)
+		}
+	}
+}
