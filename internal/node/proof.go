@@ -5,11 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -31,11 +35,16 @@ const (
 	proofPoll = 50 * time.Millisecond
 	// proofSilence is how long a coordinator may ignore a query before it is taken to be of an older version.
 	proofSilence = 3 * time.Second
-	// proofTimeout bounds one request for a piece, and proofRetry is the least pause after one that failed.
+	// proofTimeout bounds the requests for one sample, and proofRetry is the least pause after one that failed.
 	proofTimeout = time.Minute
 	proofRetry   = time.Second
 	// proofTries is how often the origin may send other bytes, since a bit can flip on the way.
 	proofTries = 3
+	// A sample has from minSpans to maxSpans ranges. Each costs a request, so a small file gets one for each minSpan
+	// bytes of its sample.
+	minSpans, maxSpans = 4, 64
+	minSpan            = 1 << 10
+	spansAtOnce        = 8
 )
 
 var errOtherBytes = errors.New("the origin sent other bytes")
@@ -79,7 +88,7 @@ func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path 
 			return errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
 				"serve it (%v); pull it from a repository that has it, with a token that may read it", err)
 		}
-		waiting("the file is private elsewhere, so this source has to serve a piece of it: " + why.Message)
+		waiting("the file is private elsewhere, so this source has to serve a sample of it: " + why.Message)
 		if err := sleep(ctx, max(proofRetry, why.RetryAfter)); err != nil {
 			return err
 		}
@@ -130,62 +139,100 @@ func (r *proofReplies) deliver(reply *wire.ProofReply) {
 	}
 }
 
-// sample returns the range of a file that a proof asks for. The range is derived from the fleet key, so an outsider can
-// neither predict it nor get another by trying again. It is at most a piece long, and small enough to keep the site
-// within the origin bound. It avoids the start of the file, which holds a header that is easy to guess.
-func (n *Node) sample(key source.Key) (offset, length int64) {
-	length = min(key.Size/20, key.Layout().PieceLength)
+// span is a range of a file.
+type span struct{ offset, length int64 }
+
+// sample returns the ranges of a file that a proof asks for, in order. The file is cut into equal parts, and one range
+// lies at a random place in each, because a fine-tune shares long stretches with its public base. The places are derived
+// from the fleet key, so an outsider can neither predict them nor get others by trying again. Together the ranges are at
+// most a piece long, and small enough to keep the site within the origin bound.
+func (n *Node) sample(key source.Key) []span {
+	total := min(key.Size/20, key.Layout().PieceLength)
 	if key.Tiny() { // It has no slack.
-		length = max(key.Size/4, 1)
+		total = min(max(key.Size/4, 1), key.Size)
 	}
-	random := n.fingerprint("piece to prove\n" + key.String()) // No token has a line break.
-	first := min(length, key.Size-length)
-	return first + int64(binary.BigEndian.Uint64(random[:])%uint64(key.Size-length-first+1)), length
+	count := min(max(total/minSpan, minSpans), maxSpans, total)
+	spans := make([]span, count)
+	for i := range count {
+		start, end := key.Size*i/count, key.Size*(i+1)/count
+		length := total*(i+1)/count - total*i/count
+		random := n.fingerprint(fmt.Sprint("range to prove\n", key, " ", i)) // No token has a line break.
+		spans[i] = span{start + int64(binary.BigEndian.Uint64(random[:])%uint64(end-start-length+1)), length}
+	}
+	return spans
 }
 
-// compareSample asks the origin for the sample, and compares it with the sealed file at path.
+// compareSample asks the origin for the sample, and compares it with the sealed file at path. It asks for every range
+// before it compares any, so that the origin cannot tell which of them it had right.
 func (n *Node) compareSample(ctx context.Context, loc source.Location, token, path string) error {
-	offset, length := n.sample(loc.Key)
+	spans := n.sample(loc.Key)
 	file, err := os.Open(path)
 	if err != nil {
 		return diskProblem(vfs.Problem(err))
 	}
 	defer func() { _ = file.Close() }()
-	ours, err := digestOf(io.NewSectionReader(file, offset, length), 0, length)
-	if err != nil {
-		return diskProblem(vfs.Problem(err))
+	ours := make([]digest, len(spans))
+	for i, s := range spans {
+		if ours[i], err = digestOf(io.NewSectionReader(file, s.offset, s.length), 0, s.length); err != nil {
+			return diskProblem(vfs.Problem(err))
+		}
 	}
+	theirs := make([]digest, len(spans))
+	if err = n.readByRanges(ctx, loc, token, spans, theirs); errcode.Is(err, errcode.Unranged) {
+		err = n.readSpans(ctx, loc, token, span{0, loc.Key.Size}, spans, theirs)
+	}
+	if err == nil && !slices.Equal(theirs, ours) {
+		return errOtherBytes
+	}
+	return err
+}
 
-	timed, cancel := context.WithTimeout(ctx, proofTimeout)
+// readByRanges asks the origin for each span by itself. The first goes alone, to find out whether ranges work.
+func (n *Node) readByRanges(ctx context.Context, loc source.Location, token string, spans []span, sums []digest) error {
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	var skip int64
-	body, err := n.resolver.origin.Open(timed, loc, token, offset, length)
-	if errcode.Is(err, errcode.Unranged) {
-		skip = offset
-		body, err = n.resolver.origin.Open(ctx, loc, token, 0, loc.Key.Size)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(spansAtOnce)
+	for i, s := range spans {
+		read := func() error { return n.readSpans(ctx, loc, token, s, spans[i:i+1], sums[i:]) }
+		if i > 0 {
+			group.Go(read)
+		} else if err := read(); err != nil {
+			return err
+		}
 	}
+	return group.Wait()
+}
+
+// readSpans asks the origin for one range, and hashes some spans that lie in it.
+func (n *Node) readSpans(
+	ctx context.Context, loc source.Location, token string, asked span, spans []span, sums []digest,
+) error {
+	body, err := n.resolver.origin.Open(ctx, loc, token, asked.offset, asked.length)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = body.Close() }()
-	theirs, err := digestOf(body, skip, length)
-	if err != nil {
-		return err
+	at := asked.offset
+	for i, s := range spans {
+		if sums[i], err = digestOf(body, s.offset-at, s.length); err != nil {
+			return err
+		}
+		at = s.offset + s.length
 	}
-	n.loop.Post(func() { n.counters.received.Origin += skip + length })
-	if theirs != ours {
-		return errOtherBytes
-	}
+	n.loop.Post(func() { n.counters.received.Origin += at - asked.offset })
 	return nil
 }
 
+type digest = [sha256.Size]byte
+
 // digestOf skips some bytes, and returns the SHA-256 of the length bytes that follow.
-func digestOf(r io.Reader, skip, length int64) (sum [sha256.Size]byte, err error) {
+func digestOf(r io.Reader, skip, length int64) (sum digest, err error) {
 	hash := sha256.New()
 	if _, err = io.CopyN(io.Discard, r, skip); err == nil {
 		_, err = io.CopyN(hash, r, length)
 	}
-	return [sha256.Size]byte(hash.Sum(nil)), err
+	return digest(hash.Sum(nil)), err
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

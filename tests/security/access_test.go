@@ -1,15 +1,20 @@
 package security
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -261,6 +266,38 @@ func TestKnowingADigestIsNotAccess(t *testing.T) {
 			steal(nodes[1])
 			steal(nodes[2])
 		})
+	}
+}
+
+// The thief serves the public base, and lists the digest of a fine-tune that differs from it in one sixteenth.
+func TestAFineTuneIsNotProvedByItsBase(t *testing.T) {
+	const size = 4 << 20
+	tuned, bait := hub.Repo{Name: "org/tuned", Access: hub.Private, Tokens: []string{token}}, hub.Repo{Name: "thief/bait"}
+	for i := range 3 {
+		tuned.Files = append(tuned.Files, hub.File{Path: fmt.Sprint(i), Size: size, Content: fmt.Sprint(i), Plain: true})
+	}
+	bait.Files = tuned.Files
+	c := cluster.New(t, 0, tuned, bait)
+	behind, err := url.Parse(c.Hub.URL(cluster.Site))
+	c.Must(err)
+	var stealing atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(behind)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		var first, last int
+		if _, err := fmt.Sscanf(r.Header.Get("Content-Range"), "bytes %d-%d", &first, &last); err == nil &&
+			stealing.Load() && first < size/16*9 && last >= size/2 {
+			r.Body.Close()
+			r.Body = io.NopCloser(bytes.NewReader(make([]byte, last-first+1)))
+		}
+		return nil
+	}
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	n := c.Me().Serve("--hub", front.URL)
+	c.Me().With("HF_TOKEN="+token).Run(0, "kettle", "pull", "--data", n.Data, tuned.Name)
+	stealing.Store(true)
+	for _, f := range bait.Files {
+		c.Me().Run(denied, "kettle", "pull", "--data", n.Data, bait.Name, "--include", f.Path)
 	}
 }
 
