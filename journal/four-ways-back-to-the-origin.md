@@ -50,3 +50,7 @@ which costs 32 MiB instead of 81. The pause has a price: one flipped bit stops t
 After these changes `--helpers` seed 815 broke the bound, through an older bug. The site does not count the pieces of a member
 that its askers accuse. If that member was the only helper, it was sent for the same piece again and again: 133 copies
 in a written scenario at 7e69a4a. No member now gets a lease on pieces that it has.
+
+Of 10,000 schedules with `--helpers`, one still fails (7042, 1.32 copies). The lender's own link crawls for twice
+`--dead-after`, so it gives the borrower up. I tried taking the pieces back once the borrower is heard again. That did not
+save this schedule, and took a written one only from 1.34 copies to 1.31, so I left it out.

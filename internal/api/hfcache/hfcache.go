@@ -14,12 +14,13 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -114,11 +115,10 @@ func (s Snapshot) LinkBlob(e source.Entry, target string) error {
 }
 
 func (s Snapshot) symlink(name, target string) error {
-	final := filepath.Join(s.root, s.repo, name)
-	if old, err := os.Readlink(final); err == nil && old == target {
-		return s.makeDurable(final)
-	}
-	return s.replace(name, func(temp string) error { return os.Symlink(target, temp) })
+	return s.put(name, func(repo *os.Root) bool {
+		old, err := repo.Readlink(name)
+		return err == nil && old == target
+	}, func(repo *os.Root, temp string) error { return repo.Symlink(target, temp) })
 }
 
 // WriteRef points a branch or tag at the snapshot. A commit needs no ref.
@@ -130,12 +130,11 @@ func (s Snapshot) WriteRef(revision string) error {
 }
 
 func (s Snapshot) writeFile(name string, content []byte) error {
-	final := filepath.Join(s.root, s.repo, name)
-	if old, err := os.ReadFile(final); err == nil && bytes.Equal(old, content) {
-		return s.makeDurable(final)
-	}
-	return s.replace(name, func(temp string) error {
-		f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	return s.put(name, func(repo *os.Root) bool {
+		old, err := repo.ReadFile(name)
+		return err == nil && bytes.Equal(old, content)
+	}, func(repo *os.Root, temp string) error {
+		f, err := repo.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err != nil {
 			return err
 		}
@@ -147,45 +146,36 @@ func (s Snapshot) writeFile(name string, content []byte) error {
 	})
 }
 
-// replace durably gives a name in the repository's folder to what create makes.
-func (s Snapshot) replace(name string, create func(temp string) error) error {
+// put durably gives a name in the repository's folder to what create makes, unless what has that name is right. It
+// follows no link out of that folder.
+func (s Snapshot) put(name string, right func(repo *os.Root) bool, create func(repo *os.Root, temp string) error) error {
 	if path.Clean(name) != name || !filepath.IsLocal(name) {
 		return errcode.New(errcode.Invalid, "%q is not a path inside the cache", name)
 	}
-	final := filepath.Join(s.root, s.repo, name)
-	if err := os.MkdirAll(filepath.Dir(final), 0o777); err != nil {
-		return vfs.Problem(err)
-	}
-	// Clients list snapshots and refs, so nothing temporary may appear in those.
-	temp := filepath.Join(s.root, s.repo, ".kettle-"+rand.Text())
-	err := create(temp)
-	if err == nil {
-		err = os.Rename(temp, final)
+	repo, err := vfs.OpenFolder(s.repoDir())
+	if errors.Is(err, fs.ErrNotExist) {
+		repo, err = vfs.MakeFolder(s.repoDir())
 	}
 	if err != nil {
-		_ = os.Remove(temp)
 		return vfs.Problem(err)
 	}
-	return s.makeDurable(final)
-}
-
-func (s Snapshot) makeDurable(name string) error {
-	if s.Temporary {
-		return nil
+	defer func() { _ = repo.Close() }()
+	if !right(repo) {
+		// Clients list snapshots and refs, so nothing temporary may appear in those.
+		temp := ".kettle-" + rand.Text()
+		if err = cmp.Or(repo.MkdirAll(path.Dir(name), 0o777), create(repo, temp)); err == nil {
+			err = repo.Rename(temp, name)
+		}
+		_ = repo.Remove(temp) // It is left only after a failure.
 	}
-	return vfs.Problem(syncAncestors(name))
-}
-
-// syncAncestors makes a whole path durable. Any folder on it may be new, except
-// those that are closed to us or on a filesystem that cannot be written.
-func syncAncestors(name string) error {
-	for dir := filepath.Dir(name); dir != name; name, dir = dir, filepath.Dir(dir) {
-		if unix.Access(dir, unix.W_OK|unix.R_OK) != nil {
-			return nil
-		}
-		if err := (vfs.OS{}).SyncDir(dir); err != nil {
-			return err
-		}
+	for dir := name; err == nil && dir != "." && !s.Temporary; { // Any folder on the way may be new.
+		dir = path.Dir(dir)
+		err = vfs.SyncIn(repo, dir)
+	}
+	if err != nil {
+		return vfs.Problem(fmt.Errorf("writing %s in %s: %w", name, s.repoDir(), err))
 	}
 	return nil
 }
+
+func (s Snapshot) repoDir() string { return filepath.Join(s.root, s.repo) }

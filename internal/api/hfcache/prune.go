@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -17,7 +16,12 @@ import (
 
 // Detached returns the commits of the repository's other snapshots that no ref points to.
 func (s Snapshot) Detached() (commits []string, err error) {
-	repo := os.DirFS(filepath.Join(s.root, s.repo))
+	root, err := vfs.OpenFolder(s.repoDir())
+	if err != nil {
+		return nil, vfs.Problem(err)
+	}
+	defer func() { _ = root.Close() }()
+	repo := root.FS()
 	named := map[string]bool{s.commit: true}
 	err = fs.WalkDir(repo, "refs", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -49,7 +53,7 @@ func (s Snapshot) Detached() (commits []string, err error) {
 // for a file that is not cached.
 func (s Snapshot) Remove(commits []string, removeBlobs func(map[string]source.Key) (kept []string, err error),
 ) (removed, stayed []string, err error) {
-	repo, err := os.OpenRoot(filepath.Join(s.root, s.repo))
+	repo, err := vfs.OpenFolder(s.repoDir())
 	if err != nil {
 		return nil, nil, vfs.Problem(err)
 	}

@@ -94,7 +94,7 @@ func TestTheClaimOfAPullThatWasKilledAfterItsCopyIsRemoved(t *testing.T) {
 	check(t, killed.dir.copy(t.Context(), src, "weights"))
 	killed.pause()
 	check(t, killed.file.Close())
-	if _, _, skipped := findStamped(src, dir, "weights"); skipped {
+	if _, _, skipped := findStamped(t.Context(), src, dir, "weights"); skipped {
 		t.Error("the next pull would not look at the file")
 	}
 	method, err := Place(t.Context(), src, dir, "weights")

@@ -96,7 +96,7 @@ func (s Source) check() (fs.FileInfo, error) {
 
 // Place makes the slash-separated relPath under dir a copy of src, by the
 // cheapest method that works, creating directories and replacing any other file that is
-// there. It never leaves dir, and follows no symbolic link below it.
+// there. It never leaves dir, which is a clean and absolute path, and follows no symbolic link below it.
 func Place(ctx context.Context, src Source, dir, relPath string) (Method, error) {
 	if !fs.ValidPath(relPath) || relPath == "." {
 		return "", errcode.New(errcode.Invalid, "%q is not a path inside the target folder", relPath)
@@ -211,14 +211,16 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	if _, _, stamped := f.readStamp(src, name, before); stamped {
+	if _, _, stamped := f.readStamp(src, name, before); stamped && vfs.TimesShowWrites(file) {
 		return true
 	}
 	settled := time.Since(before.ModTime()) >= clockTick
-	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || !vfs.SameBytes(ctx, file, src.File, src.Size) {
+	// The sync comes first, because a page that is already dirty can be written through a mapping unseen.
+	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || file.Sync() != nil ||
+		!vfs.SameBytes(ctx, file, src.File, src.Size) {
 		return false
 	}
-	if _, err := src.check(); err != nil || file.Sync() != nil {
+	if _, err := src.check(); err != nil {
 		return false
 	}
 	after, err := f.root.Lstat(name)

@@ -27,10 +27,10 @@ func CheckPaths(dir string) error {
 
 // probe creates a file in dir, or in its nearest ancestor that exists.
 func probe(dir string) error {
-	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) && filepath.Dir(dir) != dir {
+	f, err := openExisting(dir, ".")
+	if errors.Is(err, fs.ErrNotExist) && filepath.Dir(dir) != dir {
 		return probe(filepath.Dir(dir))
 	}
-	f, err := openParent(os.OpenRoot(dir))
 	if err != nil {
 		return err
 	}
@@ -65,15 +65,12 @@ func (f parent) close() { _, _ = f.file.Close(), f.root.Close() }
 
 // descend opens rel under dir, and makes every step of the way exist durably.
 func descend(dir, rel string) (parent, error) {
-	if err := makeAll(filepath.Clean(dir)); err != nil {
-		return parent{}, err
-	}
-	return walk(dir, rel, parent.enter)
+	return walk(vfs.MakeFolder, dir, rel, parent.enter)
 }
 
 // openExisting opens rel under dir. A symbolic link on the way counts as nothing.
 func openExisting(dir, rel string) (parent, error) {
-	return walk(dir, rel, func(f parent, name string) (parent, error) {
+	return walk(vfs.OpenFolder, dir, rel, func(f parent, name string) (parent, error) {
 		if info, err := f.root.Lstat(name); err == nil && !info.IsDir() {
 			return parent{}, fs.ErrNotExist
 		}
@@ -82,8 +79,10 @@ func openExisting(dir, rel string) (parent, error) {
 }
 
 // walk opens rel under dir, one step at a time.
-func walk(dir, rel string, step func(f parent, name string) (parent, error)) (parent, error) {
-	f, err := openParent(os.OpenRoot(dir))
+func walk(
+	open func(string) (*os.Root, error), dir, rel string, step func(f parent, name string) (parent, error),
+) (parent, error) {
+	f, err := openParent(open(dir))
 	if err != nil || rel == "." {
 		return f, err
 	}
@@ -93,30 +92,9 @@ func walk(dir, rel string, step func(f parent, name string) (parent, error)) (pa
 		if err != nil {
 			return parent{}, err
 		}
-		child.path = filepath.Join(f.path, name)
 		f = child
 	}
 	return f, nil
-}
-
-// makeAll creates the folder that the user named. Symbolic links in that path are the user's own choice, and are
-// followed.
-func makeAll(dir string) error {
-	parent := filepath.Dir(dir)
-	err := os.Mkdir(dir, 0o777)
-	if errors.Is(err, fs.ErrNotExist) && parent != dir {
-		if err = makeAll(parent); err == nil {
-			err = os.Mkdir(dir, 0o777)
-		}
-	}
-	if errors.Is(err, fs.ErrExist) {
-		_ = vfs.OS{}.SyncDir(parent) // it may be new all the same, or closed to us
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return vfs.OS{}.SyncDir(parent)
 }
 
 func (f parent) enter(name string) (parent, error) {

@@ -45,7 +45,7 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 		preview.Commit = remote.Listing.Commit
 	}
 	for _, e := range files {
-		_, _, present := findStamped(p.source(e, remote.Listing.Private), d.contentDir(), d.contentPath(e))
+		_, _, present := findStamped(ctx, p.source(e, remote.Listing.Private), d.contentDir(), d.contentPath(e))
 		if e.Key.Size < minStamped {
 			present = hasFile(ctx, d.contentDir(), d.contentPath(e), e.Key)
 		}

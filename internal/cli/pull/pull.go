@@ -142,20 +142,9 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	if p.request.Hold != nil {
 		return p.hold(remote)
 	}
-	var want []int
-	for i, e := range remote.Listing.Files {
-		if !p.request.Filter.Match(e.Path) {
-			continue
-		}
-		placed, err := p.isPlaced(e, remote.Listing.Private)
-		switch {
-		case err != nil:
-			return err
-		case placed:
-			remote.Have = append(remote.Have, i)
-		default:
-			want = append(want, i)
-		}
+	want, err := p.skipPlaced(ctx, remote)
+	if err != nil {
+		return err
 	}
 	near := sameFilesystem(p.destination.contentDir(), node.Data)
 	remote.NoLinks = p.request.Copy || !near
@@ -163,6 +152,32 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 		remote.Folder = p.destination.dir()
 	}
 	return p.fetch(ctx, remote, want)
+}
+
+// skipPlaced tells the node which of the chosen files are in place, and returns the others. Finding out may take a hash
+// of each.
+func (p *Pull) skipPlaced(ctx context.Context, remote *local.Pull) (want []int, err error) {
+	files := remote.Listing.Files
+	placed := make([]bool, len(files))
+	var group errgroup.Group
+	group.SetLimit(maxPlacing)
+	for i, e := range files {
+		if p.request.Filter.Match(e.Path) {
+			group.Go(func() (err error) {
+				placed[i], err = p.isPlaced(ctx, e, remote.Listing.Private)
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	for i, e := range files {
+		if placed[i] {
+			remote.Have = append(remote.Have, i)
+		} else if p.request.Filter.Match(e.Path) {
+			want = append(want, i)
+		}
+	}
+	return want, err
 }
 
 // source describes how a file is to be delivered, without what only the node can say.
@@ -176,11 +191,15 @@ func (p *Pull) source(e source.Entry, private bool) Source {
 
 // isPlaced reports whether this pull has placed a file, or an earlier one has and the file is unchanged. The node is
 // not asked for such a file, since it would hash its own copy, or fetch one.
-func (p *Pull) isPlaced(e source.Entry, private bool) (bool, error) {
-	if _, placed := p.placed[e.Path]; placed {
+func (p *Pull) isPlaced(ctx context.Context, e source.Entry, private bool) (bool, error) {
+	p.mu.Lock()
+	_, placed := p.placed[e.Path]
+	p.mu.Unlock()
+	if placed {
 		return true, nil
 	}
-	root, id, stamped := findStamped(p.source(e, private), p.destination.contentDir(), p.destination.contentPath(e))
+	d := p.destination
+	root, id, stamped := findStamped(ctx, p.source(e, private), d.contentDir(), d.contentPath(e))
 	s := local.Sealed{Entry: e, ID: id, Root: root}
 	// In a pull by identifier, each file must have the root that its listing gives. If that is in doubt, the node is
 	// asked for the file.

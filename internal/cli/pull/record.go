@@ -84,10 +84,10 @@ func decodeRecord(packed []byte) (r record, ok bool) {
 	return r, true
 }
 
-// saveIn records a pull into dir, which exists.
-func (r record) saveIn(dir string) (err error) {
+// saveIn records a pull into a folder.
+func (r record) saveIn(dir parent) (err error) {
 	packed := r.encode()
-	for _, store := range recordStores(dir) {
+	for _, store := range dir.recordStores() {
 		if err = store.put(r.name, packed); err == nil {
 			break
 		}
@@ -106,9 +106,9 @@ func (r record) shrink(drop func(recordedFile) bool) {
 	}
 }
 
-// loadRecords returns those of a folder's records that can be read.
-func loadRecords(dir string) (records []record) {
-	for _, store := range recordStores(dir) {
+// records returns those of the folder's records that can be read. They can be changed for as long as it is open.
+func (f parent) records() (records []record) {
+	for _, store := range f.recordStores() {
 		for name, packed := range store.all() {
 			if r, ok := decodeRecord(packed); ok {
 				r.name = name
@@ -129,32 +129,46 @@ type recordStore interface {
 	remove(name string) error
 }
 
-// recordStores returns the places for a folder's records, the best first.
-func recordStores(dir string) []recordStore {
-	stores := []recordStore{attributes(dir)}
+// recordStores returns the places for the folder's records, the best first.
+func (f parent) recordStores() []recordStore {
+	return append([]recordStore{attributes{f.file}}, f.stateStores()...)
+}
+
+// stateStores returns the folder's place in the user's state folder, unless that is missing or is another user's, as
+// when sudo has kept HOME.
+func (f parent) stateStores() []recordStore {
 	state := os.Getenv("XDG_STATE_HOME")
 	if home, err := os.UserHomeDir(); err == nil {
 		state = cmp.Or(state, filepath.Join(home, ".local", "state"))
 	}
-	if resolved, err := filepath.EvalSymlinks(dir); err == nil && filepath.IsAbs(state) {
-		stores = append(stores, stateFolder(filepath.Join(state, "kettle", "folders", shortHash([]byte(resolved)))))
+	resolved, err := filepath.EvalSymlinks(f.path)
+	if err != nil || !filepath.IsAbs(state) {
+		return nil
 	}
-	return stores
+	dir := filepath.Join(state, "kettle", "folders", shortHash([]byte(resolved)))
+	for path := dir; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if info, err := os.Lstat(path); err == nil && !vfs.Ours(info) {
+			return nil
+		} else if err == nil && os.Geteuid() != 0 { // Only root has to distrust the folders above its own.
+			break
+		}
+	}
+	return []recordStore{stateFolder(dir)}
 }
 
-// attributes are the extended attributes of the folder at this path. Placing a file syncs the folder, and them with it.
-type attributes string
+// attributes are the extended attributes of an open folder. Placing a file syncs the folder, and them with it.
+type attributes struct{ *os.File }
 
 func (a attributes) all() map[string][]byte {
 	buffer := make([]byte, maxAttribute)
-	size, err := unix.Listxattr(string(a), buffer)
+	size, err := unix.Flistxattr(int(a.Fd()), buffer)
 	if err != nil {
 		return nil
 	}
 	found := map[string][]byte{}
 	for attribute := range strings.SplitSeq(string(buffer[:size]), "\x00") {
 		if name, ours := strings.CutPrefix(attribute, attributePrefix); ours {
-			if size, err := unix.Getxattr(string(a), attribute, buffer); err == nil {
+			if size, err := unix.Fgetxattr(int(a.Fd()), attribute, buffer); err == nil {
 				found[name] = bytes.Clone(buffer[:size])
 			}
 		}
@@ -164,7 +178,7 @@ func (a attributes) all() map[string][]byte {
 
 func (a attributes) get(name string) []byte {
 	buffer := make([]byte, 256)
-	size, err := unix.Getxattr(string(a), attributePrefix+name, buffer)
+	size, err := unix.Fgetxattr(int(a.Fd()), attributePrefix+name, buffer)
 	if err != nil {
 		return nil
 	}
@@ -172,11 +186,11 @@ func (a attributes) get(name string) []byte {
 }
 
 func (a attributes) put(name string, packed []byte) error {
-	return unix.Setxattr(string(a), attributePrefix+name, packed, 0)
+	return unix.Fsetxattr(int(a.Fd()), attributePrefix+name, packed, 0)
 }
 
 func (a attributes) remove(name string) error {
-	return unix.Removexattr(string(a), attributePrefix+name)
+	return unix.Fremovexattr(int(a.Fd()), attributePrefix+name)
 }
 
 // stateFolder is the path of a folder with one file for each record.

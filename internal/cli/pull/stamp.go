@@ -2,6 +2,7 @@ package pull
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
@@ -19,8 +20,11 @@ import (
 // This file lets a pull know, without reading it, that a large file is still as an earlier pull left it.
 //
 // A stamp says that a file had certain content while it had a certain inode, size, modification time and change
-// time. Any write moves the change time, which no program can put back. A stamp that is missing or does not match
-// only costs a comparison of the bytes. Stamps are kept where the folder's records are.
+// time. No program can put a change time back. A stamp that is missing or does not match only costs a comparison of
+// the bytes.
+//
+// A stamp is kept only where no other user can write it, and is proof only on a filesystem whose times show every
+// write. Elsewhere it just says that the file is worth hashing before the node is asked for it.
 
 const (
 	// minStamped is the size below which reading a file costs too little to be worth a stamp.
@@ -35,6 +39,14 @@ const (
 // stampName includes the user, since a file that is right for one may have the wrong owner or mode for another.
 func stampName(name string) string {
 	return "ok" + shortHash(fmt.Append(nil, os.Geteuid(), "/", name))[:12]
+}
+
+// stampStores returns the places for the folder's stamps. Whoever can write to a folder can write its attributes.
+func (f parent) stampStores() []recordStore {
+	if info, err := f.file.Stat(); err == nil && vfs.OnlyOurs(info) {
+		return f.recordStores()
+	}
+	return f.stateStores()
 }
 
 // fingerprint leaves out the device, whose number differs between the machines that mount one filesystem.
@@ -53,7 +65,7 @@ func (f parent) stamp(src Source, name string, info fs.FileInfo) {
 	if src.Key.Kind != source.SHA256 { // Otherwise the identifier follows from the key and the root.
 		value = append(value, src.ID[:]...)
 	}
-	for _, store := range recordStores(f.path) {
+	for _, store := range f.stampStores() {
 		if store.put(stampName(name), value) == nil {
 			return
 		}
@@ -72,7 +84,7 @@ func (f parent) readStamp(src Source, name string, info fs.FileInfo) (root, id m
 	if src.Size < minStamped || src.Distrust {
 		return root, id, false
 	}
-	for _, store := range recordStores(f.path) {
+	for _, store := range f.stampStores() {
 		hashes, matches := bytes.CutPrefix(store.get(stampName(name)), src.fingerprint(info))
 		switch {
 		case matches && len(hashes) == len(root):
@@ -86,14 +98,14 @@ func (f parent) readStamp(src Source, name string, info fs.FileInfo) (root, id m
 }
 
 func (f parent) removeStamp(name string) {
-	for _, store := range recordStores(f.path) {
+	for _, store := range f.stampStores() {
 		_ = store.remove(stampName(name)) // there is usually none
 	}
 }
 
 // findStamped returns the hashes of the file at relPath under dir, if a stamp shows that it needs no delivery. It
 // uses only the fields of src that do not come from the node.
-func findStamped(src Source, dir, relPath string) (root, id manifest.Hash, ok bool) {
+func findStamped(ctx context.Context, src Source, dir, relPath string) (root, id manifest.Hash, ok bool) {
 	if src.Size < minStamped {
 		return root, id, false
 	}
@@ -111,8 +123,13 @@ func findStamped(src Source, dir, relPath string) (root, id manifest.Hash, ok bo
 	if err != nil {
 		return root, id, false
 	}
-	_ = file.Close()
-	return parent.readStamp(src, name, info)
+	defer func() { _ = file.Close() }()
+	root, id, ok = parent.readStamp(src, name, info)
+	if ok && !vfs.TimesShowWrites(file) {
+		hasher := manifest.NewHasher()
+		ok = copyAll(ctx, hasher, file, src.Size) == nil && hasher.File().ID() == id
+	}
+	return root, id, ok
 }
 
 // sameVersion reports whether two descriptions are of one inode, which has had no ordinary write in between.

@@ -3,7 +3,6 @@ package pull
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +24,7 @@ type cache struct {
 	observer Observer
 	// lock is the open folder of blobs. Every pull holds a shared lock on it, and pruning takes an exclusive
 	// one, because a snapshot that is still being filled has no ref and would pass for an earlier revision.
-	lock *os.File
+	lock parent
 }
 
 // open takes the lock and writes the snapshot's tree.
@@ -33,10 +32,7 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 	if err := checkFolder(c, files, data); err != nil {
 		return err
 	}
-	if err := makeAll(c.contentDir()); err != nil {
-		return vfs.Problem(err)
-	}
-	if c.lock, err = os.Open(c.contentDir()); err != nil {
+	if c.lock, err = descend(c.contentDir(), "."); err != nil {
 		return vfs.Problem(err)
 	}
 	for !c.tryLock(unix.LOCK_SH) {
@@ -53,7 +49,7 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 
 // tryLock reports false if another pull is in the way. A filesystem without locks never is.
 func (c *cache) tryLock(how int) bool {
-	return !errors.Is(unix.Flock(int(c.lock.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
+	return !errors.Is(unix.Flock(int(c.lock.file.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 func (c *cache) place(e source.Entry, put func() (Method, error)) (Method, error) {
@@ -72,7 +68,7 @@ func (c *cache) contentDir() string { return c.snapshot.BlobDir() }
 
 // finish writes the ref, and then names or prunes the snapshots that no ref points to.
 func (c *cache) finish(ctx context.Context) error {
-	defer func() { _ = c.lock.Close() }()
+	defer c.lock.close()
 	if err := c.snapshot.WriteRef(c.revision); err != nil {
 		return err
 	}

@@ -3,15 +3,14 @@ package pull
 import (
 	"context"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // folder is a destination that has the files directly under it. Earlier pulls may have left others there.
@@ -43,7 +42,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 	for _, e := range files {
 		f.chosen[e.Path] = true
 	}
-	f.inherited = len(loadRecords(dir)) == 0 &&
+	f.inherited = len(f.records()) == 0 &&
 		slices.ContainsFunc(files, func(e source.Entry) bool { return f.has(e.Path) })
 	return f
 }
@@ -85,6 +84,16 @@ func (f *folder) has(rel string) bool {
 	return err == nil && !info.IsDir()
 }
 
+// records returns the folder's records, to be read only.
+func (f *folder) records() []record {
+	dir, err := openExisting(f.path, ".")
+	if err != nil {
+		return nil
+	}
+	defer dir.close()
+	return dir.records()
+}
+
 // clearWay prunes now the leftovers that would stop the pull: a file where a folder is needed, or the reverse.
 func (f *folder) clearWay(ctx context.Context) error {
 	if !f.prune || f.single {
@@ -96,7 +105,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 			needed[dir] = true
 		}
 	}
-	earlier, _ := f.leftovers(loadRecords(f.path))
+	earlier, _ := f.leftovers(f.records())
 	blocking := slices.DeleteFunc(earlier, func(l leftover) bool {
 		for dir := path.Dir(l.path); dir != "."; dir = path.Dir(dir) {
 			if f.chosen[dir] {
@@ -111,16 +120,20 @@ func (f *folder) clearWay(ctx context.Context) error {
 }
 
 func (f *folder) place(_ source.Entry, put func() (Method, error)) (Method, error) {
-	f.saving.Do(f.saveRecord)
+	if !f.single {
+		f.saving.Do(f.saveRecord)
+	}
 	return put()
 }
 
 // saveRecord cannot fail the pull, whose files are right without it.
 func (f *folder) saveRecord() {
-	if f.single || makeAll(f.path) != nil { // Place will report that
+	dir, err := descend(f.path, ".")
+	if err != nil { // Place will report that
 		return
 	}
-	if err := f.own.saveIn(f.path); err != nil {
+	defer dir.close()
+	if err := f.own.saveIn(dir); err != nil {
 		f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
 	}
 }
@@ -130,7 +143,12 @@ func (f *folder) finish(ctx context.Context) error {
 	if f.single {
 		return nil
 	}
-	records := loadRecords(f.path)
+	dir, err := openExisting(f.path, ".")
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	defer dir.close()
+	records := dir.records()
 	earlier, foreign := f.leftovers(records)
 	if f.prune {
 		removed, modified, err := prune(ctx, f.path, earlier)
@@ -188,7 +206,12 @@ func (f *folder) unrecorded() (paths []string) {
 		dirs[path.Dir(p)] = true
 	}
 	for dir := range dirs {
-		entries, _ := os.ReadDir(filepath.Join(f.path, dir))
+		parent, err := openExisting(f.path, dir)
+		if err != nil {
+			continue
+		}
+		entries, _ := parent.file.ReadDir(-1)
+		parent.close()
 		for _, e := range entries {
 			p := path.Join(dir, e.Name())
 			if _, listed := f.listed[p]; !listed && !e.IsDir() && !strings.HasPrefix(e.Name(), ".") {

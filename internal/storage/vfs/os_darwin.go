@@ -39,3 +39,6 @@ func setFolderACL(string, int) error { return errors.ErrUnsupported }
 
 // Reserve does nothing here.
 func Reserve(File, int64) {}
+
+// TimesShowWrites reports false, since no filesystem here is known to move a file's times at every write.
+func TimesShowWrites(*os.File) bool { return false }

@@ -56,3 +56,19 @@ func Reserve(f File, size int64) {
 		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
 	}
 }
+
+// TimesShowWrites reports whether an open file is on a filesystem where, once the file has been synced, every write to
+// it moves its change time. On tmpfs, for one, a write through a mapping does not.
+func TimesShowWrites(file *os.File) bool {
+	const zfsMagic = 0x2fc12fc1
+	var info unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &info) != nil {
+		return false
+	}
+	switch uint32(info.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, zfsMagic:
+		return true
+	default:
+		return false
+	}
+}
