@@ -155,6 +155,10 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 	var credential *origin.Credential
 	return withNode(ctx, settings, display.Waiting, func(node local.Client) error {
 		if p == nil {
+			if _, inSite := settings.InSite(); !inSite {
+				display.Note("No daemon uses " + settings.Data + ", so this pull goes to the origin alone. " +
+					"If this machine runs one, give its folder with --data.")
+			}
 			address, err := locate(ctx, node, settings, given, display.Waiting)
 			if err != nil {
 				return err

@@ -41,10 +41,10 @@ the limits on disk and rates, while pulls carry on.
 Every flag can also come from a variable (--key-file is KETTLE_KEY_FILE) or from
 the TOML file (key-file = "..."). Flags beat variables, which beat the file.`,
 		Example: `  kettle serve --data /var/lib/kettle --site paris --listen 10.0.0.5:7400 \
-      --join 10.0.0.1:7400,10.0.0.2:7400 --key-file /etc/kettle/fleet.key`,
+      --join 10.0.0.1:7400,10.0.0.2:7400 --bootstrap-expect 3 --key-file /etc/kettle/fleet.key`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			load := func() (config.Settings, error) { return config.Load(cmd.Flags()) }
+			load := func() (config.Settings, error) { return config.LoadDaemon(cmd.Flags()) }
 			return runServe(cmd.Context(), load, cmd.ErrOrStderr())
 		},
 	}

@@ -139,6 +139,22 @@ func TestTheChartsServicesLeadToTheRightPods(t *testing.T) {
 	}
 }
 
+func TestTheChartKeepsSeedsFromStartingASiteAlone(t *testing.T) {
+	for values, want := range map[string]string{
+		"ipv6=false": "[2]", "seeds.nodeLabel=seed": "[4]", "settings.bootstrap-expect=1": "[1]",
+	} {
+		var got []string
+		for _, variable := range render(t, values)["DaemonSet/kettle-seed"].Spec.Template.Spec.Containers[0].Env {
+			if variable.Name == "KETTLE_BOOTSTRAP_EXPECT" {
+				got = append(got, variable.Value)
+			}
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("with %s, the daemon expects %s nodes", values, got)
+		}
+	}
+}
+
 // startDaemon runs a DaemonSet's container as a process. It stands in for the pod's volumes and the cluster's DNS.
 func startDaemon(c *cluster.Cluster, daemon container, ip, seed string) (data string) {
 	u := c.User(daemonUID)

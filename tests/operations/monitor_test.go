@@ -51,8 +51,13 @@ func TestMetricsAndHealth(t *testing.T) {
 	s.get(spare, "/api/models/org/secret", http.StatusNotFound)
 }
 
+func TestDoctorAsksForBootstrapExpectInASiteThatHasOutgrownItsSeeds(t *testing.T) {
+	s := newSite(t, 2, nil)
+	s.contains(s.nodes[1].run(0, "doctor"), "warn  start", "set --bootstrap-expect to 2")
+}
+
 func TestDoctor(t *testing.T) {
-	s := newSite(t, 2, []string{"--quota", "1MiB"})
+	s := newSite(t, 2, []string{"--quota", "1MiB", "--bootstrap-expect", "2"})
 	n := s.nodes[1]
 	report := n.run(0, "doctor")
 	if s.contains(report, "ok    key", "ok    ports", "ok    seeds", "ok    version", "ok    hub", "ok    disk"); strings.Contains(report, "warn") {

@@ -38,6 +38,9 @@ clusterDomain: cluster.local
 seeds:
   # Only machines with this label are seeds. With none, all are, which is too many beyond a few dozen machines.
   nodeLabel: ""
+  # How many machines have that label. The site starts only with one machine more, or with two if all are seeds, so
+  # that seeds with empty disks cannot start a second site. For a smaller cluster, lower settings.bootstrap-expect.
+  count: 3
 
 # A Service that leads each pod to the hub endpoint on its own machine. The endpoint then listens on the machine's
 # address, without a key or encryption, and not just on loopback.

@@ -81,7 +81,7 @@ const (
 func (s *Settings) flags() *pflag.FlagSet {
 	f := pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	f.SortFlags = false
-	f.StringVar(&s.Data, dataFlag, "", "the node's data `DIR` (default "+SystemData+" if it exists, else ~/.cache/kettle)")
+	f.StringVar(&s.Data, dataFlag, "", "the node's data `DIR` (default "+SystemData+" if it exists or root serves, else ~/.cache/kettle)")
 	f.StringVar(&s.Site, "site", "", "`NAME` of the site: the machines that share one link to the origin")
 	f.StringVar(&s.Listen, "listen", "",
 		"`ADDRESS` at which other nodes reach this one: IP:PORT, INTERFACE:PORT, CIDR:PORT, HOST:PORT or just PORT")
@@ -143,7 +143,18 @@ func addFileFlag(f *pflag.FlagSet) {
 }
 
 // Load merges the parsed flags with the environment and the file.
-func Load(given *pflag.FlagSet) (Settings, error) {
+func Load(given *pflag.FlagSet) (Settings, error) { return merge(given, defaultData) }
+
+// LoadDaemon is Load for `kettle serve`. Root's daemon serves the whole machine, so by default its data folder is the
+// one in which every user's commands look.
+func LoadDaemon(given *pflag.FlagSet) (Settings, error) {
+	if os.Geteuid() != 0 {
+		return Load(given)
+	}
+	return merge(given, func() (string, error) { return SystemData, nil })
+}
+
+func merge(given *pflag.FlagSet, defaultData func() (string, error)) (Settings, error) {
 	var s Settings
 	flags := s.flags()
 	// The first source to give a setting wins.

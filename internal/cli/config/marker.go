@@ -16,6 +16,9 @@ const markerName = "site"
 
 // MarkSite records durably that the data folder belongs to the site.
 func (s Settings) MarkSite() error {
+	if s.Data == SystemData && os.Mkdir(s.Data, 0o755) == nil {
+		_ = os.Chmod(s.Data, 0o755) // Root's umask must not shut the machine's users out.
+	}
 	if err := os.MkdirAll(s.Data, 0o755); err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 		findings = append(findings, e.checkPeers(ctx)...)
 	}
 	if e.daemon != nil && e.daemon.Coordinator != "" {
-		findings = append(findings, e.checkSiteSettings(ctx))
+		findings = append(findings, e.checkSiteSettings(ctx), e.checkBootstrap())
 	}
 	wait.Wait()
 	return append(append(findings, hub), e.checkStorage(ctx)...)

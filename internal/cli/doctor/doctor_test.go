@@ -111,7 +111,7 @@ func TestASoundMachinePassesEveryCheck(t *testing.T) {
 			t.Errorf("found %+v", f)
 		}
 	}
-	if want := "daemon, key, ports, seeds, members, site lima, version, alike, hub, disk"; strings.Join(got, ", ") != want {
+	if want := "daemon, key, ports, seeds, members, site lima, version, alike, start, hub, disk"; strings.Join(got, ", ") != want {
 		t.Errorf("checked %q, want %s", got, want)
 	}
 }

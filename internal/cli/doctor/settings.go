@@ -25,6 +25,19 @@ func (e *exam) checkSiteSettings(ctx context.Context) Finding {
 	return compareSettings(report.Machines)
 }
 
+// checkBootstrap asks for --bootstrap-expect once the site has nodes that its seeds could start a site without.
+func (e *exam) checkBootstrap() Finding {
+	seeds := max(len(e.config.Join), 1)
+	switch {
+	case e.BootstrapExpect > seeds:
+		return find("start", OK, "the seeds cannot start a site by themselves")
+	case e.daemon.Members <= seeds:
+		return find("start", OK, "the site has no more nodes than seeds")
+	}
+	return find("start", Warning, "the site has outgrown its seeds, which would start a second site if they lost their "+
+		"disks while cut off; set --bootstrap-expect to %d on every machine", seeds+1)
+}
+
 func compareSettings(machines []fleet.Machine) Finding {
 	users := map[string]map[string][]wire.Addr{} // by setting and value
 	compared := 0

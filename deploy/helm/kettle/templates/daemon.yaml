@@ -66,6 +66,9 @@ spec:
             - { name: KETTLE_LISTEN, value: "{{ $host }}:{{ .Values.ports.peers }}" }
             - { name: KETTLE_METRICS, value: "{{ $host }}:{{ .Values.ports.metrics }}" }
             - { name: KETTLE_JOIN, value: "{{ $name }}-seeds.{{ $domain }}:{{ .Values.ports.peers }}" }
+            {{- if not (hasKey .Values.settings "bootstrap-expect") }}
+            - { name: KETTLE_BOOTSTRAP_EXPECT, value: "{{ empty .Values.seeds.nodeLabel | ternary 2 (add1 .Values.seeds.count) }}" }
+            {{- end }}
             {{- if .Values.endpoint.enabled }}
             - { name: KETTLE_ENDPOINT, value: "{{ $host }}:{{ .Values.ports.endpoint }}" }
             - name: KETTLE_ENDPOINT_NAME
