@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"os/signal"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -20,9 +21,12 @@ func newSimCommand() *cobra.Command {
 		Use:   "sim",
 		Short: "Run the nodes' real decisions on a simulated clock, network and disk",
 		// Runs make much garbage and keep little.
-		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(400) },
+		PersistentPreRun: func(*cobra.Command, []string) {
+			debug.SetGCPercent(400)
+			signal.Reset() // Runs leave nothing to clean up, so a signal may end the process at once.
+		},
 	}
-	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand())
+	cmd.AddCommand(newSimSearchCommand(), newSimReplayCommand(), newSimScaleCommand(), newSimTableCommand())
 	return cmd
 }
 

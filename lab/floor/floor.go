@@ -3,6 +3,9 @@ package floor
 
 import "time"
 
+// MuteShare is the part of a release under which a healthy machine counts as mute: its uplink went unused.
+const MuteShare = 0.03
+
 // A flow is some bytes that must pass a bottleneck. A Rate of zero is unlimited.
 type flow struct {
 	Bytes int64

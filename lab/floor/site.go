@@ -51,6 +51,8 @@ type Request struct {
 	Start, End time.Duration
 	// SiteLacks holds how much the site lacked at Start of every file, wanted by this request or not.
 	SiteLacks []int64
+	// Urgent gives the request the floor that it would have if only urgent requests were made.
+	Urgent bool
 }
 
 // Copy says that a node had a whole file from some time on.
@@ -63,7 +65,21 @@ type Copy struct {
 //
 // Requests that overlap in time share links. One of them could have a link to itself, but only at the cost of the
 // others, so each is held to an equal share: a small release may take longer beside a large one, but not wait for it.
+// An urgent request is held to more: the others must make way for it.
 func (s Site) Floors() []Terms {
+	floors := s.sharedFloors()
+	urgent := s
+	urgent.Requests = slices.DeleteFunc(slices.Clone(s.Requests), func(r Request) bool { return !r.Urgent })
+	first := urgent.sharedFloors()
+	for i, r := range s.Requests {
+		if r.Urgent {
+			floors[i], first = first[0], first[1:]
+		}
+	}
+	return floors
+}
+
+func (s Site) sharedFloors() []Terms {
 	copies := make([][]Copy, len(s.Sizes))
 	for _, c := range s.Copies {
 		copies[c.File] = append(copies[c.File], c)

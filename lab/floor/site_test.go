@@ -78,3 +78,13 @@ func TestAFileThatTwoReleasesWantCrossesOnce(t *testing.T) {
 	expect(t, s, 0, 10, Origin)
 	expect(t, s, 1, 500.0/75, Origin)
 }
+
+func TestAnUrgentRequestHasTheFloorOfAnEmptyLink(t *testing.T) {
+	sizes := []int64{900, 100}
+	site := Site{Origin: 10, Up: []int64{0}, Down: []int64{0}, Sizes: sizes, Requests: []Request{
+		{Files: []int{0}, SiteLacks: sizes}, {Files: []int{1}, SiteLacks: sizes, Urgent: true},
+	}}
+	if floors := site.Floors(); floors[0][Origin] != 100*time.Second || floors[1][Origin] != 10*time.Second {
+		t.Errorf("the floors are %v, want the whole queue for the large release and 10 s for the urgent one", floors)
+	}
+}

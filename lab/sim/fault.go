@@ -104,18 +104,7 @@ func (w *world) harm(m *machine, f Fault) {
 		m.hubCuts++
 		w.mend(f, m.name, func() { m.hubCuts-- })
 	case Throttle, SlowUpload:
-		pipes := []*pipe{&m.up, &m.down}
-		if f.Kind == SlowUpload {
-			pipes = pipes[:1]
-		}
-		for _, pipe := range pipes {
-			pipe.throttles++
-		}
-		w.mend(f, m.name, func() {
-			for _, pipe := range pipes {
-				pipe.throttles--
-			}
-		})
+		w.throttle(m, f)
 	case Pause:
 		if p != nil {
 			p.pauses++
@@ -135,6 +124,23 @@ func (w *world) harm(m *machine, f Fault) {
 			m.boot()
 		})
 	}
+}
+
+func (w *world) throttle(m *machine, f Fault) {
+	pipes, rate := []*pipe{&m.up, &m.down}, cmp.Or(f.Rate, crawl)
+	if f.Kind == SlowUpload {
+		pipes = pipes[:1]
+	}
+	for _, pipe := range pipes {
+		pipe.throttles = append(pipe.throttles, rate)
+	}
+	w.mend(f, m.name, func() {
+		for _, pipe := range pipes {
+			i := slices.Index(pipe.throttles, rate)
+			pipe.throttles = slices.Delete(pipe.throttles, i, i+1)
+		}
+		m.usage.recovered, m.usage.sentBefore = w.now, m.usage.sent
+	})
 }
 
 // cut starts losing packets, and returns the way to stop.

@@ -38,8 +38,7 @@ type link struct {
 	uploading bool
 	progress  int64
 	delivery  wire.Delivery
-	// window bounds a burst, once the link is paced.
-	window int64
+	socket
 }
 
 // segment is something on its way to the other end: a message, a piece or the end.
@@ -121,7 +120,7 @@ func (l *link) Send(m wire.Message) {
 	if w.Encode {
 		m = recode(m)
 	}
-	l.transmit(segment{message: m})
+	l.push(segment{message: m})
 }
 
 // recode returns a message as its receiver would decode it.
@@ -140,7 +139,7 @@ func recode(m wire.Message) wire.Message {
 // Close implements wire.Link.
 func (l *link) Close() {
 	if !l.closed && l.other != nil {
-		l.transmit(segment{})
+		l.push(segment{})
 	}
 	l.end(wire.Broken)
 }

@@ -36,9 +36,10 @@ func (w *world) newPlace(index int, s Site) *place {
 	p := &place{Site: s, index: index, name: siteName(index), bills: map[source.Key]*bill{}}
 	p.hub = hub{link: pipe{rate: s.Origin}, faults: map[Kind]int{}, throttled: map[uint64]time.Duration{}}
 	for i, addr := range w.addresses(index, s.Nodes) {
+		rate := cmp.Or(s.Ports[i], s.Link)
 		m := &machine{
 			world: w, site: p, name: fmt.Sprint(p.name, i), addr: addr,
-			up: pipe{rate: s.Link}, down: pipe{rate: s.Link}, disk: newDisk(),
+			up: pipe{rate: rate}, down: pipe{rate: rate}, disk: newDisk(),
 		}
 		m.firewalled = s.Gateways > 0 && i < s.Nodes-s.Gateways
 		m.credential = uint64(1 + i%max(w.Tokens, 1))
@@ -90,6 +91,7 @@ type machine struct {
 	hubCuts int      // the faults that keep it from the hub
 	struck  bool     // a fault has been aimed at it
 	life    life
+	usage   usage
 }
 
 // process is one run of a node's daemon, and its member's host.

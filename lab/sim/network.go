@@ -9,10 +9,11 @@ import (
 
 const (
 	wanLatency = 40 * time.Millisecond
-	// burstTime is how long one sender keeps a pipe before the next has its turn.
-	burstTime = 40 * time.Millisecond
-	// windowTime is how much a paced link keeps in flight.
-	windowTime = 4 * time.Millisecond
+	// maxSiteJitter matters only to a site that is scaled down, whose long round trip is as steady as the lab makes it.
+	maxSiteJitter = time.Millisecond
+	// burstTime is how long one sender keeps a pipe before the next has its turn. Real connections take turns by the
+	// packet. With turns of 40 ms, a swarm on busy links was a third slower here than on real sockets.
+	burstTime = 4 * time.Millisecond
 	// minBurst is the least that a connection keeps in flight, however thin its link.
 	minBurst = 16 << 10
 	// packetOverhead is what TCP, IP and TLS add to a message.
@@ -49,31 +50,41 @@ func (n *network) parts(a, b *machine) bool { return n.loses(a, b) || n.loses(b,
 // joins reports whether packets pass both ways, as a handshake or bulk data needs.
 func (n *network) joins(a, b *machine) bool { return n.passes(a, b) && n.passes(b, a) }
 
-func (w *world) latency(from, to *machine) time.Duration {
-	base := from.site.Latency
+// leastLatency is the time that a packet takes one way, without jitter or queues.
+func leastLatency(from, to *machine) time.Duration {
 	switch {
 	case from == to:
-		base = 10 * time.Microsecond
+		return 10 * time.Microsecond
 	case from.site != to.site:
-		base = wanLatency
+		return wanLatency
+	default:
+		return from.site.Latency
 	}
-	return base + w.upTo(base/2)
+}
+
+func (w *world) latency(from, to *machine) time.Duration {
+	least := leastLatency(from, to)
+	if from.site == to.site {
+		return least + w.upTo(min(least/2, maxSiteJitter))
+	}
+	return least + w.upTo(least/2)
 }
 
 // pipe is a bottleneck. Every transfer has one burst in it at a time, so those
 // that share it take turns, and one that is held up elsewhere leaves its share.
 type pipe struct {
 	rate      int64
-	throttles int
+	throttles []int64 // the rates that faults hold it to
 	busyUntil time.Duration
+	worked    time.Duration // for so long in all, by busyUntil
 }
 
-// crawl is the rate of a throttled pipe.
+// crawl is the rate of a throttled pipe, unless the fault names another.
 const crawl = 64 << 10
 
 func (p *pipe) speed() int64 {
-	if p.throttles > 0 {
-		return crawl
+	if len(p.throttles) > 0 {
+		return slices.Min(p.throttles)
 	}
 	return p.rate
 }
@@ -93,7 +104,9 @@ func (w *world) burst(limit int64, pipes ...*pipe) (sent int64, through time.Dur
 
 // enqueue adds bytes to the pipe's queue, and returns how long they take to get through.
 func (p *pipe) enqueue(now time.Duration, bytes int64) time.Duration {
-	p.busyUntil = max(p.busyUntil, now) + time.Duration(bytes*int64(time.Second)/p.speed())
+	takes := time.Duration(bytes * int64(time.Second) / p.speed())
+	p.busyUntil = max(p.busyUntil, now) + takes
+	p.worked += takes
 	return p.busyUntil - now
 }
 

@@ -40,6 +40,7 @@ type pull struct {
 	*release
 	machine *machine
 	began   time.Duration
+	ended   time.Duration // zero until it has all its files
 	lacks   []source.Key
 	// asking is set until the listing has come, and wanting from then on. Neither
 	// is while no process runs.
@@ -53,6 +54,7 @@ func (m *machine) pull(spec Pull) {
 		p.lacks = append(p.lacks, e.Key)
 	}
 	m.pulls = append(m.pulls, p)
+	w.meter.ask(p, spec)
 	w.say(m.name, "pulls %s", p.listing.Repo)
 	if m.process != nil {
 		p.resume()
@@ -122,6 +124,7 @@ func (p *process) Answered(answer *wire.Answer) {
 
 // deliver hands a sealed file to the pull that waits for it.
 func (p *process) deliver(key source.Key) {
+	p.world.meter.seal(p.machine, key)
 	for _, pull := range slices.Clone(p.pulls) {
 		i := slices.Index(pull.lacks, key)
 		if !pull.wanting || i < 0 {
@@ -133,6 +136,7 @@ func (p *process) deliver(key source.Key) {
 		}
 		w := p.world
 		w.say(p.name, "has %s", pull.listing.Repo)
+		pull.ended = w.now
 		w.result.Longest = max(w.result.Longest, w.now-pull.began)
 		if pull.end(); !p.struck {
 			w.judgeWait(p.machine, w.now-pull.began)

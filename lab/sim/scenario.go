@@ -48,9 +48,13 @@ type Site struct {
 	// Weak is how many machines upload at only WeakUp. They are spread evenly over the site.
 	Weak   int
 	WeakUp int64
+	// Ports gives some machines, by their numbers, another rate than Link.
+	Ports map[int]int64
+	// Packet is the length of the largest packet. Zero means 1,500.
+	Packet int64
 	// Holders is how many machines, counted from the last, have every release from the start.
 	Holders int
-	// Latency is one way between two machines; HubDelay is a request's round trip.
+	// Latency is half of the least round trip between two machines; HubDelay is a request's round trip.
 	Latency, HubDelay time.Duration
 	// Gateways, if set, is how many machines can reach the hub: the last ones.
 	Gateways int
@@ -69,6 +73,8 @@ type Pull struct {
 	At                  time.Duration
 	// Cancel, if set, is how long the caller waits before giving up.
 	Cancel time.Duration
+	// Urgent is as in floor.Request.
+	Urgent bool
 }
 
 // Fault is one thing that goes wrong in a site.
@@ -87,6 +93,8 @@ type Fault struct {
 	InRepair bool
 	// For is how long it lasts, or Forever.
 	For time.Duration
+	// Rate, if set, is what Throttle and SlowUpload leave of a link.
+	Rate int64
 	// Backup, if set, has a wiped machine come back with the roster that it had saved at that time.
 	Backup time.Duration
 }

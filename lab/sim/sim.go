@@ -51,12 +51,18 @@ type world struct {
 	waiting  int // pulls that have begun on a running machine, and not ended
 
 	result Result
+	meter  *meter // nil unless the run is measured
 }
 
 // Run runs a scenario until its pulls have finished and its sites have settled,
 // or until a check fails. If trace is not nil, the run is narrated there.
-func Run(s Scenario, trace io.Writer) (result Result) {
-	w := &world{Scenario: s, rand: rand.New(rand.NewPCG(s.Seed, 1)), trace: trace}
+func Run(s Scenario, trace io.Writer) Result { return newWorld(s, trace).run() }
+
+func newWorld(s Scenario, trace io.Writer) *world {
+	return &world{Scenario: s, rand: rand.New(rand.NewPCG(s.Seed, 1)), trace: trace}
+}
+
+func (w *world) run() (result Result) {
 	defer func() {
 		if r := recover(); r != nil {
 			w.fail("panic: %v\n%s", r, debug.Stack())

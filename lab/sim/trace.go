@@ -29,6 +29,7 @@ func (p *process) traceCoordinator() {
 
 // observe counts a message, and traces those that decide something.
 func (w *world) observe(l *link, m wire.Message) {
+	w.meter.count(w, m)
 	if l.purpose == wire.ForPieces {
 		return
 	}

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -36,11 +34,6 @@ func (p *process) Upload(to wire.Link, piece wire.Piece) {
 	}
 }
 
-// Pace implements swarm.Host.
-func (*process) Pace(to wire.Link, rate int64) {
-	to.(*link).window = max(2*wire.MinData, min(rate/16, minBurst), rate*int64(windowTime)/int64(time.Second))
-}
-
 // Begun implements swarm.Host.
 func (p *process) Begun(key source.Key, piece int) int64 {
 	return p.slots[key].begun[piece] / manifest.BlockLength * manifest.BlockLength
@@ -65,7 +58,9 @@ func (l *link) upload() {
 		w.after(pollPause, l.upload)
 		return
 	}
-	sent, through := w.burst(min(u.left, cmp.Or(l.window, u.left)), &l.owner.up, &l.peer.down)
+	sent, through := l.write(u.left)
+	l.owner.usage.sent += sent
+	l.peer.usage.received += sent
 	w.result.PeerBytes += sent
 	if u.left -= sent; u.left == 0 {
 		l.uploads = l.uploads[1:]

@@ -15,6 +15,7 @@ func (w *world) watch() {
 		w.reviewLives(s)
 		w.reviewLoans(s)
 	}
+	w.meter.sample(w)
 	if w.waiting > 0 {
 		w.result.Busy += watchPause
 	}
@@ -37,6 +38,9 @@ func (w *world) patience() time.Duration {
 	slowest := w.Sites[0].Origin
 	for _, s := range w.Sites {
 		slowest = min(slowest, s.Origin, s.Connection)
+		for _, rate := range s.Ports {
+			slowest = min(slowest, rate)
+		}
 	}
 	if w.WANRate > 0 {
 		slowest = min(slowest, w.WANRate)
