@@ -17,6 +17,10 @@ type Fault struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// Up is the rate at which each victim of a Throttle could send, if the fault set one.
 	Up int64 `json:"up,omitempty"`
+	// Recovered is set for a Throttle that was lifted while pulls were running. Resumed is when every victim had since
+	// sent what its origin link carries in half a second, or zero if one never did.
+	Recovered bool          `json:"recovered,omitempty"`
+	Resumed   time.Duration `json:"resumed,omitempty"`
 	// Detail is for people to read, such as "coordinator at 50%".
 	Detail string `json:"detail,omitempty"`
 }

@@ -151,6 +151,7 @@ func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.R
 		in.running.Go(func() {
 			if sleep(ctx, f.For) {
 				b.close(lift)
+				b.awaitUploads(ctx)
 			}
 		})
 	}
@@ -203,6 +204,28 @@ func (b *blow) close(lift func() error) {
 	defer b.mu.Unlock()
 	for _, m := range b.victims {
 		delete(b.taken, m)
+	}
+}
+
+// awaitUploads records when the victims of a throttle that has been lifted are uploading again.
+func (b *blow) awaitUploads(ctx context.Context) {
+	if b.record.Kind != history.Throttle {
+		return
+	}
+	sent := func(m *machine.Machine) int64 {
+		_, out := b.Network.Traffic(m.Host)
+		return out.Payload()
+	}
+	goals := map[*machine.Machine]int64{}
+	for _, m := range b.victims {
+		goals[m] = sent(m) + int64(b.Plan.OriginRate(m.Host.Site))/2
+	}
+	b.record.Recovered = true
+	for sleep(ctx, victimPoll) {
+		if !slices.ContainsFunc(b.victims, func(m *machine.Machine) bool { return sent(m) < goals[m] }) {
+			b.record.Resumed = b.Now()
+			return
+		}
 	}
 }
 

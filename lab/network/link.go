@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -33,7 +34,7 @@ func (r *routed) connect(a, b end, link Link) error {
 	})
 	for _, e := range []end{a, b} {
 		if err == nil {
-			err = e.raise(r.congestion)
+			err = e.raise(r.congestion, r.packet)
 		}
 	}
 	if err == nil {
@@ -68,9 +69,9 @@ func (e end) with(f func(netlink.Link) error) error {
 }
 
 // raise brings the end up. Its route names the congestion control, which leaves the machine's settings as they are.
-func (e end) raise(congestion string) error {
+func (e end) raise(congestion string, packet int) error {
 	return e.with(func(link netlink.Link) error {
-		if err := netlink.LinkSetARPOff(link); err != nil {
+		if err := errors.Join(netlink.LinkSetARPOff(link), netlink.LinkSetMTU(link, packet)); err != nil {
 			return err
 		}
 		if err := netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(Only(e.addr))}); err != nil {
@@ -102,7 +103,7 @@ func (e end) traffic() (in, out Count) {
 // missingHeader returns how much shorter a device's packets are than Ethernet frames.
 func missingHeader(link netlink.Link) int64 {
 	if _, isTUN := link.(*netlink.Tuntap); isTUN {
-		return frameSize - mtu
+		return ethernetHeader
 	}
 	return 0
 }

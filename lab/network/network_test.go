@@ -200,6 +200,34 @@ func TestALinkBetweenSitesHasItsDelayAndRate(t *testing.T) {
 	}
 }
 
+func TestARoundTripInsideASiteKeepsRatesCutsAndPackets(t *testing.T) {
+	needTUN(t)
+	const rate, roundTrip = 4 << 20, 40 * time.Millisecond
+	for packet, set := range map[int64]int{DefaultPacket: 0, 9000: 9000} {
+		n := build(t, Layout{Nodes: [][]Link{{{Up: rate}, {}}}, RoundTrip: roundTrip, Packet: set})
+		a, b := Host{0, 0}, Host{0, 1}
+		start := time.Now()
+		sender, receiver, err := dial(n, a, b)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(start); took < roundTrip*3/2 {
+			t.Errorf("the handshake took only %v", took)
+		}
+		go sender.Write(make([]byte, rate/2))
+		if _, err := io.CopyN(io.Discard, receiver, rate/2); err != nil || time.Since(start) < time.Second/2 {
+			t.Errorf("half a second of traffic took %v, with error %v", time.Since(start), err)
+		}
+		if in, _ := n.Traffic(b); in.Bytes/in.Packets > packet+ethernetHeader || in.Bytes/in.Packets < packet/2 {
+			t.Errorf("with packets of %d, %d bytes came in %d", packet, in.Bytes, in.Packets)
+		}
+		_, err = n.Drop([]netip.Prefix{Only(n.Addresses().Node(a))}, []netip.Prefix{n.Addresses().All()})
+		if err := errors.Join(err, sender.Close(), receiver.Close()); err != nil || arrives(t, n, a, b) || !arrives(t, n, b, a) {
+			t.Errorf("a cut dropped the wrong packets, with error %v", err)
+		}
+	}
+}
+
 func TestALinkBetweenSitesLosesPackets(t *testing.T) {
 	needTUN(t)
 	between := map[[2]int]WAN{{0, 1}: {Loss: 1}, {0, 2}: {Loss: 1e-12}}

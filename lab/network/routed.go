@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
@@ -24,24 +26,33 @@ type routed struct {
 	// borders holds, for each site, where its links to the hub and to other sites end. That is its router, unless they
 	// share a link, which then runs from here to the router.
 	borders []*namespace
-	// tunnels are the devices of links with delay or loss, and carrying counts the goroutines that serve them.
+	// tunnels are the devices that delay or lose packets, and carrying counts the goroutines that serve them.
 	tunnels  []*os.File
 	carrying sync.WaitGroup
 	nodes    [][]*namespace
 	// links holds each node's link as it is now.
 	links      [][]Link
 	congestion string
+	roundTrip  time.Duration
+	packet     int
 	// drops numbers the routing tables that Drop creates.
 	drops atomic.Int32
 }
 
-// firstDropTable lies above the kernel's reserved routing tables.
-const firstDropTable = 1000
+// These routing tables lie above the kernel's reserved ones. A table's number is also the priority of its rule, so cuts
+// come before delays, and both before the main table.
+const (
+	firstDropTable  = 1000
+	firstDelayTable = 30_000
+)
 
 // Namespaces builds a network with the given links. It needs root, and touches
 // nothing in the machine's own network.
 func Namespaces(layout Layout) (Network, error) {
-	r := &routed{addresses: Addresses{10, 0}, congestion: layout.Congestion}
+	r := &routed{
+		addresses: Addresses{10, 0}, congestion: layout.Congestion,
+		roundTrip: layout.RoundTrip, packet: cmp.Or(layout.Packet, DefaultPacket),
+	}
 	if err := errors.Join(layout.Check(), r.build(layout)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -66,7 +77,17 @@ func (r *routed) build(layout Layout) (err error) {
 			group.Go(func() error { return r.addNode(Host{site, index}, link) })
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || r.roundTrip == 0 {
+		return err
+	}
+	for site, links := range layout.Nodes {
+		for index := range links {
+			if err := r.delay(Host{site, index}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *routed) addRouter(site int, layout Layout) error {

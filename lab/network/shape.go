@@ -14,19 +14,21 @@ import (
 // DefaultQueue is how much traffic a link queues before it drops any.
 const DefaultQueue = 100 * time.Millisecond
 
+// DefaultPacket is the MTU of ordinary Ethernet.
+const DefaultPacket = 1500
+
 const (
-	// A full TCP segment with timestamps is frameSize bytes on an Ethernet link with an MTU of 1500. Links are
-	// shaped to carry their rate in payload, so a floor can use the rate as it is written.
-	frameSize   = 1514
-	headerSize  = 66
-	payloadSize = frameSize - headerSize
+	// headerSize is what Ethernet, IP and TCP with timestamps add to a segment. Links are shaped to carry their rate in
+	// payload, so a floor can use the rate as it is written.
+	headerSize     = 66
+	ethernetHeader = 14
 
 	// burstTime is how much a link may send at once, to make up for a late timer. The shaper splits any offloaded
 	// packet that is larger than that into frames, so a thin link carries single frames, as a real one does.
-	burstTime = 10 * time.Millisecond
-	minBurst  = 2 * frameSize
-	// minQueue leaves room for TCP's initial window on the thinnest links.
-	minQueue = 11 * frameSize
+	burstTime      = 10 * time.Millisecond
+	minBurstFrames = 2
+	// minQueueFrames leaves room for TCP's initial window on the thinnest links.
+	minQueueFrames = 11
 )
 
 // Each shaped device has an HTB root, which only sorts packets. Bare acknowledgements leave at once, and all else
@@ -51,9 +53,10 @@ func (e end) limit(rate int64, queue time.Duration) error {
 		if rate == 0 {
 			return netlink.QdiscDel(root)
 		}
-		wire := rate * (frameSize - missingHeader(link)) / payloadSize
-		burst := min(max(bytesIn(burstTime, wire), minBurst), math.MaxInt32/2)
-		queued := min(max(bytesIn(cmp.Or(queue, DefaultQueue), wire), minQueue), math.MaxInt32/2)
+		frame := int64(link.Attrs().MTU) + ethernetHeader
+		wire := rate * (frame - missingHeader(link)) / (frame - headerSize)
+		burst := min(max(bytesIn(burstTime, wire), minBurstFrames*frame), math.MaxInt32/2)
+		queued := min(max(bytesIn(cmp.Or(queue, DefaultQueue), wire), minQueueFrames*frame), math.MaxInt32/2)
 		return netlink.QdiscReplace(&netlink.Tbf{
 			QdiscAttrs: netlink.QdiscAttrs{
 				LinkIndex: root.LinkIndex,

@@ -65,5 +65,11 @@ func (r *Report) describeFault(f history.Fault) string {
 	case lasted >= history.LinkStep:
 		text += fmt.Sprintf(" for %.1f s", lasted.Seconds())
 	}
+	switch {
+	case f.Resumed > 0:
+		text += fmt.Sprintf("; uploading again %.1f s later", (f.Resumed - f.Until).Seconds())
+	case f.Recovered:
+		text += "; not uploading again by the end"
+	}
 	return text
 }

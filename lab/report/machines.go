@@ -3,8 +3,10 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/lab/floor"
 	"github.com/kettle-swarm/kettle/lab/history"
 )
 
@@ -18,6 +20,9 @@ type Copies struct {
 	// A machine that asked for other files is left out, since it sent those too.
 	HolderSent float64 `json:"holder_sent,omitempty"`
 	Holder     string  `json:"holder,omitempty"`
+	// Mute counts the machines whose uplinks went unused: they asked, met no fault, have an uplink as fast as the median
+	// one, and sent under [floor.MuteShare] of what they asked for.
+	Mute int `json:"mute"`
 }
 
 func measureCopies(x *history.Index) (c Copies) {
@@ -39,10 +44,14 @@ func measureCopies(x *history.Index) (c Copies) {
 		}
 	}
 	var intakes []float64
+	usual := medianUplink(x.Nodes)
 	for _, n := range x.Nodes {
 		in, out := exchanged(x, n)
 		if asked[n.Name] > 0 && len(x.FaultsOf(n.Name)) == 0 {
 			intakes = append(intakes, float64(in)/float64(asked[n.Name]))
+			if uplink(n) >= usual && float64(out) < floor.MuteShare*float64(asked[n.Name]) {
+				c.Mute++
+			}
 		}
 		if sent := divide(float64(out), float64(held[n.Name])); asked[n.Name] == 0 && sent > c.HolderSent {
 			c.HolderSent = sent
@@ -51,6 +60,16 @@ func measureCopies(x *history.Index) (c Copies) {
 	}
 	c.Intake = spread(intakes)
 	return c
+}
+
+func uplink(n history.Node) float64 { return cmp.Or(float64(n.Up), math.Inf(1)) }
+
+func medianUplink(nodes []history.Node) float64 {
+	rates := make([]float64, len(nodes))
+	for i, n := range nodes {
+		rates[i] = uplink(n)
+	}
+	return spread(rates).P50
 }
 
 // exchanged returns the bytes that a node received and sent.
@@ -99,8 +118,10 @@ func (r *Report) slowestTable() table {
 func (r *Report) copiesTable() table {
 	c := r.Copies
 	return table{
-		Head: []string{"Copies", "median node took in", "most taken in", "first holder sent"},
-		Rows: [][]string{{"", formatRatio(c.Intake.P50), formatRatio(c.Intake.Worst), formatRatio(c.HolderSent)}},
+		Head: []string{"Copies", "median node took in", "most taken in", "first holder sent", "mute machines"},
+		Rows: [][]string{{
+			"", formatRatio(c.Intake.P50), formatRatio(c.Intake.Worst), formatRatio(c.HolderSent), fmt.Sprint(c.Mute),
+		}},
 	}
 }
 

@@ -104,6 +104,17 @@ func TestCopies(t *testing.T) {
 	}
 }
 
+func TestOnlyAMachineWithAnOrdinaryUplinkCountsAsMute(t *testing.T) {
+	h := historytest.Flawless(1, 4)
+	for i, sent := range []int64{0, 0, historytest.Size / 50, historytest.Size / 20} {
+		h.Nodes[i].Received, h.Nodes[i].Sent = historytest.Size, sent
+	}
+	h.Nodes[0].Up = 1000
+	if mute := report.New(h).Copies.Mute; mute != 2 {
+		t.Errorf("%d machines are mute, want 2", mute)
+	}
+}
+
 func render(t *testing.T, write func(io.Writer) error, wants ...string) string {
 	t.Helper()
 	var out strings.Builder

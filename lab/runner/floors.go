@@ -62,6 +62,7 @@ func (s *tracker) site(index int, ends map[int]*history.Pull) (site floor.Site, 
 				Start:     last.Start - last.Earlier,
 				End:       last.End,
 				SiteLacks: s.started[number].siteLacks,
+				Urgent:    pull.Urgent,
 			})
 			numbers = append(numbers, number)
 		}

@@ -57,6 +57,8 @@ func (r *run) layout() network.Layout {
 		Between:    map[[2]int]network.WAN{},
 		Shared:     map[int]int64{},
 		Congestion: r.plan.Links.Congestion,
+		RoundTrip:  r.plan.Links.SiteRoundTrip,
+		Packet:     r.plan.Links.Packet,
 	}
 	for _, n := range r.plan.Nodes {
 		layout.Nodes[n.Site] = append(layout.Nodes[n.Site], network.Link(n.Link))

@@ -30,6 +30,9 @@ func (s *Scenario) checkLinks() error {
 	if !slices.Contains([]string{"", "cubic", "bbr"}, s.Links.Congestion) {
 		return errors.New(`links.congestion must be "cubic" or "bbr", or be left out`)
 	}
+	if l := s.Links; l.SiteRoundTrip < 0 || (l.Packet != 0 && (l.Packet < 576 || l.Packet > 65535)) {
+		return errors.New("links.site_round_trip cannot be negative, and links.packet is from 576 to 65535 bytes")
+	}
 	return s.Links.check()
 }
 

@@ -57,8 +57,8 @@ type Pull struct {
 	At, Timeout      time.Duration
 	Include, Exclude []string
 	// Files are those that the globs select.
-	Files []File
-	Fails bool
+	Files         []File
+	Fails, Urgent bool
 }
 
 // Plan makes the scenario's random choices from a seed.
@@ -157,7 +157,7 @@ func (p *Plan) addAsk(ask Ask, random *rand.Rand) error {
 	nodes, err := draw(candidates, ask.Count, random)
 	for _, n := range nodes {
 		pull := Pull{
-			Node: n, Repo: repos[n], Include: ask.Include, Exclude: ask.Exclude, Fails: ask.Fails,
+			Node: n, Repo: repos[n], Include: ask.Include, Exclude: ask.Exclude, Fails: ask.Fails, Urgent: ask.Urgent,
 			At:      p.Repos[repos[n]].Release + ask.At + time.Duration(random.Float64()*float64(ask.Spread)),
 			Timeout: cmp.Or(ask.Timeout, p.Timeout),
 			Files:   ask.filter(p.Files[repos[n]]),

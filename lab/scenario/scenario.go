@@ -59,6 +59,10 @@ type Links struct {
 	Queue time.Duration `toml:"queue"`
 	// Congestion is TCP's congestion control. The default is the machine's own.
 	Congestion string `toml:"congestion"`
+	// SiteRoundTrip is the round trip between two nodes of one site.
+	SiteRoundTrip time.Duration `toml:"site_round_trip"`
+	// Packet is the MTU of every link. The default is 1,500, or that of loopback if nothing else needs links.
+	Packet int `toml:"packet"`
 	// Path describes the way between each pair of sites.
 	Path
 	// Shared makes each site's traffic with other sites cross its origin link too.
@@ -191,4 +195,6 @@ type Ask struct {
 	Timeout time.Duration `toml:"timeout"`
 	// Fails says that the pull has no source, and so must fail.
 	Fails bool `toml:"fails"`
+	// Urgent gives the pull the floor that it would have if only urgent pulls were made.
+	Urgent bool `toml:"urgent"`
 }
