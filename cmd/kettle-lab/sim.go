@@ -34,11 +34,10 @@ func newSimCommand() *cobra.Command {
 func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
 	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
-	unequal := cmd.Flags().Bool("unequal", false, "draw thin and unequal links without faults, and also judge the worst wait")
 	stored := cmd.Flags().Bool("stored", false, "draw only schedules in which a release that the site stores is pulled under faults")
 	helpers := cmd.Flags().Bool("helpers", false, "draw members that fetch for others: gateways, and sites that lend their links")
 	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
-	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "unequal", "helpers", "real-size")
+	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size")
 	return func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
@@ -51,8 +50,6 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 			return sim.DrawStored(seed)
 		case *pairs:
 			return sim.DrawPair(seed)
-		case *unequal:
-			return sim.DrawUnequal(seed)
 		default:
 			return sim.Draw(seed)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
+	"github.com/kettle-swarm/kettle/lab/sweep"
 )
 
 // quickTransfers is about what a core simulates in half a minute.
@@ -22,7 +23,7 @@ type tableOptions struct {
 	skip             string
 	first, seeds     uint64
 	list, why, trace bool
-	large            bool
+	large, sweep     bool
 }
 
 func newSimTableCommand() *cobra.Command {
@@ -48,10 +49,13 @@ exits 1 if any misses its target. docs/design/simulation.md explains the columns
 	f.StringVar(&o.skip, "skip", "", "leave out the workloads that match this `PATTERN`")
 	f.Uint64Var(&o.first, "first", 1, "the first seed")
 	f.Uint64Var(&o.seeds, "seeds", 1, "how many seeds to run each workload with")
-	f.BoolVar(&o.large, "large", false, "include the workloads that take minutes each: 600 askers, or 60 GB")
+	f.BoolVar(&o.large, "large", false, "include the workloads that take minutes each: hundreds of askers, or 60 GB")
+	f.BoolVar(&o.sweep, "sweep", false, "take the draws of the sweep, which are called draw-01 and so on")
 	f.BoolVar(&o.list, "list", false, "describe the workloads, and run nothing")
 	f.BoolVar(&o.why, "why", false, "also show how busy the links were, and who waited longest or sent least")
 	f.BoolVar(&o.trace, "trace", false, "print each fault, election and lease of a single run")
+	cmd.MarkFlagsMutuallyExclusive("sweep", "seeds")
+	cmd.MarkFlagsMutuallyExclusive("sweep", "first")
 	return cmd
 }
 
@@ -64,8 +68,14 @@ func (o tableOptions) choose(pattern string) (rows []sim.Workload, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for seed := range o.seeds {
-		rows = append(rows, sim.Workloads(o.first+seed)...)
+	if o.sweep {
+		for i := range sweep.Count {
+			rows = append(rows, sweep.New(1+i).Workload())
+		}
+	} else {
+		for i := range o.seeds {
+			rows = append(rows, sim.Workloads(o.first+i)...)
+		}
 	}
 	rows = slices.DeleteFunc(rows, func(w sim.Workload) bool {
 		return !only.MatchString(w.Name) || skip.MatchString(w.Name) || (w.Transfers() > quickTransfers && !o.large)
@@ -113,7 +123,7 @@ func (o tableOptions) run(out io.Writer, rows []sim.Workload) error {
 		}
 	}
 	slices.Sort(worst)
-	fmt.Fprintf(table, "\nresult: runs=%d missed=%d worst/floor=%.3f median=%.3f\n",
+	fmt.Fprintf(table, "\nresult: runs=%d missed=%d worst/floor=%.3f median=%.3f, less 2 s where a floor is under 10 s\n",
 		len(rows), missed, worst[len(worst)-1], worst[len(worst)/2])
 	err := table.Flush()
 	fmt.Fprint(out, why.String())
@@ -142,7 +152,7 @@ func (o tableOptions) measure(w sim.Workload, trace io.Writer) tableRow {
 	cells := fmt.Sprintf("%s\t%d\t%.1f\t%.3f\t%.3f\t%d\t%.3f\t%d\t%.1f\t%.0f\t%s\t%s", w.Name, w.Seed, worst.Floor.Seconds(),
 		worst.Ratio(), f.Median().Ratio(), f.Mute, f.Origin, f.Resignations, f.Messages, time.Since(began).Seconds(),
 		cmp.Or(strings.Join(misses, ","), "-"), remark(w, f))
-	return tableRow{cells, why.String(), worst.Ratio(), len(misses) > 0}
+	return tableRow{cells, why.String(), f.WorstCharged().Charged(), len(misses) > 0}
 }
 
 // remark gives the figure that only this workload is judged by, or the check that failed.

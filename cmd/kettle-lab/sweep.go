@@ -45,9 +45,11 @@ func newSweepCommand() *cobra.Command {
 		Use:   "sweep",
 		Short: "Run fixed random draws of sites, links and faults, and report each one's worst wait",
 		Long: fmt.Sprintf(`Sweep runs %d scenarios that are drawn from fixed seeds, several at a time. The
-first %d have no faults. It needs root, and its exit codes are those of run.`, sweep.Count, sweep.Healthy),
+first %d have no faults. Those that fit this machine when scaled down run on real
+processes, which needs root, and the rest are then simulated. The exit codes are
+those of run.`, sweep.Count, sweep.Healthy),
 		Example: `  kettle-lab sweep
-  kettle-lab sweep --kettle bin/kettle --only 7,61-90
+  kettle-lab sweep --kettle bin/kettle --only 7,41-60
   kettle-lab sweep --only 7 --print >draw.toml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -58,7 +60,7 @@ first %d have no faults. It needs root, and its exit codes are those of run.`, s
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&o.kettle, "kettle", "", "the kettle `BINARY` (default: build ./cmd/kettle)")
-	f.StringVar(&o.only, "only", "", "the `DRAWS` to take, such as 7,61-90 (default all)")
+	f.StringVar(&o.only, "only", "", "the `DRAWS` to take, such as 7,41-60 (default all)")
 	f.BoolVar(&o.list, "list", false, "list the draws, and run nothing")
 	f.BoolVar(&o.print, "print", false, "print one draw as a scenario file, and run nothing")
 	f.StringVar(&o.out, "out", filepath.Join("out", "sweep"), "`DIR` for results.csv and each draw's report")
@@ -84,8 +86,8 @@ func (o sweepOptions) run(ctx context.Context, stdout, stderr io.Writer) error {
 	case o.print:
 		_, err := io.WriteString(stdout, draws[0].Scenario(o.cutOff))
 		return err
-	case !network.Privileged():
-		return errors.New("the sweep gives every node a link of its own, which needs root")
+	case slices.ContainsFunc(draws, sweep.Draw.Fits) && !network.Privileged():
+		return errors.New("the sweep gives every node a link of its own, which needs root; `sim table --sweep` does not")
 	}
 	budget, err := o.budget()
 	if err := errors.Join(err, os.MkdirAll(o.out, 0o755)); err != nil {
@@ -99,7 +101,7 @@ func (o sweepOptions) run(ctx context.Context, stdout, stderr io.Writer) error {
 
 	say := narrator(stderr)
 	var results []sweep.Result
-	sweep.Run(ctx, draws, budget, func(d sweep.Draw) sweep.Result { return o.runDraw(ctx, d) }, func(r sweep.Result) {
+	finished := func(r sweep.Result) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -107,7 +109,10 @@ func (o sweepOptions) run(ctx context.Context, stdout, stderr io.Writer) error {
 		slices.SortFunc(results, func(a, b sweep.Result) int { return cmp.Compare(a.Number, b.Number) })
 		say(fmt.Sprintf("%d of %d: %v", len(results), len(draws), r))
 		err = o.save(results) // each time, so that an interrupted sweep keeps what it has
-	})
+	}
+	small := slices.DeleteFunc(slices.Clone(draws), func(d sweep.Draw) bool { return !d.Fits() })
+	sweep.Run(ctx, small, budget, func(d sweep.Draw) sweep.Result { return o.runDraw(ctx, d) }, finished)
+	sweep.Simulate(ctx, slices.DeleteFunc(slices.Clone(draws), sweep.Draw.Fits), finished)
 	return errors.Join(err, sweep.WriteTable(stdout, results), ctx.Err(), judgeSweep(results))
 }
 

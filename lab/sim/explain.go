@@ -43,7 +43,7 @@ func (f Figures) explainLinks(out io.Writer) {
 		for node, m := range w.machines {
 			before, after := from.machines[node], to.machines[node]
 			switch up := share(after.up - before.up); {
-			case node >= len(w.machines)-m.site.Holders:
+			case m.heldFirst():
 				holder += up / float64(m.site.Holders)
 			case m.ordinary():
 				busy += up

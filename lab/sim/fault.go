@@ -213,8 +213,10 @@ func (w *world) drawVictims(s *place, f Fault) []*machine {
 		case m.process == nil:
 		case f.Aim == Coordinator, f.Aim == Successor && m != coordinator:
 			return membership.Rank(m.addr)
-		case f.Aim == Fetcher && len(m.process.fetches) > 0:
+		case f.Aim == Fetcher && len(m.process.fetches) > 0, f.Aim == Taker && m.process.takes():
 			return 0
+		case f.Aim == Taker && !m.heldFirst():
+			return 1
 		}
 		return 1<<64 - 1
 	}
@@ -222,6 +224,18 @@ func (w *world) drawVictims(s *place, f Fault) []*machine {
 	w.rand.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	slices.SortStableFunc(victims, func(a, b *machine) int { return cmp.Compare(rank(a), rank(b)) })
 	return victims[:f.Count]
+}
+
+// heldFirst reports whether a machine had the releases from the start.
+func (m *machine) heldFirst() bool {
+	return slices.Contains(m.site.machines[m.site.Nodes-m.site.Holders:], m)
+}
+
+// takes reports whether the hub or one of the first holders is sending to a process.
+func (p *process) takes() bool {
+	return len(p.fetches) > 0 || slices.ContainsFunc(p.links, func(l *link) bool {
+		return l.other != nil && l.other.uploading && l.peer.heldFirst()
+	})
 }
 
 // coordinator returns the machine with the largest following, or nil.

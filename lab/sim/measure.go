@@ -40,6 +40,20 @@ type Timed struct {
 // Ratio returns the wait over the floor.
 func (t Timed) Ratio() float64 { return t.Wait.Seconds() / t.Floor.Seconds() }
 
+// A floor under shortFloor is allowed startTime on top, for the lookup and for the first piece to reach everyone.
+const (
+	shortFloor = 10 * time.Second
+	startTime  = 2 * time.Second
+)
+
+// Charged returns the wait over the floor, less what a short floor is allowed on top.
+func (t Timed) Charged() float64 {
+	if t.Floor < shortFloor && t.Wait > t.Floor {
+		t.Wait = max(t.Floor, t.Wait-startTime)
+	}
+	return t.Ratio()
+}
+
 // Measure runs a scenario of one site as Run does, and compares each wait with its floor.
 func Measure(s Scenario, trace io.Writer) Figures {
 	w := newWorld(s, trace)
@@ -100,6 +114,16 @@ func (m *machine) mute() bool {
 
 // Worst returns the pull with the highest wait over floor. It is empty if none finished.
 func (f Figures) Worst() Timed { return f.quantile(len(f.Pulls) - 1) }
+
+// WorstCharged returns the pull that is charged most. It is empty if none finished.
+func (f Figures) WorstCharged() (worst Timed) {
+	for i, p := range f.Pulls {
+		if i == 0 || p.Charged() > worst.Charged() {
+			worst = p
+		}
+	}
+	return worst
+}
 
 // Median returns the pull in the middle.
 func (f Figures) Median() Timed { return f.quantile(len(f.Pulls) / 2) }

@@ -154,6 +154,7 @@ const (
 	Successor   Role = "successor"
 	Seed        Role = "seed"
 	Fetcher     Role = "fetcher"
+	Taker       Role = "taker"  // of pieces from the hub, or from a machine that had them from the start
 	Holder      Role = "holder" // of a sealed file
 )
 

@@ -1,42 +1,6 @@
 package sim
 
-import (
-	"math/rand/v2"
-	"time"
-)
-
-// waitLimit is how many times its floor a run of DrawUnequal may take.
-const waitLimit = 1.3
-
-// DrawUnequal returns a random scenario that is judged by time as well as by bytes.
-// Nothing fails in it, but the links may be thin, some machines may hardly be able to
-// upload, and the release may start on one machine instead of at the hub.
-func DrawUnequal(seed uint64) Scenario {
-	d := dice{rand.New(rand.NewPCG(seed, 2))}
-	nodes := oneOf(d, 10, 20, 40, 80, 160)
-	origin := oneOf[int64](d, 2, 4, 8) * MiB
-	s := Cold(seed, nodes, 0, origin)
-	site := &s.Sites[0]
-	site.Link = origin * oneOf[int64](d, 1, 2, 3, 5, 10, 20) / 2
-	site.Weak = nodes * oneOf(d, 0, 0, 1, 2, 3) / 10
-	site.WeakUp = site.Link / 100
-	site.Holders = oneOf(d, 0, 0, 1)
-	s.Pulls = s.Pulls[:nodes-site.Holders]
-	if d.oneIn(2) {
-		s.WeakAskFirst(2 * time.Second)
-	}
-
-	// The release is as large as the floor allows in half a minute.
-	s.Releases[0] = []int64{MiB}
-	size := int64(30 * MiB / s.Floor().Seconds())
-	shards := oneOf[int64](d, 1, 2, 5)
-	s.Releases[0] = []int64{900}
-	for i := range shards {
-		s.Releases[0] = append(s.Releases[0], size*2*(i+1)/(shards*(shards+1)))
-	}
-	s.MaxWait = time.Duration(waitLimit * float64(s.Floor()))
-	return s
-}
+import "time"
 
 // WeakAskFirst delays the pulls of all but the first site's weak uploaders.
 func (s *Scenario) WeakAskFirst(lead time.Duration) {

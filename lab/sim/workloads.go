@@ -58,8 +58,8 @@ func (w Workload) Misses(f Figures) (misses []string) {
 
 func (t Target) late(p Timed) bool {
 	slack := t.Slack
-	if p.Floor < 10*time.Second {
-		slack = max(slack, 2*time.Second)
+	if p.Floor < shortFloor {
+		slack = max(slack, startTime)
 	}
 	return (p.Wait - slack).Seconds() > t.Ratio*p.Floor.Seconds()
 }

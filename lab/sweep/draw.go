@@ -8,64 +8,51 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/sim"
 )
 
 // Draws are numbered from 1, and a draw's number is its seed. The first Healthy have no faults.
 const (
-	Healthy = 60
-	Count   = 90
+	Healthy = 40
+	Count   = 60
 )
 
-const (
-	// A draw moves between minTotal and maxTotal bytes to all its nodes together, unless that would make the release
-	// smaller than minSize. With fewer pieces than that, the time for one piece to pass from node to node would no
-	// longer be small beside the floor, which leaves it out.
-	minTotal = 512 << 20
-	maxTotal = 2 << 30
-	minSize  = 24 << 20
-	minShard = 4 << 20
-	// maxRate is the most bytes a second that a draw moves. Thin links carry single frames, which costs about 30 s of
-	// CPU for each GiB, so this takes half of 32 cores. A draw that would move more gets a longer floor.
-	maxRate = 512 << 20
-
-	// weakUpload is the part of the usual rate at which a weak node sends, and to which a throttle slows its victims.
-	weakUpload = 0.01
-	// headStart is how much earlier the weak nodes ask, in the draws in which they ask first.
-	headStart = 2 * time.Second
-)
+// headStart is how much earlier the weak nodes ask, in the draws in which they ask first.
+const headStart = 2 * time.Second
 
 // What matters most is taken in turn and not at random, so that no part of the range is missed. The lengths of these
 // lists have no common factor, so their entries meet in ever new combinations.
 var (
-	siteSizes = []int{10, 100, 20, 250, 50, 12, 1000, 30, 130, 16, 400, 70, 180, 40, 25}
-	actions   = []scenario.Action{scenario.Kill, scenario.Pause, scenario.Throttle, scenario.Cut}
-	moments   = []float64{0.05, lastPiece, 0.3, 0.6, lastPiece, 0.85, 1}
+	siteSizes = []int{10, 100, 20, 250, 50, 12, 1000, 30, 130, 16, 24, 70, 14, 40, 60}
+	gigabits  = []float64{10, 2.5, 25, 10, 100, 1, 40}
+	actions   = []scenario.Action{scenario.Kill, scenario.Pause, scenario.Throttle, scenario.Split}
+	moments   = []float64{0.05, 0.3, 0.6, 0.85, 0.999}
 )
 
-// lastPiece stands for the progress at which the source is sending its last piece.
-const lastPiece = -1
-
-// Draw is one scenario of the sweep. Rates are bytes a second.
+// Draw is one scenario of the sweep, at the size and the rates of a real site. Rates are bytes a second.
 type Draw struct {
 	Number int
 	Nodes  int
 	// Holder is set if one node has the release beforehand. Otherwise the site starts cold.
 	Holder bool
 
-	Origin, Link   int64
-	Queue, Latency time.Duration
-	Congestion     string
-	// Weak counts the nodes that can hardly upload.
-	Weak      int
-	WeakFirst bool
+	Origin, Link int64
+	// RoundTrip is that inside the site, and Latency that of a request to the hub.
+	RoundTrip, Latency time.Duration
+	Packet             int
+	// Congestion matters only to real processes.
+	Congestion string
+	// Weak counts the nodes that upload at only WeakUp. Old counts those whose links have only OldLink, both ways.
+	Weak, Old       int
+	WeakUp, OldLink int64
+	WeakFirst       bool
 
 	Size       int64
 	Shards     int
 	SmallFiles bool
-	// Floor is about what the rates allow those who ask first.
-	Floor time.Duration
+	// Spread is the time over which the nodes ask.
+	Spread time.Duration
 
 	// Fault has no action in a healthy draw.
 	Fault scenario.Fault
@@ -80,19 +67,31 @@ func New(number int) Draw {
 		Nodes:      siteSizes[turn%len(siteSizes)],
 		Holder:     turn%2 == 1,
 		Congestion: []string{"cubic", "bbr"}[turn/2%2],
-		Queue:      time.Duration(logUniform(random, 10, 2000)) * time.Millisecond,
+		Origin:     sim.RealOrigin,
+		Link:       int64(gigabits[turn%len(gigabits)] * sim.Gigabit),
+		RoundTrip:  time.Duration(logUniform(random, 100, 1000)) * time.Microsecond,
 		Latency:    time.Duration(logUniform(random, 10, 80)) * time.Millisecond,
+		Packet:     []int{1500, 1500, 9000}[random.IntN(3)],
 		SmallFiles: random.IntN(2) == 0,
-		Floor:      32*time.Second + time.Duration(random.IntN(3))*time.Second,
+		Shards:     []int{3, 3, 3, 4, 4, 1}[random.IntN(6)],
+		WeakUp:     sim.SickPort,
+		OldLink:    sim.Gigabit * 5 / 2,
 	}
-	if random.IntN(4) > 0 {
-		d.Weak = 1 + random.IntN(d.Nodes*3/10)
+	// The fewest shards that have 1,500 pieces, or one file that has as many.
+	d.Size = int64(d.Shards) * (sim.RealShard - random.Int64N(sim.RealShard/10))
+	if d.Shards == 1 {
+		d.Size *= 6
+	}
+	if random.IntN(2) == 0 {
+		d.Weak = 1 + random.IntN(d.Nodes/10)
 		d.WeakFirst = random.IntN(2) == 0
 	}
-	d.Size = max(minSize, int64(logUniform(random, minTotal, maxTotal))/int64(d.Nodes)) + random.Int64N(1<<20)
-	d.Floor = max(d.Floor, time.Duration(d.Size*int64(d.Nodes)/maxRate)*time.Second)
-	d.Shards = int(logUniform(random, 1, min(30, float64(d.Size/minShard))))
-	d.setRates(logUniform(random, 0.5, 10))
+	if random.IntN(4) == 0 && d.Link > d.OldLink {
+		d.Old = d.Nodes / 4
+	}
+	if random.IntN(3) > 0 {
+		d.Spread = time.Duration(random.Float64() * float64(d.Floor()) / 3).Round(time.Millisecond)
+	}
 	if number > Healthy {
 		d.addFault(turn-Healthy, random)
 	}
@@ -105,17 +104,14 @@ func logUniform(random *rand.Rand, low, high float64) float64 {
 	return low * math.Pow(high/low, position)
 }
 
-// setRates chooses the rates that give the draw its floor, with links of the given multiple of the origin's rate.
-func (d *Draw) setRates(multiple float64) {
-	// In units of the origin's rate, this is how fast each node can get the release.
-	uplinks := 1 + multiple*(float64(d.Nodes-d.Weak)+weakUpload*float64(d.Weak))
-	pace := min(1, multiple, uplinks/float64(d.Nodes))
+// Floor is about what the rates allow a node on an ordinary link, if all ask at once.
+func (d Draw) Floor() time.Duration {
+	uplinks := d.Origin + int64(d.Nodes-d.Weak-d.Old)*d.Link + int64(d.Weak)*d.WeakUp + int64(d.Old)*d.OldLink
+	rate := min(d.Origin, d.Link, uplinks/int64(d.Nodes))
 	if d.Holder {
-		pace = min(multiple, uplinks/float64(d.Nodes-1))
+		rate = min(d.Link, uplinks/int64(d.Nodes-1))
 	}
-	origin := float64(d.Size) / d.Floor.Seconds() / pace
-	d.Origin = int64(origin)
-	d.Link = int64(origin * multiple)
+	return time.Duration(float64(d.Size) / float64(rate) * float64(time.Second))
 }
 
 func (d *Draw) addFault(turn int, random *rand.Rand) {
@@ -125,19 +121,11 @@ func (d *Draw) addFault(turn int, random *rand.Rand) {
 		Progress: moments[turn%len(moments)],
 	}
 	d.Fault.Count = 1 + random.IntN(min(3, d.Nodes/5))
-	if random.IntN(3) == 0 {
+	if d.Fault.Do != scenario.Kill || random.IntN(2) == 0 {
 		d.Fault.For = time.Duration(5+random.IntN(11)) * time.Second
 	}
 	if d.Fault.Do == scenario.Throttle {
-		d.Fault.Rate = scenario.Bytes(weakUpload * float64(d.Link))
-	}
-	piece := float64(manifest.LayoutOf(d.Size/int64(d.Shards)).PieceLength) / float64(d.Size)
-	switch {
-	case d.Holder && (d.Fault.Progress == lastPiece || d.Fault.Progress == 1):
-		// With a holder, progress is that of the pulls, which trail it by a piece for each doubling of the copies.
-		d.Fault.Progress = 1 - piece*math.Log2(float64(d.Nodes))
-	case d.Fault.Progress == lastPiece:
-		d.Fault.Progress = 1 - piece/2
+		d.Fault.Rate = sim.SickPort
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/kettle-swarm/kettle/lab/report"
-	"github.com/kettle-swarm/kettle/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/sim"
 )
 
 // overloaded is the mean load of the lab's machine above which a result may say more of that machine than of Kettle.
@@ -20,6 +20,9 @@ type Result struct {
 	Draw
 	// Report is empty if the run ended before its pulls began.
 	Report report.Report
+	// Simulated is set if no real processes ran. Failure is then the check that failed, if any.
+	Simulated bool
+	Failure   error
 	// Err is set if the run could not be made as drawn.
 	Err error
 }
@@ -47,6 +50,13 @@ func (r Result) remarks() string {
 	var remarks []string
 	if r.Err != nil {
 		remarks = append(remarks, "void: "+r.Err.Error())
+	}
+	if r.Simulated {
+		remarks = append(remarks, "simulated")
+	}
+	if r.Failure != nil {
+		summary, _, _ := strings.Cut(r.Failure.Error(), "\n")
+		remarks = append(remarks, summary)
 	}
 	if n := r.waits().Unfinished; n > 0 {
 		remarks = append(remarks, fmt.Sprint(n, " unfinished"))
@@ -85,7 +95,10 @@ func (r Result) fields() []field {
 		{"link_rate", r.Link},
 		{"weak", r.Weak},
 		{"weak_first", r.WeakFirst},
-		{"queue_ms", r.Queue.Milliseconds()},
+		{"old", r.Old},
+		{"round_trip_us", r.RoundTrip.Microseconds()},
+		{"packet", r.Packet},
+		{"spread_s", r.Spread.Seconds()},
 		{"congestion", r.Congestion},
 		{"size", r.Size},
 		{"shards", r.Shards},
@@ -93,7 +106,6 @@ func (r Result) fields() []field {
 		{"ok", r.Err == nil && !r.Broken()},
 		{"unfinished", w.Unfinished},
 		{"over_floor", r.Ratio()},
-		{"p99_over_floor", w.OverFloor.P99},
 		{"p50_over_floor", w.OverFloor.P50},
 		{"slowest", w.Worst.Node},
 		{"wait_s", w.Worst.Seconds},
@@ -103,6 +115,7 @@ func (r Result) fields() []field {
 		{"origin_over_size", r.Report.WorstOrigin},
 		{"worst_file_over_size", r.Report.WorstFile},
 		{"median_intake", r.Report.Copies.Intake.P50},
+		{"mute", r.Report.Copies.Mute},
 		{"holder_sent", r.Report.Copies.HolderSent},
 		{"cpu_s", r.Report.Costs.CPU},
 		{"host_load", r.Report.Load.Mean},
@@ -129,24 +142,24 @@ func WriteCSV(w io.Writer, results []Result) error {
 	return csv.NewWriter(w).WriteAll(lines)
 }
 
-const drawColumns = "draw\tnodes\tstart\tsize\tshards\tlink/s\tlink/origin\tweak\tqueue\ttcp\tfault"
+const drawColumns = "draw\tnodes\tstart\tsize\tshards\tGbit/s\tround trip\tpacket\tweak\told\tspread\ttcp\tfault"
 
 func (d Draw) cells() string {
 	weak := fmt.Sprint(d.Weak)
 	if d.WeakFirst {
 		weak += " first"
 	}
-	return fmt.Sprintf("%d\t%d\t%s\t%v\t%d\t%v\t%.1f\t%s\t%v\t%s\t%s", d.Number, d.Nodes, d.Start(),
-		scenario.Bytes(d.Size), d.Shards, scenario.Bytes(d.Link), float64(d.Link)/float64(d.Origin),
-		weak, d.Queue, d.Congestion, d.describeFault())
+	return fmt.Sprintf("%d\t%d\t%s\t%.1f GB\t%d\t%g\t%v\t%d\t%s\t%d\t%v\t%s\t%s", d.Number, d.Nodes, d.Start(),
+		float64(d.Size)/1e9, d.Shards, float64(d.Link)/sim.Gigabit, d.RoundTrip, d.Packet,
+		weak, d.Old, d.Spread, d.Congestion, d.describeFault())
 }
 
 // WriteDraws writes a table of draws.
 func WriteDraws(w io.Writer, draws []Draw) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, drawColumns)
+	fmt.Fprintln(table, drawColumns+"\tfits")
 	for _, d := range draws {
-		fmt.Fprintln(table, d.cells())
+		fmt.Fprintf(table, "%s\t%t\n", d.cells(), d.Fits())
 	}
 	return table.Flush()
 }
@@ -154,11 +167,11 @@ func WriteDraws(w io.Writer, draws []Draw) error {
 // WriteTable writes a table of results, and then their summary. The last line is for scripts, and keeps its form.
 func WriteTable(w io.Writer, results []Result) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, drawColumns+"\tworst/floor\tp50\torigin\tintake\tload\tremarks")
+	fmt.Fprintln(table, drawColumns+"\tworst/floor\tp50\torigin\tmute\tload\tremarks")
 	var healthy, faulty []Result
 	for _, r := range results {
-		fmt.Fprintf(table, "%s\t%s\t%.3f\t%.2f\t%.2f\t%.0f%%\t%s\n", r.cells(), r.ratioText(), r.waits().OverFloor.P50,
-			r.Report.WorstOrigin, r.Report.Copies.Intake.P50, 100*r.Report.Load.Mean, r.remarks())
+		fmt.Fprintf(table, "%s\t%s\t%.3f\t%.2f\t%d\t%.0f%%\t%s\n", r.cells(), r.ratioText(), r.waits().OverFloor.P50,
+			r.Report.WorstOrigin, r.Report.Copies.Mute, 100*r.Report.Load.Mean, r.remarks())
 		if r.Number <= Healthy {
 			healthy = append(healthy, r)
 		} else {

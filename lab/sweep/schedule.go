@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// Select returns the draws that a list such as "7,61-90" names, or all of them for an empty list.
+// Select returns the draws that a list such as "7,41-60" names, or all of them for an empty list.
 func Select(list string) ([]Draw, error) {
 	var numbers []int
 	for part := range strings.SplitSeq(cmp.Or(list, fmt.Sprint("1-", Count)), ",") {
@@ -20,7 +20,7 @@ func Select(list string) ([]Draw, error) {
 		first, _ := strconv.Atoi(from)
 		last, _ := strconv.Atoi(to)
 		if first < 1 || last < first || last > Count {
-			return nil, fmt.Errorf("%q names no draws: give numbers from 1 to %d, as in 7,61-90", part, Count)
+			return nil, fmt.Errorf("%q names no draws: give numbers from 1 to %d, as in 7,41-60", part, Count)
 		}
 		for number := first; number <= last; number++ {
 			numbers = append(numbers, number)
@@ -45,10 +45,11 @@ type Budget struct {
 // nodeMemory is what a daemon and its pull take, beside their files.
 const nodeMemory = 30 << 20
 
-// Cost returns what the draw takes while it runs.
+// Cost returns what the draw takes while real processes run it.
 func (d Draw) Cost() Budget {
 	nodes := int64(d.Nodes)
-	return Budget{Nodes: nodes, Memory: nodes * (d.Size + nodeMemory), Rate: nodes * d.Size / int64(d.Floor.Seconds())}
+	rate := nodes * scaledSize / int64(scaledFloor.Seconds())
+	return Budget{Nodes: nodes, Memory: nodes * (scaledSize + nodeMemory), Rate: rate}
 }
 
 func (b Budget) plus(sign int64, c Budget) Budget {

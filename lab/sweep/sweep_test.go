@@ -4,14 +4,17 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/lab/floor"
 	"github.com/kettle-swarm/kettle/lab/report"
 	"github.com/kettle-swarm/kettle/lab/scenario"
+	"github.com/kettle-swarm/kettle/lab/sim"
 )
 
 func all(t *testing.T) []Draw {
@@ -29,12 +32,12 @@ func TestTheDrawsAreFixed(t *testing.T) {
 	for _, d := range all(t) {
 		fmt.Fprintln(sum, d.cells())
 	}
-	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "6a1829dbb055a78b" {
+	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "15ea8908d371fb90" {
 		t.Errorf("the draws have changed: their digest is %s", got)
 	}
 }
 
-// floorOf returns the floor of a plan's pulls, had they all started at once.
+// floorOf returns the shortest floor of a plan's pulls, had they all started at once.
 func floorOf(p *scenario.Plan) time.Duration {
 	site := floor.Site{Origin: int64(p.OriginRate(0)), Sizes: []int64{int64(p.Repos[0].Size)}}
 	lacks := site.Sizes
@@ -49,8 +52,12 @@ func floorOf(p *scenario.Plan) time.Duration {
 	for _, pull := range p.Pulls {
 		site.Requests = append(site.Requests, floor.Request{Node: pull.Node, Files: []int{0}, SiteLacks: lacks})
 	}
-	longest, _ := site.Floors()[0].Longest()
-	return longest
+	least := time.Duration(math.MaxInt64)
+	for _, terms := range site.Floors() {
+		longest, _ := terms.Longest()
+		least = min(least, longest)
+	}
+	return least
 }
 
 func TestEveryDrawPlansAndHasItsFloor(t *testing.T) {
@@ -63,11 +70,24 @@ func TestEveryDrawPlansAndHasItsFloor(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", d.Name(), err)
 		}
-		if got := floorOf(p); (got-d.Floor).Abs() > d.Floor/100 || got < 30*time.Second {
-			t.Errorf("%s has a floor of %v, want %v", d.Name(), got, d.Floor)
+		if got := floorOf(p); (got - scaledFloor).Abs() > scaledFloor/100 {
+			t.Errorf("%s has a floor of %v, want %v", d.Name(), got, scaledFloor)
 		}
 		if len(p.Pulls)+len(p.Held) != d.Nodes || (len(p.Faults) == 0) != (d.Number <= Healthy) {
 			t.Errorf("%s has %d pulls and %d faults", d.Name(), len(p.Pulls), len(p.Faults))
+		}
+	}
+}
+
+func TestEveryDrawHasTheRealNumberOfPieces(t *testing.T) {
+	for _, d := range all(t) {
+		w := d.Workload()
+		pieces := w.Transfers() / len(w.Pulls)
+		if d.Fits() {
+			pieces = min(pieces, d.Shards*manifest.LayoutOf(scaledSize/int64(d.Shards)).Pieces())
+		}
+		if pieces < 1500 || len(w.Sites[0].Ports) != d.Old {
+			t.Errorf("%s has %d pieces, and %d of its %d old links", d.Name(), pieces, len(w.Sites[0].Ports), d.Old)
 		}
 	}
 }
@@ -77,11 +97,15 @@ func TestTheDrawsReachTheEndsOfTheRange(t *testing.T) {
 		"10 nodes":       func(d Draw) bool { return d.Nodes == 10 },
 		"1,000, cold":    func(d Draw) bool { return d.Nodes == 1000 && !d.Holder },
 		"1,000, holder":  func(d Draw) bool { return d.Nodes == 1000 && d.Holder },
-		"thin links":     func(d Draw) bool { return d.Link <= d.Origin*51/100 },
-		"wide links":     func(d Draw) bool { return d.Link >= d.Origin*99/10 },
-		"many are weak":  func(d Draw) bool { return d.Weak*100 >= d.Nodes*29 },
-		"short queues":   func(d Draw) bool { return d.Queue == 10*time.Millisecond },
-		"long queues":    func(d Draw) bool { return d.Queue == 2*time.Second },
+		"1 Gbit/s":       func(d Draw) bool { return d.Link == sim.Gigabit },
+		"100 Gbit/s":     func(d Draw) bool { return d.Link == 100*sim.Gigabit },
+		"0.1 ms":         func(d Draw) bool { return d.RoundTrip == 100*time.Microsecond },
+		"1 ms":           func(d Draw) bool { return d.RoundTrip >= 950*time.Microsecond },
+		"jumbo packets":  func(d Draw) bool { return d.Packet == 9000 },
+		"one file":       func(d Draw) bool { return d.Shards == 1 },
+		"weak and old":   func(d Draw) bool { return d.Weak > 0 && d.Old > 0 },
+		"real, cold":     func(d Draw) bool { return d.Fits() && !d.Holder },
+		"real, holder":   func(d Draw) bool { return d.Fits() && d.Holder },
 		"the last piece": func(d Draw) bool { return d.Fault.Progress > 0.99 },
 	}
 	for _, action := range actions {
@@ -129,7 +153,7 @@ func TestSelect(t *testing.T) {
 	if draws, err := Select("9,3-5,4"); err != nil || len(draws) != 4 || draws[3].Number != 9 {
 		t.Errorf("Select = %v, %v", draws, err)
 	}
-	for _, list := range []string{"0", "91", "5-3", "x", "1,"} {
+	for _, list := range []string{"0", "61", "5-3", "x", "1,"} {
 		if _, err := Select(list); err == nil {
 			t.Errorf("%q was accepted", list)
 		}
@@ -142,7 +166,7 @@ func TestACutOffRunCountsAndAVoidOneIsNamed(t *testing.T) {
 		return Result{Draw: New(number), Report: report.Report{Nodes: 9, OK: true, Healthy: waits}}
 	}
 	results := []Result{
-		result(1, 1.1, 0), result(2, 3, 4), result(61, 1.2, 0), {Draw: New(62), Err: errors.New("no room")},
+		result(1, 1.1, 0), result(2, 3, 4), result(41, 1.2, 0), {Draw: New(42), Err: errors.New("no room")},
 	}
 	var out strings.Builder
 	if err := errors.Join(WriteTable(&out, results), WriteCSV(&out, results)); err != nil {
