@@ -42,3 +42,25 @@ wait to be found by the site that had given it up. It now starts over as if it h
 A marker outside the data folder would tell a wiped folder from a new machine, but not a reinstalled machine, and a daemon
 should not write outside its folder. Requiring a majority of the seeds at every first boot would not help with one seed, or
 with all of them wiped, and would stop a site whose second and third seeds are not built yet.
+
+## Schedule 7030
+
+This schedule was dropped from the tests as one that no design could pass. That was wrong, and it is back. In it the only seed
+boots with an empty disk at 5.839 s. The coordinator and two members have been mute since 5.606 s. The last member can be heard until
+5.976 s, and again from 11.968 s. On 7e69a4a the seed started a second site at 6.439 s, and the origin sent 2.00 times the file.
+
+A mute machine cannot finish a handshake, so in those six seconds the seed hears just what a lone node hears on its first day. But
+it is reachable for 137 ms before them, and nothing forces a design to miss that. With the victims fixed, and the boot at 50 moments 5 ms apart:
+
+| Design | Break the bound | Cost |
+|---|---:|---|
+| As it is: a member probes a missing seed when it reports, every 250 ms | 23 | |
+| A seed waits 7 s before it starts a site | 0 | Every first boot waits as long, which fails `TestAFirstBootDoesNotWaitForSeedsThatAreNotStarted` |
+| A member ticks every 100 ms while a seed is missing, as a coordinator does | 0 | More wakeups and probes while a seed is off |
+
+Both changes were only tried, and are not committed. What no design can pass is the whole family. A lone node must start within some time *W*. If
+all members are mute from before the boot until after *W*, the seed cannot tell its case from that node's, and starts too.
+
+The schedule's number alone does not guard this. A fault's victims are drawn from the same stream as the network's jitter, so any
+change to the number of messages draws others. Since sockets were [modelled](the-real-range.md), 7030 mutes other machines, and passes for that reason.
+`TestAMemberFindsAWipedSeedWithinAReportInterval` names its victims, but leaves 260 ms where the schedule left 137.

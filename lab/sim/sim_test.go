@@ -76,7 +76,9 @@ func TestPiecesThatDieBehindACutAreLost(t *testing.T) {
 // In each of these, a seed with the default settings once founded a second site. Random ones of the kind are not tried
 // without --bootstrap-expect, since a few are beyond any design; see docs/design/simulation.md.
 func TestSeedsThatOnceFoundedASecondSite(t *testing.T) {
-	seeds := []uint64{114, 137, 163, 175, 205, 210, 335, 351, 364, 376, 414, 429, 461, 1801, 4235, 5429, 5507, 5922, 8813}
+	seeds := []uint64{
+		114, 137, 163, 175, 205, 210, 335, 351, 364, 376, 414, 429, 461, 1801, 4235, 5429, 5507, 5922, 7030, 8813,
+	}
 	for i, r := range sim.RunAll(len(seeds), func(i int) sim.Scenario { return sim.DrawAmnesia(seeds[i]) }) {
 		if r.Err != nil {
 			t.Errorf("%v\nsee it happen: go run ./cmd/kettle-lab sim replay --amnesia %d", r.Err, seeds[i])
