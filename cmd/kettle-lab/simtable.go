@@ -109,7 +109,8 @@ func (o tableOptions) run(out io.Writer, rows []sim.Workload) error {
 	results := sim.SideBySide(len(rows), func(i int) tableRow { return o.measure(rows[queue[i]], trace) })
 
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SIMULATED\tseed\tfloor s\tworst\tmedian\tmute\torigin\tresigned\tmsgs/piece\ttook s\tmisses\tremarks")
+	fmt.Fprintln(table,
+		"SIMULATED\tseed\tfloor s\tworst\tmedian\tmute\torigin\tresigned\tmsgs/piece\ttook s\tmisses\tremarks")
 	var why strings.Builder
 	var worst []float64
 	missed := 0
@@ -123,7 +124,7 @@ func (o tableOptions) run(out io.Writer, rows []sim.Workload) error {
 		}
 	}
 	slices.Sort(worst)
-	fmt.Fprintf(table, "\nresult: runs=%d missed=%d worst/floor=%.3f median=%.3f, less 2 s where a floor is under 10 s\n",
+	fmt.Fprintf(table, "\nresult: runs=%d missed=%d worst/floor=%.3f median=%.3f (less 2 s for floors under 10 s)\n",
 		len(rows), missed, worst[len(worst)-1], worst[len(worst)/2])
 	err := table.Flush()
 	fmt.Fprint(out, why.String())
@@ -149,9 +150,9 @@ func (o tableOptions) measure(w sim.Workload, trace io.Writer) tableRow {
 		fmt.Fprintf(&why, "\n== %s, %v", w.Name, w.Scenario)
 		_ = f.Explain(&why) // A Builder never fails.
 	}
-	cells := fmt.Sprintf("%s\t%d\t%.1f\t%.3f\t%.3f\t%d\t%.3f\t%d\t%.1f\t%.0f\t%s\t%s", w.Name, w.Seed, worst.Floor.Seconds(),
-		worst.Ratio(), f.Median().Ratio(), f.Mute, f.Origin, f.Resignations, f.Messages, time.Since(began).Seconds(),
-		cmp.Or(strings.Join(misses, ","), "-"), remark(w, f))
+	cells := fmt.Sprintf("%s\t%d\t%.1f\t%.3f\t%.3f\t%d\t%.3f\t%d\t%.1f\t%.0f\t%s\t%s",
+		w.Name, w.Seed, worst.Floor.Seconds(), worst.Ratio(), f.Median().Ratio(), f.Mute, f.Origin, f.Resignations,
+		f.Messages, time.Since(began).Seconds(), cmp.Or(strings.Join(misses, ","), "-"), remark(w, f))
 	return tableRow{cells, why.String(), f.WorstCharged().Charged(), len(misses) > 0}
 }
 

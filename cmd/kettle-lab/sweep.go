@@ -87,7 +87,7 @@ func (o sweepOptions) run(ctx context.Context, stdout, stderr io.Writer) error {
 		_, err := io.WriteString(stdout, draws[0].Scenario(o.cutOff))
 		return err
 	case slices.ContainsFunc(draws, sweep.Draw.Fits) && !network.Privileged():
-		return errors.New("the sweep gives every node a link of its own, which needs root; `sim table --sweep` does not")
+		return errors.New("giving every node a link of its own needs root; `sim table --sweep` does not")
 	}
 	budget, err := o.budget()
 	if err := errors.Join(err, os.MkdirAll(o.out, 0o755)); err != nil {

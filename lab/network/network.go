@@ -42,7 +42,7 @@ type Layout struct {
 	Shared map[int]int64
 	// Congestion names TCP's congestion control. Empty means the machine's own.
 	Congestion string
-	// RoundTrip is that between two nodes of one site. Their traffic with the hub and with other sites is not delayed by it.
+	// RoundTrip is that between two nodes of one site. It does not delay traffic with the hub or other sites.
 	RoundTrip time.Duration
 	// Packet is the MTU of every link. Zero means [DefaultPacket].
 	Packet int

@@ -222,7 +222,8 @@ func TestARoundTripInsideASiteKeepsRatesCutsAndPackets(t *testing.T) {
 			t.Errorf("with packets of %d, %d bytes came in %d", packet, in.Bytes, in.Packets)
 		}
 		_, err = n.Drop([]netip.Prefix{Only(n.Addresses().Node(a))}, []netip.Prefix{n.Addresses().All()})
-		if err := errors.Join(err, sender.Close(), receiver.Close()); err != nil || arrives(t, n, a, b) || !arrives(t, n, b, a) {
+		err = errors.Join(err, sender.Close(), receiver.Close())
+		if err != nil || arrives(t, n, a, b) || !arrives(t, n, b, a) {
 			t.Errorf("a cut dropped the wrong packets, with error %v", err)
 		}
 	}

@@ -20,8 +20,8 @@ type Copies struct {
 	// A machine that asked for other files is left out, since it sent those too.
 	HolderSent float64 `json:"holder_sent,omitempty"`
 	Holder     string  `json:"holder,omitempty"`
-	// Mute counts the machines whose uplinks went unused: they asked, met no fault, have an uplink as fast as the median
-	// one, and sent under [floor.MuteShare] of what they asked for.
+	// Mute counts the machines whose uplinks went unused: they asked, met no fault, have an uplink as fast as the
+	// median one, and sent under [floor.MuteShare] of what they asked for.
 	Mute int `json:"mute"`
 }
 

@@ -30,9 +30,10 @@ func (f Figures) explainLinks(out io.Writer) {
 	}
 	w := f.world
 	samples := slices.DeleteFunc(slices.Clone(w.meter.samples), func(s sample) bool { return s.at > end+watchPause })
-	fmt.Fprintln(out, "\nHow busy the links were. The uplinks and the bytes are those of healthy machines on ordinary links.")
-	fmt.Fprintln(out, "An uplink is idle under 10%. Window-bound is the mean number of its connections that only wait for acks.")
-	fmt.Fprintln(out, "until s\twaiting\torigin\tholder\tuplinks: mean\tidle\twindow-bound\tMB received: least\tmedian\tmost\t")
+	fmt.Fprintln(out, "\nHow busy the links were. Uplinks and bytes are those of healthy machines on ordinary links.")
+	fmt.Fprintln(out, "An uplink is idle under 10%. Window-bound is how many of its connections only wait for acks.")
+	fmt.Fprintln(out,
+		"until s\twaiting\torigin\tholder\tuplinks: mean\tidle\twindow-bound\tMB received: least\tmedian\tmost\t")
 	stride := len(samples)/steps + 1
 	for i := 0; i < len(samples)-1; i += stride {
 		from, to := samples[i], samples[min(i+stride, len(samples)-1)]
@@ -72,12 +73,13 @@ func (f Figures) explainMachines(out io.Writer) {
 		return cmp.Compare(a.pull.machine.usage.sent, b.pull.machine.usage.sent)
 	})
 	list := func(title string, pulls []Timed) {
-		fmt.Fprintf(out, "\n%s\tasked at s\twait s\tfloor s\tby\tcopies: sent\tfrom peers\twindow-bound s\tlast window\t\n", title)
+		fmt.Fprintf(out,
+			"\n%s\tasked at s\twait s\tfloor s\tby\tcopies: sent\tfrom peers\twindow-bound s\tlast window\t\n", title)
 		for _, p := range pulls[:min(shown, len(pulls))] {
 			u, size := p.pull.machine.usage, float64(p.pull.size)
-			fmt.Fprintf(out, "%s\t%.2f\t%.2f\t%.2f\t%s\t%.3f\t%.3f\t%.2f\t%d\t\n", p.pull.machine.name, p.pull.began.Seconds(),
-				p.Wait.Seconds(), p.Floor.Seconds(), p.By, float64(u.sent)/size, float64(u.received)/size,
-				u.windowBound.Seconds(), u.window)
+			fmt.Fprintf(out, "%s\t%.2f\t%.2f\t%.2f\t%s\t%.3f\t%.3f\t%.2f\t%d\t\n",
+				p.pull.machine.name, p.pull.began.Seconds(), p.Wait.Seconds(), p.Floor.Seconds(), p.By,
+				float64(u.sent)/size, float64(u.received)/size, u.windowBound.Seconds(), u.window)
 		}
 	}
 	list("waited longest", worst)

@@ -23,7 +23,7 @@ type Figures struct {
 	Resignations int
 	// Messages is how many were sent while pulls were waiting, for each piece that a machine asked for.
 	Messages float64
-	// Resumed is the longest that a machine took to upload again after its link recovered. It is Forever if one never did.
+	// Resumed is the longest that a machine took to upload again after its link recovered, or Forever.
 	Resumed time.Duration
 
 	world *world

@@ -14,7 +14,8 @@ func TestMeasuringChangesNothingAndLeavesOutStruckMachines(t *testing.T) {
 	if r := sim.Run(s, nil); f.Err != nil || r.Events != f.Events {
 		t.Fatalf("the run took %d events when measured, and %d otherwise; error: %v", f.Events, r.Events, f.Err)
 	}
-	if worst := f.Worst(); len(f.Pulls) != 5 || worst.Floor.Round(time.Millisecond) != 8*time.Second || worst.Ratio() < 1 {
+	worst := f.Worst()
+	if len(f.Pulls) != 5 || worst.Floor.Round(time.Millisecond) != 8*time.Second || worst.Ratio() < 1 {
 		t.Errorf("%d pulls are judged, and the worst is %+v; want 5, with a floor of 8 s", len(f.Pulls), worst)
 	}
 	if err := f.Explain(io.Discard); err != nil {

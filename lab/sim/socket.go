@@ -9,8 +9,8 @@ import (
 
 // This file is the whole model of a sender's socket, and mirrors what package transport does to a real one.
 //
-// Invariant: a connection has at most one window in flight, and so moves at most one window for each round trip. What it
-// has not sent of that window lies in its send buffer, where a message cannot pass it.
+// Invariant: a connection has at most one window in flight, and so moves at most one window for each round trip.
+// What it has not sent of that window lies in its send buffer, where a message cannot pass it.
 
 const (
 	// windowTime is how much a paced connection keeps in flight beyond two round trips.

@@ -64,7 +64,7 @@ func (t Target) late(p Timed) bool {
 	return (p.Wait - slack).Seconds() > t.Ratio*p.Floor.Seconds()
 }
 
-// Transfers returns how many pieces the pulls ask for in all. The time to simulate follows it: about a second for 10,000.
+// Transfers returns how many pieces the pulls ask for in all. Simulating 10,000 takes about a second.
 func (s Scenario) Transfers() (pieces int) {
 	for _, p := range s.Pulls {
 		for _, size := range s.Releases[p.Release] {
@@ -156,7 +156,9 @@ func fallingPorts(seed uint64) (rows []Workload) {
 	for _, aim := range []Role{Fetcher, Coordinator} {
 		for _, link := range []int64{5 * Gigabit / 2, 10 * Gigabit} {
 			s := Real(seed, 24, link, 4)
-			s.Faults = []Fault{{Kind: Throttle, Rate: RealOrigin / 20, Aim: aim, Count: 1, Progress: 0.2, For: 15 * time.Second}}
+			s.Faults = []Fault{{
+				Kind: Throttle, Rate: RealOrigin / 20, Aim: aim, Count: 1, Progress: 0.2, For: 15 * time.Second,
+			}}
 			name := fmt.Sprintf("port-falls-%gg-%s", float64(link)/Gigabit, aim)
 			rows = append(rows, Workload{name, s, Target{Ratio: 1.1, Origin: 1.3, Resumed: 10 * time.Second}})
 		}
@@ -167,11 +169,12 @@ func fallingPorts(seed uint64) (rows []Workload) {
 // queues has several releases share the origin link.
 func queues(seed uint64) []Workload {
 	urgent := Real(seed, 20, 10*Gigabit, 0)
-	urgent.Releases = [][]int64{sharded(4, RealShard), sharded(4, RealShard), sharded(4, RealShard), sharded(1, RealShard)}
+	urgent.Releases = append(slices.Repeat([][]int64{sharded(4, RealShard)}, 3), sharded(1, RealShard))
 	start := urgent.Pulls[0].At
 	urgent.Pulls = nil
 	for node := range 18 {
-		urgent.Pulls = append(urgent.Pulls, Pull{Node: node, Release: node / 6, At: start + time.Duration(node/6)*2*time.Second})
+		at := start + time.Duration(node/6)*2*time.Second
+		urgent.Pulls = append(urgent.Pulls, Pull{Node: node, Release: node / 6, At: at})
 	}
 	for _, node := range []int{4, 5, 6, 7, 16, 17, 18, 19} { // Most are busy with a large one.
 		urgent.Pulls = append(urgent.Pulls, Pull{Node: node, Release: 3, At: start + 10*time.Second, Urgent: true})
@@ -195,7 +198,8 @@ func lateJoiners(seed uint64) (rows []Workload) {
 		s.Sites[0].Ports = map[int]int64{4: link}
 		s.Pulls = s.Pulls[4:]
 		s.Pulls[0].At += 75 * time.Second
-		rows = append(rows, Workload{fmt.Sprintf("late-joiner-%gg", float64(link)/Gigabit), s, Target{Ratio: 1.1, Origin: 1.001}})
+		name := fmt.Sprintf("late-joiner-%gg", float64(link)/Gigabit)
+		rows = append(rows, Workload{name, s, Target{Ratio: 1.1, Origin: 1.001}})
 	}
 	return rows
 }

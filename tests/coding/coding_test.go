@@ -200,9 +200,9 @@ func TestAPrivateBaseRevealsNothingToOthers(t *testing.T) {
 	s.wantRatio("a public guess", s.pull("snoop/public"), 0.67)
 }
 
-// thinLink returns 8 MiB a second, or a sixteenth of the coder's speed on this machine if that is less, as it is under the
-// race detector. A sender rightly codes only if that is quicker than its link, so a link is thin only beside a coder.
-// The nodes run this same program.
+// thinLink returns 8 MiB a second, or a sixteenth of the coder's speed on this machine if that is less, as it is
+// under the race detector. A sender rightly codes only if that is quicker than its link, so a link is thin only beside
+// a coder. The nodes run this same program.
 func thinLink() int64 {
 	values, base := step.Files()[0].Bytes(), first.Files()[0].Bytes()
 	var frame []byte
