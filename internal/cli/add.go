@@ -50,7 +50,7 @@ the hub are recognised by their content, and spare the site their download.
 }
 
 func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
-	settings, err := config.Load(cmd.Flags())
+	settings, err := clientSettings(cmd, cmd.Flags())
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func runManage(cmd *cobra.Command, opts manageOptions, names []string) error {
 	if slices.ContainsFunc([]string{"site", "label", "host"}, cmd.Flags().Changed) {
 		return errcode.New(errcode.Invalid, "--site, --label and --host cannot be empty")
 	}
-	settings, err := config.Load(clientFlags(cmd))
+	settings, err := clientSettings(cmd, clientFlags(cmd))
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func manage(ctx context.Context, settings config.Settings, request inventory.Req
 
 // completeRelease asks a daemon, and never starts a node.
 func completeRelease(cmd *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	settings, err := config.Load(clientFlags(cmd))
+	settings, err := config.LoadForClient(clientFlags(cmd), func(error) {})
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}

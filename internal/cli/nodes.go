@@ -74,7 +74,7 @@ func askFleet(cmd *cobra.Command, request fleet.Request) (fleet.Report, error) {
 	if request.Patience <= 0 {
 		return fleet.Report{}, errcode.New(errcode.Invalid, "--patience must be positive")
 	}
-	settings, err := config.Load(clientFlags(cmd))
+	settings, err := clientSettings(cmd, clientFlags(cmd))
 	if err != nil {
 		return fleet.Report{}, err
 	}

@@ -123,7 +123,7 @@ func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) erro
 	if err := opts.check(target); err != nil {
 		return err
 	}
-	settings, err := config.Load(clientFlags(cmd))
+	settings, err := clientSettings(cmd, clientFlags(cmd))
 	if err != nil {
 		return err
 	}

@@ -179,7 +179,7 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 func (o publishOptions) change(cmd *cobra.Command,
 	call func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error),
 ) (outcome local.Publication, _ error) {
-	settings, err := config.Load(cmd.Flags())
+	settings, err := clientSettings(cmd, cmd.Flags())
 	if err != nil {
 		return outcome, err
 	}

@@ -147,7 +147,7 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 	if err != nil {
 		return err
 	}
-	settings, err := config.Load(cmd.Flags())
+	settings, err := clientSettings(cmd, cmd.Flags())
 	if err != nil {
 		return err
 	}

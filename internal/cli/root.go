@@ -13,7 +13,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 )
 
@@ -78,6 +80,14 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		cmd.GroupID = title
 	}
 	root.AddCommand(commands...)
+}
+
+// clientSettings loads the settings of a command that calls a node.
+func clientSettings(cmd *cobra.Command, given *pflag.FlagSet) (config.Settings, error) {
+	return config.LoadForClient(given, func(mistakes error) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "kettle: warning: ignoring what the daemon would refuse: %s\n",
+			progress.Printable(mistakes.Error()))
+	})
 }
 
 // latestRelease is the newest version in the changelog.

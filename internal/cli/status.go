@@ -41,7 +41,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func runStatus(cmd *cobra.Command, opts statusOptions) error {
-	settings, err := config.Load(cmd.Flags())
+	settings, err := clientSettings(cmd, cmd.Flags())
 	if err != nil {
 		return err
 	}

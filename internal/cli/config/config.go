@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -142,8 +143,8 @@ func addFileFlag(f *pflag.FlagSet) {
 	f.String(fileFlag, "", "TOML `FILE` of settings (default "+DefaultFile+", if it exists)")
 }
 
-// Load merges the parsed flags with the environment and the file.
-func Load(given *pflag.FlagSet) (Settings, error) { return merge(given, defaultData) }
+// Load merges the parsed flags with the environment and the file. It refuses any mistake in them.
+func Load(given *pflag.FlagSet) (Settings, error) { return mergeStrictly(given, defaultData) }
 
 // LoadDaemon is Load for `kettle serve`. Root's daemon serves the whole machine, so by default its data folder is the
 // one in which every user's commands look.
@@ -151,25 +152,35 @@ func LoadDaemon(given *pflag.FlagSet) (Settings, error) {
 	if os.Geteuid() != 0 {
 		return Load(given)
 	}
-	return merge(given, func() (string, error) { return SystemData, nil })
+	return mergeStrictly(given, func() (string, error) { return SystemData, nil })
 }
 
-func merge(given *pflag.FlagSet, defaultData func() (string, error)) (Settings, error) {
+// LoadForClient is like Load, but warns of mistakes and leaves them out. Every user's commands read the daemon's
+// file, and a slip of the operator's must not stop them.
+func LoadForClient(given *pflag.FlagSet, warn func(mistakes error)) (Settings, error) {
+	return merge(given, defaultData, warn)
+}
+
+func mergeStrictly(given *pflag.FlagSet, defaultData func() (string, error)) (Settings, error) {
+	var refusal error
+	s, err := merge(given, defaultData, func(mistakes error) { refusal = errcode.New(errcode.Invalid, "%v", mistakes) })
+	return s, cmp.Or(refusal, err)
+}
+
+func merge(given *pflag.FlagSet, defaultData func() (string, error), warn func(mistakes error)) (Settings, error) {
+	path, text, err := readFile(given)
+	if err != nil {
+		return Settings{}, errcode.New(errcode.Invalid, "cannot read the settings: %v", err)
+	}
 	var s Settings
 	flags := s.flags()
-	// The first source to give a setting wins.
-	for _, read := range []func(known, given *pflag.FlagSet) ([]value, error){fromFlags, fromEnvironment, fromFile} {
-		values, err := read(flags, given)
-		if err == nil {
-			err = apply(flags, values)
-		}
-		if err != nil {
-			return Settings{}, errcode.New(errcode.Invalid, "%v", err)
-		}
+	inFile, err := fromFile(flags, path, text)
+	values := slices.Concat(fromFlags(flags, given), fromEnvironment(flags), inFile) // The first for a setting wins.
+	if mistakes := errors.Join(err, apply(flags, values)); mistakes != nil {
+		warn(mistakes)
 	}
 	s.Hub = cmp.Or(s.Hub, s.hubFromEnvironment(), DefaultHub)
 	if s.Data == "" {
-		var err error
 		if s.Data, err = defaultData(); err != nil {
 			return Settings{}, errcode.New(errcode.Invalid, "no data folder: %v; give one with --data", err)
 		}

@@ -22,22 +22,23 @@ type value struct {
 	where string // for errors
 }
 
-// apply sets the flags that no earlier source has set.
-func apply(flags *pflag.FlagSet, values []value) error {
+// apply sets the flags that no earlier source has set. A mistake in one does not keep the others from being set.
+func apply(flags *pflag.FlagSet, values []value) (mistakes error) {
 	for _, v := range values {
 		if v.flag.Changed {
 			continue
 		}
 		if len(v.texts) != 1 && !isList(v.flag) {
-			return fmt.Errorf("%s takes one value, not a list", v.where)
+			mistakes = errors.Join(mistakes, fmt.Errorf("%s takes one value, not a list", v.where))
+			continue
 		}
 		for _, text := range v.texts {
 			if err := flags.Set(v.flag.Name, text); err != nil {
-				return fmt.Errorf("%s: %w", v.where, err)
+				mistakes = errors.Join(mistakes, fmt.Errorf("%s: %w", v.where, err))
 			}
 		}
 	}
-	return nil
+	return mistakes
 }
 
 func isList(f *pflag.Flag) bool {
@@ -45,7 +46,7 @@ func isList(f *pflag.Flag) bool {
 	return ok
 }
 
-func fromFlags(known, given *pflag.FlagSet) (values []value, _ error) {
+func fromFlags(known, given *pflag.FlagSet) (values []value) {
 	given.Visit(func(f *pflag.Flag) {
 		v := value{known.Lookup(f.Name), []string{f.Value.String()}, "--" + f.Name}
 		if list, ok := f.Value.(pflag.SliceValue); ok {
@@ -55,12 +56,12 @@ func fromFlags(known, given *pflag.FlagSet) (values []value, _ error) {
 			values = append(values, v)
 		}
 	})
-	return values, nil
+	return values
 }
 
 // fromEnvironment ignores unknown KETTLE_* variables, since Kubernetes invents
 // some for any service named kettle.
-func fromEnvironment(known, _ *pflag.FlagSet) (values []value, _ error) {
+func fromEnvironment(known *pflag.FlagSet) (values []value) {
 	known.VisitAll(func(f *pflag.Flag) {
 		text := os.Getenv(variable(f.Name))
 		if text == "" {
@@ -72,36 +73,54 @@ func fromEnvironment(known, _ *pflag.FlagSet) (values []value, _ error) {
 		}
 		values = append(values, v)
 	})
-	return values, nil
+	return values
 }
 
 func variable(flag string) string {
 	return "KETTLE_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
-func fromFile(known, given *pflag.FlagSet) ([]value, error) {
+// readFile returns the file of settings, or nothing if none was chosen and the default one does not exist.
+func readFile(given *pflag.FlagSet) (path, text string, _ error) {
 	chosen := cmp.Or(given.Lookup(fileFlag).Value.String(), os.Getenv(variable(fileFlag)))
-	path := cmp.Or(chosen, DefaultFile)
-	text, err := os.ReadFile(path)
+	path = cmp.Or(chosen, DefaultFile)
+	content, err := os.ReadFile(path)
 	if chosen == "" && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		err = nil
 	}
+	return path, string(content), err
+}
+
+// fromFile returns the settings that it understands, also if the file has mistakes.
+func fromFile(known *pflag.FlagSet, path, text string) (values []value, mistakes error) {
+	table, err := parseTOML(text)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the settings: %w", err)
+		mistakes = fmt.Errorf("%s: %w", path, err)
 	}
-	var table map[string]any
-	if err := toml.Unmarshal(text, &table); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	var values []value
 	for _, key := range slices.Sorted(maps.Keys(table)) {
-		f := known.Lookup(strings.ReplaceAll(key, "_", "-"))
-		if f == nil {
-			return nil, fmt.Errorf("%s: unknown setting %q; the settings are named after the flags in `kettle serve --help`", path, key)
+		if f := known.Lookup(strings.ReplaceAll(key, "_", "-")); f != nil {
+			values = append(values, value{f, texts(table[key]), path + ": " + key})
+		} else {
+			mistakes = errors.Join(mistakes, fmt.Errorf(
+				"%s: unknown setting %q; the settings are named after the flags in `kettle serve --help`", path, key))
 		}
-		values = append(values, value{f, texts(table[key]), path + ": " + key})
 	}
-	return values, nil
+	return values, mistakes
+}
+
+// parseTOML leaves out the lines that it cannot parse, and returns the error of the first. Otherwise one missing quote
+// would hide where the daemon is, and that the machine belongs to a site.
+func parseTOML(text string) (table map[string]any, first error) {
+	for lines := strings.Split(text, "\n"); ; {
+		_, err := toml.Decode(strings.Join(lines, "\n"), &table)
+		first = cmp.Or(first, err)
+		bad, failed := errors.AsType[toml.ParseError](err)
+		if !failed {
+			return table, first
+		}
+		at := min(max(bad.Position.Line, 1), len(lines)) - 1
+		lines = slices.Delete(lines, at, at+1)
+	}
 }
 
 // texts spells a TOML value as it would be given to its flag. A table becomes
