@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -148,4 +149,29 @@ func TestSeedNamesAreResolvedAgain(t *testing.T) {
 	setHosts(host + " seed later")
 	s.await("the node has joined", func() bool { return n.status().Members == 2 })
 	s.await("the other site answers", func() bool { return len(far.status().Warnings) == 0 })
+}
+
+func TestARosterStandsInForSeedsWhoseNamesDoNotResolve(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	s := newSite(t, 0, nil, repo("org/model", 1, 1<<20))
+	setHosts := s.ownHosts()
+	ip(t, "address add 10.9.0.1/32 dev lo", "address add 10.9.0.2/32 dev lo")
+	seed, n := s.addNode(), s.addNode()
+	seed.listen, n.listen = "10.9.0.1:7400", "10.9.0.2:7401"
+	seed.start()
+	n.start()
+	s.awaitWhole()
+	s.await("the roster is saved", func() bool { return len(state.ReadRoster(n.data(), siteName).Members) == 2 })
+	n.stop()
+
+	n.listen, seed.listen = "7401", "seed:7400" // With only a port, the node's own address depends on its seeds too.
+	n.start()
+	s.awaitAddress(n, "10.9.0.2:7401")
+	n.pull("org/model")()
+
+	s.check(seed.daemon.cmd.Process.Kill()) // A node that is out of touch looks its seeds up sooner.
+	setHosts("10.9.0.1 seed")
+	s.await("the name is resolved", func() bool { return strings.Contains(n.daemon.output.String(), "[10.9.0.1:7400]") })
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -32,6 +33,8 @@ type Addresses struct {
 	// Unresolved lists the host names that were left out. A retired seed must
 	// not keep a fleet from starting.
 	Unresolved []error
+	// roster is the site's members as the data folder remembers them. They stand in for seeds that cannot be found.
+	roster []netip.AddrPort
 }
 
 // Resolver looks up host names. *net.Resolver is one.
@@ -39,14 +42,22 @@ type Resolver interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
-// Daemon checks every setting that a daemon needs, and resolves its addresses.
+// Daemon checks every setting that a daemon needs to start, and resolves its addresses.
 func (s Settings) Daemon(ctx context.Context, dns Resolver) (Addresses, error) {
+	if len(s.roster()) > 0 {
+		// Waiting for a silent name server once for each name could outlast a service manager's patience.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 3*lookupTimeout)
+		defer cancel()
+	}
 	return s.DaemonAt(ctx, dns, netip.Addr{})
 }
 
+func (s Settings) roster() []netip.AddrPort { return state.ReadRoster(s.Data, s.Site).Members }
+
 // DaemonAt is Daemon for one that listens on an IP address already, and keeps it if --listen still allows that.
 func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr) (Addresses, error) {
-	var a Addresses
+	a := Addresses{roster: s.roster()}
 	err := errors.Join(s.checkPlain(), s.CheckHub(), a.bind(ctx, dns, s, current))
 	if err == nil {
 		err = errors.Join(a.join(ctx, dns, s.Join), a.remotes(ctx, dns, s.Site, s.Remotes))
@@ -109,6 +120,7 @@ func (a *Addresses) bind(ctx context.Context, dns Resolver, s Settings, current 
 	if err != nil {
 		return err
 	}
+	spec.roster = a.roster
 	if a.Listen, err = spec.choose(ctx, dns, s.Join, current); err != nil {
 		return err
 	}
@@ -138,9 +150,9 @@ func (a *Addresses) join(ctx context.Context, dns Resolver, seeds []string) (err
 	if a.Join, err = a.resolve(ctx, dns, seeds); err != nil {
 		return fmt.Errorf("--join: %w", err)
 	}
-	// A node left with no seed but itself would take itself for the whole site.
+	// A node with no roster, and no seed but itself, would take itself for the whole site.
 	other := func(seed netip.AddrPort) bool { return seed != a.Listen }
-	if len(a.Unresolved) > 0 && !slices.ContainsFunc(a.Join, other) {
+	if len(a.roster) == 0 && len(a.Unresolved) > 0 && !slices.ContainsFunc(a.Join, other) {
 		return fmt.Errorf("--join names no other node that can be found: %w", errors.Join(a.Unresolved...))
 	}
 	return nil

@@ -23,6 +23,8 @@ type listenSpec struct {
 	ip      netip.Addr
 	network netip.Prefix
 	name    string // of an interface, or else of a host
+	// roster is where routes must lead while no seed can be found.
+	roster []netip.AddrPort
 }
 
 func parseListen(text string) (listenSpec, error) {
@@ -125,6 +127,9 @@ func elsewhere(seed netip.AddrPort) bool { return !seed.Addr().IsLoopback() }
 func (l listenSpec) routed(ctx context.Context, dns Resolver, seeds []string) ([]netip.Addr, error) {
 	all := seedAddresses(ctx, dns, seeds)
 	targets := slices.DeleteFunc(slices.Clone(all), func(seed netip.AddrPort) bool { return seed.Addr() == ownNameAddress() })
+	if len(targets) == 0 && len(all) < len(seeds) {
+		targets = l.roster
+	}
 	var ips []netip.Addr
 	for _, seed := range targets { // A seed must listen where the others look for it.
 		if seed.Port() == l.port && IsLocal(seed.Addr()) {
