@@ -17,6 +17,10 @@ command of its own: gRPC stays out of `kettle`, and the daemon, which talks to t
 
 That one comparison covers a reboot, an unmount while the daemon was down, and a driver killed between the hold and the mount.
 
+For a reboot that was wrong: the pod is still there, and its weights could be evicted before the kubelet mounted them again. The
+driver now looks for the mount point, which outlasts a reboot and is removed with the pod. A grace period was the other way,
+but a kubelet that cannot reach its API server may take any time.
+
 ## Read-only, really
 
 The driver is root, and an inode delivered to root is shared with nobody. That would cost a second copy whenever a

@@ -168,10 +168,10 @@ func TestMountsAndHoldsOutlastTheDriverAndTheDaemon(t *testing.T) {
 	k.startDriver()
 	k.publish(r, codes.OK)
 
-	// The end of a hold that a reboot left behind shows that a sweep has run.
-	rebooted := k.request("rebooted", public.Name)
-	k.publish(rebooted, codes.OK)
-	k.Must(unix.Unmount(rebooted.TargetPath, 0))
+	// The end of a hold whose pod is gone shows that a sweep has run.
+	gone := k.request("gone", public.Name)
+	k.publish(gone, codes.OK)
+	k.Must(errors.Join(unix.Unmount(gone.TargetPath, 0), os.Remove(gone.TargetPath)))
 	k.Await("one volume is left", func() bool { return strings.Contains(list(n), "for 1 volume") })
 	k.publish(next, codes.ResourceExhausted)
 	k.Holds(r.TargetPath, public.Name)
@@ -182,6 +182,26 @@ func TestMountsAndHoldsOutlastTheDriverAndTheDaemon(t *testing.T) {
 	n.Boot()
 	k.startDriver()
 	k.Await("nothing is held", func() bool { return !strings.Contains(list(n), "held") })
+	k.publish(next, codes.OK)
+}
+
+func TestAHoldOutlastsARebootUntilItsPodIsGone(t *testing.T) {
+	k, n := newMachine(t, public, other)
+	stays, gone := k.request("a", public.Name), k.request("b", public.Name)
+	k.publish(stays, codes.OK)
+	k.publish(gone, codes.OK)
+	k.killDriver()
+	n.Kill()
+	k.Must(errors.Join(unix.Unmount(stays.TargetPath, 0), unix.Unmount(gone.TargetPath, 0), os.Remove(gone.TargetPath)))
+	n.Boot()
+	k.startDriver()
+	k.Await("a sweep has run", func() bool { return !strings.Contains(list(n), "for 2 volumes") })
+
+	next := k.request("next", other.Name)
+	k.publish(next, codes.ResourceExhausted)
+	k.publish(stays, codes.OK)
+	k.Holds(stays.TargetPath, public.Name)
+	k.unpublish(stays)
 	k.publish(next, codes.OK)
 }
 

@@ -187,7 +187,7 @@ func (d *driver) endHold(ctx context.Context, path string) {
 }
 
 // sweepUntil ends the holds and downloads that no pod needs: those of volumes that were unmounted while the daemon
-// was down, that a reboot has unmounted, or that the kubelet has stopped asking for.
+// was down, or that the kubelet has stopped asking for.
 func (d *driver) sweepUntil(ctx context.Context) {
 	for ctx.Err() == nil {
 		listing, cancel := context.WithTimeout(ctx, daemonPatience)
@@ -217,7 +217,9 @@ func (d *driver) sweep(ctx context.Context, path string) {
 		return
 	}
 	d.endDownload(path)
-	if mounted, err := isMounted(path); err == nil && !mounted {
+	// A hold lasts as long as its mount point, which is removed with the pod. The mount itself is no guide: a reboot
+	// undoes it, and the kubelet may take any time to ask for it again.
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		d.endHold(ctx, path)
 	}
 }
