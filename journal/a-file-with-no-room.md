@@ -33,3 +33,13 @@ Two tests in `tests/audit` use a file of 24 MiB and a disk of 64, and were run t
 
 A closed file still gets its room as it opens, when the member knows of the wish but can ask for nothing yet. Holding those wishes back too would be one
 rule in place of two. I did not build it: only opening a file shows whether a twin makes room needless, and room set aside for a closed file would need an owner to give it back.
+
+## Space kept free
+
+`keep-free` used to be applied only by the patrol, after a pull had taken the space, and the patrol cannot evict what a pull is
+using. On Kubernetes the kubelet then evicts the daemon, the only program that could free the space. Now the store counts the
+margin where it already sets room aside, under one lock, so pulls at once cannot each count on the same space. A second check in
+the collector would have needed its own sum of the downloads under way.
+
+A margin that can fail a pull must suit every disk, so the defaults became shares: 200 GiB would have refused every pull on a small
+machine. The chart's 17% is just above the kubelet's default of 15%. The packages' 2% is a guess.

@@ -65,7 +65,7 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
 	n, err := node.Open(node.Config{
 		Data: settings.Data, Hub: settings.Hub, Namespaces: settings.Namespaces, Log: slog.New(slog.DiscardHandler),
-		Quota: int64(settings.Quota), KeepFree: int64(settings.KeepFree), OriginRate: int64(settings.OriginRate),
+		Quota: int64(settings.Quota), KeepFree: settings.KeepFree.On(settings.Data), OriginRate: int64(settings.OriginRate),
 	})
 	if err != nil {
 		return err

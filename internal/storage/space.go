@@ -19,6 +19,13 @@ func (s *Store) SetQuota(quota int64) {
 	s.quota = quota
 }
 
+// SetMargin makes the store refuse new data that would leave the disk less than so many bytes free.
+func (s *Store) SetMargin(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.margin = bytes
+}
+
 // Size returns the number of files and the sum of their full sizes. Twins count
 // once. It does no I/O.
 func (s *Store) Size() (files int, bytes int64) {
@@ -97,7 +104,7 @@ func (s *Store) Free() (int64, error) {
 }
 
 // Shortage returns by how much the quota and the disk are too small to hold the
-// given files whole, beside the rest. Where there is room the number is not positive.
+// given files whole, beside the rest and the margin. Where there is room the number is not positive.
 func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
 	unwritten := map[source.Key]int64{}
 	for _, key := range keys {
@@ -111,7 +118,7 @@ func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
 	for _, bytes := range unwritten {
 		space += bytes
 	}
-	return s.overQuota(keys...), space - free, vfs.Problem(err)
+	return s.overQuota(keys...), space + s.margin - free, vfs.Problem(err)
 }
 
 // Frees returns the disk space that removing each stored file would give back.

@@ -85,6 +85,7 @@ type Store struct {
 	mu      sync.Mutex // guards the rest; never held during I/O
 	closed  bool
 	quota   int64
+	margin  int64 // the disk space that new data must leave free
 	records records
 	open    map[source.Key]*File
 	// busy has the keys whose files are being opened, closed, imported or
@@ -254,7 +255,7 @@ func (s *Store) release(key source.Key, f *File) {
 	}
 }
 
-// admit fails unless need more bytes fit beside what other open files have yet
+// admit fails unless need more bytes fit beside the margin and what other open files have yet
 // to write. It sets them aside for key, unless that is the zero Key.
 func (s *Store) admit(key source.Key, need int64) error {
 	if need <= 0 {
@@ -278,6 +279,12 @@ func (s *Store) admit(key source.Key, need int64) error {
 		return errcode.New(errcode.NoSpace,
 			"%s more is needed in %s, which has %s free after downloads under way; free some space, or use a larger disk for --data",
 			humanize.IBytes(uint64(need)), s.content, humanize.IBytes(uint64(max(free, 0))))
+	}
+	if free-need < s.margin {
+		return errcode.New(errcode.NoSpace,
+			"%s more would leave less than the --keep-free of %s in %s, which has %s free after downloads under way; "+
+				"free some space, or lower that setting",
+			humanize.IBytes(uint64(need)), humanize.IBytes(uint64(s.margin)), s.content, humanize.IBytes(uint64(free)))
 	}
 	if key.Valid() {
 		s.reserved[key] = need

@@ -18,6 +18,7 @@ import (
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/grpc/codes"
 
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -36,6 +37,7 @@ type object struct {
 		Template struct {
 			Metadata struct{ Labels map[string]string }
 			Spec     struct {
+				Priority   string `yaml:"priorityClassName"`
 				Containers []container
 				Volumes    []struct {
 					CSI struct {
@@ -152,6 +154,26 @@ func TestTheChartKeepsSeedsFromStartingASiteAlone(t *testing.T) {
 		if fmt.Sprint(got) != want {
 			t.Errorf("with %s, the daemon expects %s nodes", values, got)
 		}
+	}
+}
+
+func TestByDefaultAFullDiskEvictsFilesAndNotKettle(t *testing.T) {
+	objects := render(t, "seeds.nodeLabel=seed")
+	for _, name := range []string{"kettle-seed", "kettle-member", "kettle-csi"} {
+		if got := objects["DaemonSet/"+name].Spec.Template.Spec.Priority; got != "system-node-critical" {
+			t.Errorf("%s has the priority %q", name, got)
+		}
+	}
+	var keepFree config.Space
+	var err error
+	for _, variable := range objects["DaemonSet/kettle-member"].Spec.Template.Spec.Containers[0].Env {
+		if variable.Name == "KETTLE_KEEP_FREE" {
+			err = keepFree.Set(variable.Value)
+		}
+	}
+	const kubeletThreshold = 15
+	if keepFree.Percent <= kubeletThreshold {
+		t.Errorf("keep-free is %v; error: %v", keepFree, err)
 	}
 }
 

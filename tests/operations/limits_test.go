@@ -131,6 +131,27 @@ func TestAShortDiskEvictsOnlyWhatHelps(t *testing.T) {
 	s.contains(n.run(0, "ls", "org/copied"), " 2/4 ")
 }
 
+func TestPullsLeaveAShareOfTheDiskFree(t *testing.T) {
+	const shard = 1 << 20
+	s := newSite(t, 0, nil, repo("org/old", 3, shard), repo("org/new", 3, shard), repo("org/huge", 6, shard))
+	n := s.addNode()
+	s.check(os.Mkdir(n.data(), 0o755))
+	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, fmt.Sprint("mode=755,size=", 10*shard)); err != nil {
+		cluster.Missing(t, "root, to mount a small disk: "+err.Error())
+	}
+	t.Cleanup(func() { unix.Unmount(n.data(), unix.MNT_DETACH) })
+	n.start("--keep-free", "50%")
+	n.pull("org/old")()
+	n.pull("org/new")()
+	s.contains(n.run(0, "ls", "org/old"), " 1/3 ")
+
+	n.run(0, "pin", "org/new")
+	s.contains(n.run(6, "pull", "org/huge", "--to", "huge"), "--keep-free of 5.0 MiB", "pinned")
+
+	s.check(os.WriteFile(n.data()+"/filler", make([]byte, 4*shard), 0o644))
+	n.run(0, "pull", "org/new", "--to", "again")
+}
+
 func TestAPullWaitsForNeighboursRatherThanEvictItsOwnFiles(t *testing.T) {
 	const shard = 512 << 10
 	s := newSite(t, 2, []string{"--quota", strconv.Itoa(6 * shard), "--upload-rate", "1MiB"}, repo("org/old", 4, shard), repo("org/new", 4, shard))

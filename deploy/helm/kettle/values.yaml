@@ -17,8 +17,8 @@ dataDir: /var/lib/kettle
 # Further flags of `kettle serve`, by name. A list repeats its flag, and a map gives KEY=VALUE pairs:
 #   remote: {oslo: "10.1.0.1:7400,10.1.0.2:7400"}
 settings:
-  # Keep this above the kubelet's threshold, or it evicts pods before Kettle evicts files.
-  keep-free: 200GiB
+  # Keep this above the kubelet's threshold, 15% by default, or it evicts pods before Kettle evicts files.
+  keep-free: 17%
   background: true
   log-format: json
 
@@ -58,7 +58,8 @@ resources:
   requests: { cpu: 100m, memory: 128Mi }
 # Keep this well under half. Daemons with a wrong key that made up a majority would count as ready.
 maxUnavailable: 10%
-priorityClassName: ""
+# The kubelet never evicts such pods. Without its daemon, a full machine could not free the space that Kettle holds.
+priorityClassName: system-node-critical
 nodeSelector:
   kubernetes.io/os: linux
 tolerations:

@@ -55,7 +55,8 @@ type Settings struct {
 	// Xet makes the node use the hub's Xet protocol.
 	Xet bool
 	// Zero limits are none.
-	Quota, KeepFree        Size
+	Quota                  Size
+	KeepFree               Space
 	UploadRate, OriginRate Rate
 	DownloadRate           Rate
 	Background             bool
@@ -108,7 +109,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.Var(&s.HelperCache, "helper-cache", "most memory for pieces that this node fetches only for others; 0 keeps it from doing so")
 	f.Lookup("helper-cache").DefValue = humanize.IBytes(DefaultHelperCache)
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
-	f.Var(&s.KeepFree, "keep-free", "evict files while the disk has less than this free (default: only when a pull needs the room)")
+	f.Var(&s.KeepFree, "keep-free", "disk space to leave free, such as 200GiB or 15%; pulls evict files to keep it, or else fail")
 	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")
 	f.Var(&s.DownloadRate, "download-rate", "most bytes a second that this node takes from peers and the origin")
 	f.Var(&s.OriginRate, "origin-rate", "most bytes a second that the whole site takes from the origin, or bits, such as 2Gbit; give every node the same")

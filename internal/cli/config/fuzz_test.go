@@ -40,7 +40,7 @@ func FuzzSettings(f *testing.F) {
 		if errcode.Is(err, errcode.Invalid) {
 			return
 		}
-		if err != nil || min(s.WANRate, s.UploadRate, s.DownloadRate, s.OriginRate) < 0 || min(s.Quota, s.KeepFree) < 0 {
+		if err != nil || min(s.WANRate, s.UploadRate, s.DownloadRate, s.OriginRate) < 0 || min(int64(s.Quota), s.KeepFree.On("/")) < 0 {
 			t.Fatalf("got %+v, %v", s, err)
 		}
 		for _, m := range []wire.Message{

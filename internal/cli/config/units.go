@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Rate is a flag value in bytes a second. It is written in bytes, as in 100MiB or 250MB/s, or in bits, as in 2Gbit or
@@ -97,6 +99,43 @@ func (s *Size) String() string { return strconv.FormatInt(int64(*s), 10) }
 
 // Type implements pflag.Value.
 func (*Size) Type() string { return "SIZE" }
+
+// Space is a flag value that is a size, or a share of a disk such as 15%.
+type Space struct {
+	Size    Size
+	Percent float64
+}
+
+// Set implements pflag.Value.
+func (s *Space) Set(text string) error {
+	var parsed Space
+	var err error
+	if number, isShare := strings.CutSuffix(text, "%"); isShare {
+		parsed.Percent, err = strconv.ParseFloat(number, 64)
+	} else {
+		err = parsed.Size.Set(text)
+	}
+	if inRange := parsed.Percent >= 0 && parsed.Percent < 100; err != nil || !inRange {
+		return errors.New("want a size, such as 500GiB, or a share of the disk, such as 15%")
+	}
+	*s = parsed
+	return nil
+}
+
+// On returns the bytes that the value means on the disk of a folder.
+func (s *Space) On(dir string) int64 {
+	return int64(s.Size) + int64(s.Percent/100*float64(vfs.Capacity(dir)))
+}
+
+func (s *Space) String() string {
+	if s.Percent > 0 {
+		return fmt.Sprint(s.Percent, "%")
+	}
+	return s.Size.String()
+}
+
+// Type implements pflag.Value.
+func (*Space) Type() string { return "SIZE" }
 
 // Age is a flag value that is a duration or a number of days.
 type Age time.Duration

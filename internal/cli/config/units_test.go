@@ -21,3 +21,12 @@ func TestRatesInBytesAndBits(t *testing.T) {
 		}
 	}
 }
+
+func TestSpaceIsASizeOrAShareOfTheDisk(t *testing.T) {
+	for text, valid := range map[string]bool{"2GiB": true, "12.5%": true, "100%": false, "-1%": false, "NaN%": false} {
+		var first, second Space
+		if err := first.Set(text); (err == nil) != valid || second.Set(first.String()) != nil || first != second {
+			t.Errorf("%s gave %v, and then %v; error: %v", text, first, second, err)
+		}
+	}
+}

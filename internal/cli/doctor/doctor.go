@@ -230,11 +230,12 @@ func (e *exam) checkDisk(ctx context.Context) Finding {
 	stored := report.Usage.Bytes
 	finding := find("disk", OK, "%s free in %s", size(free), dir)
 	switch {
-	case free < int64(e.KeepFree):
-		finding = find("disk", Warning, "%s free is below --keep-free", size(free))
+	case free < e.KeepFree.On(dir):
+		finding = find("disk", Warning, "%s free is below --keep-free, so a pull fails unless eviction makes up for it",
+			size(free))
 	case e.daemon != nil && int64(e.Quota) > free+stored:
 		finding = find("disk", Warning, "the disk fills before the --quota of %s: %s is stored and %s free", size(int64(e.Quota)), size(stored), size(free))
-	case e.Quota == 0 && e.KeepFree == 0:
+	case e.Quota == 0 && e.KeepFree == config.Space{}:
 		finding = find("disk", Warning, "%s free, and nothing keeps the store from filling it; set --quota or --keep-free", size(free))
 	}
 	if obstacles := report.Space.Obstacles(vfs.UserName); obstacles != "" {

@@ -38,7 +38,8 @@ type machine struct {
 
 func newMachine(t *testing.T) *machine {
 	m := &machine{t: t, key: auth.NewKey(), Settings: config.Settings{
-		Data: t.TempDir(), Site: "oslo", Listen: freeAddr().String(), KeyFile: filepath.Join(t.TempDir(), "key"), KeepFree: 1,
+		Data: t.TempDir(), Site: "oslo", Listen: freeAddr().String(), KeyFile: filepath.Join(t.TempDir(), "key"),
+		KeepFree: config.Space{Size: 1},
 	}}
 	m.writeKeys(0o600, m.key)
 	m.hubAnswers(http.StatusUnauthorized)
@@ -208,11 +209,11 @@ var faults = []struct {
 		doctor.Finding{Check: "hub", Grade: doctor.Warning, Message: "limiting requests"},
 	},
 	{
-		"no limit on the store", func(m *machine) { m.KeepFree = 0 },
+		"no limit on the store", func(m *machine) { m.KeepFree.Size = 0 },
 		doctor.Finding{Check: "disk", Grade: doctor.Warning, Message: "set --quota"},
 	},
 	{
-		"too little room", func(m *machine) { m.KeepFree = 1 << 60 },
+		"too little room", func(m *machine) { m.KeepFree.Size = 1 << 60 },
 		doctor.Finding{Check: "disk", Grade: doctor.Warning, Message: "below --keep-free"},
 	},
 	{

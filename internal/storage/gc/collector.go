@@ -72,7 +72,7 @@ type Collector struct {
 	quota, keepFree          atomic.Int64 // the limits in force
 }
 
-// New returns a collector, and holds its store to the quota.
+// New returns a collector, and holds its store to the limits.
 func New(cfg Config, host Host) *Collector {
 	g := &Collector{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
@@ -94,6 +94,7 @@ func (g *Collector) SetLimits(quota, keepFree int64) {
 
 func (g *Collector) storeLimits(quota, keepFree int64) {
 	g.cfg.Store.SetQuota(quota)
+	g.cfg.Store.SetMargin(keepFree)
 	g.quota.Store(quota)
 	g.keepFree.Store(keepFree)
 }
@@ -145,7 +146,7 @@ func (g *Collector) Patrol(ctx context.Context) {
 // sweep evicts what is over the limits. No pull is waiting for it, so it evicts nothing unless the coordinator has said
 // which copies the site needs.
 func (g *Collector) sweep(ctx context.Context) error {
-	need, err := g.excess()
+	need, err := g.shortage()
 	if err != nil || !need.Any() {
 		return err
 	}
@@ -158,13 +159,6 @@ func (g *Collector) sweep(ctx context.Context) error {
 		return err
 	}
 	return g.evict(ctx, chosen, need)
-}
-
-// excess returns by how much the store is over its limits.
-func (g *Collector) excess() (need evict.Room, err error) {
-	need, err = g.shortage()
-	need.Disk += g.keepFree.Load()
-	return need, err
 }
 
 // Open is like storage.Store.Open, but evicts files if it needs the room. It evicts nothing unless that makes enough
@@ -206,6 +200,7 @@ func (g *Collector) withRoom(ctx context.Context, key source.Key, admit func() e
 	}
 }
 
+// shortage returns by how much the store would be over its limits, if it also had the given files.
 func (g *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
 	need.Quota, need.Disk, err = g.cfg.Store.Shortage(keys...)
 	return need, err

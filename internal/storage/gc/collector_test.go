@@ -175,3 +175,29 @@ func TestThePatrolKeepsSpaceFreeAndSparesWhatFreesNone(t *testing.T) {
 		m.wantFiles("delivered", "young")
 	})
 }
+
+func TestAPullEvictsToKeepSpaceFreeOrElseEvictsNothing(t *testing.T) {
+	onMachine(t, gc.Config{KeepFree: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("old", "young")
+		m.disk.SetFree(5 * unit / 2)
+		wantProblem(t, m.pull("x", "y", "z"), errcode.NoSpace, "--keep-free of 2.0 MiB")
+		m.wantFiles("old", "young")
+
+		check(m.pull("x"))
+		m.wantFiles("young")
+
+		m.disk.SetFree(0)
+		check(m.pull("young"))
+	})
+}
+
+func TestPullsAtOnceKeepSpaceFreeTogether(t *testing.T) {
+	onMachine(t, gc.Config{KeepFree: 2 * unit}, func(t *testing.T, m *machine) {
+		m.disk.SetFree(7 * unit / 2)
+		unwritten := must(m.Open(t.Context(), m.key("x")))
+		m.use("x", gc.Use{Wanted: true})
+		wantProblem(t, m.pull("y"), errcode.NoSpace, "--keep-free")
+		check(unwritten.Close())
+		check(m.pull("y"))
+	})
+}

@@ -206,7 +206,7 @@ func (c *chore) removeChosen(ctx context.Context) error {
 // collect removes abandoned downloads and old files, then whatever is over the
 // limits, then the listings of which nothing is left.
 func (c *chore) collect(ctx context.Context) error {
-	need, err := c.excess()
+	need, err := c.shortage()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -108,6 +109,15 @@ func (OS) Free(dir string) (int64, error) {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // its type varies by system
+}
+
+// Capacity returns the size of the filesystem on which dir is, or would be made. It is zero if that is unknown.
+func Capacity(dir string) int64 {
+	var stat unix.Statfs_t
+	if unix.Statfs(dir, &stat) != nil && dir != filepath.Dir(dir) {
+		return Capacity(filepath.Dir(dir))
+	}
+	return int64(stat.Blocks) * int64(stat.Bsize) //nolint:unconvert // its type varies by system
 }
 
 // Lock implements FS.
