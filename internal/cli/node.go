@@ -15,6 +15,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/cpu"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -82,7 +83,10 @@ var (
 	_ local.Namer      = controlled{}
 	_ local.FleetAsker = controlled{}
 	_ local.HubUser    = controlled{}
+	_ local.Linker     = controlled{}
 )
+
+func (controlled) Congestion() string { return transport.Congestion() }
 
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(local.Sealed, string) error,

@@ -28,14 +28,7 @@ func limitUnsent(conn net.Conn) {
 // congestion. At 120 ms and one loss in a thousand, that would hold it to half a megabyte a second. The kernel refuses
 // where BBR is missing, is not allowed for this user, or the route has a locked choice. The connection then stays
 // as it is.
-func tolerateLoss(conn net.Conn) {
-	control(conn, func(fd int) {
-		name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-		if name == "cubic" || name == "reno" {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		}
-	})
-}
+func tolerateLoss(conn net.Conn) { control(conn, func(fd int) { preferBBR(fd) }) }
 
 // control runs a function on a TCP connection's descriptor. It does nothing for other connections.
 func control(conn net.Conn, use func(fd int)) {

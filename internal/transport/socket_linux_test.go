@@ -24,6 +24,9 @@ func TestAConnectionUnderRenoSwitchesToBBR(t *testing.T) {
 			t.Skipf("this user cannot choose %s: %v", name, err)
 		}
 	}
+	if name := Congestion(); name == "" || SlowsOnLoss(name) {
+		t.Errorf("a process that may choose BBR is said to get %q", name)
+	}
 	tolerateLoss(conn)
 	control(conn, func(fd int) {
 		if name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {

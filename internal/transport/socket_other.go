@@ -14,6 +14,9 @@ func limitUnsent(net.Conn) {}
 
 func tolerateLoss(net.Conn) {}
 
+// Congestion is unknown on this system.
+func Congestion() string { return "" }
+
 func measurePath(net.Conn) (roundTrip time.Duration, segment int64) { return 0, 0 }
 
 func countDelivered(net.Conn) (sent, acknowledged int64) { return 0, 0 }

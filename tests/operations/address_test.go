@@ -171,7 +171,6 @@ func TestARosterStandsInForSeedsWhoseNamesDoNotResolve(t *testing.T) {
 	s.awaitAddress(n, "10.9.0.2:7401")
 	n.pull("org/model")()
 
-	s.check(seed.daemon.cmd.Process.Kill()) // A node that is out of touch looks its seeds up sooner.
 	setHosts("10.9.0.1 seed")
 	s.await("the name is resolved", func() bool { return strings.Contains(n.daemon.output.String(), "[10.9.0.1:7400]") })
 }

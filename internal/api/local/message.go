@@ -52,6 +52,7 @@ type request struct {
 	Version      int                `json:"version"`
 	Status       bool               `json:"status,omitempty"`
 	Hub          bool               `json:"hub,omitempty"`
+	Congestion   bool               `json:"congestion,omitempty"`
 	Yield        bool               `json:"yield,omitempty"`
 	Resolve      *resolveRequest    `json:"resolve,omitempty"`
 	Want         []int              `json:"want,omitempty"`     // indexes into the listing
@@ -88,6 +89,7 @@ type reply struct {
 	Problem     *errcode.Error    `json:"problem,omitempty"`
 	Status      *status.Node      `json:"status,omitempty"`
 	Hub         string            `json:"hub,omitempty"`
+	Congestion  string            `json:"congestion,omitempty"`
 	Report      *inventory.Report `json:"report,omitempty"`
 	Waiting     string            `json:"waiting,omitempty"`
 	Resolved    *Resolved         `json:"resolved,omitempty"`

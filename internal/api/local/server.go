@@ -155,6 +155,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.askFleet(ctx, *r.Fleet)
 	case r.Hub:
 		return x.hub()
+	case r.Congestion:
+		return x.congestion()
 	case r.Status:
 		return x.status(ctx)
 	case r.Yield && x.embedded:

@@ -3,6 +3,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	if e.daemon != nil && e.daemon.Coordinator != "" {
 		findings = append(findings, e.checkSiteSettings(ctx), e.checkBootstrap())
 	}
+	if e.daemon != nil && len(e.config.Remotes) > 0 {
+		findings = append(findings, e.checkCongestion(ctx))
+	}
 	wait.Wait()
 	return append(append(findings, hub), e.checkStorage(ctx)...)
 }
@@ -133,7 +137,9 @@ func (e *exam) checkKey() Finding {
 	case statErr == nil && info.Mode().Perm()&0o004 != 0:
 		return find("key", Warning, "every user can read %s, and so join the fleet; chmod o= it", e.KeyFile)
 	case len(others) > 0:
-		return find("key", Warning, "%s holds %d keys; finish the rotation by removing all but the first", e.KeyFile, len(others)+1)
+		return find("key", Warning, "%s holds %d keys, so a rotation is under way. Finish each step on every machine "+
+			"of every site before the next:\n1. add the new key as a second line\n2. swap the lines, so that the new key "+
+			"is first\n3. only then remove the old key", e.KeyFile, len(others)+1) // Nothing says which key is the new one.
 	}
 	return find("key", OK, "%s holds one key, and is closed to other users", e.KeyFile)
 }
@@ -164,6 +170,23 @@ func (e *exam) checkPorts(ctx context.Context) Finding {
 		return find("ports", OK, "%s answers, but only to this machine", listen)
 	}
 	return find("ports", OK, "%s answers; run doctor on another node to test the firewall", listen)
+}
+
+// checkCongestion asks the daemon, because root may select a congestion control that the daemon's user may not.
+func (e *exam) checkCongestion(ctx context.Context) Finding {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	name, err := local.Client{Data: e.Data}.Congestion(ctx)
+	switch {
+	case err != nil:
+		return find("bbr", Warning, "the daemon does not say which congestion control it may use: %v", err)
+	case transport.SlowsOnLoss(name):
+		return find("bbr", Warning, "links to other sites are held to %s, which crawls on a distant link that loses "+
+			"packets, because the daemon may not select BBR. As root, run these, and restart the daemon:\n"+
+			"modprobe tcp_bbr\nsysctl -w net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'\n"+
+			"To outlast a reboot, they also go in /etc/modules-load.d and /etc/sysctl.d", name)
+	}
+	return find("bbr", OK, "links to other sites use %s", cmp.Or(name, "the system's congestion control"))
 }
 
 // checkHub asks for a repository that does not exist, as a lookup would.

@@ -34,10 +34,12 @@ type machine struct {
 	config.Settings
 	t   *testing.T
 	key auth.Key
+	// congestion is what its daemon gets between sites.
+	congestion string
 }
 
 func newMachine(t *testing.T) *machine {
-	m := &machine{t: t, key: auth.NewKey(), Settings: config.Settings{
+	m := &machine{t: t, key: auth.NewKey(), congestion: "bbr", Settings: config.Settings{
 		Data: t.TempDir(), Site: "oslo", Listen: freeAddr().String(), KeyFile: filepath.Join(t.TempDir(), "key"),
 		KeepFree: config.Space{Size: 1},
 	}}
@@ -75,8 +77,11 @@ func (deaf) Closed(wire.Link, wire.Cause) {}
 // daemon is all that doctor asks of one.
 type daemon struct {
 	local.Node
-	status status.Node
+	status     status.Node
+	congestion string
 }
+
+func (d daemon) Congestion() string { return d.congestion }
 
 func (d daemon) Status(context.Context) (status.Node, error) { return d.status, nil }
 
@@ -91,6 +96,7 @@ func (daemon) AskFleet(context.Context, fleet.Request) (fleet.Report, error) {
 // start runs a daemon with the machine's settings as they are now.
 func (m *machine) start(change func(*status.Node)) {
 	d := daemon{status: status.Node{Site: m.Site, Listen: m.Listen, Version: version, Members: 1, Coordinator: m.Listen}}
+	d.congestion = m.congestion
 	if change != nil {
 		change(&d.status)
 	}
@@ -112,7 +118,7 @@ func TestASoundMachinePassesEveryCheck(t *testing.T) {
 			t.Errorf("found %+v", f)
 		}
 	}
-	if want := "daemon, key, ports, seeds, members, site lima, version, alike, start, hub, disk"; strings.Join(got, ", ") != want {
+	if want := "daemon, key, ports, seeds, members, site lima, version, alike, start, bbr, hub, disk"; strings.Join(got, ", ") != want {
 		t.Errorf("checked %q, want %s", got, want)
 	}
 }
@@ -157,6 +163,17 @@ var faults = []struct {
 	{
 		"an unfinished rotation", func(m *machine) { m.writeKeys(0o600, m.key, auth.NewKey()) },
 		doctor.Finding{Check: "key", Grade: doctor.Warning, Message: "2 keys"},
+	},
+	{
+		"a new key that is still second", func(m *machine) { m.writeKeys(0o600, m.key, auth.NewKey()) },
+		doctor.Finding{Check: "key", Grade: doctor.Warning, Message: "new key is first\n3. only then remove the old"},
+	},
+	{
+		"a daemon that may not select BBR", func(m *machine) {
+			m.Remotes, m.congestion = []string{"lima=" + freeAddr().String()}, "cubic"
+			m.start(nil)
+		},
+		doctor.Finding{Check: "bbr", Grade: doctor.Warning, Message: "tcp_allowed_congestion_control"},
 	},
 	{
 		"a key that the daemon has not read", func(m *machine) {
