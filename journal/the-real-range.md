@@ -77,4 +77,4 @@ were removed, so there is one set. The old sweep had a median of 1.27 on 472fcfe
 | Simulated, at real size | 1.004 | 1.44 | 1.004 | 1.61 |
 
 Of the 50 draws that are quick to simulate, the median took 1.08 and the worst 4.63. Six larger ones took 1.01, 1.04, 1.34, 1.58, 1.99 and 3.57.
-The four of 1,000 nodes were not run to their end.
+One of 1,000 nodes, which starts cold, took 1.002. The other three of that size were not run to their end.
