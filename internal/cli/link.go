@@ -72,6 +72,7 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 	}
 	ctx, stop := context.WithCancel(ctx)
 	stopped := make(chan error)
+	go watchdog(n, watchPeriod, settings.Data)
 	go func() { stopped <- runNode(ctx, n, socket) }()
 	err = use()
 	stop()

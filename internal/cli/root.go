@@ -44,12 +44,16 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	if status, ok := errors.AsType[commandStatus](err); ok {
 		return int(status)
 	}
-	fmt.Fprintf(stderr, "kettle: %s\n", progress.Printable(err.Error()))
+	complain(stderr, err)
 	if !parsed {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
 		return exitInvalid
 	}
 	return exitCode(err)
+}
+
+func complain(stderr io.Writer, err error) {
+	fmt.Fprintf(stderr, "kettle: %s\n", progress.Printable(err.Error()))
 }
 
 func newRootCommand() *cobra.Command {

@@ -45,14 +45,20 @@ the TOML file (key-file = "..."). Flags beat variables, which beat the file.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			load := func() (config.Settings, error) { return config.LoadDaemon(cmd.Flags()) }
-			return runServe(cmd.Context(), load, cmd.ErrOrStderr())
+			stderr := newLogQueue(cmd.ErrOrStderr())
+			defer stderr.close()
+			if err := runServe(cmd.Context(), load, stderr); err != nil {
+				complain(stderr, err) // Main would wait for ever if nobody reads the log.
+				return commandStatus(exitCode(err))
+			}
+			return nil
 		},
 	}
 	config.AddDaemonFlags(cmd.Flags())
 	return cmd
 }
 
-func runServe(ctx context.Context, load func() (config.Settings, error), stderr io.Writer) error {
+func runServe(ctx context.Context, load func() (config.Settings, error), stderr *logQueue) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -66,6 +72,7 @@ func runServe(ctx context.Context, load func() (config.Settings, error), stderr 
 		return err
 	}
 	d.log = log
+	slog.SetDefault(log) // Libraries log there, and must not wait either.
 	addresses, err := settings.Daemon(ctx, &d.dns)
 	if err != nil {
 		return err
@@ -118,6 +125,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
 	notifySystemd("READY=1")
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
+	go watchdog(n, watchPeriod, cfg.Data)
 	err = runNode(ctx, n, socket, endpointService(listener, settings, n, cfg), metricsService(metrics, n), d.follow(n))
 	if err != nil {
 		return err
@@ -149,30 +157,6 @@ func claim(ctx context.Context, settings config.Settings) (*local.Socket, error)
 	}
 }
 
-func parseLevel(text string) (level slog.Level, err error) {
-	if err := level.UnmarshalText([]byte(text)); err != nil {
-		return level, errcode.New(errcode.Invalid, "--log-level is debug, info, warn or error, not %q", text)
-	}
-	return level, nil
-}
-
-// newLogger returns a logger that follows level, which it sets first.
-func newLogger(settings config.Settings, level *slog.LevelVar, w io.Writer) (*slog.Logger, error) {
-	first, err := parseLevel(settings.LogLevel)
-	if err != nil {
-		return nil, err
-	}
-	level.Set(first)
-	options := &slog.HandlerOptions{Level: level}
-	switch settings.LogFormat {
-	case "text":
-		return slog.New(slog.NewTextHandler(w, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(w, options)), nil
-	}
-	return nil, errcode.New(errcode.Invalid, "--log-format is text or json, not %q", settings.LogFormat)
-}
-
 // notifySystemd sends one sd_notify message, if a service manager listens. A
 // manager that misses it says so itself.
 func notifySystemd(state string) {
@@ -181,6 +165,7 @@ func notifySystemd(state string) {
 		return
 	}
 	if c, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Net: "unixgram", Name: socket}); err == nil {
+		_ = c.SetWriteDeadline(time.Now().Add(time.Second))
 		_, _ = io.WriteString(c, state)
 		_ = c.Close()
 	}

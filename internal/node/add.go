@@ -54,7 +54,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 // private repository, only the credentials that may read that repository can use the listing.
 func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash) error {
 	// A pull that has just ended may not have saved its listing yet.
-	if err := n.resolver.awaitSaves(); err != nil {
+	if err := n.awaitSaves(); err != nil {
 		return err
 	}
 	credentials, commits, restricted := n.resolver.catalog.Readers(listing.Files)

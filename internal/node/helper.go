@@ -33,7 +33,7 @@ func (s *openFiles) storeCached(cached *slot) {
 	key := cached.key
 	sl := &slot{key: key, ctx: cached.ctx, cancel: cached.cancel}
 	cached.successor = sl
-	s.turnsOf(key).Take(s.loop.Loop, func() {
+	s.turnsOf(key).Take(s.loop.Queue, func() {
 		var err error
 		if sl.file, err = s.collector.Open(sl.ctx, key); err == nil {
 			cached.copyTo.Store(sl.file)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/codec"
 	"github.com/kettle-swarm/kettle/internal/core/swarm"
-	"github.com/kettle-swarm/kettle/internal/node/names"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport"
@@ -14,15 +13,26 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
+// maxQueued is how many events the links together may have queued for the loop.
+const maxQueued = 256
+
 // inbox implements transport.Handler. Its methods run on the links' goroutines, so piece data goes to the store without
 // passing through the loop.
 type inbox struct {
-	loop      *coreLoop
-	openFiles *openFiles
-	coded     *codedLinks
-	counters  *counters
-	site      string
-	names     *names.Service
+	*Node
+	queued chan struct{} // has an element for each event in the loop's queue
+}
+
+// post waits while the loop is behind. The link then stops reading, so no peer can fill this node's memory.
+func (in *inbox) post(event func()) {
+	select {
+	case in.queued <- struct{}{}:
+		in.loop.Post(func() {
+			<-in.queued
+			event()
+		})
+	case <-in.loop.Context().Done():
+	}
 }
 
 func (in *inbox) Received(link wire.Link, m wire.Message) {
@@ -31,10 +41,10 @@ func (in *inbox) Received(link wire.Link, m wire.Message) {
 		return
 	}
 	if terms, ok := m.(*wire.Coding); ok {
-		in.loop.Post(func() { in.coded.hear(link, terms) })
+		in.post(func() { in.coded.hear(link, terms) })
 		return
 	}
-	in.loop.Post(func() { in.loop.core.Receive(link, m) })
+	in.post(func() { in.core.Receive(link, m) })
 }
 
 func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
@@ -44,9 +54,9 @@ func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 		in.names.Closed(link)
 		return
 	}
-	in.loop.Post(func() {
+	in.post(func() {
 		in.coded.forget(link)
-		in.loop.core.Closed(link, cause)
+		in.core.Closed(link, cause)
 	})
 }
 
@@ -108,11 +118,11 @@ func (s *sink) Commit() {
 	if s.err == nil {
 		s.err = s.assembly.commit()
 	}
-	s.loop.Post(func() {
+	s.post(func() {
 		s.counters.gauge.arriving += arriving
 		s.counters.gauge.storing += s.storing
-		s.loop.core.Saved(s.link, s.piece.ID, s.saving)
-		s.loop.core.Arrived(s.link, s.piece, s.outcome())
+		s.core.Saved(s.link, s.piece.ID, s.saving)
+		s.core.Arrived(s.link, s.piece, s.outcome())
 	})
 }
 
@@ -123,7 +133,7 @@ func (s *sink) outcome() swarm.Outcome {
 	switch {
 	case s.err == nil:
 		received := status.Bytes{Remote: length}
-		if s.link.Site() == s.site {
+		if s.link.Site() == s.cfg.Site {
 			received = status.Bytes{Site: length}
 		}
 		s.counters.receive(s.slot, received)

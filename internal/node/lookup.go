@@ -147,7 +147,7 @@ func (r *resolver) correct(c *wire.Correction) {
 		return
 	}
 	r.corrections++
-	r.turns.Take(r.loop.Loop, func() {
+	r.turns.Take(r.loop.Queue, func() {
 		if err := r.catalog.Correct(c.Target, c.Commit, c.Sum, c.Taken); err != nil {
 			r.log.Warn("cannot correct a remembered listing; check the disk", "target", c.Target, "error", err)
 		}

@@ -105,7 +105,7 @@ type Node struct {
 	// reloaded is cfg as of the last call of Reload. It is safe for concurrent use.
 	reloaded atomic.Pointer[Config]
 
-	loop      *coreLoop
+	loop      *loop.Loop
 	core      *core.Node
 	transport *transport.Transport
 	leases    *leases
@@ -128,10 +128,10 @@ type Node struct {
 	proofReplies proofReplies
 }
 
-// coreLoop is the loop together with the core that it owns. Open sets core last, because the core is built from the
-// parts that hold a coreLoop.
+// coreLoop is what the parts that run on the loop know of it: its queue, which cannot make them wait, and the core. Open
+// sets core last, because the core is built from those parts.
 type coreLoop struct {
-	*loop.Loop
+	*loop.Queue
 	core *core.Node
 }
 
@@ -183,19 +183,20 @@ func Open(cfg Config) (_ *Node, err error) {
 	}
 	listings.UseHub(client.Hub.Address())
 
-	n := &Node{cfg: cfg, loop: &coreLoop{Loop: loop.New()}}
+	n := &Node{cfg: cfg, loop: loop.New()}
+	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
 	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
 		return nil, err
 	}
 	n.jobWorker = jobs.NewWorker(jobs.Config{
 		Labels: cfg.Labels, Build: cfg.Version, Fingerprint: n.fingerprint, Log: cfg.Log,
-	}, n.loop.Loop, jobHost{n})
+	}, n.loop.Queue, jobHost{n})
 	n.fleet = newFleetEnds(n)
-	n.console = jobs.NewConsole(n.loop.Loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
-	n.wants = newWants(n.loop, &n.counters)
-	n.openFiles = newOpenFiles(n.loop, files, n.wants, cfg.Log)
-	n.resolver = newResolver(n.loop, client, listings, n.openFiles, &n.counters, cfg.Log)
+	n.console = jobs.NewConsole(n.loop, func(m wire.Message) { n.core.Send(m) }, cfg.Site, slices.Collect(maps.Keys(cfg.Remotes)))
+	n.wants = newWants(inside, &n.counters)
+	n.openFiles = newOpenFiles(inside, files, n.wants, cfg.Log)
+	n.resolver = newResolver(inside, client, listings, n.openFiles, &n.counters, cfg.Log)
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
@@ -203,7 +204,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.collector = gc.New(gc.Config{
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 		Published: n.names,
-	}, collectorHost{n.openFiles, n.resolver})
+	}, collectorHost{n})
 	n.openFiles.collector = n.collector
 	n.wants.onHold = n.collector.Holds().Has
 	n.openFiles.private = n.gate.ledger
@@ -214,16 +215,16 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.transport, err = transport.Listen(transport.Config{
 		Self: cfg.Listen, Site: cfg.Site, TLS: credentials, Version: cfg.Version,
 		UploadRate: cfg.UploadRate, DownloadRate: cfg.DownloadRate,
-		Handler: &inbox{loop: n.loop, openFiles: n.openFiles, coded: n.coded, counters: &n.counters, site: cfg.Site, names: n.names},
+		Handler: &inbox{Node: n, queued: make(chan struct{}, maxQueued)},
 	})
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
 	}
-	n.roster = &rosterFile{loop: n.loop.Loop, cfg: cfg}
-	receipts := &receiptFile{loop: n.loop.Loop, cfg: cfg}
+	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
+	receipts := &receiptFile{loop: n.loop.Queue, cfg: cfg}
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
-	n.leases = newLeases(n.loop, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
+	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
 	if cfg.Xet {
 		n.leases.xet = &xetSource{hub: client.Hub, store: files, catalog: listings, private: n.gate.ledger}
 		n.openFiles.onDoubt = client.Hub.DistrustXet
@@ -231,7 +232,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.core = core.New(time.Now(), n.coreConfig(n.roster.read()), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
-	n.loop.core = n.core
+	inside.core = n.core
 	n.openFiles.reportStored()
 	return n, nil
 }
@@ -293,4 +294,9 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Wait()
 	n.resolver.origin.Close()
 	return n.openFiles.store.Close()
+}
+
+// Watch is [loop.Loop.Watch].
+func (n *Node) Watch(period time.Duration, patience int, alive func()) (stuck bool) {
+	return n.loop.Watch(period, patience, alive)
 }

@@ -99,7 +99,7 @@ func (s *openFiles) operate(key source.Key, op func(sl *slot) (result func())) {
 	if sl.cache != nil {
 		return
 	}
-	s.turns[key].Take(s.loop.Loop, func() {
+	s.turns[key].Take(s.loop.Queue, func() {
 		if sl.file != nil && sl.ctx.Err() == nil {
 			s.conclude(sl, op(sl))
 		}
@@ -127,7 +127,7 @@ func (s *openFiles) Open(key source.Key, create bool) {
 	if create {
 		open = s.collector.Open
 	}
-	s.turnsOf(key).Take(s.loop.Loop, func() {
+	s.turnsOf(key).Take(s.loop.Queue, func() {
 		var err error
 		sl.file, err = open(sl.ctx, key)
 		s.conclude(sl, func() { s.opened(sl, create, err) })
@@ -186,7 +186,7 @@ func (s *openFiles) Close(key source.Key) {
 // inTurn runs a job on a closed file, before any later opening.
 func (s *openFiles) inTurn(key source.Key, job func()) {
 	t := s.turnsOf(key)
-	done := t.Take(s.loop.Loop, job)
+	done := t.Take(s.loop.Queue, job)
 	s.loop.Work(func() {
 		<-done
 		s.loop.Post(func() {

@@ -300,7 +300,7 @@ func (n namesHost) Capacity() int64 {
 // Complete implements names.Host. It leaves out listings of URLs with a query, since the query may be a secret and the
 // full identifier would be enough to pull the files.
 func (n namesHost) Complete(prefix string, credential catalog.Credential) []manifest.Hash {
-	if n.resolver.awaitSaves() != nil {
+	if n.awaitSaves() != nil {
 		return nil
 	}
 	return n.resolver.catalog.Complete(prefix, func(item catalog.Item) bool {

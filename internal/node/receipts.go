@@ -9,7 +9,7 @@ import (
 // receiptFile saves the core's receipts, which record how much of each file's slack had been spent when this node was
 // last leased part of it. They keep a site from spending the slack again after all of its nodes restart.
 type receiptFile struct {
-	loop  *loop.Loop
+	loop  *loop.Queue
 	cfg   Config
 	turns loop.Turns
 }

@@ -12,18 +12,15 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// collectorHost implements gc.Host. Its methods wait for the loop, so the loop must not call them.
-type collectorHost struct {
-	*openFiles
-	resolver *resolver
-}
+// collectorHost implements gc.Host. Its methods run on the collector's goroutines, and wait for the loop.
+type collectorHost struct{ node *Node }
 
 // Uses implements gc.Host.
 func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 	uses := make([]gc.Use, len(keys))
-	err := h.loop.Call(func() {
+	err := h.node.loop.Call(func() {
 		for i, key := range keys {
-			uses[i].Wanted, uses[i].Traded = h.wants.use(key)
+			uses[i].Wanted, uses[i].Traded = h.node.wants.use(key)
 		}
 	})
 	if err != nil {
@@ -35,7 +32,7 @@ func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 // Companions implements gc.Host.
 func (h collectorHost) Companions(key source.Key) ([]source.Key, error) {
 	var keys []source.Key
-	if err := h.loop.Call(func() { keys = h.wants.companions(key) }); err != nil {
+	if err := h.node.loop.Call(func() { keys = h.node.wants.companions(key) }); err != nil {
 		return nil, err
 	}
 	return keys, nil
@@ -43,17 +40,28 @@ func (h collectorHost) Companions(key source.Key) ([]source.Key, error) {
 
 // Ask implements gc.Host.
 func (h collectorHost) Ask(surplus *wire.Surplus) {
-	h.loop.Post(func() { h.loop.core.Send(surplus) })
+	h.node.loop.Post(func() { h.node.core.Send(surplus) })
 }
 
 // AwaitListings implements gc.Host.
-func (h collectorHost) AwaitListings() error { return h.resolver.awaitSaves() }
+func (h collectorHost) AwaitListings() error { return h.node.awaitSaves() }
+
+// awaitSaves returns once the listings that are being saved are in the catalog.
+func (n *Node) awaitSaves() error {
+	var saved <-chan struct{}
+	if err := n.loop.Call(func() { saved = n.resolver.turns.Take(n.loop.Queue, func() {}) }); err != nil {
+		return err
+	}
+	<-saved
+	return nil
+}
 
 // CloseAbandoned closes the unfinished files that nobody is using. They keep
 // their pieces, and give back the space that was set aside for the rest.
-func (s *openFiles) CloseAbandoned(ctx context.Context) error {
+func (h collectorHost) CloseAbandoned(ctx context.Context) error {
+	s := h.node.openFiles
 	var closing []chan struct{}
-	err := s.loop.Call(func() {
+	err := h.node.loop.Call(func() {
 		for key, sl := range s.slots {
 			wanted, traded := s.loop.core.Use(key)
 			if wanted || traded || s.wants.heldBack[key] != nil || !sl.loaded || sl.file.Held().All() {
@@ -85,7 +93,8 @@ func (s *openFiles) CloseAbandoned(ctx context.Context) error {
 
 // Remove implements gc.Host. Closing the file ends its uploads and tells the neighbours to ask elsewhere.
 // The site hears before the file is deleted, and a pull that comes a moment later waits for the removal.
-func (s *openFiles) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
+func (h collectorHost) Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error) {
+	s := h.node.openFiles
 	done := make(chan error, 1)
 	s.loop.Post(func() {
 		if wanted, traded := s.wants.use(key); wanted || traded && !force || !s.loop.core.Close(key) {

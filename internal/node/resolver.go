@@ -145,7 +145,7 @@ func (r *resolver) Recall(q wire.Question) {
 		return // The coordinator does not wait long for a reply.
 	}
 	r.recalls++
-	r.turns.Take(r.loop.Loop, func() {
+	r.turns.Take(r.loop.Queue, func() {
 		memory := r.gate.recall(q)
 		r.loop.Post(func() {
 			r.recalls--
@@ -176,7 +176,7 @@ func (r *resolver) save(q wire.Question, listing source.Listing, ids map[string]
 		q = wire.Question{}
 		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
 	}
-	return r.turns.Take(r.loop.Loop, func() {
+	return r.turns.Take(r.loop.Queue, func() {
 		if listing.Partial {
 			return // During an outage it would be mistaken for the whole commit.
 		}
@@ -185,14 +185,4 @@ func (r *resolver) save(q wire.Question, listing source.Listing, ids map[string]
 			r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
 		}
 	})
-}
-
-// awaitSaves returns once the listings that are being saved are in the catalog. The loop must not call it.
-func (r *resolver) awaitSaves() error {
-	var saved <-chan struct{}
-	if err := r.loop.Call(func() { saved = r.turns.Take(r.loop.Loop, func() {}) }); err != nil {
-		return err
-	}
-	<-saved
-	return nil
 }

@@ -31,7 +31,7 @@ func (s *openFiles) seekRoom(key source.Key) {
 	ctx, cancel := context.WithCancel(sl.ctx)
 	search := &roomSearch{cancel}
 	s.wants.heldBack[key] = search
-	s.turns[key].Take(s.loop.Loop, func() {
+	s.turns[key].Take(s.loop.Queue, func() {
 		var err error
 		if sl.file != nil {
 			err = s.collector.Admit(ctx, key, sl.file)

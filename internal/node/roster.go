@@ -14,7 +14,7 @@ import (
 // rosterFile saves the core's roster, and passes it on to the service for published names. An embedded node saves
 // nothing.
 type rosterFile struct {
-	loop  *loop.Loop
+	loop  *loop.Queue
 	cfg   Config
 	turns loop.Turns
 	// unsaved is the latest roster, while a write waits for its turn. So changes

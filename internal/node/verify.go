@@ -12,8 +12,9 @@ import (
 const verifyPoll = 5 * time.Millisecond
 
 // Verify reports whether a file that was sealed is still whole. Bad pieces are
-// dropped, and the site is told. It blocks, so the loop must not call it.
-func (s *openFiles) Verify(ctx context.Context, key source.Key) (sound bool, err error) {
+// dropped, and the site is told.
+func (h collectorHost) Verify(ctx context.Context, key source.Key) (sound bool, err error) {
+	s := h.node.openFiles
 	verdict := make(chan bool, 1)
 	decide := func(sound bool) {
 		if len(verdict) == 0 { // Only the loop sends.
@@ -39,7 +40,7 @@ func (s *openFiles) Verify(ctx context.Context, key source.Key) (sound bool, err
 		}
 	}
 	for {
-		if err := s.loop.Call(look); err != nil {
+		if err := h.node.loop.Call(look); err != nil {
 			return false, err
 		}
 		select {

@@ -35,7 +35,7 @@ type Host interface {
 
 // Responder carries out the commands that reach a node. The loop owns it.
 type Responder struct {
-	loop    *loop.Loop
+	loop    *loop.Queue
 	host    Host
 	send    func(wire.Message)
 	results map[uint64]*result
@@ -47,9 +47,8 @@ type result struct {
 	expiry *time.Timer
 }
 
-// NewResponder returns a responder that passes its results to the coordinator with send, which must not be called on
-// the loop.
-func NewResponder(l *loop.Loop, host Host, send func(wire.Message)) *Responder {
+// NewResponder returns a responder that passes its results to the coordinator with send, from any goroutine.
+func NewResponder(l *loop.Queue, host Host, send func(wire.Message)) *Responder {
 	return &Responder{loop: l, host: host, send: send, results: map[uint64]*result{}}
 }
 
@@ -58,8 +57,7 @@ func (r *Responder) Obey(c *wire.Command) {
 	if known := r.results[c.ID]; known != nil {
 		if known.body != nil {
 			known.expiry.Reset(resultLife)
-			again := &wire.CommandResult{ID: c.ID, Body: known.body}
-			r.loop.Work(func() { r.send(again) })
+			r.send(&wire.CommandResult{ID: c.ID, Body: known.body})
 		}
 		return
 	}

@@ -45,7 +45,7 @@ type Config struct {
 // Worker answers job polls. The loop owns it, except where mu says otherwise.
 type Worker struct {
 	cfg  Config
-	loop *loop.Loop
+	loop *loop.Queue
 	host Host
 	name string
 
@@ -59,7 +59,7 @@ type Worker struct {
 }
 
 // NewWorker returns a Worker that runs its jobs on l's worker goroutines.
-func NewWorker(cfg Config, l *loop.Loop, host Host) *Worker {
+func NewWorker(cfg Config, l *loop.Queue, host Host) *Worker {
 	name, _ := os.Hostname() // Without one, the address will do.
 	return &Worker{cfg: cfg, loop: l, host: host, name: jobs.Clip(name), jobs: map[uint64]*job{}}
 }

@@ -47,7 +47,7 @@ type pull struct {
 
 func start(t *testing.T) *node {
 	n := &node{t: t, loop: looptest.Start(t), outcome: make(chan error), pulls: make(chan pull, 100)}
-	n.Worker = jobs.NewWorker(jobs.Config{Fingerprint: auth.NewKey().Fingerprint, Log: slog.New(slog.DiscardHandler)}, n.loop, n)
+	n.Worker = jobs.NewWorker(jobs.Config{Fingerprint: auth.NewKey().Fingerprint, Log: slog.New(slog.DiscardHandler)}, n.loop.Queue, n)
 	return n
 }
 

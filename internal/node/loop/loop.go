@@ -1,17 +1,21 @@
-// Package loop runs a state machine on one goroutine, and owns the workers that
-// do its slow jobs and post their results to it.
+// Package loop runs a state machine on one goroutine, and owns the workers that do its slow jobs and post their results
+// to it.
+//
+// Invariant: the loop waits for nothing but its next event. The parts of the state machine are given a [Queue], none of
+// whose methods can wait. Only code that runs outside is given the [Loop], which can also wait for an event to be run.
 package loop
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// batch bounds the events that are handled between two flushes, and also the queue. Post blocks while the queue is
-// full, so a link then stops reading.
+// batch bounds the events that are handled between two flushes.
 const batch = 256
 
 // ErrStopped is what a caller gets from a loop that has stopped.
@@ -25,43 +29,82 @@ type Machine interface {
 	Flush() time.Time
 }
 
-// Loop is a queue of events, and the workers that report to it.
-type Loop struct {
-	events chan func()
+// Queue is a loop's events, and the workers that report to it. It has no bound, so whoever posts at the pace of another
+// machine must limit how many of its events are queued.
+type Queue struct {
+	mu     sync.Mutex // guards events
+	events []func()
+	posted chan struct{} // has a signal whenever there are events
 
 	ctx     context.Context // It is the workers' lifetime.
-	stop    context.CancelFunc
 	workers sync.WaitGroup
+}
+
+// Post has the loop run an event, after those that were posted before. Any goroutine may call it, the loop included.
+func (q *Queue) Post(event func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.events = append(q.events, event)
+	q.signal()
+}
+
+func (q *Queue) signal() {
+	select {
+	case q.posted <- struct{}{}:
+	default:
+	}
+}
+
+// take moves the next batch of events to buffer.
+func (q *Queue) take(buffer []func()) []func() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := copy(buffer, q.events)
+	if q.events = slices.Delete(q.events, 0, n); len(q.events) > 0 {
+		q.signal()
+	}
+	return buffer[:n]
+}
+
+// Work starts a worker. Only the loop calls it.
+func (q *Queue) Work(job func()) { q.workers.Go(job) }
+
+// Context returns the context for workers. [Loop.Stop] cancels it.
+func (q *Queue) Context() context.Context { return q.ctx }
+
+// Loop is a queue as other goroutines see it. Its own methods wait.
+type Loop struct {
+	*Queue
+	stop context.CancelFunc
 }
 
 // New returns a loop that queues events until it is run.
 func New() *Loop {
-	l := &Loop{events: make(chan func(), batch)}
-	l.ctx, l.stop = context.WithCancel(context.Background())
-	return l
+	ctx, stop := context.WithCancel(context.Background())
+	return &Loop{Queue: &Queue{posted: make(chan struct{}, 1), ctx: ctx}, stop: stop}
 }
 
-// Run handles events until ctx ends. It calls observe whenever the time of the
-// next waking changes.
+// Run handles events until ctx ends. It calls observe whenever the time of the next waking changes.
 func (l *Loop) Run(ctx context.Context, m Machine, observe func(now time.Time)) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var due time.Time
+	buffer := make([]func(), batch)
 	for {
-		event := func() {}
 		select {
 		case <-ctx.Done():
 			return
-		case event = <-l.events:
+		case <-l.posted:
 		case <-timer.C:
 			due = time.Time{}
 		}
 		now := time.Now()
 		m.Wake(now)
-		event()
-		for range min(len(l.events), batch) {
-			(<-l.events)()
+		events := l.take(buffer)
+		for _, event := range events {
+			event()
 		}
+		clear(events)
 		if next := m.Flush(); !next.Equal(due) {
 			due = next
 			timer.Reset(time.Until(next))
@@ -70,43 +113,46 @@ func (l *Loop) Run(ctx context.Context, m Machine, observe func(now time.Time)) 
 	}
 }
 
-// Post has the loop run an event. The loop itself must not call it.
-func (l *Loop) Post(event func()) {
-	select {
-	case l.events <- event:
-	case <-l.ctx.Done():
-	}
-}
-
 // Call is Post, and waits until the event has run.
 func (l *Loop) Call(event func()) error { return l.CallWithin(context.Background(), event) }
 
 // CallWithin is Call, but stops waiting when ctx ends. The event may still run.
 func (l *Loop) CallWithin(ctx context.Context, event func()) error {
-	done, events := make(chan struct{}), l.events
-	run := func() {
+	done := make(chan struct{})
+	l.Post(func() {
 		event()
 		close(done)
-	}
-	for {
-		select {
-		case events <- run:
-			events = nil
-		case <-done:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-l.ctx.Done():
-			return ErrStopped
-		}
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-l.ctx.Done():
+		return ErrStopped
 	}
 }
 
-// Work starts a worker. Only the loop calls it.
-func (l *Loop) Work(job func()) { l.workers.Go(job) }
-
-// Context returns the context for workers. Stop cancels it.
-func (l *Loop) Context() context.Context { return l.ctx }
+// Watch checks on the loop every period, and calls alive each time that it has run an event. It returns true if the loop
+// fails patience checks in a row, and false once it has been stopped.
+//
+// It counts checks and not time. A pause of the whole process, as under SIGSTOP, is then one check however long it lasts.
+func (l *Loop) Watch(period time.Duration, patience int, alive func()) (stuck bool) {
+	var ran atomic.Bool
+	for missed := 0; missed < patience; {
+		l.Post(func() { ran.Store(true) })
+		select {
+		case <-l.ctx.Done():
+			return false
+		case <-time.After(period):
+		}
+		if missed++; ran.Swap(false) {
+			missed = 0
+			alive()
+		}
+	}
+	return true
+}
 
 // Stop tells the workers to finish, and releases every caller.
 func (l *Loop) Stop() { l.stop() }
@@ -119,10 +165,10 @@ type Turns struct{ last chan struct{} }
 
 // Take starts a worker that runs job after all earlier ones. The channel is
 // closed when the job is done.
-func (t *Turns) Take(l *Loop, job func()) <-chan struct{} {
+func (t *Turns) Take(q *Queue, job func()) <-chan struct{} {
 	previous, done := t.last, make(chan struct{})
 	t.last = done
-	l.Work(func() {
+	q.Work(func() {
 		defer close(done)
 		if previous != nil {
 			<-previous

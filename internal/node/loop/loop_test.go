@@ -40,6 +40,40 @@ func TestEventsRunInOrderBetweenWakeAndFlush(t *testing.T) {
 	})
 }
 
+func TestTheLoopCanPostAnyNumberOfEventsToItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, m := New(), &sleeper{}
+		var order []int
+		l.Post(func() {
+			for i := range 10 * batch {
+				l.Post(func() { order = append(order, i) })
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		l.Run(ctx, m, func(time.Time) {})
+		if len(order) != 10*batch || !slices.IsSorted(order) || len(m.calls) < 2*10 {
+			t.Errorf("%d events ran (in order: %v), in %d batches", len(order), slices.IsSorted(order), len(m.calls)/2)
+		}
+	})
+}
+
+func TestWatchTellsAStuckLoopFromASlowOrIdleOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := New(), time.Now()
+		go l.Run(t.Context(), &sleeper{}, func(time.Time) {})
+		for range 3 {
+			time.AfterFunc(time.Minute, func() { l.Post(func() { time.Sleep(3 * time.Second) }) })
+		}
+		time.AfterFunc(time.Hour+time.Millisecond, func() { l.Post(func() { <-t.Context().Done() }) })
+		var alive time.Duration
+		stuck := l.Watch(time.Second, 10, func() { alive = time.Since(began) })
+		if took := time.Since(began); !stuck || alive != time.Hour+time.Second || took != alive+10*time.Second {
+			t.Errorf("stuck: %v, after %v; last alive after %v", stuck, took, alive)
+		}
+	})
+}
+
 func TestStopReleasesCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := New()
@@ -55,11 +89,11 @@ func TestASlowTurnHoldsUpTheNext(t *testing.T) {
 		var turns Turns
 		var order []int
 		l := New()
-		first := turns.Take(l, func() {
+		first := turns.Take(l.Queue, func() {
 			time.Sleep(time.Hour)
 			order = append(order, 1)
 		})
-		second := turns.Take(l, func() { order = append(order, 2) })
+		second := turns.Take(l.Queue, func() { order = append(order, 2) })
 		l.Wait()
 		if !slices.Equal(order, []int{1, 2}) || turns.Latest(first) || !turns.Latest(second) {
 			t.Errorf("ran in the order %v; latest: %v, %v", order, turns.Latest(first), turns.Latest(second))
