@@ -41,6 +41,8 @@ type Error struct {
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.
 	Source [16]byte `cbor:"60,keyasint,omitzero" json:"-"`
+	// Subject is the name of the repository or URL that the message is about, if it has one. It stays in this process.
+	Subject string `cbor:"-" json:"-"`
 }
 
 // New returns a problem with a formatted message.

@@ -101,7 +101,7 @@ func (r *resolver) Locate(key source.Key) {
 		found.Repo = loc.Repo // Only a file of the hub has one.
 		found.Commit = loc.Commit
 		found.Path = loc.Path
-		r.loop.Post(func() { r.sendSource(found) })
+		r.loop.Post(func() { r.sendSource(x, found) })
 		return
 	}
 	r.locating[key] = true
@@ -113,12 +113,15 @@ func (r *resolver) Locate(key source.Key) {
 		}
 		r.loop.Post(func() {
 			delete(r.locating, key)
-			r.sendSource(found)
+			r.sendSource(x, found)
 		})
 	})
 }
 
-func (r *resolver) sendSource(s *wire.Source) {
+// sendSource names a want's source to the site. This node does not hear how helpers fare with it, but is asked again if
+// they fail, and then names another caller's.
+func (r *resolver) sendSource(x *want, s *wire.Source) {
+	r.openFiles.wants.setBack(x, x.route.problem)
 	if !s.Valid() { // Its path or link is too long for a message.
 		s = &wire.Source{Key: s.Key}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -35,7 +34,8 @@ func (l *leases) Fetch(lease wire.Lease) {
 	reader := l.wants.reader(lease.Key)
 	if lease.Source != nil {
 		reader = access.Owner{}
-		x = &want{location: helperLocation(lease.Source)} // A helper sends no token, not even its own callers'.
+		// A helper sends no token, not even its own callers'.
+		x = &want{location: helperLocation(lease.Source), route: &route{}}
 	}
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
@@ -58,16 +58,16 @@ func (l *leases) Fetch(lease wire.Lease) {
 			if throttled(ret) {
 				ret.Credential = x.credential
 			}
-			if why := ret.Problem; why != nil && why.Kind == errcode.Corrupt {
-				why.Source = x.source
-			}
 		}
+		late := ctx.Err() != nil || ret.Crawled
 		cancel()
 		l.loop.Post(func() {
-			why := ret.Problem
-			if why != nil && why.Kind == errcode.Denied && source.IsPresigned(x.location.URL, x.token) {
-				l.wants.expire(x, why)
-				ret.Problem = nil // The coordinator would end this node's pull, and it says nothing about the origin.
+			if why := ret.Problem; why != nil {
+				l.counters.counts.FailedLeases++
+				l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
+			}
+			if hasOrigin && !diskFailed(ret) {
+				ret.Problem = l.wants.tried(x, ret.Problem, late)
 			}
 			l.end(sl, lease, ret)
 		})
@@ -82,12 +82,8 @@ func (l *leases) fetched(sl *slot, piece int) {
 func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 	delete(l.running, lease.ID)
 	l.counters.counts.OriginWasted += ret.Wasted
-	if why := ret.Problem; why != nil {
-		l.counters.counts.FailedLeases++
-		l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
-		if why.Kind == errcode.Disk || why.Kind == errcode.NoSpace {
-			l.openFiles.broke(sl, why)
-		}
+	if diskFailed(ret) {
+		l.openFiles.broke(sl, ret.Problem)
 	}
 	if throttled(ret) && lease.Source == nil {
 		l.wants.throttled(ret.Credential, ret.Problem.RetryAfter)
@@ -96,6 +92,10 @@ func (l *leases) end(sl *slot, lease wire.Lease, ret wire.Return) {
 		l.openFiles.Seal(sl.key)
 	}
 	l.loop.core.Returned(ret)
+}
+
+func diskFailed(ret wire.Return) bool {
+	return ret.Problem != nil && (ret.Problem.Kind == errcode.Disk || ret.Problem.Kind == errcode.NoSpace)
 }
 
 func throttled(ret wire.Return) bool {

@@ -36,7 +36,8 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), owner))
 	}
 	p := &pull{
-		node: n, question: n.question(target, token), token: token, listing: listing, release: releaseOf(entries), update: update,
+		node: n, question: n.question(target, token), token: token, listing: listing, update: update,
+		release: releaseOf(n.resolver.origin.Owner(listing.Target(), ""), entries),
 		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
@@ -107,10 +108,12 @@ func (p *pull) await(ctx context.Context) error {
 	return nil
 }
 
-// releaseOf returns a nonzero number that is the same on every node that wants the same files. The coordinator
-// schedules by this number, so a pull of a few shards does not wait for the rest of their repository.
-func releaseOf(entries []source.Entry) uint64 {
+// releaseOf returns a nonzero number that is the same on every node that wants the same files from the same repository
+// or server. The coordinator schedules by this number, so a pull of a few shards does not wait for the rest of their
+// repository. It also backs off by this number, so a broken repository does not delay another that has the same files.
+func releaseOf(owner string, entries []source.Entry) uint64 {
 	sum := fnv.New64a()
+	_, _ = sum.Write([]byte(owner))
 	for _, e := range entries {
 		_, _ = sum.Write(e.Key.Digest[:])
 	}
@@ -189,6 +192,7 @@ func (p *pull) show() error {
 		for i, x := range p.wants {
 			files[i] = p.node.openFiles.progress(x.location.Key)
 			files[i].Received = files[i].Received.Since(x.before)
+			files[i].Waiting = x.explain(files[i].Waiting)
 			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != ""))
 		}
 	})

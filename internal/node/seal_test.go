@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -55,9 +56,9 @@ func TestProvingAFileThatWasChangedFromOutside(t *testing.T) {
 
 func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
 	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan grant, 1)
-	w := newWants(nil, new(counters))
+	w := newWants(&coreLoop{Queue: loop.New().Queue}, new(counters))
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // It was open only for a neighbour.
-	w.byKey[key] = []*want{{granted: granted}}
+	w.byKey[key] = []*want{{route: &route{}, granted: granted}}
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes"))
 	w.Failed(key, errcode.New(errcode.Corrupt, "wrong bytes")) // Each of its leases finds the same full disk.
 	if got := w.counters.counts.FailedFiles; got != 1 || len(granted) != 1 {

@@ -13,7 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 )
 
-// A node fetches with the token of its latest caller, so the caller whose token is spent comes second here.
+// The first caller's requests fail until the spent token has been tried.
 func TestAThrottledTokenHoldsUpNoOtherCaller(t *testing.T) {
 	t.Parallel()
 	for name, spentOn := range map[string]int{"on the same machine": 0, "on another": 1} {

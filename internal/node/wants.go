@@ -55,8 +55,8 @@ type want struct {
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool
-	// spared is set if the file has failed because another want's source served the wrong bytes. This want goes on.
-	spared bool
+	// route is shared with the file's other wants that would make the same requests.
+	route *route
 	// expired is the origin's refusal of a presigned URL that it had accepted. From then on only peers can supply the
 	// file, and stuckSince is when the site began to wait for pieces that none of them can get.
 	expired    *errcode.Error
@@ -99,6 +99,10 @@ func (w *wants) use(key source.Key) (wanted, traded bool) {
 
 func (w *wants) add(x *want) {
 	key := x.location.Key
+	x.route = &route{}
+	if i := slices.IndexFunc(w.byKey[key], x.sameRoute); i >= 0 {
+		x.route = w.byKey[key][i].route
+	}
 	w.byKey[key] = append(w.byKey[key], x)
 	w.tell(key)
 }
@@ -132,29 +136,18 @@ func (w *wants) drop(x *want) {
 		return
 	}
 	w.byKey[key] = slices.DeleteFunc(w.byKey[key], func(other *want) bool { return other == x })
-	switch {
-	case len(w.byKey[key]) == 0:
+	if len(w.byKey[key]) == 0 {
 		w.forget(key)
-	case !x.done:
-		w.tell(key)
+	} else if !x.done {
+		w.retell(key)
 	}
 }
 
-// best returns the want on whose behalf a file is fetched, or nil. Among those with an origin it prefers the one whose
-// token the origin will serve soonest, and then the newest, whose token and link are the least likely to have expired.
-// A spared want outranks those made after it, which may name the bad source again.
-func (w *wants) best(key source.Key) *want {
-	var best *want
-	for _, x := range w.byKey[key] {
-		switch {
-		case best == nil:
-			best = x
-		case !x.hasOrigin() || (best.spared && !x.spared):
-		case !best.hasOrigin() || !w.throttledUntil[x.credential].After(w.throttledUntil[best.credential]):
-			best = x
-		}
+// retell is tell, if anybody still waits for the file.
+func (w *wants) retell(key source.Key) {
+	if x := w.best(key); x != nil && !x.done {
+		w.tell(key)
 	}
-	return best
 }
 
 // throttled notes that the origin has asked a token to pause. Files that another caller on
@@ -168,8 +161,8 @@ func (w *wants) throttled(credential uint64, pause time.Duration) {
 	maps.DeleteFunc(w.throttledUntil, func(_ uint64, until time.Time) bool { return until.Before(now) })
 	w.throttledUntil[credential] = now.Add(pause)
 	for key, old := range before {
-		if best := w.best(key); best != old && !best.done {
-			w.tell(key)
+		if w.best(key) != old {
+			w.retell(key)
 		}
 	}
 }
@@ -178,9 +171,7 @@ func (w *wants) throttled(credential uint64, pause time.Duration) {
 // already, so the want stays, and the site leaves the fetching to callers whose signatures are still good.
 func (w *wants) expire(x *want, why *errcode.Error) {
 	x.expired = why
-	if !x.done && slices.Contains(w.byKey[x.location.Key], x) {
-		w.tell(x.location.Key)
-	}
+	w.retell(x.location.Key)
 }
 
 // giveUp returns an error once a want has an expired URL and the site has been unable to go on for expiredPatience.
@@ -249,19 +240,19 @@ func (w *wants) sealed(record storage.Record, path string, progress status.File)
 	}
 }
 
-// Failed implements core.Host. The core hears that the file is no longer
-// wanted when the callers drop their wants.
+// Failed implements core.Host. The core hears that the file is no longer wanted when the callers drop their wants.
 func (w *wants) Failed(key source.Key, why *errcode.Error) {
 	var waited bool
 	for _, x := range w.byKey[key] {
-		if why.Source != (access.Owner{}) && why.Source != x.source && x.location.HasOrigin() {
-			x.spared = true
-		} else if x.end(grant{problem: why}) {
+		if own := x.share(why); own != nil && x.end(grant{problem: own}) {
 			waited = true
 		}
 	}
 	if waited {
 		w.counters.counts.FailedFiles++
+	}
+	if waited || personal(why) { // The core takes it that every want has ended.
+		w.loop.Post(func() { w.retell(key) })
 	}
 }
 

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+)
+
+// Invariant: a source, a token and an error belong to the caller who brought them. Several callers may want one file,
+// each from a repository or URL of their own and with a token of their own. The node fetches it by whichever of these
+// routes works. The site hears of a failure only when no route is left that might work, and never hears whose it was.
+
+// route is how requests with one token, to one place at the origin, have fared.
+type route struct {
+	// problem is why the last request failed, or nil if it did not.
+	problem *errcode.Error
+	// setBack is when a request last failed, or was too slow.
+	setBack time.Time
+}
+
+func (x *want) sameRoute(other *want) bool {
+	a, b := x.location, other.location
+	return x.token == other.token && a.Confined == b.Confined &&
+		a.Repo == b.Repo && a.Commit == b.Commit && a.Path == b.Path && a.URL == b.URL
+}
+
+// best returns the want on whose behalf a file is fetched, or nil. Of equally good ones it returns the oldest, so a new
+// caller cannot take the place of one whose route works.
+func (w *wants) best(key source.Key) (best *want) {
+	for _, x := range w.byKey[key] {
+		if best == nil || w.compare(x, best) < 0 {
+			best = x
+		}
+	}
+	return best
+}
+
+// compare puts the better of two wants first. Routes that all fail take turns.
+func (w *wants) compare(a, b *want) int {
+	return cmp.Or(
+		trueFirst(!a.done, !b.done),
+		trueFirst(a.hasOrigin(), b.hasOrigin()),
+		cmp.Compare(w.pause(a), w.pause(b)),
+		trueFirst(a.route.problem == nil, b.route.problem == nil),
+		a.route.setBack.Compare(b.route.setBack),
+	)
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// pause returns when the origin will serve a want's token again, or zero if it does now.
+func (w *wants) pause(x *want) int64 {
+	if until, paused := w.throttledUntil[x.credential]; paused && time.Now().Before(until) {
+		return until.UnixNano()
+	}
+	return 0
+}
+
+// tried notes how a lease that took a want's route has ended. It returns the problem that the site should hear, if any.
+func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
+	switch {
+	case why == nil && late:
+		w.setBack(x, x.route.problem)
+		return nil
+	case why == nil:
+		x.route.problem = nil
+		return nil
+	case why.Kind == errcode.Throttled: // The whole site must leave the token alone.
+		return x.anonymise(why)
+	case why.Kind == errcode.Denied && source.IsPresigned(x.location.URL, x.token):
+		w.expire(x, why) // The coordinator would end this node's pull, and it says nothing about the origin.
+		return nil
+	}
+	w.setBack(x, why)
+	next := w.best(x.location.Key)
+	anotherWay := next != nil && !next.done && next.hasOrigin() && next.route.problem == nil
+	if anotherWay && x.source != (access.Owner{}) && why.Kind != errcode.Corrupt {
+		return nil
+	}
+	return x.anonymise(why)
+}
+
+// setBack makes a want's route the last choice among those that are as good.
+func (w *wants) setBack(x *want, problem *errcode.Error) {
+	key := x.location.Key
+	before := w.best(key)
+	*x.route = route{problem: problem, setBack: time.Now()}
+	if w.best(key) != before {
+		w.retell(key)
+	}
+}
+
+// anonymise returns a want's problem as other callers may see it, since the site passes it on to all who wait.
+func (x *want) anonymise(why *errcode.Error) *errcode.Error {
+	told := *why
+	told.Subject = ""
+	if why.Kind == errcode.Corrupt || why.Kind == errcode.Changed {
+		told.Source = x.source
+	}
+	if why.Subject != "" {
+		told.Message = strings.ReplaceAll(why.Message, why.Subject+": ", "")
+	}
+	if why.Subject != "" && x.private && x.location.Origin() != source.HubOrigin { // Its host may name a bucket.
+		told.Message = fmt.Sprintf("a request to a private origin has failed (%s)", why.Kind)
+	}
+	return &told
+}
+
+// personal reports whether a problem is about one caller's token or settings, and not about what the origin serves.
+func personal(why *errcode.Error) bool { return why.Kind == errcode.Denied || why.Local }
+
+// share returns the error with which a file's failure ends a want, or nil if the failure is somebody else's.
+func (x *want) share(why *errcode.Error) *errcode.Error {
+	switch own := x.route.problem; {
+	case why.Source != (access.Owner{}) && why.Source != x.source && x.location.HasOrigin():
+		return nil
+	case own != nil && own.Kind == why.Kind && own.Local == why.Local:
+		return own
+	case personal(why):
+		return nil
+	}
+	return why
+}
+
+// explain gives a caller its own problem in full, if that is the reason for which its file waits.
+func (x *want) explain(waiting string) string {
+	own := x.route.problem
+	if own == nil {
+		return waiting
+	}
+	return strings.Replace(waiting, x.anonymise(own).Message, own.Message, 1)
+}

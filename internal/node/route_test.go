@@ -1,0 +1,156 @@
+package node_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// twoSources is a site whose hub has one file in two repositories, and lets a test answer the requests for it.
+func twoSources(t *testing.T, nodes int, intercept func(w http.ResponseWriter, r *http.Request) (answered bool)) *testSite {
+	files := []hub.File{{Path: "model.bin", Size: 4 * mib, Content: "same"}}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{{Name: model, Files: files}, {Name: "lab/secret", Files: files}}}, 0)
+	back := httputil.NewSingleHostReverseProxy(must(url.Parse(s.hub.URL(siteName))))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.URL.Path, "/resolve/") || !intercept(w, r) {
+			back.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	for range nodes {
+		s.add(func(cfg *node.Config) { cfg.Hub = front.URL })
+	}
+	s.awaitMembers(nodes)
+	return s
+}
+
+// caller is a pull under way, and all that it has been told.
+type caller struct {
+	outcome chan error
+	mu      sync.Mutex
+	told    string
+	updates int
+}
+
+func (n *testNode) call(name, token string) *caller {
+	c := &caller{outcome: make(chan error, 1)}
+	ctx, cancel := context.WithTimeout(n.site.t.Context(), patience)
+	target := must(source.ParseTarget(name))
+	listing, _, err := n.Resolve(ctx, target, token, func(string) {})
+	if err != nil {
+		n.site.t.Fatal(err)
+	}
+	go func() {
+		defer cancel()
+		c.outcome <- n.Fetch(ctx, target, listing, listing.Files, token, func(f status.File) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.told += f.Waiting
+			c.updates++
+		}, func(source.Entry, storage.Record, string) error { return nil })
+	}()
+	return c
+}
+
+// heard reports whether the pull has begun, and has been told some text.
+func (c *caller) heard(text string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.updates > 0 && strings.Contains(c.told, text)
+}
+
+func TestAnotherCallersFailureNeitherEndsNorStallsAPull(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct {
+		repo   string
+		status int
+	}{
+		"a revoked token": {model, http.StatusUnauthorized},
+		"a missing file":  {"lab/secret", http.StatusNotFound},
+		"a long pause":    {"lab/secret", http.StatusServiceUnavailable},
+	} {
+		for order, names := range map[string][]string{"first": {"alice", "bob"}, "second": {"bob", "alice"}} {
+			t.Run(name+" comes "+order, func(t *testing.T) {
+				t.Parallel()
+				var both atomic.Bool
+				s := twoSources(t, 1, func(w http.ResponseWriter, r *http.Request) bool {
+					switch {
+					case !both.Load():
+						w.WriteHeader(http.StatusServiceUnavailable)
+					case strings.HasSuffix(r.Header.Get("Authorization"), "alice"):
+						w.Header().Set("Retry-After", "3000")
+						w.WriteHeader(fault.status)
+					default:
+						return false
+					}
+					return true
+				})
+				callers := map[string]*caller{}
+				for _, who := range names {
+					c := s.nodes[0].call(map[string]string{"alice": fault.repo, "bob": model}[who], who)
+					eventually(t, who+" has begun", func() bool { return c.heard("") })
+					callers[who] = c
+				}
+				both.Store(true)
+				if err := <-callers["bob"].outcome; err != nil || callers["bob"].heard("secret") {
+					t.Errorf("the good pull ended with %v, and was told: %s", err, callers["bob"].told)
+				}
+			})
+		}
+	}
+}
+
+func TestARefusalEndsOnlyTheCallerWhoWasRefused(t *testing.T) {
+	t.Parallel()
+	var recovered atomic.Bool
+	s := twoSources(t, 1, func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, "secret") {
+			w.WriteHeader(http.StatusUnauthorized)
+		} else if !recovered.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			return false
+		}
+		return true
+	})
+	bob := s.nodes[0].call(model, "")
+	eventually(t, "the first pull has begun", func() bool { return bob.heard("") })
+	if err := <-s.nodes[0].call("lab/secret", "alice").outcome; !errcode.Is(err, errcode.Denied) ||
+		!strings.Contains(err.Error(), "lab/secret") {
+		t.Errorf("the refused pull ended with %v", err)
+	}
+	recovered.Store(true)
+	if err := <-bob.outcome; err != nil {
+		t.Errorf("the other pull ended with %v", err)
+	}
+}
+
+func TestOnlyItsOwnCallerIsToldTheNameOfASourceThatFails(t *testing.T) {
+	t.Parallel()
+	s := twoSources(t, 2, func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusNotFound)
+		return true
+	})
+	alice := s.nodes[0].call("lab/secret", "alice")
+	eventually(t, "the first pull says what fails", func() bool { return alice.heard("lab/secret/model.bin: the origin has no") })
+	for _, n := range s.nodes {
+		bob := n.call(model, "")
+		eventually(t, "the other pull says what fails", func() bool { return bob.heard("no such file") })
+		if diagnosis := n.status().Diagnosis; bob.heard("secret") || strings.Contains(diagnosis, "secret") {
+			t.Errorf("another caller's repository shows in a pull, or in the status %q", diagnosis)
+		}
+	}
+}
