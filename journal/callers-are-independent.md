@@ -28,4 +28,8 @@ route is left, with the name taken out, and a refusal ends only the callers who 
 The coordinator backs off by release, and a release was a set of digests. A mirror that answered `Retry-After: 3000` would
 have paused the original too, so a release's number now includes its repository or URL.
 
+At first the node told the coordinator of every change of route. With two routes that both failed, the release then changed
+at each failure, the backoff began afresh each time, and the node asked the hub again within a millisecond. A test that
+passed, but took 62 s, showed it. Now the coordinator hears only of a change to a route that has not failed.
+
 A source that serves wrong bytes still costs its neighbours one repair, since nothing shows the fault until the file is whole.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -121,7 +122,7 @@ func (r *resolver) Locate(key source.Key) {
 // sendSource names a want's source to the site. This node does not hear how helpers fare with it, but is asked again if
 // they fail, and then names another caller's.
 func (r *resolver) sendSource(x *want, s *wire.Source) {
-	r.openFiles.wants.setBack(x, x.route.problem)
+	x.route.setBack = time.Now()
 	if !s.Valid() { // Its path or link is too long for a message.
 		s = &wire.Source{Key: s.Key}
 	}

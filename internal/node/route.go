@@ -19,7 +19,7 @@ import (
 type route struct {
 	// problem is why the last request failed, or nil if it did not.
 	problem *errcode.Error
-	// setBack is when a request last failed, or was too slow.
+	// setBack is when a request last failed or was too slow, plus any pause that the origin asked for.
 	setBack time.Time
 }
 
@@ -73,7 +73,7 @@ func (w *wants) pause(x *want) int64 {
 func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 	switch {
 	case why == nil && late:
-		w.setBack(x, x.route.problem)
+		x.route.setBack = time.Now()
 		return nil
 	case why == nil:
 		x.route.problem = nil
@@ -84,23 +84,18 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 		w.expire(x, why) // The coordinator would end this node's pull, and it says nothing about the origin.
 		return nil
 	}
-	w.setBack(x, why)
-	next := w.best(x.location.Key)
-	anotherWay := next != nil && !next.done && next.hasOrigin() && next.route.problem == nil
-	if anotherWay && x.source != (access.Owner{}) && why.Kind != errcode.Corrupt {
+	*x.route = route{problem: why, setBack: time.Now().Add(why.RetryAfter)}
+	told, next := x.anonymise(why), w.best(x.location.Key)
+	if next == nil || next.done || !next.hasOrigin() || next.route == x.route || x.source == (access.Owner{}) {
+		return told
+	}
+	// While all routes fail, the core keeps the want that it has. Each new one would start its backoff afresh.
+	if next.route.problem == nil && why.Kind != errcode.Corrupt {
+		w.retell(x.location.Key)
 		return nil
 	}
-	return x.anonymise(why)
-}
-
-// setBack makes a want's route the last choice among those that are as good.
-func (w *wants) setBack(x *want, problem *errcode.Error) {
-	key := x.location.Key
-	before := w.best(key)
-	*x.route = route{problem: problem, setBack: time.Now()}
-	if w.best(key) != before {
-		w.retell(key)
-	}
+	told.RetryAfter = 0 // The other routes have not been asked to pause.
+	return told
 }
 
 // anonymise returns a want's problem as other callers may see it, since the site passes it on to all who wait.

@@ -140,7 +140,9 @@ func TestARefusalEndsOnlyTheCallerWhoWasRefused(t *testing.T) {
 
 func TestOnlyItsOwnCallerIsToldTheNameOfASourceThatFails(t *testing.T) {
 	t.Parallel()
+	var requests atomic.Int64
 	s := twoSources(t, 2, func(w http.ResponseWriter, _ *http.Request) bool {
+		requests.Add(1)
 		w.WriteHeader(http.StatusNotFound)
 		return true
 	})
@@ -152,5 +154,8 @@ func TestOnlyItsOwnCallerIsToldTheNameOfASourceThatFails(t *testing.T) {
 		if diagnosis := n.status().Diagnosis; bob.heard("secret") || strings.Contains(diagnosis, "secret") {
 			t.Errorf("another caller's repository shows in a pull, or in the status %q", diagnosis)
 		}
+	}
+	if requests.Load() > 200 {
+		t.Errorf("sources that all fail were asked %d times", requests.Load())
 	}
 }
