@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/hfproxy"
 	"github.com/kettle-swarm/kettle/internal/api/metrics"
@@ -28,34 +30,39 @@ func listenEndpoint(settings config.Settings) (net.Listener, error) {
 	return listener, nil
 }
 
-// endpointService returns the service that answers on the listener.
-func endpointService(listener net.Listener, settings config.Settings, n *node.Node, cfg node.Config) service {
+// endpointService returns the service that answers on the listener, and on the connections that commands get through the
+// control socket.
+func endpointService(listener, handed net.Listener, settings config.Settings, n *node.Node, cfg node.Config) service {
 	return func(ctx context.Context) error {
-		if listener == nil {
-			cfg.Log.Warn("the default endpoint is taken, so hub clients cannot use this node; choose one with --endpoint",
-				"endpoint", config.DefaultEndpoint)
-			return nil
-		}
-		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", localURL(listener.Addr()))
-		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
-			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
-		}
-		server := api.New(listener, settings.EndpointNames...)
 		hub := hfproxy.New(n, hfproxy.Config{Data: cfg.Data, Hub: cfg.Hub, WritesFrom: settings.WritesFrom})
 		defer hub.Close()
-		server.Handle("/", hub)
-		metrics.Mount(server, n)
-		live := ui.Handler(n)
-		server.Handle("GET /{$}", live)
-		server.Handle("GET "+ui.Prefix, live)
-
 		serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 		defer stop()
 		defer context.AfterFunc(ctx, func() {
 			hub.Drain()
 			stop()
 		})()
-		return server.Serve(serving)
+		servers, serving := errgroup.WithContext(serving)
+		forJobs := api.New(handed)
+		forJobs.Handle("/", hub)
+		servers.Go(func() error { return forJobs.Serve(serving) })
+		if listener == nil {
+			cfg.Log.Warn("the default endpoint is taken, so hub clients cannot use this node; choose one with --endpoint",
+				"endpoint", config.DefaultEndpoint)
+			return servers.Wait()
+		}
+		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", localURL(listener.Addr()))
+		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
+			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)
+		}
+		server := api.New(listener, settings.EndpointNames...)
+		server.Handle("/", hub)
+		metrics.Mount(server, n)
+		live := ui.Handler(n)
+		server.Handle("GET /{$}", live)
+		server.Handle("GET "+ui.Prefix, live)
+		servers.Go(func() error { return server.Serve(serving) })
+		return servers.Wait()
 	}
 }
 

@@ -73,7 +73,7 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 	ctx, stop := context.WithCancel(ctx)
 	stopped := make(chan error)
 	go watchdog(n, watchPeriod, settings.Data)
-	go func() { stopped <- runNode(ctx, n, socket) }()
+	go func() { stopped <- runNode(ctx, controlled{Node: n}, socket) }()
 	err = use()
 	stop()
 	if nodeErr := <-stopped; err != nil && nodeErr != nil && !errors.Is(nodeErr, local.ErrYielded) {

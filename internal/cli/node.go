@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -52,7 +54,7 @@ func daemonConfig(s config.Settings, addresses config.Addresses, log *slog.Logge
 type service func(ctx context.Context) error
 
 // runNode runs a node, its socket and other services until ctx ends or one fails.
-func runNode(ctx context.Context, n *node.Node, socket *local.Socket, services ...service) error {
+func runNode(ctx context.Context, n controlled, socket *local.Socket, services ...service) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// The services stop before the node. Their callers then see a node that went away and reconnect, instead of getting
 	// errors from one that is stopping.
@@ -64,14 +66,17 @@ func runNode(ctx context.Context, n *node.Node, socket *local.Socket, services .
 		for _, serve := range services {
 			callers.Go(func() error { return serve(ctx) })
 		}
-		callers.Go(func() error { return socket.Serve(ctx, controlled{n}) })
+		callers.Go(func() error { return socket.Serve(ctx, n) })
 		return callers.Wait()
 	})
 	return group.Wait()
 }
 
 // controlled is a node as the control socket sees it.
-type controlled struct{ *node.Node }
+type controlled struct {
+	*node.Node
+	endpoint *api.Handed // nil in an embedded node
+}
 
 // The socket's server finds these interfaces by type assertion, so without these lines a missing method would still
 // compile.
@@ -87,6 +92,10 @@ var (
 )
 
 func (controlled) Congestion() string { return transport.Congestion() }
+
+func (n controlled) ServeEndpoint(ctx context.Context, conn net.Conn) error {
+	return n.endpoint.Hand(ctx, conn)
+}
 
 func (n controlled) Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 	update func(status.File), sealed func(local.Sealed, string) error,

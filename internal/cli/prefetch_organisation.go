@@ -24,7 +24,7 @@ var errStalled = errors.New("no machine has made progress for a long time; it wi
 func (p *prefetcher) followOrganisation(ctx context.Context, org *prefetch.Organisation) error {
 	var hub string
 	err := p.withDaemon(ctx, func(daemon local.Client) (err error) {
-		hub, err = daemon.Hub(ctx)
+		hub, err = daemon.HubFor(ctx, "/api/"+org.Kind+"?author="+org.Owner)
 		return err
 	})
 	if err != nil {

@@ -1,18 +1,26 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/job"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
+
+// restartPatience is how long a job's request waits for a daemon that is away.
+const restartPatience = time.Minute
 
 // commandStatus is an exit code that kettle passes on without a message of its own.
 type commandStatus int
@@ -28,10 +36,11 @@ func newRunCommand() *cobra.Command {
 being evicted until it ends, however it ends.
 
 KETTLE_PATH is the first target's read-only folder, and KETTLE_PATH_1,
-KETTLE_PATH_2 and so on are each one's. HF_HUB_CACHE is a temporary cache of
-symbolic links, so from_pretrained("ORG/NAME") finds the same files, online or
-offline. It also shows the other repositories in your own cache. A repository
-that is in neither is downloaded into it, and deleted when the command ends.
+KETTLE_PATH_2 and so on are each one's. HF_ENDPOINT and HF_HUB_CACHE are the
+command's own, so from_pretrained("ORG/NAME") gets the revision that is held,
+online or offline, and never waits for the hub. The cache also shows the other
+repositories in your own. One that is in neither is downloaded into it, and
+deleted when the command ends.
 
 Signals are passed on, and the exit code is the command's. If the command is
 never started, the code is one of those of "kettle pull", 126 if it cannot be
@@ -81,7 +90,11 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		}
 		holds = append(holds, held)
 	}
-	variables, cleanUp, err := job.Prepare(holds)
+	hubs, err := jobHubs(ctx, cmd)
+	if err != nil {
+		return err
+	}
+	variables, cleanUp, err := job.Prepare(holds, hubs)
 	if err != nil {
 		return err
 	}
@@ -99,6 +112,29 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		return cannotRun(cmd, err)
 	}
 	return commandStatus(status)
+}
+
+// jobHubs says where a job's requests go if they are not for what it holds.
+func jobHubs(ctx context.Context, cmd *cobra.Command) (job.Hubs, error) {
+	settings, err := config.LoadForClient(cmd.Flags(), func(error) {}) // The pulls have warned already.
+	if _, inSite := settings.InSite(); err != nil || !inSite {
+		return job.Hubs{Own: settings.Hub, Setting: settings.Hub}, err
+	}
+	hubs := job.Hubs{Setting: settings.Hub}
+	hubs.Daemon = func(ctx context.Context) (conn net.Conn, err error) {
+		ctx, cancel := context.WithTimeout(ctx, restartPatience)
+		defer cancel()
+		err = withNode(ctx, settings, func(string) {}, func(daemon local.Client) (err error) {
+			conn, err = daemon.DialEndpoint(ctx)
+			return err
+		})
+		return conn, err
+	}
+	err = withNode(ctx, settings, func(string) {}, func(daemon local.Client) (err error) {
+		hubs.Own, err = daemon.Hub(ctx)
+		return err
+	})
+	return hubs, err
 }
 
 func cannotRun(cmd *cobra.Command, err error) error {

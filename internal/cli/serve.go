@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -126,7 +127,9 @@ func (d *daemon) serve(ctx context.Context) error {
 	notifySystemd("READY=1")
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
 	go watchdog(n, watchPeriod, cfg.Data)
-	err = runNode(ctx, n, socket, endpointService(listener, settings, n, cfg), metricsService(metrics, n), d.follow(n))
+	handed := api.NewHanded()
+	err = runNode(ctx, controlled{n, handed}, socket,
+		endpointService(listener, handed, settings, n, cfg), metricsService(metrics, n), d.follow(n))
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,9 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 // lookups, so the origin checks each credential itself, even if the site has the files already.
 func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
+	if err := n.CheckURL(ctx, target.URL); err != nil {
+		return listing, false, err
+	}
 	q := n.question(target, token)
 	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
 	switch {

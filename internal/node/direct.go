@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -30,6 +32,21 @@ func (n *Node) ResolveFile(ctx context.Context, target source.Target, path, toke
 	}
 	listing, err = n.resolver.origin.Hub.LookupFile(ctx, target, path, token)
 	return n.applyAnswer(ctx, n.question(target, token), token, listing, false, err)
+}
+
+// ErrOwnName is the answer to a request that would ask the hub about one of the fleet's own namespaces.
+var ErrOwnName = errcode.New(errcode.Invalid, "this name is in one of the fleet's own namespaces, which the hub is never "+
+	"asked about; download it as NAMESPACE/NAME, and change it with `kettle publish`")
+
+// CheckURL returns ErrOwnName for a URL that would ask the hub about one of the fleet's own namespaces. Every request
+// whose URL a caller chooses must pass it, whatever its form. Names of repositories go through [Node.OwnsName].
+func (n *Node) CheckURL(ctx context.Context, address string) error {
+	for _, owner := range source.HubOwners(address, n.Hub()) {
+		if own, err := n.OwnsName(ctx, owner+"/name", func(string) {}); own || err != nil {
+			return cmp.Or[error](err, ErrOwnName)
+		}
+	}
+	return nil
 }
 
 // Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.

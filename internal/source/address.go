@@ -93,6 +93,31 @@ func (a Address) OnHub(hub string) Address {
 	return found
 }
 
+// HubOwners returns the organisations that a URL of the hub may be about, or none if the URL is elsewhere. In a part of
+// the hub's API that is not about repositories, that may be any segment but the last.
+func HubOwners(address, hub string) (owners []string) {
+	address, _ = NormalizeURL(address) // A malformed address is not the hub's.
+	parts, _ := hubPath(address, hub)
+	if u, err := url.Parse(address); err == nil && len(parts) > 0 {
+		owners = u.Query()["author"]
+	}
+	// Some servers unescape a path before they split it, and skip the empty segments.
+	parts = strings.Split(path.Clean("/" + strings.ReplaceAll(strings.Join(parts, "/"), `\`, "/"))[1:], "/")
+	skip := func(words ...string) bool {
+		found := len(parts) > 1 && slices.Contains(words, strings.ToLower(parts[0]))
+		if found {
+			parts = parts[1:]
+		}
+		return found
+	}
+	api := !skip("v2") && skip("api")
+	skip("resolve-cache")
+	if ofRepo := skip(modelKind, "buckets") || skip(repoKinds...) || !api; ofRepo {
+		parts = parts[:min(2, len(parts))]
+	}
+	return append(owners, parts[:len(parts)-1]...)
+}
+
 // hubPath returns the unescaped segments that follow the hub's address in a normalised URL, or none if the URL is
 // elsewhere. The scheme does not count, since the request will go to the hub's own address in any case.
 func hubPath(address, hub string) (parts []string, public bool) {

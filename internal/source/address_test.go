@@ -96,3 +96,19 @@ func FuzzParseAddress(f *testing.F) {
 		}
 	})
 }
+
+func TestHubOwnersAreOnlyThoseThatAURLCanBeAbout(t *testing.T) {
+	for address, want := range map[string]string{
+		"http://hub/base/org/team/raw/main/team/file":     "org",
+		"http://hub/base/api/datasets/org/team/refs":      "org",
+		"http://hub/base//v2/./team%2Fname/manifests/new": "team",
+		"http://hub/base/api/users/team/likes":            "users team",
+		"http://hub/base/api/whoami-v2":                   "",
+		"https://hf.co/spaces/team/name/raw/main/app.py":  "team",
+		"http://elsewhere/team/name":                      "",
+	} {
+		if got := strings.Join(HubOwners(address, "http://hub/base"), " "); got != want {
+			t.Errorf("%s: got %q, want %q", address, got, want)
+		}
+	}
+}

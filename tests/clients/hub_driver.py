@@ -2,12 +2,14 @@
 
 hub_driver.py snapshot REPO CACHE   the folder of a snapshot
 hub_driver.py calls CACHE           what each of many calls returns or raises, as JSON
+hub_driver.py held REPO             what code that names no revision finds, one line each
 """
 
 import hashlib
 import json
 import pathlib
 import sys
+import tempfile
 
 import huggingface_hub as hub
 
@@ -87,6 +89,19 @@ def calls(cache):
     return named
 
 
+def held(repo):
+    """Prints config.json as each way of loading finds it, and what the client says of the repository."""
+    found = [hub.hf_hub_download(repo, "config.json"), hub.snapshot_download(repo) + "/config.json"]
+    if not hub.constants.HF_HUB_OFFLINE:
+        with tempfile.TemporaryDirectory() as own:
+            print(pathlib.Path(hub.snapshot_download(repo, local_dir=own), "config.json").read_text())
+        print(hub.HfFileSystem().read_text(repo + "/config.json"))
+        print(len(hub.model_info(repo).siblings), [file.path for file in hub.list_repo_tree(repo)])
+        print([hub.file_exists(repo, path) for path in ("config.json", "none")])
+        print(outcome(lambda: hub.hf_hub_download(repo, "none")).endswith("EntryNotFoundError"))
+    print(*(pathlib.Path(path).read_text() for path in found))
+
+
 def outcome(call):
     try:
         return repr(call())
@@ -97,5 +112,7 @@ def outcome(call):
 
 if sys.argv[1] == "snapshot":
     print(hub.snapshot_download(sys.argv[2], cache_dir=sys.argv[3]))
+elif sys.argv[1] == "held":
+    held(sys.argv[2])
 else:
     print(json.dumps({name: outcome(call) for name, call in calls(sys.argv[2]).items()}))

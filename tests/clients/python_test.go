@@ -3,6 +3,7 @@ package clients
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,6 +28,51 @@ func hubPython(t *testing.T) driver {
 
 func TestPythonSeesTheSameHub(t *testing.T) {
 	compare(t, hubPython(t), map[string]string{"list_repo_files, gated, no token": "raises GatedRepoError"})
+}
+
+// underRun starts the Python driver as a job that holds some targets.
+func underRun(c *cluster.Cluster, user cluster.User, targets string, args ...string) func() cluster.Result {
+	script, err := filepath.Abs("hub_driver.py")
+	c.Must(err)
+	run := slices.Concat([]string{"run", "--data", c.Nodes[0].Data}, strings.Fields(targets),
+		[]string{"--", os.Getenv("HUB_PYTHON"), "-B", script}, args)
+	return user.With("HF_HUB_DISABLE_PROGRESS_BARS=1").Start("kettle", run...)
+}
+
+func TestPythonSeesTheSameHubUnderRun(t *testing.T) {
+	direct := hubPython(t)
+	drive := func(c *cluster.Cluster, endpoint string, args ...string) func() cluster.Result {
+		if len(c.Nodes) == 0 {
+			return direct(c, endpoint, args...)
+		}
+		return underRun(c, c.Me(), model.Name+" --exclude "+shard, args...)
+	}
+	compare(t, drive, map[string]string{"list_repo_files, gated, no token": "raises GatedRepoError"})
+}
+
+func TestPythonGetsThePublishedTagThatRunHolds(t *testing.T) {
+	hubPython(t)
+	c := cluster.New(t, 0, hub.Repo{Name: "team/policy", Files: []hub.File{{Path: "config.json", Size: 9}}})
+	c.Me().Serve("--namespace", "team")
+	n := c.Me().Serve("--namespace", "team")
+	c.Settle()
+	for _, tag := range []string{"one", "two"} {
+		dir := t.TempDir()
+		c.Must(os.WriteFile(filepath.Join(dir, "config.json"), []byte(tag), 0o644))
+		n.Run(0, "kettle", "publish", "--data", n.Data, dir, "team/policy@"+tag)
+	}
+	const online = "one\none\n1 ['config.json']\n[True, False]\nTrue\none one"
+	for range 2 { // The hub is up, and then down.
+		for variable, want := range map[string]string{
+			"A=b": online, "HF_ENDPOINT=" + n.URL: online, "HF_ENDPOINT=" + c.Hub.URL(cluster.Site): online,
+			"HTTP_PROXY=http://127.0.0.1:1": online, "HF_HUB_OFFLINE=1": "one one",
+		} {
+			if r := underRun(c, c.Me().With(variable), "team/policy@one", "held", "team/policy")(); r.Stdout != want {
+				t.Errorf("with %s: %+v", variable, r)
+			}
+		}
+		c.Inject(hub.Fault{Kind: hub.Outage})
+	}
 }
 
 func TestPythonOutlastsARestart(t *testing.T) {

@@ -57,12 +57,7 @@ type lastCommit struct {
 // serveAPI answers the three API calls with which clients start a download: revision, tree and paths-info. They are
 // answered from the listing, so that many clients cost the hub no more requests than one.
 func (x *exchange) serveAPI(p place) error {
-	revision := source.DefaultRevision
-	if p.verb == "tree" {
-		revision = p.rest[0]
-	} else if p.verb != "" { // Some clients leave the slashes of refs/pr/1 as they are.
-		revision = strings.Join(p.rest, "/")
-	}
+	revision, _ := p.revision()
 	if x.unlistable.has(p.repo) && x.tryRelay(p) {
 		return nil
 	}
@@ -73,9 +68,15 @@ func (x *exchange) serveAPI(p place) error {
 		return nil
 	case err != nil:
 		return err
-	case p.verb == "tree":
+	}
+	return x.serveListing(p, listing)
+}
+
+func (x *exchange) serveListing(p place, listing source.Listing) error {
+	switch p.verb {
+	case "tree":
 		return x.serveTree(p, listing)
-	case p.verb == "paths-info":
+	case "paths-info":
 		return x.servePaths(p, listing)
 	default:
 		x.serveInfo(p, listing)
@@ -102,7 +103,7 @@ func (x *exchange) hubMaySayMore(p place, lookupErr error) bool {
 // it has not, the response is marked, and the caller goes on with what the listing has.
 func (x *exchange) relayForDetail(p place) bool {
 	// Memory is used only when the hub is failing, or has refused a release that is pinned.
-	if !x.usedMemory() && x.tryRelay(p) {
+	if !x.held && !x.usedMemory() && x.tryRelay(p) {
 		return true
 	}
 	x.set(incompleteHeader, "true")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -28,6 +29,8 @@ type exchange struct {
 	begun bool
 	// asked is the target by which the hub was asked for the listing that the response rests on.
 	asked source.Target
+	// held is set if the listing is one that a job holds. Such a response never waits for the hub.
+	held bool
 	// stopping is the mirror's signal to stop waiting, for the requests that clients repeat. It is nil for the others.
 	stopping <-chan struct{}
 	// sentAway is set once the client has been told to come back after a restart.
@@ -127,6 +130,8 @@ func (x *exchange) fail(err error) {
 	r, ok := errors.AsType[refusal](err)
 	if errors.Is(err, errStopping) {
 		r = x.sendAway()
+	} else if errors.Is(err, node.ErrOwnName) {
+		r = refusal{status: http.StatusForbidden, message: err.Error()}
 	} else if !ok {
 		r = refuse(errcode.From(err), x.token() == "")
 	}

@@ -35,6 +35,7 @@ type Mirror struct {
 	node       *node.Node
 	hub        *url.URL
 	transport  *http.Transport
+	check      func(ctx context.Context, address string) error // is asked before a request is relayed
 	writesFrom []netip.Prefix
 	ledger     *Ledger
 	timing     timing
@@ -68,7 +69,7 @@ var usualTiming = timing{
 func New(n *node.Node, cfg Config) *Mirror {
 	hub, _ := url.Parse(strings.TrimRight(cfg.Hub, "/")) // The node has checked it.
 	m := &Mirror{
-		node: n, hub: hub, transport: newTransport(), writesFrom: cfg.WritesFrom,
+		node: n, hub: hub, transport: newTransport(), check: n.CheckURL, writesFrom: cfg.WritesFrom,
 		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
 		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory),
 	}
@@ -98,22 +99,18 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // route serves a request from the swarm if it can, and otherwise relays it.
 func (x *exchange) route(parts []string) error {
 	p := parsePlace(parts)
-	reads := x.r.Method == http.MethodGet || x.r.Method == http.MethodHead
 	switch {
-	case p.api && p.verb == "paths-info" && x.r.Method == http.MethodPost:
+	case p.asksListing(x.r.Method):
 		return x.serveAPI(p)
 	case p.api && p.verb == "xet-read-token":
 		return errNoXet
-	case !reads || slices.Contains(parts, "xet-write-token"):
+	case !reads(x.r.Method) || slices.Contains(parts, "xet-write-token"):
 		return x.relayWrite(p)
 	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
 		return x.serveWebseed(parts[1], parts[2:])
-	case p.api && p.repo != "" && (p.verb == "" || len(p.rest) > 0 && (p.verb == "revision" || p.verb == "tree")):
-		return x.serveAPI(p)
 	case p.api && p.verb == "refs" && len(p.rest) == 0 && strings.HasPrefix(x.r.UserAgent(), "llama-cpp"):
 		return x.serveRefs(p)
-	// HEAD of raw is for asking whether a file exists. The body of its GET would be the LFS pointer.
-	case !p.api && len(p.rest) > 1 && (p.verb == "resolve" || p.verb == "raw" && x.r.Method == http.MethodHead):
+	case p.asksFile(x.r.Method):
 		return x.serveFile(p)
 	case len(parts) == 5 && parts[0] == "v2" && parts[3] == "blobs":
 		return x.serveBlob(parts[1]+"/"+parts[2], parts[4])

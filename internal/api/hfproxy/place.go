@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 
@@ -57,6 +58,38 @@ func parsePlace(parts []string) place {
 		p.rest = parts[length+1:]
 	}
 	return p
+}
+
+func reads(method string) bool { return method == http.MethodGet || method == http.MethodHead }
+
+// asksListing reports whether a request is one of the three API calls that a listing answers.
+func (p place) asksListing(method string) bool {
+	if p.verb == "paths-info" {
+		return p.api && method == http.MethodPost
+	}
+	return p.api && p.repo != "" && reads(method) &&
+		(p.verb == "" || len(p.rest) > 0 && (p.verb == "revision" || p.verb == "tree"))
+}
+
+// asksFile reports whether a request is for a file. HEAD of raw is for asking whether one exists. The body of its GET
+// would be the LFS pointer.
+func (p place) asksFile(method string) bool {
+	return !p.api && len(p.rest) > 1 && (p.verb == "resolve" && reads(method) || p.verb == "raw" && method == http.MethodHead)
+}
+
+// revision returns the revision that a request for a listing or a file names, and the path that follows it. Some clients
+// leave the slashes of refs/pr/1 as they are.
+func (p place) revision() (revision string, path []string) {
+	length := 1
+	switch {
+	case p.verb == "":
+		return source.DefaultRevision, nil
+	case p.api && p.verb != "tree":
+		length = len(p.rest)
+	case !p.api && p.rest[0] == "refs" && len(p.rest) > 3:
+		length = 3
+	}
+	return strings.Join(p.rest[:length], "/"), p.rest[length:]
 }
 
 // isRepoKind reports whether a word is "datasets" or another kind that starts a repository's name.

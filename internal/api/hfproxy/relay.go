@@ -30,11 +30,6 @@ var (
 		status:  http.StatusBadGateway,
 		message: "only the hub can answer this, and the node cannot reach it; check the daemon's network and HTTPS_PROXY",
 	}
-	errOwnName = refusal{
-		status: http.StatusForbidden,
-		message: "this name is in one of the fleet's own namespaces, which the hub is never asked about; " +
-			"it can only be downloaded here, and is changed with `kettle publish`",
-	}
 	errDots = refusal{status: http.StatusBadRequest, message: `Kettle relays no path that has ".." in it`}
 
 	// errHubFailing is an answer of the hub that says only that it cannot answer now.
@@ -63,10 +58,8 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 	if slices.Contains(strings.FieldsFunc(x.r.URL.Path, isSeparator), "..") {
 		return errDots
 	}
-	if own, err := x.node.OwnsName(x.r.Context(), p.repo, func(string) {}); err != nil {
+	if err := x.check(x.r.Context(), x.hub.String()+x.r.URL.RequestURI()); err != nil {
 		return err
-	} else if own {
-		return errOwnName
 	}
 	listsFiles := p.api && (p.verb == "tree" || p.verb == "paths-info")
 	if listsFiles {

@@ -20,10 +20,8 @@ func (x *exchange) serveFile(p place) error {
 		return errStopping
 	}
 	x.stopping = x.traffic.stopping
-	revision, path := p.rest[0], strings.Join(p.rest[1:], "/")
-	if revision == "refs" && len(p.rest) > 3 { // Some clients leave the slashes of refs/pr/1 as they are.
-		revision, path = strings.Join(p.rest[:3], "/"), strings.Join(p.rest[3:], "/")
-	}
+	revision, rest := p.revision()
+	path := strings.Join(rest, "/")
 	target, err := parseTarget(p.repo, revision)
 	if err != nil {
 		return err

@@ -2,10 +2,13 @@ package hfproxy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -46,6 +49,9 @@ func (x *exchange) relayWrite(p place) error {
 			return errBatchDownload
 		}
 	}
+	if err := x.checkNamesInBody(); err != nil {
+		return err
+	}
 	// The client's next request may come as soon as it has the answer, so the listings must be gone by then.
 	err := x.relay(p, func(resp *http.Response) error {
 		if resp.StatusCode < http.StatusBadRequest || resp.StatusCode >= http.StatusInternalServerError {
@@ -59,9 +65,26 @@ func (x *exchange) relayWrite(p place) error {
 	return err
 }
 
+// checkNamesInBody checks the repositories that a request creates, moves or deletes, which its path does not name.
+func (x *exchange) checkNamesInBody() error {
+	if !strings.HasPrefix(x.r.URL.Path, "/api/repos/") {
+		return nil
+	}
+	var named struct{ Organization, Name, FromRepo, ToRepo string }
+	body, err := x.readBody()
+	_ = json.Unmarshal(body, &named) // The hub says what is wrong with it.
+	for _, repo := range []string{path.Join(named.Organization, named.Name), named.FromRepo, named.ToRepo} {
+		err = cmp.Or(err, x.check(x.r.Context(), x.hub.JoinPath(repo).String()))
+	}
+	return err
+}
+
 // mayWrite reports whether the caller is on this machine, or on a network that the operator has allowed. From anywhere
 // else a token that can write would cross the network in the clear.
 func (x *exchange) mayWrite() bool {
+	if _, local := x.r.Context().Value(http.LocalAddrContextKey).(*net.UnixAddr); local {
+		return true
+	}
 	caller, err := netip.ParseAddrPort(x.r.RemoteAddr)
 	ip := caller.Addr().Unmap().WithZone("")
 	allows := func(network netip.Prefix) bool { return network.Contains(ip) }

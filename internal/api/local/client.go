@@ -193,10 +193,10 @@ func (c *call) tell(r request, file *os.File) {
 	}
 }
 
-// next returns the next reply, with a file if the reply is Sealed, or Held for a job.
+// next returns the next reply, with a file if the reply is Sealed, Endpoint, or Held for a job.
 func (c *call) next() (r reply, file *os.File, err error) {
 	file, err = c.receive(&r)
-	if (r.Sealed != nil || r.Held != nil) && file != nil {
+	if (r.Sealed != nil || r.Held != nil || r.Endpoint) && file != nil {
 		return r, file, nil
 	}
 	closeIfAny(file)

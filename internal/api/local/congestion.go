@@ -9,12 +9,7 @@ type Linker interface {
 
 // Congestion returns the congestion control that the node gets for its links to other sites.
 func (c Client) Congestion(ctx context.Context) (string, error) {
-	call, err := c.start(ctx, request{Congestion: true})
-	if err != nil {
-		return "", err
-	}
-	defer call.hangUp()
-	r, _, err := call.next()
+	r, err := c.ask(ctx, request{Congestion: true})
 	return r.Congestion, err
 }
 

@@ -10,6 +10,7 @@
 //
 //	status                → status
 //	hub                   → hub
+//	endpoint              → endpoint
 //	add, then each file   → id
 //	publish, then each file → waiting…, stored
 //	    then keep         → waiting…, publication
@@ -53,6 +54,8 @@ type request struct {
 	Status       bool               `json:"status,omitempty"`
 	Hub          bool               `json:"hub,omitempty"`
 	Congestion   bool               `json:"congestion,omitempty"`
+	Query        string             `json:"query,omitempty"` // comes with Hub: what the caller means to ask the hub
+	Endpoint     bool               `json:"endpoint,omitempty"`
 	Yield        bool               `json:"yield,omitempty"`
 	Resolve      *resolveRequest    `json:"resolve,omitempty"`
 	Want         []int              `json:"want,omitempty"`     // indexes into the listing
@@ -90,6 +93,7 @@ type reply struct {
 	Status      *status.Node      `json:"status,omitempty"`
 	Hub         string            `json:"hub,omitempty"`
 	Congestion  string            `json:"congestion,omitempty"`
+	Endpoint    bool              `json:"endpoint,omitempty"` // comes with a descriptor
 	Report      *inventory.Report `json:"report,omitempty"`
 	Waiting     string            `json:"waiting,omitempty"`
 	Resolved    *Resolved         `json:"resolved,omitempty"`

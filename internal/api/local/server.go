@@ -154,9 +154,11 @@ func (x *exchange) answer(ctx context.Context) error {
 	case r.Fleet != nil:
 		return x.askFleet(ctx, *r.Fleet)
 	case r.Hub:
-		return x.hub()
+		return x.hub(ctx, r.Query)
 	case r.Congestion:
 		return x.congestion()
+	case r.Endpoint:
+		return x.endpoint(ctx)
 	case r.Status:
 		return x.status(ctx)
 	case r.Yield && x.embedded:

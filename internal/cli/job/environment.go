@@ -3,6 +3,7 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/api/hfproxy"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -21,9 +23,9 @@ var legacyCaches = []string{"HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE", "DIFF
 
 // Prepare returns the variables by which a command finds the holds. The caller must call cleanUp after the command.
 //
-// Hub clients get a cache of the job's own. Links in the user's cache would break when the hold ends, and at once
-// on the other machines that share the user's home.
-func Prepare(holds []pull.Held) (variables []string, cleanUp func(), err error) {
+// Hub clients get an endpoint and a cache of the job's own, which agree on what each name means. Links in the user's
+// cache would break when the hold ends, and at once on the other machines that share the user's home.
+func Prepare(holds []pull.Held, hubs Hubs) (variables []string, cleanUp func(), err error) {
 	variables = []string{"KETTLE_PATH=" + holds[0].Folder}
 	for i, held := range holds {
 		variables = append(variables, fmt.Sprintf("KETTLE_PATH_%d=%s", i+1, held.Folder))
@@ -36,15 +38,30 @@ func Prepare(holds []pull.Held) (variables []string, cleanUp func(), err error) 
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot make the job's cache in TMPDIR: %w", vfs.Problem(err))
 	}
-	cleanUp = func() { _ = os.RemoveAll(cache) }
+	var releases []hfproxy.Release
 	for _, held := range repos {
-		if err := addSnapshot(cache, held); err != nil {
-			cleanUp()
-			return nil, nil, err
+		release := hfproxy.Release{
+			Listing: held.Listing, Revisions: revisions(held, repos), Folder: held.Folder, Files: held.Files, Token: held.Token,
 		}
+		releases = append(releases, release)
+		err = cmp.Or(err, addSnapshot(cache, release))
+	}
+	var address string
+	var stop func()
+	if err == nil {
+		address, stop, err = serve(releases, hubs)
+	}
+	if err != nil {
+		_ = os.RemoveAll(cache)
+		return nil, nil, err
+	}
+	cleanUp = func() {
+		stop()
+		_ = os.RemoveAll(cache)
 	}
 	addUsersRepos(cache)
 	variables = append(variables, "HF_HUB_CACHE="+cache)
+	variables = append(variables, endpointVariables(address, hubs)...)
 	for _, name := range legacyCaches {
 		if os.Getenv(name) != "" {
 			variables = append(variables, name+"="+cache)
@@ -53,8 +70,23 @@ func Prepare(holds []pull.Held) (variables []string, cleanUp func(), err error) 
 	return variables, cleanUp, nil
 }
 
-func addSnapshot(cache string, held pull.Held) error {
-	snapshot, err := hfcache.NewSnapshot(cache, held.Target.Repo, held.Listing.Commit)
+// revisions returns the names, besides its commit, by which the job finds a release. Code that loads a repository by
+// name alone asks for the default branch. That is the target that was given without a revision, or else the first.
+func revisions(held pull.Held, all []pull.Held) []string {
+	all = slices.DeleteFunc(slices.Clone(all), func(h pull.Held) bool { return !strings.EqualFold(h.Target.Repo, held.Target.Repo) })
+	names, defaults := []string{held.Target.Revision}, []string{source.DefaultRevision, "HEAD"}
+	if published := held.Listing.Published; published != nil {
+		names, defaults = append(names, published.Tag), append(defaults, source.LatestTag)
+	}
+	chosen := max(0, slices.IndexFunc(all, func(h pull.Held) bool { return slices.Contains(defaults, h.Target.Revision) }))
+	if all[chosen].Target == held.Target {
+		names = append(names, defaults...)
+	}
+	return names
+}
+
+func addSnapshot(cache string, held hfproxy.Release) error {
+	snapshot, err := hfcache.NewSnapshot(cache, held.Listing.Repo, held.Listing.Commit)
 	if err != nil {
 		return err
 	}
@@ -70,7 +102,10 @@ func addSnapshot(cache string, held pull.Held) error {
 			return err
 		}
 	}
-	return snapshot.WriteRef(held.Target.Revision)
+	for _, revision := range held.Revisions {
+		err = cmp.Or(err, snapshot.WriteRef(revision))
+	}
+	return err
 }
 
 // addUsersRepos links to the repositories that the command would have found in the user's own caches.

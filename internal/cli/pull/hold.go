@@ -17,6 +17,8 @@ type Held struct {
 	Listing source.Listing
 	// Files are those of the listing that the folder has.
 	Files []source.Entry
+	// Token is the one with which the listing was looked up.
+	Token string
 }
 
 // Held describes the hold once Run has succeeded.
@@ -41,6 +43,6 @@ func (p *Pull) hold(remote *local.Pull) error {
 		p.record(s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
 		return nil
 	})
-	p.held = Held{held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files}
+	p.held = Held{held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, p.request.Token}
 	return err
 }

@@ -1,0 +1,156 @@
+package hfproxy
+
+import (
+	"context"
+	"crypto/subtle"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Release is a commit that a job holds.
+type Release struct {
+	Listing source.Listing
+	// Revisions are the names by which the job finds it, besides its commit.
+	Revisions []string
+	// Folder has Files, which may be only some of the listing's.
+	Folder string
+	Files  []source.Entry
+	// Token is the one that the hub accepted, if the listing is private.
+	Token string
+}
+
+// Job is the endpoint of one job. Invariant: a name that the job holds means the held commit, whatever the hub or a later
+// tag says. The listing and the folder answer for it, so neither the hub nor the daemon is waited for. Every other
+// request is relayed, uploads included.
+type Job struct {
+	releases []Release
+	// own relays to where the releases came from, and other to where the job's user has sent everything else. Neither
+	// has a node.
+	own, other *Mirror
+}
+
+// NewJob returns the endpoint of a job that holds some releases of a hub. If daemon is set, it connects to an endpoint
+// that stands for that hub. The user's own endpoint may be empty.
+func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Conn, error), users string) (*Job, error) {
+	own, err := newRelay(hub)
+	if err != nil {
+		return nil, err
+	}
+	j := &Job{releases: releases, own: own, other: own}
+	if users != "" && strings.TrimRight(users, "/") != own.hub.String() {
+		j.other, err = newRelay(users)
+	}
+	if daemon != nil {
+		own.hub = &url.URL{Scheme: "http", Host: "localhost"}
+		own.transport.Proxy = nil
+		own.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return daemon(ctx) }
+	}
+	return j, err
+}
+
+func newRelay(address string) (*Mirror, error) {
+	hub, err := url.Parse(strings.TrimRight(address, "/"))
+	if err != nil || hub.Host == "" {
+		return nil, errcode.New(errcode.Invalid, "the hub %q (from --hub or HF_ENDPOINT) is not a URL", address)
+	}
+	unchecked := func(context.Context, string) error { return nil } // A daemon checks for itself.
+	return &Mirror{hub: hub, transport: newTransport(), check: unchecked}, nil
+}
+
+// ServeHTTP implements http.Handler.
+func (j *Job) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	r.Header.Del("Referer") // It names this address, which a daemon would take for that of a web page.
+	x := &exchange{Mirror: j.other, w: w, r: r}
+	if err := j.route(x, parsePlace(segments(r.URL))); err != nil {
+		x.fail(err)
+	}
+}
+
+func (j *Job) route(x *exchange, p place) error {
+	pinnable := p.asksListing(x.r.Method) || p.asksFile(http.MethodHead) && reads(x.r.Method)
+	var pinned *Release
+	for i, held := range j.releases {
+		if !strings.EqualFold(held.Listing.Repo, p.repo) {
+			continue
+		}
+		if pinnable || held.Listing.Published != nil {
+			x.Mirror = j.own
+		}
+		if pinnable && held.isCalled(p) {
+			pinned = &j.releases[i]
+			if answered, err := x.serveHeld(p, held); answered {
+				return err
+			}
+		}
+	}
+	if pinned != nil {
+		x.r = x.r.Clone(x.r.Context())
+		x.r.URL.RawPath = pinned.pathOf(p)
+		x.r.URL.Path, _ = url.PathUnescape(x.r.URL.RawPath) // It has just been escaped.
+	}
+	if reads(x.r.Method) {
+		return x.relay(p)
+	}
+	return x.relay(p, func(resp *http.Response) error { return x.renameHub(p, resp) })
+}
+
+func (held Release) isCalled(p place) bool {
+	revision, _ := p.revision()
+	return revision == held.Listing.Commit || slices.Contains(held.Revisions, revision)
+}
+
+// pathOf returns the path of a request, with the held commit for its revision.
+func (held Release) pathOf(p place) string {
+	repo, verb := strings.Split(p.repo, "/"), p.verb
+	if p.api {
+		repo = apiPath(p.repo)
+	}
+	if verb == "" {
+		verb = "revision"
+	}
+	_, path := p.revision()
+	return escape(repo, []string{verb, held.Listing.Commit}, path)
+}
+
+// serveHeld answers a request from a release, if it can. Every user of the machine can reach the job's port, so a private
+// release answers only to the token that got it.
+func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
+	if held.Listing.Private && subtle.ConstantTimeCompare([]byte(x.token()), []byte(held.Token)) != 1 {
+		return false, nil
+	}
+	if p.api {
+		x.held = true
+		return true, x.serveListing(p, held.Listing)
+	}
+	_, rest := p.revision()
+	path := strings.Join(rest, "/")
+	named := func(e source.Entry) bool { return e.Path == path }
+	i := slices.IndexFunc(held.Listing.Files, named)
+	switch {
+	case i < 0:
+		return true, x.absent(held.Listing.Commit, path)
+	case x.r.Method == http.MethodHead:
+		return true, x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).run()
+	case p.verb == "raw" || !slices.ContainsFunc(held.Files, named):
+		return false, nil
+	}
+	file, err := os.Open(filepath.Join(held.Folder, path))
+	if err != nil {
+		return true, errcode.New(errcode.Disk, "cannot read a held file: %v", err)
+	}
+	defer func() { _ = file.Close() }()
+	x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).describe()
+	x.set("ETag", etagOf(held.Listing.Files[i]))
+	x.set("Content-Type", "application/octet-stream")
+	http.ServeContent(x.w, x.r, "", time.Time{}, file)
+	return true, nil
+}
