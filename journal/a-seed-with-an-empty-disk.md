@@ -54,13 +54,13 @@ it is reachable for 137 ms before them, and nothing forces a design to miss that
 
 | Design | Break the bound | Cost |
 |---|---:|---|
-| As it is: a member probes a missing seed when it reports, every 250 ms | 23 | |
+| As it was: a member probes a missing seed when it reports, every 250 ms | 23 | |
 | A seed waits 7 s before it starts a site | 0 | Every first boot waits as long, which fails `TestAFirstBootDoesNotWaitForSeedsThatAreNotStarted` |
 | A member ticks every 100 ms while a seed is missing, as a coordinator does | 0 | More wakeups and probes while a seed is off |
 
-Both changes were only tried, and are not committed. What no design can pass is the whole family. A lone node must start within some time *W*. If
+The last is kept, for the 16 members that probe. The second was only tried. What no design can pass is the whole family. A lone node must start within some time *W*. If
 all members are mute from before the boot until after *W*, the seed cannot tell its case from that node's, and starts too.
 
 The schedule's number alone does not guard this. A fault's victims are drawn from the same stream as the network's jitter, so any
 change to the number of messages draws others. Since sockets were [modelled](the-real-range.md), 7030 mutes other machines, and passes for that reason.
-`TestAMemberFindsAWipedSeedWithinAReportInterval` names its victims, but leaves 260 ms where the schedule left 137.
+So `TestAMemberFindsAWipedSeedWithinATick` names its victims, and leaves the schedule's 137 ms where it once left 260.

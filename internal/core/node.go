@@ -67,7 +67,7 @@ type Config struct {
 	InventoryPage int
 }
 
-// busyTick is the time between ticks while the node is coordinating, looking for a coordinator or trading pieces.
+// busyTick is the time between ticks while the node coordinates, looks for a coordinator or a seed, or trades pieces.
 const busyTick = 100 * time.Millisecond
 
 // Node is the state machine of one node. It must be used by one goroutine.
@@ -164,7 +164,7 @@ func (n *Node) tick() {
 }
 
 func (n *Node) busy() bool {
-	return n.coordinator != nil || n.election.Seeking() || n.swarm.Busy()
+	return n.coordinator != nil || n.election.Seeking() || n.election.Probing() || n.swarm.Busy()
 }
 
 // Receive takes a message from any link.

@@ -87,14 +87,14 @@ func TestSeedsThatOnceFoundedASecondSite(t *testing.T) {
 }
 
 // The only seed returns with an empty disk while the coordinator and all members but one are mute, and then that one is
-// muted too. It must have reached the seed within one report interval, at whatever moment of it the seed starts.
-func TestAMemberFindsAWipedSeedWithinAReportInterval(t *testing.T) {
+// muted too, 137 ms later, as in amnesia schedule 7030. It must have reached the seed by then, whenever the seed starts.
+func TestAMemberFindsAWipedSeedWithinATick(t *testing.T) {
 	for i := range scaled(50) {
 		back := 5.8 + float64(i)*0.005
 		st := story{
 			nodes: 5, pulls: map[int]float64{0: back, 1: 3, 2: 3, 3: 3, 4: 3},
 			faults: []sim.Fault{
-				fault(sim.Wipe, 2, back, 0), fault(sim.Mute, 5.6, 15, 1, 2, 4), fault(sim.Mute, back+0.26, 12, 3),
+				fault(sim.Wipe, 2, back, 0), fault(sim.Mute, 5.6, 15, 1, 2, 4), fault(sim.Mute, back+0.137, 12, 3),
 			},
 		}
 		if r := sim.Run(st.scenario(0), nil); r.Err != nil || r.WorstRatio > 1.3 {

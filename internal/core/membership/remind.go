@@ -20,10 +20,19 @@ func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	return missing
 }
 
+// Probing reports whether this node is one of the members that look for a missing seed. It must then be ticked often,
+// because a seed that returns with an empty disk may be in reach only for a moment before it starts a second site.
+func (e *Election) Probing() bool { return len(e.session.heartbeat.Missing) > 0 && e.probesSeeds() }
+
+func (e *Election) probesSeeds() bool {
+	ahead, listed := e.memory.line.place(e.cfg.Self)
+	return listed && ahead < seedProbers && e.roster == nil
+}
+
 // probeSeeds has a member probe the seeds that its coordinator is missing, or all seeds while heartbeats are late.
 func (e *Election) probeSeeds(now time.Time) {
 	e.probes.expire(now)
-	if ahead, listed := e.memory.line.place(e.cfg.Self); !listed || ahead >= seedProbers || e.roster != nil {
+	if !e.probesSeeds() {
 		return
 	}
 	// Waiting until the coordinator counts as silent would take longer than a seed's discoveryWait.
