@@ -14,8 +14,5 @@ set -eu
 model=${1:?give a model, then the command}
 shift
 
-# The program takes the held files, and does not ask the hub about them.
-export HF_HUB_OFFLINE=1
-
 # Each task holds the model on its own machine. The tasks on one machine share one copy.
 exec srun --kill-on-bad-exit=1 kettle run "$model" --timeout 30m -- "$@"

@@ -116,7 +116,7 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 
 // jobHubs says where a job's requests go if they are not for what it holds.
 func jobHubs(ctx context.Context, cmd *cobra.Command) (job.Hubs, error) {
-	settings, err := config.LoadForClient(cmd.Flags(), func(error) {}) // The pulls have warned already.
+	settings, err := config.LoadForClient(cmd.Flags(), func(error) {}) // The pulls have warned.
 	if _, inSite := settings.InSite(); err != nil || !inSite {
 		return job.Hubs{Own: settings.Hub, Setting: settings.Hub}, err
 	}

@@ -117,11 +117,12 @@ func TestARefusalEndsOnlyTheCallerWhoWasRefused(t *testing.T) {
 	t.Parallel()
 	var recovered atomic.Bool
 	s := twoSources(t, 1, func(w http.ResponseWriter, r *http.Request) bool {
-		if strings.Contains(r.URL.Path, "secret") {
+		switch {
+		case strings.Contains(r.URL.Path, "secret"):
 			w.WriteHeader(http.StatusUnauthorized)
-		} else if !recovered.Load() {
+		case !recovered.Load():
 			w.WriteHeader(http.StatusServiceUnavailable)
-		} else {
+		default:
 			return false
 		}
 		return true

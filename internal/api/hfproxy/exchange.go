@@ -128,11 +128,12 @@ func (x *exchange) fail(err error) {
 		panic(http.ErrAbortHandler) // which is how a handler cuts its connection
 	}
 	r, ok := errors.AsType[refusal](err)
-	if errors.Is(err, errStopping) {
+	switch {
+	case errors.Is(err, errStopping):
 		r = x.sendAway()
-	} else if errors.Is(err, node.ErrOwnName) {
+	case errors.Is(err, node.ErrOwnName):
 		r = refusal{status: http.StatusForbidden, message: err.Error()}
-	} else if !ok {
+	case !ok:
 		r = refuse(errcode.From(err), x.token() == "")
 	}
 	if r.code != "" {
