@@ -30,8 +30,8 @@ func listenEndpoint(settings config.Settings) (net.Listener, error) {
 	return listener, nil
 }
 
-// endpointService returns the service that answers on the listener, and on the connections that commands get through the
-// control socket.
+// endpointService returns the service that answers on the listener, and on the connections that commands get through
+// the control socket.
 func endpointService(listener, handed net.Listener, settings config.Settings, n *node.Node, cfg node.Config) service {
 	return func(ctx context.Context) error {
 		hub := hfproxy.New(n, hfproxy.Config{Data: cfg.Data, Hub: cfg.Hub, WritesFrom: settings.WritesFrom})

@@ -24,7 +24,8 @@ type watched interface {
 }
 
 // watchdog ends the process if a node's loop stops, so that it is restarted. It first writes every goroutine's stack to
-// the log and to the data folder. Either may be blocked, so neither waits for the other, and the exit waits for neither.
+// the log and to the data folder. Either may be blocked, so neither waits for the other, and the exit waits for
+// neither.
 func watchdog(n watched, period time.Duration, data string) {
 	if !n.Watch(period, watchPatience, func() { notifySystemd("WATCHDOG=1") }) {
 		return

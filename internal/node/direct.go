@@ -35,8 +35,8 @@ func (n *Node) ResolveFile(ctx context.Context, target source.Target, path, toke
 }
 
 // ErrOwnName is the answer to a request that would ask the hub about one of the fleet's own namespaces.
-var ErrOwnName = errcode.New(errcode.Invalid, "this name is in one of the fleet's own namespaces, which the hub is never "+
-	"asked about; download it as NAMESPACE/NAME, and change it with `kettle publish`")
+var ErrOwnName = errcode.New(errcode.Invalid, "this name is in one of the fleet's own namespaces, "+
+	"which the hub is never asked about; download it as NAMESPACE/NAME, and change it with `kettle publish`")
 
 // CheckURL returns ErrOwnName for a URL that would ask the hub about one of the fleet's own namespaces. Every request
 // whose URL a caller chooses must pass it, whatever its form. Names of repositories go through [Node.OwnsName].

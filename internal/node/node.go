@@ -128,8 +128,8 @@ type Node struct {
 	proofReplies proofReplies
 }
 
-// coreLoop is what the parts that run on the loop know of it: its queue, which cannot make them wait, and the core. Open
-// sets core last, because the core is built from those parts.
+// coreLoop is what the parts that run on the loop know of it: its queue, which cannot make them wait, and the core.
+// Open sets core last, because the core is built from those parts.
 type coreLoop struct {
 	*loop.Queue
 	core *core.Node

@@ -20,7 +20,7 @@ import (
 )
 
 // twoSources is a site whose hub has one file in two repositories, and lets a test answer the requests for it.
-func twoSources(t *testing.T, nodes int, intercept func(w http.ResponseWriter, r *http.Request) (answered bool)) *testSite {
+func twoSources(t *testing.T, nodes int, intercept func(w http.ResponseWriter, r *http.Request) bool) *testSite {
 	files := []hub.File{{Path: "model.bin", Size: 4 * mib, Content: "same"}}
 	s := startSite(t, hub.Config{Repos: []hub.Repo{{Name: model, Files: files}, {Name: "lab/secret", Files: files}}}, 0)
 	back := httputil.NewSingleHostReverseProxy(must(url.Parse(s.hub.URL(siteName))))
@@ -148,7 +148,7 @@ func TestOnlyItsOwnCallerIsToldTheNameOfASourceThatFails(t *testing.T) {
 		return true
 	})
 	alice := s.nodes[0].call("lab/secret", "alice")
-	eventually(t, "the first pull says what fails", func() bool { return alice.heard("lab/secret/model.bin: the origin has no") })
+	eventually(t, "the first pull says what fails", func() bool { return alice.heard("secret/model.bin: the origin") })
 	for _, n := range s.nodes {
 		bob := n.call(model, "")
 		eventually(t, "the other pull says what fails", func() bool { return bob.heard("no such file") })

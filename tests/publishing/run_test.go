@@ -24,7 +24,8 @@ type job struct {
 func (f *fleet) run(u cluster.User, n *cluster.Node, args ...string) job {
 	f.Helper()
 	command := u.With("TMPDIR="+u.Home).Command("kettle", slices.Concat(
-		[]string{"run", "--quiet", "--data", n.Data}, args, []string{"--", "sh", "-c", "echo $HF_ENDPOINT $HF_HUB_CACHE; cat"})...)
+		[]string{"run", "--quiet", "--data", n.Data}, args,
+		[]string{"--", "sh", "-c", "echo $HF_ENDPOINT $HF_HUB_CACHE; cat"})...)
 	input, err := command.StdinPipe()
 	f.Must(err)
 	output, err := command.StdoutPipe()
@@ -88,7 +89,8 @@ func TestAJobGetsTheTagThatRunHoldsWithNoHubAndNoDaemon(t *testing.T) {
 	whole.gets("GET /api/models/team/policy/tree/main?recursive=true&expand=true", "", "", 200, "shards/model.safetensors")
 	both.gets("GET /team/policy/resolve/main/config.json", "", "", 200, "two")
 	both.gets("GET /team/policy/resolve/1/config.json", "", "", 200, "one")
-	if first, second := wordIn(whole.cached("team/policy")), wordIn(both.cached("team/policy")); first != "one" || second != "two" {
+	first, second := wordIn(whole.cached("team/policy")), wordIn(both.cached("team/policy"))
+	if first != "one" || second != "two" {
 		t.Errorf("offline, the jobs find %q and %q", first, second)
 	}
 }
@@ -130,7 +132,9 @@ func TestNoWayInTakesANamespaceToTheHub(t *testing.T) {
 	endpoint.gets("POST /api/repos/create", "", `{"organization":"team","name":"policy"}`, 403, says)
 	endpoint.gets("POST /api/repos/move", "", `{"fromRepo":"org/model","toRepo":"team/policy"}`, 403, says)
 
-	for _, path := range []string{"/team/policy", "/team/policy/raw/main/config.json", "/v2/team/policy/manifests/latest"} {
+	for _, path := range []string{
+		"/team/policy", "/team/policy/raw/main/config.json", "/v2/team/policy/manifests/latest",
+	} {
 		f.refused(invalid, n, "pull --to out "+f.Hub.URL(cluster.Site)+path, says)
 	}
 	f.refused(invalid, n, "prefetch team/ --all --follow", says)

@@ -28,9 +28,9 @@ type Release struct {
 	Token string
 }
 
-// Job is the endpoint of one job. Invariant: a name that the job holds means the held commit, whatever the hub or a later
-// tag says. The listing and the folder answer for it, so neither the hub nor the daemon is waited for. Every other
-// request is relayed, uploads included.
+// Job is the endpoint of one job. Invariant: a name that the job holds means the held commit, whatever the hub or a
+// later tag says. The listing and the folder answer for it, so neither the hub nor the daemon is waited for. Every
+// other request is relayed, uploads included.
 type Job struct {
 	releases []Release
 	// own relays to where the releases came from, and other to where the job's user has sent everything else. Neither
@@ -40,7 +40,8 @@ type Job struct {
 
 // NewJob returns the endpoint of a job that holds some releases of a hub. If daemon is set, it connects to an endpoint
 // that stands for that hub. The user's own endpoint may be empty.
-func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Conn, error), users string) (*Job, error) {
+func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Conn, error), users string,
+) (*Job, error) {
 	own, err := newRelay(hub)
 	if err != nil {
 		return nil, err
@@ -121,8 +122,8 @@ func (held Release) pathOf(p place) string {
 	return escape(repo, []string{verb, held.Listing.Commit}, path)
 }
 
-// serveHeld answers a request from a release, if it can. Every user of the machine can reach the job's port, so a private
-// release answers only to the token that got it.
+// serveHeld answers a request from a release, if it can. Every user of the machine can reach the job's port, so a
+// private release answers only to the token that got it.
 func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	if held.Listing.Private && subtle.ConstantTimeCompare([]byte(x.token()), []byte(held.Token)) != 1 {
 		return false, nil

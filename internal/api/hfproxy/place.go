@@ -74,11 +74,12 @@ func (p place) asksListing(method string) bool {
 // asksFile reports whether a request is for a file. HEAD of raw is for asking whether one exists. The body of its GET
 // would be the LFS pointer.
 func (p place) asksFile(method string) bool {
-	return !p.api && len(p.rest) > 1 && (p.verb == "resolve" && reads(method) || p.verb == "raw" && method == http.MethodHead)
+	return !p.api && len(p.rest) > 1 &&
+		(p.verb == "resolve" && reads(method) || p.verb == "raw" && method == http.MethodHead)
 }
 
-// revision returns the revision that a request for a listing or a file names, and the path that follows it. Some clients
-// leave the slashes of refs/pr/1 as they are.
+// revision returns the revision that a request for a listing or a file names, and the path that follows it. Some
+// clients leave the slashes of refs/pr/1 as they are.
 func (p place) revision() (revision string, path []string) {
 	length := 1
 	switch {

@@ -40,7 +40,8 @@ func serve(releases []hfproxy.Release, hubs Hubs) (address string, stop func(), 
 func endpointVariables(address string, hubs Hubs) []string {
 	// A kettle command in the job must not take the job's endpoint for its hub.
 	variables := []string{"HF_ENDPOINT=" + address, "KETTLE_HUB=" + hubs.Setting}
-	// Python sends even loopback requests to a proxy, unless it is told not to. Programs differ in which spelling they read.
+	// Python sends even loopback requests to a proxy, unless it is told not to. Programs differ in which spelling they
+	// read.
 	for name, other := range map[string]string{"no_proxy": "NO_PROXY", "NO_PROXY": "no_proxy"} {
 		if list := cmp.Or(os.Getenv(name), os.Getenv(other)); list != "*" {
 			variables = append(variables, name+"="+strings.TrimPrefix(list+",127.0.0.1", ","))

@@ -73,7 +73,9 @@ func Prepare(holds []pull.Held, hubs Hubs) (variables []string, cleanUp func(), 
 // revisions returns the names, besides its commit, by which the job finds a release. Code that loads a repository by
 // name alone asks for the default branch. That is the target that was given without a revision, or else the first.
 func revisions(held pull.Held, all []pull.Held) []string {
-	all = slices.DeleteFunc(slices.Clone(all), func(h pull.Held) bool { return !strings.EqualFold(h.Target.Repo, held.Target.Repo) })
+	all = slices.DeleteFunc(slices.Clone(all), func(h pull.Held) bool {
+		return !strings.EqualFold(h.Target.Repo, held.Target.Repo)
+	})
 	names, defaults := []string{held.Target.Revision}, []string{source.DefaultRevision, "HEAD"}
 	if published := held.Listing.Published; published != nil {
 		names, defaults = append(names, published.Tag), append(defaults, source.LatestTag)

@@ -133,10 +133,11 @@ func (l *Loop) CallWithin(ctx context.Context, event func()) error {
 	}
 }
 
-// Watch checks on the loop every period, and calls alive each time that it has run an event. It returns true if the loop
-// fails patience checks in a row, and false once it has been stopped.
+// Watch checks on the loop every period, and calls alive each time that it has run an event. It returns true if the
+// loop fails patience checks in a row, and false once it has been stopped.
 //
-// It counts checks and not time. A pause of the whole process, as under SIGSTOP, is then one check however long it lasts.
+// It counts checks and not time. A pause of the whole process, as under SIGSTOP, is then one check however long it
+// lasts.
 func (l *Loop) Watch(period time.Duration, patience int, alive func()) (stuck bool) {
 	var ran atomic.Bool
 	for missed := 0; missed < patience; {
