@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -32,6 +33,7 @@ func openNames(n *Node) (*names.Service, error) {
 		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Namespaces: cfg.Namespaces,
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
+		BootstrapExpect: cfg.BootstrapExpect,
 	}, namesHost{n})
 }
 
@@ -52,11 +54,11 @@ func (n *Node) OwnsName(ctx context.Context, repo string, waiting func(reason st
 			return false, ctx.Err()
 		case <-time.After(progressPause):
 		}
-		var reason string
-		if err := n.loop.Call(func() { reason = n.core.WhyNoCoordinator() }); err != nil {
+		var view core.View
+		if err := n.loop.Call(func() { view = n.core.View() }); err != nil {
 			return false, err
 		}
-		if reason != said {
+		if reason := cmp.Or(append(slices.Clip(view.Warnings), view.Isolated)...); reason != said {
 			said = reason
 			waiting(reason)
 		}

@@ -273,6 +273,18 @@ func TestANewMachineNeverAsksTheHub(t *testing.T) {
 	f.expect(f.NewSite().Me().Serve("--site", "new", "--remote", remote("here", f.here)), "team/policy", "one")
 }
 
+func TestAWipedSeedAsksTheHubNothingUntilItsSiteHasFormed(t *testing.T) {
+	f := start(t, 2, 0, "--bootstrap-expect", "2")
+	seed, other := f.here[0], f.here[1]
+	f.publish(other, "one", "team/policy@v1")
+	other.Kill()
+	f.wipe(seed)
+	seed.Boot()
+	f.refused(unavailable, seed, "pull team/policy --timeout 5s", "--bootstrap-expect")
+	other.Boot()
+	f.expect(seed, "team/policy", "one")
+}
+
 func TestAPullWithoutADaemonKeepsANamespaceFromTheHub(t *testing.T) {
 	f := start(t, 1, 0)
 	f.Me().With("KETTLE_NAMESPACE=team", "HF_ENDPOINT="+f.Hub.URL(cluster.Site)).

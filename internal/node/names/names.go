@@ -48,6 +48,8 @@ type Config struct {
 	Remotes func() map[string][]wire.Addr
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
+	// BootstrapExpect is the fewest nodes with which the site may start.
+	BootstrapExpect int
 	// Grace is how long a release may lack a keeper before another is found.
 	Grace time.Duration
 	Log   *slog.Logger

@@ -297,7 +297,7 @@ func (r *registrar) countHeads() {
 }
 
 // gather brings the table up to date. Members tell the registrar their news at once, so it waits only for those that it
-// has never tried. Other sites are asked anew.
+// has never tried, or never heard while this node is learning the namespaces. Other sites are asked anew.
 func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.NameReply) {
 	everyone := r.inUse()
 	members, sites := r.enlist(everyone)
@@ -305,7 +305,9 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 		sites = nil
 	}
 	r.pollers.Lock()
-	untried := slices.DeleteFunc(slices.Clone(members), func(p *poller) bool { return p.tried && !ask.Spread })
+	untried := slices.DeleteFunc(slices.Clone(members), func(p *poller) bool {
+		return p.tried && !ask.Spread && (p.err == nil || r.informed())
+	})
 	r.pollers.Unlock()
 	r.await(ctx, slices.Concat(untried, sites), ask.Spread)
 	if !everyone && r.inUse() { // The sample has shown that there is more to learn.
