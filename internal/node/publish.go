@@ -80,10 +80,6 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	waiting("the node is storing and hashing the files")
 	var listing source.Listing
 	var id manifest.Hash
-	unchanged, err := n.watchOriginals(files)
-	if err != nil {
-		return names.Outcome{}, err
-	}
 	for _, f := range files {
 		record, release, err := n.storeReserved(ctx, f)
 		if err != nil {
@@ -93,10 +89,11 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
 		id = record.ID
 	}
-	if err := cmp.Or(unchanged(ctx, listing.Files), confirm()); err != nil {
+	if err := cmp.Or(n.checkOriginals(ctx, files, listing.Files), confirm()); err != nil {
 		return names.Outcome{}, err
 	}
 	if folder {
+		var err error
 		if id, err = listing.ReleaseID(); err != nil {
 			return names.Outcome{}, errcode.New(errcode.Invalid, "%v", err)
 		}
@@ -107,31 +104,16 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
 }
 
-// watchOriginals returns a function that fails unless the files, as they are by then, are what was stored of them. It
-// compares the bytes wherever the times leave a doubt: a new hard link moves the change time too, and a write that
-// closely follows another may not.
-func (n *Node) watchOriginals(files []Addition) (func(context.Context, []source.Entry) error, error) {
-	const clockTick = 2 * time.Second // of the coarsest common filesystem
-	settled := time.Now().Add(-clockTick)
-	before := make([]vfs.Info, len(files))
-	for i, f := range files {
-		var err error
-		if before[i], err = vfs.Describe(f.File); err != nil {
-			return nil, vfs.Problem(err)
+// checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write
+// through a mapping need not move a file's times.
+func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
+	for i, e := range stored {
+		now, _ := vfs.Describe(files[i].File) // One that cannot be read differs.
+		if now.Size != e.Key.Size || !vfs.SameBytes(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size) {
+			return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", e.Path)
 		}
 	}
-	return func(ctx context.Context, stored []source.Entry) error {
-		for i, e := range stored {
-			now, err := vfs.Describe(files[i].File)
-			if err == nil && now == before[i] && now.Touched.Before(settled) {
-				continue
-			}
-			if now.Size != e.Key.Size || !vfs.SameBytes(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size) {
-				return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", e.Path)
-			}
-		}
-		return nil
-	}, nil
+	return nil
 }
 
 // checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files

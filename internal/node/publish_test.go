@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -23,23 +25,25 @@ func TestAWriteToAStoredOriginalIsNoticedAndANewLinkIsNot(t *testing.T) {
 	defer func() { succeed(store.Close()) }()
 	path := filepath.Join(t.TempDir(), "weights")
 	succeed(os.WriteFile(path, []byte("old"), 0o600))
-	file, err := os.Open(path)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	succeed(err)
 	defer func() { succeed(file.Close()) }()
-	info, err := file.Stat()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	succeed(err)
+	defer func() { succeed(unix.Munmap(mapping)) }()
+	copy(mapping, "old") // Later writes to a page that is dirty move no time.
 
-	unchanged, err := (&Node{openFiles: &openFiles{store: store}}).watchOriginals([]Addition{{File: file}})
-	succeed(err)
 	records, err := store.CopyFile(t.Context(), file)
 	succeed(err)
-	stored := []source.Entry{{Key: records[0].Key}}
+	unchanged := func() error {
+		n := &Node{openFiles: &openFiles{store: store}}
+		return n.checkOriginals(t.Context(), []Addition{{File: file}}, []source.Entry{{Key: records[0].Key}})
+	}
 	succeed(os.Link(path, path+".link"))
-	succeed(unchanged(t.Context(), stored))
+	succeed(unchanged())
 
-	succeed(os.WriteFile(path, []byte("new"), 0o600))
-	succeed(os.Chtimes(path, info.ModTime(), info.ModTime()))
-	if err := unchanged(t.Context(), stored); !errcode.Is(err, errcode.Changed) {
+	copy(mapping, "new")
+	if err := unchanged(); !errcode.Is(err, errcode.Changed) {
 		t.Errorf("got %v", err)
 	}
 }
