@@ -24,12 +24,12 @@ func (s *Store) Exposed(key source.Key) bool {
 	return err != nil || info.Links > len(s.namesOf(key, info))
 }
 
-// Isolate is Seal for a kept file that is sealed already. If the data is exposed, a reflink or a copy first takes its
-// place. A crash leaves one or the other.
+// Isolate is Seal for a kept file that is sealed already. If the data is exposed, or is still open for writing through
+// a link that has been deleted, a reflink or a copy first takes its place. A crash leaves one or the other.
 func (f *File) Isolate(ctx context.Context) (Record, error) {
 	s := f.store
 	err := f.change(ctx, func(ctx context.Context) error {
-		if !f.frozen || !s.Exposed(f.key) {
+		if !f.frozen || !s.Exposed(f.key) && !f.data.HasWriter() {
 			return nil
 		}
 		temp := s.tempPath()

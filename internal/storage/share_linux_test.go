@@ -56,3 +56,28 @@ func TestWithoutACLsOnlyTheOwnerLinksPrivateFiles(t *testing.T) {
 		t.Errorf("the owner's link: %v, %v", info, err)
 	}
 }
+
+func TestAHandleOnADeletedDeliveryCannotReachAKeptFile(t *testing.T) {
+	dir := t.TempDir()
+	store := openStore(t, vfs.OS{}, dir)
+	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
+	check(t, err)
+	delivery := filepath.Join(dir, "delivery")
+	check(t, share(t, store, small.key, Recipient{UID: os.Geteuid()}, delivery))
+	check(t, os.Chmod(delivery, 0o600))
+	handle, err := os.OpenFile(delivery, os.O_WRONLY, 0)
+	check(t, err)
+	defer handle.Close()
+	check(t, errors.Join(handle.Chmod(0o444), os.Remove(delivery)))
+
+	file, err := store.Open(t.Context(), small.key)
+	check(t, err)
+	defer file.Close()
+	_, err = file.Isolate(t.Context())
+	check(t, err)
+	_, err = handle.WriteString("saved over")
+	check(t, err)
+	if kept, _ := os.ReadFile(file.Path()); !bytes.Equal(kept, small.data) {
+		t.Error("the write reached the kept file")
+	}
+}

@@ -78,6 +78,8 @@ type File interface {
 	// Unlike a timestamp, that covers a write in the midst of our own. It must not
 	// overlap other calls.
 	Settle() (undisturbed bool)
+	// HasWriter reports whether any process is known to have the file open or mapped for writing.
+	HasWriter() bool
 }
 
 // SectorSize is the unit that a disk writes whole or not at all.

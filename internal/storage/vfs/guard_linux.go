@@ -72,8 +72,7 @@ func (s *sentry) drain() {
 	}
 }
 
-// Settle asks the sentry about writers that have left, and finds those that
-// remain by trying for a read lease, which the kernel refuses while there are any.
+// Settle asks the sentry about writers that have left, and the kernel about those that remain.
 // A truncation by name is neither, but leaves a hole where the file grew back.
 func (f osFile) Settle() (undisturbed bool) {
 	reader, err := os.Open(procPath(f.File))
@@ -85,9 +84,14 @@ func (f osFile) Settle() (undisturbed bool) {
 	if unix.Dup3(int(reader.Fd()), int(f.Fd()), unix.O_CLOEXEC) != nil {
 		return false
 	}
-	_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	return !f.HasWriter() && !intruded && !f.holed()
+}
+
+// HasWriter tries for a read lease, which the kernel refuses while there is a writer.
+func (f osFile) HasWriter() bool {
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
-	return !intruded && !errors.Is(err, unix.EAGAIN) && !f.holed()
+	return errors.Is(err, unix.EAGAIN)
 }
 
 func (f osFile) holed() bool {

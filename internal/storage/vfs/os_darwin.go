@@ -22,6 +22,8 @@ func guard(*os.File) (intruded func() bool) { return nil }
 
 func (osFile) Settle() (undisturbed bool) { return false }
 
+func (osFile) HasWriter() bool { return false }
+
 func (osFile) StartSync() {}
 
 func (osFile) Evict() {}

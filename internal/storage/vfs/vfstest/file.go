@@ -145,6 +145,8 @@ func (f *file) Settle() (undisturbed bool) {
 	return f.inode.writers == f.rank
 }
 
+func (f *file) HasWriter() bool { return false }
+
 func (f *file) Stat() (vfs.Info, error) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
