@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -74,6 +75,26 @@ func TestRootFollowsNoLinkOutOfAUsersFolder(t *testing.T) {
 		written := root.Run(0, "find", ".", "-mindepth", "1", "-not", "-path", "./.local*").Stdout
 		if r.Code == 0 || written != "" {
 			t.Errorf("with a link at %s, the pull exited with %d, and wrote %q", link, r.Code, written)
+		}
+	}
+}
+
+func TestAPipeInTheCacheHangsNoPull(t *testing.T) {
+	m := newMachine(t, daemonUID, public)
+	const repo = "cache/models--org--public"
+	for _, uid := range []int{0, aliceUID} {
+		for _, pipe := range []string{repo, repo + "/blobs", repo + "/refs/main", repo + "/refs/other"} {
+			alice := m.User(aliceUID)
+			alice.Run(0, "mkdir", "-p", filepath.Dir(pipe))
+			alice.Run(0, "mkfifo", pipe)
+			pull := m.User(uid).Command("kettle", "pull", "--data", m.node.Data, public.Name, "--prune",
+				"--cache-dir", alice.Home+"/cache")
+			m.Must(pull.Start())
+			patience := time.AfterFunc(20*time.Second, func() { _ = pull.Process.Kill() })
+			err := pull.Wait()
+			if replaced := pipe == repo+"/refs/main"; !patience.Stop() || (err == nil) != replaced {
+				t.Fatalf("with a pipe at %s, the pull of user %d ended with %v", pipe, uid, err)
+			}
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (s Snapshot) WriteRef(revision string) error {
 
 func (s Snapshot) writeFile(name string, content []byte) error {
 	return s.put(name, func(repo *os.Root) bool {
-		old, err := repo.ReadFile(name)
+		old, err := fs.ReadFile(vfs.PlainFS{Root: repo}, name)
 		return err == nil && bytes.Equal(old, content)
 	}, func(repo *os.Root, temp string) error {
 		f, err := repo.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)

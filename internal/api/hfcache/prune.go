@@ -21,7 +21,7 @@ func (s Snapshot) Detached() (commits []string, err error) {
 		return nil, vfs.Problem(err)
 	}
 	defer func() { _ = root.Close() }()
-	repo := root.FS()
+	repo := vfs.PlainFS{Root: root}
 	named := map[string]bool{s.commit: true}
 	err = fs.WalkDir(repo, "refs", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -94,7 +94,8 @@ type survey struct {
 
 func surveySnapshots(repo *os.Root, commits []string) (survey, error) {
 	found := survey{files: map[string]string{}, needed: map[string]bool{}}
-	err := fs.WalkDir(repo.FS(), "snapshots", func(name string, entry fs.DirEntry, err error) error {
+	plain := vfs.PlainFS{Root: repo}
+	err := fs.WalkDir(plain, "snapshots", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "snapshots" {
 			return err
 		}

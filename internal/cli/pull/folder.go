@@ -58,7 +58,7 @@ func openParent(root *os.Root, err error) (parent, error) {
 	if err != nil {
 		_ = root.Close()
 	}
-	return parent{root: root, file: file, path: root.Name()}, err
+	return parent{root: root, file: file, path: filepath.Clean(root.Name())}, err
 }
 
 func (f parent) close() { _, _ = f.file.Close(), f.root.Close() }
@@ -74,7 +74,7 @@ func openExisting(dir, rel string) (parent, error) {
 		if info, err := f.root.Lstat(name); err == nil && !info.IsDir() {
 			return parent{}, fs.ErrNotExist
 		}
-		return openParent(f.root.OpenRoot(name))
+		return openParent(vfs.OpenSubfolder(f.root, name))
 	})
 }
 
@@ -112,7 +112,7 @@ func (f parent) enter(name string) (parent, error) {
 	if err := f.file.Sync(); err != nil {
 		return parent{}, err
 	}
-	return openParent(f.root.OpenRoot(name))
+	return openParent(vfs.OpenSubfolder(f.root, name))
 }
 
 // openRegular opens a regular file for reading. That also makes a network filesystem fetch its attributes afresh.

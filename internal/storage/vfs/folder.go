@@ -14,7 +14,7 @@ import (
 // user could have put that link. Otherwise that user could send root's writes anywhere.
 func OpenFolder(path string) (*os.Root, error) {
 	if os.Geteuid() != 0 {
-		return os.OpenRoot(path)
+		return os.OpenRoot(path + "/.") // as in OpenSubfolder
 	}
 	return openFolderAsRoot(path, maxLinks)
 }
@@ -32,7 +32,7 @@ func openFolderAsRoot(path string, links int) (*os.Root, error) {
 	target, err := above.Readlink(name)
 	switch {
 	case err != nil: // Should the name become a link now, os.Root keeps it from leading out.
-		return above.OpenRoot(name)
+		return OpenSubfolder(above, name)
 	case links == 0:
 		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
 	case !filepath.IsLocal(target) && !onlyOursToChange(above, name):
@@ -43,6 +43,26 @@ func openFolderAsRoot(path string, links int) (*os.Root, error) {
 	default:
 		return openFolderAsRoot(filepath.Join(above.Name(), target), links-1)
 	}
+}
+
+// OpenSubfolder is root.OpenRoot, but fails on a pipe, where that waits for a writer. The result's name ends in "/.".
+func OpenSubfolder(root *os.Root, name string) (*os.Root, error) { return root.OpenRoot(name + "/.") }
+
+// PlainFS is Root.FS for a folder in which another user may have put a pipe or a device. Reading those could block for
+// ever, so it opens only files and folders.
+type PlainFS struct{ Root *os.Root }
+
+// Open implements fs.FS.
+func (p PlainFS) Open(name string) (fs.File, error) {
+	file, err := p.Root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().Type()&^fs.ModeDir == 0 {
+		return file, nil
+	}
+	_ = file.Close()
+	return nil, errcode.New(errcode.Disk, "%s is neither a file nor a folder; remove it", file.Name())
 }
 
 // onlyOursToChange reports whether no other user can replace an entry of a folder.
