@@ -60,8 +60,8 @@ func (s *Store) duplicate(ctx context.Context, path string, src io.ReaderAt, siz
 		return nil
 	}
 	_ = s.unlink(path)
-	if err := s.admit(source.Key{}, size); err != nil {
-		return classify(err)
+	if err := s.Spare(size); err != nil {
+		return err
 	}
 	return s.spool(ctx, path, io.NewSectionReader(src, 0, size))
 }

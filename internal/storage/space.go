@@ -92,6 +92,9 @@ func (s *Store) Room(bytes int64) error {
 	return nil
 }
 
+// Spare fails with NoSpace unless so many bytes fit beside the margin, and beside what open files have yet to write.
+func (s *Store) Spare(bytes int64) error { return classify(s.admit(source.Key{}, bytes)) }
+
 // Free returns the disk's free space, less what open files have yet to write.
 func (s *Store) Free() (int64, error) {
 	free, err := s.fs.Free(s.content)

@@ -103,6 +103,29 @@ func TestUnpublishFreesAFullDisk(t *testing.T) {
 	}
 }
 
+func TestAKeepersCopyForAHoldLeavesKeepFreeAlone(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[1]
+	n.Kill()
+	if err := syscall.Mount("tmpfs", n.Data, "tmpfs", 0, "size=16m"); err != nil {
+		cluster.Missing(t, "root, to mount a small disk")
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(n.Data, syscall.MNT_DETACH) })
+	n.Restart("--keep-free", "13MiB")
+	f.Settle()
+	f.publish(n, "one", "team/policy@v1")
+	f.refused(noSpace, n, "path team/policy@v1", "--keep-free")
+
+	n.Restart("--keep-free", "10MiB")
+	f.kettle(0, n, "pull", "org/model", "--copy", "--to", "got")
+	f.kettle(0, n, "path", "team/policy@v1")
+	var disk syscall.Statfs_t
+	f.Must(syscall.Statfs(n.Data, &disk))
+	if free := int64(disk.Bavail) * disk.Bsize; free < 10<<20 {
+		t.Errorf("nothing was evicted for the copy, and %d bytes are free", free)
+	}
+}
+
 func TestPublishUsesAReloadedQuota(t *testing.T) {
 	settings := filepath.Join(t.TempDir(), "settings")
 	quota := func(size string) error { return os.WriteFile(settings, fmt.Appendf(nil, "quota = %q", size), 0o600) }

@@ -76,9 +76,12 @@ type Collector struct {
 func New(cfg Config, host Host) *Collector {
 	g := &Collector{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
-		holds: hold.Open(cfg.Data, cfg.Store, cfg.Log), deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
-		duty: make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
+		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
+		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
+	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
+		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })
+	}, cfg.Log)
 	g.storeLimits(cfg.Quota, cfg.KeepFree)
 	return g
 }

@@ -197,11 +197,9 @@ func (d *Draft) copy(ctx context.Context, data *os.File, to string, size int64) 
 	}
 	defer func() { _ = file.Close() }()
 	copied = vfs.Reflink(file, data) != nil
-	if copied {
-		err = d.set.store.Room(size)
-		for left := size; left > 0 && err == nil; left -= copyChunk {
+	for left := size; copied && left > 0 && err == nil; left -= copyChunk {
+		if err = cmp.Or(ctx.Err(), d.set.makeRoom(ctx, left)); err == nil { // Other copies may have taken some.
 			_, err = io.CopyN(file, data, min(left, copyChunk))
-			err = cmp.Or(err, ctx.Err())
 		}
 	}
 	return copied, cmp.Or(err, file.Chmod(0o444), file.Sync())

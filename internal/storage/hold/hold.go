@@ -68,6 +68,8 @@ type Set struct {
 	store *storage.Store
 	log   *slog.Logger
 	added chan struct{}
+	// makeRoom returns once a copy of some size fits on the disk, or fails.
+	makeRoom func(ctx context.Context, size int64) error
 
 	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
 	holds    map[string]*hold
@@ -77,9 +79,9 @@ type Set struct {
 }
 
 // Open reads the holds in a data folder. One whose record is missing or damaged lasts only while a job has its lock.
-func Open(data string, store *storage.Store, log *slog.Logger) *Set {
+func Open(data string, store *storage.Store, makeRoom func(context.Context, int64) error, log *slog.Logger) *Set {
 	s := &Set{
-		dir: filepath.Join(data, Folder), store: store, log: log,
+		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
 		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
 	}
 	entries, _ := os.ReadDir(s.dir)
