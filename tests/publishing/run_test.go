@@ -114,6 +114,10 @@ func TestAJobKeepsTheCommitOfTheHubThatRunHoldsAndKeepsItPrivate(t *testing.T) {
 		j.gets("GET /org/private/resolve/main/"+file.Path, "", "", 401, "")
 	}
 	j.gets("GET /api/models/org/private/tree/main", "", "", 401, "")
+	refusal, body := f.request("GET", j.endpoint+"/api/models/org/private")
+	if said := fmt.Sprint(refusal.Header, string(body)); strings.Contains(said, held.Commit) {
+		t.Errorf("a refusal shows the commit: %s", said)
+	}
 }
 
 // The fleet fails any test in which the hub hears of the namespace.

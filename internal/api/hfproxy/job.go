@@ -93,15 +93,31 @@ func (j *Job) route(x *exchange, p place) error {
 			}
 		}
 	}
+	var hooks []func(*http.Response) error
 	if pinned != nil {
+		hooks = append(hooks, pinned.hideCommit)
 		x.r = x.r.Clone(x.r.Context())
 		x.r.URL.RawPath = pinned.pathOf(p)
 		x.r.URL.Path, _ = url.PathUnescape(x.r.URL.RawPath) // It has just been escaped.
 	}
-	if reads(x.r.Method) {
-		return x.relay(p)
+	if !reads(x.r.Method) {
+		hooks = append(hooks, func(resp *http.Response) error { return x.renameHub(p, resp) })
 	}
-	return x.relay(p, func(resp *http.Response) error { return x.renameHub(p, resp) })
+	return x.relay(p, hooks...)
+}
+
+// hideCommit keeps a private release's commit out of a refusal. The hub may repeat what it was asked for, and any user
+// of the machine may have asked.
+func (held Release) hideCommit(resp *http.Response) error {
+	if !held.Listing.Private || resp.StatusCode < http.StatusBadRequest {
+		return nil
+	}
+	message := strings.ReplaceAll(resp.Header.Get("X-Error-Message"), held.Listing.Commit, "HELD")
+	resp.Header.Set("X-Error-Message", message)
+	resp.Header.Del("Content-Length")
+	body := resp.Body
+	resp.Body = http.NoBody
+	return body.Close()
 }
 
 func (held Release) isCalled(p place) bool {
