@@ -117,14 +117,27 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 // jobHubs says where a job's requests go if they are not for what it holds.
 func jobHubs(ctx context.Context, cmd *cobra.Command) (job.Hubs, error) {
 	settings, err := config.LoadForClient(cmd.Flags(), func(error) {}) // The pulls have warned.
-	if _, inSite := settings.InSite(); err != nil || !inSite {
-		return job.Hubs{Own: settings.Hub, Setting: settings.Hub}, err
-	}
-	hubs := job.Hubs{Setting: settings.Hub}
-	hubs.Daemon = func(ctx context.Context) (conn net.Conn, err error) {
+	ask := func(ctx context.Context, use func(context.Context, local.Client) error) error {
 		ctx, cancel := context.WithTimeout(ctx, restartPatience)
 		defer cancel()
-		err = withNode(ctx, settings, func(string) {}, func(daemon local.Client) (err error) {
+		return withNode(ctx, settings, func(string) {}, func(node local.Client) error { return use(ctx, node) })
+	}
+	_, inSite := settings.InSite()
+	hubs := job.Hubs{Own: settings.Hub, Setting: settings.Hub}
+	hubs.Check = func(ctx context.Context, query string) error {
+		if !inSite && len(settings.Namespaces) == 0 {
+			return nil
+		}
+		return ask(ctx, func(ctx context.Context, node local.Client) error {
+			_, err := node.HubFor(ctx, query)
+			return err
+		})
+	}
+	if err != nil || !inSite {
+		return hubs, err
+	}
+	hubs.Daemon = func(ctx context.Context) (conn net.Conn, err error) {
+		err = ask(ctx, func(ctx context.Context, daemon local.Client) (err error) {
 			conn, err = daemon.DialEndpoint(ctx)
 			return err
 		})

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -118,6 +121,22 @@ func TestAJobKeepsTheCommitOfTheHubThatRunHoldsAndKeepsItPrivate(t *testing.T) {
 	if said := fmt.Sprint(refusal.Header, string(body)); strings.Contains(said, held.Commit) {
 		t.Errorf("a refusal shows the commit: %s", said)
 	}
+}
+
+func TestAJobTakesNoNamespaceToItsUsersMirror(t *testing.T) {
+	f := start(t, 2, 0)
+	n := f.here[0]
+	f.publish(n, "one", "team/policy@1")
+	hubURL, err := url.Parse(f.Hub.URL(cluster.Site))
+	f.Must(err)
+	mirror := httptest.NewServer(httputil.NewSingleHostReverseProxy(hubURL))
+	defer mirror.Close()
+	f.run(n.With("HF_ENDPOINT="+mirror.URL), n, "org/model").
+		gets("GET /team/policy/resolve/main/config.json", "", "", 200, "one")
+
+	alone := &cluster.Node{Data: "alone"}
+	f.run(f.Me().With("HF_ENDPOINT="+mirror.URL, "KETTLE_NAMESPACE=team"), alone, "org/model").
+		gets("GET /team/policy/resolve/main/config.json", "", "", 502, "fleet's own namespaces")
 }
 
 // The fleet fails any test in which the hub hears of the namespace.

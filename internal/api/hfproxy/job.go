@@ -36,21 +36,28 @@ type Job struct {
 	// own relays to where the releases came from, and other to where the job's user has sent everything else. Neither
 	// has a node.
 	own, other *Mirror
+	// daemon is own if that leads to a daemon, which checks for the fleet's namespaces itself. Requests to anywhere else
+	// must pass check.
+	daemon *Mirror
+	check  func(ctx context.Context, query string) error
 }
 
 // NewJob returns the endpoint of a job that holds some releases of a hub. If daemon is set, it connects to an endpoint
-// that stands for that hub. The user's own endpoint may be empty.
+// that stands for that hub. The user's own endpoint may be empty. Check fails with Invalid for a path and query that
+// are about one of the fleet's namespaces.
 func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Conn, error), users string,
+	check func(ctx context.Context, query string) error,
 ) (*Job, error) {
 	own, err := newRelay(hub)
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{releases: releases, own: own, other: own}
+	j := &Job{releases: releases, own: own, other: own, check: check}
 	if users != "" && strings.TrimRight(users, "/") != own.hub.String() {
 		j.other, err = newRelay(users)
 	}
 	if daemon != nil {
+		j.daemon = own
 		own.hub = &url.URL{Scheme: "http", Host: "localhost"}
 		own.transport.Proxy = nil
 		own.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return daemon(ctx) }
@@ -63,7 +70,7 @@ func newRelay(address string) (*Mirror, error) {
 	if err != nil || hub.Host == "" {
 		return nil, errcode.New(errcode.Invalid, "the hub %q (from --hub or HF_ENDPOINT) is not a URL", address)
 	}
-	unchecked := func(context.Context, string) error { return nil } // A daemon checks for itself.
+	unchecked := func(context.Context, string) error { return nil } // Job.route checks.
 	return &Mirror{hub: hub, transport: newTransport(), check: unchecked}, nil
 }
 
@@ -91,6 +98,13 @@ func (j *Job) route(x *exchange, p place) error {
 			if answered, err := x.serveHeld(p, held); answered {
 				return err
 			}
+		}
+	}
+	if x.Mirror != j.daemon {
+		if err := j.check(x.r.Context(), x.r.URL.RequestURI()); errcode.Is(err, errcode.Invalid) && j.daemon != nil {
+			x.Mirror = j.daemon
+		} else if err != nil {
+			return err
 		}
 	}
 	var hooks []func(*http.Response) error

@@ -18,11 +18,13 @@ type Hubs struct {
 	Own, Setting string
 	// Daemon connects to the endpoint that stands for Own. It is nil on a machine that has no daemon.
 	Daemon func(context.Context) (net.Conn, error)
+	// Check fails for a path and query that no hub may be asked for.
+	Check func(ctx context.Context, query string) error
 }
 
 // serve starts the job's endpoint. It is in this process, so it outlasts a restart of the daemon, as the holds do.
 func serve(releases []hfproxy.Release, hubs Hubs) (address string, stop func(), err error) {
-	handler, err := hfproxy.NewJob(releases, hubs.Own, hubs.Daemon, os.Getenv("HF_ENDPOINT"))
+	handler, err := hfproxy.NewJob(releases, hubs.Own, hubs.Daemon, os.Getenv("HF_ENDPOINT"), hubs.Check)
 	if err != nil {
 		return "", nil, err
 	}
