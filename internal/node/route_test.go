@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -110,6 +113,36 @@ func TestAnotherCallersFailureNeitherEndsNorStallsAPull(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnotherCallersWrongBytesCostOneMoreCopy(t *testing.T) {
+	t.Parallel()
+	const size = 4 * mib
+	var both atomic.Bool
+	var spoiled atomic.Int64
+	s := twoSources(t, 1, func(w http.ResponseWriter, r *http.Request) bool {
+		for !both.Load() && r.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		wrong := strings.Contains(r.URL.Path, "secret") && r.Method == http.MethodGet
+		if wrong {
+			var first, last int64
+			_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+			spoiled.Add(last + 1 - first)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, size)))
+		}
+		return wrong
+	})
+	var last *caller
+	for _, repo := range []string{"lab/secret", model} {
+		last = s.nodes[0].call(repo, "")
+		eventually(t, "the pull has begun", func() bool { return last.heard("") })
+	}
+	both.Store(true)
+	err := <-last.outcome
+	if copies := float64(spoiled.Load()+s.hub.Sent(siteName)) / size; err != nil || copies > 2.5 {
+		t.Errorf("the good pull ended with %v, after %.1f copies", err, copies)
 	}
 }
 

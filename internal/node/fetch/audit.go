@@ -85,16 +85,18 @@ func (a *audit) compareByRanges(ctx context.Context, reportProgress bool) error 
 	job := a.job
 	pieces := job.Key.Layout().Pieces()
 	batch := min(max(pieces/batchShare, 1), maxBatch)
+	compare := a.compareBatch
 	for done := 0; done < pieces; {
 		first := (job.First + done) % pieces
 		count := min(batch, pieces-first, pieces-done)
 		done += count
-		replaced, err := a.compareBatch(ctx, first, count)
+		replaced, err := compare(ctx, first, count)
 		if err != nil {
 			return err
 		}
-		a.begun = true
+		a.begun, compare = true, a.compareBatch
 		if replaced {
+			compare = a.replaceBatch // A source that was wrong so far is likely to have spoiled the next pieces too.
 			if err := a.trySeal(ctx); err != nil {
 				return err
 			}
@@ -105,10 +107,19 @@ func (a *audit) compareByRanges(ctx context.Context, reportProgress bool) error 
 	return nil
 }
 
+// replaceBatch reads each piece once and keeps that reading, where compareBatch reads a wrong piece twice.
+func (a *audit) replaceBatch(ctx context.Context, first, count int) (replaced bool, err error) {
+	for piece := first; piece < first+count && err == nil; piece++ {
+		var differs bool
+		differs, err = a.replace(ctx, piece)
+		replaced = replaced || differs
+	}
+	return replaced, err
+}
+
 func (a *audit) compareBatch(ctx context.Context, first, count int) (replaced bool, err error) {
-	if a.job.Key.Tiny() {
-		// A third reading would be much of the file, so the second is kept at once.
-		return a.replace(ctx, first)
+	if a.job.Key.Tiny() { // A third reading would be much of the file.
+		return a.replaceBatch(ctx, first, count)
 	}
 	hashes := make([]manifest.Hash, count)
 	failures := make([]error, count)
