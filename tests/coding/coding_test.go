@@ -10,10 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/kettle-swarm/kettle/internal/codec"
-	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/weights"
@@ -200,29 +197,14 @@ func TestAPrivateBaseRevealsNothingToOthers(t *testing.T) {
 	s.wantRatio("a public guess", s.pull("snoop/public"), 0.67)
 }
 
-// thinLink returns 8 MiB a second, or a sixteenth of the coder's speed on this machine if that is less, as it is
-// under the race detector. A sender rightly codes only if that is quicker than its link, so a link is thin only beside
-// a coder. The nodes run this same program.
-func thinLink() int64 {
-	values, base := step.Files()[0].Bytes(), first.Files()[0].Bytes()
-	var frame []byte
-	began := time.Now()
-	for at := 0; at < len(values); at += wire.MaxData {
-		end := min(at+wire.MaxData, len(values))
-		frame = codec.AppendDelta(frame[:0], values[at:end], base[at:end], codec.Ref{})
-	}
-	return min(8<<20, int64(float64(len(values))/time.Since(began).Seconds()/16))
-}
-
 func TestANeighbourOnAThinLinkSendsDeltas(t *testing.T) {
 	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: filesOf(first)}, hub.Repo{Name: "org/next", Files: filesOf(step)})
-	rate := thinLink()
-	t.Logf("the link carries %d KiB a second", rate>>10)
-	s := pair{Cluster: c, far: c.Me().Serve("--upload-rate", fmt.Sprint(rate>>10, "KiB")), near: c.Me().Serve()}
+	// The near node must not fetch for the far one, which uploads slowly, or it would have the files before it asks.
+	s := pair{Cluster: c, far: c.Me().Serve("--upload-rate", thinLink), near: c.Me().Serve("--helper-cache", "0")}
 	c.Settle()
 	s.wantRatio("the first checkpoint", s.pull("org/model"), 1)
 	// The sender takes a few frames to find that its link is slow.
-	if ratio := s.pull("org/next"); ratio > 0.5 {
+	if ratio := s.pull("org/next"); ratio > 0.1 {
 		t.Errorf("a step crossed at %.3f of its size", ratio)
 	}
 }
