@@ -125,9 +125,9 @@ func TestAnotherCallersWrongBytesCostOneMoreCopy(t *testing.T) {
 		for !both.Load() && r.Context().Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
-		wrong := strings.Contains(r.URL.Path, "secret") && r.Method == http.MethodGet
+		wrong := strings.Contains(r.URL.Path, "secret")
 		if wrong {
-			var first, last int64
+			first, last := int64(0), int64(-1) // A HEAD has no range.
 			_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
 			spoiled.Add(last + 1 - first)
 			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, size)))
@@ -141,7 +141,7 @@ func TestAnotherCallersWrongBytesCostOneMoreCopy(t *testing.T) {
 	}
 	both.Store(true)
 	err := <-last.outcome
-	if copies := float64(spoiled.Load()+s.hub.Sent(siteName)) / size; err != nil || copies > 2.5 {
+	if copies := float64(spoiled.Load()+s.hub.Sent(siteName)) / size; err != nil || copies < 2 || copies > 2.5 {
 		t.Errorf("the good pull ended with %v, after %.1f copies", err, copies)
 	}
 }
