@@ -211,8 +211,8 @@ func (s *Service) follow() {
 }
 
 // learnNamespaces makes a node's first exchange. Pulls from the hub wait for it, so one node that knows the namespaces
-// is enough, and the whole fleet is asked only when a site starts. If nobody knows them yet, only a site that has formed
-// can settle them: a seed with an empty disk that asks itself learns nothing.
+// is enough, and the whole fleet is asked only when a site starts. If nobody knows them yet, only a site that has
+// formed can settle them: a seed with an empty disk that asks itself learns nothing.
 func (s *Service) learnNamespaces() (err error) {
 	s.mu.Lock()
 	formed := !s.isolated && len(s.line) >= s.cfg.BootstrapExpect
