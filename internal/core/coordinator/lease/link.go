@@ -108,6 +108,6 @@ func (t *Table) Fetching(f *availability.File) *bitset.BitSet {
 func (t *Table) Pooling(now time.Time, f *availability.File) bool {
 	return t.cfg.WANRate > 0 && slices.ContainsFunc(f.Tally().Wanters, func(h *availability.Holding) bool {
 		health := t.origin.releases[h.Want.Release]
-		return h.Want.Origin && (health == nil || !health.Down(now)) && !t.origin.pauses[quotaOf(h.Want)].long(now)
+		return h.Want.Origin && (health == nil || !health.Down(now)) && !t.origin.pauses.of(h.Want).long(now)
 	})
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"time"
@@ -12,13 +13,12 @@ import (
 )
 
 // A hub counts requests by token, so the pause that a 429 response asks for applies only to the token that got it.
-// Members with other tokens go on fetching, and everyone who wants the file gets the pieces from them.
+// Members with other tokens go on fetching, and everyone who wants the file gets the pieces from them. Any other
+// pause applies to every token, but only for that release: another repository may list the same file, and be healthy.
 
 // quota names one token's requests for one release. Releases are kept apart because they may
-// come from different servers.
+// come from different servers. Credential 0 stands for every token.
 type quota struct{ release, credential uint64 }
-
-func quotaOf(w wire.Want) quota { return quota{release: w.Release, credential: w.Credential} }
 
 // pause is a wait that the origin has asked of one token.
 type pause struct {
@@ -40,6 +40,11 @@ func (p *pause) String() string {
 // pauses are the pauses that are in force, as of the last round.
 type pauses map[quota]*pause
 
+// of returns the pause that holds a want back, or nil.
+func (ps pauses) of(w wire.Want) *pause {
+	return cmp.Or(ps[quota{release: w.Release}], ps[quota{w.Release, w.Credential}])
+}
+
 // start notes that the origin has throttled a member's request, and reports whether the token was not paused already.
 func (ps pauses) start(now time.Time, h *availability.Holding, ret wire.Return) (first bool) {
 	if h == nil {
@@ -47,6 +52,9 @@ func (ps pauses) start(now time.Time, h *availability.Holding, ret wire.Return) 
 	}
 	// The member may have changed tokens since it was given the lease, so the return says which was used.
 	q := quota{release: h.Want.Release, credential: ret.Credential}
+	if ret.Problem.Kind != errcode.Throttled {
+		q.credential = 0
+	}
 	old := ps[q]
 	if until := now.Add(ret.Problem.RetryAfter); old == nil || until.After(old.until) {
 		ps[q] = &pause{until: until, problem: ret.Problem}
@@ -64,7 +72,7 @@ func (ps pauses) expire(now time.Time, wanted remaining) {
 
 // mayFetch reports whether a member knows the origin of a file, and has a token that may ask it now.
 func (ps pauses) mayFetch(h *availability.Holding) bool {
-	return h.Want.Origin && ps[quotaOf(h.Want)] == nil
+	return h.Want.Origin && ps.of(h.Want) == nil
 }
 
 // blocking returns nil if any of a file's wanters may fetch it, and otherwise the pause that will end first.
@@ -74,7 +82,7 @@ func (ps pauses) blocking(wanters []*availability.Holding) *pause {
 		if ps.mayFetch(h) {
 			return nil
 		}
-		if p := ps[quotaOf(h.Want)]; p != nil && (soonest == nil || p.until.Before(soonest.until)) {
+		if p := ps.of(h.Want); p != nil && (soonest == nil || p.until.Before(soonest.until)) {
 			soonest = p
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const spentToken, goodToken = 3, 5
@@ -31,6 +32,26 @@ func TestAThrottledTokenHoldsUpNobodyElse(t *testing.T) {
 	s.pass(20 * time.Second)
 	s.wantDone(t, late, pieces)
 	s.wantDone(t, s.members[1], pieces)
+}
+
+func TestOneRepositorysPauseHoldsUpNoOtherThatListsTheFile(t *testing.T) {
+	s := newSite(3)
+	down := &errcode.Error{Kind: errcode.Unavailable, Message: "it is down", RetryAfter: time.Hour}
+	s.refused = map[uint64]*errcode.Error{spentToken: down}
+	first, same, other := s.members[0], s.members[1], s.members[2]
+	first.credential, same.credential, other.credential = spentToken, goodToken, goodToken
+	s.want(key, first)
+	s.pass(tick)
+	s.asked = 0
+	s.want(key, same)
+	if s.pass(time.Minute); s.asked > 0 {
+		t.Errorf("the repository was asked %d times during its pause", s.asked)
+	}
+
+	other.wants[key] = wire.Want{Release: first.wants[key].Release + 1, Origin: true, Credential: goodToken}
+	s.hold(other, key, 0, 0)
+	s.pass(20 * time.Second)
+	s.wantDone(t, other, pieces)
 }
 
 func TestAnOriginThatThrottlesEveryTokenIsNotTriedByAllAtOnce(t *testing.T) {

@@ -295,7 +295,10 @@ func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 		return nil
 	case errcode.Disk, errcode.NoSpace: // The member's own trouble, which has ended its pull.
 		return nil
-	case errcode.Throttled:
+	default:
+		if why.Kind != errcode.Throttled && why.RetryAfter == 0 {
+			return ret.Problem
+		}
 		if !t.origin.pauses.start(now, l.to.Holding(l.Key), ret) {
 			return nil
 		}
@@ -303,8 +306,6 @@ func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 		// token is tried by one at a time, and not by hundreds at once.
 		why.RetryAfter = 0
 		return &why
-	default:
-		return ret.Problem
 	}
 }
 
