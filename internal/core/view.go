@@ -32,12 +32,12 @@ func (n *Node) View() View {
 }
 
 // Coordinator returns the address of the node's coordinator, if it has one, and whether the node is cut off from the
-// majority of its site.
+// majority of its site, or may be.
 func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 	if n.election.Seeking() {
 		return wire.Addr{}, true
 	}
-	return n.election.Info().Coordinator, n.election.Isolated() != ""
+	return n.election.Info().Coordinator, n.election.Isolated() != "" || n.election.Unsure()
 }
 
 // CutOff reports whether the node seems to have lost its network.

@@ -285,6 +285,15 @@ func TestAWipedSeedAsksTheHubNothingUntilItsSiteHasFormed(t *testing.T) {
 	f.expect(seed, "team/policy", "one")
 }
 
+func TestAWipedSeedWaitsToBeFoundBeforeItAsksTheHub(t *testing.T) {
+	f := start(t, 3, 0)
+	seed := f.here[0]
+	f.publish(f.here[2], "one", "team/policy@v1")
+	f.wipe(seed)
+	seed.Boot()
+	f.expect(seed, "team/policy", "one")
+}
+
 func TestAPullWithoutADaemonKeepsANamespaceFromTheHub(t *testing.T) {
 	f := start(t, 1, 0)
 	f.Me().With("KETTLE_NAMESPACE=team", "HF_ENDPOINT="+f.Hub.URL(cluster.Site)).

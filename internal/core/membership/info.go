@@ -43,6 +43,9 @@ func (e *Election) Isolated() string {
 	return ""
 }
 
+// Unsure reports whether the node has begun to coordinate, but the site may still turn out to be running without it.
+func (e *Election) Unsure() bool { return e.roster != nil && e.roster.phase < takingOver }
+
 // Unanswered reports whether the last few reports have had no reply. It is the earliest sign that the node is cut off.
 func (e *Election) Unanswered(now time.Time) bool {
 	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() ||
