@@ -137,8 +137,6 @@ func (h *strictHost) Begun(key source.Key, _ int) int64 {
 	return 0
 }
 
-func (*strictHost) Pace(wire.Link, int64) {}
-
 func (h *strictHost) Lookup(m *wire.Lookup) {
 	h.pending = append(h.pending, func() { h.node.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
 }

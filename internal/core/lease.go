@@ -66,7 +66,12 @@ func (n *Node) revoke(id wire.LeaseID) {
 
 // Returned says how a lease ended.
 func (n *Node) Returned(ret wire.Return) {
-	n.leases = slices.DeleteFunc(n.leases, func(l *lease) bool { return l.ID == ret.ID })
+	if i := slices.IndexFunc(n.leases, func(l *lease) bool { return l.ID == ret.ID }); i >= 0 {
+		if n.leases[i].Site == "" {
+			n.swarm.TimeOrigin(ret.Bytes-ret.Saved, ret.Elapsed)
+		}
+		n.leases = slices.Delete(n.leases, i, i+1)
+	}
 	n.reporter.returns = append(n.reporter.returns, ret)
 	n.reporter.urgent = true
 }

@@ -158,6 +158,7 @@ func (n *Node) tick() {
 	if n.coordinator != nil {
 		n.coordinator.Tick(n.now)
 	}
+	n.swarm.SetSlowBelow(n.election.SlowBelow())
 	n.swarm.Tick()
 	n.expireAgreements()
 	n.closeIdle()

@@ -51,8 +51,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Banned: n.swarm.Banned(), Behind: n.swarm.Behind(),
-		Rates: n.swarm.Rates(),
+		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Banned: n.swarm.Banned(), Uplink: n.swarm.Uplink(),
 	}
 	if term != r.term {
 		report.Term = term

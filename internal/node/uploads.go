@@ -33,9 +33,6 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	}, u.coded.coder(to, piece.Key, sl.file))
 }
 
-// Pace implements swarm.Host.
-func (uploads) Pace(to wire.Link, rate int64) { transport.Pace(to, rate) }
-
 // Begun implements swarm.Host.
 func (u uploads) Begun(key source.Key, piece int) int64 {
 	return u.openFiles.slots[key].assemblies.begun(piece)

@@ -73,17 +73,14 @@ func (c *costs) wrote(bytes int, took time.Duration) {
 	c.written += float64(bytes) - c.written/costMemory
 }
 
-// waited records how long the link had no room for the next frame.
-func (c *costs) waited(took time.Duration) { c.writing += float64(took) }
-
-// ownTime returns this link's share of the time since a write began. Paced links share the node's uplink. If each
-// counted all of its wait, each would overestimate what coding saves, and together they would spend several cores on
-// it.
-func (l *link) ownTime(began time.Time) time.Duration {
-	if !l.paced.Load() {
-		return time.Since(began)
+// ownShare returns this link's share of the time that it has waited. The links inside a site share the node's uplink.
+// If each counted all of its wait, each would overestimate what coding saves, and together they would spend several
+// cores on it.
+func (l *link) ownShare(waited time.Duration) time.Duration {
+	if !l.inSite() {
+		return waited
 	}
-	return time.Since(began) / time.Duration(max(l.transport.pacedWriters.Load(), 1))
+	return waited / time.Duration(max(l.transport.siteWriters.Load(), 1))
 }
 
 // code returns a buffer with the body of a coded frame after its headroom, or nil if the chunk should go raw.

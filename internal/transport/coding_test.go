@@ -14,10 +14,11 @@ func firstByte(frame, chunk []byte, _ int64) []byte { return append(frame, chunk
 
 func TestCodedAndRawFramesMakeOnePiece(t *testing.T) {
 	asker, holder, near, far := request(t, 3)
-	calls := 0
+	calls, offered := 0, 0
 	Upload(far, &wire.Piece{ID: 1, Key: key, Index: 3}, counting, Coder{
 		Ceiling: 1,
 		Append: func(frame, chunk []byte, offset int64) []byte {
+			offered += len(chunk)
 			switch calls++; calls {
 			case 2: // It does not shrink.
 				return frame
@@ -34,8 +35,8 @@ func TestCodedAndRawFramesMakeOnePiece(t *testing.T) {
 	if sent, _ := holder.Sent(); !bytes.Equal(got, want) || near.Progress() != int64(len(want)) || sent != near.Progress() {
 		t.Errorf("got %d bytes, a progress of %d and %d sent, or wrong bytes", len(got), near.Progress(), sent)
 	}
-	if calls != 4 {
-		t.Errorf("%d of 4 frames were offered to the coder", calls)
+	if calls < 4 || offered != len(want) {
+		t.Errorf("%d bytes were offered to the coder, in %d frames", offered, calls)
 	}
 }
 

@@ -24,9 +24,10 @@ type link struct {
 	socket    atomic.Pointer[net.Conn] // nil until TCP has connected
 	// established is set once the handshake has ended.
 	established atomic.Bool
-	// paced is set once Pace has been called, and rate is what it last said.
-	paced atomic.Bool
-	rate  atomic.Int64
+	// queued counts the piece bytes in the queue.
+	queued atomic.Int64
+	// throttled is set while a frame waits for Config.UploadRate.
+	throttled atomic.Bool
 
 	mu    sync.Mutex // guards what follows
 	queue queue
@@ -44,14 +45,18 @@ func (l *link) Peer() wire.Addr       { return l.peer.From }
 func (l *link) Site() string          { return l.peer.Site }
 func (l *link) Purpose() wire.Purpose { return l.peer.Purpose }
 func (l *link) Progress() int64       { return l.progress.Load() }
+func (l *link) Queued() int64         { return l.queued.Load() }
 
 func (l *link) Delivery() wire.Delivery {
 	socket := l.socket.Load()
 	if socket == nil {
 		return wire.Delivery{}
 	}
-	sent, acknowledged := countDelivered(*socket)
-	return wire.Delivery{Accepted: true, Established: l.established.Load(), Sent: sent, Acknowledged: acknowledged}
+	d := inspect(*socket)
+	d.Accepted = true
+	d.Established = l.established.Load()
+	d.Backlogged = d.Backlogged || l.throttled.Load()
+	return d
 }
 
 func (l *link) Send(m wire.Message) {

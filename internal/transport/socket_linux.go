@@ -18,10 +18,9 @@ func deferPortChoice(_, _ string, raw syscall.RawConn) error {
 	})
 }
 
-// limitUnsent keeps unsent data in the link's queue instead of the kernel's. In the kernel's, a message could not
-// overtake piece data, and a cancelled piece could not be dropped.
-func limitUnsent(conn net.Conn) {
-	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*wire.MaxData) })
+// limitUnsent bounds the data that waits in the kernel for its turn on a connection.
+func limitUnsent(conn net.Conn, bytes int64) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(bytes)) })
 }
 
 // tolerateLoss switches a connection to BBR, if it has a congestion control that takes every lost packet for
@@ -39,53 +38,31 @@ func control(conn net.Conn, use func(fd int)) {
 	}
 }
 
-// measurePath returns the shortest round trip that a connection has seen, and the size of its segments.
-func measurePath(conn net.Conn) (roundTrip time.Duration, segment int64) {
-	control(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
-			segment = int64(info.Advmss)
-		}
-	})
-	return roundTrip, segment
-}
-
-// countDelivered returns how many bytes have been written to a connection, and how many the peer has acknowledged.
-func countDelivered(conn net.Conn) (sent, acknowledged int64) {
+// inspect returns what the kernel knows of a connection.
+func inspect(conn net.Conn) (d wire.Delivery) {
 	control(conn, func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil || info.Bytes_acked == 0 {
 			return
 		}
-		if waiting, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err == nil {
-			acknowledged = int64(info.Bytes_acked)
-			sent = acknowledged + int64(waiting)
-		}
-	})
-	return sent, acknowledged
-}
-
-// limitSendBuffer bounds what a connection holds, sent or not, until the peer has acknowledged it.
-// It reports whether the bound is in force. If the system does not allow so large a buffer,
-// the kernel is left to size it. Kernels before 5.14 could not take that task back, so
-// there nothing is changed.
-func limitSendBuffer(conn net.Conn, bytes int64) (limited bool) {
-	control(conn, func(fd int) {
-		if _, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK); err != nil {
+		waiting, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		if err != nil {
 			return
 		}
-		// The kernel doubles what it is given.
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(bytes/2))
-		got, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
-		if limited = int64(got) >= bytes-1 && bytes < maxWindow; !limited {
-			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
-		}
+		d.Acknowledged = int64(info.Bytes_acked)
+		d.Sent = d.Acknowledged + int64(waiting)
+		d.RoundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		// A peer that reads too slowly closes its window. Kernels before 5.4 give that as zero, even with data in
+		// flight.
+		inFlight := int64(waiting) - int64(info.Notsent_bytes)
+		peerHasRoom := int64(info.Snd_wnd) >= inFlight+int64(info.Snd_mss) || (info.Snd_wnd == 0 && inFlight > 0)
+		const overdue = 100 // milliseconds since data was last sent
+		d.Backlogged = peerHasRoom && (info.Notsent_bytes > 0 || (waiting > 0 && info.Last_data_sent >= overdue))
 	})
-	return limited
+	return d
 }
 
-// awaitWritable returns once a connection's send buffer has room, or the connection has failed.
-// A write would not wait so early: the kernel adds up to 64 KiB to a full buffer.
+// awaitWritable returns once a connection has little left unsent, or has failed.
 func awaitWritable(conn net.Conn) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {

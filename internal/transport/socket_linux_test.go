@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,4 +34,24 @@ func TestAConnectionUnderRenoSwitchesToBBR(t *testing.T) {
 			t.Errorf("the connection runs under %q; error: %v", name, err)
 		}
 	})
+}
+
+func TestAPeerThatStopsReadingIsNotTakenForASlowNetwork(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for buffer := make([]byte, 1<<20); err == nil; {
+		_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+		_, err = conn.Write(buffer)
+	}
+	if d := inspect(conn); d.Sent == d.Acknowledged || d.Backlogged {
+		t.Errorf("with the peer's window closed, the connection's delivery is %+v", d)
+	}
 }

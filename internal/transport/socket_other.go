@@ -5,22 +5,19 @@ package transport
 import (
 	"net"
 	"syscall"
-	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
 
-func limitUnsent(net.Conn) {}
+func limitUnsent(net.Conn, int64) {}
 
 func tolerateLoss(net.Conn) {}
 
 // Congestion is unknown on this system.
 func Congestion() string { return "" }
 
-func measurePath(net.Conn) (roundTrip time.Duration, segment int64) { return 0, 0 }
-
-func countDelivered(net.Conn) (sent, acknowledged int64) { return 0, 0 }
-
-func limitSendBuffer(net.Conn, int64) bool { return false }
+func inspect(net.Conn) wire.Delivery { return wire.Delivery{} }
 
 func awaitWritable(net.Conn) {}

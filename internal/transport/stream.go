@@ -28,7 +28,7 @@ type stream struct {
 	socket        net.Conn
 	session       *tls.Conn // nil on a link to the node itself
 	header        [wire.HeaderLength]byte
-	window        window       // It belongs to the goroutine that writes.
+	frames        framer       // It belongs to the goroutine that writes.
 	costs         costs        // So does this.
 	heard         atomic.Int64 // when the last frame began, in Unix nanoseconds
 }
@@ -36,7 +36,7 @@ type stream struct {
 func plain(conn net.Conn) *stream { return &stream{ReadWriter: conn, socket: conn} }
 
 func secure(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) *stream {
-	limitUnsent(conn)
+	limitUnsent(conn, 2*wire.MaxData)
 	below := &batcher{Conn: conn}
 	session := side(below, cfg)
 	return &stream{ReadWriter: batched{session, below}, socket: conn, session: session}

@@ -80,8 +80,8 @@ type Transport struct {
 	credentials                credentials
 
 	sentData, sentControl atomic.Int64
-	// pacedWriters counts the paced links that have something to send.
-	pacedWriters atomic.Int64
+	// siteWriters counts the links inside the site that have something to send.
+	siteWriters atomic.Int64
 }
 
 // Listen binds the node's address.
@@ -178,22 +178,20 @@ type Source func(chunk []byte, offset int64) bool
 func Upload(to wire.Link, piece *wire.Piece, data Source, coder Coder) {
 	if l, ok := to.(*link); ok {
 		u := &upload{piece: piece, data: data, coder: coder, sent: piece.Offset}
-		l.enqueue(func(q *queue) { q.uploads = append(q.uploads, u) })
-	}
-}
-
-// Pace sets the rate to expect on a link, in bytes a second, or zero if that is unknown. From then on, the link keeps
-// only a few milliseconds of data in flight beyond its round trip, and sends it in short frames.
-func Pace(on wire.Link, rate int64) {
-	if l, ok := on.(*link); ok {
-		l.rate.Store(rate)
-		l.paced.Store(true)
+		l.enqueue(func(q *queue) {
+			q.uploads = append(q.uploads, u)
+			l.queued.Add(u.left())
+		})
 	}
 }
 
 // Cancel refuses a request whose piece is queued or part of the way out.
 func Cancel(on wire.Link, request uint32) {
 	if l, ok := on.(*link); ok {
-		l.enqueue(func(q *queue) { q.refuse(request) })
+		l.enqueue(func(q *queue) {
+			if l.withdraw(request) {
+				q.add(&wire.Refuse{ID: request})
+			}
+		})
 	}
 }

@@ -174,18 +174,17 @@ func TestAPieceCrossesALink(t *testing.T) {
 	}
 }
 
-func TestAPacedPieceResumesInShortFrames(t *testing.T) {
+func TestAPieceResumesInShortFramesOnANewLink(t *testing.T) {
 	const offset = 3 * manifest.BlockLength
 	asker, holder := listen(t, "a", auth.Key{}), listen(t, "a", auth.Key{})
-	asker.Dial(holder.cfg.Self, "a", wire.ForPieces).Send(&wire.Request{ID: 1, Key: key, Offset: offset, Paced: true})
+	asker.Dial(holder.cfg.Self, "a", wire.ForPieces).Send(&wire.Request{ID: 1, Key: key, Offset: offset})
 	_, far := expect[*wire.Request](holder)
-	Pace(far, 10_000)
-	Upload(far, &wire.Piece{ID: 1, Key: key, Offset: offset}, func(chunk []byte, offset int64) bool {
-		return len(chunk) < wire.MaxData && counting(chunk, offset)
+	Upload(far, &wire.Piece{ID: 1, Key: key, Offset: offset}, func(chunk []byte, at int64) bool {
+		return (at > offset || len(chunk) == firstFrame) && counting(chunk, at)
 	}, Coder{})
 	want := make([]byte, key.Layout().Length(0)-offset)
 	counting(want, offset)
-	if got, _ := expect[committed](asker); !bytes.Equal(got, want) {
+	if got, _ := expect[committed](asker); !bytes.Equal(got, want) || far.Queued() != 0 {
 		t.Errorf("got %d bytes, want the last %d of the piece", len(got), len(want))
 	}
 }
@@ -206,7 +205,9 @@ func TestAPieceCanEndPartOfTheWayThrough(t *testing.T) {
 			}, Coder{})
 			expect[*wire.Have](asker)
 			expect[aborted](asker)
-			expect[*wire.Refuse](asker)
+			if expect[*wire.Refuse](asker); far.Queued() != 0 {
+				t.Errorf("%d bytes still count as queued", far.Queued())
+			}
 		})
 	}
 }

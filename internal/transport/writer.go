@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,10 +53,13 @@ type upload struct {
 	sent  int64 // where in the piece the next frame starts
 }
 
+func (u *upload) left() int64 { return u.piece.Key.Layout().Length(u.piece.Index) - u.sent }
+
 // chunk is one data frame's worth of an upload.
 type chunk struct {
 	*upload
 	offset, length int64
+	waited         time.Duration // for the connection to have room
 }
 
 // enqueue changes the queue, and starts a writer if that leaves work to do.
@@ -78,12 +82,15 @@ func (l *link) enqueue(change func(*queue)) {
 	}
 }
 
-func (q *queue) refuse(request uint32) {
+// withdraw removes an upload from the queue, and reports whether it was there. The caller holds mu.
+func (l *link) withdraw(request uint32) bool {
+	q := &l.queue
 	i := slices.IndexFunc(q.uploads, func(u *upload) bool { return u.piece.ID == request })
 	if i >= 0 {
+		l.queued.Add(-q.uploads[i].left())
 		q.uploads = slices.Delete(q.uploads, i, i+1)
-		q.add(&wire.Refuse{ID: request})
 	}
+	return i >= 0
 }
 
 // take removes from the queue all messages, and at most one chunk of up to frameLength bytes. If the queue is empty it
@@ -98,10 +105,10 @@ func (l *link) take(frameLength int64) (messages []wire.Message, c chunk, ok boo
 		if u.sent == u.piece.Offset {
 			messages = append(messages, u.piece)
 		}
-		layout := u.piece.Key.Layout()
-		left := layout.Length(u.piece.Index) - u.sent
-		c = chunk{u, layout.Offset(u.piece.Index) + u.sent, min(left, frameLength)}
-		if u.sent += c.length; c.length == left {
+		offset := u.piece.Key.Layout().Offset(u.piece.Index) + u.sent
+		c = chunk{upload: u, offset: offset, length: min(u.left(), frameLength)}
+		l.queued.Add(-c.length)
+		if u.sent += c.length; u.left() == 0 {
 			q.uploads = slices.Delete(q.uploads, 0, 1)
 		}
 	}
@@ -113,29 +120,37 @@ func (l *link) take(frameLength int64) (messages []wire.Message, c chunk, ok boo
 }
 
 func (l *link) write(s *stream) {
-	if l.paced.Load() {
-		l.transport.pacedWriters.Add(1)
-		defer l.transport.pacedWriters.Add(-1)
+	if l.inSite() {
+		l.transport.siteWriters.Add(1)
+		defer l.transport.siteWriters.Add(-1)
 	}
 	for {
-		frameLength := int64(wire.MaxData)
-		if l.paced.Load() {
-			frameLength = s.window.fit(s.socket, l.rate.Load())
-			// Waiting here, and not in the write, lets messages that come meanwhile go first.
-			began := time.Now()
-			s.window.awaitRoom(s.socket)
-			s.costs.waited(l.ownTime(began))
+		var waited time.Duration
+		// Waiting here, and not in the write, lets messages that come meanwhile go first.
+		if l.Queued() > 0 && l.inSite() {
+			waited = s.frames.awaitRoom(s.socket)
 		}
-		messages, c, ok := l.take(frameLength)
+		messages, c, ok := l.take(l.frameLength(s))
 		if !ok {
 			return
 		}
+		c.waited = waited
 		if err := l.writeFrames(s, messages, c); err != nil {
 			l.cancel()
 			return
 		}
 	}
 }
+
+// frameLength returns the length of the next data frame. Between sites it is always the longest, which codes best.
+func (l *link) frameLength(s *stream) int64 {
+	if !l.inSite() {
+		return wire.MaxData
+	}
+	return cmp.Or(s.frames.length, firstFrame)
+}
+
+func (l *link) inSite() bool { return l.Site() == l.transport.cfg.Site }
 
 // writeFrames sends the messages and then the chunk, if there is one: in one
 // write, unless the messages are large.
@@ -161,19 +176,20 @@ func (l *link) writeFrames(s *stream, messages []wire.Message, c chunk) error {
 // writeChunk sends the messages in out, and then the chunk that follows the headroom of frames, coded or raw.
 func (l *link) writeChunk(s *stream, out *bytes.Buffer, frames []byte, c chunk) error {
 	l.transport.sentData.Add(c.length)
-	if c.coder.Append == nil {
-		return l.writeData(s, out, wire.DataFrame, frames)
-	}
-	buffer := buffers.Get().(*[bufferLength]byte)
-	defer buffers.Put(buffer)
 	kind := byte(wire.DataFrame)
-	if coded := s.code(buffer, c.coder, frames[headroom:], c.offset); coded != nil {
-		kind = wire.CodedFrame
-		frames = coded
+	if c.coder.Append != nil {
+		buffer := buffers.Get().(*[bufferLength]byte)
+		defer buffers.Put(buffer)
+		if coded := s.code(buffer, c.coder, frames[headroom:], c.offset); coded != nil {
+			kind = wire.CodedFrame
+			frames = coded
+		}
 	}
 	began := time.Now()
 	err := l.writeData(s, out, kind, frames)
-	s.costs.wrote(len(frames)-headroom, l.ownTime(began))
+	took := c.waited + time.Since(began)
+	s.frames.wrote(s.socket, c.length, took)
+	s.costs.wrote(len(frames)-headroom, l.ownShare(took))
 	return err
 }
 
@@ -190,6 +206,8 @@ func (l *link) writeData(s *stream, out *bytes.Buffer, kind byte, frames []byte)
 	copy(frames[start:], out.Bytes())
 	wire.PutHeader(frames[header:], kind, length)
 	if throttle := l.transport.uploadLimit.Load(); throttle != nil {
+		l.throttled.Store(true)
+		defer l.throttled.Store(false)
 		return throttle.write(l.ctx, s, frames[start:])
 	}
 	_, err := s.Write(frames[start:])
@@ -217,6 +235,6 @@ func (l *link) encode(s *stream, out *bytes.Buffer, messages ...wire.Message) er
 func (l *link) abandon(u *upload) *wire.Refuse {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue.uploads = slices.DeleteFunc(l.queue.uploads, func(other *upload) bool { return other == u })
+	l.withdraw(u.piece.ID)
 	return &wire.Refuse{ID: u.piece.ID}
 }

@@ -21,7 +21,7 @@ func limit(frame byte) int {
 	switch prototype(frame).(type) {
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice,
 		ReplicateAck, Withdraw, Recall, Probe,
-		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Ack, LinkRates,
+		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink,
 		Survey, Surplus, Keep:
 		return SmallMessage
 	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction, InventoryRequest:

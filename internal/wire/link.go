@@ -7,11 +7,14 @@
 // (names.go).
 package wire
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 // Version is the protocol version. Fields and message types may be added
 // within a version, since receivers skip what they do not know.
-const Version = 1
+const Version = 2
 
 // Addr is a node's listen address, which is also its name.
 type Addr = netip.AddrPort
@@ -44,6 +47,8 @@ type Link interface {
 	Send(Message)
 	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding.
 	Progress() int64
+	// Queued counts the piece bytes that have yet to be written to the connection.
+	Queued() int64
 	// Delivery says what the peer's machine has acknowledged so far.
 	Delivery() Delivery
 	// Close ends the link once what is queued has been sent.
@@ -60,6 +65,10 @@ type Delivery struct {
 	// Sent counts the bytes that have been written to the connection, and Acknowledged those that have arrived. Both
 	// stay zero where the system does not tell.
 	Sent, Acknowledged int64
+	// Backlogged is set while data waits for the network, and not for the process at either end.
+	Backlogged bool
+	// RoundTrip is the shortest that the connection has seen.
+	RoundTrip time.Duration
 }
 
 // Dialer opens links. A link can be used at once: messages wait for the handshake.

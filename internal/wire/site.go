@@ -75,6 +75,8 @@ type Heartbeat struct {
 	Behind bool `cbor:"16,keyasint,omitzero"`
 	// NoQuorum is set while the coordinator does not have a majority of its site.
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
+	// SlowBelow is the rate, in bytes a second, under which an uplink is slow for this site. Zero means unknown.
+	SlowBelow int64 `cbor:"26,keyasint,omitzero"`
 	// Slow are the members near the head of the line of succession whose uplinks are slow. They move to its end.
 	Slow []Addr `cbor:"27,keyasint,omitempty"`
 	// Indexes is as in CoordinatorInfo. A relayed session may have reached another coordinator than it was told of.
@@ -101,12 +103,10 @@ type Report struct {
 	Returns    []Return `cbor:"3,keyasint,omitempty"`
 	Neighbours int      `cbor:"4,keyasint,omitzero"`
 	Banned     []Addr   `cbor:"5,keyasint,omitempty"`
-	// Behind says that the member's downlink is full with pieces that its neighbours already have.
-	Behind bool `cbor:"6,keyasint,omitzero"`
 	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
-	// Rates are those of the member's own link.
-	Rates LinkRates `cbor:"20,keyasint,omitzero"`
+	// Uplink is the member's verdict on its own.
+	Uplink Uplink `cbor:"20,keyasint,omitzero"`
 	// Inventory takes effect before Holdings.
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.

@@ -36,11 +36,8 @@ type Request struct {
 	OrAny bool `cbor:"4,keyasint,omitzero"`
 	// Offset is how much of the piece the sender has already, in whole blocks.
 	Offset int64 `cbor:"5,keyasint,omitzero"`
-	// Paced says that the sender takes part in flow control: it accepts Busy and short
-	// data frames, and acknowledges what it gets.
-	Paced bool `cbor:"6,keyasint,omitzero"`
-	// Suppliers is how many other peers are sending to the sender at the moment.
-	Suppliers uint8 `cbor:"7,keyasint,omitzero"`
+	// Usual is how fast one supplier usually sends to the sender, in bytes a second, or zero if that is unknown.
+	Usual int64 `cbor:"6,keyasint,omitzero"`
 }
 
 // Busy ends a request for which the sender's link has no room. The sender has put its
@@ -55,28 +52,19 @@ type Busy struct {
 type Ready struct {
 	// Key, if set, is a file with pieces that the sender has not yet passed on to anyone.
 	Key source.Key `cbor:"1,keyasint,omitzero"`
-	// Again says that others are waiting too. After its request, the peer is back in line,
-	// and should wait for the next Ready.
-	Again bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Pass gives up the room that a Ready reserved, and the sender's place in line.
 type Pass struct{}
 
-// Ack tells a neighbour how far its uploads have come.
-type Ack struct {
-	// Bytes counts all piece data received on the link so far.
-	Bytes int64 `cbor:"1,keyasint,omitzero"`
-	// Ended, if set, is a request whose Piece or Refuse has arrived.
-	Ended uint32 `cbor:"2,keyasint,omitzero"`
-	// Shrank says that its piece came coded, in far fewer bytes than Bytes counts for it.
-	Shrank bool `cbor:"70,keyasint,omitzero"`
-}
-
-// LinkRates is what a node's link has been seen to carry, in bytes a second. Zero means unknown.
-type LinkRates struct {
-	Up   int64 `cbor:"1,keyasint,omitzero"`
-	Down int64 `cbor:"2,keyasint,omitzero"`
+// Uplink is a node's verdict on its own uplink. It is in every report, and goes to the neighbours when Slow changes.
+type Uplink struct {
+	// Rate is the most that the node has lately been seen to send, in bytes a second, or zero.
+	Rate int64 `cbor:"1,keyasint,omitzero"`
+	// Proven says that Rate is fast enough for the site. Slow says that it is not, and that the uplink was the limit. A
+	// node that has had little to send is neither.
+	Proven bool `cbor:"2,keyasint,omitzero"`
+	Slow   bool `cbor:"3,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.

@@ -33,7 +33,7 @@ func valid(m Message) bool {
 			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
-			m.Rates.valid() && all(m.Returns, Return.valid) && all(m.Banned, validAddr) &&
+			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) &&
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *Lease:
 		return m.valid()
@@ -90,13 +90,11 @@ func validOnPieceLink(m Message) bool {
 	case *Have:
 		return all(m.Pieces, func(piece int) bool { return inFile(m.Key, piece) })
 	case *Request:
-		return inPiece(m.Key, m.Index, m.Offset)
+		return inPiece(m.Key, m.Index, m.Offset) && m.Usual >= 0
 	case *Piece:
 		return inPiece(m.Key, m.Index, m.Offset) && len(m.Owners) <= MaxOwners
 	case *Busy:
 		return all(m.Peers, validAddr)
-	case *LinkRates:
-		return m.valid()
 	case *Coding:
 		return m.Rate >= 0 && len(m.Bases) <= MaxBases
 	case *Complaint:
@@ -162,8 +160,6 @@ func inFile(key source.Key, piece int) bool {
 func inPiece(key source.Key, piece int, offset int64) bool {
 	return inFile(key, piece) && offset >= 0 && offset < key.Layout().Length(piece) && offset%manifest.BlockLength == 0
 }
-
-func (r LinkRates) valid() bool { return r.Up >= 0 && r.Down >= 0 }
 
 func all[T any](items []T, ok func(T) bool) bool {
 	return !slices.ContainsFunc(items, func(item T) bool { return !ok(item) })

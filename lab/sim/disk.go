@@ -43,7 +43,9 @@ type content struct {
 	// flaw is zero for the origin's true bytes. Others match their claim, and spoil the digest.
 	flaw uint8
 	// rotten bytes no longer match their claim.
-	rotten  bool
+	rotten bool
+	// chained is set if the piece comes with the state of the whole-file hash, as those of a sealed file do.
+	chained bool
 	written time.Duration
 }
 

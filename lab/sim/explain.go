@@ -74,12 +74,12 @@ func (f Figures) explainMachines(out io.Writer) {
 	})
 	list := func(title string, pulls []Timed) {
 		fmt.Fprintf(out,
-			"\n%s\tasked at s\twait s\tfloor s\tby\tcopies: sent\tfrom peers\twindow-bound s\tlast window\t\n", title)
+			"\n%s\tasked at s\twait s\tfloor s\tby\tcopies: sent\tfrom peers\twindow-bound s\t\n", title)
 		for _, p := range pulls[:min(shown, len(pulls))] {
 			u, size := p.pull.machine.usage, float64(p.pull.size)
-			fmt.Fprintf(out, "%s\t%.2f\t%.2f\t%.2f\t%s\t%.3f\t%.3f\t%.2f\t%d\t\n",
+			fmt.Fprintf(out, "%s\t%.2f\t%.2f\t%.2f\t%s\t%.3f\t%.3f\t%.2f\t\n",
 				p.pull.machine.name, p.pull.began.Seconds(), p.Wait.Seconds(), p.Floor.Seconds(), p.By,
-				float64(u.sent)/size, float64(u.received)/size, u.windowBound.Seconds(), u.window)
+				float64(u.sent)/size, float64(u.received)/size, u.windowBound.Seconds())
 		}
 	}
 	list("waited longest", worst)

@@ -54,7 +54,12 @@ func (l *link) Site() string          { return l.peer.site.name }
 func (l *link) Purpose() wire.Purpose { return l.purpose }
 func (l *link) Progress() int64       { return l.progress }
 
-func (l *link) Delivery() wire.Delivery { return l.delivery }
+func (l *link) Delivery() wire.Delivery {
+	d := l.delivery
+	d.RoundTrip = l.roundTrip()
+	d.Backlogged = (len(l.uploads) > 0 || (l.uploading && l.burstTook >= pollPause)) && l.other.owner.running()
+	return d
+}
 
 func (p *process) newLink(peer *machine, purpose wire.Purpose) *link {
 	l := &link{owner: p, peer: peer, purpose: purpose}

@@ -112,6 +112,7 @@ type process struct {
 	fetches  []*fetch
 	patience time.Duration // with a silent hub
 	follows  wire.Addr     // as last traced
+	uplink   wire.Uplink   // as last traced
 }
 
 var _ core.Host = (*process)(nil)

@@ -14,9 +14,8 @@ import (
 type usage struct {
 	// sent and received count the bytes of pieces, to and from other machines.
 	sent, received int64
-	// window is that of its last write. windowBound sums the time for which its connections waited for
+	// windowBound sums the time for which its connections waited for
 	// acknowledgements, with room on the links at both ends.
-	window      int64
 	windowBound time.Duration
 	// recovered is when a throttle last ended, and sentBefore what the machine had sent by then. resumed is when it had
 	// since sent what the origin link carries in half a second.

@@ -50,8 +50,6 @@ type Site struct {
 	WeakUp int64
 	// Ports gives some machines, by their numbers, another rate than Link.
 	Ports map[int]int64
-	// Packet is the length of the largest packet. Zero means 1,500.
-	Packet int64
 	// Holders is how many machines, counted from the last, have every release from the start.
 	Holders int
 	// Latency is half of the least round trip between two machines; HubDelay is a request's round trip.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -18,13 +19,8 @@ func connection(rate int64) (*world, *link) {
 }
 
 func TestAConnectionMovesAtMostOneWindowForEachRoundTrip(t *testing.T) {
-	for _, c := range []struct{ link, window, want int64 }{
-		{link: 10 * Gigabit, window: 8 << 10, want: 8 << 10 * 1000},
-		{link: 10 * Gigabit, window: 2 * MiB, want: 10 * Gigabit},
-		{link: 100 * Gigabit, window: 0, want: maxWindow * 1000},
-	} {
+	for _, c := range []struct{ link, want int64 }{{10 * Gigabit, 10 * Gigabit}, {100 * Gigabit, window * 1000}} {
 		w, l := connection(c.link)
-		l.window = c.window
 		var moved, sent int64
 		for w.now < time.Second {
 			sent, w.now = l.write(8 * MiB)
@@ -38,11 +34,11 @@ func TestAConnectionMovesAtMostOneWindowForEachRoundTrip(t *testing.T) {
 
 func TestAMessageWaitsBehindThePieceDataInItsSendBuffer(t *testing.T) {
 	w, l := connection(SickPort)
-	l.window = maxWindow
 	l.uploads = []*upload{{left: 8 * MiB}}
 	l.write(8 * MiB)
 	l.push(segment{message: &wire.Refuse{}})
-	if want := maxUnsent * time.Second / SickPort; len(l.outbox) > 0 || !w.step() || (w.now-want).Abs() > want/100 {
+	want := time.Duration(transport.FrameLength(SickPort)) * time.Second / SickPort
+	if len(l.outbox) > 0 || !w.step() || (w.now-want).Abs() > want/100 {
 		t.Errorf("the message left after %v, want %v", w.now, want)
 	}
 }

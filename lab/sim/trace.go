@@ -54,6 +54,10 @@ func (w *world) observe(l *link, m wire.Message) {
 			}
 		}
 	case *wire.Report:
+		if verdict := m.Uplink; verdict.Slow != l.owner.uplink.Slow || verdict.Proven != l.owner.uplink.Proven {
+			l.owner.uplink = verdict
+			w.say(from, "reports its uplink as %+v", verdict)
+		}
 		for _, ret := range m.Returns {
 			w.say(from, "returns #%04x to %s: %d bytes, %d wasted, problem: %v", uint16(ret.ID), to, ret.Bytes, ret.Wasted, ret.Problem)
 		}

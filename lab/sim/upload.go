@@ -26,8 +26,12 @@ func (p *process) Upload(to wire.Link, piece wire.Piece) {
 	if l.closed {
 		return
 	}
+	c := f.contents[piece.Index]
+	if c.chained = c.chained || f.sealed; c.chained {
+		piece.Start[0] = 1
+	}
 	l.uploads = append(l.uploads, &upload{
-		Piece: piece, content: f.contents[piece.Index], left: piece.Key.Layout().Length(piece.Index) - piece.Offset,
+		Piece: piece, content: c, left: piece.Key.Layout().Length(piece.Index) - piece.Offset,
 	})
 	if !l.uploading {
 		l.upload()
@@ -59,6 +63,7 @@ func (l *link) upload() {
 		return
 	}
 	sent, through := l.write(u.left)
+	l.delivery.Sent += sent
 	l.owner.usage.sent += sent
 	l.peer.usage.received += sent
 	w.result.PeerBytes += sent
@@ -68,6 +73,7 @@ func (l *link) upload() {
 	left := u.left
 	w.at(through, func() {
 		l.other.progress += sent
+		l.delivery.Acknowledged += sent
 		if sl := l.other.owner.slots[u.Key]; sl != nil && left > 0 && u.content.sound() {
 			sl.begun[u.Index] = max(sl.begun[u.Index], u.Key.Layout().Length(u.Index)-left)
 		}

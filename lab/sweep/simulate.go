@@ -39,7 +39,6 @@ func (d Draw) Workload() sim.Workload {
 	site := &s.Sites[0]
 	site.Latency = d.RoundTrip / 2
 	site.HubDelay = d.Latency
-	site.Packet = int64(d.Packet)
 	site.Weak, site.WeakUp = d.Weak, d.WeakUp
 	site.Ports = map[int]int64{}
 	for node := range d.Nodes {

@@ -250,6 +250,7 @@ func (c *Coordinator) plan(now time.Time) {
 	}
 	c.sites.Poll(now, c.table.Plan(now, situation))
 	c.roster.Intake = c.table.Intake(now)
+	c.roster.SlowBelow = c.table.SlowBelow(c.roster.MedianUplink())
 
 	_, round := c.table.Drafts()
 	update := &wire.ReplicateBudget{

@@ -24,8 +24,6 @@ const (
 	rescuesPerSample = 8
 	// crowded is more neighbours than a member looks for by itself.
 	crowded = 20
-	// slowFactor is how many times slower than the best an uplink must be to be passed over.
-	slowFactor = 10
 )
 
 // mesh introduces the members that want a file to those that hold or want it.
@@ -40,8 +38,7 @@ type mesh struct {
 // pieces have had time to spread, so every member ought to be able to get them.
 type spread struct {
 	expected, latest *bitset.BitSet
-	rescues          int   // since the last sample
-	bestUplink       int64 // of the members that hold or want the file
+	rescues          int // since the last sample
 }
 
 // sample records which pieces the site holds, once every spreadTime. It reports whether a sample was due.
@@ -52,9 +49,6 @@ func (w *mesh) sample(now time.Time, wanted []*availability.File) bool {
 	files := map[source.Key]*spread{}
 	for _, f := range wanted {
 		s := &spread{expected: f.None(), latest: f.Tally().Once}
-		for _, h := range f.Holdings {
-			s.bestUplink = max(s.bestUplink, h.Member.Uplink)
-		}
 		if old := w.files[f.Key]; old != nil {
 			s.expected = old.latest
 		}
@@ -124,11 +118,10 @@ func (w *mesh) rescue(m *availability.Member, f *availability.File) {
 		}
 		return h.Usable() && h.Held().IntersectionCardinality(needed) > 0
 	}
-	// A holder that is far slower than the others, or has many neighbours already, could not serve another well. One
+	// A holder whose uplink is slow, or has many neighbours already, could not serve another well. One
 	// such holder is still tried in each sample, in case its present neighbours are not passing pieces on.
 	other := w.draw(f, func(h *availability.Holding) bool {
-		slow := h.Member.Uplink > 0 && h.Member.Uplink < s.bestUplink/slowFactor
-		return !slow && h.Member.Neighbours < crowded && supplies(h)
+		return !h.Member.Uplink.Slow && h.Member.Neighbours < crowded && supplies(h)
 	})
 	if other == nil && s.rescues == 0 {
 		other = w.draw(f, supplies)

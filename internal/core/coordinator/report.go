@@ -15,12 +15,8 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	m := c.tracker.Member(from.Addr)
 	m.Rack = from.Rack
 	m.Neighbours = r.Neighbours
-	m.Behind = r.Behind
 	m.Reported = c.now
-	m.Uplink = r.Rates.Up
-	if r.Behind {
-		m.Uplink = min(r.Rates.Up, r.Rates.Down) // It cannot pass pieces on faster than it gets them.
-	}
+	m.Uplink = r.Uplink
 	if first {
 		c.tracker.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
 		c.forgetSession(m)

@@ -70,6 +70,9 @@ func (e *Election) Warnings() []string {
 	return e.session.heartbeat.Warnings
 }
 
+// SlowBelow returns the rate under which an uplink is slow for this site, as last heard, or zero.
+func (e *Election) SlowBelow() int64 { return e.session.heartbeat.SlowBelow }
+
 // Intake says how pieces are entering the site, as last heard.
 func (e *Election) Intake() wire.Intake { return e.session.heartbeat.Intake }
 

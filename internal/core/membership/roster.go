@@ -11,9 +11,10 @@ import (
 
 // Roster is the coordinator's record of its site. A node makes a new one each time it becomes the coordinator.
 type Roster struct {
-	// Warnings and Intake are passed on to every member.
-	Warnings []string
-	Intake   wire.Intake
+	// Warnings, Intake and SlowBelow are passed on to every member.
+	Warnings  []string
+	Intake    wire.Intake
+	SlowBelow int64
 
 	cfg Config
 	memberSet

@@ -47,8 +47,8 @@ type coordinator struct {
 	now    time.Time
 	dialer wiretest.Dialer
 	links  map[int]*wiretest.Link
-	terms  map[int]uint64 // the last that each node has reported
-	rates  map[int]int64  // the uplink that each node reports
+	terms  map[int]uint64      // the last that each node has reported
+	rates  map[int]wire.Uplink // the uplink that each node reports
 	budget recordingBudget
 	// refusing are the nodes whose machines refuse connections. Other probes get no answer.
 	refusing []int
@@ -129,7 +129,7 @@ func (o *coordinator) report(nodes ...int) {
 				o.terms[n] = acknowledged
 			}
 		}
-		o.Reported(o.now, o.Sender(o.links[n]), &wire.Report{Term: acknowledged, Rates: wire.LinkRates{Up: o.rates[n]}})
+		o.Reported(o.now, o.Sender(o.links[n]), &wire.Report{Term: acknowledged, Uplink: o.rates[n]})
 	}
 }
 

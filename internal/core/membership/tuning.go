@@ -47,9 +47,6 @@ const (
 
 // These decide when an uplink is too slow for a coordinator; see uplink.go.
 const (
-	// slowFactor is how many times slower than the site's median an uplink must be. The measurements are rough, and
-	// every change of coordinator or replica costs a new term.
-	slowFactor = 20
 	// uplinkReviewPause is the time between two reviews of the uplinks.
 	uplinkReviewPause = 750 * time.Millisecond
 	// minSessionBytes is the least that a session must be able to carry for each heartbeat. It is about three of them.

@@ -14,12 +14,12 @@ import (
 // If its own uplink is slow, it does the same to itself and steps down. Who coordinates never affects the origin
 // bound, so a wrong verdict costs only the moment that a takeover takes.
 //
-// There are two kinds of evidence. Once pieces are moving, every member reports the rate at which it has sent them.
+// There are two kinds of evidence. Once pieces are moving, every member reports its verdict on its own uplink.
 // Before that, the coordinator can still see its own heartbeats pile up in its sockets.
 
 // uplink is what the coordinator knows of one member's link.
 type uplink struct {
-	rate        int64         // in bytes a second, as the member last reported it; zero if unknown
+	reported    wire.Uplink
 	steppedDown time.Time     // when it last said that it had stepped down
 	delivery    wire.Delivery // of its session, just before the last heartbeat
 	slow        bool          // as of the last review
@@ -28,6 +28,7 @@ type uplink struct {
 // uplinks is the coordinator's view of the site's links, and of its own.
 type uplinks struct {
 	reviewed time.Time
+	median   int64 // of the rates that members have reported
 	// current is being collected, and previous ended at the last review.
 	current, previous heartbeatLag
 	// slowAtHead are the slow members that would otherwise be near the head of the line.
@@ -75,15 +76,12 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 		return false
 	}
 	congested := u.current.congested() && u.previous.congested()
-	*u = uplinks{reviewed: now, previous: u.current}
-
-	median := r.medianUplink()
-	r.fitInterval(median)
-	least := median / slowFactor
+	*u = uplinks{reviewed: now, previous: u.current, median: r.medianUplink()}
+	r.fitInterval(u.median)
 	steppedDown := 0
 	fast := 0
 	for m := range r.all {
-		m.uplink.slow = m.uplink.rate > 0 && m.uplink.rate < least
+		m.uplink.slow = m.uplink.reported.Slow
 		if now.Sub(m.uplink.steppedDown) < stepDownFor {
 			m.uplink.slow = true
 			steppedDown++
@@ -115,12 +113,14 @@ func (r *Roster) fitInterval(linkRate int64) {
 	r.stretch = min(max(target, r.stretch-step), r.stretch+step)
 }
 
-// medianUplink returns the median of the rates that present members have reported, or zero if there are none.
+// MedianUplink returns the median of the rates that present members have lately reported, or zero if there are none.
+func (r *Roster) MedianUplink() int64 { return r.uplinks.median }
+
 func (r *Roster) medianUplink() int64 {
 	var rates []int64
 	for _, m := range r.members {
-		if m.Present() && m.uplink.rate > 0 {
-			rates = append(rates, m.uplink.rate)
+		if m.Present() && m.uplink.reported.Rate > 0 {
+			rates = append(rates, m.uplink.reported.Rate)
 		}
 	}
 	if len(rates) == 0 {

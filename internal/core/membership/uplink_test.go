@@ -25,7 +25,8 @@ func (o *coordinator) stepsDown(size int, deliver func(node int, d *wire.Deliver
 
 func TestSlowMembersGoToTheEndOfTheLine(t *testing.T) {
 	o := running(t, 6)
-	o.rates = map[int]int64{0: 1e6, 1: 1e4, 2: 1e6, 3: 3e5}
+	good, slow := wire.Uplink{Rate: 1e6, Proven: true}, wire.Uplink{Rate: 1e4, Slow: true}
+	o.rates = map[int]wire.Uplink{0: good, 1: slow, 2: good, 3: {Rate: 1e4}} // The last has only had little to send.
 	if o.stepsDown(6, nil) {
 		t.Error("a coordinator with an ordinary uplink steps down")
 	}
@@ -45,8 +46,8 @@ func TestSlowMembersGoToTheEndOfTheLine(t *testing.T) {
 		t.Errorf("a member's line is %v", member.succession())
 	}
 
-	o.rates[0] = 1e4
-	o.rates[4] = 1e6
+	o.rates[0] = slow
+	o.rates[4] = good
 	if !o.stepsDown(6, nil) {
 		t.Error("a coordinator with a slow uplink stays")
 	}
@@ -101,7 +102,7 @@ func TestMembersReportLessOftenOnThinLinks(t *testing.T) {
 	usual := reportInterval(6)
 	for rate, want := range map[int64]time.Duration{1e6: usual, 36e3: 2 * usual, 1e3: (1 + maxStretch) * usual} {
 		o := running(t, 6)
-		o.rates = map[int]int64{0: rate, 1: rate, 2: rate}
+		o.rates = map[int]wire.Uplink{0: {Rate: rate}, 1: {Rate: rate}, 2: {Rate: rate}}
 		if o.stepsDown(6, nil); o.interval() != want {
 			t.Errorf("at %d bytes a second the interval is %s, want %s", rate, o.interval(), want)
 		}

@@ -38,17 +38,3 @@ func (s *Swarm) Backlog() Backlog {
 	b.Suppliers = len(suppliers)
 	return b
 }
-
-// Behind reports whether the node needs over a second to download what its neighbours already have. The coordinator
-// avoids such a node as a fetcher, since its link is full and it would pass pieces on late.
-func (s *Swarm) Behind() bool { return s.behind }
-
-func (s *Swarm) updateBacklog() {
-	var b Backlog
-	if s.down.rate > 0 {
-		b = s.Backlog()
-	}
-	// With only one or two suppliers, the cause may just as well be their links as this node's.
-	s.behind = b.Suppliers > 2 && b.Offered > b.Asked && float64(b.Offered) > s.down.rate
-	s.undersupplied = b.Unasked >= wellAhead && s.down.hasRoom(downloadSlots*2/3)
-}

@@ -37,12 +37,7 @@ func (s *Swarm) Saved(link wire.Link, id uint32, saving Saving) {
 	if n == nil {
 		return
 	}
-	switch r := n.request(id); {
-	case r == nil:
-	case r.job != nil:
+	if r := n.request(id); r != nil && r.job != nil {
 		r.job.saving.Add(saving)
-	case !n.remote && saving.Bytes > r.bytes/4: // Less is within the error of an estimate.
-		r.shrank = true
-		s.down.inflated = true
 	}
 }

@@ -37,14 +37,17 @@ func newRig(pieces, held int, seed uint64) *rig {
 	return r
 }
 
-func (r *rig) Upload(_ wire.Link, piece wire.Piece) { r.uploaded = append(r.uploaded, piece.Index) }
-func (r *rig) Begun(_ source.Key, piece int) int64  { return r.begun[piece] }
-func (r *rig) Pace(wire.Link, int64)                {}
-func (r *rig) Recheck(_ source.Key, piece int)      { r.rechecks = append(r.rechecks, piece) }
-func (r *rig) Adopt(source.Key, []manifest.Hash)    { r.adopted++ }
-func (r *rig) AcceptCoded(wire.Link, source.Key)    { r.accepted++ }
-func (r *rig) CancelUpload(wire.Link, uint32)       {}
-func (r *rig) SendLayer(wire.Link, source.Key)      {}
+func (r *rig) Upload(to wire.Link, piece wire.Piece) {
+	r.uploaded = append(r.uploaded, piece.Index)
+	to.(*wiretest.Link).Unsent += manifest.MinPieceLength
+}
+
+func (r *rig) CancelUpload(to wire.Link, _ uint32) { to.(*wiretest.Link).Unsent = 0 }
+func (r *rig) Begun(_ source.Key, piece int) int64 { return r.begun[piece] }
+func (r *rig) Recheck(_ source.Key, piece int)     { r.rechecks = append(r.rechecks, piece) }
+func (r *rig) Adopt(source.Key, []manifest.Hash)   { r.adopted++ }
+func (r *rig) AcceptCoded(wire.Link, source.Key)   { r.accepted++ }
+func (r *rig) SendLayer(wire.Link, source.Key)     {}
 
 func (r *rig) run(first, end int) *bitset.BitSet { return wiretest.Run(r.key, first, end) }
 

@@ -123,7 +123,7 @@ func (s *Swarm) pursueImport(job *importJob) (done bool) {
 	case job.Audit: // An audit requests nothing. It keeps the view open for repair.go to use.
 		return s.now.Sub(job.began) > auditTime
 	case v.has == nil:
-		job.failed = s.now.Sub(job.began) > 2*defaultTimeout
+		job.failed = s.now.Sub(job.began) > 2*stuckAfter
 		return job.failed
 	}
 	job.asked = true

@@ -46,7 +46,7 @@ func (s *Swarm) keepForRescue(n *neighbour) bool {
 	if n.rescueAskedAt.IsZero() {
 		n.rescueAskedAt = s.now
 	}
-	if n.heard && s.now.Sub(n.rescueAskedAt) > defaultTimeout && (len(n.requests) == 0 || s.stuck(n)) {
+	if n.heard && s.now.Sub(n.rescueAskedAt) > stuckAfter && (len(n.requests) == 0 || s.stuck(n)) {
 		s.drop(n)
 		return false
 	}
@@ -88,14 +88,21 @@ func (s *Swarm) lonely(f *file, hopeful bool) bool {
 			dialled = append(dialled, n.link.Peer())
 		}
 	}
-	return (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && s.undersupplied)
+	few := (len(dialled) < minDialled && len(all) < enough) || (len(all) < plenty && s.undersupplied)
+	return few && len(f.views) < maxNeighbours/2 // In a site that is slow throughout, the search must end.
 }
 
 // addConnections opens more links to the neighbours that have many pieces to give, if the download is so fast that the
 // CPU may be the limit. One core decrypts, hashes and stores all that comes over a link, so more links are the way to
 // use more cores.
 func (s *Swarm) addConnections() {
-	wanted := min(int(s.down.rate/coreRate)+1, maxConnections)
+	var intake float64
+	for _, n := range s.neighbours {
+		if len(n.requests) > 0 && !n.remote {
+			intake += n.rate
+		}
+	}
+	wanted := min(int(intake/coreRate)+1, maxConnections)
 	if len(s.neighbours) >= wanted {
 		return
 	}

@@ -26,11 +26,8 @@ type neighbour struct {
 	views []*view
 	turn  int // the view to ask from next
 
-	// rates are the neighbour's estimates of its own link. toldRates are the estimates of ours that it was last sent.
-	rates, toldRates wire.LinkRates
-	toldAt           time.Time
-	// slow is set while its uplink is far slower than those of other neighbours.
-	slow bool
+	// slow is the neighbour's verdict on its own uplink, and toldSlow what it was last told of this node's.
+	slow, toldSlow bool
 
 	downloader
 	uploader
@@ -40,15 +37,15 @@ func (n *neighbour) is(addr wire.Addr) bool { return n.link.Peer() == addr }
 
 // healthy reports whether the neighbour can be expected to deliver promptly.
 func (s *Swarm) healthy(n *neighbour) bool {
-	return !n.remote && !n.slow && !s.now.Before(n.deprioritised) && !s.stuck(n)
+	return !n.remote && !s.now.Before(n.deprioritised) && !s.stuck(n)
 }
 
 // stuck reports whether the neighbour owes an answer or data, and has sent none for too long.
 func (s *Swarm) stuck(n *neighbour) bool {
 	if !n.heard {
-		return s.now.Sub(n.opened) > 2*defaultTimeout
+		return s.now.Sub(n.opened) > 2*stuckAfter
 	}
-	return len(n.requests) > 0 && s.now.Sub(n.moved) > max(defaultTimeout, s.blockTimeout(n))+s.sendDelay()
+	return len(n.requests) > 0 && s.now.Sub(n.moved) > stuckAfter
 }
 
 func (s *Swarm) neighbourOn(link wire.Link) *neighbour {
@@ -96,7 +93,7 @@ func (s *Swarm) makeRoom() bool {
 	}
 	var idlest *neighbour
 	for _, n := range s.neighbours {
-		active := len(n.requests) > 0 || (len(n.uploads) > 0 && s.now.Sub(n.uploadsMoved) < dropAfter)
+		active := len(n.requests) > 0 || (n.uploading && s.now.Sub(n.uploadMoved) < dropAfter)
 		if !active && (idlest == nil || n.traded.Before(idlest.traded)) {
 			idlest = n
 		}
@@ -149,10 +146,8 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Pass:
 		n.invited = false
 		n.queued = time.Time{}
-	case *wire.Ack:
-		s.hearAck(n, m)
-	case *wire.LinkRates:
-		n.rates = *m
+	case *wire.Uplink:
+		n.hearUplink(m)
 	case *wire.Complaint:
 		if f := s.files[m.Key]; f != nil && f.held != nil && f.held.Test(uint(m.Index)) {
 			s.Host.Recheck(m.Key, m.Index)
@@ -180,15 +175,15 @@ func (s *Swarm) drop(n *neighbour) {
 	s.neighbours = slices.DeleteFunc(s.neighbours, func(other *neighbour) bool { return other == n })
 }
 
-// watch does one tick's work for a neighbour. It drops a link that is unused or silent, and otherwise acknowledges its
-// data and deals with late transfers.
+// watch does one tick's work for a neighbour. It drops a link that is unused or silent, and otherwise deals with
+// late transfers.
 func (s *Swarm) watch(n *neighbour) {
-	s.noteProgress(n)
+	s.timeTransfers(n)
 	if len(n.requests) == 0 && !n.owesLayer {
 		n.moved = s.now
 	}
 	unused := len(n.views) == 0 && len(n.requests) == 0 && s.now.Sub(n.used) > linger
-	silent := s.now.Sub(n.moved) > max(dropAfter, s.blockTimeout(n)) || (!n.heard && s.now.Sub(n.opened) > dropAfter)
+	silent := s.now.Sub(n.moved) > dropAfter || (!n.heard && s.now.Sub(n.opened) > dropAfter)
 	if unused || silent {
 		s.drop(n)
 		return
@@ -197,13 +192,8 @@ func (s *Swarm) watch(n *neighbour) {
 		n.deprioritised = time.Time{}
 		n.invalidatePicks()
 	}
-	if len(n.requests) > 0 && n.progress > n.reported && s.now.Sub(n.reportedAt) >= max(ackPause, s.affordablePause()) {
-		s.acknowledge(n, 0)
-	}
 	s.moveLateTransfers(n)
-	s.withdrawUploads(n)
 	n.countLacking()
-	s.shareRates(n)
 }
 
 // invalidatePicks makes the next pick search all of the neighbour's files again. Call it when the neighbour's health

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -18,19 +19,14 @@ const (
 func (s *Swarm) sendHaves() (due time.Time) {
 	pause := maxNewsPause
 	news := false
-	scarce := false
 	for _, f := range s.order {
 		if f.news {
 			pause = min(pause, f.newsPause(s.now))
 			news = true
-			scarce = scarce || (f.state != wire.Sealed && f.unsent.Any())
 		}
 	}
 	if !news {
 		return time.Time{}
-	}
-	if !scarce {
-		pause = max(pause, s.affordablePause())
 	}
 	due = s.told.Add(pause)
 	if s.now.Before(due) {
@@ -39,24 +35,13 @@ func (s *Swarm) sendHaves() (due time.Time) {
 	s.told = s.now
 	for _, f := range s.order {
 		for _, v := range f.views {
-			if f.news && v.needsNews() && !(s.sparesUplink() && !f.hasUnsent()) {
+			if f.news && v.needsNews() && (!s.resting() || v.hasScarceNews()) {
 				v.tell()
 			}
 		}
 		f.news = false
 	}
 	return time.Time{}
-}
-
-// affordablePause returns the pause that keeps announcements and acknowledgements to a small share of the uplink.
-// On a very thin one they would otherwise hold up the node's own requests.
-func (s *Swarm) affordablePause() time.Duration {
-	const messageBytes, share = 150, 0.05
-	if s.up.rate == 0 {
-		return 0
-	}
-	seconds := float64(len(s.neighbours)) * messageBytes / (share * s.up.rate)
-	return min(time.Duration(seconds*float64(time.Second)), dropAfter)
 }
 
 // nearlyWhole reports whether so few pieces are lacking that every delay counts.
@@ -82,6 +67,13 @@ func (v *view) needsNews() bool {
 	}
 	v.checked = len(v.unannounced)
 	return false
+}
+
+// hasScarceNews reports whether the neighbour has yet to hear of a piece that it may get only from this node.
+func (v *view) hasScarceNews() bool {
+	f := v.file
+	scarce := func(piece int) bool { return f.unsent.Test(uint(piece)) }
+	return f.hasUnsent() && slices.ContainsFunc(v.unannounced, scarce)
 }
 
 func (v *view) tell() {

@@ -48,7 +48,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 		if o.has == nil || o.neighbour.extra || f.repair.guided {
 			continue
 		}
-		if o.neighbour.link.Peer() != n.link.Peer() && s.healthy(o.neighbour) {
+		if o.neighbour.link.Peer() != n.link.Peer() && s.healthy(o.neighbour) && !o.neighbour.slow {
 			others = append(others, o.has.Words())
 		}
 	}

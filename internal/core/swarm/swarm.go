@@ -3,9 +3,9 @@
 //
 // The coordinator introduces nodes to each other (meet.go), and each pair that connects (neighbour.go) exchanges
 // bitfields (view.go). A node that gains a piece announces it to the neighbours that lack it (news.go). One of them
-// picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go). An
-// estimate of the node's own link (capacity.go) decides how much is sent and requested at once. Pieces from other sites
-// come only under a lease (import.go).
+// picks it (pick.go) and requests it (request.go), and the node sends it when its uplink has room (serve.go, slots.go).
+// Each node judges its own uplink (uplink.go), and times its suppliers (downlink.go). Pieces from other sites come only
+// under a lease (import.go).
 //
 // When something goes wrong, a slow transfer is moved to another neighbour (late.go), a peer that sends wrong data is
 // banned (offence.go), one that sends nothing is reported to the coordinator (suspect.go), and a file with the wrong
@@ -31,9 +31,6 @@ type Host interface {
 	wire.Dialer
 	// Upload sends a piece from its offset on, or refuses its request. The host adds the piece's hashes.
 	Upload(to wire.Link, piece wire.Piece)
-	// Pace says what rate to expect on a link, in bytes a second, or zero if that is unknown.
-	// The host then keeps only a moment's worth of data in flight there, in short frames.
-	Pace(to wire.Link, rate int64)
 	// Begun returns how much the host has kept of a piece whose transfer was broken off.
 	Begun(key source.Key, piece int) int64
 	// AcceptCoded is called before requesting pieces that may be sent coded. The host agrees on the codings with the
@@ -79,15 +76,16 @@ type Swarm struct {
 	requests uint32    // the last request ID
 	told     time.Time // when Have messages were last sent
 
-	up, down capacity
-	// goodUplink is the upload rate of a good neighbour, or zero; see rankUplinks.
-	goodUplink int64
-	// supplied is when a neighbour that is not slow last sent data, or answered a request with Busy.
-	supplied time.Time
-	// behind is set if, at the last tick, the neighbours had much more than the node had asked for.
-	behind bool
-	// undersupplied is set if, at the last tick, the downlink had room and the neighbours had many pieces that the node
-	// had not been able to request. The node then looks for more neighbours.
+	up uplink
+	// slots is how many neighbours a healthy uplink sends to at once.
+	slots float64
+	// origin is how fast the origin sends to this node, and usual how fast any one supplier does.
+	origin timing
+	usual  float64
+	// crawling is set from when every supplier has crawled until data comes quickly again.
+	crawling bool
+	// undersupplied is set if, at the last tick, the neighbours had many pieces that the node had not been able to
+	// request.
 	undersupplied bool
 }
 
@@ -129,15 +127,11 @@ func (f *file) wants() bool { return f.release != 0 && f.state != wire.Sealed }
 
 // New returns a swarm with no files.
 func New(cfg Config) *Swarm {
-	return &Swarm{Config: cfg, files: map[source.Key]*file{}, offenders: map[wire.Addr]*offender{}}
+	return &Swarm{Config: cfg, slots: minSlots, files: map[source.Key]*file{}, offenders: map[wire.Addr]*offender{}}
 }
 
 // Wake sets the time for the inputs that follow. That time stands still while the process is paused.
-func (s *Swarm) Wake(now time.Time) {
-	s.up.elapse(now.Sub(s.now))
-	s.down.elapse(now.Sub(s.now))
-	s.now = now
-}
+func (s *Swarm) Wake(now time.Time) { s.now = now }
 
 // Add makes a file known. Nothing is traded until it is loaded.
 func (s *Swarm) Add(key source.Key) {
@@ -234,11 +228,13 @@ func (s *Swarm) Busy() bool {
 
 // Tick checks the deadlines, and updates the summaries that are too costly to keep current on every input.
 func (s *Swarm) Tick() {
-	s.rankUplinks()
-	s.updateBacklog()
+	s.measureUplink()
+	s.undersupplied = !s.resting() && !s.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)
 	}
+	s.updateUsual()
+	s.easeDownlink()
 	s.addConnections()
 	for _, f := range s.order {
 		s.pursueRepair(f)
@@ -253,20 +249,9 @@ func (s *Swarm) Tick() {
 func (s *Swarm) Flush() (due time.Time) {
 	s.pursueImports()
 	s.requestPieces()
-	s.invite()
-	s.measure()
-	return s.sendHaves()
-}
-
-// measure updates the estimates of the node's link.
-func (s *Swarm) measure() {
-	for _, n := range s.neighbours {
-		s.noteProgress(n)
+	due = s.invite()
+	if haves := s.sendHaves(); due.IsZero() || (!haves.IsZero() && haves.Before(due)) {
+		due = haves
 	}
-	s.up.update(s.now)
-	before := s.down.rate
-	s.down.update(s.now)
-	if s.down.rate > before {
-		s.addConnections()
-	}
+	return due
 }

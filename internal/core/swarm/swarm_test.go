@@ -53,7 +53,9 @@ func TestALoneHolderSendsEachPieceBeforeItRepeatsAny(t *testing.T) {
 	const pieces = 8
 	r := newRig(pieces, pieces, 1)
 	for n := range pieces {
-		r.Receive(r.meet(n, r.run(0, 0)), &wire.Request{Key: r.key, Index: 3, OrAny: true})
+		link := r.meet(n, r.run(0, 0))
+		r.Receive(link, &wire.Request{Key: r.key, Index: 3, OrAny: true})
+		link.Unsent = 0
 	}
 	if slices.Sort(r.uploaded); !slices.Equal(r.uploaded, []int{0, 1, 2, 3, 4, 5, 6, 7}) {
 		t.Errorf("sent %v", r.uploaded)

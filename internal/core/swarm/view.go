@@ -19,8 +19,6 @@ type view struct {
 	sealed, wants bool
 	// offered is set once the neighbour has been sent this node's bitfield.
 	offered bool
-	// sentOnlyHere are the pieces that this node has passed on to this neighbour and to no other.
-	sentOnlyHere []int
 
 	// unannounced are the pieces gained since the last Have or Bitfield to the neighbour. needsNews has already found
 	// that the neighbour has no use for unannounced[:checked].
@@ -132,7 +130,6 @@ func (s *Swarm) hearBitfield(n *neighbour, m *wire.Bitfield) {
 	case fresh || (m.Ask && !answered):
 		s.offer(v, false)
 	}
-	s.shareRates(n)
 	s.pursueRepair(f)
 }
 

@@ -37,6 +37,7 @@ type Link struct {
 	Hello  wire.Hello // the peer's
 	Sent   []wire.Message
 	Bytes  int64 // what Progress returns
+	Unsent int64 // what Queued returns
 	Closed bool
 	TCP    wire.Delivery // what Delivery returns
 }
@@ -57,6 +58,9 @@ func (l *Link) Purpose() wire.Purpose { return l.Hello.Purpose }
 
 // Progress implements wire.Link.
 func (l *Link) Progress() int64 { return l.Bytes }
+
+// Queued implements wire.Link.
+func (l *Link) Queued() int64 { return l.Unsent }
 
 // Delivery implements wire.Link.
 func (l *Link) Delivery() wire.Delivery { return l.TCP }

@@ -66,10 +66,8 @@ type Member struct {
 	Rank uint64
 	// Neighbours is how many peers the member trades with.
 	Neighbours int
-	// Behind is set while its downlink is full with pieces that its neighbours already have.
-	Behind bool
-	// Uplink is the rate at which it has lately sent pieces, in bytes a second, or zero if that is unknown.
-	Uplink int64
+	// Uplink is its verdict on its own uplink.
+	Uplink wire.Uplink
 	// Reported is when its last report came.
 	Reported time.Time
 

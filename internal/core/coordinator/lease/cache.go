@@ -128,7 +128,6 @@ func (p *plan) dismiss(key source.Key, f *availability.File) {
 
 // trimCaches makes room in the caches that hold pieces of a file. A piece that only weak uploaders have goes last.
 func (p *plan) trimCaches(f *availability.File, team *team) {
-	team.weak.note(f)
 	delivered := sync.OnceValue(func() *bitset.BitSet { return p.delivered(f, team.weak.spreadable(f)) })
 	taken := sync.OnceValue(func() *bitset.BitSet { return delivered().Union(team.weak.taken(p.now, f)) })
 	for _, h := range helpersOf(f) {

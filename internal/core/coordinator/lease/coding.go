@@ -126,7 +126,7 @@ func (p *plan) chooseImporter(n *need, s *savings) *availability.Member {
 	for _, preferred := range []func(*availability.Holding) bool{s.hasBase, s.onTrial} {
 		to := p.choose(n, n.tally.Wanters, func(h *availability.Holding) bool {
 			m := h.Member
-			fit := !m.Behind && !p.fetchers.deprioritised(p.now, m) && !n.uploaders.weak(m)
+			fit := !p.fetchers.deprioritised(p.now, m) && !slow(m)
 			return fit && filling(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, len(n.tally.Wanters)))
 		})
 		if to != nil {

@@ -60,6 +60,12 @@ func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
 	return record != nil && now.Before(record.deprioritised)
 }
 
+// lags reports whether a member cannot be expected to pass its pieces on. A late lease says little about an uplink that
+// has proved itself: the member's downlink, or the origin, may have been the cause.
+func (fs *fetchers) lags(now time.Time, m *availability.Member) bool {
+	return slow(m) || (!m.Uplink.Proven && fs.deprioritised(now, m))
+}
+
 func (fs *fetchers) resting(now time.Time, m *availability.Member) bool {
 	record := fs.records[m]
 	return record != nil && now.Before(record.resting)
@@ -85,14 +91,14 @@ func (f *fetcher) denied() bool {
 }
 
 // choose returns the best of the eligible members to take a lease, or nil. That is the one with the fewest leases,
-// after adding a handicap, counted in leases, for being behind, deprioritised, resting, the coordinator or a weak
+// after adding a handicap, counted in leases, for being deprioritised, resting, the coordinator or a weak
 // uploader. Once there are as many fetchers as slots, members that have had no lease get a handicap too, since each new
 // fetcher costs the hub a request.
 func (p *plan) choose(
 	n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool,
 ) *availability.Member {
 	load := p.loads(n)
-	unfit := func(m *availability.Member) int { return flag(m.Behind || p.fetchers.deprioritised(p.now, m)) }
+	unfit := func(m *availability.Member) int { return flag(p.fetchers.deprioritised(p.now, m)) }
 	resting := func(m *availability.Member) int { return flag(p.fetchers.resting(p.now, m)) }
 	handicap := handicapOf(candidates, unfit)
 	restHandicap := handicapOf(candidates, func(m *availability.Member) int { return max(unfit(m), resting(m)) })
@@ -105,7 +111,7 @@ func (p *plan) choose(
 		m := h.Member
 		untried := p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			max(handicap*unfit(m), restHandicap*resting(m)) + restHandicap*flag(p.spares(m, len(candidates))) +
+			max(handicap*unfit(m), restHandicap*resting(m)) + uplink.MaxSlots*flag(p.spares(m, len(candidates))) +
 				p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots() && !n.probing()) + load[m],
 			2*unfit(m) + resting(m),

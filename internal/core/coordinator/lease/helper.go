@@ -91,7 +91,6 @@ func (hs *helpers) team(now time.Time, key source.Key) *team {
 	if hs.teams[key] == nil {
 		hs.teams[key] = &team{
 			needed: now, invited: map[*availability.Member]time.Time{}, barred: map[*availability.Member]time.Time{},
-			weak: weakAskers{members: map[*availability.Member]bool{}},
 		}
 	}
 	return hs.teams[key]
@@ -117,7 +116,7 @@ func (t *Table) Helps(now time.Time, m *availability.Member, f *availability.Fil
 	// Each helper meets the same askers for every file of a release, so that they can share a connection.
 	askers := f.Tally().Wanters
 	count := introducedAskers
-	if len(team.weak.members) > 0 {
+	if !team.weak.since.IsZero() {
 		count = directAskers
 	}
 	for i := range min(count, len(askers)) {
@@ -300,8 +299,7 @@ func (p *plan) volunteers() []*availability.Member {
 		}
 	}
 	unfit := func(m *availability.Member) int {
-		weak := m.Uplink > 0 && m.Uplink < p.origin.Throughput()/uplink.MinSlots // It could not keep up with a lease.
-		return 2*flag(weak) + flag(m.Behind || p.fetchers.deprioritised(p.now, m)) + flag(p.coordinates(m))
+		return 2*flag(slow(m)) + flag(p.fetchers.deprioritised(p.now, m)) + flag(p.coordinates(m))
 	}
 	slices.SortFunc(p.volunteering, func(a, b *availability.Member) int {
 		return cmp.Or(unfit(a)-unfit(b), cmp.Compare(b.Rank, a.Rank), a.Addr.Compare(b.Addr))

@@ -43,9 +43,8 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 				"it fell silent while it was fetching pieces for the site")
 		}
 	}
-	u := judgeUploaders(tally.Wanters, t.origin.Throughput()/int64(t.origin.Slots()))
-	slow := func(m *availability.Member) bool { return u.weak(m) || t.fetchers.deprioritised(now, m) }
-	stuck := heldOnlyBy(f, slow)
+	lags := func(m *availability.Member) bool { return t.fetchers.lags(now, m) }
+	stuck := heldOnlyBy(f, lags)
 	for _, h := range f.Holdings {
 		switch m := h.Member; {
 		case !m.Present() && h.State == wire.Unproven:
@@ -55,11 +54,11 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 		case !h.Usable():
 		case h.State == wire.Unproven:
 			blame(m, absent, "it has not finished opening its stored copy; its disk may be slow or frozen")
-		case stuck.None() || !slow(m):
-		case u.weak(m):
+		case stuck.None() || !lags(m):
+		case slow(m):
 			blame(m, h.Held().Intersection(stuck), fmt.Sprintf(
 				"it uploads at only %s/s, and no faster machine has some of its pieces",
-				humanize.IBytes(uint64(m.Uplink))))
+				humanize.IBytes(uint64(m.Uplink.Rate))))
 		default:
 			blame(m, h.Held().Intersection(stuck),
 				"it is slow to pass on pieces that it fetched; check its uplink and its disk")

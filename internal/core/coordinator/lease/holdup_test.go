@@ -12,7 +12,7 @@ func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
 	key := wiretest.Key(1, 16)
 	for why, spoil := range map[string]func(*site, *member){
 		"it is silent":       (*site).silence,
-		"it uploads at only": func(_ *site, m *member) { m.Uplink = 1 << 10 },
+		"it uploads at only": func(_ *site, m *member) { m.Uplink = weakUplink },
 		"its disk may be slow or frozen": func(s *site, m *member) {
 			s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Unproven})
 		},
@@ -20,7 +20,7 @@ func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
 		s := newSite(4)
 		holder, spare := s.members[0], s.members[1]
 		for _, m := range s.members {
-			m.Uplink = 100 << 20
+			m.Uplink = goodUplink
 		}
 		s.hold(holder, key, 0, 16)
 		s.want(key, s.members[2:]...)

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -31,7 +32,8 @@ type need struct {
 	// pause is set if the origin has throttled the token of everyone who could fetch the file.
 	pause *pause
 
-	uploaders uploaders
+	// anyProven is set if one of those who may fetch it is a proven uploader.
+	anyProven bool
 	// exposed counts the bytes that are on their way from the origin, or held by no proven uploader.
 	exposed int64
 	// fetchers are the members that may take it from the origin. If they are helpers, source is where they get it.
@@ -76,19 +78,19 @@ func (p *plan) assess(f *availability.File) *need {
 		}
 	}
 	n.pause = p.origin.pauses.blocking(n.tally.Wanters)
-	n.uploaders = judgeUploaders(n.tally.Wanters, p.origin.Throughput()/int64(p.origin.Slots()))
 	p.chooseFetchers(n)
+	n.anyProven = slices.ContainsFunc(n.fetchers, proven)
 	// While the origin is down, the pieces of the one lease that tests it still count as lacking, so that they can be
 	// imported.
 	down := n.origin != nil && n.origin.Down(p.now)
 	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
-	n.exposed = f.Bytes(n.uploaders.atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
-	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers, n.uploaders))
+	n.exposed = f.Bytes(atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
+	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers))
 	// There is no need to wait and see whether weak askers pass a piece on, if a helper is known to do better.
-	if !n.relieved.IsZero() && n.uploaders.anyProven {
-		n.unreplicatedPieces.InPlaceUnion(n.budget.Permitted(heldOnlyBy(f, n.uploaders.weak)))
+	if !n.relieved.IsZero() && n.anyProven {
+		n.unreplicatedPieces.InPlaceUnion(n.budget.Permitted(heldOnlyBy(f, unproven)))
 	}
 	n.unreplicatedPieces.InPlaceDifference(coming)
 	// A new coordinator also waits before it fetches stranded pieces, because their holders are probably joining it.

@@ -32,9 +32,7 @@ func (p *plan) grantOrigin() {
 		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
 			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
-				!h.Held().IsSuperSet(run) &&
-				!p.tooSoonForTinyFile(o.need, h.Member) &&
-				(o.urgency != secondCopy || p.wouldSpread(o, h))
+				!h.Held().IsSuperSet(run) && (o.urgency != secondCopy || !p.fetchers.lags(p.now, h.Member))
 		})
 		if to == nil {
 			if o.source != nil && p.wholeOnly(o.need) {
@@ -48,15 +46,6 @@ func (p *plan) grantOrigin() {
 		p.origin.Granted(p.now, o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 	}
-}
-
-// wouldSpread reports whether a member would pass a second copy on better than its present holders do.
-// A measured uplink outranks a record of late leases, which the hub or the coordinator may have caused.
-func (p *plan) wouldSpread(o *offer, h *availability.Holding) bool {
-	if o.uploaders.weak(h.Member) || h.Held().Test(uint(o.lease.First)) {
-		return false
-	}
-	return o.uploaders.proven(h.Member) || !p.fetchers.deprioritised(p.now, h.Member)
 }
 
 // originLoad returns how many of the origin link's slots are filled, and the laggards: the members whose leases are

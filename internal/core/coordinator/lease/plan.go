@@ -42,7 +42,6 @@ type plan struct {
 	Situation
 	now       time.Time
 	needs     []*need
-	large     []*need // those that are not tiny; see largeNeeds
 	lent      []*need // the files that only other sites want
 	remaining remaining
 	lacking   int64 // bytes, summed over the needs

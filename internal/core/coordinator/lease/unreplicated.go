@@ -42,7 +42,7 @@ func (h *unreplicated) follow(now time.Time, l *lease) {
 }
 
 // review returns a new set of the pieces that are not spreading, and deprioritises the members that fetched them.
-func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers, u uploaders) *bitset.BitSet {
+func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers) *bitset.BitSet {
 	unreplicatedPieces := f.None()
 	tally := f.Tally()
 	patience := max(time.Second, 4*fs.spread)
@@ -70,8 +70,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers,
 		return false
 	})
 	// A second copy is no help if it is on a member as slow as the first.
-	slow := func(m *availability.Member) bool { return fs.deprioritised(now, m) || (u.shared && u.weak(m)) }
-	h.linger(now, heldOnlyBy(f, slow))
+	h.linger(now, heldOnlyBy(f, func(m *availability.Member) bool { return fs.lags(now, m) }))
 	if now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}

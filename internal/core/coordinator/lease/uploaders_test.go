@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
-const (
-	goodUplink = 100e6
-	weakUplink = 1e6
+var (
+	goodUplink = wire.Uplink{Rate: 100e6, Proven: true}
+	weakUplink = wire.Uplink{Rate: 1e6, Slow: true}
 )
 
 func TestLeasesGoToGoodUploaders(t *testing.T) {
@@ -24,7 +25,7 @@ func TestLeasesGoToGoodUploaders(t *testing.T) {
 	s.plan()
 	for n, m := range s.members {
 		if weak := m.Uplink == weakUplink; weak != (len(m.leases) == 0) {
-			t.Errorf("member %d, which uploads %d bytes a second, has %d leases", n, m.Uplink, len(m.leases))
+			t.Errorf("member %d, which uploads %d bytes a second, has %d leases", n, m.Uplink.Rate, len(m.leases))
 		}
 	}
 }

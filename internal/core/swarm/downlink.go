@@ -1,0 +1,112 @@
+package swarm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A node has no estimate of its downlink, and asks every neighbour that has something to give. It only times each
+// supplier.
+
+// timing is how fast a source sends to this node.
+type timing struct {
+	// rate is in bytes a second, and zero until measured.
+	rate     float64
+	measured time.Time
+}
+
+// observe blends a sample into the rate. The mean is geometric, so that neither a burst nor a stall outweighs the rest.
+// A sample that ended for want of data replaces the rate, so that a link that fails is noticed at once.
+func (t *timing) observe(now time.Time, bytes int64, took time.Duration) {
+	sample := float64(bytes+wire.MinData) / took.Seconds() // A frame that is partly across has not been counted yet.
+	if t.rate > 0 && bytes >= smallTransfer {
+		sample = math.Sqrt(t.rate * sample)
+	}
+	*t = timing{sample, now}
+}
+
+// timeTransfers adds the time since the last call to the neighbour's sample, if it owed a large piece, and ends a
+// sample that is large or long enough.
+func (s *Swarm) timeTransfers(n *neighbour) {
+	s.noteProgress(n)
+	if len(n.requests) > 0 && n.requests[0].file.key.Size >= smallTransfer {
+		n.sampledTime += s.now.Sub(n.timed)
+	}
+	n.timed = s.now
+	bytes := n.progress - n.sampledFrom
+	if n.sampledTime == 0 && len(n.requests) == 0 {
+		n.sampledFrom = n.progress // Small files have come, and were not timed.
+	} else if (bytes >= smallTransfer && n.sampledTime > 0) || n.sampledTime > lateAfter {
+		n.observe(s.now, bytes, n.sampledTime)
+		n.sampledFrom = n.progress
+		n.sampledTime = 0
+	}
+}
+
+// TimeOrigin takes how long some bytes took to come from the origin, which is a supplier like any other.
+func (s *Swarm) TimeOrigin(bytes int64, took time.Duration) {
+	if bytes >= smallTransfer && took > 0 {
+		s.origin.observe(s.now, bytes, took)
+	}
+}
+
+// updateUsual works out how fast one supplier usually sends to this node: the median neighbour, or the origin.
+func (s *Swarm) updateUsual() {
+	const recently = 5 * time.Second
+	var rates []float64
+	for _, n := range s.neighbours {
+		if !n.remote && s.now.Sub(n.measured) < recently {
+			rates = append(rates, n.rate)
+		}
+	}
+	s.usual = 0
+	if slices.Sort(rates); len(rates) > 0 {
+		s.usual = rates[len(rates)/2]
+	}
+	if s.now.Sub(s.origin.measured) < recently {
+		s.usual = max(s.usual, s.origin.rate)
+	}
+}
+
+// easeDownlink cancels all but one transfer once every supplier crawls, since the node's own link may be what has
+// failed. Its heartbeats would then wait behind the data of them all. The one that goes on shows when the link
+// recovers.
+func (s *Swarm) easeDownlink() {
+	var suppliers []*neighbour
+	var intake float64
+	crawling := true
+	for _, n := range s.neighbours {
+		if n.supplying() && s.canJudge(n) {
+			suppliers = append(suppliers, n)
+			crawling = crawling && s.crawls(n)
+			if s.now.Sub(n.measured) < sampleTime {
+				intake += n.rate
+			}
+		}
+	}
+	if intake >= 4*crawlRate {
+		s.crawling = false
+	} else if len(suppliers) > 1 && crawling {
+		s.crawling = true
+		slices.SortStableFunc(suppliers, func(a, b *neighbour) int { return cmp.Compare(b.rate, a.rate) })
+		for _, n := range suppliers[1:] {
+			s.cancel(func(r *request) bool { return slices.Contains(n.requests, r) })
+		}
+	}
+}
+
+func (n *neighbour) supplying() bool { return len(n.requests) > 0 && !n.remote && !n.slow }
+
+func (s *Swarm) crawls(n *neighbour) bool {
+	return n.rate < crawlRate && s.now.Sub(n.measured) < forgetRateAfter
+}
+
+// hasRoomFor reports whether the downlink can take a neighbour as one more supplier.
+func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
+	flowing := func(n *neighbour) bool { return n.supplying() && !s.stuck(n) }
+	return !s.crawling || !s.crawls(candidate) || !slices.ContainsFunc(s.neighbours, flowing)
+}

@@ -1,0 +1,67 @@
+package swarm
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestConnectionsAreAddedOnlyAsFarAsTheLinkCanUseThem(t *testing.T) {
+	for rate, want := range map[float64]int{125e6: 1, 400e6: 3, 12.5e9: 1 + maxNewConnections} {
+		r := newRig(1000, 0, 1)
+		r.meet(0, r.run(0, 1000))
+		r.Flush()
+		r.neighbours[0].rate = rate
+		r.addConnections()
+		if r.Neighbours() != want {
+			t.Errorf("at %.0f bytes a second there are %d links, want %d", rate, r.Neighbours(), want)
+		}
+	}
+}
+
+func TestTheNextPieceIsRequestedBeforeTheLastEnds(t *testing.T) {
+	r := newRig(100, 0, 1)
+	link := r.meet(0, r.run(0, 100))
+	r.Flush()
+	r.neighbours[0].rate = testRate
+	if r.Flush(); len(wiretest.Take[wire.Request](link)) != 1 {
+		t.Fatal("a second piece is tied up a quarter of a second early")
+	}
+	link.Bytes = manifest.MinPieceLength - testRate/100
+	if r.Flush(); len(wiretest.Take[wire.Request](link)) != 1 {
+		t.Error("10 ms before the end of a piece, the next has not been requested")
+	}
+}
+
+func TestADownlinkThatCrawlsTakesOneSupplierUntilItRecovers(t *testing.T) {
+	r := newRig(100, 0, 1)
+	var links []*wiretest.Link
+	for n := range 8 {
+		links = append(links, r.meet(n, r.run(0, 100)))
+	}
+	asked := func() (suppliers int) {
+		for _, n := range r.neighbours {
+			suppliers += min(len(n.requests), 1)
+		}
+		return suppliers
+	}
+	run := func(d time.Duration, bytesEachTick int64) {
+		r.pass(d, func() {
+			for i, link := range links {
+				for _, cancel := range wiretest.Take[wire.Cancel](link) {
+					r.Receive(link, &wire.Refuse{ID: cancel.ID})
+				}
+				link.Bytes += bytesEachTick * int64(min(len(r.neighbours[i].requests), 1))
+			}
+		})
+	}
+	if run(2*time.Second, 1000); asked() != 1 {
+		t.Fatalf("%d suppliers share a link that crawls", asked())
+	}
+	if run(time.Second, manifest.MinPieceLength); asked() != len(links) {
+		t.Errorf("after the link has recovered, only %d of %d neighbours are asked", asked(), len(links))
+	}
+}

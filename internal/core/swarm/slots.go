@@ -1,0 +1,63 @@
+package swarm
+
+import (
+	"github.com/kettle-swarm/kettle/internal/manifest"
+)
+
+// hasUploadRoom reports whether the uplink can take one more upload.
+func (s *Swarm) hasUploadRoom() bool { return s.freeSlots() >= 0.5 }
+
+// easeUplink breaks off the uploads that an uplink has no slots for, now that it has turned out to be slow. Their
+// receivers keep what they have, and ask again.
+func (s *Swarm) easeUplink() {
+	surplus := -s.freeSlots()
+	for _, n := range s.neighbours {
+		if v := n.view(n.last.Key); surplus >= 1 && v != nil && n.link.Queued() > 0 && !n.remote {
+			surplus -= s.slotsTaken(n)
+			s.Host.CancelUpload(n.link, n.last.ID)
+			v.file.unsent.SetTo(uint(n.last.Index), v.file.held.Test(uint(n.last.Index)))
+			s.offer(v, false) // A refusal alone would say that this node lacks the piece.
+		}
+	}
+}
+
+// freeSlots returns how many upload slots are free. It is negative if too many are taken.
+func (s *Swarm) freeSlots() float64 {
+	// On a very fast link each transfer is limited by its core, so the usual number would not fill it.
+	slots := max(s.slots, min(s.up.rate/coreRate+1, maxConnections))
+	// The slots open as the uplink shows what it can carry, like a window in slow start. Two are enough
+	// to show any rate.
+	slots = min(slots, max(witnesses, s.up.rate/crawlRate))
+	if s.up.slow() {
+		slots = min(max(s.up.rate/crawlRate, 1), witnesses)
+	}
+	for _, n := range s.neighbours {
+		slots -= s.slotsTaken(n)
+	}
+	return slots
+}
+
+// slotsTaken returns how much of a slot the uploads to one neighbour take. A frozen neighbour takes none, so that it
+// cannot keep the others waiting. One on a thin link takes only a part, and so do small files.
+func (s *Swarm) slotsTaken(n *neighbour) float64 {
+	queued := n.link.Queued()
+	if n.remote || (queued == 0 && !n.invited && !n.draining) || s.stalled(n) {
+		return 0
+	}
+	const leastShare = 1.0 / 8
+	share := 1.0
+	if n.usual > 0 && s.up.rate > 0 {
+		share = min(max(2*s.slots*n.usual/s.up.rate, leastShare), 1)
+	}
+	if queued > 0 && n.last.Key.Size < smallTransfer {
+		share *= min(max(float64(queued)/smallTransfer, leastShare), 1)
+	}
+	return share
+}
+
+// stalled reports whether a neighbour has stopped taking data, or has not answered its invitation. On a thin uplink it
+// has as long as every neighbour would need to get a frame.
+func (s *Swarm) stalled(n *neighbour) bool {
+	round := float64(len(s.neighbours)*manifest.BlockLength) / max(s.up.rate, 1)
+	return s.now.Sub(n.uploadMoved).Seconds() > min(sampleTime.Seconds()+round, restTime.Seconds())
+}

@@ -1,0 +1,159 @@
+package swarm
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// This file has the one definition of a slow uplink. Neighbours and the coordinator only hear the verdict.
+//
+// Invariant: what a node has been seen to send is only a lower bound on its uplink, unless nothing else can have been
+// the limit. So any sample can raise the rate, but only a limited sample lowers it, or makes the node slow.
+//
+// A sample is limited if all through it, on the links to two neighbours, the kernel had data waiting for the network,
+// and each of those neighbours usually gets twice as much from one supplier as this whole uplink was sending. One
+// neighbour is not enough, since its own link may just have failed.
+
+// uplink measures what the node sends to its site.
+type uplink struct {
+	// rate is in bytes a second, and was last confirmed at measured.
+	rate     float64
+	measured time.Time
+	// limited is when a limited sample last set the rate, or zero if that verdict has ended.
+	limited time.Time
+	// slowBelow is the site's threshold. While a verdict stands it can only rise, so that a new coordinator, which
+	// knows little of the site, does not acquit the node.
+	slowBelow float64
+	// recent is the current sample, and backlog the one that has been limited so far.
+	recent, backlog sample
+	// clear is the last tick at which no data was waiting for the network, and blocked the last at which some had
+	// been waiting for a whole sample.
+	clear, blocked time.Time
+}
+
+// sample counts bytes since some time.
+type sample struct {
+	began time.Time
+	bytes int64
+}
+
+func (s sample) rate(now time.Time) float64 {
+	return float64(s.bytes) / max(now.Sub(s.began), sampleTime).Seconds()
+}
+
+func (u *uplink) slow() bool { return !u.limited.IsZero() && u.rate < u.slowBelow }
+
+// count takes the bytes that have been delivered since the last tick.
+func (u *uplink) count(now time.Time, bytes int64) {
+	u.recent.bytes += bytes
+	u.backlog.bytes += bytes
+	if now.Sub(u.measured) > forgetRateAfter {
+		u.rate = 0
+	}
+	rate := u.recent.rate(now)
+	if u.rate = max(u.rate, rate); 2*rate > u.rate {
+		u.measured = now
+	}
+	if now.Sub(u.recent.began) >= sampleTime {
+		u.recent = sample{began: now}
+	}
+	if now.Sub(u.limited) > forgetRateAfter || (u.slowBelow > 0 && !u.slow()) {
+		u.limited = time.Time{}
+	}
+}
+
+// SetSlowBelow takes the rate under which an uplink is slow for this site, or zero if that is unknown.
+func (s *Swarm) SetSlowBelow(rate int64) {
+	if rate > 0 && (!s.up.slow() || float64(rate) > s.up.slowBelow) {
+		s.up.slowBelow = float64(rate)
+	}
+}
+
+// Uplink returns the verdict on the node's uplink.
+func (s *Swarm) Uplink() wire.Uplink {
+	u := &s.up
+	return wire.Uplink{Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow()}
+}
+
+// resting reports whether the node uploads only what nobody else has. A slow uplink could add little to the swarm, and
+// its uploads would delay the node's own requests. But now and then it takes any request, to see if it has recovered.
+func (s *Swarm) resting() bool {
+	return s.clogged() || (s.up.slow() && s.now.Sub(s.up.limited)%(restTime+trialTime) < restTime)
+}
+
+// clogged reports whether uploads have lately crawled, so that the node's own messages may be seconds late.
+func (s *Swarm) clogged() bool { return s.up.rate < crawlRate && s.now.Sub(s.up.blocked) < restTime }
+
+// measureUplink asks the kernel how the uploads have fared since the last tick, and acts on a change of verdict.
+func (s *Swarm) measureUplink() {
+	u := &s.up
+	wasSlow := u.slow()
+	var bytes int64
+	backlogged := false
+	for _, n := range s.neighbours {
+		bytes += s.noteDelivery(n)
+		backlogged = backlogged || n.delivery.Backlogged
+	}
+	u.count(s.now, bytes)
+	s.reviewBacklog()
+	if !backlogged {
+		u.clear = s.now
+	} else if s.now.Sub(u.clear) > sampleTime {
+		u.blocked = s.now
+	}
+	if u.slow() && !wasSlow {
+		s.easeUplink()
+	}
+	for _, n := range s.neighbours {
+		if n.toldSlow != u.slow() && !n.remote {
+			n.toldSlow = u.slow()
+			n.link.Send(new(s.Uplink()))
+		}
+	}
+}
+
+// reviewBacklog lowers the rate once a sample has been limited for long enough. The neighbours that show this must
+// still be taking data, or they may simply be cut off.
+func (s *Swarm) reviewBacklog() {
+	u := &s.up
+	u.backlog.began = cmp.Or(u.backlog.began, s.now)
+	rate := u.backlog.rate(s.now)
+	waiting, taking := 0, 0
+	for _, n := range s.neighbours {
+		if n.delivery.Backlogged && n.usual > 2*rate {
+			waiting++
+			if n.delivered.Sub(u.backlog.began) > limitedTime/2 {
+				taking++
+			}
+		}
+	}
+	if taking >= witnesses && s.now.Sub(u.backlog.began) >= limitedTime {
+		u.rate = rate
+		u.measured = s.now
+		u.limited = s.now
+		u.recent = sample{began: s.now}
+	}
+	if waiting < witnesses || u.limited.Equal(s.now) {
+		u.backlog = sample{began: s.now}
+	}
+}
+
+// noteDelivery returns how many bytes have reached a neighbour's machine since the last call.
+func (s *Swarm) noteDelivery(n *neighbour) int64 {
+	if !n.uploading {
+		return 0
+	}
+	before := n.delivery.Acknowledged
+	queued := n.link.Queued()
+	n.delivery = n.link.Delivery()
+	n.uploading = queued > 0 || n.delivery.Sent-n.delivery.Acknowledged > wire.MinData
+	n.delivery.Backlogged = n.delivery.Backlogged && n.uploading
+	n.draining = n.delivery.Backlogged && queued == 0
+	if n.delivery.Acknowledged > before {
+		n.delivered = s.now
+		n.uploadMoved = s.now
+	}
+	return n.delivery.Acknowledged - before
+}
