@@ -89,6 +89,15 @@ func TestAnotherSiteIsNeverToldBusy(t *testing.T) {
 	}
 }
 
+func TestALargeReleaseIsSentToMoreNeighboursAtOnce(t *testing.T) {
+	r := newRig(1024, 1024, 1)
+	r.meet(99, r.run(0, 0))
+	r.Tick()
+	if r.crowd(50); len(r.uploaded) != 16 {
+		t.Errorf("%d uploads of 1,024 pieces began, want 16", len(r.uploaded))
+	}
+}
+
 func TestScarcePiecesGoToANeighbourThatCanPassThemOn(t *testing.T) {
 	r := newRig(100, 100, 1)
 	links := r.crowd(minSlots + 2)

@@ -1,8 +1,24 @@
 package swarm
 
 import (
+	"math"
+
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
+
+// updateSlots works out how many neighbours the node sends to at once. With few, links idle while their next piece is
+// agreed, and whenever two senders meet at one receiver. With many, every hop takes as long as that many pieces, which
+// matters the less the more pieces there are. The sum of the two losses is least at about half the square root of the
+// number of pieces.
+func (s *Swarm) updateSlots() {
+	var pieces float64
+	for _, f := range s.order {
+		if len(f.views) > 0 {
+			pieces += float64(f.key.Size) / float64(f.layout.PieceLength)
+		}
+	}
+	s.slots = min(max(math.Sqrt(pieces)/2, minSlots), maxSlots)
+}
 
 // hasUploadRoom reports whether the uplink can take one more upload.
 func (s *Swarm) hasUploadRoom() bool { return s.freeSlots() >= 0.5 }

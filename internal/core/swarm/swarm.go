@@ -229,6 +229,7 @@ func (s *Swarm) Busy() bool {
 // Tick checks the deadlines, and updates the summaries that are too costly to keep current on every input.
 func (s *Swarm) Tick() {
 	s.measureUplink()
+	s.updateSlots()
 	s.undersupplied = !s.resting() && !s.crawling && s.Backlog().Unasked >= wellAhead
 	for _, n := range slices.Clone(s.neighbours) {
 		s.watch(n)

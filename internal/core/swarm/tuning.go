@@ -8,8 +8,9 @@ import (
 
 // How many transfers share a link.
 const (
-	// minSlots is how many neighbours a node sends to at once.
-	minSlots = 8
+	// minSlots and maxSlots bound how many neighbours a node sends to at once; see updateSlots.
+	minSlots = 6
+	maxSlots = 32
 	// witnesses is how many neighbours it takes to show that an uplink is the limit.
 	witnesses = 2
 	// crawlRate, in bytes a second, is a rate at which a single frame delays a message by a quarter of a second. A link
