@@ -17,7 +17,10 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 	use func(storage.Excerpt),
 ) error {
 	ignore := func(status.File) {}
-	return n.Fetch(ctx, target, listing, []source.Entry{entry}, token, ignore, func(_ source.Entry, r storage.Record, path string) error {
+	expected := sizeOf(listing.Files) // A client that asks for one file at a time usually goes on to the rest.
+	return n.fetchPart(ctx, target, listing, []source.Entry{entry}, expected, token, ignore, func(
+		_ source.Entry, r storage.Record, path string,
+	) error {
 		file := storage.Excerpt{Layout: r.Key.Layout()}
 		if sl := n.openFiles.loadedSlot(r.Key); sl != nil {
 			file.Layer = sl.file.Layer()

@@ -25,6 +25,13 @@ const progressPause = 500 * time.Millisecond
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
+	return n.fetchPart(ctx, target, listing, entries, sizeOf(entries), token, update, sealed)
+}
+
+// fetchPart is Fetch for a caller that is expected to ask for so many bytes in all.
+func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
+	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
+) error {
 	allowed, stop := n.keepAccess(ctx, listing, token)
 	defer stop()
 	if allowed.Err() != nil {
@@ -43,6 +50,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
 	}
 	p.owner = owner
+	p.later = max(expected, sizeOf(entries))
 	p.listing.Files = slices.Clone(listing.Files)
 	for i, e := range listing.Files {
 		p.places[e.Path] = i
@@ -120,6 +128,13 @@ func releaseOf(owner string, entries []source.Entry) uint64 {
 	return sum.Sum64() | 1
 }
 
+func sizeOf(entries []source.Entry) (bytes uint64) {
+	for _, e := range entries {
+		bytes += uint64(e.Key.Size)
+	}
+	return bytes
+}
+
 // sizeClass puts tiny files first.
 func sizeClass(e source.Entry) int {
 	if e.Key.Tiny() {
@@ -142,6 +157,7 @@ type pull struct {
 	note     jobs.Note
 
 	queue   []source.Entry
+	later   uint64 // the bytes that have yet to be wanted
 	wants   []*want
 	granted chan grant
 	shown   map[*want]status.File
@@ -157,6 +173,7 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
+		p.later -= uint64(x.location.Key.Size)
 		x.source = p.node.ownerOf(x.location, p.token)
 		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.
 			x.owner = p.owner
@@ -166,7 +183,7 @@ func (p *pull) want() {
 	}
 	batch := make([]source.Key, len(added))
 	for i, x := range added {
-		batch[i], x.batch = x.location.Key, batch
+		batch[i], x.batch, x.later = x.location.Key, batch, p.later
 	}
 	if len(added) > 0 {
 		p.node.loop.Post(func() {

@@ -43,6 +43,7 @@ type want struct {
 	// credential stands for the token in messages; see [wire.Want].
 	credential uint64
 	release    uint64
+	later      uint64 // as in [wire.Want]
 	private    bool
 	// owner is the hub's repository that granted the caller access, if that is a private one.
 	owner access.Owner
@@ -207,7 +208,7 @@ func (w *wants) companions(key source.Key) []source.Key {
 func (x *want) want() wire.Want {
 	return wire.Want{
 		Release: x.release, Origin: x.hasOrigin(), Unranged: x.location.Unranged, Credential: x.credential,
-		Elsewhere: x.location.Origin() != source.HubOrigin,
+		Later: x.later, Elsewhere: x.location.Origin() != source.HubOrigin,
 	}
 }
 

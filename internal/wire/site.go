@@ -168,6 +168,9 @@ type Want struct {
 	// Credential is the same nonzero number wherever the file would be fetched with the
 	// same token, or with none. Older members leave it zero.
 	Credential uint64 `cbor:"4,keyasint,omitzero"`
+	// Later is how many bytes of the release its caller has yet to ask for. They count toward its size, so that asking
+	// file by file earns no priority.
+	Later uint64 `cbor:"5,keyasint,omitzero"`
 	// HasBase is set if the member stores a file that may be an earlier version of this one.
 	// Another site might then send it only the differences.
 	HasBase bool `cbor:"70,keyasint,omitzero"`

@@ -84,6 +84,7 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	l.ratio = coded.ratio
 	l.races = races
 	link.bucket.Take(l.linkBytes())
+	link.turns.granted(n.release, l.linkBytes())
 	return true
 }
 
@@ -118,10 +119,6 @@ func (p *plan) nextImport(
 	site *federation.Site, sought func(*need) *bitset.BitSet,
 ) (best *need, pieces *bitset.BitSet, urgent urgency) {
 	var bestCost []int64
-	running := map[uint64]int{}
-	for _, l := range p.leases {
-		running[l.release] += flag(l.Site == site.Name && !l.lapsed)
-	}
 	for _, n := range p.needs {
 		if sought(n).None() || p.alone(n) {
 			continue
@@ -132,7 +129,7 @@ func (p *plan) nextImport(
 			continue
 		}
 		first, u := p.preferred(n, theirs, sought(n).Intersection(theirs.Held))
-		cost := []int64{p.remaining.rank(n.release, running[n.release]), int64(u), n.Bytes(n.lacking)}
+		cost := []int64{p.importLink(site.Name).turns.rank(n.release, p.remaining), int64(u), n.Bytes(n.lacking)}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
 			best = n
 			pieces = first

@@ -19,6 +19,7 @@ const throttledFor = 2 * time.Second
 type originLink struct {
 	*uplink.Route
 	bucket uplink.Bucket
+	turns  turns
 	// throttled is when the bucket last held a grant back.
 	throttled time.Time
 	// releases has a health for each that is wanted, since they may come from different servers.
@@ -48,6 +49,7 @@ type importLink struct {
 	*uplink.Route
 	bucket uplink.Bucket
 	health uplink.Health
+	turns  turns
 	// shunned is until when the site is distrusted, because it sent wrong pieces.
 	shunned time.Time
 	// savings has an entry for each release that is wanted.

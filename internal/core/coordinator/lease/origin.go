@@ -44,6 +44,7 @@ func (p *plan) grantOrigin() {
 		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
 		p.origin.Granted(p.now, o.lease.Bytes())
+		p.origin.turns.granted(o.release, o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
 	}
 }
@@ -88,16 +89,15 @@ func (p *plan) throttle(o *offer) bool {
 	return true
 }
 
-// bestOffer chooses which file gets the origin link's next lease. If the link is full, only a release with no lease
-// running gets one, because on a slow link a slot can take minutes to come free. Within a release the file with the
+// bestOffer chooses which file gets the origin link's next lease. If the link is full, only a release that has had
+// none gets one, because on a slow link a slot can take minutes to come free. Within a release the file with the
 // least left to fetch goes first. But a file yields to the others while more of it is exposed than its slack could
 // replace, and if that is true of all of them, the least exposed goes first.
 func (p *plan) bestOffer(needs []*need, full bool) *offer {
 	var best *offer
 	var bestCost [6]int64
 	// A release may have hundreds of wanted files, so its leases are counted once.
-	type count struct{ running, testing int }
-	counts := map[uint64]count{}
+	testing := map[uint64]int{}
 	for _, n := range needs {
 		if n.origin == nil || n.pause != nil || n.proving() {
 			continue
@@ -105,13 +105,10 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {
 			continue
 		}
-		leases, counted := counts[n.release]
-		if !counted {
-			leases.running = p.leases.running(func(l *lease) bool { return l.fetches() && l.release == n.release })
-			leases.testing = p.testing(n.release)
-			counts[n.release] = leases
+		if _, counted := testing[n.release]; !counted {
+			testing[n.release] = p.testing(n.release)
 		}
-		if (full && (leases.running > 0 || n.lent)) || !n.origin.Allows(p.now, leases.testing) {
+		if (full && (p.origin.turns.served[n.release] > 0 || n.lent)) || !n.origin.Allows(p.now, testing[n.release]) {
 			continue
 		}
 		o := p.offer(n)
@@ -121,7 +118,7 @@ func (p *plan) bestOffer(needs []*need, full bool) *offer {
 		cost := [...]int64{
 			int64(flag(n.lent)),
 			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
-			p.remaining.rank(n.release, leases.running),
+			p.origin.turns.rank(n.release, p.remaining),
 			int64(o.urgency),
 			p.risk(n),
 			n.Bytes(n.lacking),

@@ -99,7 +99,9 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		return !slices.ContainsFunc(slices.Concat(p.needs, p.lent), func(n *need) bool { return n.release == release })
 	}
 	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
+	t.origin.turns.expire(over)
 	for _, link := range t.imports {
+		link.turns.expire(over)
 		maps.DeleteFunc(link.savings, func(release uint64, _ *savings) bool { return over(release) })
 	}
 	return remote

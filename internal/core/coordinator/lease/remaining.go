@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
@@ -11,15 +13,24 @@ type remaining map[uint64]int64
 
 func remainingOf(files []*availability.File) remaining {
 	b := remaining{}
+	later := map[uint64]uint64{} // The latest want of a release has the least.
 	var releases []uint64
 	for _, f := range files {
 		releases = releases[:0]
 		for _, h := range f.Tally().Wanters {
-			if !slices.Contains(releases, h.Want.Release) {
-				releases = append(releases, h.Want.Release)
-				b[h.Want.Release] += f.Key.Size - f.Bytes(f.Tally().Once)
+			release := h.Want.Release
+			if slices.Contains(releases, release) {
+				continue
+			}
+			releases = append(releases, release)
+			b[release] += f.Key.Size - f.Bytes(f.Tally().Once)
+			if least, seen := later[release]; !seen || h.Want.Later < least {
+				later[release] = h.Want.Later
 			}
 		}
+	}
+	for release, bytes := range later {
+		b[release] += int64(min(bytes, math.MaxInt64/2))
 	}
 	return b
 }
@@ -39,7 +50,40 @@ func (b remaining) leadWanter(wanters []*availability.Holding) *availability.Hol
 	return best
 }
 
-// rank is lowest for the release that should have a link's next slot. Every release keeps one lease running, and the
-// other slots are shared in inverse proportion to what each has left. An equal split would double a small release's
-// wait to save a large one a few percent.
-func (b remaining) rank(release uint64, running int) int64 { return int64(running) * b[release] }
+// turns shares a link between releases. The one with the least left goes first, and what it cannot use goes to the
+// next. That gives the shortest mean wait, and costs the last release nothing. So that none stops, a tenth of the link
+// goes to whichever release has waited longest, and a new one gets its first lease at once.
+type turns struct {
+	// owed is how many bytes are due to the releases that are not first.
+	owed int64
+	// served numbers the latest lease of each release.
+	served map[uint64]int64
+	count  int64
+}
+
+// rank is lowest for the release that should have the link's next lease.
+func (t *turns) rank(release uint64, left remaining) int64 {
+	if t.owed > 0 || t.served[release] == 0 {
+		return math.MinInt64 + t.served[release]
+	}
+	return left[release]
+}
+
+// granted notes a lease.
+func (t *turns) granted(release uint64, bytes int64) {
+	if t.served == nil {
+		t.served = map[uint64]int64{}
+	}
+	if t.owed > 0 || t.served[release] == 0 {
+		t.owed = max(t.owed, 0) - bytes
+	} else {
+		t.owed += bytes/9 + 1
+	}
+	t.count++
+	t.served[release] = t.count
+}
+
+// expire forgets the releases that nobody waits for.
+func (t *turns) expire(over func(release uint64) bool) {
+	maps.DeleteFunc(t.served, func(release uint64, _ int64) bool { return over(release) })
+}
