@@ -20,3 +20,14 @@ func preferBBR(fd int) string {
 	}
 	return name
 }
+
+// avoidBBR replaces BBR with CUBIC, or else with Reno, which every user may select. BBR suits the links between sites,
+// and tolerateLoss gives it back to those. But inside a swarm every link is full both ways, and there it leaves a
+// quarter of each idle. It must be replaced before the socket connects, or the kernel goes on pacing the connection for
+// it.
+func avoidBBR(fd int) {
+	name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if name == "bbr" && unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
+}

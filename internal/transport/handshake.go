@@ -23,7 +23,7 @@ var (
 func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	dialer := net.Dialer{Control: deferPortChoice}
+	dialer := net.Dialer{Control: prepareToDial}
 	if self := t.cfg.Self.Addr(); self.Is4() == l.Peer().Addr().Is4() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(self, 0))
 	}

@@ -10,12 +10,18 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// deferPortChoice makes the kernel choose the source port at connect instead of at bind. A port that is chosen at bind
-// cannot be reused for other destinations.
-func deferPortChoice(_, _ string, raw syscall.RawConn) error {
+// prepareToDial makes the kernel choose the source port at connect instead of at bind, since a port that is chosen at
+// bind cannot be reused for other destinations. It also sets the congestion control.
+func prepareToDial(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+		avoidBBR(int(fd))
 	})
+}
+
+// prepareToListen sets the congestion control of the connections that a socket will accept.
+func prepareToListen(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) { avoidBBR(int(fd)) })
 }
 
 // limitUnsent bounds the data that waits in the kernel for its turn on a connection.

@@ -2,10 +2,13 @@ package transport
 
 import (
 	"net"
+	"os"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func TestAConnectionUnderRenoSwitchesToBBR(t *testing.T) {
@@ -34,6 +37,20 @@ func TestAConnectionUnderRenoSwitchesToBBR(t *testing.T) {
 			t.Errorf("the connection runs under %q; error: %v", name, err)
 		}
 	})
+}
+
+func TestLinksInsideASiteDoNotUseBBR(t *testing.T) {
+	if name, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control"); string(name) != "bbr\n" {
+		t.Skip("BBR is not this machine's default")
+	}
+	_, _, near, far := request(t, 0)
+	for _, end := range []wire.Link{near, far} {
+		control(*end.(*link).socket.Load(), func(fd int) {
+			if name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); !SlowsOnLoss(name) {
+				t.Errorf("a connection runs under %q; error: %v", name, err)
+			}
+		})
+	}
 }
 
 func TestAPeerThatStopsReadingIsNotTakenForASlowNetwork(t *testing.T) {

@@ -9,7 +9,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
+func prepareToDial(_, _ string, _ syscall.RawConn) error { return nil }
+
+func prepareToListen(_, _ string, _ syscall.RawConn) error { return nil }
 
 func limitUnsent(net.Conn, int64) {}
 

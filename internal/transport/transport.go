@@ -95,7 +95,7 @@ func Listen(cfg Config) (*Transport, error) {
 	if !cfg.Self.IsValid() {
 		return t, nil
 	}
-	listener, err := new(net.ListenConfig).Listen(t.ctx, "tcp", cfg.Self.String())
+	listener, err := (&net.ListenConfig{Control: prepareToListen}).Listen(t.ctx, "tcp", cfg.Self.String())
 	if err != nil {
 		t.stop()
 		return nil, fmt.Errorf("%w; give --listen a free port on one of this machine's addresses", err)
