@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
@@ -32,9 +31,8 @@ func newLeases(l *coreLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *counter
 // Fetch implements core.Host.
 func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
-	if lease.Audit && x != nil { // The route that brought wrong bytes would repeat them, so another goes first.
-		x.route.setBack = time.Now()
-		x = l.wants.best(lease.Key)
+	if lease.Audit && x != nil {
+		x = l.wants.secondOpinion(x)
 	}
 	reader := l.wants.reader(lease.Key)
 	if lease.Source != nil {

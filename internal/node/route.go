@@ -21,6 +21,8 @@ type route struct {
 	problem *errcode.Error
 	// setBack is when a request last failed or was too slow, plus any pause that the origin asked for.
 	setBack time.Time
+	// delivered is set if the route has brought pieces since the last audit.
+	delivered bool
 }
 
 func (x *want) sameRoute(other *want) bool {
@@ -38,6 +40,18 @@ func (w *wants) best(key source.Key) (best *want) {
 		}
 	}
 	return best
+}
+
+// secondOpinion returns the want by which to audit a file. The best route is passed over if it may have brought the
+// wrong bytes, since it would repeat them. That happens once: it keeps its place, or new callers could starve it.
+func (w *wants) secondOpinion(best *want) *want {
+	r := best.route
+	if !r.delivered {
+		return best
+	}
+	defer func(was time.Time) { r.setBack, r.delivered = was, false }(r.setBack)
+	r.setBack = time.Now()
+	return w.best(best.location.Key)
 }
 
 // compare puts the better of two wants first. Routes that all fail take turns.
@@ -76,7 +90,7 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 		x.route.setBack = time.Now()
 		return nil
 	case why == nil:
-		x.route.problem = nil
+		x.route.problem, x.route.delivered = nil, true
 		return nil
 	case why.Kind == errcode.Throttled: // The whole site must leave the token alone.
 		return x.anonymise(why)

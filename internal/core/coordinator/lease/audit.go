@@ -27,6 +27,8 @@ type audit struct {
 	retryAt time.Time
 	next    int                  // the first piece that no audit has confirmed, so that a new auditor resumes there
 	asked   map[string]time.Time // when each other site last failed to help
+	// failed is when each member last found the origin's bytes wrong. Its callers may have named a false source.
+	failed map[wire.Addr]time.Time
 	// advanced is when next last grew, and handovers how often the audit has been taken from a slow member.
 	advanced  time.Time
 	handovers int
@@ -52,7 +54,7 @@ func (p *plan) arrangeAudit(n *need) {
 	}
 	if a.since.IsZero() {
 		a.since = p.now
-		a.asked = map[string]time.Time{}
+		a.asked, a.failed = map[string]time.Time{}, map[wire.Addr]time.Time{}
 	}
 	p.followAudit(n)
 	w := wire.Lease{Key: n.Key, First: a.next, Count: n.Layout.Pieces() - a.next, Audit: true}
@@ -70,8 +72,15 @@ func (p *plan) arrangeAudit(n *need) {
 		p.auditByHelper(n, w)
 		return
 	}
-	able := func(h *availability.Holding) bool { return h.Wants() && (remote || p.mayAudit(n, h)) }
-	if to := p.choose(n, n.tally.Doubted, able); to != nil {
+	able := func(h *availability.Holding) bool { return h.Wants() && !h.Opening && (remote || p.mayAudit(n, h)) }
+	turn := p.now // Members take turns, so that one whose source is right gets its own.
+	for _, h := range n.tally.Doubted {
+		if at := a.failed[h.Member.Addr]; able(h) && at.Before(turn) {
+			turn = at
+		}
+	}
+	inTurn := func(h *availability.Holding) bool { return able(h) && !a.failed[h.Member.Addr].After(turn) }
+	if to := p.choose(n, n.tally.Doubted, inTurn); to != nil {
 		p.grant(n, w, to)
 		// An audit's timeouts are long, so probe now whether its member reaches the hub.
 		if !remote && n.ofHub {
@@ -182,7 +191,9 @@ func (t *Table) audited(now time.Time, l *lease, ret wire.Return) {
 	case why == nil:
 	case why.Kind == errcode.Corrupt || why.Kind == errcode.Changed:
 		t.fail(l.Key, why)
-		t.fetchers.of(l.to).deprioritise(now) // Another member may want the file from a source that has it.
+		if a.failed != nil {
+			a.failed[l.to.Addr] = now
+		}
 	default:
 		a.problem = t.blame(now, l, ret)
 		if a.problem != nil {

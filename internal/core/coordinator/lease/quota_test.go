@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +101,29 @@ func TestOneAuditorsTroubleDoesNotFailTheFile(t *testing.T) {
 				t.Error("the other member was not given the audit")
 			}
 		})
+	}
+}
+
+func TestMembersWhoseAuditsFailTakeTurns(t *testing.T) {
+	s := newSite(3)
+	for _, m := range s.members {
+		m.hung = true
+		s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Doubted, Want: wire.Want{Release: 1, Origin: true}})
+	}
+	s.members[0].Uplink.Proven = true // so that it is the best fetcher, even after it has failed
+	s.members[2].Uplink.Slow = true
+	turns := make([]int, len(s.members))
+	for range 60 {
+		s.pass(time.Second)
+		for i, m := range s.members {
+			for _, l := range m.leases {
+				turns[i]++
+				s.Return(s.now, m.Member, wire.Return{ID: l.ID, Problem: &errcode.Error{Kind: errcode.Corrupt}})
+			}
+			m.leases = nil
+		}
+	}
+	if slices.Min(turns) == 0 || slices.Max(turns) > slices.Min(turns)+1 {
+		t.Errorf("the members had %v audits", turns)
 	}
 }
