@@ -1,0 +1,33 @@
+# No BBR inside a site
+
+2027-01-05
+
+## The problem
+
+On separate machines, a release that started at one holder took 1.43 to 1.49 times its floor, and so did 4c99ebf. The simulation
+said 1.07, and cold releases on the same machines took 1.01. I suspected the slots. But the machines' default congestion control was
+BBR, and with CUBIC or Reno as the default the same binary took 1.10 to 1.17.
+
+`ss` showed why. Between 6 and 14 connections of a machine had data waiting, yet their pacing rates added up to a median of 305 Mbit/s
+on a link of 320, and as little as 160. Most were below their congestion window. Our reading is that BBR paces each connection at the
+share that it last got, and raises that by a quarter in eight round trips. A swarm's connections start and stop with each piece, so they
+cannot take up what the others leave.
+
+## Options
+
+25 machines, links of 320 Mbit/s, packets of 1,500 bytes, 1 GB. The table has one run of each.
+
+| In-site connections | Median | Second worst | Worst |
+|---|---|---|---|
+| The machine's default, BBR (6ac6531) | 1.22 | 1.40 | 1.44 |
+| **CUBIC, selected before `connect` and `listen`** (5a25268) | 1.05 | 1.08 | 1.29, on a machine that was out of CPU |
+| The same, with CUBIC as the machine's default | 1.05 | 1.08 | 1.13 |
+
+Switching a connection to CUBIC after it was made gave 1.28 to 1.40 in earlier runs. I had expected it to be the same as switching before.
+The likely cause is that BBR has by then turned pacing on for the socket.
+
+Where the daemon may not select CUBIC it takes Reno, which is always allowed. Between sites BBR stays, since it bears loss on long paths.
+
+## What is left
+
+The queues on these links were deep. A switch with shallow buffers was not tried.
