@@ -22,7 +22,7 @@ been the limit.
 - There is no estimate of the downlink. A node times each supplier, and goes down to one only while all of them crawl.
 - There is one verdict, in `swarm/uplink.go`. A node is slow only if, for a whole second, the kernel had data waiting for two neighbours
   that each usually get twice as much elsewhere. Neighbours and the coordinator hear the verdict and make none of their own.
-- A slow node rests for five seconds and then takes any request for one. So a verdict always ends once it is untrue.
+- A slow node rests for five seconds and then takes any request for one. A verdict that is not confirmed for a minute ends.
 
 Going back to 4c99ebf, which had no slots at all, was simpler still. But that is the code that collapsed with one holder and 400 askers.
 
@@ -63,6 +63,8 @@ These were tried only in the simulation, and not committed, since each failed th
   1.03 to 1.045, because their own requests waited behind their uploads.
 - **One slot to begin with.** One neighbour cannot show whose link is the slow one.
 - **Counting only witnesses whose usual rate is known.** When weak machines are the first to ask, nobody has one.
+- **Ending an unconfirmed verdict after 8 s.** A port of 10 Gbit/s that recovers uploads again in 4 to 6 s. One of 2.5 took 5 s to over a
+  minute, and I blamed the verdict. With the short one it still took 5 to 34 s: it is gigabytes behind, with little that others lack.
 - **Removing `risk` from the choice of file.** A site with small caches took 35.7 s in place of 18.5.
 
 I also took `lone-holder`'s straggler for a matter of slots. In the new code it was one stuck supplier, which kept a crawling downlink
