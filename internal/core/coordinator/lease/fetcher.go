@@ -32,8 +32,6 @@ type fetcher struct {
 	// resting.
 	resting time.Time
 	denials int
-	// granted counts its leases.
-	granted int
 }
 
 func newFetchers() fetchers {
@@ -46,13 +44,6 @@ func (fs *fetchers) of(m *availability.Member) *fetcher {
 		fs.records[m] = &fetcher{}
 	}
 	return fs.records[m]
-}
-
-func (fs *fetchers) granted(m *availability.Member) int {
-	if record := fs.records[m]; record != nil {
-		return record.granted
-	}
-	return 0
 }
 
 func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
@@ -113,7 +104,7 @@ func (p *plan) choose(
 		cost := [...]int{
 			max(handicap*unfit(m), restHandicap*resting(m)) + uplink.MaxSlots*flag(p.spares(m, len(candidates))) +
 				p.uploadHandicap(m, n) +
-				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots() && !n.probing()) + load[m],
+				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			2*unfit(m) + resting(m),
 			flag(slices.Contains(p.Succession, m.Addr)), // so that one fault does not hit both a fetcher and a replica
 			flag(untried),

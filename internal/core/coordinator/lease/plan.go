@@ -142,7 +142,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 		l.Spent = n.budget.Spent()
 		n.exposed += l.Bytes()
 	}
-	p.fetchers.of(to).granted++
+	p.fetchers.of(to) // A member that has a record has been tried.
 	p.supersede(l)
 	p.add(l)
 	return l

@@ -39,8 +39,6 @@ func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
 		return 0
 	case slow(m):
 		return 2 * uplink.MaxSlots
-	case n.probing():
-		return min(p.fetchers.granted(m), uplink.MinSlots) // If some turn out weak, each is left with little.
 	case !n.anyProven:
 		return 0
 	case n.overexposed():
@@ -48,12 +46,6 @@ func (p *plan) uploadHandicap(m *availability.Member, n *need) int {
 	default:
 		return 1
 	}
-}
-
-// probing reports whether leases should go to members that have had none, to find a good uploader
-// before more of the file is at risk than its slack could replace.
-func (n *need) probing() bool {
-	return !n.anyProven && !n.budget.AffordsOptional(2*n.exposed)
 }
 
 // atRisk returns the pieces that are in the site, and that no proven uploader holds.
