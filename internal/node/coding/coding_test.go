@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/codec"
@@ -124,52 +125,59 @@ const (
 	step  = 0.015
 )
 
+// An encoder passes over the bases whose headers it cannot read in time. So the tests that need it to find a base run
+// under synctest, whose clock stands still while they compute.
 func TestTheBaseIsFoundForEachKindOfSuccessor(t *testing.T) {
-	longerHeader := after(first, weights.Step)
-	longerHeader.Metadata = 3000
-	recut := after(first, weights.Step)
-	recut.Shards = 3
-	other := first
-	other.Model = "b"
-	stored := filesOf(first)
-	for name, c := range map[string]struct {
-		successor weights.Checkpoint
-		maxRatio  float64
-	}{
-		"step":           {after(first, weights.Step), step},
-		"run":            {after(first, weights.Run), 0.09},
-		"fine-tune":      {after(first, weights.FineTune), 0.42},
-		"heavy training": {after(first, weights.HeavyTraining), 0.51},
-		"attention":      {after(first, weights.Attention), 0.08},
-		"new tokens":     {after(first, weights.NewTokens), 0.015},
-		"longer header":  {longerHeader, step},
-		"recut":          {recut, step},
-		"another model":  {other, 0.675},
-	} {
-		lacking := slices.DeleteFunc(filesOf(c.successor), func(file []byte) bool { return bytes.Equal(file, stored[1]) })
-		ratio := transfer{from: newMachine(t, stored...), to: newMachine(t, stored...)}.ratio(t, lacking)
-		t.Logf("%-16s %.4f", name, ratio)
-		if ratio > c.maxRatio {
-			t.Errorf("%s crossed at %.4f of its size, want at most %.4f", name, ratio, c.maxRatio)
+	synctest.Test(t, func(t *testing.T) {
+		longerHeader := after(first, weights.Step)
+		longerHeader.Metadata = 3000
+		recut := after(first, weights.Step)
+		recut.Shards = 3
+		other := first
+		other.Model = "b"
+		stored := filesOf(first)
+		for name, c := range map[string]struct {
+			successor weights.Checkpoint
+			maxRatio  float64
+		}{
+			"step":           {after(first, weights.Step), step},
+			"run":            {after(first, weights.Run), 0.09},
+			"fine-tune":      {after(first, weights.FineTune), 0.42},
+			"heavy training": {after(first, weights.HeavyTraining), 0.51},
+			"attention":      {after(first, weights.Attention), 0.08},
+			"new tokens":     {after(first, weights.NewTokens), 0.015},
+			"longer header":  {longerHeader, step},
+			"recut":          {recut, step},
+			"another model":  {other, 0.675},
+		} {
+			lacking := slices.DeleteFunc(filesOf(c.successor), func(f []byte) bool { return bytes.Equal(f, stored[1]) })
+			ratio := transfer{from: newMachine(t, stored...), to: newMachine(t, stored...)}.ratio(t, lacking)
+			t.Logf("%-16s %.4f", name, ratio)
+			if ratio > c.maxRatio {
+				t.Errorf("%s crossed at %.4f of its size, want at most %.4f", name, ratio, c.maxRatio)
+			}
 		}
-	}
+	})
 }
 
 func TestTheClosestBaseThatBothEndsStoreWins(t *testing.T) {
-	parent := after(first, weights.Run)
-	sibling := after(first, weights.FineTune)
-	successor := filesOf(after(parent, weights.Step))
-	from := newMachine(t, filesOf(first, parent, sibling)...)
-	if ratio := (transfer{from: from, to: newMachine(t, filesOf(parent, first, sibling)...)}).ratio(t, successor); ratio > step {
-		t.Errorf("with the parent at both ends: %.4f", ratio)
-	}
-	ratio := transfer{from: from, to: newMachine(t, filesOf(first, sibling)...)}.ratio(t, successor)
-	if ratio < step || ratio > 0.09 {
-		t.Errorf("with the grandparent at both ends: %.4f", ratio)
-	}
-	if ratio := (transfer{from: newMachine(t), to: from}).ratio(t, successor); ratio < plain {
-		t.Errorf("with no base at the sender: %.4f", ratio)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		parent := after(first, weights.Run)
+		sibling := after(first, weights.FineTune)
+		successor := filesOf(after(parent, weights.Step))
+		from := newMachine(t, filesOf(first, parent, sibling)...)
+		to := newMachine(t, filesOf(parent, first, sibling)...)
+		if ratio := (transfer{from: from, to: to}).ratio(t, successor); ratio > step {
+			t.Errorf("with the parent at both ends: %.4f", ratio)
+		}
+		ratio := transfer{from: from, to: newMachine(t, filesOf(first, sibling)...)}.ratio(t, successor)
+		if ratio < step || ratio > 0.09 {
+			t.Errorf("with the grandparent at both ends: %.4f", ratio)
+		}
+		if ratio := (transfer{from: newMachine(t), to: from}).ratio(t, successor); ratio < plain {
+			t.Errorf("with no base at the sender: %.4f", ratio)
+		}
+	})
 }
 
 func TestAFileOfUnknownLayoutMatchesOneOfItsSize(t *testing.T) {
@@ -181,16 +189,19 @@ func TestAFileOfUnknownLayoutMatchesOneOfItsSize(t *testing.T) {
 }
 
 func TestATensorThatHasGrownUsesAsMuchOfItsBaseAsThereIs(t *testing.T) {
-	values := filesOf(first)[0][1<<20:]
-	file := func(length int) []byte {
-		header := fmt.Sprintf(`{"embedding":{"dtype":"BF16","data_offsets":[0,%d]}}`, length)
-		return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), values[:length])
-	}
-	old := file(1_500_000)
-	ratio := transfer{from: newMachine(t, old), to: newMachine(t, old)}.ratio(t, [][]byte{file(2_000_000)})
-	if ratio > 0.25*0.7 {
-		t.Errorf("a quarter was new, and it crossed at %.4f", ratio)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		values := filesOf(first)[0][1<<20:]
+		file := func(length int) []byte {
+			header := fmt.Sprintf(`{"embedding":{"dtype":"BF16","data_offsets":[0,%d]}}`, length)
+			prefix := binary.LittleEndian.AppendUint64(nil, uint64(len(header)))
+			return slices.Concat(prefix, []byte(header), values[:length])
+		}
+		old := file(1_500_000)
+		ratio := transfer{from: newMachine(t, old), to: newMachine(t, old)}.ratio(t, [][]byte{file(2_000_000)})
+		if ratio > 0.25*0.7 {
+			t.Errorf("a quarter was new, and it crossed at %.4f", ratio)
+		}
+	})
 }
 
 func TestAPrivateBaseServesOnlyThoseWhoMayReadIt(t *testing.T) {
@@ -227,23 +238,25 @@ func TestAPrivateBaseServesOnlyThoseWhoMayReadIt(t *testing.T) {
 }
 
 func TestABaseThatFailsIsNotOfferedAgain(t *testing.T) {
-	stored := filesOf(first)[0]
-	successor := filesOf(after(first, weights.Step))[0]
-	rotten := slices.Clone(stored)
-	rotten[100_000] ^= 1
-	for name, data := range map[string][]byte{"rotten": rotten, "evicted": nil} {
-		x := transfer{from: newMachine(t, stored), to: newMachine(t, stored)}
-		encoder := x.from.NewEncoder(&wire.Coding{Bases: x.to.Offer(access.Owner{})})
-		frame := encoder.Append(nil, keyOf(successor), bytes.NewReader(successor), successor[:wire.MaxData], 0)
-		x.to.data[keyOf(stored)] = data
-		_, err := x.to.Decode(make([]byte, wire.MaxData), frame)
-		if _, ok := errors.AsType[*codec.BaseError](err); !ok {
-			t.Errorf("%s: %v", name, err)
+	synctest.Test(t, func(t *testing.T) {
+		stored := filesOf(first)[0]
+		successor := filesOf(after(first, weights.Step))[0]
+		rotten := slices.Clone(stored)
+		rotten[100_000] ^= 1
+		for name, data := range map[string][]byte{"rotten": rotten, "evicted": nil} {
+			x := transfer{from: newMachine(t, stored), to: newMachine(t, stored)}
+			encoder := x.from.NewEncoder(&wire.Coding{Bases: x.to.Offer(access.Owner{})})
+			frame := encoder.Append(nil, keyOf(successor), bytes.NewReader(successor), successor[:wire.MaxData], 0)
+			x.to.data[keyOf(stored)] = data
+			_, err := x.to.Decode(make([]byte, wire.MaxData), frame)
+			if _, ok := errors.AsType[*codec.BaseError](err); !ok {
+				t.Errorf("%s: %v", name, err)
+			}
+			if ratio := x.ratio(t, [][]byte{successor}); ratio < plain {
+				t.Errorf("%s: sent again at %.4f", name, ratio)
+			}
 		}
-		if ratio := x.ratio(t, [][]byte{successor}); ratio < plain {
-			t.Errorf("%s: sent again at %.4f", name, ratio)
-		}
-	}
+	})
 }
 
 func TestASenderThatHasEvictedTheBaseCodesWithoutIt(t *testing.T) {
