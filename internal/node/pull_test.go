@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,8 +75,6 @@ func TestBareOrigins(t *testing.T) {
 	for name, file := range map[string]hub.BareFile{
 		"strong ETag": {Size: 3 * mib},
 		"unranged":    {Size: 3 * mib, Unranged: true},
-		"weak ETag":   {Size: 3 * mib, ETag: hub.WeakETag},
-		"unversioned": {Size: 3 * mib, ETag: hub.NoETag},
 		"empty":       {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -84,6 +84,39 @@ func TestBareOrigins(t *testing.T) {
 			sites := []hub.Site{{Name: siteName, Latency: 100 * time.Millisecond}}
 			s := startSite(t, hub.Config{Sites: sites, Bare: []hub.BareFile{file}}, 3)
 			pullTogether(s.nodes, s.hub.BareURL(siteName, file.Path), 1)
+			if sent := s.hub.Sent(siteName); sent > file.Size*13/10 {
+				t.Errorf("the origin sent %d bytes for a file of %d", sent, file.Size)
+			}
+		})
+	}
+}
+
+// Nothing shows that a file without a strong ETag is unchanged, so a pull that asks after its download pays again.
+func TestPullsThatOverlapShareOneDownloadOfAnUnversionedFile(t *testing.T) {
+	t.Parallel()
+	for name, tag := range map[string]hub.ETag{"weak ETag": hub.WeakETag, "no ETag": hub.NoETag} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file, empty := hub.BareFile{Path: "w.bin", Size: 3 * mib, ETag: tag}, hub.BareFile{Path: "empty"}
+			s := startSite(t, hub.Config{Bare: []hub.BareFile{file, empty}}, 3)
+			release := must(s.hub.Inject(hub.Fault{Kind: hub.Stall, Path: file.Path}))
+			var pulls sync.WaitGroup
+			defer pulls.Wait()
+			defer release()
+			results := make([]pulled, len(s.nodes))
+			for i, n := range s.nodes {
+				pulls.Go(func() { results[i] = n.pull(s.hub.BareURL(siteName, file.Path), 1) })
+				eventually(t, "the node has asked", n.AwaitsAnswer)
+				// The coordinator hears a node's questions in order, so it has the first once it answers a second.
+				n.pull(s.hub.BareURL(siteName, empty.Path), 1)
+			}
+			release()
+			pulls.Wait()
+			for _, p := range results[1:] {
+				if !maps.Equal(p.ids, results[0].ids) {
+					t.Errorf("nodes disagree on identifiers:\n%v\n%v", p.ids, results[0].ids)
+				}
+			}
 			if sent := s.hub.Sent(siteName); sent > file.Size*13/10 {
 				t.Errorf("the origin sent %d bytes for a file of %d", sent, file.Size)
 			}
