@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,5 +25,26 @@ func TestFramesFollowTheSpeedOfTheirConnection(t *testing.T) {
 		if f.length < step.least || f.length > step.most {
 			t.Errorf("at %.0f bytes a second, frames have %d bytes", step.rate, f.length)
 		}
+	}
+}
+
+func TestALinkThatSlowsDownShortensItsFrames(t *testing.T) {
+	asker, holder, near, far := request(t, 0)
+	var last atomic.Int64 // the length of the last frame, unless the end of the piece cut it short
+	measured := func(chunk []byte, offset int64) bool {
+		if offset+int64(len(chunk)) < key.Layout().Length(0) {
+			last.Store(int64(len(chunk)))
+		}
+		return true
+	}
+	for id, rate := range []int64{0, 2 << 20} {
+		holder.SetRates(rate, 0)
+		near.Send(&wire.Request{ID: uint32(id) + 2, Key: key})
+		expect[*wire.Request](holder)
+		Upload(far, &wire.Piece{ID: uint32(id) + 2, Key: key}, measured, Coder{})
+		expect[committed](asker)
+	}
+	if last.Load() >= wire.MaxData {
+		t.Errorf("on a thin link, frames still have %d bytes", last.Load())
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,5 +71,37 @@ func TestAPeerThatStopsReadingIsNotTakenForASlowNetwork(t *testing.T) {
 	}
 	if d := inspect(conn); d.Sent == d.Acknowledged || d.Backlogged {
 		t.Errorf("with the peer's window closed, the connection's delivery is %+v", d)
+	}
+}
+
+func TestPieceDataWaitsInTheLinksQueueAndNotInTheKernel(t *testing.T) {
+	const pieces = 16
+	asker, holder, near, far := request(t, 0)
+	// Left to grow, the peer's buffer would take all the pieces.
+	if err := (*near.(*link).socket.Load()).(*net.TCPConn).SetReadBuffer(wire.MaxData); err != nil {
+		t.Fatal(err)
+	}
+	var most atomic.Uint32
+	watched := func([]byte, int64) bool {
+		control(*far.(*link).socket.Load(), func(fd int) {
+			if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				most.Store(max(most.Load(), info.Notsent_bytes))
+			}
+		})
+		return true
+	}
+	for id := uint32(2); id <= pieces; id++ {
+		near.Send(&wire.Request{ID: id, Key: key})
+		expect[*wire.Request](holder)
+	}
+	for id := range uint32(pieces) {
+		Upload(far, &wire.Piece{ID: id + 1, Key: key}, watched, Coder{})
+	}
+	for range pieces {
+		time.Sleep(20 * time.Millisecond) // The peer reads more slowly than the link could send.
+		expect[committed](asker)
+	}
+	if most.Load() > 2*wire.MaxData {
+		t.Errorf("a frame was put behind %d unsent bytes, which no message can pass", most.Load())
 	}
 }

@@ -108,3 +108,11 @@ func TestMembersReportLessOftenOnThinLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMedianUplinkLeavesOutMembersThatHaveSentNothing(t *testing.T) {
+	o := running(t, 6)
+	o.rates = map[int]wire.Uplink{1: {Rate: 1e4}, 2: {Rate: 1e6}, 3: {Rate: 1e9}}
+	if o.stepsDown(6, nil); o.MedianUplink() != 1e6 {
+		t.Errorf("the median is %d", o.MedianUplink())
+	}
+}

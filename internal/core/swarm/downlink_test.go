@@ -65,3 +65,30 @@ func TestADownlinkThatCrawlsTakesOneSupplierUntilItRecovers(t *testing.T) {
 		t.Errorf("after the link has recovered, only %d of %d neighbours are asked", asked(), len(links))
 	}
 }
+
+func TestBytesThatWereNotTimedDoNotRaiseTheRateOfASupplier(t *testing.T) {
+	r := newRig(100, 0, 1)
+	link := r.meet(0, r.run(0, 0))
+	link.Bytes += 100 * testRate // of small files
+	r.offerOn(link, r.run(0, 100))
+	r.Flush()
+	r.pass(time.Second, func() { link.Bytes += testRate / 10 })
+	if rate := r.neighbours[0].rate; rate < testRate/2 || rate > testRate*3/2 {
+		t.Errorf("a supplier of %d bytes a second is timed at %.0f", testRate, rate)
+	}
+}
+
+func TestADownlinkThatSeemsToCrawlStillTriesNewNeighbours(t *testing.T) {
+	r := newRig(100, 0, 1)
+	first, second := r.meet(0, r.run(0, 100)), r.meet(1, r.run(0, 100))
+	r.pass(time.Second, func() { first.Bytes, second.Bytes = first.Bytes+500, second.Bytes+500 })
+	if !r.crawling {
+		t.Fatal("both suppliers crawl, and the downlink is not in doubt")
+	}
+	for n := 2; n < 8; n++ {
+		link := r.meet(n, r.run(0, 100))
+		if r.Flush(); len(wiretest.Take[wire.Request](link)) == 0 {
+			t.Errorf("neighbour %d was not asked, although it could show that the link is sound", n)
+		}
+	}
+}

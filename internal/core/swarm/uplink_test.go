@@ -111,3 +111,22 @@ func TestAnUplinkThatTurnsOutSlowBreaksOffAllButTwoUploads(t *testing.T) {
 		t.Errorf("%d uploads go on", sending)
 	}
 }
+
+func TestOneSlowReceiverDoesNotLowerTheRateOfAnUplink(t *testing.T) {
+	r, links := sendingLittle(1, testRate, true)
+	if r.deliver(10*time.Second, testRate/4, links); r.Uplink().Rate != 100*testRate {
+		t.Errorf("after ten slow seconds, the verdict is %+v", r.Uplink())
+	}
+}
+
+// A shaper's burst, or the acknowledgements that follow a repaired loss, bring many bytes at once.
+func TestALumpDoesNotAcquitASlowUplink(t *testing.T) {
+	for ticks := range time.Duration(5) {
+		r, links := sendingLittle(2, testRate, true)
+		r.deliver(ticks*100*time.Millisecond, testRate/4, links)
+		r.deliver(100*time.Millisecond, 3*testRate, links)
+		if r.pass(100*time.Millisecond, nil); !r.Uplink().Slow {
+			t.Errorf("after a lump at tick %d, the verdict is %+v", ticks, r.Uplink())
+		}
+	}
+}

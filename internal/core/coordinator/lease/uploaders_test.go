@@ -78,3 +78,19 @@ func TestAMemberWhoseDiskIsFrozenGetsNoLease(t *testing.T) {
 		t.Errorf("the frozen member has %d leases, and the other %d", len(s.members[0].leases), len(s.members[1].leases))
 	}
 }
+
+func TestAnUplinkIsSlowUnderATenthOfTheMedianWithinLimitsThatTheOriginSets(t *testing.T) {
+	s := newSite(4)
+	if got := s.SlowBelow(1e6); got != 1e5 {
+		t.Errorf("before the origin has been timed, the threshold for a median of 1 MB/s is %d", got)
+	}
+	s.want(wiretest.Key(1, 1000), s.members...)
+	s.pass(10 * tick)
+	least, most := s.SlowBelow(0), s.SlowBelow(1e15)
+	if least <= 0 || most/least != 2 {
+		t.Fatalf("the threshold ranges from %d to %d, want an eighth to a quarter of the origin link", least, most)
+	}
+	if between := (least + most) / 2; s.SlowBelow(10*between) != between {
+		t.Errorf("for a median of %d the threshold is %d", 10*between, s.SlowBelow(10*between))
+	}
+}
