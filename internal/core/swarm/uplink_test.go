@@ -121,9 +121,9 @@ func TestOneSlowReceiverDoesNotLowerTheRateOfAnUplink(t *testing.T) {
 
 // A shaper's burst, or the acknowledgements that follow a repaired loss, bring many bytes at once.
 func TestALumpDoesNotAcquitASlowUplink(t *testing.T) {
-	for ticks := range time.Duration(5) {
+	for ticks := range 5 {
 		r, links := sendingLittle(2, testRate, true)
-		r.deliver(ticks*100*time.Millisecond, testRate/4, links)
+		r.deliver(time.Duration(ticks)*100*time.Millisecond, testRate/4, links)
 		r.deliver(100*time.Millisecond, 3*testRate, links)
 		if r.pass(100*time.Millisecond, nil); !r.Uplink().Slow {
 			t.Errorf("after a lump at tick %d, the verdict is %+v", ticks, r.Uplink())
