@@ -39,5 +39,7 @@ func (s *Swarm) Saved(link wire.Link, id uint32, saving Saving) {
 	}
 	if r := n.request(id); r != nil && r.job != nil {
 		r.job.saving.Add(saving)
+	} else if r != nil {
+		n.saved = min(float64(saving.Bytes)/float64(r.bytes), 1)
 	}
 }

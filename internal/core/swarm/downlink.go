@@ -60,7 +60,7 @@ func (s *Swarm) updateUsual() {
 	var rates []float64
 	for _, n := range s.neighbours {
 		if !n.remote && s.now.Sub(n.measured) < recently {
-			rates = append(rates, n.rate)
+			rates = append(rates, n.rate*(1-n.saved))
 		}
 	}
 	s.usual = 0
@@ -105,8 +105,17 @@ func (s *Swarm) crawls(n *neighbour) bool {
 	return n.rate < crawlRate && s.now.Sub(n.measured) < forgetRateAfter
 }
 
-// hasRoomFor reports whether the downlink can take a neighbour as one more supplier.
+// hasRoomFor reports whether the downlink can take a neighbour as one more supplier. While it crawls, the others are
+// tried again one at a time, in case the fault was never the downlink's.
 func (s *Swarm) hasRoomFor(candidate *neighbour) bool {
-	flowing := func(n *neighbour) bool { return n.supplying() && !s.stuck(n) }
-	return !s.crawling || !s.crawls(candidate) || !slices.ContainsFunc(s.neighbours, flowing)
+	if !s.crawling || !s.crawls(candidate) {
+		return true
+	}
+	flowing := 0
+	for _, n := range s.neighbours {
+		if n.supplying() && !s.stuck(n) {
+			flowing++
+		}
+	}
+	return flowing == 0 || (flowing == 1 && s.now.Sub(candidate.measured) > restTime)
 }

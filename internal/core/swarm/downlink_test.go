@@ -92,3 +92,45 @@ func TestADownlinkThatSeemsToCrawlStillTriesNewNeighbours(t *testing.T) {
 		}
 	}
 }
+
+// Two receivers whose own links carry testRate/8 each get deltas that are a hundredth of their pieces.
+func TestDeltasDoNotMakeAHealthyUplinkSlow(t *testing.T) {
+	const onWire = testRate / 8
+	const piecesEachTick = 5 // 5 * 256 KiB / 100 is onWire / 10
+	r := newRig(1000, 0, 1)
+	link := r.meet(1, r.run(0, 1000))
+	var usual int64
+	for range 20 * piecesEachTick {
+		r.Flush()
+		r.Wake(r.now.Add(100 * time.Millisecond / piecesEachTick))
+		request := r.neighbours[0].requests[0]
+		link.Bytes += manifest.MinPieceLength // The transport counts decoded bytes.
+		r.Saved(link, request.id, Saving{Bytes: manifest.MinPieceLength * 99 / 100})
+		r.Arrived(link, &wire.Piece{ID: request.id, Key: r.key, Index: request.piece}, Stored)
+		r.Tick()
+	}
+	for _, m := range wiretest.Take[wire.Request](link) {
+		usual = m.Usual
+	}
+	if sender, _ := sendingLittle(2, usual, true); sender.Uplink().Slow {
+		t.Errorf("receivers that take %d bytes a second report %d, and the verdict is %+v", onWire, usual, sender.Uplink())
+	}
+}
+
+// Both suppliers crawl for a while, and then only the one that was kept.
+func TestASupplierThatHasRecoveredIsAskedAgain(t *testing.T) {
+	r := newRig(100, 0, 1)
+	kept, other := r.meet(0, r.run(0, 100)), r.meet(1, r.run(0, 100))
+	r.pass(time.Second, func() { kept.Bytes, other.Bytes = kept.Bytes+400, other.Bytes+300 })
+	for _, cancel := range wiretest.Take[wire.Cancel](other) {
+		r.Receive(other, &wire.Refuse{ID: cancel.ID})
+	}
+	wiretest.Take[wire.Request](other)
+	began := r.now
+	for len(wiretest.Take[wire.Request](other)) == 0 && r.now.Sub(began) < 2*time.Minute {
+		r.pass(100*time.Millisecond, func() { kept.Bytes += 400 })
+	}
+	if waited := r.now.Sub(began); waited > 10*time.Second {
+		t.Errorf("it was not asked for %s", waited)
+	}
+}
