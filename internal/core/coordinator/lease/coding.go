@@ -127,7 +127,7 @@ func (p *plan) chooseImporter(n *need, s *savings) *availability.Member {
 		to := p.choose(n, n.tally.Wanters, func(h *availability.Holding) bool {
 			m := h.Member
 			fit := !p.fetchers.deprioritised(p.now, m) && !slow(m)
-			return fit && filling(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, len(n.tally.Wanters)))
+			return fit && filling(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, n, len(n.tally.Wanters)))
 		})
 		if to != nil {
 			return to

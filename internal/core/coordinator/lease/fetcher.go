@@ -102,7 +102,7 @@ func (p *plan) choose(
 		m := h.Member
 		untried := p.fetchers.records[h.Member] == nil
 		cost := [...]int{
-			max(handicap*unfit(m), restHandicap*resting(m)) + uplink.MaxSlots*flag(p.spares(m, len(candidates))) +
+			max(handicap*unfit(m), restHandicap*resting(m)) + uplink.MaxSlots*flag(p.spares(m, n, len(candidates))) +
 				p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
 			2*unfit(m) + resting(m),
@@ -152,8 +152,10 @@ func (p *plan) loads(n *need) map[*availability.Member]int {
 // spares reports whether a member is the coordinator, and there are others who can fetch instead. If the coordinator's
 // link slowed down, its downloads would delay its heartbeats. The site would then have to wait for the one node that
 // has both the latest budget and pieces that nobody else has.
-func (p *plan) spares(m *availability.Member, candidates int) bool {
-	return candidates > 2 && p.coordinates(m)
+// But if no asker keeps up with the origin, their links are the limit, and the coordinator's uplink is needed too.
+func (p *plan) spares(m *availability.Member, n *need, candidates int) bool {
+	keepsUp := func(h *availability.Holding) bool { return n.tally.Once.DifferenceCardinality(h.Held()) < near }
+	return candidates > 2 && p.coordinates(m) && slices.ContainsFunc(n.tally.Wanters, keepsUp)
 }
 
 func (p *plan) coordinates(m *availability.Member) bool {

@@ -18,6 +18,9 @@ type unreplicated struct {
 	since     time.Time
 }
 
+// near is how many pieces a member may lack, and still count as keeping up.
+const near = 64
+
 // loneRun is a fetched run that may have no second copy yet.
 type loneRun struct {
 	first, count int
@@ -28,7 +31,6 @@ type loneRun struct {
 // awaited reports whether some other member has nearly all the pieces before the run. Members download a file mostly in
 // order, so until then it is not the fetcher's fault that nobody has taken the run.
 func (r loneRun) awaited(f *availability.File) bool {
-	const near = 64 // pieces
 	earlier := f.Run(0, r.first)
 	earlier.InPlaceIntersection(f.Tally().Once)
 	return slices.ContainsFunc(f.Tally().Wanters, func(h *availability.Holding) bool {
