@@ -76,7 +76,8 @@ member had once been deprioritised as a fetcher. A proven uplink now outweighs t
 ## What it costs
 
 Three rules of `lease` that served the old sweep are gone. The last spread leases over untried members to find a good uploader. Without it
-the simulated `weak-uploaders` takes 1.037 to 1.048, where it took 1.031 to 1.045.
+the simulated `weak-uploaders` takes 1.037 to 1.048, where it took 1.031 to 1.045. The upload queue no longer favours neighbours
+that are far behind. With more slots it is seldom used, and six simulated rows were as fast or faster without that rule.
 
 Outside the real range the old rules were better. Medians in seconds, new and old: uplinks of 10 KB/s, 37 and 33; weak machines that ask
 first, 18.4 and 16.0; small caches, 18.5 and 17.3; a throttled fetcher, 10.3 and 9.6. Their tests pass with the limits they had, narrowly.

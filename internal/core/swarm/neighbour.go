@@ -193,7 +193,6 @@ func (s *Swarm) watch(n *neighbour) {
 		n.invalidatePicks()
 	}
 	s.moveLateTransfers(n)
-	n.countLacking()
 }
 
 // invalidatePicks makes the next pick search all of the neighbour's files again. Call it when the neighbour's health

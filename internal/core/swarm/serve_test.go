@@ -58,19 +58,6 @@ func TestAFreeSlotGoesToTheLongestWait(t *testing.T) {
 	}
 }
 
-func TestANeighbourThatIsFarBehindGetsItsTurnSooner(t *testing.T) {
-	r := newRig(100, 100, 1)
-	links := r.crowd(minSlots + 2)
-	nearlyDone, behind := links[minSlots], links[minSlots+1]
-	r.offerOn(nearlyDone, r.run(0, 99))
-	r.pass(100*time.Millisecond, nil)
-	r.files[r.key].unsent.ClearAll()
-	links[0].Unsent = 0
-	if r.Flush(); len(wiretest.Take[wire.Ready](behind)) != 1 || len(wiretest.Take[wire.Ready](nearlyDone)) != 0 {
-		t.Error("the slot went to the neighbour that lacks one piece, and not to the one that lacks all")
-	}
-}
-
 func TestFrozenNeighboursDoNotKeepTheSlots(t *testing.T) {
 	r := newRig(100, 100, 1)
 	waiting := r.crowd(minSlots + 1)[minSlots]

@@ -19,9 +19,6 @@ const (
 	// horizon is how much work is requested on a link beyond two round trips. It keeps the link busy while either end
 	// is slow to answer, and is too short to tie up pieces that other nodes could send.
 	horizon = 20 * time.Millisecond
-	// maxPriority bounds the weight that missing pieces give a neighbour in the upload queue, so that a newcomer cannot
-	// starve the others.
-	maxPriority = 64
 	// maxRequests bounds the open requests on one link.
 	maxRequests = 16
 	// smallTransfer is a number of bytes under which a transfer spends its time on round trips, and shows no rate.
