@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
-	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newSweepCommand(),
+	root.AddCommand(newDemoCommand(), newSimCommand(), newRunCommand(), newSweepCommand(), newTrialCommand(),
 		newBenchCommand(), newSpeedCommand(), newReportCommand(), newHubCommand(), newVolumeCommand())
 	return root
 }

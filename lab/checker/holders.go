@@ -14,7 +14,7 @@ const (
 	// DeadAfterSilence applies to a node that is paused or cut off, unless the
 	// history names another time.
 	DeadAfterSilence = 60 * time.Second
-	// DeadAfterExit applies to a node whose process has ended.
+	// DeadAfterExit applies to a node whose process has ended, with the same exception.
 	DeadAfterExit = 10 * time.Second
 )
 
@@ -78,7 +78,7 @@ func (h *holders) absences(node string) (all []absence) {
 			all = append(all, absence{life.End, back})
 		case history.Killed, history.Exited:
 			all = append(all, absence{life.End, life.End})
-			if dead := life.End + DeadAfterExit; dead < back {
+			if dead := life.End + cmp.Or(h.x.RestartGrace, DeadAfterExit); dead < back {
 				all = append(all, absence{dead, back})
 			}
 		}

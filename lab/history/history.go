@@ -30,6 +30,8 @@ type History struct {
 	// DeadAfter is the silence after which the nodes were told to count a peer
 	// as dead. Zero means the default.
 	DeadAfter time.Duration `json:"dead_after,omitempty"`
+	// RestartGrace is likewise the time that they gave a peer whose process had ended.
+	RestartGrace time.Duration `json:"restart_grace,omitempty"`
 
 	Sites []Site `json:"sites"`
 	Nodes []Node `json:"nodes"`

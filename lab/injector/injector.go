@@ -116,15 +116,25 @@ func (in *Injector) schedule(ctx context.Context, f scenario.Fault, random *rand
 	return true
 }
 
-// strike does a fault once, and reports whether it found anything to strike.
-func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.Rand) bool {
+// Inflict does a fault now, outside the schedule, and returns the names of its victims and a function that lifts it.
+// That is nil if the fault found nothing to strike.
+func (in *Injector) Inflict(ctx context.Context, f scenario.Fault, random *rand.Rand) (victims []string, end func()) {
+	b, lift := in.begin(ctx, f, random)
+	if b == nil {
+		return nil, nil
+	}
+	return b.record.Victims, func() { b.close(lift) }
+}
+
+// begin does a fault. It returns no blow if it found nothing to strike.
+func (in *Injector) begin(ctx context.Context, f scenario.Fault, random *rand.Rand) (*blow, lift) {
 	choices := f.Choices()
 	f.Do = choices[random.IntN(len(choices))]
 	// The blow outlasts this call, so it gets a stream of its own.
 	b := &blow{Injector: in, Fault: f, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 	if !f.Do.OnSites() {
 		if b.victims = in.choose(ctx, f, random); len(b.victims) == 0 {
-			return false
+			return nil, nil
 		}
 	}
 	act := actions[f.Do]
@@ -133,15 +143,25 @@ func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.R
 	}
 	b.open(act.kind)
 	lift, err := act.do(b)
-	switch {
-	case err != nil:
+	if err != nil {
 		in.fail(fmt.Errorf("%s: %w", f.Do, err))
-	case lift == nil || f.For == 0 && act.passing:
+		return b, nil
+	}
+	return b, lift
+}
+
+// strike does a fault once, and reports whether it found anything to strike.
+func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.Rand) bool {
+	b, lift := in.begin(ctx, f, random)
+	switch {
+	case b == nil:
+		return false
+	case lift == nil || f.For == 0 && actions[b.Do].passing:
 		b.close(lift)
 	case f.For == 0:
 		for _, m := range b.victims {
 			m.Excuse()
-			if f.Do == scenario.FreezeDisk {
+			if b.Do == scenario.FreezeDisk {
 				m.Ignore() // its user cannot tell, and goes on asking
 			} else {
 				m.Abandon()

@@ -30,6 +30,13 @@ func (m *Machine) daemon() *life {
 	return m.lives[len(m.lives)-1]
 }
 
+// Daemon returns the latest daemon's process, or nil if there has been none.
+func (m *Machine) Daemon() *process.Process {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.daemon().process
+}
+
 // Boot starts the daemon, and lets pulls start.
 func (m *Machine) Boot() error {
 	m.mu.Lock()
@@ -48,7 +55,7 @@ func (m *Machine) Boot() error {
 	cmd.Stdout, cmd.Stderr = log, log
 	l := &life{Life: history.Life{Node: m.Name, Start: m.lab.Now()}}
 	l.linkBefore, _ = m.lab.Network.Traffic(m.Host)
-	if l.process, err = m.start(cmd); err != nil {
+	if l.process, err = m.Start(cmd); err != nil {
 		return err
 	}
 	m.lives = append(m.lives, l)

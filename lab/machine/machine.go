@@ -97,8 +97,8 @@ func (m *Machine) command(args []string) *exec.Cmd {
 	return cmd
 }
 
-// start starts a process on the machine's network.
-func (m *Machine) start(cmd *exec.Cmd) (p *process.Process, err error) {
+// Start starts a process on the machine's network, off the record.
+func (m *Machine) Start(cmd *exec.Cmd) (p *process.Process, err error) {
 	err = m.lab.Network.OnNode(m.Host, func() (err error) {
 		p, err = process.Start(cmd)
 		return err
@@ -114,7 +114,7 @@ func (m *Machine) Run(ctx context.Context, args []string) ([]byte, error) {
 	var stdout, stderr bytes.Buffer
 	cmd := m.command(args)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	p, err := m.start(cmd)
+	p, err := m.Start(cmd)
 	if err != nil {
 		return nil, err
 	}

@@ -100,7 +100,7 @@ func (m *Machine) launch(ask Ask, first *pull) (_ *pull, err error) {
 	} else {
 		p.Earlier = p.Start - first.Start
 	}
-	if p.process, err = m.start(cmd); err != nil {
+	if p.process, err = m.Start(cmd); err != nil {
 		return nil, err
 	}
 	m.pulls = append(m.pulls, p)

@@ -36,15 +36,24 @@ func (p *Process) Memory() (resident, peak int64) {
 	return kibField(string(status), "VmRSS:"), kibField(string(status), "VmHWM:")
 }
 
-// Sockets counts the process's open sockets, listeners included.
-func (p *Process) Sockets() int {
+// Descriptors returns what the process has open: a path for each file, and "socket:[N]" for each socket.
+func (p *Process) Descriptors() (targets []string) {
 	if !p.Running() {
-		return 0
+		return nil
 	}
 	fds, _ := os.ReadDir(p.proc("fd"))
-	sockets := 0
 	for _, fd := range fds {
-		if target, _ := os.Readlink(p.proc("fd/" + fd.Name())); strings.HasPrefix(target, "socket:") {
+		if target, err := os.Readlink(p.proc("fd/" + fd.Name())); err == nil {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// Sockets counts the process's open sockets, listeners included.
+func (p *Process) Sockets() (sockets int) {
+	for _, target := range p.Descriptors() {
+		if strings.HasPrefix(target, "socket:") {
 			sockets++
 		}
 	}

@@ -59,12 +59,13 @@ type run struct {
 // Run carries out a plan, and leaves nothing behind. It returns a history
 // whenever pulls were started, even beside an error.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (_ *history.History, err error) {
-	r := &run{Options: options, plan: plan, lab: &machine.Lab{Client: options.Client, Epoch: time.Now()}}
+	r := &run{Options: options, plan: plan}
 	defer func() { err = errors.Join(err, r.close()) }()
-	for _, step := range []func(context.Context) error{r.openScratch, r.openNetwork, r.openHub, r.prepareClient, r.addMachines, r.calibrate} {
-		if err := errors.Join(step(ctx), ctx.Err()); err != nil {
-			return nil, err
-		}
+	if err := r.open(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.calibrate(ctx); err != nil {
+		return nil, err
 	}
 	if !plan.AskAtBoot {
 		if err := r.warmUp(ctx); err != nil {
@@ -76,6 +77,34 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (_ *history.
 		return nil, ctx.Err()
 	}
 	return r.record(), err
+}
+
+// Drive builds a plan's hub, network and machines, ready for its faults, and hands them to drive with no daemon
+// started. When that returns, it ends every process and leaves nothing behind. The history has no pulls and no faults.
+func Drive(
+	ctx context.Context, plan *scenario.Plan, options Options, drive func(injector.Target) error,
+) (_ *history.History, err error) {
+	r := &run{Options: options, plan: plan}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.open(ctx); err != nil {
+		return nil, err
+	}
+	r.tracker.startClock()
+	err = drive(injector.Target{Lab: r.lab, Plan: plan, Hub: r.hub, Machines: r.machines, Say: r.say})
+	r.shutdown()
+	r.history.End = r.lab.Now()
+	return r.record(), err
+}
+
+func (r *run) open(ctx context.Context) error {
+	r.lab = &machine.Lab{Client: r.Client, Epoch: time.Now()}
+	steps := []func(context.Context) error{r.openScratch, r.openNetwork, r.openHub, r.prepareClient, r.addMachines}
+	for _, step := range steps {
+		if err := errors.Join(step(ctx), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // warmUp brings the sites to where the clock starts.

@@ -29,17 +29,21 @@ func (d Disk) Data() string { return filepath.Join(string(d), "data") }
 // Folder returns a folder of the node's user, on the same filesystem.
 func (d Disk) Folder(name string) string { return filepath.Join(string(d), name) }
 
+// Resize sets the size of a disk that is a filesystem of its own.
+func (d Disk) Resize(bytes int64) error {
+	return unix.Mount("", string(d), "", unix.MS_REMOUNT, fmt.Sprint("size=", bytes))
+}
+
 // Fill shrinks the disk to what it holds, until free is called.
 func (d Disk) Fill() (free func() error, err error) {
-	resize := func(size string) error { return unix.Mount("", string(d), "", unix.MS_REMOUNT, size) }
 	// A disk cannot shrink below its contents, which may be growing.
 	for margin := int64(4 << 10); margin < 1<<30; margin *= 2 {
 		var fs unix.Statfs_t
 		if err := unix.Statfs(string(d), &fs); err != nil {
 			return nil, err
 		}
-		if err = resize(fmt.Sprint("size=", int64(fs.Blocks-fs.Bfree)*fs.Bsize+margin)); err == nil {
-			return func() error { return resize(roomy) }, nil
+		if err = d.Resize(int64(fs.Blocks-fs.Bfree)*fs.Bsize + margin); err == nil {
+			return func() error { return d.Resize(int64(fs.Blocks) * fs.Bsize) }, nil
 		}
 	}
 	return nil, fmt.Errorf("fill %s: %w", d, err)

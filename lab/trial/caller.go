@@ -1,0 +1,276 @@
+package trial
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/lab/machine"
+)
+
+// digests is a script that prints the SHA-256 of every file in the folder $0, or of the file $0.
+const digests = `if [ -d "$0" ]; then cd "$0"; else cd "${0%/*}"; fi && find -L . -type f -exec sha256sum {} +`
+
+// A caller is one user who makes one call on one machine.
+type caller struct {
+	*call
+	fleet   *fleet
+	machine *machine.Machine
+	ctx     context.Context
+	// freeze tells the fleet not to wait for this caller any more, and returns when the next calm ends.
+	freeze func()
+}
+
+// A folder holds files that a user was given, or has added or published.
+type folder struct {
+	path string
+	by   *call
+	// busy is set while a call uses the folder.
+	busy bool
+}
+
+// start makes a step's call on each of its machines that is on.
+func (f *fleet) start(ctx context.Context, s Step, v verb) {
+	for _, i := range s.On {
+		if f.off[i] != nil {
+			continue
+		}
+		c := &caller{call: &call{Step: s, on: i}, fleet: f, machine: f.lab.Machines[i], ctx: ctx}
+		f.busy.Add(1)
+		done, thaw := sync.OnceFunc(f.busy.Done), f.thaw
+		c.freeze = func() { done(); <-thaw }
+		f.frozen.Go(func() {
+			defer done()
+			c.make(v)
+		})
+	}
+}
+
+func (c *caller) make(v verb) {
+	f := c.fleet
+	f.mu.Lock()
+	c.from = f.lab.Now()
+	possible := f.aim(c.call)
+	f.mu.Unlock()
+	if !possible {
+		return
+	}
+	// A slow call's stacks are of most use while it is still waiting.
+	defer time.AfterFunc(grace, func() { f.saveStacks(c.ctx, c.on, fmt.Sprintf("%.1fs", c.from.Seconds())) }).Stop()
+	v.call(c)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c.read = f.lab.Now()
+	c.to = cmp.Or(c.to, c.read)
+	f.add(c.call)
+}
+
+// exec runs a program as the user. It returns the exit code, the output, and the end of the messages.
+func (c *caller) exec(quits bool, args ...string) (code int, stdout, stderr string) {
+	var out, said bytes.Buffer
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stdout, cmd.Stderr = &out, &said
+	cmd.Env = []string{
+		"PATH=/usr/bin:/bin", "HOME=" + c.home(), "TMPDIR=" + c.home(), "HF_TOKEN=" + c.Token, "GOMAXPROCS=2",
+		"KETTLE_CONFIG=" + os.DevNull, "KETTLE_DATA=" + c.machine.Node.Data, "KETTLE_SITE=" + c.machine.Node.Site,
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(c.User), Gid: uint32(c.User)}}
+	p, err := c.machine.Start(cmd)
+	if err != nil {
+		return killed, "", err.Error()
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.timeout+2*grace)
+	defer cancel()
+	defer context.AfterFunc(ctx, p.Kill)()
+	if quits {
+		select {
+		case <-p.Done():
+		case <-time.After(c.Patience):
+			c.quit = true
+			p.Signal(map[string]syscall.Signal{
+				"interrupt": syscall.SIGINT, "kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP,
+			}[c.Quit])
+			if c.Quit == "freeze" {
+				c.freeze()
+				p.Signal(syscall.SIGCONT)
+			}
+		}
+	}
+	code, _ = p.Wait()
+	return code, strings.TrimSpace(out.String()), strings.TrimSpace(said.String())
+}
+
+// kettle runs the command that the call is about, and returns its output and whether it succeeded.
+func (c *caller) kettle(args ...string) (stdout string, ok bool) {
+	c.code, stdout, c.said = c.exec(c.Quit != "", append([]string{c.fleet.kettle}, args...)...)
+	c.to = c.fleet.lab.Now()
+	return stdout, c.code == 0
+}
+
+// home returns the user's folder on the machine's disk. On a full disk it may be missing.
+func (c *caller) home() string {
+	home := c.machine.Disk.Folder(fmt.Sprint("home-", c.User))
+	_ = errors.Join(os.Mkdir(home, 0o755), os.Chown(home, c.User, c.User))
+	return home
+}
+
+// request returns the arguments that name the files of the call.
+func (c *caller) request() []string {
+	target := c.Target
+	switch {
+	case c.Target == bareURL:
+		target = c.fleet.lab.Hub.BareURL(c.machine.Node.Site, shard)
+	case c.By == "id":
+		target = c.id
+	case c.By == "commit":
+		target += "@" + c.asked.Commit
+	case c.By == "url":
+		target = c.machine.Node.Hub + "/" + c.Target + "/tree/" + c.asked.Commit
+	}
+	args := []string{target, fmt.Sprint("--timeout=", c.timeout)}
+	if c.Only != "" {
+		args = append(args, "--include="+c.Only+"*")
+	}
+	return args
+}
+
+// take reserves the idle folders of the user's on this machine that match, until release is called.
+func (c *caller) take(most int, match func(earlier *call) bool) (taken []*folder, release func()) {
+	f := c.fleet
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, d := range slices.Backward(f.folders) {
+		if len(taken) < most && !d.busy && d.by.on == c.on && d.by.User == c.User && match(d.by) {
+			d.busy, d.by = true, c.call
+			taken = append(taken, d)
+		}
+	}
+	if len(taken) == 0 && most == 1 {
+		taken = []*folder{{path: filepath.Join(c.home(), fmt.Sprint(len(f.folders))), by: c.call, busy: true}}
+		f.folders = append(f.folders, taken[0])
+		c.fresh = true
+	}
+	return taken, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, d := range taken {
+			d.busy = false
+		}
+	}
+}
+
+// pull goes into a new folder or, half the time, into one that the user has used for the same target.
+func (c *caller) pull() {
+	into, release := c.take(1, func(earlier *call) bool { return c.Version%2 == 1 && earlier.Target == c.Target })
+	defer release()
+	out, _ := c.kettle(slices.Concat([]string{"pull", "--json", "--to", into[0].path}, c.request(), c.Flags)...)
+	for line := range strings.Lines(out) {
+		var event struct {
+			Event, Commit, ID, Message string
+			Remembered                 bool
+		}
+		_ = json.Unmarshal([]byte(line), &event) // A pull that is killed may leave half a line.
+		switch event.Event {
+		case "done":
+			c.commit, c.gotID, c.remembered = event.Commit, event.ID, event.Remembered
+		case "error":
+			c.said += event.Message
+		}
+	}
+	c.got = c.hash(into[0].path)
+}
+
+// path reads the held folder some time later, so that whatever happens meanwhile can spoil it.
+func (c *caller) path() {
+	if folder, ok := c.kettle(append([]string{"path"}, c.request()...)...); ok && sleep(c.ctx, c.For) {
+		c.got, c.fresh = c.hash(folder), true
+	}
+}
+
+func (c *caller) run() {
+	job := fmt.Sprintf(`sleep %.3f; exec sh -c "$0" "$KETTLE_PATH"`, c.For.Seconds())
+	if out, ok := c.kettle(slices.Concat([]string{"run"}, c.request(), []string{"--", "sh", "-c", job, digests})...); ok {
+		c.got, c.fresh = parseDigests(out), true
+	}
+}
+
+func (c *caller) prefetch() {
+	here := []string{"prefetch", fmt.Sprint("--label=machine=", c.on), "--site=" + c.machine.Node.Site}
+	c.kettle(append(here, c.request()...)...)
+}
+
+// hash reads a folder as the user.
+func (c *caller) hash(path string) map[string]string {
+	_, out, _ := c.exec(false, "sh", "-c", `[ -e "$0" ] && `+digests, path)
+	return parseDigests(out)
+}
+
+func parseDigests(text string) map[string]string {
+	got := map[string]string{}
+	for line := range strings.Lines(text) {
+		digest, path, _ := strings.Cut(strings.TrimSpace(line), "  ./")
+		got[path] = digest
+	}
+	return got
+}
+
+func (c *caller) add() { c.offer("add") }
+
+func (c *caller) publish() { c.offer("publish", c.Target) }
+
+// offer writes a checkpoint into a new folder, and adds or publishes it.
+func (c *caller) offer(command string, name ...string) {
+	into, release := c.take(1, func(*call) bool { return false })
+	defer release()
+	if err := c.write(into[0].path, c.asked); err != nil {
+		c.code, c.said, c.quit = noRoom, err.Error(), true
+		return
+	}
+	// Whoever hashes the folder must name it alike: promise 2.
+	_, c.id, _ = c.exec(false, c.fleet.kettle, "hash", into[0].path)
+	c.gotID, _ = c.kettle(slices.Concat([]string{command, into[0].path, fmt.Sprint("--timeout=", c.timeout)}, name)...)
+}
+
+func (c *caller) write(dir string, release history.Release) error {
+	for _, e := range release.Files {
+		path := filepath.Join(dir, e.Path)
+		content, err := io.ReadAll(c.fleet.lab.Hub.Open(e.SHA256))
+		if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644)); err != nil {
+			return err
+		}
+	}
+	return exec.Command("chown", "-R", fmt.Sprint(c.User), dir).Run()
+}
+
+// overwrite writes into every large file that the user has on the machine, as a job does that saves over its input.
+func (c *caller) overwrite() {
+	folders, release := c.take(len(c.fleet.Steps)+1, func(*call) bool { return true })
+	defer release()
+	for _, d := range folders {
+		c.exec(false, "sh", "-c", `for f in "$0"/*.*; do chmod u+w "$f"; echo spoiled 1<>"$f"; done`, d.path)
+	}
+}
+
+func (c *caller) manage() { c.kettle(c.Do, c.Target) }
+
+func (c *caller) drain() {
+	c.kettle("drain", fmt.Sprint("--timeout=", time.Second+c.For))
+	sleep(c.ctx, c.For)
+	c.exec(false, c.fleet.kettle, "drain", "--undo", fmt.Sprint("--timeout=", c.timeout))
+}
+
+// look runs one of the commands that change nothing.
+func (c *caller) look() { c.kettle([]string{"status", "ls", "nodes", "doctor"}[c.Version%4], "--json") }

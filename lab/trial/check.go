@@ -1,0 +1,52 @@
+package trial
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/checker"
+	"github.com/kettle-swarm/kettle/lab/history"
+)
+
+// check completes the lab's history with the calls, and has the lab's checker judge it. That adds promises 3 and 4,
+// the identifiers that daemons report, and that no daemon exits by itself.
+func (r *record) check(h *history.History) {
+	h.RestartGrace = restartGrace
+	for _, c := range r.calls {
+		node := h.Nodes[c.on].Name
+		lose := func(kind history.FaultKind, at time.Duration) {
+			h.Faults = append(h.Faults, history.Fault{Kind: kind, At: at, Until: at, Victims: []string{node}, Detail: c.Do})
+		}
+		if r.discards(c) || r.trial.Machines[c.on].cramped() {
+			lose(history.Tamper, c.from)
+			lose(history.Tamper, c.to)
+		}
+		if c.Do == "add" || c.Do == "publish" {
+			for _, e := range c.asked.Files {
+				h.Adds = append(h.Adds, history.Add{At: c.from, Node: node, File: e.SHA256})
+			}
+		}
+		if !verbs[c.Do].gets || c.Do == "tree" {
+			continue
+		}
+		// The model has judged how calls ended, and what they delivered. The checker needs to know who had what.
+		p := history.Pull{Node: node, Target: c.Target, Start: c.from, End: c.to, Ending: history.Stopped}
+		if c.gave.Files != nil {
+			p.Ending, p.Wanted, p.Delivered = history.Exited, []history.Release{c.gave}, c.gave.Files
+		} else {
+			for _, version := range r.versions(c.Target) {
+				p.Wanted = append(p.Wanted, c.wanted(version))
+			}
+			lose(history.Cancel, c.to)
+		}
+		h.Pulls = append(h.Pulls, p)
+	}
+	for i := range h.Faults {
+		h.Faults[i].Until = min(h.Faults[i].Until, h.End)
+	}
+	for _, verdict := range checker.Check(h).Verdicts {
+		for _, violation := range slices.Compact(verdict.Examples()) {
+			r.fail(verdict.Rule.String(), "%s", violation)
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package trial
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/lab/scenario"
+)
+
+// A dice makes the random choices of one trial.
+//
+// Each trial uses only a few of the verbs, faults, targets and users. If it used them all, each would be so rare that
+// no two steps met: a pull would seldom find another pull of the same release, or a fault a machine that had it.
+type dice struct {
+	*rand.Rand
+	Trial
+	calls, faults, targets, power []string
+	users                         []int
+	// tags counts the tags that steps have published so far.
+	tags int
+}
+
+// Draw returns the trial of a seed: a few rounds of overlapping steps, each followed by a calm.
+func Draw(seed uint64) Trial {
+	d := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), Trial: Trial{Seed: seed}}
+	d.fleet()
+	d.mix()
+	for range 3 + d.IntN(4) {
+		for range 2 + d.IntN(10) {
+			d.add(d.step())
+		}
+		// Some calms outlast the minute for which access may linger.
+		d.add(Step{Do: "calm", For: d.seconds(pick(d, 1.0, 1, 1, 4, 4, 8))})
+		if d.chance(0.02) {
+			d.add(Step{Do: "calm", For: accessLag})
+		}
+		if len(d.power) > 0 && d.chance(0.5) {
+			d.add(Step{Do: pick(d, d.power...), On: d.machines()})
+			d.add(Step{Do: "calm"})
+		}
+		if d.chance(0.5) {
+			d.survey()
+		}
+	}
+	d.survey()
+	return d.Trial
+}
+
+func (d *dice) add(s Step) { d.Steps = append(d.Steps, s) }
+
+func (d *dice) fleet() {
+	// Most timers are short. With a long one, a needless wait for it shows as a late pull.
+	d.Silence = pick(d, 4*time.Second, 4*time.Second, 20*time.Second)
+	d.OriginRate = pick[int64](d, 4, 8, 16, 64)
+	d.WANRate = pick[int64](d, 0, 0, 8)
+	d.Xet = d.chance(0.15)
+	d.Flags = some(d, 0.15, "--no-lending", "--origin-rate=4MiB")
+	d.Shapes = map[string]Shape{}
+	for _, target := range append([]string{bareURL, checkpoint}, repos...) {
+		files := pick(d, 1, 2, 3, 5, 7, 7, 7, 20, 20, 200)
+		if d.chance(0.01) {
+			files = 3000
+		}
+		d.Shapes[target] = Shape{files, 1 + d.Int64N(pick[int64](d, mib/4, 4*mib, 16*mib))}
+	}
+	sites := pick(d, 1, 1, 1, 2, 2, 3)
+	limited := pick(d, 0, 0, 0.2, 0.6)
+	limit := func(to ...int64) int64 {
+		if d.chance(limited) {
+			return pick(d, to...)
+		}
+		return 0
+	}
+	for site := range sites {
+		seeds := 1 + d.IntN(3)
+		for i := range 1 + d.IntN(6-sites) {
+			d.Machines = append(d.Machines, Machine{
+				Site: site, Seed: i < seeds,
+				Upload: limit(0, 2, 8), Download: limit(4, 8), Quota: limit(0, 0, 16, 40), Disk: limit(0, 0, 48),
+				Flags: some(d, 0.15, "--xet", "--background", "--helper-cache="+pick(d, "0", "4MiB"),
+					"--keep-free="+pick(d, "8MiB", "5%"), "--rack="+pick(d, "a", "b"), "--metrics=127.0.0.1:9100",
+					"--log-format=json", "--endpoint-name=kettle.test", "--allow-writes-from=10.0.0.0/8"),
+			})
+		}
+	}
+}
+
+// mix chooses what this trial's steps are drawn from.
+func (d *dice) mix() {
+	d.calls = some(d, pick(d, 0.1, 0.4), slices.Sorted(maps.Keys(verbs))...)
+	d.calls = slices.DeleteFunc(d.calls, func(do string) bool { return do == "calm" || slices.Contains(power, do) })
+	d.calls = append(d.calls, some(d, 0.5, "commit", "access", "overwrite")...)
+	d.calls = append(d.calls, slices.Repeat([]string{"pull"}, 1+len(d.calls)/2)...)
+	d.power = some(d, 0.4, power...)
+	d.users = append(some(d, 0.5, root, alice, bob), pick(d, root, alice))
+	d.targets = append(some(d, 0.2, bareURL, checkpoint, repos[1], repos[2]), pick(d, repos[0], repos[0], published))
+	if slices.Contains(d.targets, published) {
+		d.calls = append(d.calls, "publish")
+	}
+	d.faults = some(d, pick(d, 0, 0.3, 0.3), "kill", "stop", "restart", "pause")
+	for _, action := range some(d, pick(d, 0, 0.05, 0.2), scenario.Actions...) {
+		// Verbs do the first three with more variety. A disk that can be frozen cannot also be filled.
+		if !slices.Contains([]scenario.Action{scenario.Cancel, scenario.Edit, scenario.HubChange, scenario.FreezeDisk}, action) {
+			d.faults = append(d.faults, string(action))
+		}
+	}
+	d.Expect = d.chance(0.1) || slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
+}
+
+func (d *dice) step() Step {
+	s := Step{After: d.seconds(pick(d, 0.05, 0.5, 2)), On: d.machines()}
+	if len(d.faults) > 0 && d.chance(0.25) {
+		s.Do = pick(d, d.faults...)
+		s.For = 50*time.Millisecond + d.seconds(pick(d, 1.0, 3, 6))
+		return s
+	}
+	s.Do = pick(d, d.calls...)
+	s.User = pick(d, d.users...)
+	s.Token = pick(d, tokens...)
+	s.Target = pick(d, d.targets...)
+	s.Version = d.IntN(checkpoints)
+	if s.Target == published && d.tags == 0 && verbs[s.Do].gets {
+		s.Do = "publish"
+	}
+	switch s.Do {
+	case "access":
+		return Step{After: s.After, Do: s.Do, Target: s.Target,
+			Access: pick(d, hub.Public, hub.Private, hub.Private, hub.Gated), Readers: some(d, 0.6, tokens[1:]...)}
+	case "publish": // Now and then it is of a tag that has other content.
+		s.Target = fmt.Sprint(published, "@", pick(d, d.tags, d.tags, d.tags, d.IntN(d.tags+1)))
+		s.Version = pick(d, d.tags, d.tags, s.Version)
+		s.On = s.On[:pick(d, 1, 1, 1, len(s.On))]
+		d.tags++
+	case "unpublish":
+		s.Target = published
+	case "pull":
+		s.Flags = some(d, 0.1, "--copy", "--prune", "--force-download")
+	case "path", "run", "drain":
+		s.For = d.seconds(3)
+	}
+	if s.Target == published && (s.Do == "unpublish" || d.chance(0.8)) {
+		s.Target = fmt.Sprint(published, "@", d.IntN(max(1, d.tags)))
+	}
+	if verbs[s.Do].gets {
+		s.By = pick(d, "", "", "", "", "commit", "id", "url")
+		s.Only = pick(d, "", "", "", "", shard, config, "extra/")
+		if d.chance(0.15) {
+			s.Quit, s.Patience = pick(d, "interrupt", "kill", "freeze"), d.seconds(pick(d, 0.1, 1))
+		}
+	}
+	return s
+}
+
+// survey has some machines pull every target by name, so that whatever the round has broken comes to light.
+func (d *dice) survey() {
+	on := d.machines()
+	for _, target := range d.targets {
+		s := Step{Do: "pull", On: on, User: pick(d, d.users...), Token: pick(d, tokens...), Target: target}
+		if target != published {
+			d.add(s)
+			continue
+		}
+		for tag := range d.tags {
+			s.Target = fmt.Sprint(published, "@", tag)
+			d.add(s)
+		}
+	}
+	d.add(Step{Do: "calm"})
+}
+
+// machines draws one machine, two, all but one, or all.
+func (d *dice) machines() []int {
+	all := d.Perm(len(d.Machines))
+	return all[:min(len(all), max(1, pick(d, 1, 1, 1, 2, len(all)-1, len(all))))]
+}
+
+func (d *dice) chance(p float64) bool { return d.Float64() < p }
+
+// seconds draws a time of at most so many seconds.
+func (d *dice) seconds(most float64) time.Duration {
+	return time.Duration(d.Float64()*most*1000) * time.Millisecond
+}
+
+func pick[T any](d *dice, from ...T) T { return from[d.IntN(len(from))] }
+
+// some returns each of the choices with the given chance.
+func some[T any](d *dice, chance float64, from ...T) []T {
+	return slices.DeleteFunc(slices.Clone(from), func(T) bool { return !d.chance(chance) })
+}

@@ -1,0 +1,128 @@
+package trial
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// browser returns an HTTP client whose connections start on a machine.
+func (f *fleet) browser(i int) *http.Client {
+	dial := func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+		err = f.lab.Network.OnNode(f.lab.Machines[i].Host, func() (err error) {
+			conn, err = new(net.Dialer).DialContext(ctx, network, address)
+			return err
+		})
+		return conn, err
+	}
+	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+}
+
+// fetch asks the machine's endpoint for a path, and copies the body. It returns the next page, if there is one.
+// The outcome is recorded as the exit code that a command would have had.
+func (c *caller) fetch(path, byteRange string, body io.Writer) (next string) {
+	ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
+	defer cancel()
+	if c.Quit != "" && c.Quit != "freeze" {
+		ctx, cancel = context.WithTimeout(ctx, c.Patience)
+		defer cancel()
+		defer func() { c.quit = c.quit || ctx.Err() != nil }()
+	}
+	endpoint := "http://" + client.Endpoint(c.machine.Node).String()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+strings.TrimPrefix(path, endpoint), nil)
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if byteRange != "" {
+		request.Header.Set("Range", "bytes="+byteRange)
+	}
+	response, err := c.fleet.browser(c.on).Do(request)
+	if err != nil {
+		c.code, c.said = timedOut, err.Error()
+		return ""
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusBadRequest {
+		said, _ := io.ReadAll(response.Body)
+		c.code = cmp.Or(map[int]int{401: denied, 403: denied, 404: notFound, 507: noRoom}[response.StatusCode], timedOut)
+		c.said = fmt.Sprint(response.Status, ": ", string(said))
+		return ""
+	}
+	if c.Quit == "freeze" {
+		c.quit = true
+		c.freeze()
+	}
+	if _, err := io.Copy(body, response.Body); err != nil {
+		c.code, c.said = timedOut, err.Error()
+	}
+	for r := response; r != nil; r = r.Request.Response { // A redirect's headers count too.
+		c.commit = cmp.Or(c.commit, r.Header.Get("X-Repo-Commit"))
+		c.remembered = c.remembered || r.Header.Get("X-Kettle-Remembered") != ""
+	}
+	next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+	return next
+}
+
+// revision splits the call's target as the hub's URLs do.
+func (c *caller) revision() (repo, revision string) {
+	repo, tag, _ := strings.Cut(c.Target, "@")
+	return repo, cmp.Or(tag, c.asked.Commit, hub.DefaultBranch)
+}
+
+func (c *caller) get() { c.download("") }
+
+// ranges gets a file in two parts. It names the commit, or they might be of different ones.
+func (c *caller) ranges() {
+	half := c.wanted(c.asked).Size() / 2
+	c.download(fmt.Sprint("0-", half), fmt.Sprint(half+1, "-"))
+}
+
+func (c *caller) download(ranges ...string) {
+	repo, revision := c.revision()
+	c.digest("/"+repo+"/resolve/"+revision+"/"+c.Only, ranges...)
+}
+
+func (c *caller) webseed() { c.digest("/webseed/"+c.wanted(c.asked).Files[0].SHA256, "") }
+
+func (c *caller) digest(path string, ranges ...string) {
+	sum := sha256.New()
+	for _, byteRange := range ranges {
+		if c.fetch(path, byteRange, sum); c.code != 0 {
+			return
+		}
+	}
+	c.got, c.fresh = map[string]string{c.Only: fmt.Sprintf("%x", sum.Sum(nil))}, true
+}
+
+// tree lists a revision, page by page. The listing gives the digests of large files only.
+func (c *caller) tree() {
+	repo, revision := c.revision()
+	if !strings.HasPrefix(repo, "datasets/") {
+		repo = "models/" + repo
+	}
+	got := map[string]string{}
+	for page := "/api/" + repo + "/tree/" + revision + "?recursive=true"; page != ""; {
+		var body strings.Builder
+		page = c.fetch(page, "", &body)
+		var entries []struct {
+			Type, Path string
+			LFS        struct{ OID string }
+		}
+		_ = json.Unmarshal([]byte(body.String()), &entries) // The model misses what cannot be read.
+		for _, e := range entries {
+			if e.Type == "file" {
+				got[e.Path] = cmp.Or(strings.Trim(e.LFS.OID, "*"), anyDigest)
+			}
+		}
+	}
+	c.got, c.fresh = got, true
+}

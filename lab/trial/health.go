@@ -1,0 +1,129 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// profiler is where each daemon serves its stacks, on its own machine's loopback.
+const profiler = "127.0.0.1:6060"
+
+// await fails the trial unless, within some time, each machine that is on has nothing wrong with it.
+func (f *fleet) await(ctx context.Context, promise string, within time.Duration, wrong func(context.Context, int) string) {
+	deadline := time.Now().Add(within)
+	for i := range f.Machines {
+		for pause := 50 * time.Millisecond; f.off[i] == nil; pause = min(2*pause, time.Second) {
+			what := wrong(ctx, i)
+			if what == "" || !sleep(ctx, pause) {
+				break
+			}
+			if time.Now().After(deadline) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.fail(promise, "on machine %d at %.1f s, %s", i, f.lab.Now().Seconds(), what)
+				return
+			}
+		}
+	}
+}
+
+// unwell says why a daemon is not in order.
+func (f *fleet) unwell(ctx context.Context, i int) string {
+	status, err := f.lab.Machines[i].Status(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := span{f.lab.Now(), f.lab.Now()}
+	if on := len(f.on(f.Machines[i].Site, now)); f.connected(i, i, now) && status.Members != on {
+		return fmt.Sprintf("the daemon counts %d members, not %d", status.Members, on)
+	}
+	return ""
+}
+
+// leftovers ends the holds that "path" made and empties the cache. It says what a daemon then still keeps for callers
+// who have all gone.
+func (f *fleet) leftovers(ctx context.Context, i int) string {
+	m := f.lab.Machines[i]
+	var store struct {
+		Releases []struct {
+			Name, Version string
+			InUse         bool `json:"in_use"`
+			Holds         []struct{ Running bool }
+		}
+	}
+	_, err := m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
+	if err != nil {
+		return err.Error()
+	}
+	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
+	if err != nil || json.Unmarshal(out, &store) != nil {
+		return fmt.Sprint("ls fails: ", err)
+	}
+	for _, r := range store.Releases {
+		if len(r.Holds) > 0 {
+			_, err := m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data})
+			return fmt.Sprintf("%s is held: %+v (unhold: %v)", r.Name, r.Holds, err)
+		}
+		if r.InUse {
+			return r.Name + " is in use"
+		}
+	}
+	// A file that is pinned or published may stay open, with a goroutine. So may a connection to the hub that waits for
+	// its next request, with two, and a few connections to each machine.
+	descriptors, stacks := m.Daemon().Descriptors(), f.stacks(ctx, i)
+	others := slices.DeleteFunc(slices.Clone(descriptors), regexp.MustCompile(`/store/content/\S*$`).MatchString)
+	pooled := len(regexp.MustCompile(`Peek.*\n.*\nnet/http.\(\*persistConn\).readLoop`).FindAllString(stacks, -1))
+	goroutines := strings.Count(stacks, "\ngoroutine ") - (len(descriptors)-len(others))/2 - 2*pooled
+	switch {
+	case slices.ContainsFunc(others, regexp.MustCompile(`/home-|deleted`).MatchString),
+		len(others)-pooled > 25+6*len(f.Machines):
+		return fmt.Sprint("the daemon has too much open: ", others)
+	case goroutines > 35+10*len(f.Machines):
+		return fmt.Sprintf("the daemon has %d goroutines", goroutines)
+	case os.Getenv("TRIAL_DEBUG") != "":
+		fmt.Println("DEBUG", len(f.Machines), goroutines, len(others)-pooled, len(descriptors))
+	}
+	return ""
+}
+
+// reread checks that what ordinary users were given is as it was, whatever others have done to their own copies.
+func (f *fleet) reread(ctx context.Context) {
+	for _, d := range f.folders {
+		c := &caller{call: d.by, fleet: f, machine: f.lab.Machines[d.by.on], ctx: ctx}
+		intact := c.User == root || c.got == nil || f.spoiled(c.call, span{c.from, forever})
+		if !intact && !maps.Equal(c.got, c.hash(d.path)) {
+			f.fail("a delivery stays as it was", "%v", d.by)
+		}
+	}
+}
+
+// stacks returns the stack of every goroutine of a daemon, or nothing if it is not running.
+func (f *fleet) stacks(ctx context.Context, i int) string {
+	ctx, cancel := context.WithTimeout(ctx, grace/2)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+profiler+"/debug/pprof/goroutine?debug=2", nil)
+	response, err := f.browser(i).Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	stacks, _ := io.ReadAll(response.Body)
+	return string(stacks)
+}
+
+func (f *fleet) saveStacks(ctx context.Context, i int, when string) {
+	path := filepath.Join(f.out, f.lab.Machines[i].Name+"-"+when+".stacks")
+	_ = os.WriteFile(path, []byte(f.stacks(ctx, i)), 0o644) // They only help to explain a failure.
+}

@@ -1,0 +1,328 @@
+package trial
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/history"
+)
+
+// The times that Kettle promises.
+const (
+	// grace is how much longer than its floor a call may take.
+	grace     = 10 * time.Second
+	accessLag = time.Minute
+	// branchLag is the site's five seconds, the endpoint's five, and a lookup.
+	branchLag = 12 * time.Second
+	// memoryLag is the site's longest pause between attempts, and the endpoint's second.
+	memoryLag = 4 * time.Second
+)
+
+// promises are what every call is held to. Each function reports whether a call kept its promise.
+var promises = []struct {
+	text string
+	kept func(*record, *call) bool
+}{
+	{"a command ends by itself, and says why if it fails", (*record).ends},
+	{"a caller gets exactly the files of one version", (*record).rightFiles},
+	{"a pull that fails leaves only whole files", (*record).wholeFiles},
+	{"a release has one identifier", (*record).oneIdentifier},
+	{"a branch means a commit that it named lately", (*record).freshCommit},
+	{"memory stands in only for a hub that is failing", (*record).memoryInOutage},
+	{"a caller gets only what the hub lately let it read", (*record).hadAccess},
+	{"an outage does not undo a refusal", (*record).staysRefused},
+	{"only operators manage, and only publishers publish", (*record).hadRights},
+	{"a tag means what was published under it", (*record).rightTag},
+	{"a caller who may read is not refused", (*record).notRefused},
+	{"a call that has a source succeeds", (*record).succeeds},
+	{"a call that has a source takes at most its floor and ten seconds", (*record).inTime},
+}
+
+// judge holds the calls that have ended since the last time to the promises. No call may be under way.
+func (r *record) judge(hub history.HubLog) {
+	for _, c := range r.calls[r.judged:] {
+		for _, promise := range promises {
+			if !promise.kept(r, c) {
+				r.fail(promise.text, "%v", c)
+			}
+		}
+	}
+	r.judged = len(r.calls)
+	r.judgeOrigin(hub)
+}
+
+func (r *record) ends(c *call) bool {
+	crashed := strings.Contains(c.said, "\ngoroutine ")
+	return !crashed && (c.ok() || c.quit || c.Do == "look" && c.code != killed || c.code != killed && c.said != "")
+}
+
+func (r *record) rightFiles(c *call) bool {
+	return !c.ok() || c.got == nil || c.gave.Files != nil || r.spoiled(c, span{c.from, c.read}) ||
+		c.Target == bareURL && r.happened(anyMachine, span{0, c.to}, "hub-flip-bit") // It has no digest.
+}
+
+func (r *record) wholeFiles(c *call) bool {
+	if c.ok() || !c.fresh || c.Target == bareURL || r.spoiled(c, span{c.from, c.read}) {
+		return true
+	}
+	right := map[string]bool{}
+	for _, version := range r.versions(c.Target) {
+		for _, e := range version.Files {
+			if digest, found := c.got[e.Path]; found {
+				right[e.Path] = right[e.Path] || digest == e.SHA256
+			}
+		}
+	}
+	for _, whole := range right {
+		if !whole {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *record) oneIdentifier(c *call) bool {
+	if !verbs[c.Do].gets {
+		return !c.ok() || c.gotID == c.id
+	}
+	return c.gotID == "" || c.gave.Files == nil || !r.called(span{0, forever}, func(other *call) bool {
+		return other.gotID != "" && other.gave.Files != nil && (other.Target == bareURL) == (c.Target == bareURL) &&
+			slices.Equal(other.gave.Files, c.gave.Files) != (other.gotID == c.gotID)
+	})
+}
+
+// delivered reports whether a call got something of the hub's.
+func (r *record) delivered(c *call) bool { return c.gave.Files != nil && r.heads[c.Target] != nil }
+
+// fromMemory reports whether a call may have been answered from memory. Only "pull" and the endpoint record that.
+func (r *record) fromMemory(c *call) bool {
+	return c.remembered || (c.Do == "path" || c.Do == "run") && r.hubFailed(c.back(memoryLag))
+}
+
+func (r *record) freshCommit(c *call) bool {
+	return !r.delivered(c) || c.By != "" || r.fromMemory(c) || r.was(c.Target, c.back(branchLag), func(h head) bool {
+		return slices.Equal(c.wanted(h.Release).Files, c.gave.Files)
+	})
+}
+
+// pinned reports whether an operator may have pinned a call's target while it was public, which keeps it so.
+func (r *record) pinned(c *call) bool {
+	return r.called(span{0, c.to}, func(pin *call) bool {
+		return pin.Do == "pin" && pin.Target == c.Target && pin.User == root
+	}) && r.mayRead(c.Target, "", span{0, c.to})
+}
+
+func (r *record) memoryInOutage(c *call) bool {
+	return !r.delivered(c) || !c.remembered || r.hubFailed(c.back(memoryLag)) || r.pinned(c)
+}
+
+// mayRead reports whether the hub let a token read a target at some moment of a span, and barred whether it did not.
+func (r *record) mayRead(target, token string, during span) bool {
+	return r.was(target, during, func(h head) bool { return slices.Contains(h.readers, token) })
+}
+
+func (r *record) barred(target, token string, during span) bool {
+	return r.was(target, during, func(h head) bool { return !slices.Contains(h.readers, token) })
+}
+
+func (r *record) hadAccess(c *call) bool {
+	lately := c.back(accessLag)
+	if r.fromMemory(c) {
+		lately.from = 0
+	}
+	// A gated repository shows its listing to everyone.
+	return !r.delivered(c) || c.Do == "tree" || r.mayRead(c.Target, c.Token, lately) || r.pinned(c)
+}
+
+func (r *record) staysRefused(c *call) bool {
+	if !r.delivered(c) || !c.remembered || r.pinned(c) {
+		return true
+	}
+	return !r.called(span{0, c.from}, func(refusal *call) bool {
+		since := span{refusal.from, c.to}
+		heard := !r.happened(anyMachine, since, append(amnesia, "cut", "cut-in", "cut-out", "split", "cut-site")...) &&
+			!r.happened(refusal.on, c.span, append(restarts, "pause", "rot")...) && r.connected(refusal.on, c.on, c.span)
+		// A refusal that was reused may be from a little before its call.
+		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < c.from && heard &&
+			refusal.Target == c.Target && refusal.Token == c.Token && r.entitled(refusal) &&
+			refusal.By != "id" && refusal.Do != "webseed" && !r.mayRead(c.Target, c.Token, since.back(branchLag))
+	})
+}
+
+// entitled reports whether a call's user may make such a call.
+func (r *record) entitled(c *call) bool {
+	if c.Do == "publish" || c.Do == "unpublish" {
+		return c.User != bob
+	}
+	return c.User == root || !verbs[c.Do].operator
+}
+
+func (r *record) hadRights(c *call) bool { return !c.ok() || r.entitled(c) }
+
+// publications returns the calls, begun by some time, that may have bound a name. Without a tag, any tag will do.
+func (r *record) publications(name string, by time.Duration) []*call {
+	return slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool {
+		return c.Do != "publish" || c.from > by || !r.entitled(c) || c.Target != name && name != published
+	})
+}
+
+// unpublished reports whether anybody tried to end a name during a span.
+func (r *record) unpublished(name string, during span) bool {
+	return r.called(during, func(c *call) bool {
+		return c.Do == "unpublish" && r.entitled(c) && (c.Target == name || name == published)
+	})
+}
+
+// rightTag holds a name to its publications. While the fleet has had no trouble, every daemon knows them all: then a
+// tag is bound once, an unpublished one is gone, and a name without a tag means the latest.
+func (r *record) rightTag(c *call) bool {
+	if !strings.HasPrefix(c.Target, published) || !c.ok() {
+		return true
+	}
+	all, known := r.publications(c.Target, c.to), !r.troubled(span{0, c.to})
+	if c.Do == "publish" {
+		return !known || !slices.ContainsFunc(all, func(p *call) bool { return p.ok() && p.asked.Commit != c.asked.Commit })
+	}
+	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
+		superseded := r.called(span{p.to, c.from}, func(later *call) bool {
+			if !later.ok() || later.from < p.to || later.to > c.from-branchLag {
+				return false
+			}
+			return later.Do == "unpublish" && later.Target == p.Target ||
+				later.Do == "publish" && c.Target == published && len(r.publications(later.Target, c.to)) == 1 &&
+					!r.unpublished(later.Target, span{0, c.to})
+		})
+		return slices.Equal(c.wanted(p.asked).Files, c.gave.Files) && !(known && superseded)
+	})
+}
+
+// owed reports whether a call was entitled to its files throughout, and they had a source during a span. What other
+// callers did meanwhile makes no difference to that.
+func (r *record) owed(c *call, during span) bool {
+	switch {
+	case c.quit || !r.entitled(c) || !r.connected(c.on, c.on, during):
+		return false
+	case !verbs[c.Do].gets:
+		return r.errand(c, during)
+	case c.Do == "webseed": // It starts no download.
+		return false
+	case c.Target == checkpoint:
+		return r.held(c, c.asked, during)
+	case r.heads[c.Target] == nil:
+		return r.kept(c, during)
+	case c.By == "id": // The fleet must know which commit that is, and the token must have asked for it by name.
+		return r.held(c, c.asked, during) && !r.barred(c.Target, "", span{0, c.to})
+	}
+	return !r.barred(c.Target, c.Token, c.back(branchLag))
+}
+
+// errand reports whether a call that gets no files has what it needs.
+func (r *record) errand(c *call, during span) bool {
+	switch c.Do {
+	case "add", "gc":
+		return true
+	case "verify":
+		return r.keeps(c.on, span{0, c.to})
+	case "look":
+		return c.Version%4 < 2
+	case "publish":
+		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool { return p.Version != c.Version })
+		drained := r.called(span{0, c.to}, func(other *call) bool { return other.Do == "drain" })
+		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
+			return i != c.on && !r.trial.Machines[i].cramped()
+		})
+		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during)
+	}
+	return false
+}
+
+// held reports whether a machine that the caller could reach had got a whole release, and still had it.
+func (r *record) held(c *call, release history.Release, during span) bool {
+	return r.called(span{0, c.from}, func(h *call) bool {
+		got := h.Do == "add" && h.asked.Commit == release.Commit ||
+			h.Do == "pull" && h.Only == "" && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
+		return got && h.ok() && h.to < c.from && r.keeps(h.on, span{h.from, c.to}) && r.connected(c.on, h.on, during)
+	})
+}
+
+// kept reports whether a published name had a source. Two machines keep it, and nothing that users do may cost a kept
+// copy, so it takes the loss of two machines to lose both. Then any machine that has pulled it stands in.
+func (r *record) kept(c *call, during span) bool {
+	all := r.publications(c.Target, c.to)
+	done := slices.IndexFunc(all, func(p *call) bool { return p.ok() && p.to < c.from })
+	if done < 0 || r.unpublished(c.Target, span{0, c.to}) {
+		return false
+	}
+	// The name must mean one thing. A publication that failed may have bound its tag, with no second copy.
+	if slices.ContainsFunc(all, func(p *call) bool {
+		return c.Target == published && !p.ok() || p.Version != all[done].Version && (c.Target != published || p.Target == all[done].Target)
+	}) {
+		return false
+	}
+	lost := 0
+	for i := range r.trial.Machines {
+		if since := (span{all[done].from, c.to}); r.happened(i, since, damage...) || r.happened(i, since, power...) {
+			lost++
+		}
+	}
+	return lost < 2 && r.whole(c.on, during) || c.Target != published && r.held(c, all[done].asked, during)
+}
+
+func (r *record) notRefused(c *call) bool {
+	fromHub := r.heads[c.Target] != nil && verbs[c.Do].gets && c.By != "id"
+	return !c.refused() || !fromHub || !r.owed(c, c.span) || r.happened(anyMachine, c.back(branchLag), "hub-remove-file")
+}
+
+func (r *record) succeeds(c *call) bool {
+	switch {
+	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
+	case c.code == noRoom && r.trial.Machines[c.on].cramped():
+	case c.Target == bareURL && r.was(bareURL, c.span, func(h head) bool { return h.from > c.from }):
+	default:
+		return !r.owed(c, c.span) || r.troubled(c.back(memoryLag))
+	}
+	return true
+}
+
+// inTime lets a call take as long as it likes while there is trouble, and its floor and the grace after that. The
+// floor counts every call that shared the links with it.
+func (r *record) inTime(c *call) bool {
+	limit := grace + c.For
+	for _, other := range r.calls {
+		if other.overlaps(c.span) {
+			limit += r.floor(other)
+		}
+	}
+	last := span{c.to - limit, c.to}
+	return last.from < c.from || r.troubled(last) || !r.owed(c, last)
+}
+
+// judgeOrigin is the promise that a late joiner costs no origin bytes: nothing is fetched again while a healthy
+// machine of the site has it. A machine with a slow uplink is not healthy, and private files have to be sampled.
+func (r *record) judgeOrigin(hub history.HubLog) {
+	const stragglers = time.Second // for requests that were made before the holder finished
+	for _, c := range r.calls {
+		if !r.delivered(c) || c.Do == "tree" || r.trial.Machines[c.on].Upload > 0 || r.everPrivate() {
+			continue
+		}
+		has := map[string]bool{}
+		for _, e := range c.gave.Files {
+			has[e.SHA256] = true
+		}
+		for _, again := range hub.Responses {
+			since := span{c.from, again.Start}
+			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && c.fresh &&
+				again.Site == siteName(r.trial.Machines[c.on].Site) && r.keeps(c.on, since) &&
+				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
+				r.fail("a late joiner costs no origin bytes", "at %.2f s the hub sent %d bytes of %s to %s, after %v",
+					again.Start.Seconds(), again.Sent, again.Path, again.Client, c)
+				return
+			}
+		}
+	}
+}
+
+func (r *record) everPrivate() bool {
+	return slices.ContainsFunc(repos, func(repo string) bool { return r.barred(repo, "", span{0, forever}) })
+}

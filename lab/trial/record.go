@@ -1,0 +1,241 @@
+package trial
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/history"
+)
+
+// The exit codes of docs/reference/cli.md, and that of a process that a signal ended.
+const (
+	killed   = -1
+	invalid  = 2
+	notFound = 3
+	denied   = 4
+	timedOut = 5
+	noRoom   = 6
+	changing = 8
+)
+
+const forever = time.Duration(math.MaxInt64 / 2)
+
+// anyDigest stands for the digest of a file that a listing names without one.
+const anyDigest = "any"
+
+// A record is all that the model knows: what was done to a fleet, and what its callers got. The daemons' own
+// accounts are no part of it.
+type record struct {
+	trial Trial
+	// heads holds what each repository and the bare URL have been, oldest first.
+	heads       map[string][]head
+	checkpoints []history.Release
+	// ids holds the identifier that Kettle gave each whole release, by its commit.
+	ids    map[string]string
+	events []*happening
+	calls  []*call
+	// judged counts the calls that the model has seen.
+	judged   int
+	failures []Failure
+}
+
+// Failure is a broken promise.
+type Failure struct{ Promise, Detail string }
+
+func (f Failure) String() string { return "broken: " + f.Promise + ": " + f.Detail }
+
+func (r *record) fail(promise, format string, args ...any) {
+	r.failures = append(r.failures, Failure{promise, fmt.Sprintf(format, args...)})
+}
+
+// A span is a stretch of time on the lab's clock.
+type span struct{ from, to time.Duration }
+
+func (s span) overlaps(other span) bool { return s.from <= other.to && other.from <= s.to }
+
+// back returns the span with an earlier start.
+func (s span) back(by time.Duration) span { return span{s.from - by, s.to} }
+
+// A head is what a target means at the hub from some moment on, and which tokens may read it.
+type head struct {
+	from time.Duration
+	history.Release
+	readers []string
+}
+
+// A happening is a fault, or a time for which machines are off.
+type happening struct {
+	Step
+	span
+}
+
+// A call is one user's request on one machine, and its outcome.
+type call struct {
+	Step
+	span
+	on int
+	// asked is the release that the call names by commit or identifier, or offers. Its identifier is id.
+	asked history.Release
+	id    string
+	// size and files are the most that the call can be asking for.
+	size    int64
+	files   int
+	timeout time.Duration
+
+	code int
+	said string
+	// quit is set if the caller gave up.
+	quit bool
+	// got has the digest of each file that the caller found by the time read. Unless fresh is set, it may also have
+	// what earlier calls left in the folder.
+	got   map[string]string
+	read  time.Duration
+	fresh bool
+	// commit, gotID and remembered are what Kettle said of the files.
+	commit, gotID string
+	remembered    bool
+	// gave is the release that the model recognised in got, cut down to the files that the call wanted.
+	gave history.Release
+}
+
+func (c *call) ok() bool { return c.code == 0 }
+
+func (c *call) refused() bool { return c.code == notFound || c.code == denied }
+
+// endpoint reports whether the call is made over HTTP.
+func (c *call) endpoint() bool { return slices.Contains([]string{"get", "ranges", "tree", "webseed"}, c.Do) }
+
+// wanted returns the part of a release that the call asks for.
+func (c *call) wanted(release history.Release) history.Release {
+	release.Files = slices.DeleteFunc(slices.Clone(release.Files), func(e history.Entry) bool {
+		return !strings.HasPrefix(e.Path, c.Only)
+	})
+	return release
+}
+
+func (c *call) String() string {
+	text := fmt.Sprintf("%.2f-%.2f s: %s %s on machine %d, by user %d with token %q", c.from.Seconds(), c.to.Seconds(),
+		c.Do, c.Target, c.on, c.User, c.Token)
+	if c.By != "" || c.Only != "" {
+		text += fmt.Sprintf(" (by %q %.8s, only %q)", c.By, c.asked.Commit, c.Only)
+	}
+	if c.quit {
+		text += ", who gave up"
+	}
+	return fmt.Sprintf("%s: exit %d, commit %.8q, %d files: %s", text, c.code, c.commit, len(c.got),
+		strings.ReplaceAll(c.said[max(0, len(c.said)-500):], "\n", " | "))
+}
+
+// aim fits a call to its target as that is now, and reports whether it makes sense. A step is drawn with no knowledge
+// of what came before, so it may ask for an identifier that nobody knows yet, or for a URL's commit.
+func (r *record) aim(c *call) bool {
+	if c.Do == "add" {
+		c.Target = checkpoint
+	}
+	versions := r.versions(c.Target)
+	c.timeout = 3 * grace
+	if !verbs[c.Do].gets {
+		c.asked = r.checkpoints[c.Version%checkpoints]
+		return true
+	}
+	if c.Do == "webseed" {
+		c.Token = ""
+	}
+	switch {
+	case c.Do == "tree" || c.Target == bareURL:
+		c.Only = ""
+	case c.endpoint() && c.Only != config:
+		c.Only = shard
+	}
+	switch hub := slices.Contains(repos, c.Target); {
+	case !hub && (c.Do == "ranges" || c.Do == "webseed"),
+		(c.Target == bareURL || c.Target == checkpoint) && (c.endpoint() || c.Do == "prefetch"):
+		return false
+	case c.Target == checkpoint:
+		c.By = "id"
+	case !hub:
+		c.By = ""
+	case c.Do == "ranges" || c.Do == "webseed" || c.By != "" && (c.endpoint() || c.Do == "prefetch"):
+		c.By = "commit"
+	}
+	if c.By != "" {
+		c.asked = versions[c.Version%len(versions)]
+		c.id = r.ids[c.asked.Commit]
+	}
+	wanted := c.wanted(versions[0])
+	c.size, c.files = wanted.Size(), len(wanted.Files)
+	c.timeout += r.floor(c)
+	return c.files > 0 && (c.By != "id" || c.id != "")
+}
+
+// versions returns every release that a target has meant, or can come to mean if it is not the hub's.
+func (r *record) versions(target string) (releases []history.Release) {
+	if r.heads[target] == nil {
+		return r.checkpoints
+	}
+	for _, h := range r.heads[target] {
+		releases = append(releases, h.Release)
+	}
+	return slices.CompactFunc(releases, func(a, b history.Release) bool { return slices.Equal(a.Files, b.Files) })
+}
+
+// add records a call that has ended.
+func (r *record) add(c *call) {
+	r.calls = append(r.calls, c)
+	if c.ok() && c.got != nil {
+		c.gave = r.recognise(c)
+	}
+	switch {
+	case !c.ok() || c.gotID == "":
+	case c.Do != "pull":
+		r.ids[c.asked.Commit] = c.gotID
+	case c.Only == "" && c.Target != bareURL:
+		r.ids[c.gave.Commit] = c.gotID
+	}
+}
+
+// recognise returns the version of its target that a call was given, or none.
+func (r *record) recognise(c *call) history.Release {
+	for _, version := range slices.Backward(r.versions(c.Target)) {
+		version = c.wanted(version)
+		lacks := func(e history.Entry) bool { return c.got[e.Path] != e.SHA256 && c.got[e.Path] != anyDigest }
+		named := !slices.Contains(repos, c.Target) || cmp.Or(c.asked.Commit, c.commit, version.Commit) == version.Commit
+		if named && !slices.ContainsFunc(version.Files, lacks) && (!c.fresh || len(c.got) == len(version.Files)) {
+			return version
+		}
+	}
+	return history.Release{}
+}
+
+// story returns the record for people to read, in order of time.
+func (r *record) story() string {
+	type line struct {
+		at   time.Duration
+		text string
+	}
+	var lines []line
+	for _, c := range r.calls {
+		lines = append(lines, line{c.from, c.String()})
+	}
+	for _, e := range r.events {
+		lines = append(lines, line{e.from, fmt.Sprintf("%.2f-%.2f s: FAULT %s %v", e.from.Seconds(), e.to.Seconds(), e.Do, e.On)})
+	}
+	for target, heads := range r.heads {
+		for _, h := range heads {
+			lines = append(lines, line{h.from, fmt.Sprintf("%.2f s: HUB %s is %.8s, for %q", h.from.Seconds(), target, h.Commit, h.readers)})
+		}
+	}
+	for _, failure := range r.failures {
+		lines = append(lines, line{forever, failure.String()})
+	}
+	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.at, b.at) })
+	var text strings.Builder
+	for _, l := range lines {
+		fmt.Fprintln(&text, l.text)
+	}
+	return text.String()
+}
