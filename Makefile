@@ -5,6 +5,7 @@ LINT := go tool -modfile=tools/lint.mod golangci-lint
 NFPM := go tool -modfile=tools/package.mod nfpm
 GOTEST ?= go test
 FUZZTIME ?= 30s
+TRIALTIME ?= 10m
 ARCHES ?= amd64 arm64
 # The newest version in the changelog.
 VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
@@ -12,7 +13,7 @@ VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null || echo 0)
 RELEASE_BUILD := CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=false
 
-.PHONY: build dist release test lint format fuzz bench audit helm chart
+.PHONY: build dist release test test-all trials lint format fuzz bench audit helm chart
 
 build: ## Build static binaries into bin/
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -34,8 +35,15 @@ release: ## Build binaries, .deb and .rpm packages and their checksums into dist
 	done; done
 	cd dist && rm completion.* && LC_ALL=C sha256sum -- $$(LC_ALL=C ls) >SHA256SUMS
 
-test: ## Run every test; add flags with, say, TESTFLAGS=-race
+# Most packages' tests wait for timers, so more of them run at once than a small machine has cores.
+test: ## Run all but the tests in tests/slow.txt; add flags with, say, TESTFLAGS=-race
+	$(GOTEST) -p $$(($$(nproc) + 2)) -skip "^($$(grep ^Test tests/slow.txt | paste -sd '|'))$$" $(TESTFLAGS) ./...
+
+test-all: ## Run every test
 	$(GOTEST) $(TESTFLAGS) ./...
+
+trials: build ## Search random fleets for a broken promise for TRIALTIME; needs root
+	bin/kettle-lab trial --kettle bin/kettle --for $(TRIALTIME)
 
 lint: ## Check formatting, layering and likely bugs
 	$(LINT) run

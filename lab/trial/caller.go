@@ -179,13 +179,15 @@ func (c *caller) pull() {
 	out, _ := c.kettle(slices.Concat([]string{"pull", "--json", "--to", into[0].path}, c.request(), c.Flags)...)
 	for line := range strings.Lines(out) {
 		var event struct {
-			Event, Commit, ID, Message string
-			Remembered                 bool
+			Event, Commit, ID, Message, Waiting string
+			Remembered                          bool
 		}
 		_ = json.Unmarshal([]byte(line), &event) // A pull that is killed may leave half a line.
 		switch event.Event {
 		case "done":
 			c.commit, c.gotID, c.remembered = event.Commit, event.ID, event.Remembered
+		case "progress":
+			c.waited = cmp.Or(event.Waiting, c.waited)
 		case "error":
 			c.said += event.Message
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/history"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/injector"
 	"github.com/kettle-swarm/kettle/lab/runner"
@@ -65,6 +66,7 @@ func Run(ctx context.Context, t Trial, kettle, out string) ([]Failure, error) {
 		return nil, err
 	}
 	if h.Faults, err = f.injector.Wait(); err == nil && len(f.failures) == 0 {
+		h.Hub = f.hubLog()
 		f.check(h)
 	}
 	if len(f.failures) > 0 {
@@ -167,7 +169,7 @@ func (f *fleet) play(ctx context.Context) {
 	f.switchOn(ctx, Step{})
 	f.calm(ctx, Step{})
 	if !f.failed() {
-		f.await(ctx, "nothing is left over", time.Minute, f.leftovers)
+		f.await(ctx, "nothing is left over", 3*grace, f.leftovers)
 		f.reread(ctx)
 	}
 	if f.failed() {
@@ -184,12 +186,26 @@ func (f *fleet) calm(ctx context.Context, s Step) {
 	f.frozen.Wait()
 	f.thaw = make(chan struct{})
 	f.mu.Lock()
-	f.judge(f.lab.Hub.Log())
+	f.judge(f.hubLog())
 	rest := max(s.For, f.settled()-f.lab.Now())
 	f.mu.Unlock()
 	if !f.failed() && sleep(ctx, rest) {
 		f.await(ctx, "every daemon answers, and knows its site", grace+f.Silence, f.unwell)
 	}
+}
+
+// hubLog charges each response to its caller's site. The hub goes by the address that was called, but a site that
+// fetches a private file for another follows that one's signed link.
+func (f *fleet) hubLog() history.HubLog {
+	log := f.lab.Hub.Log()
+	for i, response := range log.Responses {
+		for _, m := range f.lab.Machines {
+			if m.Node.Listen.Addr().String() == response.Client {
+				log.Responses[i].Site = m.Node.Site
+			}
+		}
+	}
+	return log
 }
 
 // suffer has the injector do a fault, and lifts it after its time.

@@ -63,10 +63,8 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 			Holds         []struct{ Running bool }
 		}
 	}
-	_, err := m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
-	if err != nil {
-		return err.Error()
-	}
+	// It rightly refuses if the record of pins or of a published release has been damaged.
+	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
 	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
 	if err != nil || json.Unmarshal(out, &store) != nil {
 		return fmt.Sprint("ls fails: ", err)

@@ -289,6 +289,9 @@ func (r *record) succeeds(c *call) bool {
 // floor counts every call that shared the links with it.
 func (r *record) inTime(c *call) bool {
 	limit := grace + c.For
+	if r.trial.WANRate > 0 && !r.whole(c.on, c.span) { // Pieces that were lent to a site that is gone are waited for.
+		limit += r.trial.Silence
+	}
 	for _, other := range r.calls {
 		if other.overlaps(c.span) {
 			limit += r.floor(other)

@@ -87,7 +87,8 @@ type call struct {
 	timeout time.Duration
 
 	code int
-	said string
+	// said is what the command wrote to its user, and waited the last reason that it gave for waiting.
+	said, waited string
 	// quit is set if the caller gave up.
 	quit bool
 	// got has the digest of each file that the caller found by the time read. Unless fresh is set, it may also have
@@ -107,7 +108,9 @@ func (c *call) ok() bool { return c.code == 0 }
 func (c *call) refused() bool { return c.code == notFound || c.code == denied }
 
 // endpoint reports whether the call is made over HTTP.
-func (c *call) endpoint() bool { return slices.Contains([]string{"get", "ranges", "tree", "webseed"}, c.Do) }
+func (c *call) endpoint() bool {
+	return slices.Contains([]string{"get", "ranges", "tree", "webseed"}, c.Do)
+}
 
 // wanted returns the part of a release that the call asks for.
 func (c *call) wanted(release history.Release) history.Release {
@@ -122,6 +125,9 @@ func (c *call) String() string {
 		c.Do, c.Target, c.on, c.User, c.Token)
 	if c.By != "" || c.Only != "" {
 		text += fmt.Sprintf(" (by %q %.8s, only %q)", c.By, c.asked.Commit, c.Only)
+	}
+	if c.waited != "" {
+		text += fmt.Sprintf(" (waited: %s)", c.waited)
 	}
 	if c.quit {
 		text += ", who gave up"

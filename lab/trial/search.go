@@ -2,9 +2,11 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,7 +14,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kettle-swarm/kettle/lab/client"
 )
+
+// PerCore is how many trials one core can carry. They mostly wait.
+const PerCore = 5
 
 // Bench runs many trials side by side.
 type Bench struct {
@@ -25,71 +32,91 @@ type Bench struct {
 	Log io.Writer
 }
 
-// Search runs the trials of the seeds from first on, and starts no more once next returns false. It returns how
-// many it ran, and the folders of those that failed.
-func (b Bench) Search(ctx context.Context, first uint64, next func(ran, failed int) bool) (int, []string, error) {
-	var mu sync.Mutex // guards what follows, and the log
-	var ran int
-	var failed []string
+// Install puts a kettle binary in dir, where every user can run it. It builds one if none is given.
+func Install(ctx context.Context, binary, dir string) (string, error) {
+	if err := os.Chmod(dir, 0o755); err != nil || binary == "" {
+		built, buildErr := client.Build(ctx, dir)
+		return built, errors.Join(err, buildErr)
+	}
+	installed := filepath.Join(dir, "kettle")
+	if out, err := exec.CommandContext(ctx, "install", binary, installed).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, out)
+	}
+	return installed, nil
+}
+
+// Finding is a trial that failed, the first promise that it broke, and the folder with its record.
+type Finding struct {
+	Trial Trial
+	Failure
+	Folder string
+}
+
+// Search runs the trials that next returns, until it has no more. Next is told how many have failed so far.
+func (b Bench) Search(ctx context.Context, next func(failed int) (Trial, bool)) []Finding {
+	var mu sync.Mutex // guards found, next and the log
+	var found []Finding
 	start := time.Now()
-	group, ctx := errgroup.WithContext(ctx)
+	take := func() (Trial, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		return next(len(found))
+	}
+	var group sync.WaitGroup
 	for range b.Parallel {
-		group.Go(func() error {
-			for ctx.Err() == nil {
-				mu.Lock()
-				seed, more := first+uint64(ran), next(ran, len(failed))
-				if !more {
-					mu.Unlock()
-					return nil
-				}
-				ran++
-				mu.Unlock()
-				out := filepath.Join(b.Out, fmt.Sprint(seed))
-				failures, err := b.try(ctx, Draw(seed), out)
-				if err != nil && ctx.Err() == nil { // The lab's own trouble with one seed must not end a long search.
-					failures = append(failures, Failure{"the lab can run the trial", err.Error()})
-				}
-				if len(failures) > 0 {
+		t, more := take()
+		if !more {
+			break
+		}
+		group.Go(func() {
+			for ; more && ctx.Err() == nil; t, more = take() {
+				out := filepath.Join(b.Out, fmt.Sprint(t.Seed))
+				if failures := b.try(ctx, t, out); len(failures) > 0 {
 					mu.Lock()
-					failed = append(failed, out)
-					fmt.Fprintf(b.Log, "seed %d, after %.0f s: %v\n", seed, time.Since(start).Seconds(), failures[0])
+					found = append(found, Finding{t, failures[0], out})
+					fmt.Fprintf(b.Log, "seed %d, after %.0f s: %v\n", t.Seed, time.Since(start).Seconds(), failures[0])
 					mu.Unlock()
 				}
 			}
-			return ctx.Err()
 		})
 		sleep(ctx, 200*time.Millisecond) // Fleets that all boot at once would starve each other.
 	}
-	err := group.Wait()
-	return ran, failed, err
+	group.Wait()
+	return found
 }
 
-// try runs a trial, and keeps its folder only if it fails.
-func (b Bench) try(ctx context.Context, t Trial, out string) ([]Failure, error) {
-	if err := os.RemoveAll(out); err != nil {
-		return nil, err
-	}
+// try runs a trial, and keeps its folder only if it fails. A trial that the lab cannot run has failed too.
+func (b Bench) try(ctx context.Context, t Trial, out string) []Failure {
+	_ = os.RemoveAll(out) // At worst the logs of an earlier run stay.
 	failures, err := Run(ctx, t, b.Kettle, out)
-	if len(failures) == 0 && (err == nil || ctx.Err() != nil) {
-		_ = os.RemoveAll(out) // At worst some logs stay.
+	if err != nil && ctx.Err() == nil {
+		failures = append(failures, Failure{"the lab can run the trial", err.Error()})
 	}
-	return failures, err
+	if len(failures) == 0 {
+		_ = os.RemoveAll(out)
+	}
+	return failures
 }
 
-// Shrink returns the shortest list of steps it finds that breaks the same promise as a trial did, by the time that
-// ctx ends. It leaves out runs of steps, ever shorter, and tries as many of those lists at once as the bench allows.
-// Real daemons do not replay exactly, so spare places go to repeats. The last run that failed is kept in Out/shrunk.
-func (b Bench) Shrink(ctx context.Context, t Trial, promise string) Trial {
-	for length := len(t.Steps) / 2; length > 0 && ctx.Err() == nil; {
+// Shrink returns the shortest list of steps that it finds, before ctx ends, to break the same promise as a finding.
+// The record of that run is in "shrunk", in the finding's folder.
+//
+// It leaves out runs of steps, ever shorter, and tries as many of those lists at once as the bench allows. Real daemons
+// do not replay exactly, so spare places go to repeats.
+func (b Bench) Shrink(ctx context.Context, f Finding) Trial {
+	b.Out = f.Folder
+	return shrink(f.Trial, func(candidates []Trial) (Trial, bool) { return b.firstToBreak(ctx, candidates, f.Promise) })
+}
+
+func shrink(t Trial, firstToBreak func([]Trial) (Trial, bool)) Trial {
+	for length := (len(t.Steps) + 1) / 2; length > 0; {
 		var candidates []Trial
-		for from := 0; from < len(t.Steps); from += length {
-			candidates = append(candidates, t.without(from, min(from+length, len(t.Steps))))
+		for to := len(t.Steps); to > 0; to -= length { // What follows the failure is the likeliest to be needless.
+			candidates = append(candidates, t.without(max(0, to-length), to))
 		}
-		slices.Reverse(candidates) // What follows the failure is the likeliest to be needless.
-		if shorter, found := b.firstToBreak(ctx, candidates, promise); found {
+		if shorter, found := firstToBreak(candidates); found {
 			t = shorter
 			length = min(length, (len(t.Steps)+1)/2)
-			fmt.Fprintf(b.Log, "%d steps still break it\n", len(t.Steps))
 		} else {
 			length /= 2
 		}
@@ -119,10 +146,11 @@ func (b Bench) firstToBreak(ctx context.Context, candidates []Trial, promise str
 		group.Go(func() error {
 			t, out := candidates[i%len(candidates)], filepath.Join(b.Out, fmt.Sprint("try-", i))
 			defer os.RemoveAll(out)
-			failures, _ := b.try(ctx, t, out)
+			failures := b.try(ctx, t, out)
 			if slices.ContainsFunc(failures, func(f Failure) bool { return f.Promise == promise }) && !won.Swap(true) {
 				first, found = t, true
 				cancel()
+				fmt.Fprintf(b.Log, "%d steps still break it\n", len(t.Steps))
 				kept := filepath.Join(b.Out, "shrunk")
 				_ = os.RemoveAll(kept)
 				return os.Rename(out, kept)
@@ -130,6 +158,6 @@ func (b Bench) firstToBreak(ctx context.Context, candidates []Trial, promise str
 			return nil
 		})
 	}
-	_ = group.Wait() // The steps matter, and the caller saves those.
+	_ = group.Wait() // At worst the record is of a longer list.
 	return first, found
 }

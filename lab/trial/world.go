@@ -103,7 +103,9 @@ func (r *record) outvoted(during span) bool {
 	})
 }
 
-func (r *record) troubled(during span) bool { return slices.ContainsFunc(r.troubles(), during.overlaps) }
+func (r *record) troubled(during span) bool {
+	return slices.ContainsFunc(r.troubles(), during.overlaps)
+}
 
 // settled returns when the last trouble ends.
 func (r *record) settled() (at time.Duration) {

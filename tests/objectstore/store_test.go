@@ -76,7 +76,9 @@ type store struct {
 
 func startStore(c *cluster.Cluster) *store {
 	program, err := server()
-	c.Must(err)
+	if err != nil {
+		cluster.Missing(c.T, fmt.Sprintf("an S3 server, which Go downloads once and builds from tools/s3.mod (%v)", err))
+	}
 	// An IP of the store's own keeps other tests from taking its port.
 	var ip [3]byte
 	_, _ = rand.Read(ip[:])

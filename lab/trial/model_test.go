@@ -1,0 +1,117 @@
+package trial
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/history"
+)
+
+const s = time.Second
+
+func release(name string) history.Release {
+	return history.Release{Commit: name, Files: []history.Entry{{Path: shard, Size: 1, SHA256: name}}}
+}
+
+// A story is a record in which nothing is wrong. The branch moves and turns private at 10 s, a checkpoint is published
+// at 20 s, and the last call is a pull at 100 s.
+type story struct {
+	record
+	last *call
+	hub  history.HubLog
+}
+
+func newStory() *story {
+	made := func(at time.Duration, step Step) *call { return &call{Step: step, span: span{at, at + s}, timeout: 30 * s} }
+	x := &story{record: record{
+		trial:       Trial{Silence: 4 * s, OriginRate: 1, Machines: []Machine{{Seed: true}, {}, {}}},
+		heads:       map[string][]head{repos[0]: {{0, release("old"), tokens}, {10 * s, release("new"), tokens[1:]}}},
+		checkpoints: []history.Release{release("first"), release("second")},
+		ids:         map[string]string{},
+	}}
+	publish := made(20*s, Step{Do: "publish", Target: published + "@0"})
+	publish.asked = release("first")
+	x.add(publish)
+	x.last = made(100*s, Step{Do: "pull", Target: repos[0], Token: tokens[1]})
+	x.last.got, x.last.fresh = map[string]string{shard: "new"}, true
+	return x
+}
+
+func (x *story) fault(do string, from, to time.Duration, on ...int) {
+	x.events = append(x.events, &happening{Step{Do: do, On: on}, span{from, to}})
+}
+
+func (x *story) fails(code int) { x.last.code, x.last.said, x.last.got = code, "why", nil }
+
+func (x *story) timesOut() {
+	x.fails(timedOut)
+	x.last.to += x.last.timeout
+}
+
+// before records an earlier call that is like the last.
+func (x *story) before(change func(*call)) {
+	earlier := *x.last
+	earlier.span = span{50 * s, 51 * s}
+	change(&earlier)
+	x.add(&earlier)
+}
+
+func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
+	for _, c := range []struct {
+		name, broken string
+		spoil        func(x *story)
+	}{
+		{"no flaw", "", func(*story) {}},
+		{"wrong bytes", "exactly the files", func(x *story) { x.last.got[shard] = "other" }},
+		{"a stray file", "exactly the files", func(x *story) { x.last.got[config] = "new" }},
+		{"a stale commit", "a branch means", func(x *story) { x.last.got[shard] = "old" }},
+		{"memory for a working hub", "memory stands in", func(x *story) { x.last.remembered = true }},
+		{"access that had ended", "lately let it read", func(x *story) { x.last.Token = "" }},
+		{"a wrong refusal", "is not refused", func(x *story) { x.fails(denied); x.fault("kill", 99*s, 100*s, 1) }},
+		{"a failure", "source succeeds", func(x *story) { x.fails(1) }},
+		{"a silent failure", "says why", func(x *story) { x.fails(denied); x.last.said, x.last.Token = "", "" }},
+		{"a late pull", "its floor", (*story).timesOut},
+		{"a late pull in an outage", "", func(x *story) { x.timesOut(); x.fault("hub-outage", 90*s, 125*s) }},
+		{"a late pull after an outage", "its floor", func(x *story) { x.timesOut(); x.fault("hub-outage", 90*s, 110*s) }},
+		{"half a file", "only whole files", func(x *story) { x.last.code, x.last.quit, x.last.got[shard] = killed, true, "half" }},
+		{"two identifiers", "one identifier", func(x *story) {
+			x.before(func(c *call) { c.gotID = "a" })
+			x.last.gotID = "b"
+		}},
+		{"a refusal undone", "undo a refusal", func(x *story) {
+			x.last.Token, x.last.remembered = "", true
+			x.before(func(c *call) { c.code, c.said = denied, "why" })
+			x.fault("hub-outage", 90*s, 110*s)
+		}},
+		{"a user who evicts", "only operators", func(x *story) { x.last.Do, x.last.User, x.last.got = "gc", bob, nil }},
+		{"another tag's files", "a tag means", func(x *story) { x.last.Target, x.last.got[shard] = published+"@0", "second" }},
+		{"a release lost with one machine", "its floor", func(x *story) {
+			x.last.Target = published + "@0"
+			x.timesOut()
+			x.fault("crash", 30*s, forever, 1)
+		}},
+		{"a release lost with two", "", func(x *story) {
+			x.last.Target = published + "@0"
+			x.timesOut()
+			x.fault("crash", 30*s, forever, 1, 2)
+		}},
+		{"a second copy from the hub", "late joiner", func(x *story) {
+			x.heads[repos[0]][1].readers = tokens
+			x.hub.Responses = []history.Response{{Site: "a", Start: 120 * s, File: "new", Sent: 1}}
+		}},
+	} {
+		x := newStory()
+		c.spoil(x)
+		x.add(x.last)
+		x.judge(x.hub)
+		if (c.broken == "") != (x.failures == nil) {
+			t.Errorf("with %s, the model finds %v", c.name, x.failures)
+		}
+		for _, f := range x.failures {
+			if !strings.Contains(f.Promise, c.broken) {
+				t.Errorf("with %s, the model finds %v", c.name, f)
+			}
+		}
+	}
+}
