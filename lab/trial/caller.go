@@ -204,7 +204,8 @@ func (c *caller) path() {
 
 func (c *caller) run() {
 	job := fmt.Sprintf(`sleep %.3f; exec sh -c "$0" "$KETTLE_PATH"`, c.For.Seconds())
-	if out, ok := c.kettle(slices.Concat([]string{"run"}, c.request(), []string{"--", "sh", "-c", job, digests})...); ok {
+	args := slices.Concat([]string{"run"}, c.request(), []string{"--", "sh", "-c", job, digests})
+	if out, ok := c.kettle(args...); ok {
 		c.got, c.fresh = parseDigests(out), true
 	}
 }
@@ -250,7 +251,8 @@ func (c *caller) write(dir string, release history.Release) error {
 	for _, e := range release.Files {
 		path := filepath.Join(dir, e.Path)
 		content, err := io.ReadAll(c.fleet.lab.Hub.Open(e.SHA256))
-		if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644)); err != nil {
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
+		if err != nil {
 			return err
 		}
 	}

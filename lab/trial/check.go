@@ -15,7 +15,7 @@ func (r *record) check(h *history.History) {
 	for _, c := range r.calls {
 		node := h.Nodes[c.on].Name
 		lose := func(kind history.FaultKind, at time.Duration) {
-			h.Faults = append(h.Faults, history.Fault{Kind: kind, At: at, Until: at, Victims: []string{node}, Detail: c.Do})
+			h.Faults = append(h.Faults, history.Fault{Kind: kind, At: at, Until: at, Victims: []string{node}})
 		}
 		if r.discards(c) || r.trial.Machines[c.on].cramped() {
 			lose(history.Tamper, c.from)

@@ -18,8 +18,14 @@ import (
 type dice struct {
 	*rand.Rand
 	Trial
-	calls, faults, targets, power []string
-	users                         []int
+	calls, faults, targets []string
+	users                  []int
+	// crowds is the chance that a step is on more than one machine, and upheavals that one follows a round.
+	crowds, upheavals float64
+	// Most steps of a round are about its target, and half are on its machines. Pace is the longest gap between them.
+	target string
+	on     []int
+	pace   float64
 	// tags counts the tags that steps have published so far.
 	tags int
 }
@@ -29,46 +35,67 @@ func Draw(seed uint64) Trial {
 	d := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), Trial: Trial{Seed: seed}}
 	d.fleet()
 	d.mix()
-	for range 3 + d.IntN(4) {
-		for range 2 + d.IntN(10) {
-			d.add(d.step())
-		}
-		// Some calms outlast the minute for which access may linger.
-		d.add(Step{Do: "calm", For: d.seconds(pick(d, 1.0, 1, 1, 4, 4, 8))})
-		if d.chance(0.02) {
-			d.add(Step{Do: "calm", For: accessLag})
-		}
-		if len(d.power) > 0 && d.chance(0.5) {
-			d.add(Step{Do: pick(d, d.power...), On: d.machines()})
-			d.add(Step{Do: "calm"})
-		}
-		if d.chance(0.5) {
-			d.survey()
+	for range 4 + d.IntN(5) {
+		d.round()
+		if d.chance(d.upheavals) {
+			d.upheaval()
+			d.survey(d.Perm(len(d.Machines)))
+		} else if d.chance(0.3) {
+			d.survey(d.machines())
 		}
 	}
-	d.survey()
+	d.survey(d.machines())
 	return d.Trial
+}
+
+func (d *dice) round() {
+	d.target, d.on, d.pace = pick(d, d.targets...), d.machines(), pick(d, 0.1, 0.5, 0.5, 2)
+	if d.chance(0.6) { // New content gives the round transfers to interfere with.
+		d.add(Step{Do: "commit", Target: d.target})
+	}
+	for range 2 + d.IntN(10) {
+		d.add(d.step())
+	}
+	d.add(Step{Do: "calm", For: d.seconds(pick(d, 0.1, 1, 1, 6))})
+	if d.chance(0.02) { // Some calms outlast the minute for which access may linger.
+		d.add(Step{Do: "calm", For: accessLag})
+	}
+}
+
+// upheaval does between rounds what happens to a fleet over the years: it loses one machine or all but one, gets them
+// back, or is restarted as a whole.
+func (d *dice) upheaval() {
+	all := d.Perm(len(d.Machines))
+	if d.chance(0.35) {
+		d.add(Step{Do: pick(d, restarts...), On: all, For: d.seconds(1)})
+	} else {
+		d.add(Step{Do: pick(d, power...), On: pick(d, all[:1], all[:1], all[1:])})
+	}
+	d.add(Step{Do: "calm"})
 }
 
 func (d *dice) add(s Step) { d.Steps = append(d.Steps, s) }
 
 func (d *dice) fleet() {
-	// Most timers are short. With a long one, a needless wait for it shows as a late pull.
-	d.Silence = pick(d, 4*time.Second, 4*time.Second, 20*time.Second)
-	d.OriginRate = pick[int64](d, 4, 8, 16, 64)
+	// Short timers make for short trials. With a long one, a needless wait for it shows as a late pull.
+	d.Silence = pick(d, 4*time.Second, 20*time.Second)
+	d.OriginRate = pick[int64](d, 2, 4, 4, 16, 64)
+	d.Latency = pick(d, 0, 0, 20*time.Millisecond)
+	d.LinkLife = pick(d, 0, 2*time.Second)
 	d.WANRate = pick[int64](d, 0, 0, 8)
 	d.Xet = d.chance(0.15)
 	d.Flags = some(d, 0.15, "--no-lending", "--origin-rate=4MiB")
 	d.Shapes = map[string]Shape{}
 	for _, target := range append([]string{bareURL, checkpoint}, repos...) {
-		files := pick(d, 1, 2, 3, 5, 7, 7, 7, 20, 20, 200)
-		if d.chance(0.01) {
-			files = 3000
+		files := pick(d, 1, 2, 3, 5, 7, 7, 7, 20, 20)
+		if d.chance(0.07) { // These cost most of a search's CPU time.
+			files = pick(d, 200, 500, 500, 500, 500, 500, 3000)
 		}
-		d.Shapes[target] = Shape{files, 1 + d.Int64N(pick[int64](d, mib/4, 4*mib, 16*mib))}
+		d.Shapes[target] = Shape{files, 1 + d.Int64N(pick[int64](d, mib/4, 4*mib, 8*mib, 8*mib))}
 	}
 	sites := pick(d, 1, 1, 1, 2, 2, 3)
-	limited := pick(d, 0, 0, 0.2, 0.6)
+	limited := pick(d, 0, 0, 0.3, 1)
+	upload := pick[int64](d, 0, 1, 8)
 	limit := func(to ...int64) int64 {
 		if d.chance(limited) {
 			return pick(d, to...)
@@ -77,10 +104,11 @@ func (d *dice) fleet() {
 	}
 	for site := range sites {
 		seeds := 1 + d.IntN(3)
-		for i := range 1 + d.IntN(6-sites) {
+		for i := range 1 + max(d.IntN(6-sites), d.IntN(6-sites)) {
 			d.Machines = append(d.Machines, Machine{
 				Site: site, Seed: i < seeds,
-				Upload: limit(0, 2, 8), Download: limit(4, 8), Quota: limit(0, 0, 16, 40), Disk: limit(0, 0, 48),
+				Upload: limit(upload), Download: limit(0, 4, 8),
+				Quota: limit(0, 0, 0, 16, 40), Disk: limit(0, 0, 0, 48),
 				Flags: some(d, 0.15, "--xet", "--background", "--helper-cache="+pick(d, "0", "4MiB"),
 					"--keep-free="+pick(d, "8MiB", "5%"), "--rack="+pick(d, "a", "b"), "--metrics=127.0.0.1:9100",
 					"--log-format=json", "--endpoint-name=kettle.test", "--allow-writes-from=10.0.0.0/8"),
@@ -93,26 +121,30 @@ func (d *dice) fleet() {
 func (d *dice) mix() {
 	d.calls = some(d, pick(d, 0.1, 0.4), slices.Sorted(maps.Keys(verbs))...)
 	d.calls = slices.DeleteFunc(d.calls, func(do string) bool { return do == "calm" || slices.Contains(power, do) })
-	d.calls = append(d.calls, some(d, 0.5, "commit", "access", "overwrite")...)
-	d.calls = append(d.calls, slices.Repeat([]string{"pull"}, 1+len(d.calls)/2)...)
-	d.power = some(d, 0.4, power...)
+	d.calls = append(d.calls, slices.Repeat([]string{"pull"}, 2+len(d.calls)/2)...)
+	// What changes the world under the callers counts for more than the other verbs.
+	d.calls = append(d.calls, slices.Repeat(some(d, 0.5, "commit", "access", "overwrite"), 1+len(d.calls)/5)...)
+	d.upheavals = pick(d, 0, 0.3, 0.7)
+	d.crowds = pick(d, 0.2, 0.5, 0.8)
 	d.users = append(some(d, 0.5, root, alice, bob), pick(d, root, alice))
-	d.targets = append(some(d, 0.2, bareURL, checkpoint, repos[1], repos[2]), pick(d, repos[0], repos[0], published))
+	d.targets = append(some(d, 0.2, bareURL, checkpoint, repos[1], repos[2]), pick(d, repos[0], published))
 	if slices.Contains(d.targets, published) {
 		d.calls = append(d.calls, "publish")
 	}
-	d.faults = some(d, pick(d, 0, 0.3, 0.3), "kill", "stop", "restart", "pause")
+	d.faults = some(d, pick(d, 0, 0.5, 0.5), "kill", "stop", "restart", "pause")
+	// Verbs do the first three with more variety. A disk that can be frozen cannot also be filled.
+	unused := []scenario.Action{scenario.Cancel, scenario.Edit, scenario.HubChange, scenario.FreezeDisk}
 	for _, action := range some(d, pick(d, 0, 0.05, 0.2), scenario.Actions...) {
-		// Verbs do the first three with more variety. A disk that can be frozen cannot also be filled.
-		if !slices.Contains([]scenario.Action{scenario.Cancel, scenario.Edit, scenario.HubChange, scenario.FreezeDisk}, action) {
+		if !slices.Contains(unused, action) {
 			d.faults = append(d.faults, string(action))
 		}
 	}
-	d.Expect = d.chance(0.1) || slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
+	d.Expect = d.chance(0.1) ||
+		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
 }
 
 func (d *dice) step() Step {
-	s := Step{After: d.seconds(pick(d, 0.05, 0.5, 2)), On: d.machines()}
+	s := Step{After: d.seconds(d.pace), On: pick(d, d.on, d.machines())}
 	if len(d.faults) > 0 && d.chance(0.25) {
 		s.Do = pick(d, d.faults...)
 		s.For = 50*time.Millisecond + d.seconds(pick(d, 1.0, 3, 6))
@@ -120,16 +152,21 @@ func (d *dice) step() Step {
 	}
 	s.Do = pick(d, d.calls...)
 	s.User = pick(d, d.users...)
-	s.Token = pick(d, tokens...)
-	s.Target = pick(d, d.targets...)
+	s.Token = pick(d, tokens[0], tokens[1], tokens[1], tokens[2])
+	s.Target = pick(d, d.target, d.target, pick(d, d.targets...))
 	s.Version = d.IntN(checkpoints)
 	if s.Target == published && d.tags == 0 && verbs[s.Do].gets {
 		s.Do = "publish"
 	}
 	switch s.Do {
 	case "access":
-		return Step{After: s.After, Do: s.Do, Target: s.Target,
-			Access: pick(d, hub.Public, hub.Private, hub.Private, hub.Gated), Readers: some(d, 0.6, tokens[1:]...)}
+		return Step{
+			After: s.After, Do: s.Do, Target: s.Target,
+			Access:  pick(d, hub.Public, hub.Private, hub.Private, hub.Gated),
+			Readers: pick(d, nil, tokens[1:2], tokens[1:2], tokens[1:]),
+		}
+	case "commit":
+		return Step{After: s.After, Do: s.Do, Target: s.Target}
 	case "publish": // Now and then it is of a tag that has other content.
 		s.Target = fmt.Sprint(published, "@", pick(d, d.tags, d.tags, d.tags, d.IntN(d.tags+1)))
 		s.Version = pick(d, d.tags, d.tags, s.Version)
@@ -143,7 +180,7 @@ func (d *dice) step() Step {
 		s.For = d.seconds(3)
 	}
 	if s.Target == published && (s.Do == "unpublish" || d.chance(0.8)) {
-		s.Target = fmt.Sprint(published, "@", d.IntN(max(1, d.tags)))
+		s.Target = fmt.Sprint(published, "@", max(0, pick(d, d.tags, d.IntN(d.tags+1))-1))
 	}
 	if verbs[s.Do].gets {
 		s.By = pick(d, "", "", "", "", "commit", "id", "url")
@@ -156,11 +193,13 @@ func (d *dice) step() Step {
 }
 
 // survey has some machines pull every target by name, so that whatever the round has broken comes to light.
-func (d *dice) survey() {
-	on := d.machines()
+func (d *dice) survey(on []int) {
 	for _, target := range d.targets {
 		s := Step{Do: "pull", On: on, User: pick(d, d.users...), Token: pick(d, tokens...), Target: target}
 		if target != published {
+			if d.chance(0.5) {
+				d.add(Step{Do: "commit", Target: target})
+			}
 			d.add(s)
 			continue
 		}
@@ -175,7 +214,10 @@ func (d *dice) survey() {
 // machines draws one machine, two, all but one, or all.
 func (d *dice) machines() []int {
 	all := d.Perm(len(d.Machines))
-	return all[:min(len(all), max(1, pick(d, 1, 1, 1, 2, len(all)-1, len(all))))]
+	if len(all) == 1 || !d.chance(d.crowds) {
+		return all[:1]
+	}
+	return all[:pick(d, 2, len(all)-1, len(all), len(all))]
 }
 
 func (d *dice) chance(p float64) bool { return d.Float64() < p }

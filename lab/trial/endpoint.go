@@ -53,7 +53,8 @@ func (c *caller) fetch(path, byteRange string, body io.Writer) (next string) {
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusBadRequest {
 		said, _ := io.ReadAll(response.Body)
-		c.code = cmp.Or(map[int]int{401: denied, 403: denied, 404: notFound, 507: noRoom}[response.StatusCode], timedOut)
+		codes := map[int]int{401: denied, 403: denied, 404: notFound, 507: noRoom}
+		c.code = cmp.Or(codes[response.StatusCode], timedOut)
 		c.said = fmt.Sprint(response.Status, ": ", string(said))
 		return ""
 	}

@@ -80,7 +80,7 @@ func (t Trial) scenario() *scenario.Scenario {
 	s := &scenario.Scenario{
 		Name: fmt.Sprint("trial ", t.Seed), Remote: true, DeadAfter: t.Silence,
 		WANRate: scenario.Bytes(t.WANRate * mib), Links: scenario.Links{Origin: scenario.Bytes(t.OriginRate * mib)},
-		Hub:    scenario.Hub{Xet: t.Xet},
+		Hub:    scenario.Hub{Xet: t.Xet, Latency: t.Latency, LinkLife: t.LinkLife},
 		Faults: []scenario.Fault{{OneOf: []scenario.Action{scenario.Cut, scenario.FillDisk}}},
 	}
 	for site := 0; len(t.site(site)) > 0; site++ {
@@ -153,6 +153,11 @@ func (f *fleet) configure(i int, node *client.Node) {
 
 // play takes the steps, until they end or a calm finds a promise broken.
 func (f *fleet) play(ctx context.Context) {
+	watching, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { f.watchLoad(watching) })
+	defer watcher.Wait()
+	defer stop()
 	f.calm(ctx, Step{})
 	for i, s := range f.Steps {
 		if f.failed() || !sleep(ctx, s.After) {
@@ -169,7 +174,8 @@ func (f *fleet) play(ctx context.Context) {
 	f.switchOn(ctx, Step{})
 	f.calm(ctx, Step{})
 	if !f.failed() {
-		f.await(ctx, "nothing is left over", 3*grace, f.leftovers)
+		// A prefetch whose command was killed goes on for a minute.
+		f.await(ctx, "nothing is left over", time.Minute+2*grace, f.leftovers)
 		f.reread(ctx)
 	}
 	if f.failed() {

@@ -19,20 +19,49 @@ import (
 const profiler = "127.0.0.1:6060"
 
 // await fails the trial unless, within some time, each machine that is on has nothing wrong with it.
-func (f *fleet) await(ctx context.Context, promise string, within time.Duration, wrong func(context.Context, int) string) {
-	deadline := time.Now().Add(within)
+func (f *fleet) await(
+	ctx context.Context, promise string, within time.Duration, wrong func(context.Context, int) string,
+) {
+	start := f.lab.Now()
 	for i := range f.Machines {
 		for pause := 50 * time.Millisecond; f.off[i] == nil; pause = min(2*pause, time.Second) {
 			what := wrong(ctx, i)
 			if what == "" || !sleep(ctx, pause) {
 				break
 			}
-			if time.Now().After(deadline) {
-				f.mu.Lock()
-				defer f.mu.Unlock()
-				f.fail(promise, "on machine %d at %.1f s, %s", i, f.lab.Now().Seconds(), what)
+			f.mu.Lock()
+			now := f.lab.Now()
+			overloaded := f.happened(anyMachine, span{now - grace, now}, overload)
+			late := now > start+within && !overloaded || now > start+5*within
+			if late {
+				f.fail(promise, "on machine %d at %.1f s, %s", i, now.Seconds(), what)
+			}
+			f.mu.Unlock()
+			if late {
 				return
 			}
+		}
+	}
+}
+
+// starved watches for a second, and reports whether this process has had to queue for a core much of that time.
+func starved(ctx context.Context) bool {
+	const naps, nap = 50, 20 * time.Millisecond
+	start := time.Now()
+	for range naps {
+		sleep(ctx, nap)
+	}
+	return time.Since(start) > naps*nap*5/4
+}
+
+// watchLoad records as a fault each time that the lab's own machine is overloaded. The daemons then hardly run, so
+// that is no time to hold them to a deadline. Their answers must be right all the same.
+func (f *fleet) watchLoad(ctx context.Context) {
+	for ctx.Err() == nil {
+		if from := f.lab.Now(); starved(ctx) {
+			f.mu.Lock()
+			f.events = append(f.events, &happening{Step{Do: overload}, span{from, f.lab.Now()}})
+			f.mu.Unlock()
 		}
 	}
 }
@@ -69,13 +98,13 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	if err != nil || json.Unmarshal(out, &store) != nil {
 		return fmt.Sprint("ls fails: ", err)
 	}
+	var left string
 	for _, r := range store.Releases {
 		if len(r.Holds) > 0 {
-			_, err := m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data})
-			return fmt.Sprintf("%s is held: %+v (unhold: %v)", r.Name, r.Holds, err)
+			_, _ = m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}) // The next look tells.
 		}
-		if r.InUse {
-			return r.Name + " is in use"
+		if len(r.Holds) > 0 || r.InUse {
+			left += fmt.Sprintf("%s is in use, with the holds %+v. ", r.Name, r.Holds)
 		}
 	}
 	// A file that is pinned or published may stay open, with a goroutine. So may a connection to the hub that waits for
@@ -85,13 +114,13 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	pooled := len(regexp.MustCompile(`Peek.*\n.*\nnet/http.\(\*persistConn\).readLoop`).FindAllString(stacks, -1))
 	goroutines := strings.Count(stacks, "\ngoroutine ") - (len(descriptors)-len(others))/2 - 2*pooled
 	switch {
+	case left != "":
+		return left
 	case slices.ContainsFunc(others, regexp.MustCompile(`/home-|deleted`).MatchString),
 		len(others)-pooled > 25+6*len(f.Machines):
 		return fmt.Sprint("the daemon has too much open: ", others)
 	case goroutines > 35+10*len(f.Machines):
 		return fmt.Sprintf("the daemon has %d goroutines", goroutines)
-	case os.Getenv("TRIAL_DEBUG") != "":
-		fmt.Println("DEBUG", len(f.Machines), goroutines, len(others)-pooled, len(descriptors))
 	}
 	return ""
 }
@@ -111,7 +140,8 @@ func (f *fleet) reread(ctx context.Context) {
 func (f *fleet) stacks(ctx context.Context, i int) string {
 	ctx, cancel := context.WithTimeout(ctx, grace/2)
 	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+profiler+"/debug/pprof/goroutine?debug=2", nil)
+	const address = "http://" + profiler + "/debug/pprof/goroutine?debug=2"
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	response, err := f.browser(i).Do(request)
 	if err != nil {
 		return ""

@@ -142,7 +142,8 @@ func (r *record) staysRefused(c *call) bool {
 	return !r.called(span{0, c.from}, func(refusal *call) bool {
 		since := span{refusal.from, c.to}
 		heard := !r.happened(anyMachine, since, append(amnesia, "cut", "cut-in", "cut-out", "split", "cut-site")...) &&
-			!r.happened(refusal.on, c.span, append(restarts, "pause", "rot")...) && r.connected(refusal.on, c.on, c.span)
+			!r.happened(refusal.on, c.span, append(restarts, "pause", "rot")...) &&
+			r.connected(refusal.on, c.on, c.span)
 		// A refusal that was reused may be from a little before its call.
 		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < c.from && heard &&
 			refusal.Target == c.Target && refusal.Token == c.Token && r.entitled(refusal) &&
@@ -182,7 +183,8 @@ func (r *record) rightTag(c *call) bool {
 	}
 	all, known := r.publications(c.Target, c.to), !r.troubled(span{0, c.to})
 	if c.Do == "publish" {
-		return !known || !slices.ContainsFunc(all, func(p *call) bool { return p.ok() && p.asked.Commit != c.asked.Commit })
+		rival := func(p *call) bool { return p.ok() && p.asked.Commit != c.asked.Commit }
+		return !known || !slices.ContainsFunc(all, rival)
 	}
 	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
 		superseded := r.called(span{p.to, c.from}, func(later *call) bool {
@@ -227,7 +229,9 @@ func (r *record) errand(c *call, during span) bool {
 	case "look":
 		return c.Version%4 < 2
 	case "publish":
-		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool { return p.Version != c.Version })
+		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool {
+			return p.asked.Commit != c.asked.Commit
+		})
 		drained := r.called(span{0, c.to}, func(other *call) bool { return other.Do == "drain" })
 		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
 			return i != c.on && !r.trial.Machines[i].cramped()
@@ -256,7 +260,8 @@ func (r *record) kept(c *call, during span) bool {
 	}
 	// The name must mean one thing. A publication that failed may have bound its tag, with no second copy.
 	if slices.ContainsFunc(all, func(p *call) bool {
-		return c.Target == published && !p.ok() || p.Version != all[done].Version && (c.Target != published || p.Target == all[done].Target)
+		rival := func(q *call) bool { return q.Target == p.Target && q.asked.Commit != p.asked.Commit }
+		return c.Target == published && !p.ok() || slices.ContainsFunc(all, rival)
 	}) {
 		return false
 	}
@@ -271,7 +276,8 @@ func (r *record) kept(c *call, during span) bool {
 
 func (r *record) notRefused(c *call) bool {
 	fromHub := r.heads[c.Target] != nil && verbs[c.Do].gets && c.By != "id"
-	return !c.refused() || !fromHub || !r.owed(c, c.span) || r.happened(anyMachine, c.back(branchLag), "hub-remove-file")
+	return !c.refused() || !fromHub || !r.owed(c, c.span) ||
+		r.happened(anyMachine, c.back(branchLag), "hub-remove-file")
 }
 
 func (r *record) succeeds(c *call) bool {

@@ -23,7 +23,9 @@ type story struct {
 }
 
 func newStory() *story {
-	made := func(at time.Duration, step Step) *call { return &call{Step: step, span: span{at, at + s}, timeout: 30 * s} }
+	made := func(at time.Duration, step Step) *call {
+		return &call{Step: step, span: span{at, at + s}, timeout: 30 * s}
+	}
 	x := &story{record: record{
 		trial:       Trial{Silence: 4 * s, OriginRate: 1, Machines: []Machine{{Seed: true}, {}, {}}},
 		heads:       map[string][]head{repos[0]: {{0, release("old"), tokens}, {10 * s, release("new"), tokens[1:]}}},
@@ -73,8 +75,10 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		{"a silent failure", "says why", func(x *story) { x.fails(denied); x.last.said, x.last.Token = "", "" }},
 		{"a late pull", "its floor", (*story).timesOut},
 		{"a late pull in an outage", "", func(x *story) { x.timesOut(); x.fault("hub-outage", 90*s, 125*s) }},
-		{"a late pull after an outage", "its floor", func(x *story) { x.timesOut(); x.fault("hub-outage", 90*s, 110*s) }},
-		{"half a file", "only whole files", func(x *story) { x.last.code, x.last.quit, x.last.got[shard] = killed, true, "half" }},
+		{"one after an outage", "its floor", func(x *story) { x.timesOut(); x.fault("hub-outage", 90*s, 110*s) }},
+		{"half a file", "only whole files", func(x *story) {
+			x.last.code, x.last.quit, x.last.got[shard] = killed, true, "half"
+		}},
 		{"two identifiers", "one identifier", func(x *story) {
 			x.before(func(c *call) { c.gotID = "a" })
 			x.last.gotID = "b"
@@ -85,7 +89,9 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.fault("hub-outage", 90*s, 110*s)
 		}},
 		{"a user who evicts", "only operators", func(x *story) { x.last.Do, x.last.User, x.last.got = "gc", bob, nil }},
-		{"another tag's files", "a tag means", func(x *story) { x.last.Target, x.last.got[shard] = published+"@0", "second" }},
+		{"another tag's files", "a tag means", func(x *story) {
+			x.last.Target, x.last.got[shard] = published+"@0", "second"
+		}},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"
 			x.timesOut()

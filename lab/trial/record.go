@@ -57,6 +57,11 @@ type span struct{ from, to time.Duration }
 
 func (s span) overlaps(other span) bool { return s.from <= other.to && other.from <= s.to }
 
+// String pads the times, so that lines which start with a span sort by time.
+func (s span) String() string {
+	return fmt.Sprintf("%06.2f-%06.2f s", s.from.Seconds(), s.to.Seconds())
+}
+
 // back returns the span with an earlier start.
 func (s span) back(by time.Duration) span { return span{s.from - by, s.to} }
 
@@ -121,8 +126,8 @@ func (c *call) wanted(release history.Release) history.Release {
 }
 
 func (c *call) String() string {
-	text := fmt.Sprintf("%.2f-%.2f s: %s %s on machine %d, by user %d with token %q", c.from.Seconds(), c.to.Seconds(),
-		c.Do, c.Target, c.on, c.User, c.Token)
+	text := fmt.Sprintf("%v: %s %s on machine %d, by user %d with token %q",
+		c.span, c.Do, c.Target, c.on, c.User, c.Token)
 	if c.By != "" || c.Only != "" {
 		text += fmt.Sprintf(" (by %q %.8s, only %q)", c.By, c.asked.Commit, c.Only)
 	}
@@ -146,6 +151,10 @@ func (r *record) aim(c *call) bool {
 	c.timeout = 3 * grace
 	if !verbs[c.Do].gets {
 		c.asked = r.checkpoints[c.Version%checkpoints]
+		if c.Do == "add" || c.Do == "publish" {
+			c.size, c.files = c.asked.Size(), len(c.asked.Files)
+			c.timeout += r.floor(c)
+		}
 		return true
 	}
 	if c.Do == "webseed" {
@@ -219,29 +228,22 @@ func (r *record) recognise(c *call) history.Release {
 
 // story returns the record for people to read, in order of time.
 func (r *record) story() string {
-	type line struct {
-		at   time.Duration
-		text string
-	}
-	var lines []line
+	var lines []string
 	for _, c := range r.calls {
-		lines = append(lines, line{c.from, c.String()})
+		lines = append(lines, c.String())
 	}
 	for _, e := range r.events {
-		lines = append(lines, line{e.from, fmt.Sprintf("%.2f-%.2f s: FAULT %s %v", e.from.Seconds(), e.to.Seconds(), e.Do, e.On)})
+		lines = append(lines, fmt.Sprintf("%v: FAULT %s %v", e.span, e.Do, e.On))
 	}
 	for target, heads := range r.heads {
 		for _, h := range heads {
-			lines = append(lines, line{h.from, fmt.Sprintf("%.2f s: HUB %s is %.8s, for %q", h.from.Seconds(), target, h.Commit, h.readers)})
+			at := span{h.from, h.from}
+			lines = append(lines, fmt.Sprintf("%v: HUB %s is %.8s, for %q", at, target, h.Commit, h.readers))
 		}
 	}
+	slices.Sort(lines)
 	for _, failure := range r.failures {
-		lines = append(lines, line{forever, failure.String()})
+		lines = append(lines, failure.String())
 	}
-	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.at, b.at) })
-	var text strings.Builder
-	for _, l := range lines {
-		fmt.Fprintln(&text, l.text)
-	}
-	return text.String()
+	return strings.Join(lines, "\n") + "\n"
 }

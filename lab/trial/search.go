@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,18 +59,17 @@ func (b Bench) Search(ctx context.Context, next func(failed int) (Trial, bool)) 
 	var found []Finding
 	start := time.Now()
 	take := func() (Trial, bool) {
+		for starved(ctx) { // More trials would only excuse more delays.
+			sleep(ctx, rand.N(grace))
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		return next(len(found))
 	}
 	var group sync.WaitGroup
 	for range b.Parallel {
-		t, more := take()
-		if !more {
-			break
-		}
 		group.Go(func() {
-			for ; more && ctx.Err() == nil; t, more = take() {
+			for t, more := take(); more && ctx.Err() == nil; t, more = take() {
 				out := filepath.Join(b.Out, fmt.Sprint(t.Seed))
 				if failures := b.try(ctx, t, out); len(failures) > 0 {
 					mu.Lock()

@@ -25,6 +25,9 @@ type Trial struct {
 	WANRate    int64         `toml:"wan_rate,omitzero"`
 	// Expect gives each daemon the size of its site as --bootstrap-expect. Without it, amnesia may found a second site.
 	Expect bool `toml:"expect,omitempty"`
+	// Latency delays each response of the hub, and LinkLife is how long its signed links work.
+	Latency  time.Duration `toml:"latency,omitzero"`
+	LinkLife time.Duration `toml:"link_life,omitzero"`
 	// Xet has the hub offer its Xet protocol.
 	Xet bool `toml:"xet,omitempty"`
 	// Flags are given to every daemon.
@@ -128,7 +131,8 @@ func (s Shape) files(target string, version int) []hub.File {
 	}
 	for i := len(files); i < s.Files; i++ {
 		path := fmt.Sprintf("extra/%d/%d.bin", i%7, i)
-		files = append(files, hub.File{Path: path, Size: int64(i), Content: label(path, version*(i%2)), Plain: i%3 == 0})
+		content := label(path, version*(i%2))
+		files = append(files, hub.File{Path: path, Size: int64(i), Content: content, Plain: i%3 == 0})
 	}
 	return files[:s.Files]
 }

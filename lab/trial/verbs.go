@@ -111,6 +111,9 @@ func (f *fleet) reload(ctx context.Context, s Step) {
 // switchOff ends daemons until the next "switch-on". A machine that is shut down says goodbye, one that has crashed
 // refuses connections, and one that is unplugged is silent.
 func (f *fleet) switchOff(ctx context.Context, s Step) {
+	if len(s.On) == 0 {
+		return
+	}
 	if len(f.off)+len(s.On) >= len(f.Machines) { // Somebody has to be left to make calls.
 		f.switchOn(ctx, s)
 		s.On = s.On[:min(len(s.On), len(f.Machines)-1)]

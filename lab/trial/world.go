@@ -18,13 +18,17 @@ var (
 	restarts = []string{"kill", "stop", "restart", "reboot"}
 )
 
+// overload is the fault of a lab that has too few cores.
+const overload = "overload"
+
 // anyMachine matches a happening wherever it was.
 const anyMachine = -1
 
 // happened reports whether a machine suffered one of some faults during a span.
 func (r *record) happened(machine int, during span, faults ...string) bool {
 	return slices.ContainsFunc(r.events, func(e *happening) bool {
-		return slices.Contains(faults, e.Do) && e.overlaps(during) && (machine == anyMachine || slices.Contains(e.On, machine))
+		return slices.Contains(faults, e.Do) && e.overlaps(during) &&
+			(machine == anyMachine || slices.Contains(e.On, machine))
 	})
 }
 
@@ -79,6 +83,7 @@ func (r *record) troubles() (all []span) {
 			}
 			trouble.to = e.from + r.trial.Silence + restartGrace
 			waiting = trouble
+		case e.Do == overload:
 		case waiting.overlaps(e.span) || r.outvoted(e.span):
 			trouble.to += r.trial.Silence + restartGrace
 			waiting = trouble
@@ -147,7 +152,7 @@ func (r *record) keeps(machine int, during span) bool {
 
 // floor returns a time in which the links can surely carry a call's files, even if they all use the slowest.
 func (r *record) floor(c *call) time.Duration {
-	const perFile = 10 * time.Millisecond
+	perFile := 10*time.Millisecond + r.trial.Latency
 	slowest := min(r.trial.OriginRate, cmp.Or(r.trial.WANRate, r.trial.OriginRate))
 	for _, m := range r.trial.Machines {
 		slowest = min(slowest, cmp.Or(m.Upload, slowest), cmp.Or(m.Download, slowest))
