@@ -35,7 +35,7 @@ that are named. Each failure keeps a folder with its steps, record, logs and sta
 and the first is shrunk. It needs root. The exit codes are those of run.`,
 		Example: `  kettle-lab trial --for 1h
   kettle-lab trial 1234
-  kettle-lab trial lab/trial/testdata/*.toml --shrink 0`,
+  kettle-lab trial trial.toml --shrink 0`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !network.Privileged() {
 				return errors.New("trials need root, for their links, disks and users")

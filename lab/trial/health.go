@@ -98,12 +98,16 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	if err != nil || json.Unmarshal(out, &store) != nil {
 		return fmt.Sprint("ls fails: ", err)
 	}
+	// A keeper goes on wanting what has been lost of a published release.
+	f.mu.Lock()
+	repairing := f.happened(anyMachine, span{0, forever}, damage...) && len(f.publications(published, forever)) > 0
+	f.mu.Unlock()
 	var left string
 	for _, r := range store.Releases {
 		if len(r.Holds) > 0 {
 			_, _ = m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}) // The next look tells.
 		}
-		if len(r.Holds) > 0 || r.InUse {
+		if len(r.Holds) > 0 || r.InUse && !repairing {
 			left += fmt.Sprintf("%s is in use, with the holds %+v. ", r.Name, r.Holds)
 		}
 	}

@@ -213,6 +213,8 @@ func (r *record) owed(c *call, during span) bool {
 		return r.held(c, c.asked, during)
 	case r.heads[c.Target] == nil:
 		return r.kept(c, during)
+	case c.Do == "prefetch": // It goes by the daemon's own token, and these have none.
+		return !r.barred(c.Target, "", c.back(branchLag))
 	case c.By == "id": // The fleet must know which commit that is, and the token must have asked for it by name.
 		return r.held(c, c.asked, during) && !r.barred(c.Target, "", span{0, c.to})
 	}

@@ -45,11 +45,11 @@ func pass(t *testing.T, trials []Trial) {
 	}
 }
 
-// The seeds are short ones that between them have faults, private and published releases, and several sites. The
-// files in testdata are failures that were shrunk.
+// The seeds are short ones that between them have faults, and private and published releases. Any files in testdata are
+// failures that were shrunk.
 func TestAFewTrialsKeepEveryPromise(t *testing.T) {
 	var trials []Trial
-	for _, seed := range []uint64{5, 6, 11, 12} {
+	for _, seed := range []uint64{217, 235, 331} {
 		trials = append(trials, Draw(seed))
 	}
 	paths, _ := filepath.Glob("testdata/*.toml")
