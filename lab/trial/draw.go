@@ -45,6 +45,7 @@ func Draw(seed uint64) Trial {
 		}
 	}
 	d.survey(d.machines())
+	d.absentee()
 	return d.Trial
 }
 
@@ -54,7 +55,13 @@ func (d *dice) round() {
 		d.add(Step{Do: "commit", Target: d.target})
 	}
 	for range 2 + d.IntN(10) {
-		d.add(d.step())
+		s := d.step()
+		d.add(s)
+		if verbs[s.Do].gets && d.chance(0.4) { // A second user of the same machines wants the same.
+			s.After, s.User, s.Token = d.seconds(0.3), pick(d, d.users...), pick(d, tokens...)
+			s.Quit, s.Patience = "", 0
+			d.add(s)
+		}
 	}
 	d.add(Step{Do: "calm", For: d.seconds(pick(d, 0.1, 1, 1, 6))})
 	if d.chance(0.02) { // Some calms outlast the minute for which access may linger.
@@ -117,6 +124,15 @@ func (d *dice) fleet() {
 	}
 }
 
+// absentee may leave one machine off from the start. Its site must have another seed, or it could never form.
+func (d *dice) absentee() {
+	i := d.IntN(len(d.Machines))
+	site := d.site(d.Machines[i].Site)
+	if d.chance(0.4) && !d.Expect && len(site) > 2 && d.Machines[site[1]].Seed {
+		d.Absent = []int{i}
+	}
+}
+
 // mix chooses what this trial's steps are drawn from.
 func (d *dice) mix() {
 	d.calls = some(d, pick(d, 0.1, 0.4), slices.Sorted(maps.Keys(verbs))...)
@@ -162,8 +178,8 @@ func (d *dice) step() Step {
 	case "access":
 		return Step{
 			After: s.After, Do: s.Do, Target: s.Target,
-			Access:  pick(d, hub.Public, hub.Private, hub.Private, hub.Gated),
-			Readers: pick(d, nil, tokens[1:2], tokens[1:2], tokens[1:]),
+			Access:  pick(d, hub.Public, hub.Private, hub.Gated),
+			Readers: pick(d, nil, tokens[1:2], tokens[1:2], tokens[1:2], tokens[1:]),
 		}
 	case "commit":
 		return Step{After: s.After, Do: s.Do, Target: s.Target}

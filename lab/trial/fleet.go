@@ -56,7 +56,7 @@ func Run(ctx context.Context, t Trial, kettle, out string) ([]Failure, error) {
 	options := runner.Options{Client: &client.Kettle{Binary: kettle}, Logs: out, Force: true}
 	h, err := runner.Drive(ctx, plan, options, func(lab injector.Target) error {
 		f.lab, f.injector = lab, injector.New(lab)
-		if err := f.boot(); err != nil {
+		if err := f.boot(ctx); err != nil {
 			return err
 		}
 		f.play(ctx)
@@ -103,7 +103,7 @@ func (t Trial) site(site int) (machines []int) {
 }
 
 // boot gives the hub its first releases, and starts the daemons.
-func (f *fleet) boot() error {
+func (f *fleet) boot(ctx context.Context) error {
 	f.lab.Hub.SetAccess(library, hub.Private)
 	for version := range checkpoints {
 		release, err := f.lab.Hub.Commit(library, hub.DefaultBranch, f.Shapes[checkpoint].files(checkpoint, version))
@@ -116,12 +116,15 @@ func (f *fleet) boot() error {
 		f.commit(Step{Target: target})
 	}
 	errs := []error{os.Chmod(filepath.Dir(string(f.lab.Machines[0].Disk)), 0o755)}
+	f.switchOff(ctx, Step{Do: "unplug", On: f.Absent})
 	for i, m := range f.lab.Machines {
 		f.configure(i, &m.Node)
 		if size := f.Machines[i].Disk; size > 0 {
 			errs = append(errs, m.Disk.Resize(size*mib))
 		}
-		errs = append(errs, m.Boot())
+		if f.off[i] == nil {
+			errs = append(errs, m.Boot())
+		}
 	}
 	return errors.Join(errs...)
 }

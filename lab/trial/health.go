@@ -3,6 +3,7 @@ package trial
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -95,13 +96,14 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	// It rightly refuses if the record of pins or of a published release has been damaged.
 	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
 	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
-	if err != nil || json.Unmarshal(out, &store) != nil {
-		return fmt.Sprint("ls fails: ", err)
-	}
-	// A keeper goes on wanting what has been lost of a published release.
+	// After damage, ls may refuse as gc does, and a keeper goes on wanting what has been lost of a published release.
 	f.mu.Lock()
-	repairing := f.happened(anyMachine, span{0, forever}, damage...) && len(f.publications(published, forever)) > 0
+	damaged := f.happened(anyMachine, span{0, forever}, damage...)
+	repairing := damaged && len(f.publications(published, forever)) > 0
 	f.mu.Unlock()
+	if err := errors.Join(err, json.Unmarshal(out, &store)); err != nil && !damaged {
+		return err.Error()
+	}
 	var left string
 	for _, r := range store.Releases {
 		if len(r.Holds) > 0 {

@@ -224,12 +224,14 @@ func (r *record) owed(c *call, during span) bool {
 // errand reports whether a call that gets no files has what it needs.
 func (r *record) errand(c *call, during span) bool {
 	switch c.Do {
-	case "add", "gc":
+	case "add":
 		return true
+	case "gc": // Like ls, it refuses while the record of pins or of a published release is damaged.
+		return !r.happened(c.on, span{0, c.to}, damage...)
 	case "verify":
 		return r.keeps(c.on, span{0, c.to})
 	case "look":
-		return c.Version%4 < 2
+		return c.Version%4 == 0 || c.Version%4 == 1 && !r.happened(c.on, span{0, c.to}, damage...)
 	case "publish":
 		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool {
 			return p.asked.Commit != c.asked.Commit
@@ -286,11 +288,16 @@ func (r *record) succeeds(c *call) bool {
 	switch {
 	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
 	case c.code == noRoom && r.trial.Machines[c.on].cramped():
-	case c.Target == bareURL && r.was(bareURL, c.span, func(h head) bool { return h.from > c.from }):
+	case r.overtaken(c):
 	default:
 		return !r.owed(c, c.span) || r.troubled(c.back(memoryLag))
 	}
 	return true
+}
+
+// overtaken reports whether the file behind a call's URL changed during the call.
+func (r *record) overtaken(c *call) bool {
+	return c.Target == bareURL && r.was(bareURL, c.span, func(h head) bool { return h.from > c.from })
 }
 
 // inTime lets a call take as long as it likes while there is trouble, and its floor and the grace after that. The
@@ -325,7 +332,8 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 			since := span{c.from, again.Start}
 			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && c.fresh &&
 				again.Site == siteName(r.trial.Machines[c.on].Site) && r.keeps(c.on, since) &&
-				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
+				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) &&
+				!r.called(span{again.Start, again.Start}, r.overtaken) { // Asking for the old file brings the new one.
 				r.fail("a late joiner costs no origin bytes", "at %.2f s the hub sent %d bytes of %s to %s, after %v",
 					again.Start.Seconds(), again.Sent, again.Path, again.Client, c)
 				return

@@ -25,6 +25,8 @@ type Trial struct {
 	WANRate    int64         `toml:"wan_rate,omitzero"`
 	// Expect gives each daemon the size of its site as --bootstrap-expect. Without it, amnesia may found a second site.
 	Expect bool `toml:"expect,omitempty"`
+	// Absent lists machines that are unplugged from the start, so that their sites have never heard from them.
+	Absent []int `toml:"absent,omitempty"`
 	// Latency delays each response of the hub, and LinkLife is how long its signed links work.
 	Latency  time.Duration `toml:"latency,omitzero"`
 	LinkLife time.Duration `toml:"link_life,omitzero"`

@@ -45,8 +45,8 @@ func pass(t *testing.T, trials []Trial) {
 	}
 }
 
-// The seeds are short ones that between them have faults, and private and published releases. Any files in testdata are
-// failures that were shrunk.
+// The seeds are short ones that between them have faults, and private and published releases. The files in testdata are
+// cases that once failed.
 func TestAFewTrialsKeepEveryPromise(t *testing.T) {
 	var trials []Trial
 	for _, seed := range []uint64{217, 235, 331} {
