@@ -41,6 +41,11 @@ func (r *record) check(h *history.History) {
 		}
 		h.Pulls = append(h.Pulls, p)
 	}
+	for _, f := range h.Faults {
+		if f.Kind == history.Cut { // A fetcher that loses the hub drops the pieces that it had begun.
+			h.Faults = append(h.Faults, history.Fault{Kind: history.Cancel, At: f.At, Until: f.At, Victims: f.Victims})
+		}
+	}
 	for i := range h.Faults {
 		h.Faults[i].Until = min(h.Faults[i].Until, h.End)
 	}
