@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,6 +80,22 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	conn, _, _ := w.(http.Hijacker).Hijack()
 	defer conn.Close()
 	fmt.Fprintf(conn, "%s,%s\r\n\r\n", r.RequestURI, token)
+}
+
+func TestAURLThatHasChangedSendsNoBytes(t *testing.T) {
+	served := make(chan *httptest.ResponseRecorder, 1)
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		answer.Header().Set("ETag", `"v2"`)
+		http.ServeContent(answer, r, "", time.Time{}, bytes.NewReader(content))
+		served <- answer
+		w.WriteHeader(answer.Code)
+	})
+	_, err := read(t.Context(), newClient(t, server), locate(source.URL, server), "", 10, 10)
+	if sent := (<-served).Body.Len(); sent > 0 {
+		t.Errorf("the server was asked for %d bytes of the new version", sent)
+	}
+	wantKind(t, err, errcode.Changed)
 }
 
 func TestOpenRefusesWhatCannotBeRead(t *testing.T) {

@@ -35,6 +35,9 @@ func checkRange(r Request, resp *http.Response, file source.Entry, offset, lengt
 	case http.StatusRequestedRangeNotSatisfiable:
 		return wrongSize(r, file)
 	}
+	if resp.StatusCode == http.StatusPreconditionFailed && r.IfMatch != "" {
+		return r.Changed()
+	}
 	return r.Refused(resp)
 }
 
@@ -75,7 +78,7 @@ func checkWhole(r Request, resp *http.Response, file source.Entry, length int64)
 
 // checkVersion holds a response against the ETag that a file was listed with.
 // Nothing else stops two versions from being stitched together: a URL key has
-// no digest, and CDNs ignore If-Range.
+// no digest, and CDNs may ignore If-Match.
 func checkVersion(r Request, resp *http.Response, file source.Entry) error {
 	if err := CheckContent(r, resp, file.Path); err != nil || !mutable(file) {
 		return err

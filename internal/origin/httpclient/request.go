@@ -30,6 +30,8 @@ type Request struct {
 	URL    *url.URL
 	Token  string // sent until the first hop that is not the hub
 	Range  string // the Range header, if any
+	// IfMatch, if set, is the ETag that the file must still have. A server that honours it sends no other version.
+	IfMatch string
 	// Header has further headers. They may be signed for this one URL, so a request that has any follows no redirect.
 	Header http.Header
 	// Secret is anything in Header that errors must not quote.
@@ -103,6 +105,9 @@ func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Reque
 	}
 	if r.Range != "" {
 		header.Set("Range", r.Range)
+	}
+	if r.IfMatch != "" {
+		header.Set("If-Match", r.IfMatch)
 	}
 	return (&http.Request{Method: r.Method, URL: to, Header: header}).WithContext(ctx)
 }

@@ -167,6 +167,7 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		return nil, err
 	}
 	r = r.ForRange(offset, length)
+	r.IfMatch = loc.ETag // Bytes of a newer version would be thrown away, and count against that version's bound.
 	resp, err := c.http.Send(ctx, r)
 	if err != nil {
 		return nil, err
