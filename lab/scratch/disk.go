@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,7 +69,11 @@ func (d Disk) Rot(isContent func(size int64) bool, random *rand.Rand) error {
 		if !isContent(info.Size()) {
 			return nil
 		}
-		return errors.Join(FlipBit(path, random), os.Chtimes(path, time.Time{}, info.ModTime()))
+		err := FlipBit(path, random)
+		if errors.Is(err, syscall.ENOSPC) { // The bit is in a hole, and the disk is full.
+			return nil
+		}
+		return errors.Join(err, os.Chtimes(path, time.Time{}, info.ModTime()))
 	})
 }
 

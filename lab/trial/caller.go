@@ -38,7 +38,7 @@ type caller struct {
 type folder struct {
 	path string
 	by   *call
-	// busy is set while a call uses the folder.
+	// busy is set while a call uses the folder, and for good if it is the daemon's.
 	busy bool
 }
 
@@ -144,6 +144,9 @@ func (c *caller) request() []string {
 	if c.Only != "" {
 		args = append(args, "--include="+c.Only+"*")
 	}
+	if c.Except != "" {
+		args = append(args, "--exclude="+c.Except+"*")
+	}
 	return args
 }
 
@@ -172,34 +175,69 @@ func (c *caller) take(most int, match func(earlier *call) bool) (taken []*folder
 	}
 }
 
-// pull goes into a new folder or, half the time, into one that the user has used for the same target.
+// pull goes into the cache, into a new folder or, half the time, into one that the user has used for the same target.
 func (c *caller) pull() {
+	if c.Cache { // Other pulls share it, so this one removes nothing.
+		c.Flags = nil
+		if snapshot := c.pullTo(); c.ok() {
+			c.got = c.hash(snapshot)
+		}
+		return
+	}
 	into, release := c.take(1, func(earlier *call) bool { return c.Version%2 == 1 && earlier.Target == c.Target })
 	defer release()
-	out, _ := c.kettle(slices.Concat([]string{"pull", "--json", "--to", into[0].path}, c.request(), c.Flags)...)
+	if !c.fresh {
+		c.before = c.hash(into[0].path)
+	}
+	c.pullTo("--to", into[0].path)
+	c.got = c.hash(into[0].path)
+	if c.ok() && c.fresh {
+		_, shared, _ := c.exec(false, "find", into[0].path, "-type", "f",
+			"(", "-links", "+1", "-o", "!", "-uid", fmt.Sprint(c.User), "-o", "!", "-perm", "-200", ")", "-printf", `%P\n`)
+		c.shared = strings.Split(shared, "\n")
+		c.snoop(into[0].path)
+	}
+}
+
+// snoop has a stranger try to read the shard in a folder.
+func (c *caller) snoop(folder string) {
+	other := caller{call: &call{Step: Step{User: stranger}}, fleet: c.fleet, machine: c.machine, ctx: c.ctx}
+	code, _, _ := other.exec(false, "head", "-c1", filepath.Join(folder, shard))
+	c.exposed = code == 0
+}
+
+// pullTo runs a pull, and returns the path that it reports.
+func (c *caller) pullTo(where ...string) (path string) {
+	out, _ := c.kettle(slices.Concat([]string{"pull", "--json"}, where, c.request(), c.Flags)...)
 	for line := range strings.Lines(out) {
 		var event struct {
-			Event, Commit, ID, Message, Waiting string
-			Remembered                          bool
+			Event, Path, Commit, ID, Message, Waiting string
+			Remembered                                bool
 		}
 		_ = json.Unmarshal([]byte(line), &event) // A pull that is killed may leave half a line.
 		switch event.Event {
 		case "done":
-			c.commit, c.gotID, c.remembered = event.Commit, event.ID, event.Remembered
+			path, c.commit, c.gotID, c.remembered = event.Path, event.Commit, event.ID, event.Remembered
 		case "progress":
 			c.waited = cmp.Or(event.Waiting, c.waited)
 		case "error":
 			c.said += event.Message
 		}
 	}
-	c.got = c.hash(into[0].path)
+	return path
 }
 
 // path reads the held folder some time later, so that whatever happens meanwhile can spoil it.
 func (c *caller) path() {
-	if folder, ok := c.kettle(append([]string{"path"}, c.request()...)...); ok && sleep(c.ctx, c.For) {
-		c.got, c.fresh = c.hash(folder), true
+	held, ok := c.kettle(append([]string{"path"}, c.request()...)...)
+	if !ok || !sleep(c.ctx, c.For) {
+		return
 	}
+	c.got, c.fresh = c.hash(held), true
+	c.snoop(held)
+	c.fleet.mu.Lock()
+	defer c.fleet.mu.Unlock()
+	c.fleet.folders = append(c.fleet.folders, &folder{path: held, by: c.call, busy: true})
 }
 
 func (c *caller) run() {

@@ -2,16 +2,41 @@ package trial
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/checker"
 	"github.com/kettle-swarm/kettle/lab/history"
 )
 
+// withoutProofs leaves out the samples by which a repository proves that it has a file that is private in another.
+// They are short ranges, and may cost a site a twentieth of the file for each repository and coordinator.
+func (r *record) withoutProofs(responses []history.Response) []history.Response {
+	if !r.everPrivate() {
+		return responses
+	}
+	const proof, piece = commonSize / 20, mib / 4
+	spent := map[string]int64{}
+	return slices.DeleteFunc(responses, func(sample history.Response) bool {
+		if !strings.HasSuffix(sample.Path, common) || sample.Length >= piece/16 {
+			return false
+		}
+		coordinators := 1
+		for _, e := range r.events {
+			if e.from < sample.Start && !strings.HasPrefix(e.Do, "hub-") {
+				coordinators += 2 // One may take over when the fault strikes, and one when it ends.
+			}
+		}
+		spent[sample.Site] += sample.Sent
+		return spent[sample.Site] <= int64(proof*len(repos)*coordinators)
+	})
+}
+
 // check completes the lab's history with the calls, and has the lab's checker judge it. That adds promises 3 and 4,
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
 	h.RestartGrace = restartGrace
+	h.Hub.Responses = r.withoutProofs(h.Hub.Responses)
 	for _, c := range r.calls {
 		node := h.Nodes[c.on].Name
 		lose := func(kind history.FaultKind, at time.Duration) {

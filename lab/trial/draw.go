@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -20,6 +21,8 @@ type dice struct {
 	Trial
 	calls, faults, targets []string
 	users                  []int
+	// hazards are what may be aimed at a call that is under way.
+	hazards []string
 	// crowds is the chance that a step is on more than one machine, and upheavals that one follows a round.
 	crowds, upheavals float64
 	// Most steps of a round are about its target, and half are on its machines. Pace is the longest gap between them.
@@ -35,6 +38,9 @@ func Draw(seed uint64) Trial {
 	d := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), Trial: Trial{Seed: seed}}
 	d.fleet()
 	d.mix()
+	for _, target := range some(d, 0.3, d.targets...) { // No minute has to pass before these must be refused.
+		d.add(d.access(target))
+	}
 	for range 4 + d.IntN(5) {
 		d.round()
 		if d.chance(d.upheavals) {
@@ -54,18 +60,56 @@ func (d *dice) round() {
 	if d.chance(0.6) { // New content gives the round transfers to interfere with.
 		d.add(Step{Do: "commit", Target: d.target})
 	}
-	for range 2 + d.IntN(10) {
-		s := d.step()
+	if d.chance(0.7) {
+		d.ambush()
+	}
+	for range 1 + d.IntN(10) {
+		s := d.step(pick(d, d.calls...))
+		if len(d.faults) > 0 && d.chance(0.25) {
+			s = d.step(pick(d, d.faults...))
+		}
 		d.add(s)
-		if verbs[s.Do].gets && d.chance(0.4) { // A second user of the same machines wants the same.
-			s.After, s.User, s.Token = d.seconds(0.3), pick(d, d.users...), pick(d, tokens...)
-			s.Quit, s.Patience = "", 0
-			d.add(s)
+		if verbs[s.Do].gets && d.chance(0.3) {
+			d.add(d.neighbour(s))
 		}
 	}
 	d.add(Step{Do: "calm", For: d.seconds(pick(d, 0.1, 1, 1, 6))})
 	if d.chance(0.02) { // Some calms outlast the minute for which access may linger.
 		d.add(Step{Do: "calm", For: accessLag})
+	}
+}
+
+// ambush starts a pull, and aims hazards at its machines and its target while it is likely to be under way. Steps that
+// are drawn independently seldom hit so short a time.
+func (d *dice) ambush() {
+	s := d.step("pull")
+	s.On, s.Quit, s.Patience = d.on, "", 0
+	d.add(s)
+	if d.chance(0.6) {
+		d.add(d.neighbour(s))
+	}
+	name, _, _ := strings.Cut(s.Target, "@")
+	transfer := float64(d.Shapes[name].Size) / float64(d.OriginRate*mib)
+	for range 1 + d.IntN(2) {
+		hazard := d.step(pick(d, d.hazards...))
+		hazard.After, hazard.Target = d.seconds(0.1+transfer/2), s.Target
+		hazard.On = pick(d, d.on, d.on[:1], hazard.On)
+		d.add(hazard)
+	}
+}
+
+// neighbour returns a call for the same files on the same machines, with another token.
+func (d *dice) neighbour(s Step) Step {
+	others := slices.DeleteFunc(slices.Clone(tokens), func(token string) bool { return token == s.Token })
+	s.After, s.User, s.Token = d.seconds(0.3), pick(d, d.users...), pick(d, others...)
+	s.Quit, s.Patience = "", 0
+	return s
+}
+
+func (d *dice) access(target string) Step {
+	return Step{
+		Do: "access", Target: target, Access: pick(d, hub.Public, hub.Private, hub.Gated),
+		Readers: pick(d, nil, tokens[1:2], tokens[1:2], tokens[1:2], tokens[2:], tokens[1:]),
 	}
 }
 
@@ -86,9 +130,9 @@ func (d *dice) add(s Step) { d.Steps = append(d.Steps, s) }
 func (d *dice) fleet() {
 	// Short timers make for short trials. With a long one, a needless wait for it shows as a late pull.
 	d.Silence = pick(d, 4*time.Second, 20*time.Second)
-	d.OriginRate = pick[int64](d, 2, 4, 4, 16, 64)
+	d.OriginRate = pick[int64](d, 2, 2, 4, 4, 16, 64)
 	d.Latency = pick(d, 0, 0, 20*time.Millisecond)
-	d.LinkLife = pick(d, 0, 2*time.Second)
+	d.LinkLife = pick(d, 0, time.Second, 2*time.Second)
 	d.WANRate = pick[int64](d, 0, 0, 8)
 	d.Xet = d.chance(0.15)
 	d.Flags = some(d, 0.15, "--no-lending", "--origin-rate=4MiB")
@@ -116,7 +160,7 @@ func (d *dice) fleet() {
 				Site: site, Seed: i < seeds,
 				Upload: limit(upload), Download: limit(0, 4, 8),
 				Quota: limit(0, 0, 0, 16, 40), Disk: limit(0, 0, 0, 48),
-				Flags: some(d, 0.15, "--xet", "--background", "--helper-cache="+pick(d, "0", "4MiB"),
+				Flags: some(d, 0.15, "--xet", "--helper-cache="+pick(d, "0", "4MiB"),
 					"--keep-free="+pick(d, "8MiB", "5%"), "--rack="+pick(d, "a", "b"), "--metrics=127.0.0.1:9100",
 					"--log-format=json", "--endpoint-name=kettle.test", "--allow-writes-from=10.0.0.0/8"),
 			})
@@ -127,6 +171,9 @@ func (d *dice) fleet() {
 // absentee may leave one machine off from the start. Its site must have another seed, or it could never form.
 func (d *dice) absentee() {
 	i := d.IntN(len(d.Machines))
+	if d.chance(0.5) { // More hangs on a seed.
+		i = d.site(d.Machines[i].Site)[0]
+	}
 	site := d.site(d.Machines[i].Site)
 	if d.chance(0.4) && !d.Expect && len(site) > 2 && d.Machines[site[1]].Seed {
 		d.Absent = []int{i}
@@ -155,18 +202,19 @@ func (d *dice) mix() {
 			d.faults = append(d.faults, string(action))
 		}
 	}
+	d.hazards = append(some(d, 0.15, "overwrite", "rm", "gc", "verify"), pick(d, "commit", "access", "access"))
+	d.hazards = append(d.hazards, some(d, 0.5, d.faults...)...)
 	d.Expect = d.chance(0.1) ||
 		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
 }
 
-func (d *dice) step() Step {
-	s := Step{After: d.seconds(d.pace), On: pick(d, d.on, d.machines())}
-	if len(d.faults) > 0 && d.chance(0.25) {
-		s.Do = pick(d, d.faults...)
+// step draws the details of a verb or a fault.
+func (d *dice) step(do string) Step {
+	s := Step{Do: do, After: d.seconds(d.pace), On: pick(d, d.on, d.machines())}
+	if _, ok := verbs[do]; !ok {
 		s.For = 50*time.Millisecond + d.seconds(pick(d, 1.0, 3, 6))
 		return s
 	}
-	s.Do = pick(d, d.calls...)
 	s.User = pick(d, d.users...)
 	s.Token = pick(d, tokens[0], tokens[1], tokens[1], tokens[2])
 	s.Target = pick(d, d.target, d.target, pick(d, d.targets...))
@@ -176,11 +224,9 @@ func (d *dice) step() Step {
 	}
 	switch s.Do {
 	case "access":
-		return Step{
-			After: s.After, Do: s.Do, Target: s.Target,
-			Access:  pick(d, hub.Public, hub.Private, hub.Gated),
-			Readers: pick(d, nil, tokens[1:2], tokens[1:2], tokens[1:2], tokens[1:]),
-		}
+		access := d.access(s.Target)
+		access.After = s.After
+		return access
 	case "commit":
 		return Step{After: s.After, Do: s.Do, Target: s.Target}
 	case "publish": // Now and then it is of a tag that has other content.
@@ -191,7 +237,8 @@ func (d *dice) step() Step {
 	case "unpublish":
 		s.Target = published
 	case "pull":
-		s.Flags = some(d, 0.1, "--copy", "--prune", "--force-download")
+		s.Flags = some(d, pick(d, 0.1, 0.4), "--copy", "--prune", "--force-download")
+		s.Cache = d.chance(0.15)
 	case "path", "run", "drain":
 		s.For = d.seconds(3)
 	}
@@ -201,6 +248,7 @@ func (d *dice) step() Step {
 	if verbs[s.Do].gets {
 		s.By = pick(d, "", "", "", "", "commit", "id", "url")
 		s.Only = pick(d, "", "", "", "", shard, config, "extra/")
+		s.Except = pick(d, "", "", "", "", "", "", "extra/", "model-1", "extra/twin")
 		if d.chance(0.15) {
 			s.Quit, s.Patience = pick(d, "interrupt", "kill", "freeze"), d.seconds(pick(d, 0.1, 1))
 		}
@@ -212,6 +260,7 @@ func (d *dice) step() Step {
 func (d *dice) survey(on []int) {
 	for _, target := range d.targets {
 		s := Step{Do: "pull", On: on, User: pick(d, d.users...), Token: pick(d, tokens...), Target: target}
+		s.Version = d.IntN(checkpoints)
 		if target != published {
 			if d.chance(0.5) {
 				d.add(Step{Do: "commit", Target: target})

@@ -27,9 +27,15 @@ func (f *fleet) browser(i int) *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
 }
 
+// A sink takes a body, and can start over.
+type sink interface {
+	io.Writer
+	Reset()
+}
+
 // fetch asks the machine's endpoint for a path, and copies the body. It returns the next page, if there is one.
 // The outcome is recorded as the exit code that a command would have had.
-func (c *caller) fetch(path, byteRange string, body io.Writer) (next string) {
+func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
 	defer cancel()
 	if c.Quit != "" && c.Quit != "freeze" {
@@ -53,10 +59,13 @@ func (c *caller) fetch(path, byteRange string, body io.Writer) (next string) {
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusBadRequest {
 		said, _ := io.ReadAll(response.Body)
-		codes := map[int]int{401: denied, 403: denied, 404: notFound, 507: noRoom}
+		codes := map[int]int{401: denied, 403: denied, 404: notFound, 409: changing, 507: noRoom}
 		c.code = cmp.Or(codes[response.StatusCode], timedOut)
 		c.said = fmt.Sprint(response.Status, ": ", string(said))
 		return ""
+	}
+	if response.StatusCode == http.StatusOK { // A server may answer a range with the whole file.
+		body.Reset()
 	}
 	if c.Quit == "freeze" {
 		c.quit = true
@@ -81,10 +90,16 @@ func (c *caller) revision() (repo, revision string) {
 
 func (c *caller) get() { c.download("") }
 
-// ranges gets a file in two parts. It names the commit, or they might be of different ones.
+// ranges gets a file in parts, one in each form of range. It names the commit, or they might be of different ones.
 func (c *caller) ranges() {
-	half := c.wanted(c.asked).Size() / 2
-	c.download(fmt.Sprint("0-", half), fmt.Sprint(half+1, "-"))
+	size := c.wanted(c.asked).Size()
+	third := size / 3
+	if third == 0 {
+		c.download("0-")
+		return
+	}
+	c.download(fmt.Sprint("0-", third-1), fmt.Sprint(third, "-", 2*third-1),
+		[]string{fmt.Sprint(2*third, "-"), fmt.Sprint("-", size-2*third), fmt.Sprint(2*third, "-", 2*size)}[c.Version%3])
 }
 
 func (c *caller) download(ranges ...string) {

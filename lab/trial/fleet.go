@@ -177,9 +177,10 @@ func (f *fleet) play(ctx context.Context) {
 	f.switchOn(ctx, Step{})
 	f.calm(ctx, Step{})
 	if !f.failed() {
+		f.reread(ctx)
+		f.seekTokens()
 		// A prefetch whose command was killed goes on for a minute.
 		f.await(ctx, "nothing is left over", time.Minute+2*grace, f.leftovers)
-		f.reread(ctx)
 	}
 	if f.failed() {
 		for i := range f.Machines {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -131,14 +132,25 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	return ""
 }
 
-// reread checks that what ordinary users were given is as it was, whatever others have done to their own copies.
+// reread checks that what users were given, or hold, is as it was, whatever others have done since.
 func (f *fleet) reread(ctx context.Context) {
 	for _, d := range f.folders {
 		c := &caller{call: d.by, fleet: f, machine: f.lab.Machines[d.by.on], ctx: ctx}
-		intact := c.User == root || c.got == nil || f.spoiled(c.call, span{c.from, forever})
-		if !intact && !maps.Equal(c.got, c.hash(d.path)) {
+		excused := c.got == nil || f.spoiled(c.call, span{c.from, forever})
+		if !excused && !maps.Equal(c.got, c.hash(d.path)) {
 			f.fail("a delivery stays as it was", "%v", d.by)
 		}
+	}
+}
+
+// seekTokens checks that no daemon has written a caller's token to its disk or its log.
+func (f *fleet) seekTokens() {
+	args := []string{"-rlsF", "-e", tokens[1], "-e", tokens[2], "--exclude=trial.toml", f.out}
+	for _, m := range f.lab.Machines {
+		args = append(args, m.Node.Data)
+	}
+	if found, _ := exec.Command("grep", args...).Output(); len(found) > 0 { // It fails if it finds nothing.
+		f.fail("a token is never written down", "%s", found)
 	}
 }
 

@@ -27,6 +27,9 @@ var promises = []struct {
 	{"a command ends by itself, and says why if it fails", (*record).ends},
 	{"a caller gets exactly the files of one version", (*record).rightFiles},
 	{"a pull that fails leaves only whole files", (*record).wholeFiles},
+	{"a pull removes only what it is told to prune", (*record).leavesTheRest},
+	{"small files and copies are the user's own", (*record).ownFiles},
+	{"private weights are hidden from other users", (*record).hidden},
 	{"a release has one identifier", (*record).oneIdentifier},
 	{"a branch means a commit that it named lately", (*record).freshCommit},
 	{"memory stands in only for a hub that is failing", (*record).memoryInOutage},
@@ -35,6 +38,8 @@ var promises = []struct {
 	{"only operators manage, and only publishers publish", (*record).hadRights},
 	{"a tag means what was published under it", (*record).rightTag},
 	{"a caller who may read is not refused", (*record).notRefused},
+	{"a caller who may not read is told so", (*record).toldNo},
+	{"a pinned release is not removed", (*record).sparesPins},
 	{"a call that has a source succeeds", (*record).succeeds},
 	{"a call that has a source takes at most its floor and ten seconds", (*record).inTime},
 }
@@ -82,6 +87,55 @@ func (r *record) wholeFiles(c *call) bool {
 	return true
 }
 
+// leavesTheRest is about the files in a pull's folder that are not among those that it wanted.
+func (r *record) leavesTheRest(c *call) bool {
+	if c.gave.Files == nil || r.spoiled(c, span{c.from, c.read}) {
+		return true
+	}
+	for path, digest := range c.before {
+		named := func(e history.Entry) bool { return e.Path == path }
+		unmodified := slices.ContainsFunc(r.versions(c.Target), func(version history.Release) bool {
+			return slices.ContainsFunc(version.Files, func(e history.Entry) bool { return named(e) && e.SHA256 == digest })
+		})
+		pruned := c.got[path] == "" && unmodified && slices.Contains(c.Flags, "--prune")
+		if c.got[path] != digest && !pruned && !slices.ContainsFunc(c.gave.Files, named) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *record) ownFiles(c *call) bool {
+	return !slices.ContainsFunc(c.gave.Files, func(e history.Entry) bool {
+		return (e.Size < mib || slices.Contains(c.Flags, "--copy")) && slices.Contains(c.shared, e.Path)
+	})
+}
+
+// hidden is about a repository that has been private for as long as the fleet has known of it.
+func (r *record) hidden(c *call) bool {
+	own := c.Do == "pull" && (r.trial.Shapes[c.Target].Size < mib || slices.Contains(c.Flags, "--copy"))
+	return !r.delivered(c) || !c.exposed || own || r.mayRead(c.Target, "", span{r.firstAsked(c.Target), c.read})
+}
+
+// firstAsked returns the time before which no daemon can have heard from the hub about a target.
+func (r *record) firstAsked(target string) time.Duration {
+	first := forever
+	for _, c := range r.calls {
+		if c.Target == target {
+			first = min(first, c.from)
+		}
+	}
+	return first
+}
+
+// lately returns the span in which the hub may have given the word that a call relies on.
+func (r *record) lately(c *call) span {
+	if r.fromMemory(c) {
+		return span{r.firstAsked(c.Target), c.to}
+	}
+	return span{max(c.from-accessLag, r.firstAsked(c.Target)), c.to}
+}
+
 func (r *record) oneIdentifier(c *call) bool {
 	if !verbs[c.Do].gets {
 		return !c.ok() || c.gotID == c.id
@@ -127,12 +181,25 @@ func (r *record) barred(target, token string, during span) bool {
 }
 
 func (r *record) hadAccess(c *call) bool {
-	lately := c.back(accessLag)
-	if r.fromMemory(c) {
-		lately.from = 0
-	}
-	// A gated repository shows its listing to everyone.
-	return !r.delivered(c) || c.Do == "tree" || r.mayRead(c.Target, c.Token, lately) || r.pinned(c)
+	return !r.delivered(c) || r.pinned(c) || r.was(c.Target, r.lately(c), func(h head) bool {
+		return slices.Contains(h.readers, c.Token) || h.gated && c.Do == "tree"
+	})
+}
+
+// toldNo holds that such a caller is refused, and not left to wait or given some other error.
+func (r *record) toldNo(c *call) bool {
+	asks := verbs[c.Do].gets && c.Do != "prefetch" && c.By != "id" && r.heads[c.Target] != nil
+	return !asks || c.ok() || c.refused() || c.quit || r.mayRead(c.Target, c.Token, r.lately(c)) ||
+		r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span) || r.pinned(c)
+}
+
+func (r *record) sparesPins(c *call) bool {
+	return c.Do != "rm" || !c.ok() || !r.called(span{0, c.from}, func(pin *call) bool {
+		since := span{pin.from, c.to}
+		return pin.Do == "pin" && pin.ok() && pin.to < c.from && pin.on == c.on && pin.Target == c.Target &&
+			!r.happened(c.on, since, amnesia...) &&
+			!r.called(since, func(other *call) bool { return other.Do == "unpin" && other.on == c.on })
+	})
 }
 
 func (r *record) staysRefused(c *call) bool {
@@ -249,7 +316,7 @@ func (r *record) errand(c *call, during span) bool {
 func (r *record) held(c *call, release history.Release, during span) bool {
 	return r.called(span{0, c.from}, func(h *call) bool {
 		got := h.Do == "add" && h.asked.Commit == release.Commit ||
-			h.Do == "pull" && h.Only == "" && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
+			h.Do == "pull" && !h.partial() && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
 		return got && h.ok() && h.to < c.from && r.keeps(h.on, span{h.from, c.to}) && r.connected(c.on, h.on, during)
 	})
 }
@@ -289,10 +356,23 @@ func (r *record) succeeds(c *call) bool {
 	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
 	case c.code == noRoom && r.trial.Machines[c.on].cramped():
 	case r.overtaken(c):
+	case c.code == changing && c.Do == "ranges" && r.happened(c.on, span{0, c.to}, "damage-records"):
+		// The daemon cannot tell which start of the file it has sent, so it must not send the end alone.
 	default:
-		return !r.owed(c, c.span) || r.troubled(c.back(memoryLag))
+		return !r.owed(c, c.span) || r.mayFail(c)
 	}
 	return true
+}
+
+// mayFail reports whether a fault excuses a call for failing. A command that gets files from the hub waits faults out,
+// unless they are of its own disk or make the hub give a wrong answer. Other calls may report any trouble.
+func (r *record) mayFail(c *call) bool {
+	during := c.back(memoryLag)
+	if !verbs[c.Do].gets || c.endpoint() || c.Do == "prefetch" || c.By == "id" || r.heads[c.Target] == nil {
+		return r.troubled(during)
+	}
+	return r.happened(c.on, during, append(damage, "fill-disk")...) ||
+		r.happened(anyMachine, during, "hub-remove-file", "hub-flip-bit")
 }
 
 // overtaken reports whether the file behind a call's URL changed during the call.
@@ -317,23 +397,23 @@ func (r *record) inTime(c *call) bool {
 }
 
 // judgeOrigin is the promise that a late joiner costs no origin bytes: nothing is fetched again while a healthy
-// machine of the site has it. A machine with a slow uplink is not healthy, and private files have to be sampled.
+// machine of the site has it. A machine with a slow uplink is not healthy, and a private file
+// that another repository lists has to be sampled.
 func (r *record) judgeOrigin(hub history.HubLog) {
 	const stragglers = time.Second // for requests that were made before the holder finished
 	for _, c := range r.calls {
-		if !r.delivered(c) || c.Do == "tree" || r.trial.Machines[c.on].Upload > 0 || r.everPrivate() {
+		if !r.delivered(c) || c.Do == "tree" || r.trial.Machines[c.on].Upload > 0 {
 			continue
 		}
 		has := map[string]bool{}
 		for _, e := range c.gave.Files {
-			has[e.SHA256] = true
+			has[e.SHA256] = e.Path != common || !r.everPrivate()
 		}
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
 			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && c.fresh &&
 				again.Site == siteName(r.trial.Machines[c.on].Site) && r.keeps(c.on, since) &&
-				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) &&
-				!r.called(span{again.Start, again.Start}, r.overtaken) { // Asking for the old file brings the new one.
+				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
 				r.fail("a late joiner costs no origin bytes", "at %.2f s the hub sent %d bytes of %s to %s, after %v",
 					again.Start.Seconds(), again.Sent, again.Path, again.Client, c)
 				return

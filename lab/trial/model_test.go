@@ -28,7 +28,7 @@ func newStory() *story {
 	}
 	x := &story{record: record{
 		trial:       Trial{Silence: 4 * s, OriginRate: 1, Machines: []Machine{{Seed: true}, {}, {}}},
-		heads:       map[string][]head{repos[0]: {{0, release("old"), tokens}, {10 * s, release("new"), tokens[1:]}}},
+		heads:       map[string][]head{repos[0]: {{0, release("old"), tokens, false}, {10 * s, release("new"), tokens[1:], false}}},
 		checkpoints: []history.Release{release("first"), release("second")},
 		ids:         map[string]string{},
 	}}

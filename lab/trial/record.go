@@ -70,6 +70,8 @@ type head struct {
 	from time.Duration
 	history.Release
 	readers []string
+	// gated is set if anyone may see the list of files.
+	gated bool
 }
 
 // A happening is a fault, or a time for which machines are off.
@@ -101,6 +103,11 @@ type call struct {
 	got   map[string]string
 	read  time.Duration
 	fresh bool
+	// before is what a pull's folder had in it beforehand, and shared lists the files there that are not the user's own.
+	before map[string]string
+	shared []string
+	// exposed is set if a stranger could read the shard that the caller got.
+	exposed bool
 	// commit, gotID and remembered are what Kettle said of the files.
 	commit, gotID string
 	remembered    bool
@@ -117,10 +124,17 @@ func (c *call) endpoint() bool {
 	return slices.Contains([]string{"get", "ranges", "tree", "webseed"}, c.Do)
 }
 
+func (c *call) wants(path string) bool {
+	return strings.HasPrefix(path, c.Only) && (c.Except == "" || !strings.HasPrefix(path, c.Except))
+}
+
+// partial reports whether the call may leave some of a release out.
+func (c *call) partial() bool { return c.Only != "" || c.Except != "" }
+
 // wanted returns the part of a release that the call asks for.
 func (c *call) wanted(release history.Release) history.Release {
 	release.Files = slices.DeleteFunc(slices.Clone(release.Files), func(e history.Entry) bool {
-		return !strings.HasPrefix(e.Path, c.Only)
+		return !c.wants(e.Path)
 	})
 	return release
 }
@@ -128,8 +142,11 @@ func (c *call) wanted(release history.Release) history.Release {
 func (c *call) String() string {
 	text := fmt.Sprintf("%v: %s %s on machine %d, by user %d with token %q",
 		c.span, c.Do, c.Target, c.on, c.User, c.Token)
-	if c.By != "" || c.Only != "" {
-		text += fmt.Sprintf(" (by %q %.8s, only %q)", c.By, c.asked.Commit, c.Only)
+	if c.By != "" || c.partial() {
+		text += fmt.Sprintf(" (by %q %.8s, only %q, except %q)", c.By, c.asked.Commit, c.Only, c.Except)
+	}
+	if c.Do == "pull" {
+		text += fmt.Sprintf(" (%v, cache %t, fresh %t)", c.Flags, c.Cache, c.fresh)
 	}
 	if c.waited != "" {
 		text += fmt.Sprintf(" (waited: %s)", c.waited)
@@ -153,12 +170,17 @@ func (r *record) aim(c *call) bool {
 		c.asked = r.checkpoints[c.Version%checkpoints]
 		if c.Do == "add" || c.Do == "publish" {
 			c.size, c.files = c.asked.Size(), len(c.asked.Files)
-			c.timeout += r.floor(c)
+		} else if c.Do == "verify" {
+			c.files = r.mostStored()
 		}
+		c.timeout += r.floor(c)
 		return true
 	}
 	if c.Do == "webseed" {
 		c.Token = ""
+	}
+	if c.endpoint() || c.Target == bareURL {
+		c.Except = ""
 	}
 	switch {
 	case c.Do == "tree" || c.Target == bareURL:
@@ -177,6 +199,7 @@ func (r *record) aim(c *call) bool {
 	case c.Do == "ranges" || c.Do == "webseed" || c.By != "" && (c.endpoint() || c.Do == "prefetch"):
 		c.By = "commit"
 	}
+	c.Cache = c.Cache && slices.Contains(repos, c.Target) && c.By != "id"
 	if c.By != "" {
 		c.asked = versions[c.Version%len(versions)]
 		c.id = r.ids[c.asked.Commit]
@@ -185,6 +208,18 @@ func (r *record) aim(c *call) bool {
 	c.size, c.files = wanted.Size(), len(wanted.Files)
 	c.timeout += r.floor(c)
 	return c.files > 0 && (c.By != "id" || c.id != "")
+}
+
+// mostStored returns how many files a machine can have by now.
+func (r *record) mostStored() (files int) {
+	counted := map[string]bool{}
+	for _, c := range r.calls {
+		if !counted[c.Target] {
+			counted[c.Target] = true
+			files += len(r.versions(c.Target)) * len(r.versions(c.Target)[0].Files)
+		}
+	}
+	return files
 }
 
 // versions returns every release that a target has meant, or can come to mean if it is not the hub's.
@@ -208,7 +243,7 @@ func (r *record) add(c *call) {
 	case !c.ok() || c.gotID == "":
 	case c.Do != "pull":
 		r.ids[c.asked.Commit] = c.gotID
-	case c.Only == "" && c.Target != bareURL:
+	case !c.partial() && c.Target != bareURL:
 		r.ids[c.gave.Commit] = c.gotID
 	}
 }

@@ -90,7 +90,7 @@ func (b Bench) try(ctx context.Context, t Trial, out string) []Failure {
 	_ = os.RemoveAll(out) // At worst the logs of an earlier run stay.
 	failures, err := Run(ctx, t, b.Kettle, out)
 	if err != nil && ctx.Err() == nil {
-		failures = append(failures, Failure{"the lab can run the trial", err.Error()})
+		failures = slices.Insert(failures, 0, Failure{"the lab can run the trial", err.Error()})
 	}
 	if len(failures) == 0 {
 		_ = os.RemoveAll(out)

@@ -73,8 +73,11 @@ type Step struct {
 	// also which checkpoint is added or published.
 	By      string `toml:"by,omitempty"`
 	Version int    `toml:"version,omitzero"`
-	// Only limits a call to the paths that start with it.
-	Only  string   `toml:"only,omitempty"`
+	// A call wants the paths that start with Only, and not with Except.
+	Only   string `toml:"only,omitempty"`
+	Except string `toml:"except,omitempty"`
+	// Cache has a pull deliver into the user's Hugging Face cache.
+	Cache bool     `toml:"cache,omitempty"`
 	Flags []string `toml:"flags,omitempty"`
 	// Quit is how the caller gives up after Patience: "interrupt", "kill", or "freeze" until the next calm has ended.
 	Quit     string        `toml:"quit,omitempty"`
@@ -90,6 +93,8 @@ const (
 	root  = 0
 	alice = 1001
 	bob   = 1002
+	// stranger makes no calls, so Kettle has never let it read anything private.
+	stranger = 1003
 )
 
 // tokens are those that callers bring. The first is none.
@@ -119,6 +124,9 @@ const (
 	config = "config.json"
 )
 
+// common is the file that every repository has.
+const common, commonSize = "extra/base.bin", 2 * mib
+
 // files returns a version of a target. Versions differ in their first two files, and share most of the others.
 func (s Shape) files(target string, version int) []hub.File {
 	label := func(name string, version int) string { return fmt.Sprint(target, name, version) }
@@ -127,7 +135,7 @@ func (s Shape) files(target string, version int) []hub.File {
 		{Path: config, Size: 700, Content: label(config, version), Plain: true},
 		{Path: "model-1.safetensors", Size: s.Size / 2, Content: label("slow to change", version/2)},
 		{Path: "extra/empty", Plain: true},
-		{Path: "extra/base.bin", Size: 2 * mib, Content: "in every repository"},
+		{Path: common, Size: commonSize, Content: "in every repository"},
 		{Path: "extra/twin.json", Size: 700, Content: label(config, version), Plain: true},
 		{Path: fmt.Sprintf("notes of version %d.md", version), Size: 90, Content: label("notes", version), Plain: true},
 	}

@@ -88,7 +88,7 @@ func (f *fleet) setAccess(_ context.Context, s Step) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	next := f.heads[s.Target][len(f.heads[s.Target])-1]
-	next.from, next.readers = f.lab.Now(), s.Readers
+	next.from, next.readers, next.gated = f.lab.Now(), s.Readers, s.Access == hub.Gated
 	if s.Access == hub.Public {
 		next.readers = tokens
 	}
