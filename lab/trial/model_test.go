@@ -35,6 +35,7 @@ func newStory() *story {
 	publish := made(20*s, Step{Do: "publish", Target: published + "@0"})
 	publish.asked = release("first")
 	x.add(publish)
+	x.add(made(s, Step{Do: "pull", Target: repos[0]}))
 	x.last = made(100*s, Step{Do: "pull", Target: repos[0], Token: tokens[1]})
 	x.last.got, x.last.fresh = map[string]string{shard: "new"}, true
 	return x
@@ -70,8 +71,22 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		{"a stale commit", "a branch means", func(x *story) { x.last.got[shard] = "old" }},
 		{"memory for a working hub", "memory stands in", func(x *story) { x.last.remembered = true }},
 		{"access that had ended", "lately let it read", func(x *story) { x.last.Token = "" }},
-		{"a wrong refusal", "is not refused", func(x *story) { x.fails(denied); x.fault("kill", 99*s, 100*s, 1) }},
+		{"a wrong refusal", "is not refused", func(x *story) { x.fails(denied); x.fault("rot", 99*s, 100*s, 0) }},
 		{"a failure", "source succeeds", func(x *story) { x.fails(1) }},
+		{"a failure in an outage", "source succeeds", func(x *story) { x.fails(1); x.fault("hub-outage", 90*s, 125*s) }},
+		{"a refusal that is not one", "is told so", func(x *story) { x.fails(1); x.last.Token = "" }},
+		{"a private listing", "lately let it read", func(x *story) { x.last.Do, x.last.Token = "tree", "" }},
+		{"a user's file removed", "told to prune", func(x *story) {
+			x.last.before, x.last.Flags = map[string]string{"notes": "mine"}, []string{"--prune"}
+		}},
+		{"a small file that is shared", "user's own", func(x *story) { x.last.shared = []string{shard} }},
+		{"private weights for all to read", "are hidden", func(x *story) {
+			x.heads[repos[0]][0].readers, x.last.Do, x.last.exposed = nil, "path", true
+		}},
+		{"a pin that does not hold", "pinned release", func(x *story) {
+			x.last.Do, x.last.got = "rm", nil
+			x.before(func(c *call) { c.Do = "pin" })
+		}},
 		{"a silent failure", "says why", func(x *story) { x.fails(denied); x.last.said, x.last.Token = "", "" }},
 		{"a late pull", "its floor", (*story).timesOut},
 		{"a late pull in an outage", "", func(x *story) { x.timesOut(); x.fault("hub-outage", 90*s, 125*s) }},
