@@ -5,7 +5,7 @@ LINT := go tool -modfile=tools/lint.mod golangci-lint
 NFPM := go tool -modfile=tools/package.mod nfpm
 GOTEST ?= go test
 FUZZTIME ?= 30s
-TRIALTIME ?= 10m
+TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
 # The newest version in the changelog.
 VERSION ?= $(shell sed -n 's/^## \([0-9.]*\).*/\1/p' CHANGELOG.md | head -n 1)
@@ -42,8 +42,8 @@ test: ## Run all but the tests in tests/slow.txt; add flags with, say, TESTFLAGS
 test-all: ## Run every test
 	$(GOTEST) $(TESTFLAGS) ./...
 
-trials: build ## Search random fleets for a broken promise for TRIALTIME; needs root
-	bin/kettle-lab trial --kettle bin/kettle --for $(TRIALTIME)
+trials: build ## Search random fleets for a broken promise, or replay TRIALS="SEED..."; needs root
+	bin/kettle-lab trial --kettle bin/kettle $(TRIALS)
 
 lint: ## Check formatting, layering and likely bugs
 	$(LINT) run

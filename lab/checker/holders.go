@@ -25,7 +25,7 @@ type holders struct {
 	sent responses
 	// pulls are those that wanted the file.
 	pulls []*history.Pull
-	// since is when each node first wanted the file or was given it.
+	// since is when each node first wanted the file, fetched some of it or was given it.
 	since map[string]time.Duration
 	// added is when the site first got the whole file from outside.
 	added time.Duration
@@ -42,6 +42,11 @@ func newHolders(x *history.Index, cell history.Cell, sent responses) *holders {
 		if p := &x.Pulls[i]; x.Node(p.Node).Site == cell.Site && wants(p, cell.File) {
 			h.pulls = append(h.pulls, p)
 			enter(p.Node, p.Start)
+		}
+	}
+	for _, r := range sent { // A helper fetches what it does not want.
+		if i := slices.IndexFunc(x.Nodes, func(n history.Node) bool { return n.IP != "" && n.IP == r.Client }); i >= 0 {
+			enter(x.Nodes[i].Name, r.Start)
 		}
 	}
 	for _, a := range x.Adds {

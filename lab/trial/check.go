@@ -42,7 +42,7 @@ func (r *record) check(h *history.History) {
 		lose := func(kind history.FaultKind, at time.Duration) {
 			h.Faults = append(h.Faults, history.Fault{Kind: kind, At: at, Until: at, Victims: []string{node}})
 		}
-		if r.discards(c) || r.trial.Machines[c.on].cramped() {
+		if r.discards(c) || r.trial.Machines[c.on].cramped() || r.happened(c.on, c.span, "fill-disk") {
 			lose(history.Tamper, c.from)
 			lose(history.Tamper, c.to)
 		}

@@ -178,7 +178,7 @@ func (f *fleet) play(ctx context.Context) {
 	f.calm(ctx, Step{})
 	if !f.failed() {
 		f.reread(ctx)
-		f.seekTokens()
+		f.readLogs()
 		// A prefetch whose command was killed goes on for a minute.
 		f.await(ctx, "nothing is left over", time.Minute+2*grace, f.leftovers)
 	}

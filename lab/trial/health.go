@@ -143,14 +143,15 @@ func (f *fleet) reread(ctx context.Context) {
 	}
 }
 
-// seekTokens checks that no daemon has written a caller's token to its disk or its log.
-func (f *fleet) seekTokens() {
-	args := []string{"-rlsF", "-e", tokens[1], "-e", tokens[2], "--exclude=trial.toml", f.out}
+// readLogs checks that no daemon has written a caller's token to its disk or its log, or has reported a race.
+func (f *fleet) readLogs() {
+	args := []string{"-rsoF", "-m1", "-e", tokens[1], "-e", tokens[2], "-e", "DATA RACE"}
 	for _, m := range f.lab.Machines {
-		args = append(args, m.Node.Data)
+		args = append(args, m.Log, m.Node.Data)
 	}
-	if found, _ := exec.Command("grep", args...).Output(); len(found) > 0 { // It fails if it finds nothing.
-		f.fail("a token is never written down", "%s", found)
+	// It fails if it finds nothing, and names a binary file on standard error.
+	if found, _ := exec.Command("grep", args...).CombinedOutput(); len(found) > 0 {
+		f.fail("no token is written down, and no race reported", "%s", found)
 	}
 }
 

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -92,13 +93,17 @@ func (r *record) leavesTheRest(c *call) bool {
 	if c.gave.Files == nil || r.spoiled(c, span{c.from, c.read}) {
 		return true
 	}
+	original := map[history.Entry]bool{}
+	for _, version := range r.versions(c.Target) {
+		for _, e := range version.Files {
+			original[history.Entry{Path: e.Path, SHA256: e.SHA256}] = true
+		}
+	}
 	for path, digest := range c.before {
-		named := func(e history.Entry) bool { return e.Path == path }
-		unmodified := slices.ContainsFunc(r.versions(c.Target), func(version history.Release) bool {
-			return slices.ContainsFunc(version.Files, func(e history.Entry) bool { return named(e) && e.SHA256 == digest })
-		})
-		pruned := c.got[path] == "" && unmodified && slices.Contains(c.Flags, "--prune")
-		if c.got[path] != digest && !pruned && !slices.ContainsFunc(c.gave.Files, named) {
+		replaced := slices.ContainsFunc(c.gave.Files, func(e history.Entry) bool { return e.Path == path })
+		pruned := slices.Contains(c.Flags, "--prune") && original[history.Entry{Path: path, SHA256: digest}]
+		scratch := strings.HasPrefix(filepath.Base(path), ".") // A pull that was killed has left it.
+		if c.got[path] != digest && !replaced && !pruned && !scratch {
 			return false
 		}
 	}
@@ -348,13 +353,16 @@ func (r *record) kept(c *call, during span) bool {
 func (r *record) notRefused(c *call) bool {
 	fromHub := r.heads[c.Target] != nil && verbs[c.Do].gets && c.By != "id"
 	return !c.refused() || !fromHub || !r.owed(c, c.span) ||
-		r.happened(anyMachine, c.back(branchLag), "hub-remove-file")
+		r.happened(anyMachine, c.back(branchLag), "hub-remove-file") ||
+		r.happened(anyMachine, c.span, "hub-flip-bit") && r.everPrivate() && c.wants(common) // Its proof was wrong.
 }
 
 func (r *record) succeeds(c *call) bool {
 	switch {
 	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
 	case c.code == noRoom && r.trial.Machines[c.on].cramped():
+	case c.code == badDisk && r.trial.Machines[c.on].cramped() && r.happened(c.on, span{0, c.to}, damage...):
+		// It cannot make room while it does not know what is pinned or published.
 	case r.overtaken(c):
 	case c.code == changing && c.Do == "ranges" && r.happened(c.on, span{0, c.to}, "damage-records"):
 		// The daemon cannot tell which start of the file it has sent, so it must not send the end alone.

@@ -19,6 +19,7 @@ const (
 	denied   = 4
 	timedOut = 5
 	noRoom   = 6
+	badDisk  = 7
 	changing = 8
 )
 

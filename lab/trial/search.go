@@ -58,8 +58,9 @@ func (b Bench) Search(ctx context.Context, next func(failed int) (Trial, bool)) 
 	var mu sync.Mutex // guards found, next and the log
 	var found []Finding
 	start := time.Now()
+	var running atomic.Int64
 	take := func() (Trial, bool) {
-		for starved(ctx) { // More trials would only excuse more delays.
+		for running.Load() >= PerCore && starved(ctx) { // More trials would only excuse more delays.
 			sleep(ctx, rand.N(grace))
 		}
 		mu.Lock()
@@ -71,7 +72,10 @@ func (b Bench) Search(ctx context.Context, next func(failed int) (Trial, bool)) 
 		group.Go(func() {
 			for t, more := take(); more && ctx.Err() == nil; t, more = take() {
 				out := filepath.Join(b.Out, fmt.Sprint(t.Seed))
-				if failures := b.try(ctx, t, out); len(failures) > 0 {
+				running.Add(1)
+				failures := b.try(ctx, t, out)
+				running.Add(-1)
+				if len(failures) > 0 {
 					mu.Lock()
 					found = append(found, Finding{t, failures[0], out})
 					fmt.Fprintf(b.Log, "seed %d, after %.0f s: %v\n", t.Seed, time.Since(start).Seconds(), failures[0])
