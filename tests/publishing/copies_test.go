@@ -140,6 +140,23 @@ func TestDamagedCopiesAreRepaired(t *testing.T) {
 	f.expect(f.here[0], "team/policy", "one")
 }
 
+func TestPublishingAgainRepairsAListThatEveryKeeperHasLost(t *testing.T) {
+	f := start(t, 2, 0)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	for _, n := range f.here {
+		n.Kill()
+		promises, _ := filepath.Glob(filepath.Join(n.Data, "names/kept/*"))
+		f.Must(os.WriteFile(promises[0], []byte("damage"), 0o600))
+		f.Must(os.RemoveAll(filepath.Join(n.Data, "catalog")))
+	}
+	for _, n := range f.here {
+		n.Boot()
+	}
+	f.kettle(0, f.here[0], "publish", f.write(checkpoint("one")), "team/policy@v1", "--timeout=20s")
+	f.awaitTwo(id, f.here)
+	f.expect(f.here[1], "team/policy", "one")
+}
+
 func TestOnlyUnpublishRemovesTheCopies(t *testing.T) {
 	f := start(t, 2, 0, "--quota", "6MiB")
 	for _, n := range f.here {

@@ -109,7 +109,9 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		signal(c.wake) // The same content is being published again, and the old copy has yet to end.
 		return wire.CopyNone, nil
 	}
-	if k == nil {
+	// A copy whose promise is damaged starts over with the publisher's list of files, which may be the only one left.
+	damaged := k != nil && k.inherited && k.files == nil && request.Files != nil
+	if k == nil || damaged {
 		if last := c.refused[key]; time.Since(last.at) < refusalTime && (request.Files == nil || time.Since(last.at) < pollPause) {
 			return wire.CopyRefused, last.err
 		}
@@ -119,7 +121,8 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		if request.Files != nil && !published.Describes(request.Files, b) {
 			return wire.CopyNone, errcode.New(errcode.Corrupt, "the list of files is not that of %s", b)
 		}
-		k = &keptCopy{binding: b, files: request.Files}
+		c.forget(key)
+		k = &keptCopy{binding: b, files: request.Files, relied: damaged}
 		c.byKey[key] = k
 		c.moved = time.Now()
 		delete(c.refused, key)
