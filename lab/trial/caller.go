@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,8 @@ type caller struct {
 	fleet   *fleet
 	machine *machine.Machine
 	ctx     context.Context
+	// header is that of the endpoint's last answer.
+	header http.Header
 	// freeze tells the fleet not to wait for this caller any more, and returns when the next calm ends.
 	freeze func()
 }
@@ -100,6 +103,7 @@ func (c *caller) exec(quits bool, args ...string) (code int, stdout, stderr stri
 		case <-p.Done():
 		case <-time.After(c.Patience):
 			c.quit = true
+			_, _ = c.machine.Status(ctx) // The checker holds the daemon to what it says that it has.
 			p.Signal(map[string]syscall.Signal{
 				"interrupt": syscall.SIGINT, "kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP,
 			}[c.Quit])
@@ -175,7 +179,6 @@ func (c *caller) take(most int, match func(earlier *call) bool) (taken []*folder
 	}
 }
 
-// pull goes into the cache, into a new folder or, half the time, into one that the user has used for the same target.
 func (c *caller) pull() {
 	if c.Cache { // Other pulls share it, so this one removes nothing.
 		c.Flags = nil
@@ -184,7 +187,7 @@ func (c *caller) pull() {
 		}
 		return
 	}
-	into, release := c.take(1, func(earlier *call) bool { return c.Version%2 == 1 && earlier.Target == c.Target })
+	into, release := c.take(1, func(earlier *call) bool { return c.Again && earlier.Target == c.Target })
 	defer release()
 	if !c.fresh {
 		c.before = c.hash(into[0].path)
@@ -240,11 +243,22 @@ func (c *caller) path() {
 	c.fleet.folders = append(c.fleet.folders, &folder{path: held, by: c.call, busy: true})
 }
 
+// run starts a job that reads its folder, and ends with a status of its own. Half of the jobs read a file through their
+// endpoint instead, by the branch.
 func (c *caller) run() {
-	job := fmt.Sprintf(`sleep %.3f; exec sh -c "$0" "$KETTLE_PATH"`, c.For.Seconds())
-	args := slices.Concat([]string{"run"}, c.request(), []string{"--", "sh", "-c", job, digests})
-	if out, ok := c.kettle(args...); ok {
-		c.got, c.fresh = parseDigests(out), true
+	const status = 42
+	job := fmt.Sprintf(`sleep %.3f; sh -c "$0" "$KETTLE_PATH" || exit; `, c.For.Seconds())
+	if c.Version%2 == 1 && c.By != "id" && slices.Contains(repos, c.Target) && c.wants(shard) {
+		job += fmt.Sprintf(`curl -fsSL ${HF_TOKEN:+--oauth2-bearer $HF_TOKEN} "$HF_ENDPOINT/%s/resolve/main/%s" |
+			sha256sum | sed s,-,./%[2]s,; `, c.Target, shard)
+	}
+	job += fmt.Sprint("exit ", status)
+	out, _ := c.kettle(slices.Concat([]string{"run"}, c.request(), []string{"--", "sh", "-c", job, digests})...)
+	switch c.code {
+	case status:
+		c.code, c.got, c.fresh = 0, parseDigests(out), true
+	case 0:
+		c.code, c.said = 1, "run exited 0, and its job did not"
 	}
 }
 
@@ -311,7 +325,18 @@ func (c *caller) manage() { c.kettle(c.Do, c.Target) }
 func (c *caller) drain() {
 	c.kettle("drain", fmt.Sprint("--timeout=", time.Second+c.For))
 	sleep(c.ctx, c.For)
+	c.undrain()
+}
+
+func (c *caller) undrain() {
 	c.exec(false, c.fleet.kettle, "drain", "--undo", fmt.Sprint("--timeout=", c.timeout))
+}
+
+// retire drains a machine that is to be switched off if that succeeds.
+func (c *caller) retire() {
+	if _, ok := c.kettle("drain", "--timeout=3s"); !ok {
+		c.undrain()
+	}
 }
 
 // look runs one of the commands that change nothing.

@@ -51,7 +51,7 @@ func (r *record) check(h *history.History) {
 				h.Adds = append(h.Adds, history.Add{At: c.from, Node: node, File: e.SHA256})
 			}
 		}
-		if !verbs[c.Do].gets || c.Do == "tree" {
+		if !c.moves() {
 			continue
 		}
 		// The model has judged how calls ended, and what they delivered. The checker needs to know who had what.
@@ -71,8 +71,11 @@ func (r *record) check(h *history.History) {
 			h.Faults = append(h.Faults, history.Fault{Kind: history.Cancel, At: f.At, Until: f.At, Victims: f.Victims})
 		}
 	}
-	for i := range h.Faults {
-		h.Faults[i].Until = min(h.Faults[i].Until, h.End)
+	for i, f := range h.Faults {
+		if f.Kind == history.Cut || f.Kind == history.Split { // The silence lasts until the daemons have dialled again.
+			f.Until = min(f.Until, h.End) + redial
+		}
+		h.Faults[i].Until = min(f.Until, h.End)
 	}
 	for _, verdict := range checker.Check(h).Verdicts {
 		for _, violation := range slices.Compact(verdict.Examples()) {

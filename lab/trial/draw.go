@@ -38,11 +38,15 @@ func Draw(seed uint64) Trial {
 	d := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), Trial: Trial{Seed: seed}}
 	d.fleet()
 	d.mix()
-	for _, target := range some(d, 0.3, d.targets...) { // No minute has to pass before these must be refused.
+	for _, target := range some(d, 0.5, d.targets...) { // No minute has to pass before these must be refused.
 		d.add(d.access(target))
 	}
 	for range 4 + d.IntN(5) {
-		d.round()
+		d.target, d.on, d.pace = pick(d, d.targets...), d.machines(), pick(d, 0.1, 0.5, 0.5, 2)
+		pick(d, d.round, d.round, d.session)()
+		if d.chance(0.3) {
+			d.doors()
+		}
 		if d.chance(d.upheavals) {
 			d.upheaval()
 			d.survey(d.Perm(len(d.Machines)))
@@ -50,14 +54,19 @@ func Draw(seed uint64) Trial {
 			d.survey(d.machines())
 		}
 	}
+	if slices.Contains(repos, d.target) && d.chance(0.3) { // It is mostly idle, so it costs a search little.
+		d.add(d.access(d.target))
+		d.add(Step{Do: "calm", For: accessLag})
+		d.doors()
+	}
 	d.survey(d.machines())
 	d.absentee()
 	return d.Trial
 }
 
+// round has steps overlap.
 func (d *dice) round() {
-	d.target, d.on, d.pace = pick(d, d.targets...), d.machines(), pick(d, 0.1, 0.5, 0.5, 2)
-	if d.chance(0.6) { // New content gives the round transfers to interfere with.
+	if d.chance(0.8) { // New content gives the round transfers to interfere with.
 		d.add(Step{Do: "commit", Target: d.target})
 	}
 	if d.chance(0.7) {
@@ -74,9 +83,52 @@ func (d *dice) round() {
 		}
 	}
 	d.add(Step{Do: "calm", For: d.seconds(pick(d, 0.1, 1, 1, 6))})
-	if d.chance(0.02) { // Some calms outlast the minute for which access may linger.
-		d.add(Step{Do: "calm", For: accessLag})
+}
+
+// session has one user at one machine work on one target, and wait for each step. What a command does often hangs on
+// what the last few left behind.
+func (d *dice) session() {
+	from := []string{"pull", "pull", "pull", "pull", "overwrite", "path", "run"}
+	switch d.target {
+	case published:
+		from = append(from[2:], "publish", "publish", "publish", "publish", "unpublish", "unpublish")
+	case checkpoint:
+		from = append(from, "add", "add", "add")
+	default:
+		from = append(from, "commit", "commit", "commit")
 	}
+	user, token, tag := pick(d, d.users...), pick(d, tokens[1:]...), d.tags
+	if user == root {
+		from = append(from, some(d, 0.6, "pin", "unpin", "rm", "gc", "verify")...)
+	}
+	from = append(from, some(d, 0.1, "access", "restart", "hub-outage")...)
+	for range 5 + d.IntN(8) {
+		do := pick(d, from...)
+		s := d.step(do)
+		s.Do, s.After, s.On, s.For = do, d.seconds(pick(d, 0, 0, 0, 4.0)), d.on[:1], s.For/4
+		s.User, s.Token, s.Target, s.Again = user, token, d.target, true
+		if d.target == published {
+			s.Target, d.tags = fmt.Sprint(published, "@", tag), tag+1
+		}
+		d.add(s)
+		d.add(Step{Do: "wait"})
+	}
+	d.add(Step{Do: "calm"})
+}
+
+// doors has each token in turn try the many ways to the round's target on one machine. These calls cost little.
+func (d *dice) doors() {
+	s := Step{On: d.on[:1], User: bob, Target: d.target, Only: pick(d, shard, config), Version: pick(d, 0, 0, 0, 1)}
+	for _, i := range d.Perm(len(tokens)) {
+		s.Token = tokens[i]
+		for _, s.By = range []string{"", pick(d, "commit", "id")} {
+			for _, s.Do = range append(some(d, 0.4, "get", "ranges", "webseed", "pull"), "tree", "head") {
+				d.add(s)
+			}
+		}
+		d.add(Step{Do: "wait"})
+	}
+	d.add(Step{Do: "calm"})
 }
 
 // ambush starts a pull, and aims hazards at its machines and its target while it is likely to be under way. Steps that
@@ -84,6 +136,9 @@ func (d *dice) round() {
 func (d *dice) ambush() {
 	s := d.step("pull")
 	s.On, s.Quit, s.Patience = d.on, "", 0
+	if d.chance(0.6) { // A branch may mean the old commit for a few seconds yet.
+		s.By, s.Version, s.Only = "commit", 0, ""
+	}
 	d.add(s)
 	if d.chance(0.6) {
 		d.add(d.neighbour(s))
@@ -92,7 +147,7 @@ func (d *dice) ambush() {
 	transfer := float64(d.Shapes[name].Size) / float64(d.OriginRate*mib)
 	for range 1 + d.IntN(2) {
 		hazard := d.step(pick(d, d.hazards...))
-		hazard.After, hazard.Target = d.seconds(0.1+transfer/2), s.Target
+		hazard.After, hazard.Target = d.seconds(0.1+transfer*pick(d, 0.5, 1.5, 1.5)), s.Target
 		hazard.On = pick(d, d.on, d.on[:1], hazard.On)
 		d.add(hazard)
 	}
@@ -130,7 +185,7 @@ func (d *dice) add(s Step) { d.Steps = append(d.Steps, s) }
 func (d *dice) fleet() {
 	// Short timers make for short trials. With a long one, a needless wait for it shows as a late pull.
 	d.Silence = pick(d, 4*time.Second, 20*time.Second)
-	d.OriginRate = pick[int64](d, 2, 2, 4, 4, 16, 64)
+	d.OriginRate = pick[int64](d, 1, 2, 2, 4, 16, 64)
 	d.Latency = pick(d, 0, 0, 20*time.Millisecond)
 	d.LinkLife = pick(d, 0, time.Second, 2*time.Second)
 	d.WANRate = pick[int64](d, 0, 0, 8)
@@ -139,8 +194,8 @@ func (d *dice) fleet() {
 	d.Shapes = map[string]Shape{}
 	for _, target := range append([]string{bareURL, checkpoint}, repos...) {
 		files := pick(d, 1, 2, 3, 5, 7, 7, 7, 20, 20)
-		if d.chance(0.07) { // These cost most of a search's CPU time.
-			files = pick(d, 200, 500, 500, 500, 500, 500, 3000)
+		if d.chance(0.05) { // These cost most of a search's CPU time.
+			files = pick(d, 200, 200, 200, 500, 500, 500, 500, 500, 500, 3000)
 		}
 		d.Shapes[target] = Shape{files, 1 + d.Int64N(pick[int64](d, mib/4, 4*mib, 8*mib, 8*mib))}
 	}
@@ -183,7 +238,9 @@ func (d *dice) absentee() {
 // mix chooses what this trial's steps are drawn from.
 func (d *dice) mix() {
 	d.calls = some(d, pick(d, 0.1, 0.4), slices.Sorted(maps.Keys(verbs))...)
-	d.calls = slices.DeleteFunc(d.calls, func(do string) bool { return do == "calm" || slices.Contains(power, do) })
+	d.calls = slices.DeleteFunc(d.calls, func(do string) bool {
+		return do == "calm" || do == "wait" || slices.Contains(power, do)
+	})
 	d.calls = append(d.calls, slices.Repeat([]string{"pull"}, 2+len(d.calls)/2)...)
 	// What changes the world under the callers counts for more than the other verbs.
 	d.calls = append(d.calls, slices.Repeat(some(d, 0.5, "commit", "access", "overwrite"), 1+len(d.calls)/5)...)
@@ -194,7 +251,7 @@ func (d *dice) mix() {
 	if slices.Contains(d.targets, published) {
 		d.calls = append(d.calls, "publish")
 	}
-	d.faults = some(d, pick(d, 0, 0.5, 0.5), "kill", "stop", "restart", "pause")
+	d.faults = some(d, pick(d, 0, 0.5, 0.5), "kill", "stop", "restart", "pause", "hub-outage")
 	// Verbs do the first three with more variety. A disk that can be frozen cannot also be filled.
 	unused := []scenario.Action{scenario.Cancel, scenario.Edit, scenario.HubChange, scenario.FreezeDisk}
 	for _, action := range some(d, pick(d, 0, 0.05, 0.2), scenario.Actions...) {
@@ -203,7 +260,7 @@ func (d *dice) mix() {
 		}
 	}
 	d.hazards = append(some(d, 0.15, "overwrite", "rm", "gc", "verify"), pick(d, "commit", "access", "access"))
-	d.hazards = append(d.hazards, some(d, 0.5, d.faults...)...)
+	d.hazards = slices.Concat(d.hazards, some(d, 0.5, d.faults...), some(d, 0.5, "restart"))
 	d.Expect = d.chance(0.1) ||
 		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
 }
@@ -218,7 +275,7 @@ func (d *dice) step(do string) Step {
 	s.User = pick(d, d.users...)
 	s.Token = pick(d, tokens[0], tokens[1], tokens[1], tokens[2])
 	s.Target = pick(d, d.target, d.target, pick(d, d.targets...))
-	s.Version = d.IntN(checkpoints)
+	s.Version = pick(d, 0, d.IntN(checkpoints))
 	if s.Target == published && d.tags == 0 && verbs[s.Do].gets {
 		s.Do = "publish"
 	}
@@ -238,7 +295,7 @@ func (d *dice) step(do string) Step {
 		s.Target = published
 	case "pull":
 		s.Flags = some(d, pick(d, 0.1, 0.4), "--copy", "--prune", "--force-download")
-		s.Cache = d.chance(0.15)
+		s.Cache, s.Again = d.chance(0.15), d.chance(0.6)
 	case "path", "run", "drain":
 		s.For = d.seconds(3)
 	}
@@ -260,13 +317,16 @@ func (d *dice) step(do string) Step {
 func (d *dice) survey(on []int) {
 	for _, target := range d.targets {
 		s := Step{Do: "pull", On: on, User: pick(d, d.users...), Token: pick(d, tokens...), Target: target}
-		s.Version = d.IntN(checkpoints)
+		s.Version, s.Again = d.IntN(checkpoints), d.chance(0.6)
 		if target != published {
 			if d.chance(0.5) {
 				d.add(Step{Do: "commit", Target: target})
 			}
 			d.add(s)
 			continue
+		}
+		if d.tags > 0 {
+			d.add(s)
 		}
 		for tag := range d.tags {
 			s.Target = fmt.Sprint(published, "@", tag)

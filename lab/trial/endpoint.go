@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/lab/client"
@@ -44,7 +45,11 @@ func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 		defer func() { c.quit = c.quit || ctx.Err() != nil }()
 	}
 	endpoint := "http://" + client.Endpoint(c.machine.Node).String()
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+strings.TrimPrefix(path, endpoint), nil)
+	method := http.MethodGet
+	if c.Do == "head" {
+		method = http.MethodHead
+	}
+	request, _ := http.NewRequestWithContext(ctx, method, endpoint+strings.TrimPrefix(path, endpoint), nil)
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
@@ -67,6 +72,7 @@ func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 	if response.StatusCode == http.StatusOK { // A server may answer a range with the whole file.
 		body.Reset()
 	}
+	c.header = response.Header
 	if c.Quit == "freeze" {
 		c.quit = true
 		c.freeze()
@@ -90,7 +96,22 @@ func (c *caller) revision() (repo, revision string) {
 
 func (c *caller) get() { c.download("") }
 
-// ranges gets a file in parts, one in each form of range. It names the commit, or they might be of different ones.
+// head asks for a file's size and digest. A small file's is not a SHA-256.
+func (c *caller) head() {
+	if c.get(); !c.ok() {
+		return
+	}
+	c.got[c.Only] = strings.Trim(c.header.Get("X-Linked-Etag"), `"`)
+	if len(c.got[c.Only]) != 2*sha256.Size && c.Only != shard {
+		c.got[c.Only] = anyDigest
+	}
+	if c.header.Get("Content-Length") != fmt.Sprint(c.size) {
+		clear(c.got)
+	}
+}
+
+// ranges gets a file in three parts, and has three ways to ask for the last.
+// It names the commit, or they might be of different ones.
 func (c *caller) ranges() {
 	size := c.wanted(c.asked).Size()
 	third := size / 3
@@ -98,8 +119,9 @@ func (c *caller) ranges() {
 		c.download("0-")
 		return
 	}
-	c.download(fmt.Sprint("0-", third-1), fmt.Sprint(third, "-", 2*third-1),
-		[]string{fmt.Sprint(2*third, "-"), fmt.Sprint("-", size-2*third), fmt.Sprint(2*third, "-", 2*size)}[c.Version%3])
+	ends := []string{fmt.Sprint(2*third, "-"), fmt.Sprint("-", size-2*third), fmt.Sprint(2*third, "-", 2*size)}
+	end := ends[(c.Version+slices.Index(tokens, c.Token))%len(ends)]
+	c.download(fmt.Sprint("0-", third-1), fmt.Sprint(third, "-", 2*third-1), end)
 }
 
 func (c *caller) download(ranges ...string) {

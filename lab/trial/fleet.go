@@ -177,6 +177,11 @@ func (f *fleet) play(ctx context.Context) {
 	f.switchOn(ctx, Step{})
 	f.calm(ctx, Step{})
 	if !f.failed() {
+		for i := range f.Machines {
+			if lost := f.overreach(ctx, i); lost != "" {
+				f.fail("what is pinned or held is not evicted", "on machine %d, %s", i, lost)
+			}
+		}
 		f.reread(ctx)
 		f.readLogs()
 		// A prefetch whose command was killed goes on for a minute.

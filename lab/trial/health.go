@@ -83,26 +83,59 @@ func (f *fleet) unwell(ctx context.Context, i int) string {
 	return ""
 }
 
+// A store is what "kettle ls" says.
+type store struct {
+	Releases []struct {
+		Name, Version string
+		Sealed        struct{ Files int }
+		Pinned        bool
+		InUse         bool `json:"in_use"`
+		Holds         []struct{ Running bool }
+	}
+}
+
+func (f *fleet) list(ctx context.Context, i int) (s store, err error) {
+	m := f.lab.Machines[i]
+	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
+	return s, errors.Join(err, json.Unmarshal(out, &s))
+}
+
+// collect empties a machine's cache. That rightly fails if the record of pins or of a published release is damaged.
+func (f *fleet) collect(ctx context.Context, i int) {
+	m := f.lab.Machines[i]
+	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
+}
+
+// overreach empties a machine's cache, and says what is gone that was pinned or held.
+func (f *fleet) overreach(ctx context.Context, i int) string {
+	before, _ := f.list(ctx, i)
+	f.collect(ctx, i)
+	after, err := f.list(ctx, i)
+	left := map[string]int{}
+	for _, r := range after.Releases {
+		left[r.Name+r.Version] = r.Sealed.Files
+	}
+	for _, r := range before.Releases {
+		held := slices.ContainsFunc(r.Holds, func(h struct{ Running bool }) bool { return !h.Running })
+		if err == nil && (r.Pinned || held && left[r.Name+r.Version] == 0) && left[r.Name+r.Version] < r.Sealed.Files {
+			return fmt.Sprintf("gc has left %d files of %+v", left[r.Name+r.Version], r)
+		}
+	}
+	return ""
+}
+
 // leftovers ends the holds that "path" made and empties the cache. It says what a daemon then still keeps for callers
 // who have all gone.
 func (f *fleet) leftovers(ctx context.Context, i int) string {
 	m := f.lab.Machines[i]
-	var store struct {
-		Releases []struct {
-			Name, Version string
-			InUse         bool `json:"in_use"`
-			Holds         []struct{ Running bool }
-		}
-	}
-	// It rightly refuses if the record of pins or of a published release has been damaged.
-	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
-	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
+	f.collect(ctx, i)
+	store, err := f.list(ctx, i)
 	// After damage, ls may refuse as gc does, and a keeper goes on wanting what has been lost of a published release.
 	f.mu.Lock()
 	damaged := f.happened(anyMachine, span{0, forever}, damage...)
 	repairing := damaged && len(f.publications(published, forever)) > 0
 	f.mu.Unlock()
-	if err := errors.Join(err, json.Unmarshal(out, &store)); err != nil && !damaged {
+	if err != nil && !damaged {
 		return err.Error()
 	}
 	var left string

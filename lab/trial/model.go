@@ -18,6 +18,8 @@ const (
 	branchLag = 12 * time.Second
 	// memoryLag is the site's longest pause between attempts, and the endpoint's second.
 	memoryLag = 4 * time.Second
+	// redial is how long daemons take to find each other after a cut.
+	redial = 2 * time.Second
 )
 
 // promises are what every call is held to. Each function reports whether a call kept its promise.
@@ -38,6 +40,7 @@ var promises = []struct {
 	{"an outage does not undo a refusal", (*record).staysRefused},
 	{"only operators manage, and only publishers publish", (*record).hadRights},
 	{"a tag means what was published under it", (*record).rightTag},
+	{"a drained machine leaves two keepers behind", (*record).leavesKeepers},
 	{"a caller who may read is not refused", (*record).notRefused},
 	{"a caller who may not read is told so", (*record).toldNo},
 	{"a pinned release is not removed", (*record).sparesPins},
@@ -255,8 +258,11 @@ func (r *record) rightTag(c *call) bool {
 	}
 	all, known := r.publications(c.Target, c.to), !r.troubled(span{0, c.to})
 	if c.Do == "publish" {
-		rival := func(p *call) bool { return p.ok() && p.asked.Commit != c.asked.Commit }
-		return !known || !slices.ContainsFunc(all, rival)
+		return !slices.ContainsFunc(all, func(p *call) bool {
+			since := span{p.from, c.to}
+			remembered := p.on == c.on && p.to < c.from && !r.happened(c.on, since, damage...)
+			return p.ok() && p.asked.Commit != c.asked.Commit && (known || remembered)
+		})
 	}
 	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
 		superseded := r.called(span{p.to, c.from}, func(later *call) bool {
@@ -268,6 +274,21 @@ func (r *record) rightTag(c *call) bool {
 					!r.unpublished(later.Target, span{0, c.to})
 		})
 		return slices.Equal(c.wanted(p.asked).Files, c.gave.Files) && !(known && superseded)
+	})
+}
+
+func (r *record) leavesKeepers(c *call) bool {
+	before, left := span{0, c.to}, 0
+	if c.Do != "retire" || !c.ok() || r.happened(anyMachine, before, losses...) {
+		return true
+	}
+	for i := range r.trial.Machines {
+		if !r.retired(i, c.span) && !r.happened(i, c.span, "retire") {
+			left++
+		}
+	}
+	return left >= 2 || !slices.ContainsFunc(r.publications(published, c.from), func(p *call) bool {
+		return p.ok() && !r.unpublished(p.Target, before)
 	})
 }
 
@@ -308,7 +329,8 @@ func (r *record) errand(c *call, during span) bool {
 		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool {
 			return p.asked.Commit != c.asked.Commit
 		})
-		drained := r.called(span{0, c.to}, func(other *call) bool { return other.Do == "drain" })
+		drained := r.called(span{0, c.to}, func(other *call) bool { return other.Do == "drain" && other.to > c.from-grace }) ||
+			r.called(span{0, c.to}, func(other *call) bool { return other.Do == "retire" })
 		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
 			return i != c.on && !r.trial.Machines[i].cramped()
 		})
@@ -343,7 +365,7 @@ func (r *record) kept(c *call, during span) bool {
 	}
 	lost := 0
 	for i := range r.trial.Machines {
-		if since := (span{all[done].from, c.to}); r.happened(i, since, damage...) || r.happened(i, since, power...) {
+		if r.happened(i, span{all[done].from, c.to}, losses...) {
 			lost++
 		}
 	}
@@ -410,7 +432,7 @@ func (r *record) inTime(c *call) bool {
 func (r *record) judgeOrigin(hub history.HubLog) {
 	const stragglers = time.Second // for requests that were made before the holder finished
 	for _, c := range r.calls {
-		if !r.delivered(c) || c.Do == "tree" || r.trial.Machines[c.on].Upload > 0 {
+		if !r.delivered(c) || !c.moves() || r.trial.Machines[c.on].Upload > 0 {
 			continue
 		}
 		has := map[string]bool{}

@@ -122,8 +122,11 @@ func (c *call) refused() bool { return c.code == notFound || c.code == denied }
 
 // endpoint reports whether the call is made over HTTP.
 func (c *call) endpoint() bool {
-	return slices.Contains([]string{"get", "ranges", "tree", "webseed"}, c.Do)
+	return slices.Contains([]string{"get", "head", "ranges", "tree", "webseed"}, c.Do)
 }
+
+// moves reports whether the call needs the content of files, and not only their description.
+func (c *call) moves() bool { return verbs[c.Do].gets && c.Do != "tree" && c.Do != "head" }
 
 func (c *call) wants(path string) bool {
 	return strings.HasPrefix(path, c.Only) && (c.Except == "" || !strings.HasPrefix(path, c.Except))
@@ -203,6 +206,9 @@ func (r *record) aim(c *call) bool {
 	c.Cache = c.Cache && slices.Contains(repos, c.Target) && c.By != "id"
 	if c.By != "" {
 		c.asked = versions[c.Version%len(versions)]
+		if c.Target != checkpoint {
+			c.asked = versions[len(versions)-1-c.Version%len(versions)]
+		}
 		c.id = r.ids[c.asked.Commit]
 	}
 	wanted := c.wanted(versions[0])

@@ -69,15 +69,16 @@ type Step struct {
 	Token string `toml:"token,omitempty"`
 	// Target is a repository, [bareURL], [published] with or without a tag, or [checkpoint].
 	Target string `toml:"target,omitempty"`
-	// By is "commit", "id" or "url" for a call that does not go by the target's name. Version then says which, and
-	// also which checkpoint is added or published.
+	// By is "commit", "id" or "url" for a call that does not go by the target's name. Version then says how
+	// many commits back, or else which checkpoint is meant.
 	By      string `toml:"by,omitempty"`
 	Version int    `toml:"version,omitzero"`
 	// A call wants the paths that start with Only, and not with Except.
 	Only   string `toml:"only,omitempty"`
 	Except string `toml:"except,omitempty"`
-	// Cache has a pull deliver into the user's Hugging Face cache.
+	// A pull delivers into the user's Hugging Face Cache, Again into its last folder for the target, or into a new one.
 	Cache bool     `toml:"cache,omitempty"`
+	Again bool     `toml:"again,omitempty"`
 	Flags []string `toml:"flags,omitempty"`
 	// Quit is how the caller gives up after Patience: "interrupt", "kill", or "freeze" until the next calm has ended.
 	Quit     string        `toml:"quit,omitempty"`

@@ -49,7 +49,7 @@ func pass(t *testing.T, trials []Trial) {
 // cases that once failed.
 func TestAFewTrialsKeepEveryPromise(t *testing.T) {
 	var trials []Trial
-	for _, seed := range []uint64{153, 234, 326} {
+	for _, seed := range []uint64{127, 156, 839} {
 		trials = append(trials, Draw(seed))
 	}
 	paths, _ := filepath.Glob("testdata/*.toml")

@@ -20,7 +20,7 @@ type verb struct {
 }
 
 // power lists the verbs that switch machines off and on. A machine stays off across calms, unlike a fault's victim.
-var power = []string{"shut-down", "crash", "unplug", "switch-on"}
+var power = []string{"shut-down", "crash", "unplug", "retire", "switch-on"}
 
 var verbs map[string]verb
 
@@ -32,6 +32,7 @@ func init() {
 		"run":      {call: (*caller).run, gets: true},
 		"prefetch": {call: (*caller).prefetch, gets: true, operator: true},
 		"get":      {call: (*caller).get, gets: true},
+		"head":     {call: (*caller).head, gets: true},
 		"ranges":   {call: (*caller).ranges, gets: true},
 		"tree":     {call: (*caller).tree, gets: true},
 		"webseed":  {call: (*caller).webseed, gets: true},
@@ -49,12 +50,14 @@ func init() {
 		"verify":    {call: func(c *caller) { c.kettle("verify") }, operator: true},
 
 		"calm":      {act: (*fleet).calm},
+		"wait":      {act: func(f *fleet, _ context.Context, _ Step) { f.busy.Wait() }},
 		"commit":    {act: func(f *fleet, _ context.Context, s Step) { f.commit(s) }},
 		"access":    {act: (*fleet).setAccess},
 		"reload":    {act: (*fleet).reload},
 		"shut-down": {act: (*fleet).switchOff},
 		"crash":     {act: (*fleet).switchOff},
 		"unplug":    {act: (*fleet).switchOff},
+		"retire":    {act: (*fleet).switchOff},
 		"switch-on": {act: (*fleet).switchOn},
 	}
 }
@@ -109,7 +112,7 @@ func (f *fleet) reload(ctx context.Context, s Step) {
 }
 
 // switchOff ends daemons until the next "switch-on". A machine that is shut down says goodbye, one that has crashed
-// refuses connections, and one that is unplugged is silent.
+// refuses connections, and one that is unplugged is silent. One that is retired is drained, and shut down if that works.
 func (f *fleet) switchOff(ctx context.Context, s Step) {
 	if len(s.On) == 0 {
 		return
@@ -120,7 +123,10 @@ func (f *fleet) switchOff(ctx context.Context, s Step) {
 	}
 	s.On = slices.DeleteFunc(slices.Clone(s.On), func(i int) bool { return f.off[i] != nil })
 	action := scenario.Kill
-	if s.Do == "shut-down" {
+	if s.Do == "retire" {
+		s.On = f.drain(ctx, s)
+	}
+	if s.Do == "shut-down" || s.Do == "retire" {
 		action = scenario.Stop
 	}
 	var silent []netip.Prefix
@@ -141,8 +147,22 @@ func (f *fleet) switchOff(ctx context.Context, s Step) {
 				_ = heal()
 				boot()
 			}
+			if s.Do == "retire" {
+				f.busy.Go((&caller{call: &call{timeout: grace}, fleet: f, machine: f.lab.Machines[i], ctx: ctx}).undrain)
+			}
 		}
 	}
+}
+
+// drain drains a step's machines all at once, and returns those that may go.
+func (f *fleet) drain(ctx context.Context, s Step) []int {
+	f.busy.Wait()
+	start := f.lab.Now()
+	f.start(ctx, s, verb{call: (*caller).retire})
+	f.busy.Wait()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(s.On, func(i int) bool { return !f.retired(i, span{start, forever}) })
 }
 
 // switchOn starts every machine that is off.

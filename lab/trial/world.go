@@ -14,6 +14,8 @@ var (
 	amnesia = []string{"wipe", "old-disk", "damage-records"}
 	// damage lists the faults that destroy stored files.
 	damage = append([]string{"rot"}, amnesia...)
+	// losses lists the ways to lose a machine's copy of a published release with no warning.
+	losses = append([]string{"shut-down", "crash", "unplug"}, damage...)
 	// restarts lists the faults that only end a daemon and start it again.
 	restarts = []string{"kill", "stop", "restart", "reboot"}
 )
@@ -35,6 +37,11 @@ func (r *record) happened(machine int, during span, faults ...string) bool {
 // called reports whether a call during a span matches.
 func (r *record) called(during span, match func(*call) bool) bool {
 	return slices.ContainsFunc(r.calls, func(c *call) bool { return c.overlaps(during) && match(c) })
+}
+
+// retired reports whether a machine was told during a span that it may go.
+func (r *record) retired(machine int, during span) bool {
+	return r.called(during, func(c *call) bool { return c.Do == "retire" && c.on == machine && c.ok() })
 }
 
 // on returns the machines of a site that were never off during a span.
