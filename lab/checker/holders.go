@@ -14,7 +14,7 @@ const (
 	// DeadAfterSilence applies to a node that is paused or cut off, unless the
 	// history names another time.
 	DeadAfterSilence = 60 * time.Second
-	// DeadAfterExit applies to a node whose process has ended.
+	// DeadAfterExit applies to a node whose process has ended, with the same exception.
 	DeadAfterExit = 10 * time.Second
 )
 
@@ -25,7 +25,7 @@ type holders struct {
 	sent responses
 	// pulls are those that wanted the file.
 	pulls []*history.Pull
-	// since is when each node first wanted the file or was given it.
+	// since is when each node first wanted the file, fetched some of it or was given it.
 	since map[string]time.Duration
 	// added is when the site first got the whole file from outside.
 	added time.Duration
@@ -42,6 +42,11 @@ func newHolders(x *history.Index, cell history.Cell, sent responses) *holders {
 		if p := &x.Pulls[i]; x.Node(p.Node).Site == cell.Site && wants(p, cell.File) {
 			h.pulls = append(h.pulls, p)
 			enter(p.Node, p.Start)
+		}
+	}
+	for _, r := range sent { // A helper fetches what it does not want.
+		if i := slices.IndexFunc(x.Nodes, func(n history.Node) bool { return n.IP != "" && n.IP == r.Client }); i >= 0 {
+			enter(x.Nodes[i].Name, r.Start)
 		}
 	}
 	for _, a := range x.Adds {
@@ -78,7 +83,7 @@ func (h *holders) absences(node string) (all []absence) {
 			all = append(all, absence{life.End, back})
 		case history.Killed, history.Exited:
 			all = append(all, absence{life.End, life.End})
-			if dead := life.End + DeadAfterExit; dead < back {
+			if dead := life.End + cmp.Or(h.x.RestartGrace, DeadAfterExit); dead < back {
 				all = append(all, absence{dead, back})
 			}
 		}

@@ -1,0 +1,166 @@
+package trial
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/lab/client"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// browser returns an HTTP client whose connections start on a machine.
+func (f *fleet) browser(i int) *http.Client {
+	dial := func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+		err = f.lab.Network.OnNode(f.lab.Machines[i].Host, func() (err error) {
+			conn, err = new(net.Dialer).DialContext(ctx, network, address)
+			return err
+		})
+		return conn, err
+	}
+	return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+}
+
+// A sink takes a body, and can start over.
+type sink interface {
+	io.Writer
+	Reset()
+}
+
+// fetch asks the machine's endpoint for a path, and copies the body. It returns the next page, if there is one.
+// The outcome is recorded as the exit code that a command would have had.
+func (c *caller) fetch(path, byteRange string, body sink) (next string) {
+	ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
+	defer cancel()
+	if c.Quit != "" && c.Quit != "freeze" {
+		ctx, cancel = context.WithTimeout(ctx, c.Patience)
+		defer cancel()
+		defer func() { c.quit = c.quit || ctx.Err() != nil }()
+	}
+	endpoint := "http://" + client.Endpoint(c.machine.Node).String()
+	method := http.MethodGet
+	if c.Do == "head" {
+		method = http.MethodHead
+	}
+	request, _ := http.NewRequestWithContext(ctx, method, endpoint+strings.TrimPrefix(path, endpoint), nil)
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if byteRange != "" {
+		request.Header.Set("Range", "bytes="+byteRange)
+	}
+	response, err := c.fleet.browser(c.on).Do(request)
+	if err != nil {
+		c.code, c.said = timedOut, err.Error()
+		return ""
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusBadRequest {
+		said, _ := io.ReadAll(response.Body)
+		codes := map[int]int{401: denied, 403: denied, 404: notFound, 409: changing, 507: noRoom}
+		c.code = cmp.Or(codes[response.StatusCode], timedOut)
+		c.said = fmt.Sprint(response.Status, ": ", string(said))
+		return ""
+	}
+	if response.StatusCode == http.StatusOK { // A server may answer a range with the whole file.
+		body.Reset()
+	}
+	c.header = response.Header
+	if c.Quit == "freeze" {
+		c.quit = true
+		c.freeze()
+	}
+	if _, err := io.Copy(body, response.Body); err != nil {
+		c.code, c.said = timedOut, err.Error()
+	}
+	for r := response; r != nil; r = r.Request.Response { // A redirect's headers count too.
+		c.commit = cmp.Or(c.commit, r.Header.Get("X-Repo-Commit"))
+		c.remembered = c.remembered || r.Header.Get("X-Kettle-Remembered") != ""
+	}
+	next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+	return next
+}
+
+// revision splits the call's target as the hub's URLs do.
+func (c *caller) revision() (repo, revision string) {
+	repo, tag, _ := strings.Cut(c.Target, "@")
+	return repo, cmp.Or(tag, c.asked.Commit, hub.DefaultBranch)
+}
+
+func (c *caller) get() { c.download("") }
+
+// head asks for a file's size and digest. A small file's is not a SHA-256.
+func (c *caller) head() {
+	if c.get(); !c.ok() {
+		return
+	}
+	c.got[c.Only] = strings.Trim(c.header.Get("X-Linked-Etag"), `"`)
+	if len(c.got[c.Only]) != 2*sha256.Size && c.Only != shard {
+		c.got[c.Only] = anyDigest
+	}
+	if c.header.Get("Content-Length") != fmt.Sprint(c.size) {
+		clear(c.got)
+	}
+}
+
+// ranges gets a file in three parts, and has three ways to ask for the last.
+// It names the commit, or they might be of different ones.
+func (c *caller) ranges() {
+	size := c.wanted(c.asked).Size()
+	third := size / 3
+	if third == 0 {
+		c.download("0-")
+		return
+	}
+	ends := []string{fmt.Sprint(2*third, "-"), fmt.Sprint("-", size-2*third), fmt.Sprint(2*third, "-", 2*size)}
+	end := ends[(c.Version+slices.Index(tokens, c.Token))%len(ends)]
+	c.download(fmt.Sprint("0-", third-1), fmt.Sprint(third, "-", 2*third-1), end)
+}
+
+func (c *caller) download(ranges ...string) {
+	repo, revision := c.revision()
+	c.digest("/"+repo+"/resolve/"+revision+"/"+c.Only, ranges...)
+}
+
+func (c *caller) webseed() { c.digest("/webseed/"+c.wanted(c.asked).Files[0].SHA256, "") }
+
+func (c *caller) digest(path string, ranges ...string) {
+	sum := sha256.New()
+	for _, byteRange := range ranges {
+		if c.fetch(path, byteRange, sum); c.code != 0 {
+			return
+		}
+	}
+	c.got, c.fresh = map[string]string{c.Only: fmt.Sprintf("%x", sum.Sum(nil))}, true
+}
+
+// tree lists a revision, page by page. The listing gives the digests of large files only.
+func (c *caller) tree() {
+	repo, revision := c.revision()
+	if !strings.HasPrefix(repo, "datasets/") {
+		repo = "models/" + repo
+	}
+	got := map[string]string{}
+	for page := "/api/" + repo + "/tree/" + revision + "?recursive=true"; page != ""; {
+		var body strings.Builder
+		page = c.fetch(page, "", &body)
+		var entries []struct {
+			Type, Path string
+			LFS        struct{ OID string }
+		}
+		_ = json.Unmarshal([]byte(body.String()), &entries) // The model misses what cannot be read.
+		for _, e := range entries {
+			if e.Type == "file" {
+				got[e.Path] = cmp.Or(strings.Trim(e.LFS.OID, "*"), anyDigest)
+			}
+		}
+	}
+	c.got, c.fresh = got, true
+}

@@ -1,0 +1,209 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// profiler is where each daemon serves its stacks, on its own machine's loopback.
+const profiler = "127.0.0.1:6060"
+
+// await fails the trial unless, within some time, each machine that is on has nothing wrong with it.
+func (f *fleet) await(
+	ctx context.Context, promise string, within time.Duration, wrong func(context.Context, int) string,
+) {
+	start := f.lab.Now()
+	for i := range f.Machines {
+		for pause := 50 * time.Millisecond; f.off[i] == nil; pause = min(2*pause, time.Second) {
+			what := wrong(ctx, i)
+			if what == "" || !sleep(ctx, pause) {
+				break
+			}
+			f.mu.Lock()
+			now := f.lab.Now()
+			overloaded := f.happened(anyMachine, span{now - grace, now}, overload)
+			late := now > start+within && !overloaded || now > start+5*within
+			if late {
+				f.fail(promise, "on machine %d at %.1f s, %s", i, now.Seconds(), what)
+			}
+			f.mu.Unlock()
+			if late {
+				return
+			}
+		}
+	}
+}
+
+// starved watches for a second, and reports whether this process has had to queue for a core much of that time.
+func starved(ctx context.Context) bool {
+	const naps, nap = 50, 20 * time.Millisecond
+	start := time.Now()
+	for range naps {
+		sleep(ctx, nap)
+	}
+	return time.Since(start) > naps*nap*5/4
+}
+
+// watchLoad records as a fault each time that the lab's own machine is overloaded. The daemons then hardly run, so
+// that is no time to hold them to a deadline. Their answers must be right all the same.
+func (f *fleet) watchLoad(ctx context.Context) {
+	for ctx.Err() == nil {
+		if from := f.lab.Now(); starved(ctx) {
+			f.mu.Lock()
+			f.events = append(f.events, &happening{Step{Do: overload}, span{from, f.lab.Now()}})
+			f.mu.Unlock()
+		}
+	}
+}
+
+// unwell says why a daemon is not in order.
+func (f *fleet) unwell(ctx context.Context, i int) string {
+	status, err := f.lab.Machines[i].Status(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := span{f.lab.Now(), f.lab.Now()}
+	if on := len(f.on(f.Machines[i].Site, now)); f.connected(i, i, now) && status.Members != on {
+		return fmt.Sprintf("the daemon counts %d members, not %d", status.Members, on)
+	}
+	return ""
+}
+
+// A store is what "kettle ls" says.
+type store struct {
+	Releases []struct {
+		Name, Version string
+		Sealed        struct{ Files int }
+		Pinned        bool
+		InUse         bool `json:"in_use"`
+		Holds         []struct{ Running bool }
+	}
+}
+
+func (f *fleet) list(ctx context.Context, i int) (s store, err error) {
+	m := f.lab.Machines[i]
+	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
+	return s, errors.Join(err, json.Unmarshal(out, &s))
+}
+
+// collect empties a machine's cache. That rightly fails if the record of pins or of a published release is damaged.
+func (f *fleet) collect(ctx context.Context, i int) {
+	m := f.lab.Machines[i]
+	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
+}
+
+// overreach empties a machine's cache, and says what is gone that was pinned or held.
+func (f *fleet) overreach(ctx context.Context, i int) string {
+	before, _ := f.list(ctx, i)
+	f.collect(ctx, i)
+	after, err := f.list(ctx, i)
+	left := map[string]int{}
+	for _, r := range after.Releases {
+		left[r.Name+r.Version] = r.Sealed.Files
+	}
+	for _, r := range before.Releases {
+		held := slices.ContainsFunc(r.Holds, func(h struct{ Running bool }) bool { return !h.Running })
+		if err == nil && (r.Pinned || held && left[r.Name+r.Version] == 0) && left[r.Name+r.Version] < r.Sealed.Files {
+			return fmt.Sprintf("gc has left %d files of %+v", left[r.Name+r.Version], r)
+		}
+	}
+	return ""
+}
+
+// leftovers ends the holds that "path" made and empties the cache. It says what a daemon then still keeps for callers
+// who have all gone.
+func (f *fleet) leftovers(ctx context.Context, i int) string {
+	m := f.lab.Machines[i]
+	f.collect(ctx, i)
+	store, err := f.list(ctx, i)
+	// After damage, ls may refuse as gc does, and a keeper goes on wanting what has been lost of a published release.
+	f.mu.Lock()
+	damaged := f.happened(anyMachine, span{0, forever}, damage...)
+	repairing := damaged && len(f.publications(published, forever)) > 0
+	f.mu.Unlock()
+	if err != nil && !damaged {
+		return err.Error()
+	}
+	var left string
+	for _, r := range store.Releases {
+		if len(r.Holds) > 0 {
+			_, _ = m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}) // The next look tells.
+		}
+		if len(r.Holds) > 0 || r.InUse && !repairing {
+			left += fmt.Sprintf("%s is in use, with the holds %+v. ", r.Name, r.Holds)
+		}
+	}
+	// A file that is pinned or published may stay open, with a goroutine. So may a connection to the hub that waits for
+	// its next request, with two, and a few connections to each machine.
+	descriptors, stacks := m.Daemon().Descriptors(), f.stacks(ctx, i)
+	others := slices.DeleteFunc(slices.Clone(descriptors), regexp.MustCompile(`/store/content/\S*$`).MatchString)
+	pooled := len(regexp.MustCompile(`Peek.*\n.*\nnet/http.\(\*persistConn\).readLoop`).FindAllString(stacks, -1))
+	goroutines := strings.Count(stacks, "\ngoroutine ") - (len(descriptors)-len(others))/2 - 2*pooled
+	switch {
+	case left != "":
+		return left
+	case slices.ContainsFunc(others, regexp.MustCompile(`/home-|deleted`).MatchString),
+		len(others)-pooled > 25+6*len(f.Machines):
+		return fmt.Sprint("the daemon has too much open: ", others)
+	case goroutines > 35+10*len(f.Machines):
+		return fmt.Sprintf("the daemon has %d goroutines", goroutines)
+	}
+	return ""
+}
+
+// reread checks that what users were given, or hold, is as it was, whatever others have done since.
+func (f *fleet) reread(ctx context.Context) {
+	for _, d := range f.folders {
+		c := &caller{call: d.by, fleet: f, machine: f.lab.Machines[d.by.on], ctx: ctx}
+		excused := c.got == nil || f.spoiled(c.call, span{c.from, forever})
+		if !excused && !maps.Equal(c.got, c.hash(d.path)) {
+			f.fail("a delivery stays as it was", "%v", d.by)
+		}
+	}
+}
+
+// readLogs checks that no daemon has written a caller's token to its disk or its log, or has reported a race.
+func (f *fleet) readLogs() {
+	args := []string{"-rsoF", "-m1", "-e", tokens[1], "-e", tokens[2], "-e", "DATA RACE"}
+	for _, m := range f.lab.Machines {
+		args = append(args, m.Log, m.Node.Data)
+	}
+	// It fails if it finds nothing, and names a binary file on standard error.
+	if found, _ := exec.Command("grep", args...).CombinedOutput(); len(found) > 0 {
+		f.fail("no token is written down, and no race reported", "%s", found)
+	}
+}
+
+// stacks returns the stack of every goroutine of a daemon, or nothing if it is not running.
+func (f *fleet) stacks(ctx context.Context, i int) string {
+	ctx, cancel := context.WithTimeout(ctx, grace/2)
+	defer cancel()
+	const address = "http://" + profiler + "/debug/pprof/goroutine?debug=2"
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	response, err := f.browser(i).Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	stacks, _ := io.ReadAll(response.Body)
+	return string(stacks)
+}
+
+func (f *fleet) saveStacks(ctx context.Context, i int, when string) {
+	path := filepath.Join(f.out, f.lab.Machines[i].Name+"-"+when+".stacks")
+	_ = os.WriteFile(path, []byte(f.stacks(ctx, i)), 0o644) // They only help to explain a failure.
+}

@@ -1,0 +1,457 @@
+package trial
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/history"
+)
+
+// The times that Kettle promises.
+const (
+	// grace is how much longer than its floor a call may take.
+	grace     = 10 * time.Second
+	accessLag = time.Minute
+	// branchLag is the site's five seconds, the endpoint's five, and a lookup.
+	branchLag = 12 * time.Second
+	// memoryLag is the site's longest pause between attempts, and the endpoint's second.
+	memoryLag = 4 * time.Second
+	// redial is how long daemons take to find each other after a cut.
+	redial = 2 * time.Second
+)
+
+// promises are what every call is held to. Each function reports whether a call kept its promise.
+var promises = []struct {
+	text string
+	kept func(*record, *call) bool
+}{
+	{"a command ends by itself, and says why if it fails", (*record).ends},
+	{"a caller gets exactly the files of one version", (*record).rightFiles},
+	{"a pull that fails leaves only whole files", (*record).wholeFiles},
+	{"a pull removes only what it is told to prune", (*record).leavesTheRest},
+	{"small files and copies are the user's own", (*record).ownFiles},
+	{"private weights are hidden from other users", (*record).hidden},
+	{"a release has one identifier", (*record).oneIdentifier},
+	{"a branch means a commit that it named lately", (*record).freshCommit},
+	{"memory stands in only for a hub that is failing", (*record).memoryInOutage},
+	{"a caller gets only what the hub lately let it read", (*record).hadAccess},
+	{"an outage does not undo a refusal", (*record).staysRefused},
+	{"only operators manage, and only publishers publish", (*record).hadRights},
+	{"a tag means what was published under it", (*record).rightTag},
+	{"a drained machine leaves two keepers behind", (*record).leavesKeepers},
+	{"a caller who may read is not refused", (*record).notRefused},
+	{"a caller who may not read is told so", (*record).toldNo},
+	{"a pinned release is not removed", (*record).sparesPins},
+	{"a call that has a source succeeds", (*record).succeeds},
+	{"a call that has a source takes at most its floor and ten seconds", (*record).inTime},
+}
+
+// judge holds the calls that have ended since the last time to the promises. No call may be under way.
+func (r *record) judge(hub history.HubLog) {
+	for _, c := range r.calls[r.judged:] {
+		for _, promise := range promises {
+			if !promise.kept(r, c) {
+				r.fail(promise.text, "%v", c)
+			}
+		}
+	}
+	r.judged = len(r.calls)
+	r.judgeOrigin(hub)
+}
+
+func (r *record) ends(c *call) bool {
+	crashed := strings.Contains(c.said, "\ngoroutine ")
+	return !crashed && (c.ok() || c.quit || c.Do == "look" && c.code != killed || c.code != killed && c.said != "")
+}
+
+func (r *record) rightFiles(c *call) bool {
+	return !c.ok() || c.got == nil || c.gave.Files != nil || r.spoiled(c, span{c.from, c.read}) ||
+		c.Target == bareURL && r.happened(anyMachine, span{0, c.to}, "hub-flip-bit") // It has no digest.
+}
+
+func (r *record) wholeFiles(c *call) bool {
+	if c.ok() || !c.fresh || c.Target == bareURL || r.spoiled(c, span{c.from, c.read}) {
+		return true
+	}
+	right := map[string]bool{}
+	for _, version := range r.versions(c.Target) {
+		for _, e := range version.Files {
+			if digest, found := c.got[e.Path]; found {
+				right[e.Path] = right[e.Path] || digest == e.SHA256
+			}
+		}
+	}
+	for _, whole := range right {
+		if !whole {
+			return false
+		}
+	}
+	return true
+}
+
+// leavesTheRest is about the files in a pull's folder that are not among those that it wanted.
+func (r *record) leavesTheRest(c *call) bool {
+	if c.gave.Files == nil || r.spoiled(c, span{c.from, c.read}) {
+		return true
+	}
+	original := map[history.Entry]bool{}
+	for _, version := range r.versions(c.Target) {
+		for _, e := range version.Files {
+			original[history.Entry{Path: e.Path, SHA256: e.SHA256}] = true
+		}
+	}
+	for path, digest := range c.before {
+		replaced := slices.ContainsFunc(c.gave.Files, func(e history.Entry) bool { return e.Path == path })
+		pruned := slices.Contains(c.Flags, "--prune") && original[history.Entry{Path: path, SHA256: digest}]
+		scratch := strings.HasPrefix(filepath.Base(path), ".") // A pull that was killed has left it.
+		if c.got[path] != digest && !replaced && !pruned && !scratch {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *record) ownFiles(c *call) bool {
+	return !slices.ContainsFunc(c.gave.Files, func(e history.Entry) bool {
+		return (e.Size < mib || slices.Contains(c.Flags, "--copy")) && slices.Contains(c.shared, e.Path)
+	})
+}
+
+// hidden is about a repository that has been private for as long as the fleet has known of it.
+func (r *record) hidden(c *call) bool {
+	own := c.Do == "pull" && (r.trial.Shapes[c.Target].Size < mib || slices.Contains(c.Flags, "--copy"))
+	return !r.delivered(c) || !c.exposed || own || r.mayRead(c.Target, "", span{r.firstAsked(c.Target), c.read})
+}
+
+// firstAsked returns the time before which no daemon can have heard from the hub about a target.
+func (r *record) firstAsked(target string) time.Duration {
+	first := forever
+	for _, c := range r.calls {
+		if c.Target == target {
+			first = min(first, c.from)
+		}
+	}
+	return first
+}
+
+// lately returns the span in which the hub may have given the word that a call relies on.
+func (r *record) lately(c *call) span {
+	if r.fromMemory(c) {
+		return span{r.firstAsked(c.Target), c.to}
+	}
+	return span{max(c.from-accessLag, r.firstAsked(c.Target)), c.to}
+}
+
+func (r *record) oneIdentifier(c *call) bool {
+	if !verbs[c.Do].gets {
+		return !c.ok() || c.gotID == c.id
+	}
+	return c.gotID == "" || c.gave.Files == nil || !r.called(span{0, forever}, func(other *call) bool {
+		return other.gotID != "" && other.gave.Files != nil && (other.Target == bareURL) == (c.Target == bareURL) &&
+			slices.Equal(other.gave.Files, c.gave.Files) != (other.gotID == c.gotID)
+	})
+}
+
+// delivered reports whether a call got something of the hub's.
+func (r *record) delivered(c *call) bool { return c.gave.Files != nil && r.heads[c.Target] != nil }
+
+// fromMemory reports whether a call may have been answered from memory. Only "pull" and the endpoint record that.
+func (r *record) fromMemory(c *call) bool {
+	return c.remembered || (c.Do == "path" || c.Do == "run") && r.hubFailed(c.back(memoryLag))
+}
+
+func (r *record) freshCommit(c *call) bool {
+	return !r.delivered(c) || c.By != "" || r.fromMemory(c) || r.was(c.Target, c.back(branchLag), func(h head) bool {
+		return slices.Equal(c.wanted(h.Release).Files, c.gave.Files)
+	})
+}
+
+// pinned reports whether an operator may have pinned a call's target while it was public, which keeps it so.
+func (r *record) pinned(c *call) bool {
+	return r.called(span{0, c.to}, func(pin *call) bool {
+		return pin.Do == "pin" && pin.Target == c.Target && pin.User == root
+	}) && r.mayRead(c.Target, "", span{0, c.to})
+}
+
+func (r *record) memoryInOutage(c *call) bool {
+	return !r.delivered(c) || !c.remembered || r.hubFailed(c.back(memoryLag)) || r.pinned(c)
+}
+
+// mayRead reports whether the hub let a token read a target at some moment of a span, and barred whether it did not.
+func (r *record) mayRead(target, token string, during span) bool {
+	return r.was(target, during, func(h head) bool { return slices.Contains(h.readers, token) })
+}
+
+func (r *record) barred(target, token string, during span) bool {
+	return r.was(target, during, func(h head) bool { return !slices.Contains(h.readers, token) })
+}
+
+func (r *record) hadAccess(c *call) bool {
+	return !r.delivered(c) || r.pinned(c) || r.was(c.Target, r.lately(c), func(h head) bool {
+		return slices.Contains(h.readers, c.Token) || h.gated && c.Do == "tree"
+	})
+}
+
+// toldNo holds that such a caller is refused, and not left to wait or given some other error.
+func (r *record) toldNo(c *call) bool {
+	asks := verbs[c.Do].gets && c.Do != "prefetch" && c.By != "id" && r.heads[c.Target] != nil
+	return !asks || c.ok() || c.refused() || c.quit || r.mayRead(c.Target, c.Token, r.lately(c)) ||
+		r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span) || r.pinned(c)
+}
+
+func (r *record) sparesPins(c *call) bool {
+	return c.Do != "rm" || !c.ok() || !r.called(span{0, c.from}, func(pin *call) bool {
+		since := span{pin.from, c.to}
+		return pin.Do == "pin" && pin.ok() && pin.to < c.from && pin.on == c.on && pin.Target == c.Target &&
+			!r.happened(c.on, since, amnesia...) &&
+			!r.called(since, func(other *call) bool { return other.Do == "unpin" && other.on == c.on })
+	})
+}
+
+func (r *record) staysRefused(c *call) bool {
+	if !r.delivered(c) || !c.remembered || r.pinned(c) {
+		return true
+	}
+	return !r.called(span{0, c.from}, func(refusal *call) bool {
+		since := span{refusal.from, c.to}
+		heard := !r.happened(anyMachine, since, append(amnesia, "cut", "cut-in", "cut-out", "split", "cut-site")...) &&
+			!r.happened(refusal.on, c.span, append(restarts, "pause", "rot")...) &&
+			r.connected(refusal.on, c.on, c.span)
+		// A refusal that was reused may be from a little before its call.
+		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < c.from && heard &&
+			refusal.Target == c.Target && refusal.Token == c.Token && r.entitled(refusal) &&
+			refusal.By != "id" && refusal.Do != "webseed" && !r.mayRead(c.Target, c.Token, since.back(branchLag))
+	})
+}
+
+// entitled reports whether a call's user may make such a call.
+func (r *record) entitled(c *call) bool {
+	if c.Do == "publish" || c.Do == "unpublish" {
+		return c.User != bob
+	}
+	return c.User == root || !verbs[c.Do].operator
+}
+
+func (r *record) hadRights(c *call) bool { return !c.ok() || r.entitled(c) }
+
+// publications returns the calls, begun by some time, that may have bound a name. Without a tag, any tag will do.
+func (r *record) publications(name string, by time.Duration) []*call {
+	return slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool {
+		return c.Do != "publish" || c.from > by || !r.entitled(c) || c.Target != name && name != published
+	})
+}
+
+// unpublished reports whether anybody tried to end a name during a span.
+func (r *record) unpublished(name string, during span) bool {
+	return r.called(during, func(c *call) bool {
+		return c.Do == "unpublish" && r.entitled(c) && (c.Target == name || name == published)
+	})
+}
+
+// rightTag holds a name to its publications. While the fleet has had no trouble, every daemon knows them all: then a
+// tag is bound once, an unpublished one is gone, and a name without a tag means the latest.
+func (r *record) rightTag(c *call) bool {
+	if !strings.HasPrefix(c.Target, published) || !c.ok() {
+		return true
+	}
+	all, known := r.publications(c.Target, c.to), !r.troubled(span{0, c.to})
+	if c.Do == "publish" {
+		return !slices.ContainsFunc(all, func(p *call) bool {
+			since := span{p.from, c.to}
+			remembered := p.on == c.on && p.to < c.from && !r.happened(c.on, since, damage...)
+			return p.ok() && p.asked.Commit != c.asked.Commit && (known || remembered)
+		})
+	}
+	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
+		superseded := r.called(span{p.to, c.from}, func(later *call) bool {
+			if !later.ok() || later.from < p.to || later.to > c.from-branchLag {
+				return false
+			}
+			return later.Do == "unpublish" && later.Target == p.Target ||
+				later.Do == "publish" && c.Target == published && len(r.publications(later.Target, c.to)) == 1 &&
+					!r.unpublished(later.Target, span{0, c.to})
+		})
+		return slices.Equal(c.wanted(p.asked).Files, c.gave.Files) && !(known && superseded)
+	})
+}
+
+func (r *record) leavesKeepers(c *call) bool {
+	before, left := span{0, c.to}, 0
+	if c.Do != "retire" || !c.ok() || r.happened(anyMachine, before, losses...) {
+		return true
+	}
+	for i := range r.trial.Machines {
+		if !r.retired(i, c.span) && !r.happened(i, c.span, "retire") {
+			left++
+		}
+	}
+	return left >= 2 || !slices.ContainsFunc(r.publications(published, c.from), func(p *call) bool {
+		return p.ok() && !r.unpublished(p.Target, before)
+	})
+}
+
+// owed reports whether a call was entitled to its files throughout, and they had a source during a span. What other
+// callers did meanwhile makes no difference to that.
+func (r *record) owed(c *call, during span) bool {
+	switch {
+	case c.quit || !r.entitled(c) || !r.connected(c.on, c.on, during):
+		return false
+	case !verbs[c.Do].gets:
+		return r.errand(c, during)
+	case c.Do == "webseed": // It starts no download.
+		return false
+	case c.Target == checkpoint:
+		return r.held(c, c.asked, during)
+	case r.heads[c.Target] == nil:
+		return r.kept(c, during)
+	case c.Do == "prefetch": // It goes by the daemon's own token, and these have none.
+		return !r.barred(c.Target, "", c.back(branchLag))
+	case c.By == "id": // The fleet must know which commit that is, and the token must have asked for it by name.
+		return r.held(c, c.asked, during) && !r.barred(c.Target, "", span{0, c.to})
+	}
+	return !r.barred(c.Target, c.Token, c.back(branchLag))
+}
+
+// errand reports whether a call that gets no files has what it needs.
+func (r *record) errand(c *call, during span) bool {
+	switch c.Do {
+	case "add":
+		return true
+	case "gc": // Like ls, it refuses while the record of pins or of a published release is damaged.
+		return !r.happened(c.on, span{0, c.to}, damage...)
+	case "verify":
+		return r.keeps(c.on, span{0, c.to})
+	case "look":
+		return c.Version%4 == 0 || c.Version%4 == 1 && !r.happened(c.on, span{0, c.to}, damage...)
+	case "publish":
+		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool {
+			return p.asked.Commit != c.asked.Commit
+		})
+		drained := r.called(span{0, c.to}, func(other *call) bool { return other.Do == "drain" && other.to > c.from-grace }) ||
+			r.called(span{0, c.to}, func(other *call) bool { return other.Do == "retire" })
+		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
+			return i != c.on && !r.trial.Machines[i].cramped()
+		})
+		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during)
+	}
+	return false
+}
+
+// held reports whether a machine that the caller could reach had got a whole release, and still had it.
+func (r *record) held(c *call, release history.Release, during span) bool {
+	return r.called(span{0, c.from}, func(h *call) bool {
+		got := h.Do == "add" && h.asked.Commit == release.Commit ||
+			h.Do == "pull" && !h.partial() && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
+		return got && h.ok() && h.to < c.from && r.keeps(h.on, span{h.from, c.to}) && r.connected(c.on, h.on, during)
+	})
+}
+
+// kept reports whether a published name had a source. Two machines keep it, and nothing that users do may cost a kept
+// copy, so it takes the loss of two machines to lose both. Then any machine that has pulled it stands in.
+func (r *record) kept(c *call, during span) bool {
+	all := r.publications(c.Target, c.to)
+	done := slices.IndexFunc(all, func(p *call) bool { return p.ok() && p.to < c.from })
+	if done < 0 || r.unpublished(c.Target, span{0, c.to}) {
+		return false
+	}
+	// The name must mean one thing. A publication that failed may have bound its tag, with no second copy.
+	if slices.ContainsFunc(all, func(p *call) bool {
+		rival := func(q *call) bool { return q.Target == p.Target && q.asked.Commit != p.asked.Commit }
+		return c.Target == published && !p.ok() || slices.ContainsFunc(all, rival)
+	}) {
+		return false
+	}
+	lost := 0
+	for i := range r.trial.Machines {
+		if r.happened(i, span{all[done].from, c.to}, losses...) {
+			lost++
+		}
+	}
+	return lost < 2 && r.whole(c.on, during) || c.Target != published && r.held(c, all[done].asked, during)
+}
+
+func (r *record) notRefused(c *call) bool {
+	fromHub := r.heads[c.Target] != nil && verbs[c.Do].gets && c.By != "id"
+	return !c.refused() || !fromHub || !r.owed(c, c.span) ||
+		r.happened(anyMachine, c.back(branchLag), "hub-remove-file") ||
+		r.happened(anyMachine, c.span, "hub-flip-bit") && r.everPrivate() && c.wants(common) // Its proof was wrong.
+}
+
+func (r *record) succeeds(c *call) bool {
+	switch {
+	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
+	case c.code == noRoom && r.trial.Machines[c.on].cramped():
+	case c.code == badDisk && r.trial.Machines[c.on].cramped() && r.happened(c.on, span{0, c.to}, damage...):
+		// It cannot make room while it does not know what is pinned or published.
+	case r.overtaken(c):
+	case c.code == changing && c.Do == "ranges" && r.happened(c.on, span{0, c.to}, "damage-records"):
+		// The daemon cannot tell which start of the file it has sent, so it must not send the end alone.
+	default:
+		return !r.owed(c, c.span) || r.mayFail(c)
+	}
+	return true
+}
+
+// mayFail reports whether a fault excuses a call for failing. A command that gets files from the hub waits faults out,
+// unless they are of its own disk or make the hub give a wrong answer. Other calls may report any trouble.
+func (r *record) mayFail(c *call) bool {
+	during := c.back(memoryLag)
+	if !verbs[c.Do].gets || c.endpoint() || c.Do == "prefetch" || c.By == "id" || r.heads[c.Target] == nil {
+		return r.troubled(during)
+	}
+	return r.happened(c.on, during, append(damage, "fill-disk")...) ||
+		r.happened(anyMachine, during, "hub-remove-file", "hub-flip-bit")
+}
+
+// overtaken reports whether the file behind a call's URL changed during the call.
+func (r *record) overtaken(c *call) bool {
+	return c.Target == bareURL && r.was(bareURL, c.span, func(h head) bool { return h.from > c.from })
+}
+
+// inTime lets a call take as long as it likes while there is trouble, and its floor and the grace after that. The
+// floor counts every call that shared the links with it.
+func (r *record) inTime(c *call) bool {
+	limit := grace + c.For
+	if r.trial.WANRate > 0 && !r.whole(c.on, c.span) { // Pieces that were lent to a site that is gone are waited for.
+		limit += r.trial.Silence
+	}
+	for _, other := range r.calls {
+		if other.overlaps(c.span) {
+			limit += r.floor(other)
+		}
+	}
+	last := span{c.to - limit, c.to}
+	return last.from < c.from || r.troubled(last) || !r.owed(c, last)
+}
+
+// judgeOrigin is the promise that a late joiner costs no origin bytes: nothing is fetched again while a healthy
+// machine of the site has it. A machine with a slow uplink is not healthy, and a private file
+// that another repository lists has to be sampled.
+func (r *record) judgeOrigin(hub history.HubLog) {
+	const stragglers = time.Second // for requests that were made before the holder finished
+	for _, c := range r.calls {
+		if !r.delivered(c) || !c.moves() || r.trial.Machines[c.on].Upload > 0 {
+			continue
+		}
+		has := map[string]bool{}
+		for _, e := range c.gave.Files {
+			has[e.SHA256] = e.Path != common || !r.everPrivate()
+		}
+		for _, again := range hub.Responses {
+			since := span{c.from, again.Start}
+			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && c.fresh &&
+				again.Site == siteName(r.trial.Machines[c.on].Site) && r.keeps(c.on, since) &&
+				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
+				r.fail("a late joiner costs no origin bytes", "at %.2f s the hub sent %d bytes of %s to %s, after %v",
+					again.Start.Seconds(), again.Sent, again.Path, again.Client, c)
+				return
+			}
+		}
+	}
+}
+
+func (r *record) everPrivate() bool {
+	return slices.ContainsFunc(repos, func(repo string) bool { return r.barred(repo, "", span{0, forever}) })
+}
