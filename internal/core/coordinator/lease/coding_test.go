@@ -112,3 +112,29 @@ func TestTheOriginRateCountsTheBytesThatCross(t *testing.T) {
 		t.Errorf("with half of the bytes saved, %.2f times as many pieces came", gain)
 	}
 }
+
+// The import takes the piece over on the member's disk, so what the origin sends for it is wasted.
+func TestTheOriginDoesNotRaceAnImportOnceTheSlackIsSpent(t *testing.T) {
+	p, small := newPair(1<<30), wiretest.Key(2, 1)
+	p[1].hold(p[1].members[0], key, 0, pieces)
+	p[1].hold(p[1].members[0], small, 0, 1)
+	s, m := p[0], p[0].members[0]
+	s.want(key, m)
+	p.pass(time.Second) // Now the site knows how long an import should take.
+	m.hung = true
+	s.want(small, m)
+	fetches := 0
+	for range 20 {
+		p.pass(tick)
+		for _, l := range m.leases {
+			if l.Site == "" {
+				fetches++
+				s.Return(s.now, m.Member, wire.Return{ID: l.ID, Bytes: l.Bytes(), Wasted: l.Bytes(), Elapsed: tick})
+			}
+		}
+		m.leases = nil
+	}
+	if fetches != 1 {
+		t.Errorf("the origin was asked %d times", fetches)
+	}
+}

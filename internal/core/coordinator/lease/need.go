@@ -103,12 +103,13 @@ func (p *plan) assess(f *availability.File) *need {
 	if p.cfg.WANRate > 0 {
 		n.contested = coming.Difference(n.tally.Once)
 		n.contested.InPlaceDifference(p.leases.pieces(f, func(l *lease) bool { return l.brings() && l.imports() }))
+	}
+	if p.cfg.WANRate > 0 && n.budget.AffordsOptional(0) { // Each race that the origin loses is waste.
 		n.overdue = p.leases.pieces(f, func(l *lease) bool {
 			return l.brings() && l.imports() && p.route(l.Lease).Overdue(l.linkBytes(), p.now.Sub(l.granted))
 		})
-		n.overdue.InPlaceDifference(n.tally.Once)
+		n.overdue.InPlaceDifference(n.tally.Once.Union(n.budget.Paid))
 		n.overdue.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
-		n.overdue.InPlaceDifference(n.budget.Paid)
 	}
 	return n
 }
