@@ -291,7 +291,7 @@ func (c *caller) offer(command string, name ...string) {
 	into, release := c.take(1, func(*call) bool { return false })
 	defer release()
 	if err := c.write(into[0].path, c.asked); err != nil {
-		c.code, c.said, c.quit = noRoom, err.Error(), true
+		c.code, c.said, c.quit = noRoom, errors.Join(err, os.RemoveAll(into[0].path)).Error(), true
 		return
 	}
 	// Whoever hashes the folder must name it alike: promise 2.

@@ -37,6 +37,9 @@ func (r *record) withoutProofs(responses []history.Response) []history.Response 
 func (r *record) check(h *history.History) {
 	h.RestartGrace = restartGrace
 	h.Hub.Responses = r.withoutProofs(h.Hub.Responses)
+	for i := range h.Lives { // A link also carries what its machine keeps or relays, which no pull accounts for.
+		h.Lives[i].LinkIn = 0
+	}
 	for _, c := range r.calls {
 		node := h.Nodes[c.on].Name
 		lose := func(kind history.FaultKind, at time.Duration) {

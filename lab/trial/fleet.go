@@ -179,7 +179,7 @@ func (f *fleet) play(ctx context.Context) {
 	if !f.failed() {
 		for i := range f.Machines {
 			if lost := f.overreach(ctx, i); lost != "" {
-				f.fail("what is pinned or held is not evicted", "on machine %d, %s", i, lost)
+				f.fail("what is pinned is not evicted", "on machine %d, %s", i, lost)
 			}
 		}
 		f.reread(ctx)

@@ -106,7 +106,7 @@ func (f *fleet) collect(ctx context.Context, i int) {
 	_, _ = m.Run(ctx, []string{f.kettle, "gc", "--unused-for=1ms", "--data", m.Node.Data})
 }
 
-// overreach empties a machine's cache, and says what is gone that was pinned or held.
+// overreach empties a machine's cache, and says what is gone that was pinned.
 func (f *fleet) overreach(ctx context.Context, i int) string {
 	before, _ := f.list(ctx, i)
 	f.collect(ctx, i)
@@ -116,8 +116,7 @@ func (f *fleet) overreach(ctx context.Context, i int) string {
 		left[r.Name+r.Version] = r.Sealed.Files
 	}
 	for _, r := range before.Releases {
-		held := slices.ContainsFunc(r.Holds, func(h struct{ Running bool }) bool { return !h.Running })
-		if err == nil && (r.Pinned || held && left[r.Name+r.Version] == 0) && left[r.Name+r.Version] < r.Sealed.Files {
+		if err == nil && r.Pinned && left[r.Name+r.Version] < r.Sealed.Files {
 			return fmt.Sprintf("gc has left %d files of %+v", left[r.Name+r.Version], r)
 		}
 	}

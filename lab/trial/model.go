@@ -344,7 +344,10 @@ func (r *record) held(c *call, release history.Release, during span) bool {
 	return r.called(span{0, c.from}, func(h *call) bool {
 		got := h.Do == "add" && h.asked.Commit == release.Commit ||
 			h.Do == "pull" && !h.partial() && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
-		return got && h.ok() && h.to < c.from && r.keeps(h.on, span{h.from, c.to}) && r.connected(c.on, h.on, during)
+		since := span{h.from, c.to}
+		// An unpublish removes the keepers' copies, and the model does not know who they are.
+		removed := r.heads[h.Target] == nil && r.unpublished(published, since)
+		return got && h.ok() && h.to < c.from && !removed && r.keeps(h.on, since) && r.connected(c.on, h.on, during)
 	})
 }
 
