@@ -40,7 +40,8 @@ type caller struct {
 // A folder holds files that a user was given, or has added or published.
 type folder struct {
 	path string
-	by   *call
+	// first is the call that made it, and by the last that used it.
+	first, by *call
 	// busy is set while a call uses the folder, and for good if it is the daemon's.
 	busy bool
 }
@@ -121,6 +122,7 @@ func (c *caller) exec(quits bool, args ...string) (code int, stdout, stderr stri
 func (c *caller) kettle(args ...string) (stdout string, ok bool) {
 	c.code, stdout, c.said = c.exec(c.Quit != "", append([]string{c.fleet.kettle}, args...)...)
 	c.to = c.fleet.lab.Now()
+	c.remembered = strings.Contains(c.said, "from an earlier listing")
 	return stdout, c.code == 0
 }
 
@@ -160,13 +162,14 @@ func (c *caller) take(most int, match func(earlier *call) bool) (taken []*folder
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, d := range slices.Backward(f.folders) {
-		if len(taken) < most && !d.busy && d.by.on == c.on && d.by.User == c.User && match(d.by) {
+		if len(taken) < most && !d.busy && d.by.on == c.on && d.by.User == c.User && match(d.first) {
 			d.busy, d.by = true, c.call
 			taken = append(taken, d)
 		}
 	}
 	if len(taken) == 0 && most == 1 {
-		taken = []*folder{{path: filepath.Join(c.home(), fmt.Sprint(len(f.folders))), by: c.call, busy: true}}
+		taken = []*folder{{path: filepath.Join(c.home(), fmt.Sprint(len(f.folders))), first: c.call, by: c.call}}
+		taken[0].busy = true
 		f.folders = append(f.folders, taken[0])
 		c.fresh = true
 	}

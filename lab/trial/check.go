@@ -32,6 +32,28 @@ func (r *record) withoutProofs(responses []history.Response) []history.Response 
 	})
 }
 
+// starvedFetches returns a loss for each response that was asked for again after an overload. A daemon that gets no CPU
+// takes the hub to have stalled, and drops the piece that it had begun.
+func (r *record) starvedFetches(h *history.History) (losses []history.Fault) {
+	type request struct {
+		site, file string
+		offset     int64
+	}
+	earlier := map[request]history.Response{}
+	for _, again := range h.Hub.Responses {
+		first, repeated := earlier[request{again.Site, again.File, again.Offset}]
+		earlier[request{again.Site, again.File, again.Offset}] = again
+		for _, node := range h.Nodes {
+			if repeated && first.Sent > 0 && node.IP == first.Client &&
+				r.happened(anyMachine, span{first.Start, first.End + time.Second}, overload) {
+				loss := history.Fault{Kind: history.Cancel, At: first.End, Until: first.End, Victims: []string{node.Name}}
+				losses = append(losses, loss)
+			}
+		}
+	}
+	return losses
+}
+
 // check completes the lab's history with the calls, and has the lab's checker judge it. That adds promises 3 and 4,
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
@@ -74,6 +96,7 @@ func (r *record) check(h *history.History) {
 			h.Faults = append(h.Faults, history.Fault{Kind: history.Cancel, At: f.At, Until: f.At, Victims: f.Victims})
 		}
 	}
+	h.Faults = append(h.Faults, r.starvedFetches(h)...)
 	for i, f := range h.Faults {
 		if f.Kind == history.Cut || f.Kind == history.Split { // The silence lasts until the daemons have dialled again.
 			f.Until = min(f.Until, h.End) + redial

@@ -46,6 +46,10 @@ func Draw(seed uint64) Trial {
 		pick(d, d.round, d.round, d.session)()
 		if d.chance(0.3) {
 			d.doors()
+			if d.chance(0.3) { // Memory must give no more than the hub did.
+				d.add(Step{Do: "hub-outage", On: d.on, For: 3 * time.Second})
+				d.doors()
+			}
 		}
 		if d.chance(d.upheavals) {
 			d.upheaval()
@@ -131,10 +135,10 @@ func (d *dice) doors() {
 	d.add(Step{Do: "calm"})
 }
 
-// ambush starts a pull, and aims hazards at its machines and its target while it is likely to be under way. Steps that
+// ambush starts a call, and aims hazards at its machines and its target while it is likely to be under way. Steps that
 // are drawn independently seldom hit so short a time.
 func (d *dice) ambush() {
-	s := d.step("pull")
+	s := d.step(pick(d, "pull", "pull", "pull", "get"))
 	s.On, s.Quit, s.Patience = d.on, "", 0
 	if d.chance(0.6) { // A branch may mean the old commit for a few seconds yet.
 		s.By, s.Version, s.Only = "commit", 0, ""
@@ -142,6 +146,10 @@ func (d *dice) ambush() {
 	d.add(s)
 	if d.chance(0.6) {
 		d.add(d.neighbour(s))
+	}
+	if d.chance(0.3) { // The same call is made again, by a caller who gives up.
+		s.Quit, s.Patience = "interrupt", d.seconds(0.5)
+		d.add(s)
 	}
 	name, _, _ := strings.Cut(s.Target, "@")
 	transfer := float64(d.Shapes[name].Size) / float64(d.OriginRate*mib)

@@ -96,15 +96,18 @@ func (r *record) leavesTheRest(c *call) bool {
 	if c.gave.Files == nil || r.spoiled(c, span{c.from, c.read}) {
 		return true
 	}
-	original := map[history.Entry]bool{}
+	// Only an unmodified file of another revision may be pruned.
+	stale := map[history.Entry]bool{}
 	for _, version := range r.versions(c.Target) {
 		for _, e := range version.Files {
-			original[history.Entry{Path: e.Path, SHA256: e.SHA256}] = true
+			file := history.Entry{Path: e.Path, SHA256: e.SHA256}
+			was, seen := stale[file]
+			stale[file] = (was || !seen) && (c.commit == "" || version.Commit != c.commit)
 		}
 	}
 	for path, digest := range c.before {
 		replaced := slices.ContainsFunc(c.gave.Files, func(e history.Entry) bool { return e.Path == path })
-		pruned := slices.Contains(c.Flags, "--prune") && original[history.Entry{Path: path, SHA256: digest}]
+		pruned := slices.Contains(c.Flags, "--prune") && stale[history.Entry{Path: path, SHA256: digest}]
 		scratch := strings.HasPrefix(filepath.Base(path), ".") // A pull that was killed has left it.
 		if c.got[path] != digest && !replaced && !pruned && !scratch {
 			return false
@@ -121,7 +124,7 @@ func (r *record) ownFiles(c *call) bool {
 
 // hidden is about a repository that has been private for as long as the fleet has known of it.
 func (r *record) hidden(c *call) bool {
-	own := c.Do == "pull" && (r.trial.Shapes[c.Target].Size < mib || slices.Contains(c.Flags, "--copy"))
+	own := c.Do == "pull" && r.trial.Shapes[c.Target].Size < mib
 	return !r.delivered(c) || !c.exposed || own || r.mayRead(c.Target, "", span{r.firstAsked(c.Target), c.read})
 }
 
@@ -138,7 +141,7 @@ func (r *record) firstAsked(target string) time.Duration {
 
 // lately returns the span in which the hub may have given the word that a call relies on.
 func (r *record) lately(c *call) span {
-	if r.fromMemory(c) {
+	if c.remembered {
 		return span{r.firstAsked(c.Target), c.to}
 	}
 	return span{max(c.from-accessLag, r.firstAsked(c.Target)), c.to}
@@ -157,13 +160,8 @@ func (r *record) oneIdentifier(c *call) bool {
 // delivered reports whether a call got something of the hub's.
 func (r *record) delivered(c *call) bool { return c.gave.Files != nil && r.heads[c.Target] != nil }
 
-// fromMemory reports whether a call may have been answered from memory. Only "pull" and the endpoint record that.
-func (r *record) fromMemory(c *call) bool {
-	return c.remembered || (c.Do == "path" || c.Do == "run") && r.hubFailed(c.back(memoryLag))
-}
-
 func (r *record) freshCommit(c *call) bool {
-	return !r.delivered(c) || c.By != "" || r.fromMemory(c) || r.was(c.Target, c.back(branchLag), func(h head) bool {
+	return !r.delivered(c) || c.By != "" || c.remembered || r.was(c.Target, c.back(branchLag), func(h head) bool {
 		return slices.Equal(c.wanted(h.Release).Files, c.gave.Files)
 	})
 }
@@ -355,8 +353,15 @@ func (r *record) held(c *call, release history.Release, during span) bool {
 // copy, so it takes the loss of two machines to lose both. Then any machine that has pulled it stands in.
 func (r *record) kept(c *call, during span) bool {
 	all := r.publications(c.Target, c.to)
-	done := slices.IndexFunc(all, func(p *call) bool { return p.ok() && p.to < c.from })
-	if done < 0 || r.unpublished(c.Target, span{0, c.to}) {
+	done := slices.IndexFunc(all, func(p *call) bool {
+		return p.ok() && p.to < c.from && !r.unpublished(p.Target, span{0, c.to})
+	})
+	// A name without a tag may still mean one that is being unpublished, or whose end the fleet has yet to hear of.
+	unsure := r.called(span{0, c.to}, func(u *call) bool {
+		return c.Target == published && u.Do == "unpublish" && r.entitled(u) &&
+			(u.to > c.from-branchLag || r.troubled(u.span) || r.happened(anyMachine, span{u.from, c.to}, losses...))
+	})
+	if done < 0 || unsure {
 		return false
 	}
 	// The name must mean one thing. A publication that failed may have bound its tag, with no second copy.

@@ -49,7 +49,7 @@ func pass(t *testing.T, trials []Trial) {
 // cases that once failed.
 func TestAFewTrialsKeepEveryPromise(t *testing.T) {
 	var trials []Trial
-	for _, seed := range []uint64{127, 156, 839} {
+	for _, seed := range []uint64{119, 839, 926} {
 		trials = append(trials, Draw(seed))
 	}
 	paths, _ := filepath.Glob("testdata/*.toml")
