@@ -300,8 +300,11 @@ func (r *record) owed(c *call, during span) bool {
 		return r.errand(c, during)
 	case c.Do == "webseed": // It starts no download.
 		return false
-	case c.Target == checkpoint:
-		return r.held(c, c.asked, during)
+	case c.Target == checkpoint: // What is added is private if the daemon knows one of its files as private.
+		private := r.everPrivate() && slices.ContainsFunc(c.asked.Files, func(e history.Entry) bool {
+			return e.Path == common
+		})
+		return r.held(c, c.asked, during) && !private
 	case r.heads[c.Target] == nil:
 		return r.kept(c, during)
 	case c.Do == "prefetch": // It goes by the daemon's own token, and these have none.
