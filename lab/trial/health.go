@@ -168,7 +168,9 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 func (f *fleet) reread(ctx context.Context) {
 	for _, d := range f.folders {
 		c := &caller{call: d.by, fleet: f, machine: f.lab.Machines[d.by.on], ctx: ctx}
+		f.mu.Lock()
 		excused := c.got == nil || f.spoiled(c.call, span{c.from, forever})
+		f.mu.Unlock()
 		if !excused && !maps.Equal(c.got, c.hash(d.path)) {
 			f.fail("a delivery stays as it was", "%v", d.by)
 		}

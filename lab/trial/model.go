@@ -330,8 +330,9 @@ func (r *record) errand(c *call, during span) bool {
 		contested := slices.ContainsFunc(r.publications(c.Target, c.to), func(p *call) bool {
 			return p.asked.Commit != c.asked.Commit
 		})
-		drained := r.called(span{0, c.to}, func(other *call) bool { return other.Do == "drain" && other.to > c.from-grace }) ||
-			r.called(span{0, c.to}, func(other *call) bool { return other.Do == "retire" })
+		drained := r.called(span{0, c.to}, func(other *call) bool {
+			return other.Do == "retire" || other.Do == "drain" && other.to > c.from-grace
+		})
 		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
 			return i != c.on && !r.trial.Machines[i].cramped()
 		})
@@ -396,6 +397,10 @@ func (r *record) succeeds(c *call) bool {
 	case c.code == noRoom && r.trial.Machines[c.on].cramped():
 	case c.code == badDisk && r.trial.Machines[c.on].cramped() && r.happened(c.on, span{0, c.to}, damage...):
 		// It cannot make room while it does not know what is pinned or published.
+	case c.refused() && c.endpoint() && r.called(c.back(branchLag), func(earlier *call) bool {
+		return earlier.refused() && earlier.endpoint() && earlier.on == c.on && earlier.Token == c.Token &&
+			earlier.Target == c.Target && !r.owed(earlier, earlier.span)
+	}): // The endpoint reuses a right answer for a few seconds.
 	case r.overtaken(c):
 	case c.code == changing && c.Do == "ranges" && r.happened(c.on, span{0, c.to}, "damage-records"):
 		// The daemon cannot tell which start of the file it has sent, so it must not send the end alone.

@@ -27,8 +27,10 @@ func newStory() *story {
 		return &call{Step: step, span: span{at, at + s}, timeout: 30 * s}
 	}
 	x := &story{record: record{
-		trial:       Trial{Silence: 4 * s, OriginRate: 1, Machines: []Machine{{Seed: true}, {}, {}}},
-		heads:       map[string][]head{repos[0]: {{0, release("old"), tokens, false}, {10 * s, release("new"), tokens[1:], false}}},
+		trial: Trial{Silence: 4 * s, OriginRate: 1, Machines: []Machine{{Seed: true}, {}, {}}},
+		heads: map[string][]head{
+			repos[0]: {{0, release("old"), tokens, false}, {10 * s, release("new"), tokens[1:], false}},
+		},
 		checkpoints: []history.Release{release("first"), release("second")},
 		ids:         map[string]string{},
 	}}

@@ -112,7 +112,8 @@ func (f *fleet) reload(ctx context.Context, s Step) {
 }
 
 // switchOff ends daemons until the next "switch-on". A machine that is shut down says goodbye, one that has crashed
-// refuses connections, and one that is unplugged is silent. One that is retired is drained, and shut down if that works.
+// refuses connections, and one that is unplugged is silent.
+// One that is retired is drained, and shut down if that works.
 func (f *fleet) switchOff(ctx context.Context, s Step) {
 	if len(s.On) == 0 {
 		return
