@@ -73,6 +73,14 @@ from taking another. What caused it in 7e69a4a I did not establish.
 On separate machines the coordinator fetched second copies (1.248 times the release) of pieces that a proven uploader held, because that
 member had once been deprioritised as a fetcher. A proven uplink now outweighs that.
 
+## What a review and the benchmarks then found
+
+- A receiver reported its suppliers' usual rate in decoded bytes, so deltas could make a healthy sender slow. It now counts bytes on the wire.
+- Once all suppliers had crawled, the others went unasked for a minute. They are now tried again, one at a time.
+- `slow-nodes` took 1.08 to 1.10, and the last machine was always the coordinator, which was spared from fetching. Never sparing it in a
+  small site gave 1.025 and 1.037, but a simulated coordinator whose port failed then cost up to 1.17 in place of 1.01. So it fetches only
+  when no asker keeps up with the origin.
+
 ## What it costs
 
 Three rules of `lease` that served the old sweep are gone. The last spread leases over untried members to find a good uploader. Without it

@@ -28,6 +28,16 @@ The likely cause is that BBR has by then turned pacing on for the socket.
 
 Where the daemon may not select CUBIC it takes Reno, which is always allowed. Between sites BBR stays, since it bears loss on long paths.
 
-## What is left
+With 55 machines that asked over three seconds for 2 GB, four runs took 1.065 to 1.103. 7e69a4a took 2.44, with 22 machines mute.
 
-The queues on these links were deep. A switch with shallow buffers was not tried.
+## What it costs
+
+CUBIC keeps a queue at each port, and that hurts in two places. Neither is cured yet.
+
+- **An origin that sends with BBR yields to that queue.** 113 machines with links of 320 Mbit/s pulled 1 GB at 30 MB/s. With the hub on BBR,
+  five runs took 1.035 to 1.21, where 4c99ebf took 1.02. With the hub on CUBIC they took 1.02. In the worst run the origin link was a third
+  empty from second 4 to 24, which matches the 20 s that the coordinator waits before it tries more slots.
+- **Thin links.** 399 askers of one holder at 1.2 MB/s take 45 to 47 s, where 7e69a4a took 42. Part of that may be the 0.11 of a copy that
+  7e69a4a also took from the origin.
+
+The machines' queues were deep. A switch with shallow buffers was not tried.
