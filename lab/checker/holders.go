@@ -27,13 +27,17 @@ type holders struct {
 	pulls []*history.Pull
 	// since is when each node first wanted the file, fetched some of it or was given it.
 	since map[string]time.Duration
+	// most bounds what each node can have held alone: the file, or for a helper what it fetched.
+	most map[string]int64
 	// added is when the site first got the whole file from outside.
 	added time.Duration
 }
 
 func newHolders(x *history.Index, cell history.Cell, sent responses) *holders {
 	h := &holders{x: x, file: x.File(cell.File), sent: sent, since: map[string]time.Duration{}, added: forever}
-	enter := func(node string, at time.Duration) {
+	h.most = map[string]int64{}
+	enter := func(node string, at time.Duration, bytes int64) {
+		h.most[node] += bytes
 		if since, ok := h.since[node]; !ok || at < since {
 			h.since[node] = at
 		}
@@ -41,18 +45,18 @@ func newHolders(x *history.Index, cell history.Cell, sent responses) *holders {
 	for i := range x.Pulls {
 		if p := &x.Pulls[i]; x.Node(p.Node).Site == cell.Site && wants(p, cell.File) {
 			h.pulls = append(h.pulls, p)
-			enter(p.Node, p.Start)
+			enter(p.Node, p.Start, h.file.Size)
 		}
 	}
 	for _, r := range sent { // A helper fetches what it does not want.
 		if i := slices.IndexFunc(x.Nodes, func(n history.Node) bool { return n.IP != "" && n.IP == r.Client }); i >= 0 {
-			enter(x.Nodes[i].Name, r.Start)
+			enter(x.Nodes[i].Name, r.Start, r.Sent)
 		}
 	}
 	for _, a := range x.Adds {
 		if x.Node(a.Node).Site == cell.Site && a.File == cell.File {
 			h.added = min(h.added, a.At)
-			enter(a.Node, a.At)
+			enter(a.Node, a.At, h.file.Size)
 		}
 	}
 	return h
@@ -122,7 +126,13 @@ func (h *holders) lost() (excused int64) {
 	losses = append(slices.Compact(losses), forever)
 	for i, at := range losses[:len(losses)-1] {
 		if sent := h.sent.between(at, losses[i+1]); sent > 0 {
-			excused += min(sent, max(0, h.supplied(at)-h.safe(at, absences)))
+			var gone int64
+			for node, away := range absences {
+				if slices.ContainsFunc(away, func(a absence) bool { return a.from <= at }) {
+					gone += h.most[node]
+				}
+			}
+			excused += min(sent, gone, max(0, h.supplied(at)-h.safe(at, absences)))
 		}
 	}
 	return excused
