@@ -32,11 +32,12 @@ With 55 machines that asked over three seconds for 2 GB, four runs took 1.065 to
 
 ## What it costs
 
-CUBIC keeps a queue at each port, and that hurts in two places. Neither is cured yet.
+CUBIC keeps a queue at each port, and that hurts in two places. Neither is wholly cured.
 
 - **An origin that sends with BBR yields to that queue.** 113 machines with links of 320 Mbit/s pulled 1 GB at 30 MB/s. With the hub on BBR,
   five runs took 1.035 to 1.21, where 4c99ebf took 1.02. With the hub on CUBIC they took 1.02. In the worst run the origin link was a third
-  empty from second 4 to 24, which matches the 20 s that the coordinator waits before it tries more slots.
+  empty from second 4 to 24, which matches the 20 s that the coordinator waited before it tried more slots. That wait now starts at
+  2 s and doubles. In alternating runs this took 1.061, 1.068 and 1.054, against 1.084, 1.113 and 1.126 with the fixed wait (9453b2c).
 - **Thin links.** 399 askers of one holder at 1.2 MB/s take 45 to 47 s, where 7e69a4a took 42. Part of that may be the 0.11 of a copy that
   7e69a4a also took from the origin.
 

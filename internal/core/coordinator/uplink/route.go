@@ -28,8 +28,9 @@ const (
 	// runTime is how long a lease should take: long enough to dwarf a request's
 	// latency, short enough that losing one costs little.
 	runTime = time.Second
-	// trialRest is how long to wait before trying more slots again, after they failed to raise the throughput.
-	trialRest = 20 * time.Second
+	// After more slots have failed to raise the throughput, the next trial waits for a time that doubles from minRest
+	// to maxRest. The first wait is short because the swarm starts at that moment, and slows the fetchers down.
+	minRest, maxRest = 2 * time.Second, 20 * time.Second
 )
 
 // Route is what is known of one link's speed.
@@ -42,6 +43,7 @@ type Route struct {
 	// After each epoch, the route tries more slots, and keeps them if they raised the total.
 	epoch     epochSums
 	before    trial // zero unless more slots are on trial
+	rest      time.Duration
 	restUntil time.Time
 
 	// spacedUntil is how far ahead the leases granted so far have booked the link; see Spaced.
@@ -204,7 +206,8 @@ func (r *Route) endEpoch(now time.Time) {
 		used := float64(r.before.slots) * max(1, total/r.before.total)
 		r.resize(min(int(used)+margin, MaxSlots))
 		r.before = trial{}
-		r.restUntil = now.Add(trialRest)
+		r.rest = min(max(2*r.rest, minRest), maxRest)
+		r.restUntil = now.Add(r.rest)
 	case now.After(r.restUntil) && r.slots < MaxSlots:
 		r.before = trial{r.slots, total}
 		r.resize(min(r.slots+step, MaxSlots))
@@ -227,7 +230,7 @@ func (r *Route) Underfilled() { r.epoch = epochSums{id: r.epoch.id + 1} }
 func (r *Route) Idle() {
 	r.slots = MinSlots
 	r.before = trial{}
-	r.restUntil = time.Time{}
+	r.rest, r.restUntil = 0, time.Time{}
 }
 
 // Spaced reports whether enough time has passed since the last leases to grant another.

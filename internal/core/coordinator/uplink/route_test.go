@@ -80,3 +80,20 @@ func TestABucketKeepsItsRateThoughLeasesOverdrawIt(t *testing.T) {
 		t.Errorf("%d bytes in %d s", taken, seconds)
 	}
 }
+
+func TestAFirstTrialThatFailsIsSoonRepeated(t *testing.T) {
+	r, now := uplink.New(), start
+	for second := range 8 {
+		slots, epoch, bytes := r.Slots(), r.Epoch(), int64(10<<20)
+		if second < 2 { // For now, more slots bring no more.
+			bytes = bytes * uplink.MinSlots / int64(slots)
+		}
+		for range 2 * slots {
+			r.Observe(now, uplink.Sample{Return: wire.Return{Bytes: bytes, Elapsed: time.Second}, Epoch: epoch})
+		}
+		now = now.Add(time.Second)
+	}
+	if r.Slots() < 2*uplink.MinSlots {
+		t.Errorf("%d slots", r.Slots())
+	}
+}
