@@ -24,8 +24,8 @@ const profiler = "127.0.0.1:6060"
 func (f *fleet) await(
 	ctx context.Context, promise string, within time.Duration, wrong func(context.Context, int) string,
 ) {
-	start := f.lab.Now()
 	for i := range f.Machines {
+		start := f.lab.Now() // The first look may itself put something right, so each machine gets the whole time.
 		for pause := 50 * time.Millisecond; f.off[i] == nil; pause = min(2*pause, time.Second) {
 			what := wrong(ctx, i)
 			if what == "" || !sleep(ctx, pause) {
@@ -146,12 +146,12 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 			left += fmt.Sprintf("%s is in use, with the holds %+v. ", r.Name, r.Holds)
 		}
 	}
-	// A file that is pinned or published may stay open, with a goroutine. So may a connection to the hub that waits for
-	// its next request, with two, and a few connections to each machine.
+	// A file that is pinned or published may stay open, with two descriptors and two goroutines. So may a connection to
+	// the hub that waits for its next request, with two goroutines, and a few connections to each machine.
 	descriptors, stacks := m.Daemon().Descriptors(), f.stacks(ctx, i)
 	others := slices.DeleteFunc(slices.Clone(descriptors), regexp.MustCompile(`/store/content/\S*$`).MatchString)
 	pooled := len(regexp.MustCompile(`Peek.*\n.*\nnet/http.\(\*persistConn\).readLoop`).FindAllString(stacks, -1))
-	goroutines := strings.Count(stacks, "\ngoroutine ") - (len(descriptors)-len(others))/2 - 2*pooled
+	goroutines := strings.Count(stacks, "\ngoroutine ") - (len(descriptors) - len(others)) - 2*pooled
 	switch {
 	case left != "":
 		return left
