@@ -58,7 +58,7 @@ that we wanted. The last search, of 666 trials, had one failure, which was the m
 
 - A URL that changed during a pull cost 1.58 copies of its new version. Ranges now carry `If-Match`.
 - Publishing again hung if both keepers had damaged their list of files. Fixed.
-- A site fetched a small file twice while it was also importing it.
+- A site fetched a small file twice while it was also importing it. Fixed: the origin races an import only while there is slack.
 - After three coordinators are killed in a row, a pull can wait for `--dead-after` although nobody is silent. This is open.
 
 ## Wrong guesses
