@@ -79,7 +79,7 @@ member had once been deprioritised as a fetcher. A proven uplink now outweighs t
 - Once all suppliers had crawled, the others went unasked for a minute. They are now tried again, one at a time.
 - `slow-nodes` took 1.08 to 1.10, and the last machine was always the coordinator, which was spared from fetching. Never sparing it in a
   small site gave 1.025 and 1.037, but a simulated coordinator whose port failed then cost up to 1.17 in place of 1.01. So it fetches only
-  when no asker keeps up with the origin.
+  when no asker keeps up with the origin. Three runs then took 1.057, 1.025 and 1.029.
 
 ## What it costs
 
