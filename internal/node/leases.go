@@ -31,8 +31,9 @@ func newLeases(l *coreLoop, f *fetch.Fetcher, s *openFiles, w *wants, t *counter
 // Fetch implements core.Host.
 func (l *leases) Fetch(lease wire.Lease) {
 	sl, x := l.openFiles.slots[lease.Key], l.wants.best(lease.Key)
-	if lease.Audit && x != nil {
-		x = l.wants.secondOpinion(x)
+	var suspects []int
+	if lease.Audit && lease.Source == nil {
+		x, suspects = l.wants.secondOpinion(lease.Key)
 	}
 	reader := l.wants.reader(lease.Key)
 	if lease.Source != nil {
@@ -49,13 +50,13 @@ func (l *leases) Fetch(lease wire.Lease) {
 			ret.Problem = errcode.From(err)
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
-				Lease: lease, Location: x.location, Token: x.token, File: sl.file,
+				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects,
 				OpenXet: l.xet.opener(x.location, x.token, reader),
 				Saved: func(bytes int64) {
 					l.loop.Post(func() { l.counters.save(sl, bytes, l.openFiles.isPrivate(sl.key)) })
 				},
 				FellBack: func(why error) { l.log.Info("going on with plain ranges", "key", lease.Key, "error", why) },
-				Fetched:  func(piece int) { l.fetchedInto(sl, piece) },
+				Fetched:  func(piece int) { l.fetchedInto(sl, piece, x.route) },
 				Audited:  func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
 			})
 			if throttled(ret) {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,8 +22,8 @@ type route struct {
 	problem *errcode.Error
 	// setBack is when a request last failed or was too slow, plus any pause that the origin asked for.
 	setBack time.Time
-	// delivered is set if the route has brought pieces since the last audit.
-	delivered bool
+	// brought are the pieces that came by this route, until an audit has another route read them.
+	brought []int
 }
 
 func (x *want) sameRoute(other *want) bool {
@@ -42,16 +43,30 @@ func (w *wants) best(key source.Key) (best *want) {
 	return best
 }
 
-// secondOpinion returns the want by which to audit a file. The best route is passed over if it may have brought the
-// wrong bytes, since it would repeat them. That happens once: it keeps its place, or new callers could starve it.
-func (w *wants) secondOpinion(best *want) *want {
-	r := best.route
-	if !r.delivered {
-		return best
+// secondOpinion returns the want by which to audit a file, or nil. A route that has brought wrong bytes would repeat
+// them, and nothing says which route that is. So the one that brought most first reads only the others' pieces, the
+// suspects: at most half the file if there are two routes. If the file is still wrong, the next audit passes that route
+// over. Each step happens once, or new callers could starve a route that works.
+func (w *wants) secondOpinion(key source.Key) (x *want, suspects []int) {
+	able := slices.DeleteFunc(slices.Clone(w.byKey[key]), func(x *want) bool {
+		return x.done || !x.hasOrigin() || w.pause(x) != 0
+	})
+	if len(able) == 0 {
+		return w.best(key), nil
 	}
-	defer func(was time.Time) { r.setBack, r.delivered = was, false }(r.setBack)
-	r.setBack = time.Now()
-	return w.best(best.location.Key)
+	most := slices.MaxFunc(able, func(a, b *want) int { return len(a.route.brought) - len(b.route.brought) })
+	others := slices.DeleteFunc(able, func(x *want) bool { return x.route == most.route })
+	if len(others) == 0 || len(most.route.brought) == 0 {
+		return w.best(key), nil
+	}
+	for _, x := range others {
+		suspects, x.route.brought = append(suspects, x.route.brought...), nil
+	}
+	if len(suspects) > 0 {
+		return most, suspects
+	}
+	most.route.brought = nil
+	return slices.MinFunc(others, w.compare), nil
 }
 
 // compare puts the better of two wants first. Routes that all fail take turns.
@@ -90,7 +105,7 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 		x.route.setBack = time.Now()
 		return nil
 	case why == nil:
-		x.route.problem, x.route.delivered = nil, true
+		x.route.problem = nil
 		return nil
 	case why.Kind == errcode.Throttled: // The whole site must leave the token alone.
 		return x.anonymise(why)
@@ -98,7 +113,7 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 		w.expire(x, why) // The coordinator would end this node's pull, and it says nothing about the origin.
 		return nil
 	}
-	*x.route = route{problem: why, setBack: time.Now().Add(why.RetryAfter)}
+	x.route.problem, x.route.setBack = why, time.Now().Add(why.RetryAfter)
 	told, next := x.anonymise(why), w.best(x.location.Key)
 	if next == nil || next.done || !next.hasOrigin() || next.route == x.route || x.source == (access.Owner{}) {
 		return told

@@ -1,18 +1,17 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -116,33 +115,87 @@ func TestAnotherCallersFailureNeitherEndsNorStallsAPull(t *testing.T) {
 	}
 }
 
-func TestAnotherCallersWrongBytesCostOneMoreCopy(t *testing.T) {
-	t.Parallel()
-	const size = 4 * mib
-	var both atomic.Bool
-	var spoiled atomic.Int64
-	s := twoSources(t, 1, func(w http.ResponseWriter, r *http.Request) bool {
-		for !both.Load() && r.Context().Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-		wrong := strings.Contains(r.URL.Path, "secret")
-		if wrong {
-			first, last := int64(0), int64(-1) // A HEAD has no range.
-			_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
-			spoiled.Add(last + 1 - first)
-			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, size)))
-		}
-		return wrong
-	})
-	var last *caller
-	for _, repo := range []string{"lab/secret", model} {
-		last = s.nodes[0].call(repo, "")
-		eventually(t, "the pull has begun", func() bool { return last.heard("") })
+// splitOrigin serves a file by a right route and a wrong one. One of them brings the first share bytes, and the other
+// the rest of the first copy. Until then, a route is sent nothing out of its turn.
+type splitOrigin struct {
+	wrongFirst bool
+	share      int
+
+	mu      sync.Mutex
+	content []byte // nil until both callers have begun
+	sent    int
+}
+
+// allow returns what a route is sent of a range, or nil.
+func (o *splitOrigin) allow(wrong bool, first, last int) (body []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	length := last + 1 - first
+	inTurn := (wrong == o.wrongFirst) == (o.sent < o.share)
+	switch {
+	case o.content == nil, o.sent < len(o.content) && !inTurn:
+		return nil
+	case o.sent < o.share:
+		length = min(length, o.share-o.sent)
 	}
-	both.Store(true)
-	err := <-last.outcome
-	if copies := float64(spoiled.Load()+s.hub.Sent(siteName)) / size; err != nil || copies < 2 || copies > 2.5 {
-		t.Errorf("the good pull ended with %v, after %.1f copies", err, copies)
+	if o.sent += length; wrong {
+		return make([]byte, length)
+	}
+	return o.content[first:][:length]
+}
+
+func (o *splitOrigin) serve(w http.ResponseWriter, r *http.Request) bool {
+	var first, last int
+	if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
+		return true // It is a HEAD, and the answer sends the node to no other server.
+	}
+	body := o.allow(strings.Contains(r.URL.Path, "secret"), first, last)
+	if body == nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	}
+	w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, 4*mib))
+	w.Header().Set("Content-Length", strconv.Itoa(last+1-first))
+	w.WriteHeader(http.StatusPartialContent)
+	_, _ = w.Write(body)
+	return true
+}
+
+func TestAnotherCallersWrongBytesCostAboutOneMoreCopy(t *testing.T) {
+	t.Parallel()
+	const pieces, piece = 16, 4 * mib / 16
+	for name, c := range map[string]struct {
+		spoiled     int
+		least, most float64 // copies
+	}{
+		"all pieces":  {pieces, 2, 2.5},
+		"most pieces": {12, 1.75, 2.5},
+		"one piece":   {1, 1 + 1.0/pieces, 1.3},
+	} {
+		for order, repos := range map[string][]string{"first": {"lab/secret", model}, "second": {model, "lab/secret"}} {
+			t.Run(name+" from the caller who came "+order, func(t *testing.T) {
+				t.Parallel()
+				origin := &splitOrigin{wrongFirst: true, share: c.spoiled * piece}
+				if order == "second" {
+					origin = &splitOrigin{share: (pieces - c.spoiled) * piece}
+				}
+				s := twoSources(t, 1, origin.serve)
+				callers := map[string]*caller{}
+				for _, repo := range repos {
+					callers[repo] = s.nodes[0].call(repo, "")
+					eventually(t, "the pull has begun", func() bool { return callers[repo].heard("") })
+				}
+				origin.mu.Lock()
+				origin.content, _ = s.content("model.bin")
+				origin.mu.Unlock()
+				err := <-callers[model].outcome
+				origin.mu.Lock()
+				defer origin.mu.Unlock()
+				if copies := float64(origin.sent) / (pieces * piece); err != nil || copies < c.least || copies > c.most {
+					t.Errorf("the good pull ended with %v, after %.2f copies", err, copies)
+				}
+			})
+		}
 	}
 }
 

@@ -55,6 +55,9 @@ type audit struct {
 func (a *audit) run(ctx context.Context) error {
 	a.begun = a.job.First > 0
 	ranged := !a.job.Location.Unranged
+	if ranged && len(a.job.Suspects) > 0 {
+		return a.replaceSuspects(ctx)
+	}
 	for pass := range maxPasses {
 		a.differed = false
 		var err error
@@ -78,6 +81,16 @@ func (a *audit) run(ctx context.Context) error {
 	return errcode.New(errcode.Corrupt,
 		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+
 			"tell whoever runs it, or the proxy in front of it", a.job.Location.Path)
+}
+
+// replaceSuspects reads the suspects again. It leaves sealing to the caller: if that fails, another audit follows.
+func (a *audit) replaceSuspects(ctx context.Context) error {
+	for _, piece := range a.job.Suspects {
+		if _, err := a.replace(ctx, piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // compareByRanges makes one pass over the file, starting where the lease does.

@@ -29,6 +29,8 @@ type Job struct {
 	Location source.Location
 	Token    string
 	File     *storage.File
+	// Suspects, if there are any, are the only pieces that an audit reads again.
+	Suspects []int
 	// OpenXet, if set, is tried before the origin's Open. Its readers may be a [saver]. An audit does not use it, since
 	// the wrong piece may have come that way.
 	OpenXet func(ctx context.Context, offset, length int64) (io.ReadCloser, error)
