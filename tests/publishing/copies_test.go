@@ -15,7 +15,7 @@ import (
 func TestPublishWaitsForASecondMachine(t *testing.T) {
 	f := start(t, 1, 0)
 	first := f.here[0]
-	f.refused(unavailable, first, "publish "+f.write(checkpoint("lost"))+" team/policy@v1 --timeout 2s", "second copy")
+	f.publishTimesOut(first, "lost", "team/policy@v1", "second copy")
 	f.refused(notFound, first, "pull team/policy@v1") // The tag was not used up.
 
 	publishing := first.Start("kettle", "publish", "--data", first.Data, f.write(checkpoint("one")), "team/policy@v1")

@@ -56,7 +56,7 @@ func TestADrainWaitsForTwoOtherMachinesAndOutlastsRestarts(t *testing.T) {
 	leaving.Restart()
 	f.awaitTwo(id, f.here)
 	f.refused(invalid, leaving, "publish "+f.write(checkpoint("two"))+" team/policy@v2", "drain --undo")
-	f.refused(unavailable, f.here[0], "publish "+f.write(checkpoint("two"))+" team/policy@v2 --timeout 2s", "is drained")
+	f.publishTimesOut(f.here[0], "two", "team/policy@v2", "is drained")
 
 	draining := leaving.Start("kettle", "drain", "--data", leaving.Data)
 	leaving.Restart()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -145,6 +146,22 @@ func (f *fleet) refused(code int, n *cluster.Node, args string, says ...string) 
 	for _, text := range says {
 		if !strings.Contains(r.Stderr, text) {
 			f.Errorf("kettle %s does not say %q:\n%s", args, text, r.Stderr)
+		}
+	}
+}
+
+// publishTimesOut publishes a word's checkpoint, which must time out and say why. How long a disk takes to store the
+// files is no part of that claim, so a timeout that comes sooner is doubled.
+func (f *fleet) publishTimesOut(n *cluster.Node, word, name, says string) {
+	f.Helper()
+	dir := f.write(checkpoint(word))
+	for timeout := 2 * time.Second; ; timeout *= 2 {
+		said := f.kettle(unavailable, n, "publish", dir, name, "--timeout", timeout.String()).Stderr
+		if strings.Contains(said, says) {
+			return
+		}
+		if !strings.HasSuffix(strings.TrimSpace(said), "storing and hashing the files") {
+			f.Fatalf("publishing %s does not say %q:\n%s", name, says, said)
 		}
 	}
 }
