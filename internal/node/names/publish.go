@@ -104,6 +104,7 @@ func (p *publication) secure(ctx context.Context) error {
 // bind has the tag bound by the registrar of the first site, in order of name, that answers. Publishers anywhere in the
 // fleet thus meet at one node, which lets only one of them have a tag and counts the tags of a name.
 func (p *publication) bind(ctx context.Context) error {
+	p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
 	for {
 		err := p.tryBind(ctx)
 		if err == nil || !errcode.From(err).Passing() {

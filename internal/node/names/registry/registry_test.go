@@ -17,7 +17,7 @@ import (
 const name = "team/policy"
 
 func publish(t *Table, tag string, content byte) (wire.Binding, error) {
-	b, err := t.Bind(wire.Binding{Name: name, Tag: tag, ID: manifest.Hash{content}, Sum: manifest.Hash{content}})
+	b, err := t.Bind(t.Propose(wire.Binding{Name: name, Tag: tag, ID: manifest.Hash{content}, Sum: manifest.Hash{content}}))
 	if err == nil {
 		t.Merge(b)
 	}
@@ -79,6 +79,17 @@ func TestAPublishOutranksAnUnpublishFromTheOtherSideOfASplit(t *testing.T) {
 	exchange(&here, &there)
 	if _, err := here.Resolve(source.Target{Repo: name, Revision: "a"}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestADelayedRequestToBindDoesNotUndoAnUnpublish(t *testing.T) {
+	var table Table
+	proposal := table.Propose(wire.Binding{Name: name, Tag: "a", ID: manifest.Hash{1}})
+	first, _ := table.Bind(proposal)
+	table.Merge(Unpublished(first))
+	delayed, _ := table.Bind(proposal)
+	if b, _ := table.Merge(delayed); b.Live() {
+		t.Errorf("the tag is published again, with generation %d", b.Generation)
 	}
 }
 

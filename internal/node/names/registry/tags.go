@@ -66,10 +66,18 @@ func conflict(tagged []wire.Binding) error {
 		"pull the one you mean by its identifier, and publish that under a new tag", tagged[0], strings.Join(ids, " and "))
 }
 
+// Propose gives a proposal the next even generation, which outranks an unpublish that the other side of a split has
+// made. The publisher fixes it once, so a request that is repeated or delayed cannot undo a later unpublish.
+func (t *Table) Propose(b wire.Binding) wire.Binding {
+	known, _ := t.Get(Key(b))
+	b.Generation = known.Generation + 2 - known.Generation%2
+	return b
+}
+
 // Bind returns the binding that publishing a proposal would make, and does not change the table.
 //
 // Publishing the same content again leaves the tag's place in the order as it was, so that a retry never takes the
-// latest tag back. It does raise the generation, and so outranks an unpublish that the other side of a split has made.
+// latest tag back.
 func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 	switch tagged := t.Tagged(proposal.Name, proposal.Tag); {
 	case len(tagged) > 1:
@@ -79,10 +87,9 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 			"publish them under a new tag", tagged[0], tagged[0].ID)
 	case len(tagged) == 1:
 		bound := tagged[0]
-		bound.Generation += 2 - bound.Generation%2
+		bound.Generation = max(bound.Generation, proposal.Generation)
 		return bound, nil
 	}
-	proposal.Generation = 2
 	proposal.Sequence = 1
 	if named := t.Named(proposal.Name); len(named) > 0 {
 		proposal.Sequence = named[0].Sequence + 1
