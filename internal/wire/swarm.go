@@ -65,6 +65,9 @@ type Uplink struct {
 	// node that has had little to send is neither.
 	Proven bool `cbor:"2,keyasint,omitzero"`
 	Slow   bool `cbor:"3,keyasint,omitzero"`
+	// Limiting says that the uplink has just been the limit for neighbours that could take much more, whether or not it
+	// is slow. It only serves to explain a wait.
+	Limiting bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.

@@ -21,8 +21,9 @@ type uplink struct {
 	// rate is in bytes a second, and was last confirmed at measured.
 	rate     float64
 	measured time.Time
-	// limited is when a limited sample last set the rate, or zero if that verdict has ended.
-	limited time.Time
+	// limited is when a limited sample last set the rate, and acquitted is set once that verdict has ended.
+	limited   time.Time
+	acquitted bool
 	// slowBelow is the site's threshold. While a verdict stands it can only rise, so that a new coordinator, which
 	// knows little of the site, does not acquit the node.
 	slowBelow float64
@@ -43,7 +44,7 @@ func (s sample) rate(now time.Time) float64 {
 	return float64(s.bytes) / max(now.Sub(s.began), sampleTime).Seconds()
 }
 
-func (u *uplink) slow() bool { return !u.limited.IsZero() && u.rate < u.slowBelow }
+func (u *uplink) slow() bool { return !u.limited.IsZero() && !u.acquitted && u.rate < u.slowBelow }
 
 // count takes the bytes that have been delivered since the last tick.
 func (u *uplink) count(now time.Time, bytes int64) {
@@ -60,7 +61,7 @@ func (u *uplink) count(now time.Time, bytes int64) {
 		u.recent = sample{began: now}
 	}
 	if now.Sub(u.limited) > forgetRateAfter || (u.slowBelow > 0 && !u.slow()) {
-		u.limited = time.Time{}
+		u.acquitted = true
 	}
 }
 
@@ -74,7 +75,10 @@ func (s *Swarm) SetSlowBelow(rate int64) {
 // Uplink returns the verdict on the node's uplink.
 func (s *Swarm) Uplink() wire.Uplink {
 	u := &s.up
-	return wire.Uplink{Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow()}
+	return wire.Uplink{
+		Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow(),
+		Limiting: s.now.Sub(u.limited) < restTime,
+	}
 }
 
 // resting reports whether the node uploads only what nobody else has. A slow uplink could add little to the swarm, and
@@ -132,7 +136,7 @@ func (s *Swarm) reviewBacklog() {
 	if taking >= witnesses && s.now.Sub(u.backlog.began) >= limitedTime {
 		u.rate = rate
 		u.measured = s.now
-		u.limited = s.now
+		u.limited, u.acquitted = s.now, false
 		u.recent = sample{began: s.now}
 	}
 	if waiting < witnesses || u.limited.Equal(s.now) {

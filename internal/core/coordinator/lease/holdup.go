@@ -43,7 +43,11 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 				"it fell silent while it was fetching pieces for the site")
 		}
 	}
-	lags := func(m *availability.Member) bool { return t.fetchers.lags(now, m) }
+	// An uplink that is good enough beside the origin link still holds others up if it has the only whole copy.
+	limits := func(m *availability.Member) bool {
+		return slow(m) || (m.Uplink.Limiting && m.Holding(f.Key).State == wire.Sealed)
+	}
+	lags := func(m *availability.Member) bool { return limits(m) || t.fetchers.lags(now, m) }
 	stuck := heldOnlyBy(f, lags)
 	for _, h := range f.Holdings {
 		switch m := h.Member; {
@@ -55,7 +59,7 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 		case h.State == wire.Unproven:
 			blame(m, absent, "it has not finished opening its stored copy; its disk may be slow or frozen")
 		case stuck.None() || !lags(m):
-		case slow(m):
+		case limits(m):
 			blame(m, h.Held().Intersection(stuck), fmt.Sprintf(
 				"it uploads at only %s/s, and no faster machine has some of its pieces",
 				humanize.IBytes(uint64(m.Uplink.Rate))))

@@ -13,6 +13,10 @@ func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
 	for why, spoil := range map[string]func(*site, *member){
 		"it is silent":       (*site).silence,
 		"it uploads at only": func(_ *site, m *member) { m.Uplink = weakUplink },
+		"it uploads at only 10 MiB/s": func(s *site, m *member) {
+			m.Uplink = wire.Uplink{Rate: 10 << 20, Proven: true, Limiting: true}
+			s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Sealed})
+		},
 		"its disk may be slow or frozen": func(s *site, m *member) {
 			s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Unproven})
 		},
