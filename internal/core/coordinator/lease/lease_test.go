@@ -209,6 +209,48 @@ func TestABadFetcherDoesNotHoldTheSiteUp(t *testing.T) {
 	}
 }
 
+func TestDraftsDoNotReachAFetcherThatHasTurnedOutLate(t *testing.T) {
+	reaching := func(replicaWait time.Duration) int {
+		s := newSite(2)
+		s.want(key, s.members...)
+		s.pass(2 * tick)
+		s.plan()
+		late := s.members[0]
+		for _, l := range late.leases[1:] { // It never finishes the first.
+			s.work(late, l)
+		}
+		for _, l := range s.members[1].leases {
+			s.work(s.members[1], l)
+		}
+		late.leases = nil
+		s.trade()
+		for range replicaWait / tick {
+			s.now = s.now.Add(tick)
+			s.Plan(s.now, s.Situation)
+		}
+		s.dispatch()
+		return len(late.leases)
+	}
+	if soon, after := reaching(tick), reaching(2*time.Second); soon == 0 || after > 0 {
+		t.Errorf("it is sent %d leases before it is late, and %d after", soon, after)
+	}
+}
+
+func TestAnOriginThatSeemsSilentIsAskedForEachPieceOnce(t *testing.T) {
+	s := newSite(5)
+	s.want(key, s.members[0])
+	s.hold(s.members[0], key, 0, pieces-2)
+	s.members[0].hung = true
+	s.pass(time.Minute)
+	s.want(key, s.members[1:]...)
+	s.trade()
+	for range 5 {
+		s.plan()
+	}
+	s.pass(time.Second)
+	s.wantDone(t, s.members[1], 2)
+}
+
 func TestASuccessorLetsRunningLeasesFinish(t *testing.T) {
 	s := newSite(2)
 	s.want(key, s.members...)

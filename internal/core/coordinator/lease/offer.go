@@ -53,6 +53,10 @@ func (p *plan) offer(n *need) *offer {
 	pieces := p.wanting(n)
 	from := uint(0)
 	pieces.InPlaceDifference(n.returnable)
+	// While the origin is down, the pieces of the leases that test it count as lacking. Each gets its time even so.
+	pieces.InPlaceDifference(p.leases.pieces(n.File, func(l *lease) bool {
+		return l.fetches() && !l.lapsed && (l.draft() || p.lateness(l) <= 0)
+	}))
 	if n.pool != nil && pieces.Any() {
 		pieces, o.urgency = n.pool.narrow(pieces)
 		if o.urgency != ownShare {

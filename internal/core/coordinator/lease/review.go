@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
@@ -46,6 +47,10 @@ func (p *plan) review() {
 	for _, n := range p.needs {
 		p.takeBack(n)
 	}
+	// While a replica is slow, drafts pile up. Those for a member that has since turned out late go to others.
+	p.retract(p.now, func(draft *lease) bool {
+		return slices.ContainsFunc(p.leases, func(l *lease) bool { return l.to == draft.to && l.revoked.After(draft.granted) })
+	})
 	for _, l := range p.leases {
 		l.lapsed = l.lapsed || (l.askedBack() && p.now.Sub(l.revoked) > returnWait)
 	}
