@@ -25,7 +25,8 @@ const maxUnhashed = 256 << 20
 //   - what the neighbour has, less what is held or asked for already;
 //   - how many other healthy neighbours have each piece: the rarest wins, and chance
 //     breaks ties, so that neighbours end up with different pieces to trade;
-//   - whether the file is unchained: then mostly the earliest pieces compete;
+//   - whether the file is unchained: then mostly the earliest pieces compete, unless the neighbour has the whole file
+//     and pieces that the others lack. Its uplink is then what all wait for, and its pieces come chained;
 //   - whether somebody waits to read the file's header: then the first piece wins;
 //   - whether the neighbour is healthy: if not, it is asked only for what nobody else has;
 //   - whether the file is under repair: then only its guide will do, since
@@ -45,7 +46,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	var buffer [32][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {
-		if o.has == nil || o.neighbour.extra || f.repair.guided {
+		if o.has == nil || o.neighbour.twin || f.repair.guided {
 			continue
 		}
 		if o.neighbour.link.Peer() != n.link.Peer() && s.healthy(o.neighbour) && !o.neighbour.slow {
@@ -64,6 +65,7 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	window := 0 // how many of the earliest pieces compete, or zero for all
 	switch {
 	case !f.unchained:
+	case v.sealed && len(others) > 0 && v.hasScarce(others):
 	case f.hashMayLag():
 		window = int(min(maxUnhashed/f.layout.PieceLength, 64))
 	case s.Rand.Float64() > outOfOrderShare:
@@ -92,6 +94,17 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 		}
 	}
 	return piece, best, ties > 0
+}
+
+// hasScarce reports whether the neighbour has a piece to request that none of the others has.
+func (v *view) hasScarce(others [][]uint64) bool {
+	held, asked := v.file.held.Words(), v.file.asked.Words()
+	for i, has := range v.has.Words() {
+		if copies, _ := rarestIn(has&^held[i]&^asked[i], others, i); copies == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // hashMayLag reports whether so much is held beyond the first gap that no more requests should roam. The hash
