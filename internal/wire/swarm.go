@@ -57,7 +57,7 @@ type Ready struct {
 // Pass gives up the room that a Ready reserved, and the sender's place in line.
 type Pass struct{}
 
-// Uplink is a node's verdict on its own uplink. It is in every report, and goes to the neighbours when Slow changes.
+// Uplink is a node's verdict on its own uplink. It is in every report, and goes to the neighbours when it changes.
 type Uplink struct {
 	// Rate is the most that the node has lately been seen to send, in bytes a second, or zero.
 	Rate int64 `cbor:"1,keyasint,omitzero"`

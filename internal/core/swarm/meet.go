@@ -113,8 +113,6 @@ func (s *Swarm) addConnections() {
 		})
 	})
 	for i := range min(wanted-len(s.neighbours), maxNewConnections*len(rich)) {
-		if n := s.dial(rich[i%len(rich)].link.Peer(), s.Site); n != nil {
-			n.extra = true
-		}
+		s.dial(rich[i%len(rich)].link.Peer(), s.Site)
 	}
 }

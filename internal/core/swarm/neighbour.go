@@ -12,7 +12,7 @@ type neighbour struct {
 	link     wire.Link
 	outbound bool
 	remote   bool // in another site
-	extra    bool // opened beside another link to the same peer
+	twin     bool // opened, by either end, beside another link to the same peer
 	opened   time.Time
 	heard    bool
 	used     time.Time // when it last had a view
@@ -26,8 +26,9 @@ type neighbour struct {
 	views []*view
 	turn  int // the view to ask from next
 
-	// slow is the neighbour's verdict on its own uplink, and toldSlow what it was last told of this node's.
-	slow, toldSlow bool
+	// slow and proven are the neighbour's verdict on its own uplink, and told what it last heard of this node's.
+	slow, proven bool
+	told         wire.Uplink
 
 	downloader
 	uploader
@@ -76,6 +77,7 @@ func (s *Swarm) link(link wire.Link, outbound bool) *neighbour {
 	n := &neighbour{
 		link: link, outbound: outbound, remote: link.Site() != s.Site, opened: s.now, used: s.now, traded: s.now,
 	}
+	n.twin = !n.remote && s.neighbourAt(link.Peer(), s.Site) != nil
 	s.neighbours = append(s.neighbours, n)
 	for _, f := range s.order {
 		if f.wants() && !n.remote {
@@ -173,6 +175,9 @@ func (s *Swarm) drop(n *neighbour) {
 		s.dropView(n.views[0])
 	}
 	s.neighbours = slices.DeleteFunc(s.neighbours, func(other *neighbour) bool { return other == n })
+	if oldest := s.neighbourAt(n.link.Peer(), s.Site); oldest != nil {
+		oldest.twin = false
+	}
 }
 
 // watch does one tick's work for a neighbour. It drops a link that is unused or silent, and otherwise deals with

@@ -85,6 +85,68 @@ func TestALargeReleaseIsSentToMoreNeighboursAtOnce(t *testing.T) {
 	}
 }
 
+func TestTheFirstPiecesOfAReleaseAreSentToFewNeighboursAtOnce(t *testing.T) {
+	r := newRig(1024, 4, 1)
+	r.meet(99, r.run(0, 0))
+	r.Tick()
+	if r.crowd(4); len(r.uploaded) != 3 {
+		t.Errorf("%d uploads of 4 held pieces began, want 3", len(r.uploaded))
+	}
+}
+
+// manyLinks has one peer ask for a piece on each of many links, and returns those.
+func (r *rig) manyLinks(peer int, verdict wire.Uplink) (links []*wiretest.Link) {
+	for piece := range 3 * minSlots {
+		link := r.meet(peer, r.run(0, 0))
+		r.Receive(link, &verdict)
+		r.Receive(link, &wire.Request{ID: 1, Key: r.key, Index: 50 + piece})
+		links = append(links, link)
+	}
+	return links
+}
+
+func TestOnePeersLinksDoNotHoldEverySlot(t *testing.T) {
+	r := newRig(100, 100, 1)
+	r.crowd(0)
+	r.manyLinks(99, wire.Uplink{Proven: true})
+	before := len(r.uploaded)
+	if r.crowd(2); len(r.uploaded) != before+2 {
+		t.Errorf("beside %d uploads to one peer, %d of 2 others were served", before, len(r.uploaded)-before)
+	}
+}
+
+func TestAnUnprovenPeerGetsScarcePiecesOnOneLink(t *testing.T) {
+	for verdict, want := range map[wire.Uplink]int{{}: 1, {Proven: true}: 3 * minSlots} {
+		r := newRig(100, 100, 1)
+		r.crowd(1)
+		if r.manyLinks(99, verdict); len(r.uploaded)-1 != want {
+			t.Errorf("a peer with %+v is served on %d links, want %d", verdict, len(r.uploaded)-1, want)
+		}
+	}
+}
+
+func TestASlowNeighbourDoesNotSlipInBetweenTwoPieces(t *testing.T) {
+	r := newRig(100, 100, 1)
+	r.crowd(1)[0].Unsent = 0
+	weak := r.meet(99, r.run(0, 0))
+	r.Receive(weak, &wire.Uplink{Slow: true})
+	if r.Receive(weak, &wire.Request{ID: 1, Key: r.key, Index: 50}); len(r.uploaded) != 1 {
+		t.Errorf("it was served: %v", r.uploaded)
+	}
+}
+
+func TestTheOnlyHolderIsNotAskedForWhatOthersHave(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(1024, 1, seed) // A node that starts with some pieces fills the file in order.
+		other := r.meet(1, r.run(0, 512))
+		holder := r.meet(2, r.run(0, 1024))
+		r.Flush()
+		if asked := wiretest.Take[wire.Request](holder); len(asked) != 1 || asked[0].Index < 512 || other.Closed {
+			t.Fatalf("the holder was asked for %+v", asked[0])
+		}
+	}
+}
+
 func TestScarcePiecesGoToANeighbourThatCanPassThemOn(t *testing.T) {
 	r := newRig(100, 100, 1)
 	links := r.crowd(minSlots + 2)

@@ -9,15 +9,16 @@ import (
 // updateSlots works out how many neighbours the node sends to at once. With few, links idle while their next piece is
 // agreed, and whenever two senders meet at one receiver. With many, every hop takes as long as that many pieces, which
 // matters the less the more pieces there are. The sum of the two losses is least at about half the square root of the
-// number of pieces.
+// number of pieces. A node that holds only a few starts with fewer, so that a release's first pieces spread quickly.
 func (s *Swarm) updateSlots() {
-	var pieces float64
+	var pieces, held float64
 	for _, f := range s.order {
-		if len(f.views) > 0 {
+		if len(f.views) > 0 && f.held != nil {
 			pieces += float64(f.key.Size) / float64(f.layout.PieceLength)
+			held += float64(f.held.Count())
 		}
 	}
-	s.slots = min(max(math.Sqrt(pieces)/2, minSlots), maxSlots)
+	s.slots = min(max(math.Sqrt(pieces)/2, minSlots), witnesses+held/piecesPerSlot, maxSlots)
 }
 
 // hasUploadRoom reports whether the uplink can take one more upload.
@@ -53,19 +54,30 @@ func (s *Swarm) freeSlots() float64 {
 	return slots
 }
 
-// slotsTaken returns how much of a slot the uploads to one neighbour take. A frozen neighbour takes none, so that it
-// cannot keep the others waiting. One on a thin link takes only a part, and so do small files.
+// slotsTaken returns how much of a slot the uploads to one neighbour take at this moment.
 func (s *Swarm) slotsTaken(n *neighbour) float64 {
-	queued := n.link.Queued()
-	if n.remote || (queued == 0 && !n.invited && !n.draining) || s.stalled(n) {
+	if n.link.Queued() == 0 && !n.invited && !n.draining {
+		return 0
+	}
+	return s.slotShare(n)
+}
+
+// slotShare returns how much of a slot a neighbour takes while it is being sent to. A frozen neighbour takes none, so
+// that it cannot keep the others waiting. One on a thin link takes only a part, and so do small files. So does a peer's
+// second link, or a peer with many links would hold every slot when its port failed.
+func (s *Swarm) slotShare(n *neighbour) float64 {
+	if n.remote || s.stalled(n) {
 		return 0
 	}
 	const leastShare = 1.0 / 8
+	if n.twin {
+		return leastShare
+	}
 	share := 1.0
 	if n.usual > 0 && s.up.rate > 0 {
 		share = min(max(2*s.slots*n.usual/s.up.rate, leastShare), 1)
 	}
-	if queued > 0 && n.last.Key.Size < smallTransfer {
+	if queued := n.link.Queued(); queued > 0 && n.last.Key.Size < smallTransfer {
 		share *= min(max(float64(queued)/smallTransfer, leastShare), 1)
 	}
 	return share

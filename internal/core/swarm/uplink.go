@@ -110,10 +110,11 @@ func (s *Swarm) measureUplink() {
 	if u.slow() && !wasSlow {
 		s.easeUplink()
 	}
+	verdict := s.Uplink()
 	for _, n := range s.neighbours {
-		if n.toldSlow != u.slow() && !n.remote {
-			n.toldSlow = u.slow()
-			n.link.Send(new(s.Uplink()))
+		if (n.told.Slow != verdict.Slow || (n.twin && n.told.Proven != verdict.Proven)) && !n.remote {
+			n.told = verdict
+			n.link.Send(new(verdict))
 		}
 	}
 }
