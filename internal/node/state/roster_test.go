@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -28,11 +29,18 @@ func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 
 func TestADamagedLineCostsOneMember(t *testing.T) {
 	data := t.TempDir()
-	text := "kettle roster 1 \"oslo\"\n10.0.0.1:7400\n10.0.\x00\n[fd00::2]:7400\n"
-	if err := os.WriteFile(filepath.Join(data, rosterFile), []byte(text), 0o600); err != nil {
+	path := filepath.Join(data, rosterFile)
+	middle := netip.MustParseAddrPort("10.0.0.7:7400")
+	if err := WriteRoster(data, "oslo", membership.Record{Members: []wire.Addr{members[0], middle, members[1]}}); err != nil {
 		t.Fatal(err)
 	}
-	if got := ReadRoster(data, "oslo").Members; !slices.Equal(got, members) {
-		t.Errorf("got %v, want %v", got, members)
+	text, _ := os.ReadFile(path)
+	for _, damaged := range []string{"10.0.\x00", "18.0.0.7:7400"} {
+		if err := os.WriteFile(path, bytes.Replace(text, []byte(middle.String()), []byte(damaged), 1), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := ReadRoster(data, "oslo").Members; !slices.Equal(got, members) {
+			t.Errorf("with a line %q: got %v, want %v", damaged, got, members)
+		}
 	}
 }
