@@ -64,6 +64,8 @@ type Memory struct {
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
 	// Members is set in a reply to another site. It is how many members use the hub that the listing came from.
 	Members int `cbor:"3,keyasint,omitzero"`
+	// Partial is set in a reply to another site if some members did not answer.
+	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Verdicts are sent with or without a listing, since the node that has one may have been away for a refusal.
 	Verdicts Verdicts `cbor:"60,keyasint,omitzero"`
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.

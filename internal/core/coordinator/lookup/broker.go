@@ -362,7 +362,10 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	}
 	if slices.Contains(q.helpers, from) {
 		q.helpers = without(q.helpers, from)
-		answer = b.interpretForAskers(q, from, answer)
+		if b.hiddenFromHelper(q, from, answer) {
+			b.pursue(now, q)
+			return
+		}
 	}
 	switch why := answer.Problem; {
 	case why == nil:
@@ -403,6 +406,9 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 // retry schedules another attempt after a temporary failure. Only a rate limit can put that off for long, or saved
 // listings would go on being used after the hub had recovered.
 func (b *Broker) retry(now time.Time, q *query, answer *wire.Answer) {
+	if q.needsToken != nil && answer.Problem.Kind == errcode.Unavailable {
+		answer = &wire.Answer{Question: q.Question, Problem: q.needsToken}
+	}
 	why := answer.Problem
 	pause := why.RetryAfter
 	if why.Kind != errcode.Throttled {
@@ -419,9 +425,6 @@ func (b *Broker) retry(now time.Time, q *query, answer *wire.Answer) {
 		}
 	}
 	q.problem = why
-	if q.needsToken != nil && why.Kind == errcode.Unavailable {
-		q.problem = q.needsToken
-	}
 }
 
 // recallFor searches the saved listings, and answers the askers with the best one. Gone is set if a plain HTTP server

@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -280,4 +281,54 @@ func TestOneMemberCannotUseUpTheBroker(t *testing.T) {
 	s.ask(branch, 1)
 	s.origin(branch, commit("one", 1), nil)
 	wantCommit(t, s.answer(1), "one", false)
+}
+
+func TestTheHubsRefusalOfAHelperIsNoReasonToUseMemory(t *testing.T) {
+	s := newSite()
+	question := branch
+	question.Credential[0] = 1
+	asker, helper := wiretest.Addr(0), wiretest.Addr(1)
+	for _, member := range []wire.Addr{asker, helper} {
+		s.UsesHub(member, "hub")
+		s.Helps(member)
+	}
+	s.ask(question, 0)
+	s.passUntil(time.Minute, func() bool { s.origin(question, nil, down); return s.recalls > 0 })
+	s.remember(question, commit("old", 1), nil, nil, nil)
+	wantCommit(t, s.answer(0), "old", true)
+	// The outage ends. The asker has ignored a probe, so it counts as cut off.
+	for range 3 {
+		s.now = s.now.Add(5 * time.Second)
+		s.hub.Reached(s.now, helper)
+		s.hub.Review(s.now, true, func() []wire.Addr { return []wire.Addr{asker, helper} })
+	}
+	s.agents()
+	s.recalls = 0
+	s.ask(question, 0)
+	if agents := s.agents(); !slices.Equal(agents, []wire.Addr{helper}) {
+		t.Fatalf("%v were sent, want the helper", agents)
+	}
+	s.Answered(s.now, helper, &wire.Answer{Question: question, Problem: errcode.New(errcode.Denied, "no")})
+	if s.passUntil(time.Second, func() bool { return s.recalls > 0 }) || !slices.Contains(s.agents(), asker) {
+		t.Errorf("%d searches of memory began, or the asker was not sent to the hub", s.recalls)
+	}
+}
+
+func TestASiteSaysWhenSomeOfItsMembersDidNotAnswer(t *testing.T) {
+	question := wire.Question{Target: source.Target{ID: manifest.FileID(1, manifest.Hash{1}, manifest.Hash{2})}}
+	there := newSite()
+	var reply *wire.Memory
+	there.Recall(there.now, "here", question, func(m *wire.Memory) { reply = m })
+	there.remember(question, make([]*source.Listing, members-1)...)
+	// This answers a search of the site's own, and does not stand for the last member.
+	there.RememberedRemotely(there.now, "here", wiretest.Addr(99), &wire.Memory{Question: question})
+	there.passUntil(time.Minute, func() bool { return reply != nil })
+
+	here := newSite()
+	here.ask(question, 0)
+	here.RememberedRemotely(here.now, "there", wiretest.Addr(98), reply)
+	here.remember(question, make([]*source.Listing, members-1)...)
+	if a := here.answer(0); a.Problem == nil || a.Problem.Kind != errcode.Unavailable {
+		t.Errorf("got %+v, want to go on waiting", a.Problem)
+	}
 }

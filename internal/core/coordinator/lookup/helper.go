@@ -59,19 +59,23 @@ func (b *Broker) askHelper(now time.Time, q *query) bool {
 	return true
 }
 
-// interpretForAskers turns a helper's answer into one for the askers. If they have a token, a refusal of the helper
-// says nothing about them, so they are told instead that their token cannot reach the hub.
-func (b *Broker) interpretForAskers(q *query, helper wire.Addr, answer *wire.Answer) *wire.Answer {
+// hiddenFromHelper reports whether the hub has refused a helper what the askers' token may be shown. They are then told
+// that their token cannot reach the hub, and try once more. The hub has answered, so this is no reason to use a saved
+// listing: their token may have been revoked.
+func (b *Broker) hiddenFromHelper(q *query, helper wire.Addr, answer *wire.Answer) bool {
 	why := answer.Problem
 	hidden := (why != nil && !why.Passing()) || (why == nil && answer.Listing.Private)
 	if !hidden || q.Credential == [16]byte{} || (why != nil && why.Kind == errcode.RevisionNotFound) {
-		return answer
+		return false
 	}
 	q.needsToken = errcode.New(errcode.Unavailable,
 		"this machine cannot reach the hub, and others cannot ask for it: the hub shows %s only to a token, "+
 			"if at all, and a token never leaves its machine; pull it once with the same token on a machine "+
 			"that reaches the hub, such as %s, or give this daemon a way there with HTTPS_PROXY",
 		q.Target.Repo, helper)
-	q.problem = nil // The askers are told again.
-	return &wire.Answer{Question: q.Question, Problem: q.needsToken}
+	q.problem = nil
+	for _, addr := range q.waiting {
+		b.site.Send(addr, &wire.Answer{Question: q.Question, Problem: q.needsToken})
+	}
+	return true
 }

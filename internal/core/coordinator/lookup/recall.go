@@ -16,6 +16,7 @@ const recallTimeout = time.Second
 type recall struct {
 	question wire.Question
 	hub      string // the hub that the askers use
+	remote   bool   // other sites are asked too
 	pending  int
 	replied  map[wire.Addr]bool
 	everyone bool
@@ -33,8 +34,9 @@ func (b *Broker) Recall(now time.Time, site string, question wire.Question, repl
 		reply(&wire.Memory{Question: question})
 	} else if len(b.recalls) < maxQuestions {
 		hub := b.hubs.usual()
-		b.recall(now, question, hub, false, func(_ time.Time, found *wire.Memory, _ bool) {
+		b.recall(now, question, hub, false, func(_ time.Time, found *wire.Memory, everyone bool) {
 			found.Members = b.hubs.count[hub]
+			found.Partial = !everyone
 			reply(found)
 		})
 	}
@@ -44,7 +46,8 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 	done func(time.Time, *wire.Memory, bool),
 ) {
 	r := &recall{
-		question: question, hub: hub, deadline: now.Add(recallTimeout), done: done, replied: map[wire.Addr]bool{},
+		question: question, hub: hub, remote: remote, deadline: now.Add(recallTimeout), done: done,
+		replied: map[wire.Addr]bool{},
 	}
 	if remote {
 		r.deadline = r.deadline.Add(recallTimeout)
@@ -80,9 +83,10 @@ func (b *Broker) RememberedRemotely(now time.Time, site string, from wire.Addr, 
 func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote bool) {
 	counted := false
 	for _, r := range b.recalls {
-		if r.question != m.Question || r.replied[from] {
+		if r.question != m.Question || r.replied[from] || (remote && !r.remote) {
 			continue
 		}
+		r.everyone = r.everyone && !m.Partial
 		b.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			if match := m.Listing.Match(id); match > r.match {
