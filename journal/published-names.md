@@ -44,6 +44,13 @@ different keeper, so the keeper checks for itself: it asks two others, and both 
 The second copy is made first, and the tag is bound afterwards. In the other order, a publisher that died in between would leave
 "latest" naming files that nobody has, under a tag that can never be reused.
 
+## When `unpublish` may exit
+
+At first it waited for its own disk only, and the others saved a moment later. If all crashed in that moment, a majority
+without the unpublisher served the tag again. A second disk, as for a publish, would not cure that, since a lookup trusts any
+majority. Saving before every answer would make lookups wait for disks. So only a sync with *spread* saves, and `unpublish`
+repeats it until a majority of its site has. I built only this one. The price is that a minority cannot confirm an unpublish.
+
 ## Measurements
 
 All are on loopback, on a machine that was busy with other work.

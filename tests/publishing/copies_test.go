@@ -202,6 +202,30 @@ func TestAMachineThatMissedAnUnpublishDoesNotUndoIt(t *testing.T) {
 	f.Await("nobody keeps it", func() bool { return len(f.keepers(f.here)[id[:40]]) == 0 })
 }
 
+func TestUnpublishWaitsForTheDisksOfAMajority(t *testing.T) {
+	f := start(t, 3, 0)
+	f.publish(f.here[0], "one", "team/policy@v1")
+	log := func(n *cluster.Node) string { return filepath.Join(n.Data, "names/bindings") }
+	for _, n := range f.here[:2] { // A folder in the log's place makes every save fail.
+		f.Await("the tag is saved", func() bool { return os.Rename(log(n), log(n)+".old") == nil })
+		f.Must(os.Mkdir(log(n), 0o700))
+	}
+	f.refused(unavailable, f.here[2], "unpublish team/policy@v1 --timeout 3s", "majority")
+
+	f.Must(os.Remove(log(f.here[1])))
+	f.kettle(0, f.here[2], "unpublish", "team/policy@v1")
+	f.here[1].Kill()
+	f.here[0].Kill()
+	f.wipe(f.here[2])
+	f.Must(os.Remove(log(f.here[0])))
+	f.Must(os.Rename(log(f.here[0])+".old", log(f.here[0])))
+	for _, n := range f.here {
+		n.Boot()
+	}
+	f.Settle()
+	f.refused(notFound, f.here[2], "pull team/policy@v1", "unpublished")
+}
+
 func TestAPullThatAnUnpublishLeavesWithoutASourceFails(t *testing.T) {
 	f := start(t, 3, 0)
 	keepers := f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), f.here)

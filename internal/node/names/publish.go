@@ -56,12 +56,13 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	}
 	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 	if err == nil {
-		err = p.check() // A site that was cut off a moment ago may have bound the tag as well.
+		err = p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
 	}
 	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.chosen[0].Addr}, heard.Unanswered}, err
 }
 
-// Unpublish ends the bindings of a tag. Their keepers then remove the files.
+// Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once a majority of the site has
+// that on their disks, so every majority that answers a later lookup knows of it, even after all have restarted.
 func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting func(reason string)) (Outcome, error) {
 	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting)
 	if err != nil {
@@ -76,7 +77,16 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 	for _, b := range tagged {
 		s.learn(registry.Unpublished(b))
 	}
-	heard, err = s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
+	for {
+		heard, err = s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
+		if err != nil || !slices.Contains(heard.Unanswered, s.cfg.Site) {
+			break
+		}
+		waiting("a majority of this site has yet to save the change; run `kettle doctor`")
+		if !pause(ctx, retryPatience, nil) {
+			return Outcome{}, ctx.Err()
+		}
+	}
 	s.copies.review(ctx) // On a full disk, this makes the room for the save.
 	return Outcome{Bindings: tagged, Unanswered: heard.Unanswered}, cmp.Or(s.save(), err)
 }
@@ -86,7 +96,11 @@ type publication struct{ *recruiter }
 
 // check returns an error if the table rules the publication out.
 func (p *publication) check() (err error) {
-	p.read(func(t *registry.Table) { _, err = t.Bind(p.binding) })
+	var now wire.Binding
+	p.read(func(t *registry.Table) { now, err = t.Bind(p.binding) })
+	if err == nil && p.binding.Sequence > 0 && !now.Live() {
+		return errcode.New(errcode.RevisionNotFound, "%s has been unpublished meanwhile", now)
+	}
 	return err
 }
 
@@ -125,8 +139,12 @@ func (p *publication) tryBind(ctx context.Context) error {
 	if reply.Bound == nil || registry.Key(*reply.Bound) != registry.Key(p.binding) || reply.Bound.Sequence == 0 {
 		return errcode.New(errcode.Corrupt, "the registrar bound something else than %s; look for a faulty node", p.binding)
 	}
+	p.learn(*reply.Bound)
+	if !reply.Bound.Live() { // This node had not heard of the unpublish, so its proposal did not outrank it.
+		p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
+		return errcode.New(errcode.Unavailable, "%s had been unpublished, and is being published again", p.binding)
+	}
 	p.binding = *reply.Bound
-	p.learn(p.binding)
 	return nil
 }
 

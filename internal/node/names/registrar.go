@@ -50,7 +50,8 @@ type poller struct {
 	stop            context.CancelFunc
 	wake            chan struct{}
 
-	// next is closed when the poll that starts next has ended. Spread says that it must pass the table on.
+	// next is closed when the poll that starts next has ended. Spread says that the peer must save the table and
+	// pass it on. It is set again after a poll that fails, so a peer does not count as answering until it has done so.
 	next   chan struct{}
 	spread bool
 	// These describe the last poll.
@@ -159,7 +160,8 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 	if p.site == r.cfg.Site {
 		ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 		defer cancel()
-		reply, err = r.exchange(ctx, peer{p.seeds[0], p.site}, wire.NameSync{Keepers: true, Poll: &notice}, 0)
+		ask.Poll = &notice
+		reply, err = r.exchange(ctx, peer{p.seeds[0], p.site}, ask, 0)
 	} else {
 		ask.Reach = wire.ReachSite
 		reply, err = r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
@@ -179,6 +181,7 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 			p.err = errMinority
 		}
 	}
+	p.spread = p.spread || ask.Spread && p.err != nil
 	if wholeCopies(p.keepers) != before {
 		signal(r.wake)
 	}
@@ -298,6 +301,8 @@ func (r *registrar) countHeads() {
 
 // gather brings the table up to date. Members tell the registrar their news at once, so it waits only for those that it
 // has never tried, or never heard while this node is learning the namespaces. Other sites are asked anew.
+//
+// With Spread it waits for every member, and counts only the nodes that have the table on their disks.
 func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.NameReply) {
 	everyone := r.inUse()
 	members, sites := r.enlist(everyone)
@@ -313,6 +318,10 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 	if !everyone && r.inUse() { // The sample has shown that there is more to learn.
 		return r.gather(ctx, ask)
 	}
+	ownVote := 1
+	if ask.Spread && r.save() != nil {
+		ownVote = -1
+	}
 
 	r.mu.Lock()
 	isolated := r.isolated
@@ -323,7 +332,7 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 			reply.Unanswered = append(reply.Unanswered, p.site)
 		}
 	}
-	if isolated || !hasMajority(members) {
+	if isolated || !hasMajority(members, ownVote) {
 		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
 	}
 	r.pollers.Unlock()
@@ -335,8 +344,8 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 }
 
 // hasMajority reports whether most of the site answers, the registrar included.
-func hasMajority(members []*poller) bool {
-	balance := 1
+func hasMajority(members []*poller, ownVote int) bool {
+	balance := ownVote
 	for _, p := range members {
 		balance += p.vote()
 	}

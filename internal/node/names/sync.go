@@ -94,6 +94,9 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (r
 	} else if ask.Keepers {
 		reply.Keepers = []wire.Keeper{s.copies.report(wanted)}
 	}
+	if ask.Reach == wire.ReachNode && ask.Spread && s.save() != nil {
+		reply.Unanswered = []string{s.cfg.Site} // A restart would forget the news, so this node must not be counted.
+	}
 	reply.Informed = s.informed()
 	reply.State = s.describe(&ask.State)
 	return reply

@@ -67,7 +67,7 @@ func conflict(tagged []wire.Binding) error {
 }
 
 // Propose gives a proposal the next even generation, which outranks an unpublish that the other side of a split has
-// made. The publisher fixes it once, so a request that is repeated or delayed cannot undo a later unpublish.
+// made. The publisher fixes it, so a request that is delayed beyond the publish cannot undo a later unpublish.
 func (t *Table) Propose(b wire.Binding) wire.Binding {
 	known, _ := t.Get(Key(b))
 	b.Generation = known.Generation + 2 - known.Generation%2
