@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -116,14 +117,17 @@ func TestAnotherCallersFailureNeitherEndsNorStallsAPull(t *testing.T) {
 }
 
 // splitOrigin serves a file by a right route and a wrong one. One of them brings the first share bytes, and the other
-// the rest of the first copy. Until then, a route is sent nothing out of its turn.
+// the rest of the first copy. Until then, a route is sent nothing out of its turn. Early requests are held and not
+// refused, so a route whose turn never comes may reach the audit untried.
 type splitOrigin struct {
 	wrongFirst bool
 	share      int
+	content    []byte
+	asked      atomic.Bool
+	begun      chan struct{} // is closed once both callers have
 
-	mu      sync.Mutex
-	content []byte // nil until both callers have begun
-	sent    int
+	mu   sync.Mutex
+	sent int
 }
 
 // allow returns what a route is sent of a range, or nil.
@@ -133,7 +137,7 @@ func (o *splitOrigin) allow(wrong bool, first, last int) (body []byte) {
 	length := last + 1 - first
 	inTurn := (wrong == o.wrongFirst) == (o.sent < o.share)
 	switch {
-	case o.content == nil, o.sent < len(o.content) && !inTurn:
+	case o.sent < len(o.content) && !inTurn:
 		return nil
 	case o.sent < o.share:
 		length = min(length, o.share-o.sent)
@@ -149,7 +153,13 @@ func (o *splitOrigin) serve(w http.ResponseWriter, r *http.Request) bool {
 	if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
 		return true // It is a HEAD, and the answer sends the node to no other server.
 	}
-	body := o.allow(strings.Contains(r.URL.Path, "secret"), first, last)
+	o.asked.Store(true)
+	var body []byte
+	select {
+	case <-o.begun:
+		body = o.allow(strings.Contains(r.URL.Path, "secret"), first, last)
+	case <-time.After(time.Second): // The node is about to hang up, and what it never reads must not be counted.
+	}
 	if body == nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
@@ -179,15 +189,15 @@ func TestAnotherCallersWrongBytesCostAboutOneMoreCopy(t *testing.T) {
 				if order == "second" {
 					origin = &splitOrigin{share: (pieces - c.spoiled) * piece}
 				}
+				origin.begun = make(chan struct{})
 				s := twoSources(t, 1, origin.serve)
 				callers := map[string]*caller{}
-				for _, repo := range repos {
+				for i, repo := range repos {
 					callers[repo] = s.nodes[0].call(repo, "")
-					eventually(t, "the pull has begun", func() bool { return callers[repo].heard("") })
+					eventually(t, "the pull has begun", func() bool { return i == 0 && origin.asked.Load() || callers[repo].heard("") })
 				}
-				origin.mu.Lock()
 				origin.content, _ = s.content("model.bin")
-				origin.mu.Unlock()
+				close(origin.begun)
 				err := <-callers[model].outcome
 				origin.mu.Lock()
 				defer origin.mu.Unlock()

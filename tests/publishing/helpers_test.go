@@ -151,7 +151,8 @@ func (f *fleet) refused(code int, n *cluster.Node, args string, says ...string) 
 }
 
 // publishTimesOut publishes a word's checkpoint, which must time out and say why. How long a disk takes to store the
-// files is no part of that claim, so a timeout that comes sooner is doubled.
+// files is no part of that claim, so a timeout that comes sooner is doubled. That ends at 16 s, because a
+// publish that never gives its reason also seems to be storing.
 func (f *fleet) publishTimesOut(n *cluster.Node, word, name, says string) {
 	f.Helper()
 	dir := f.write(checkpoint(word))
@@ -160,7 +161,7 @@ func (f *fleet) publishTimesOut(n *cluster.Node, word, name, says string) {
 		if strings.Contains(said, says) {
 			return
 		}
-		if !strings.HasSuffix(strings.TrimSpace(said), "storing and hashing the files") {
+		if timeout >= 16*time.Second || !strings.HasSuffix(strings.TrimSpace(said), "storing and hashing the files") {
 			f.Fatalf("publishing %s does not say %q:\n%s", name, says, said)
 		}
 	}
