@@ -137,7 +137,7 @@ func (m *machine) boot() {
 		},
 		Hub:     "https://hub",
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
-		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending,
+		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending, OriginRate: w.OriginLimit,
 		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}

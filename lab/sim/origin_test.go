@@ -56,3 +56,17 @@ func TestAnAccusedHelperIsNotSentForPiecesThatItHas(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOriginRateIsNotTakenForAStall(t *testing.T) {
+	const size = 12 * sim.MiB
+	for seed := range uint64(8) {
+		for _, limit := range []int64{4 * sim.MiB, sim.MiB / 8} { // At the lower one, a piece is two seconds' worth.
+			s := sim.Cold(seed, 3, size, 100*sim.MiB)
+			s.OriginLimit = limit
+			r := sim.Run(s, nil)
+			if r.Err != nil || r.OriginBytes != size || r.Longest.Seconds() < 0.9*size/float64(limit) {
+				t.Errorf("at %d B/s the hub sent %d bytes in %s; error: %v", limit, r.OriginBytes, r.Longest, r.Err)
+			}
+		}
+	}
+}

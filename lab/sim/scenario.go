@@ -23,6 +23,8 @@ type Scenario struct {
 	BootSpread time.Duration
 	// WANRate, if set, has the sites pool their origin links.
 	WANRate int64
+	// OriginLimit is the setting --origin-rate.
+	OriginLimit int64
 	// These define dead; see site.Config.
 	DeadAfter, SplitWait, RestartGrace time.Duration
 	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
