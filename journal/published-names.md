@@ -47,15 +47,16 @@ The second copy is made first, and the tag is bound afterwards. In the other ord
 ## When `unpublish` may exit
 
 At first it waited for its own disk only, and the others saved a moment later. If all crashed in that moment, a majority
-without the unpublisher served the tag again. A second disk, as for a publish, would not cure that, since a lookup trusts any
-majority. Saving before every answer would make lookups wait for disks. So only a sync with *spread* saves, and `unpublish`
-repeats it until a majority of its site has. I built only this one. The price is that a minority cannot confirm an unpublish.
+without the unpublisher served the tag again. A second disk, as for a publish, would not cure that, since a lookup
+trusts any majority. Saving before every answer would make lookups wait for disks. So only a sync with *spread* saves,
+and `unpublish` repeats it until a majority of its site has. I built only this one. The price is that a minority cannot
+confirm an unpublish.
 
 ## Storing files one at a time
 
-With 250 ms added to each fsync, publishing four small files takes 10.0 s, and 5.4 s if they are stored side by side. But a copy
-does not reserve its room. On a disk that was full of evictable files, four at once failed with "no space" three times in three,
-and one at a time never did. So they stay in turn.
+With 250 ms added to each fsync, publishing four small files takes 10.0 s, and 5.4 s if they are stored side by side.
+But a copy does not reserve its room. On a disk that was full of evictable files, four at once failed with "no space"
+three times in three, and one at a time never did. So they stay in turn.
 
 ## Measurements
 

@@ -194,7 +194,9 @@ func TestAnotherCallersWrongBytesCostAboutOneMoreCopy(t *testing.T) {
 				callers := map[string]*caller{}
 				for i, repo := range repos {
 					callers[repo] = s.nodes[0].call(repo, "")
-					eventually(t, "the pull has begun", func() bool { return i == 0 && origin.asked.Load() || callers[repo].heard("") })
+					eventually(t, "the pull has begun", func() bool {
+						return i == 0 && origin.asked.Load() || callers[repo].heard("")
+					})
 				}
 				origin.content, _ = s.content("model.bin")
 				close(origin.begun)

@@ -110,7 +110,9 @@ func TestAPublishSucceedsOnlyIfItsTagIsLive(t *testing.T) {
 		live bool
 	}{
 		"before the tag is bound": {func(r *wire.NameRequest) bool { return r.Bind != nil }, true},
-		"in the last step":        {func(r *wire.NameRequest) bool { return r.Sync != nil && r.Sync.Spread && r.Hops > 0 }, false},
+		"in the last step": {
+			func(r *wire.NameRequest) bool { return r.Sync != nil && r.Sync.Spread && r.Hops > 0 }, false,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
