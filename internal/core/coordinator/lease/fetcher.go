@@ -154,7 +154,8 @@ func (p *plan) loads(n *need) map[*availability.Member]int {
 // has both the latest budget and pieces that nobody else has.
 // But if no asker keeps up with the origin, their links are the limit, and the coordinator's uplink is needed too.
 func (p *plan) spares(m *availability.Member, n *need, candidates int) bool {
-	keepsUp := func(h *availability.Holding) bool { return n.tally.Once.DifferenceCardinality(h.Held()) < near }
+	const inTransit = 2 * uplink.MinSlots // pieces
+	keepsUp := func(h *availability.Holding) bool { return n.tally.Once.DifferenceCardinality(h.Held()) < inTransit }
 	return candidates > 2 && p.coordinates(m) && slices.ContainsFunc(n.tally.Wanters, keepsUp)
 }
 
