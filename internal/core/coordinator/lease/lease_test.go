@@ -251,6 +251,17 @@ func TestAnOriginThatSeemsSilentIsAskedForEachPieceOnce(t *testing.T) {
 	s.wantDone(t, s.members[1], 2)
 }
 
+func TestAQuickOriginIsNoReasonToBeginMoreThanTheBoundCovers(t *testing.T) {
+	s := newSite(1)
+	s.want(key, s.members...)
+	s.pass(20 * time.Second)
+	small := wiretest.Key(2, 20)
+	s.want(small, s.members...)
+	if s.plan(); len(s.members[0].leases) == 0 || len(s.members[0].leases) > 20*3/10 {
+		t.Errorf("%d of 20 pieces are begun at once", len(s.members[0].leases))
+	}
+}
+
 func TestASuccessorLetsRunningLeasesFinish(t *testing.T) {
 	s := newSite(2)
 	s.want(key, s.members...)

@@ -13,8 +13,6 @@ const (
 	// A piece is stranded if only silent members hold it. For strandedWait, pieces that were never fetched go first, in
 	// case such a holder comes back. Waiting longer would leave a gap that stalls the whole-file hash.
 	strandedWait = 2 * time.Second
-	// briefRisk is a time so short that a fetcher is unlikely to die during it. See prudent.
-	briefRisk = 100 * time.Millisecond
 )
 
 // offer is one file's proposal for the next lease on the origin.
@@ -126,8 +124,5 @@ func (p *plan) prudent(n *need, w wire.Lease) bool {
 	unreplaced := p.leases.pieces(n.File, func(l *lease) bool { return l.fetches() && l.lapsed })
 	unreplaced.InPlaceIntersection(n.lacking)
 	loss := cost + n.Bytes(unreplaced.Difference(pieces))
-	if n.budget.Spent()+loss == 0 && p.origin.Delivers(n.Layout.PieceLength, briefRisk) {
-		return true // No slack is spent and pieces arrive quickly, so caution would only add round trips.
-	}
 	return n.budget.Survives(loss + int64(working+1)*n.Layout.PieceLength)
 }
