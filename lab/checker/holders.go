@@ -94,6 +94,9 @@ func (h *holders) absences(node string) (all []absence) {
 	}
 	for _, f := range h.x.FaultsOf(node) {
 		switch {
+		case !f.Concerns(h.file.SHA256):
+		case f.Kind == history.Remove:
+			all = append(all, absence{f.At, f.Until})
 		case f.Kind.DamagesDisk(): // it may go on reporting what it no longer has
 			all = append(all, absence{f.At, forever})
 		case f.Kind == history.FillDisk, f.Kind == history.Cancel: // pieces in flight are dropped

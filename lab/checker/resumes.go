@@ -103,8 +103,9 @@ func (r *restart) destroyed(f history.File, reported time.Duration) (bytes int64
 	piece := manifest.LayoutOf(f.Size).PieceLength
 	for _, fault := range r.x.FaultsOf(r.node.Name) {
 		switch {
-		case !fault.Kind.DamagesDisk() || fault.At > r.life.End:
-		case fault.Kind == history.Wipe && max(fault.At, fault.Until) < reported-time.Second: // an answer may be in flight
+		case !fault.Kind.DamagesDisk() || !fault.Concerns(f.SHA256) || fault.At > r.life.End:
+		case (fault.Kind == history.Wipe || fault.Kind == history.Remove) &&
+			max(fault.At, fault.Until) < reported-time.Second: // an answer may be in flight
 		case fault.Kind == history.Rot && fault.Bytes > 0:
 			bytes += (fault.Bytes + 2*piece - 2) / piece * piece
 		default:

@@ -13,6 +13,8 @@ type Fault struct {
 	Victims []string `json:"victims,omitempty"`
 	// Site is set for a fault that hits a site as a whole.
 	Site string `json:"site,omitempty"`
+	// File is the SHA-256 of the only file that the fault concerns, if there is just one.
+	File string `json:"file,omitempty"`
 	// Bytes is the length of the one run of data that a Rot damaged in each file, if known.
 	Bytes int64 `json:"bytes,omitempty"`
 	// Up is the rate at which each victim of a Throttle could send, if the fault set one.
@@ -44,6 +46,7 @@ const (
 	FillDisk   FaultKind = "fill-disk"   // the disk has no room left
 	FreezeDisk FaultKind = "freeze-disk" // writes to the disk block
 	Tamper     FaultKind = "tamper"      // a user changes a delivered file
+	Remove     FaultKind = "remove"      // a file is removed or evicted, until the node has it again
 )
 
 // Faults of sites, which have no victims.
@@ -53,7 +56,10 @@ const (
 )
 
 // DamagesDisk reports whether the fault may destroy data that was durable.
-func (k FaultKind) DamagesDisk() bool { return k == Wipe || k == Rot || k == Tamper }
+func (k FaultKind) DamagesDisk() bool { return k == Wipe || k == Rot || k == Tamper || k == Remove }
+
+// Concerns reports whether the fault can have touched the file with some SHA-256.
+func (f Fault) Concerns(file string) bool { return f.File == "" || f.File == file }
 
 // Silences reports whether the victims cannot be heard while the fault lasts,
 // although their daemons live.

@@ -319,7 +319,21 @@ func (c *caller) overwrite() {
 	folders, release := c.take(len(c.fleet.Steps)+1, func(*call) bool { return true })
 	defer release()
 	for _, d := range folders {
+		if c.User == root || d.first.Do == "add" { // Only these can write to an inode that the store shares.
+			c.spoil(c.hash(d.path))
+		}
 		c.exec(false, "sh", "-c", `for f in "$0"/*.*; do chmod u+w "$f"; echo spoiled 1<>"$f"; done`, d.path)
+	}
+}
+
+// spoil records the loss of the files that overwrite is about to write to.
+func (c *caller) spoil(files map[string]string) {
+	c.fleet.mu.Lock()
+	defer c.fleet.mu.Unlock()
+	for path, digest := range files {
+		if !strings.Contains(path, "/") {
+			c.fleet.lose(loss{on: c.on, at: c.from, how: overwritten, file: digest})
+		}
 	}
 }
 

@@ -42,6 +42,8 @@ type fleet struct {
 	mu sync.Mutex // guards what follows
 	record
 	folders []*folder
+	// lossesRead counts the lines about losses that have been read from each machine's log.
+	lossesRead map[int]int
 }
 
 // Run carries out a trial with a kettle binary that every user can run, and returns the promises that were broken.
@@ -52,6 +54,7 @@ func Run(ctx context.Context, t Trial, kettle, out string) ([]Failure, error) {
 		return nil, err
 	}
 	f := &fleet{Trial: t, kettle: kettle, out: out, thaw: make(chan struct{}), off: map[int]func(){}}
+	f.lossesRead = map[int]int{}
 	f.record = record{trial: t, heads: map[string][]head{}, ids: map[string]string{}}
 	options := runner.Options{Client: &client.Kettle{Binary: kettle}, Logs: out, Force: true}
 	h, err := runner.Drive(ctx, plan, options, func(lab injector.Target) error {
@@ -201,6 +204,7 @@ func (f *fleet) calm(ctx context.Context, s Step) {
 	f.frozen.Wait()
 	f.thaw = make(chan struct{})
 	f.mu.Lock()
+	f.readLosses()
 	f.judge(f.hubLog())
 	rest := max(s.For, f.settled()-f.lab.Now())
 	f.mu.Unlock()

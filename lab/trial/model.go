@@ -20,6 +20,8 @@ const (
 	memoryLag = 4 * time.Second
 	// redial is how long daemons take to find each other after a cut.
 	redial = 2 * time.Second
+	// linger is how long the endpoint goes on fetching for a client that has left.
+	linger = 2 * time.Second
 )
 
 // promises are what every call is held to. Each function reports whether a call kept its promise.
@@ -277,7 +279,7 @@ func (r *record) rightTag(c *call) bool {
 
 func (r *record) leavesKeepers(c *call) bool {
 	before, left := span{0, c.to}, 0
-	if c.Do != "retire" || !c.ok() || r.happened(anyMachine, before, losses...) {
+	if c.Do != "retire" || !c.ok() || r.happened(anyMachine, before, mishaps...) {
 		return true
 	}
 	for i := range r.trial.Machines {
@@ -323,7 +325,8 @@ func (r *record) errand(c *call, during span) bool {
 	case "gc": // Like ls, it refuses while the record of pins or of a published release is damaged.
 		return !r.happened(c.on, span{0, c.to}, damage...)
 	case "verify":
-		return r.keeps(c.on, span{0, c.to})
+		return !r.happened(c.on, span{0, c.to}, damage...) &&
+			!slices.ContainsFunc(r.losses, func(l loss) bool { return l.on == c.on && l.how == overwritten })
 	case "look":
 		return c.Version%4 == 0 || c.Version%4 == 1 && !r.happened(c.on, span{0, c.to}, damage...)
 	case "publish":
@@ -334,7 +337,7 @@ func (r *record) errand(c *call, during span) bool {
 			return other.Do == "retire" || other.Do == "drain" && other.to > c.from-grace
 		})
 		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
-			return i != c.on && !r.trial.Machines[i].cramped()
+			return i != c.on && !r.crowded(i, during)
 		})
 		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during)
 	}
@@ -348,8 +351,10 @@ func (r *record) held(c *call, release history.Release, during span) bool {
 			h.Do == "pull" && !h.partial() && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
 		since := span{h.from, c.to}
 		// An unpublish removes the keepers' copies, and the model does not know who they are.
-		removed := r.heads[h.Target] == nil && r.unpublished(published, since)
-		return got && h.ok() && h.to < c.from && !removed && r.keeps(h.on, since) && r.connected(c.on, h.on, during)
+		removed := r.heads[h.Target] == nil && r.unpublished(published, since) ||
+			r.called(since, func(rm *call) bool { return rm.Do == "rm" && rm.on == h.on && rm.Target == h.Target })
+		return got && h.ok() && h.to < c.from && !removed && r.keeps(h.on, release, since) &&
+			r.connected(c.on, h.on, during)
 	})
 }
 
@@ -363,7 +368,7 @@ func (r *record) kept(c *call, during span) bool {
 	// A name without a tag may still mean one that is being unpublished, or whose end the fleet has yet to hear of.
 	unsure := r.called(span{0, c.to}, func(u *call) bool {
 		return c.Target == published && u.Do == "unpublish" && r.entitled(u) &&
-			(u.to > c.from-branchLag || r.troubled(u.span) || r.happened(anyMachine, span{u.from, c.to}, losses...))
+			(u.to > c.from-branchLag || r.troubled(u.span) || r.happened(anyMachine, span{u.from, c.to}, mishaps...))
 	})
 	if done < 0 || unsure {
 		return false
@@ -377,7 +382,7 @@ func (r *record) kept(c *call, during span) bool {
 	}
 	lost := 0
 	for i := range r.trial.Machines {
-		if r.happened(i, span{all[done].from, c.to}, losses...) {
+		if r.happened(i, span{all[done].from, c.to}, mishaps...) {
 			lost++
 		}
 	}
@@ -394,8 +399,8 @@ func (r *record) notRefused(c *call) bool {
 func (r *record) succeeds(c *call) bool {
 	switch {
 	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
-	case c.code == noRoom && r.trial.Machines[c.on].cramped():
-	case c.code == badDisk && r.trial.Machines[c.on].cramped() && r.happened(c.on, span{0, c.to}, damage...):
+	case c.code == noRoom && r.crowded(c.on, c.span):
+	case c.code == badDisk && r.crowded(c.on, span{0, c.to}) && r.happened(c.on, span{0, c.to}, damage...):
 		// It cannot make room while it does not know what is pinned or published.
 	case c.refused() && c.endpoint() && r.called(c.back(branchLag), func(earlier *call) bool {
 		return earlier.refused() && earlier.endpoint() && earlier.on == c.on && earlier.Token == c.Token &&
@@ -458,7 +463,8 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
 			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && c.fresh &&
-				again.Site == siteName(r.trial.Machines[c.on].Site) && r.keeps(c.on, since) &&
+				again.Site == siteName(r.trial.Machines[c.on].Site) &&
+				r.keeps(c.on, history.Release{Files: []history.Entry{{SHA256: again.File}}}, since) &&
 				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
 				r.fail("a late joiner costs no origin bytes", "at %.2f s the hub sent %d bytes of %s to %s, after %v",
 					again.Start.Seconds(), again.Sent, again.Path, again.Client, c)

@@ -28,8 +28,7 @@ const forever = time.Duration(math.MaxInt64 / 2)
 // anyDigest stands for the digest of a file that a listing names without one.
 const anyDigest = "any"
 
-// A record is all that the model knows: what was done to a fleet, and what its callers got. The daemons' own
-// accounts are no part of it.
+// A record is all that the model knows: what was done to a fleet, what its callers got, and which files were lost.
 type record struct {
 	trial Trial
 	// heads holds what each repository and the bare URL have been, oldest first.
@@ -39,6 +38,7 @@ type record struct {
 	ids    map[string]string
 	events []*happening
 	calls  []*call
+	losses []loss
 	// judged counts the calls that the model has seen.
 	judged   int
 	failures []Failure
@@ -171,7 +171,7 @@ func (r *record) aim(c *call) bool {
 	versions := r.versions(c.Target)
 	c.timeout = 3 * grace
 	if !verbs[c.Do].gets {
-		c.asked = r.checkpoints[c.Version%checkpoints]
+		c.asked, c.Only, c.Except = r.checkpoints[c.Version%checkpoints], "", ""
 		if c.Do == "add" || c.Do == "publish" {
 			c.size, c.files = c.asked.Size(), len(c.asked.Files)
 		} else if c.Do == "verify" {
@@ -240,6 +240,30 @@ func (r *record) versions(target string) (releases []history.Release) {
 	return slices.CompactFunc(releases, func(a, b history.Release) bool { return slices.Equal(a.Files, b.Files) })
 }
 
+// candidates returns what a call was given or, if nothing, each release that it can have been asking for.
+func (r *record) candidates(c *call) (releases []history.Release) {
+	if c.gave.Files != nil {
+		return []history.Release{c.gave}
+	}
+	for _, version := range r.versions(c.Target) {
+		if c.By == "" || !verbs[c.Do].gets || version.Commit == c.asked.Commit {
+			releases = append(releases, c.wanted(version))
+		}
+	}
+	return releases
+}
+
+// asksFor reports whether a call can have been about the file with some SHA-256.
+func (r *record) asksFor(c *call, file string) bool {
+	return (verbs[c.Do].gets || c.Do == "rm") &&
+		slices.ContainsFunc(r.candidates(c), func(release history.Release) bool { return lists(release, file) })
+}
+
+// wantedOn reports whether a call on a machine can have needed a file during a span.
+func (r *record) wantedOn(machine int, file string, during span) bool {
+	return r.called(during, func(c *call) bool { return c.on == machine && c.moves() && r.asksFor(c, file) })
+}
+
 // add records a call that has ended.
 func (r *record) add(c *call) {
 	r.calls = append(r.calls, c)
@@ -276,6 +300,9 @@ func (r *record) story() string {
 	}
 	for _, e := range r.events {
 		lines = append(lines, fmt.Sprintf("%v: FAULT %s %v", e.span, e.Do, e.On))
+	}
+	for _, l := range r.losses {
+		lines = append(lines, fmt.Sprintf("%v: LOSS on machine %d of %.12s: %s", span{l.at, l.at}, l.on, l.file, l.how))
 	}
 	for target, heads := range r.heads {
 		for _, h := range heads {

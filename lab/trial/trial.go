@@ -51,9 +51,6 @@ type Machine struct {
 	Flags    []string `toml:"flags,omitempty"`
 }
 
-// cramped reports whether the machine may have to evict files, or refuse a pull for want of room.
-func (m Machine) cramped() bool { return m.Quota > 0 || m.Disk > 0 }
-
 // Step is one thing that happens. It starts After the one before it started, so steps overlap until the next "calm".
 // Any list of steps is a valid trial, which is what lets [Shrink] drop any of them.
 type Step struct {

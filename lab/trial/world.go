@@ -14,8 +14,8 @@ var (
 	amnesia = []string{"wipe", "old-disk", "damage-records"}
 	// damage lists the faults that destroy stored files.
 	damage = append([]string{"rot"}, amnesia...)
-	// losses lists the ways to lose a machine's copy of a published release with no warning.
-	losses = append([]string{"shut-down", "crash", "unplug"}, damage...)
+	// mishaps lists the ways to lose a machine's copy of a published release with no warning.
+	mishaps = append([]string{"shut-down", "crash", "unplug"}, damage...)
 	// restarts lists the faults that only end a daemon and start it again.
 	restarts = []string{"kill", "stop", "restart", "reboot"}
 )
@@ -141,20 +141,6 @@ func (r *record) spoiled(c *call, during span) bool {
 	return r.happened(c.on, during, damage...) || c.User == root && r.called(during, func(other *call) bool {
 		return other.Do == "overwrite" && other.on == c.on && other.User == root
 	})
-}
-
-// discards reports whether a call can take files out of its machine's store, or damage them there.
-func (r *record) discards(c *call) bool {
-	owner := c.User == root || r.called(span{0, c.to}, func(earlier *call) bool {
-		return earlier.Do == "add" && earlier.on == c.on && earlier.User == c.User
-	})
-	return c.Do == "overwrite" && owner || c.User == root && (c.Do == "rm" || c.Do == "gc")
-}
-
-// keeps reports whether a machine that had a file at the start of a span must still have it at the end.
-func (r *record) keeps(machine int, during span) bool {
-	return !r.trial.Machines[machine].cramped() && !r.happened(machine, during, append(damage, "fill-disk")...) &&
-		!r.called(during, func(c *call) bool { return c.on == machine && r.discards(c) })
 }
 
 // floor returns a time in which the links can surely carry a call's files, even if they all use the slowest.
