@@ -70,6 +70,11 @@ func (r *record) lose(l loss) {
 	r.losses = append(r.losses, l)
 	before := span{0, l.at}
 	ordered := r.called(before, func(c *call) bool {
+		if c.Do == "unpublish" { // Each keeper then removes its copy.
+			return l.how == "rm" && r.entitled(c) && slices.ContainsFunc(r.publications(c.Target, l.at), func(p *call) bool {
+				return lists(p.asked, l.file)
+			})
+		}
 		return c.Do == l.how && c.on == l.on && c.User == root && (c.Do == "gc" || r.asksFor(c, l.file))
 	})
 	short := l.how == evicted && (r.crowded(l.on, before) || r.happened(l.on, before, "fill-disk"))
