@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/history"
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/machine"
 )
 
@@ -31,8 +32,8 @@ type caller struct {
 	fleet   *fleet
 	machine *machine.Machine
 	ctx     context.Context
-	// header is that of the endpoint's last answer.
-	header http.Header
+	// extra is added to each request to the endpoint, and header is that of its last answer.
+	extra, header http.Header
 	// freeze tells the fleet not to wait for this caller any more, and returns when the next calm ends.
 	freeze func()
 }
@@ -187,6 +188,9 @@ func (c *caller) pull() {
 		c.Flags = nil
 		if snapshot := c.pullTo(); c.ok() {
 			c.got = c.hash(snapshot)
+			c.snoop(snapshot)
+			ref, _ := os.ReadFile(filepath.Join(snapshot, "..", "..", "refs", hub.DefaultBranch)) // The model misses it.
+			c.ref = string(ref)
 		}
 		return
 	}
@@ -197,8 +201,8 @@ func (c *caller) pull() {
 	}
 	c.pullTo("--to", into[0].path)
 	c.got = c.hash(into[0].path)
-	if c.ok() && c.fresh {
-		_, shared, _ := c.exec(false, "find", into[0].path, "-type", "f",
+	if c.ok() {
+		_, shared, _ := c.exec(false, "find", into[0].path, "!", "-type", "d",
 			"(", "-links", "+1", "-o", "!", "-uid", fmt.Sprint(c.User), "-o", "!", "-perm", "-200", ")", "-printf", `%P\n`)
 		c.shared = strings.Split(shared, "\n")
 		c.snoop(into[0].path)
@@ -215,6 +219,11 @@ func (c *caller) snoop(folder string) {
 // pullTo runs a pull, and returns the path that it reports.
 func (c *caller) pullTo(where ...string) (path string) {
 	out, _ := c.kettle(slices.Concat([]string{"pull", "--json"}, where, c.request(), c.Flags)...)
+	return c.follow(out)
+}
+
+// follow reads a command's JSON events, and returns the path that they report.
+func (c *caller) follow(out string) (path string) {
 	for line := range strings.Lines(out) {
 		var event struct {
 			Event, Path, Commit, ID, Message, Waiting string
@@ -224,6 +233,8 @@ func (c *caller) pullTo(where ...string) (path string) {
 		switch event.Event {
 		case "done":
 			path, c.commit, c.gotID, c.remembered = event.Path, event.Commit, event.ID, event.Remembered
+		case "end":
+			c.commit = event.Commit
 		case "progress":
 			c.waited = cmp.Or(event.Waiting, c.waited)
 		case "error":
@@ -233,25 +244,41 @@ func (c *caller) pullTo(where ...string) (path string) {
 	return path
 }
 
-// path reads the held folder some time later, so that whatever happens meanwhile can spoil it.
+// path reads the held folder some time later, so that whatever happens meanwhile can spoil it. Some holds are brief.
 func (c *caller) path() {
-	held, ok := c.kettle(append([]string{"path"}, c.request()...)...)
+	hold := time.Hour
+	if c.brief() {
+		hold = c.For + grace/2
+	}
+	held, ok := c.kettle(append([]string{"path", fmt.Sprint("--hold=", hold)}, c.request()...)...)
 	if !ok || !sleep(c.ctx, c.For) {
 		return
 	}
 	c.got, c.fresh = c.hash(held), true
 	c.snoop(held)
+	if c.User != root {
+		_, writable, _ := c.exec(false, "find", held, "-writable")
+		c.writable = writable != ""
+	}
+	if c.brief() {
+		return
+	}
 	c.fleet.mu.Lock()
 	defer c.fleet.mu.Unlock()
 	c.fleet.folders = append(c.fleet.folders, &folder{path: held, by: c.call, busy: true})
 }
 
-// run starts a job that reads its folder, and ends with a status of its own. Half of the jobs read a file through their
-// endpoint instead, by the branch.
+// run starts a job that reads its folder, and ends with a status of its own. Some jobs read a file by the branch
+// instead, through their endpoint or their cache.
 func (c *caller) run() {
 	const status = 42
 	job := fmt.Sprintf(`sleep %.3f; sh -c "$0" "$KETTLE_PATH" || exit; `, c.For.Seconds())
-	if c.Version%2 == 1 && c.By != "id" && slices.Contains(repos, c.Target) && c.wants(shard) {
+	switch {
+	case c.By == "id" || !slices.Contains(repos, c.Target) || !c.wants(shard):
+	case c.Version%4 == 2:
+		job += fmt.Sprintf(`cd "$HF_HUB_CACHE"/*--%s && sha256sum <"snapshots/$(cat refs/main)/%s" | sed s,-,./%[2]s, |
+			grep . || exit; `, filepath.Base(c.Target), shard)
+	case c.Version%2 == 1:
 		job += fmt.Sprintf(`curl -fsSL ${HF_TOKEN:+--oauth2-bearer $HF_TOKEN} "$HF_ENDPOINT/%s/resolve/main/%s" |
 			sha256sum | sed s,-,./%[2]s,; `, c.Target, shard)
 	}
@@ -266,8 +293,9 @@ func (c *caller) run() {
 }
 
 func (c *caller) prefetch() {
-	here := []string{"prefetch", fmt.Sprint("--label=machine=", c.on), "--site=" + c.machine.Node.Site}
-	c.kettle(append(here, c.request()...)...)
+	here := []string{"prefetch", "--json", fmt.Sprint("--label=machine=", c.on), "--site=" + c.machine.Node.Site}
+	out, _ := c.kettle(append(here, c.request()...)...)
+	c.follow(out)
 }
 
 // hash reads a folder as the user.
@@ -315,6 +343,7 @@ func (c *caller) write(dir string, release history.Release) error {
 }
 
 // overwrite writes into every large file that the user has on the machine, as a job does that saves over its input.
+// The files' sizes stay, and so may their times.
 func (c *caller) overwrite() {
 	folders, release := c.take(len(c.fleet.Steps)+1, func(*call) bool { return true })
 	defer release()
@@ -322,7 +351,9 @@ func (c *caller) overwrite() {
 		if c.User == root || d.first.Do == "add" { // Only these can write to an inode that the store shares.
 			c.spoil(c.hash(d.path))
 		}
-		c.exec(false, "sh", "-c", `for f in "$0"/*.*; do chmod u+w "$f"; echo spoiled 1<>"$f"; done`, d.path)
+		c.exec(false, "sh", "-c", `for f in "$0"/*.*; do
+			time=$(stat -c %y "$f"); chmod u+w "$f"; echo spoiled 1<>"$f"; [ $1 = 0 ] || touch -d "$time" "$f"
+		done`, d.path, fmt.Sprint(c.Version%2))
 	}
 }
 
@@ -337,7 +368,38 @@ func (c *caller) spoil(files map[string]string) {
 	}
 }
 
-func (c *caller) manage() { c.kettle(c.Do, c.Target) }
+// meddle changes the folders that the user has pulled into, in ways that touch no inode of the store's.
+func (c *caller) meddle() {
+	folders, release := c.take(len(c.fleet.Steps)+1, func(first *call) bool { return first.Do == "pull" })
+	defer release()
+	script := []string{
+		`rm -rf $1 extra`,
+		`ln -sf mine $2; ln -sf mine $1`,
+		`cp $1 new && echo spoiled 1<>new && touch -r $1 new && mv -f new $1`,
+		`for f in $2 notes*; do [ -f "$f" ] && [ ! -L "$f" ] && echo more >>"$f"; done`,
+	}[c.Version%4]
+	for _, d := range folders {
+		c.exec(false, "sh", "-c", `cd "$0" && echo mine >mine || exit; `+script, d.path, shard, config)
+	}
+}
+
+func (c *caller) manage() { c.kettle(append([]string{c.Do, c.Target}, c.Flags...)...) }
+
+// miss asks for a revision or a file that the target does not have.
+func (c *caller) miss() {
+	to, timeout := "--to="+filepath.Join(c.home(), "nothing"), fmt.Sprint("--timeout=", c.timeout)
+	switch c.Version % 4 {
+	case 0:
+		c.kettle("pull", to, timeout, c.Target+"@absent")
+	case 1:
+		c.kettle("pull", to, timeout, c.Target, "absent.json")
+	case 2:
+		c.digest("/"+c.Target+"/resolve/absent/"+shard, "")
+	default:
+		c.digest("/"+c.Target+"/resolve/main/absent.json", "")
+	}
+	c.got = nil
+}
 
 func (c *caller) drain() {
 	c.kettle("drain", fmt.Sprint("--timeout=", time.Second+c.For))
@@ -357,4 +419,6 @@ func (c *caller) retire() {
 }
 
 // look runs one of the commands that change nothing.
-func (c *caller) look() { c.kettle([]string{"status", "ls", "nodes", "doctor"}[c.Version%4], "--json") }
+func (c *caller) look() {
+	c.shown, _ = c.kettle([]string{"status", "ls", "nodes", "doctor"}[c.Version%4], "--json")
+}

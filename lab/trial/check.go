@@ -32,11 +32,35 @@ func (r *record) withoutProofs(responses []history.Response) []history.Response 
 	})
 }
 
+// withoutLostLoans leaves out what a site fetched only for another, if the other then lost it or fell silent before
+// this site had done with the file. Promise 3 lets those pieces be fetched again.
+func (r *record) withoutLostLoans(responses []history.Response) []history.Response {
+	last := map[history.Cell]time.Duration{}
+	for _, response := range responses {
+		cell := history.Cell{Site: response.Site, File: response.File}
+		last[cell] = max(last[cell], response.Start)
+	}
+	return slices.DeleteFunc(responses, func(loan history.Response) bool {
+		abroad := func(machine int) bool { return siteName(r.trial.Machines[machine].Site) != loan.Site }
+		if r.trial.WANRate == 0 || loan.Sent == 0 || r.called(span{loan.Start, loan.End}, func(c *call) bool {
+			return !abroad(c.on) && c.moves() && r.asksFor(c, loan.File)
+		}) {
+			return false
+		}
+		since := span{loan.Start, last[history.Cell{Site: loan.Site, File: loan.File}]}
+		return slices.ContainsFunc(r.events, func(e *happening) bool {
+			return e.overlaps(since) && (e.Do == "cut-site" || slices.ContainsFunc(e.On, abroad))
+		}) || slices.ContainsFunc(r.losses, func(l loss) bool {
+			return abroad(l.on) && l.file == loan.File && since.overlaps(span{l.at, l.at})
+		})
+	})
+}
+
 // check completes the lab's history with the calls, and has the lab's checker judge it. That adds promises 3 and 4,
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
 	h.RestartGrace = restartGrace
-	h.Hub.Responses = r.withoutProofs(h.Hub.Responses)
+	h.Hub.Responses = r.withoutProofs(r.withoutLostLoans(h.Hub.Responses))
 	for _, c := range r.calls {
 		node := h.Nodes[c.on].Name
 		if c.Do == "add" || c.Do == "publish" {

@@ -43,14 +43,7 @@ func Draw(seed uint64) Trial {
 	}
 	for range 4 + d.IntN(5) {
 		d.target, d.on, d.pace = pick(d, d.targets...), d.machines(), pick(d, 0.1, 0.5, 0.5, 2)
-		pick(d, d.round, d.round, d.session)()
-		if d.chance(0.3) {
-			d.doors()
-			if d.chance(0.3) { // Memory must give no more than the hub did.
-				d.add(Step{Do: "hub-outage", On: d.on, For: 3 * time.Second})
-				d.doors()
-			}
-		}
+		pick(d, d.round, d.round, d.round, d.session, d.session, d.corridor)()
 		if d.chance(d.upheavals) {
 			d.upheaval()
 			d.survey(d.Perm(len(d.Machines)))
@@ -89,47 +82,87 @@ func (d *dice) round() {
 	d.add(Step{Do: "calm", For: d.seconds(pick(d, 0.1, 1, 1, 6))})
 }
 
-// session has one user at one machine work on one target, and wait for each step. What a command does often hangs on
-// what the last few left behind.
+// session has a user work on one target, wait for each step, and mostly look at what has become of the target after it.
+// What a command does often hangs on what the last few left behind. Now and then a step is somebody else's.
 func (d *dice) session() {
-	from := []string{"pull", "pull", "pull", "pull", "overwrite", "path", "run"}
+	gets := append(some(d, 0.3, "path", "run", "get", "tree", "prefetch"), pick(d, "pull", "pull", "pull", "path"))
+	changes := some(d, 0.4, "overwrite", "meddle", "meddle", "restart", "unhold", "look")
+	changes = append(changes, some(d, 0.3, "pin", "unpin", "rm", "gc", "verify")...)
+	changes = append(changes, some(d, 0.1, "access", "hub-outage", "stop", "rot", "drain")...)
 	switch d.target {
 	case published:
-		from = append(from[2:], "publish", "publish", "publish", "publish", "unpublish", "unpublish")
+		changes = append(changes, "publish", "publish", "publish", "publish", "unpublish", "unpublish")
 	case checkpoint:
-		from = append(from, "add", "add", "add")
+		changes = append(changes, "add", "add", "add")
 	default:
-		from = append(from, "commit", "commit", "commit")
+		changes = append(changes, "commit", "commit")
 	}
-	user, token, tag := pick(d, d.users...), pick(d, tokens[1:]...), d.tags
-	if user == root {
-		from = append(from, some(d, 0.6, "pin", "unpin", "rm", "gc", "verify")...)
-	}
-	from = append(from, some(d, 0.1, "access", "restart", "hub-outage")...)
-	for range 5 + d.IntN(8) {
-		do := pick(d, from...)
-		s := d.step(do)
-		s.Do, s.After, s.On, s.For = do, d.seconds(pick(d, 0, 0, 0, 4.0)), d.on[:1], s.For/4
-		s.User, s.Token, s.Target, s.Again = user, token, d.target, true
-		if d.target == published {
-			s.Target, d.tags = fmt.Sprint(published, "@", tag), tag+1
+	user, token, cache := pick(d, d.users...), pick(d, tokens[1:]...), d.chance(0.2)
+	take := func(do string) {
+		target := d.target
+		if d.chance(0.1) {
+			target = pick(d, d.targets...)
+		}
+		s := d.stepAt(do, target)
+		s.After, s.On, s.For, s.Again, s.Cache = 0, d.on[:1], s.For/4, true, cache
+		if !d.chance(0.2) {
+			s.User, s.Token = user, token
+		} else if d.chance(0.5) {
+			s.On = d.machines()[:1]
+		}
+		if verbs[s.Do].operator && d.chance(0.9) {
+			s.User = root
 		}
 		d.add(s)
-		d.add(Step{Do: "wait"})
+		d.add(Step{Do: "wait", For: d.seconds(pick(d, 0, 0, 0, 0, 4.0))})
+	}
+	take(pick(d, gets...))
+	for range 4 + d.IntN(8) {
+		if take(pick(d, changes...)); d.chance(0.8) {
+			take(pick(d, gets...))
+		}
 	}
 	d.add(Step{Do: "calm"})
 }
 
+// corridor tries the doors again after each of a few changes. What a daemon remembers must give no more than the hub did.
+func (d *dice) corridor() {
+	if !slices.Contains(repos, d.target) {
+		d.target = repos[0]
+	}
+	for range 2 + d.IntN(3) {
+		d.doors()
+		if d.chance(0.2) {
+			s := d.stepAt(pick(d, "commit", "restart", "stop", "pin", "pin", "rm"), d.target)
+			s.On, s.User, s.For = d.on, root, s.For/4
+			d.add(s)
+			d.add(Step{Do: "calm"})
+		}
+		if d.chance(0.6) {
+			d.add(d.access(d.target))
+			d.add(Step{Do: "wait", For: pick(d, 0, branchLag/2, branchLag/2)})
+			d.doors()
+		}
+		if d.chance(0.6) {
+			d.add(Step{Do: "hub-outage", On: d.on, For: 3 * time.Second})
+			d.on = pick(d, d.on, d.machines())
+		}
+	}
+	d.doors()
+}
+
 // doors has each token in turn try the many ways to the round's target on one machine. These calls cost little.
 func (d *dice) doors() {
-	s := Step{On: d.on[:1], User: bob, Target: d.target, Only: pick(d, shard, config), Version: pick(d, 0, 0, 0, 1)}
 	for _, i := range d.Perm(len(tokens)) {
-		s.Token = tokens[i]
-		for _, s.By = range []string{"", pick(d, "commit", "id")} {
-			for _, s.Do = range append(some(d, 0.4, "get", "ranges", "webseed", "pull"), "tree", "head") {
+		for _, by := range []string{"", pick(d, "commit", "id")} {
+			for _, do := range append(some(d, 0.3, "get", "ranges", "webseed", "pull", "pull", "path"), "tree", "head") {
+				s := d.stepAt(do, d.target)
+				s.After, s.For, s.Quit, s.Again = 0, 0, "", false
+				s.On, s.Token, s.By, s.Version = d.on[:1], tokens[i], by, pick(d, 0, 0, s.Version)
 				d.add(s)
 			}
 		}
+		d.add(Step{Do: pick(d, "look", "trespass", "miss"), On: d.on[:1], User: bob, Target: d.target, Version: d.IntN(4)})
 		d.add(Step{Do: "wait"})
 	}
 	d.add(Step{Do: "calm"})
@@ -138,7 +171,7 @@ func (d *dice) doors() {
 // ambush starts a call, and aims hazards at its machines and its target while it is likely to be under way. Steps that
 // are drawn independently seldom hit so short a time.
 func (d *dice) ambush() {
-	s := d.step(pick(d, "pull", "pull", "pull", "get"))
+	s := d.step(pick(d, "pull", "pull", "pull", "get", "get", "path", "run"))
 	s.On, s.Quit, s.Patience = d.on, "", 0
 	if d.chance(0.6) { // A branch may mean the old commit for a few seconds yet.
 		s.By, s.Version, s.Only = "commit", 0, ""
@@ -147,8 +180,8 @@ func (d *dice) ambush() {
 	if d.chance(0.6) {
 		d.add(d.neighbour(s))
 	}
-	if d.chance(0.3) { // The same call is made again, by a caller who gives up.
-		s.Quit, s.Patience = "interrupt", d.seconds(0.5)
+	if d.chance(0.5) { // The same call is made again, by a caller who gives up.
+		s.Quit, s.Patience = pick(d, "interrupt", "kill"), d.seconds(0.5)
 		d.add(s)
 	}
 	name, _, _ := strings.Cut(s.Target, "@")
@@ -273,8 +306,12 @@ func (d *dice) mix() {
 		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
 }
 
-// step draws the details of a verb or a fault.
+// step draws the details of a verb or a fault, which is mostly about the round's target.
 func (d *dice) step(do string) Step {
+	return d.stepAt(do, pick(d, d.target, d.target, pick(d, d.targets...)))
+}
+
+func (d *dice) stepAt(do, target string) Step {
 	s := Step{Do: do, After: d.seconds(d.pace), On: pick(d, d.on, d.machines())}
 	if _, ok := verbs[do]; !ok {
 		s.For = 50*time.Millisecond + d.seconds(pick(d, 1.0, 3, 6))
@@ -282,7 +319,7 @@ func (d *dice) step(do string) Step {
 	}
 	s.User = pick(d, d.users...)
 	s.Token = pick(d, tokens[0], tokens[1], tokens[1], tokens[2])
-	s.Target = pick(d, d.target, d.target, pick(d, d.targets...))
+	s.Target = target
 	s.Version = pick(d, 0, d.IntN(checkpoints))
 	if s.Target == published && d.tags == 0 && verbs[s.Do].gets {
 		s.Do = "publish"
@@ -306,12 +343,14 @@ func (d *dice) step(do string) Step {
 		s.Cache, s.Again = d.chance(0.15), d.chance(0.6)
 	case "path", "run", "drain":
 		s.For = d.seconds(3)
+	case "rm", "gc":
+		s.Flags = some(d, 0.2, "--dry-run")
 	}
-	if s.Target == published && (s.Do == "unpublish" || d.chance(0.8)) {
+	if s.Target == published && (s.Do == "unpublish" || d.chance(0.6)) {
 		s.Target = fmt.Sprint(published, "@", max(0, pick(d, d.tags, d.IntN(d.tags+1))-1))
 	}
 	if verbs[s.Do].gets {
-		s.By = pick(d, "", "", "", "", "commit", "id", "url")
+		s.By = pick(d, "", "", "", "commit", "commit", "id", "url")
 		s.Only = pick(d, "", "", "", "", shard, config, "extra/")
 		s.Except = pick(d, "", "", "", "", "", "", "extra/", "model-1", "extra/twin")
 		if d.chance(0.15) {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -56,6 +57,8 @@ func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 	if byteRange != "" {
 		request.Header.Set("Range", "bytes="+byteRange)
 	}
+	maps.Copy(request.Header, c.extra)
+	request.Host = cmp.Or(c.extra.Get("Host"), request.Host)
 	response, err := c.fleet.browser(c.on).Do(request)
 	if err != nil {
 		c.code, c.said = timedOut, err.Error()
@@ -73,6 +76,9 @@ func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 		body.Reset()
 	}
 	c.header = response.Header
+	if !describes(response, byteRange) {
+		c.code, c.said = 1, fmt.Sprint("the range ", byteRange, " was answered with ", response.Header)
+	}
 	if c.Quit == "freeze" {
 		c.quit = true
 		c.freeze()
@@ -88,13 +94,40 @@ func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 	return next
 }
 
+// describes reports whether a partial response's headers say what it holds, and that is what was asked for.
+func describes(response *http.Response, byteRange string) bool {
+	var first, last, size int64
+	_, err := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, &last, &size)
+	starts := strings.HasPrefix(byteRange, fmt.Sprint(first, "-")) || byteRange == fmt.Sprint("-", size-first)
+	return response.StatusCode != http.StatusPartialContent || err == nil && starts && last < size &&
+		response.ContentLength == last-first+1 && response.Request.Header.Get("If-Range") == ""
+}
+
+// trespass asks for a file as a web page would have its visitor's browser do.
+func (c *caller) trespass() {
+	c.extra = []http.Header{
+		{"Host": {"rebound.example"}}, {"Origin": {"https://page.example"}},
+		{"Sec-Fetch-Site": {"cross-site"}}, {"Referer": {"https://page.example/"}},
+	}[c.Version%4]
+	c.digest("/"+c.Target+"/resolve/main/"+shard, "0-0")
+	c.got = nil
+}
+
 // revision splits the call's target as the hub's URLs do.
 func (c *caller) revision() (repo, revision string) {
 	repo, tag, _ := strings.Cut(c.Target, "@")
 	return repo, cmp.Or(tag, c.asked.Commit, hub.DefaultBranch)
 }
 
-func (c *caller) get() { c.download("") }
+// get gets a whole file. Some clients have the start of another version, and must not be sent only the rest.
+func (c *caller) get() {
+	if c.Version%4 == 3 && c.Do == "get" {
+		c.extra = http.Header{"If-Range": {`"another version"`}}
+		c.download("1-")
+		return
+	}
+	c.download("")
+}
 
 // head asks for a file's size and digest. A small file's is not a SHA-256.
 func (c *caller) head() {
@@ -163,4 +196,20 @@ func (c *caller) tree() {
 		}
 	}
 	c.got, c.fresh = got, true
+	if c.ok() && c.By != "" {
+		c.describe("/api/" + repo + "/revision/" + revision)
+	}
+}
+
+// describe asks for a commit's description, and leaves the call with no files unless that agrees with them.
+func (c *caller) describe(path string) {
+	var body strings.Builder
+	var info struct {
+		SHA      string
+		Siblings []struct{ RFilename string }
+	}
+	if c.fetch(path, "", &body); json.Unmarshal([]byte(body.String()), &info) != nil ||
+		info.SHA != c.asked.Commit || len(info.Siblings) != len(c.got) {
+		clear(c.got)
+	}
 }

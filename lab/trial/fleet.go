@@ -210,6 +210,8 @@ func (f *fleet) calm(ctx context.Context, s Step) {
 	f.mu.Unlock()
 	if !f.failed() && sleep(ctx, rest) {
 		f.await(ctx, "every daemon answers, and knows its site", grace+f.Silence, f.unwell)
+		f.await(ctx, "a store keeps to its quota", 4*grace, f.overfull)
+		f.await(ctx, "a lost copy of a published release is replaced", time.Minute+f.Silence, f.unkept)
 	}
 }
 

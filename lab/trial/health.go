@@ -86,18 +86,78 @@ func (f *fleet) unwell(ctx context.Context, i int) string {
 // A store is what "kettle ls" says.
 type store struct {
 	Releases []struct {
-		Name, Version string
-		Sealed        struct{ Files int }
-		Pinned        bool
-		InUse         bool `json:"in_use"`
-		Holds         []struct{ Running bool }
+		Name, Version     string
+		Revisions         []string
+		Listed, Sealed    struct{ Files int }
+		Pinned, Published bool
+		InUse             bool `json:"in_use"`
+		Holds             []struct{ Running bool }
 	}
+	Usage struct{ Bytes, Quota int64 }
 }
 
 func (f *fleet) list(ctx context.Context, i int) (s store, err error) {
 	m := f.lab.Machines[i]
 	out, err := m.Run(ctx, []string{f.kettle, "ls", "--json", "--data", m.Node.Data})
 	return s, errors.Join(err, json.Unmarshal(out, &s))
+}
+
+// overfull says by how much a store is over its quota.
+func (f *fleet) overfull(ctx context.Context, i int) string {
+	if f.Machines[i].Quota == 0 {
+		return ""
+	}
+	if store, _ := f.list(ctx, i); store.Usage.Bytes > f.Machines[i].Quota*mib {
+		return fmt.Sprintf("the store has %d bytes", store.Usage.Bytes)
+	}
+	return ""
+}
+
+// unkept names a published release that has fewer than two whole copies, although it has a source and there is room.
+// It asks every machine, so only the first that is on has anything to say.
+func (f *fleet) unkept(ctx context.Context, i int) string {
+	var on, roomy []int
+	var owed []string
+	f.mu.Lock()
+	now := span{f.lab.Now(), f.lab.Now()}
+	for j := range f.Machines {
+		if f.off[j] == nil {
+			on = append(on, j)
+		}
+		if f.off[j] == nil && !f.crowded(j, span{0, now.to}) && !f.happened(j, span{0, now.to}, "retire") {
+			roomy = append(roomy, j)
+		}
+	}
+	for _, p := range f.publications(published, now.to) {
+		probe := &call{Step: Step{Target: p.Target}, span: now, on: i}
+		if i == on[0] && len(roomy) >= 2 && f.whole(i, now) && f.kept(probe, now) {
+			owed = append(owed, p.Target)
+		}
+	}
+	f.mu.Unlock()
+	if owed == nil {
+		return ""
+	}
+	copies := map[string]int{}
+	for _, j := range on {
+		store, err := f.list(ctx, j)
+		if err != nil { // Its records are damaged.
+			return ""
+		}
+		for _, r := range store.Releases {
+			for _, tag := range r.Revisions {
+				if r.Published && r.Sealed == r.Listed {
+					copies[r.Name+"@"+tag]++
+				}
+			}
+		}
+	}
+	for _, name := range owed {
+		if copies[name] < 2 {
+			return fmt.Sprintf("%s has %d keepers", name, copies[name])
+		}
+	}
+	return ""
 }
 
 // collect empties a machine's cache. That rightly fails if the record of pins or of a published release is damaged.
@@ -132,6 +192,7 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	// After damage, ls may refuse as gc does, and a keeper goes on wanting what has been lost of a published release.
 	f.mu.Lock()
 	damaged := f.happened(anyMachine, span{0, forever}, damage...)
+	lasting := f.called(span{0, forever}, func(c *call) bool { return c.on == i && c.Do == "path" && !c.brief() })
 	repairing := damaged && len(f.publications(published, forever)) > 0
 	f.mu.Unlock()
 	if err != nil && !damaged {
@@ -139,7 +200,7 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	}
 	var left string
 	for _, r := range store.Releases {
-		if len(r.Holds) > 0 {
+		if len(r.Holds) > 0 && lasting {
 			_, _ = m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}) // The next look tells.
 		}
 		if len(r.Holds) > 0 || r.InUse && !repairing {
@@ -169,7 +230,8 @@ func (f *fleet) reread(ctx context.Context) {
 	for _, d := range f.folders {
 		c := &caller{call: d.by, fleet: f, machine: f.lab.Machines[d.by.on], ctx: ctx}
 		f.mu.Lock()
-		excused := c.got == nil || f.spoiled(c.call, span{c.from, forever})
+		since := span{c.from, forever}
+		excused := c.got == nil || f.spoiled(c.call, since) || c.Do == "path" && f.unheld(c.call, since)
 		f.mu.Unlock()
 		if !excused && !maps.Equal(c.got, c.hash(d.path)) {
 			f.fail("a delivery stays as it was", "%v", d.by)

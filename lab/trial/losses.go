@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
@@ -17,6 +18,10 @@ type loss struct {
 	how  string
 	file string // its SHA-256
 	size int64
+}
+
+func (l loss) String() string {
+	return fmt.Sprintf("%v: LOSS on machine %d of %.12s: %s", span{l.at, l.at}, l.on, l.file, l.how)
 }
 
 // The ways to lose a file, beside the commands rm and gc.
@@ -68,6 +73,9 @@ func (f *fleet) readLosses() {
 // lose records a loss, and fails the trial unless something called for it.
 func (r *record) lose(l loss) {
 	r.losses = append(r.losses, l)
+	if l.how == stalled || l.how == overwritten {
+		return
+	}
 	before := span{0, l.at}
 	ordered := r.called(before, func(c *call) bool {
 		if c.Do == "unpublish" { // Each keeper then removes its copy.
@@ -75,12 +83,17 @@ func (r *record) lose(l loss) {
 				return lists(p.asked, l.file)
 			})
 		}
-		return c.Do == l.how && c.on == l.on && c.User == root && (c.Do == "gc" || r.asksFor(c, l.file))
+		return c.Do == l.how && c.on == l.on && c.User == root && len(c.Flags) == 0 &&
+			(c.Do == "gc" || r.asksFor(c, l.file))
 	})
 	short := l.how == evicted && (r.crowded(l.on, before) || r.happened(l.on, before, "fill-disk"))
-	if !ordered && !short && l.how != stalled && l.how != overwritten {
-		r.fail("a file leaves a store only by order, or for want of room",
-			"at %.2f s machine %d lost %.12s (%s)", l.at.Seconds(), l.on, l.file, l.how)
+	if !ordered && !short {
+		r.fail("a file leaves a store only by order, or for want of room", "%v", l)
+	}
+	if r.called(before, func(c *call) bool {
+		return c.on == l.on && c.Target != bareURL && l.size >= mib && lists(c.gave, l.file) && r.protects(c, span{l.at - time.Second, l.at})
+	}) {
+		r.fail("what is pinned or held stays", "%v", l)
 	}
 }
 

@@ -35,6 +35,10 @@ var promises = []struct {
 	{"a pull removes only what it is told to prune", (*record).leavesTheRest},
 	{"small files and copies are the user's own", (*record).ownFiles},
 	{"private weights are hidden from other users", (*record).hidden},
+	{"private names are hidden from other users", (*record).discreet},
+	{"a held folder is read-only", func(_ *record, c *call) bool { return !c.writable }},
+	{"the cache's branch names the commit that was pulled", (*record).rightRef},
+	{"what is absent, or is asked for by a web page, is refused", (*record).refusesNonsense},
 	{"a release has one identifier", (*record).oneIdentifier},
 	{"a branch means a commit that it named lately", (*record).freshCommit},
 	{"memory stands in only for a hub that is failing", (*record).memoryInOutage},
@@ -45,6 +49,7 @@ var promises = []struct {
 	{"a drained machine leaves two keepers behind", (*record).leavesKeepers},
 	{"a caller who may read is not refused", (*record).notRefused},
 	{"a caller who may not read is told so", (*record).toldNo},
+	{"a pin outlasts the hub's refusal", (*record).servesPins},
 	{"a pinned release is not removed", (*record).sparesPins},
 	{"a call that has a source succeeds", (*record).succeeds},
 	{"a call that has a source takes at most its floor and ten seconds", (*record).inTime},
@@ -61,6 +66,7 @@ func (r *record) judge(hub history.HubLog) {
 	}
 	r.judged = len(r.calls)
 	r.judgeOrigin(hub)
+	r.judgeDemand(hub)
 }
 
 func (r *record) ends(c *call) bool {
@@ -70,6 +76,7 @@ func (r *record) ends(c *call) bool {
 
 func (r *record) rightFiles(c *call) bool {
 	return !c.ok() || c.got == nil || c.gave.Files != nil || r.spoiled(c, span{c.from, c.read}) ||
+		c.Do == "path" && r.unheld(c, span{c.from, c.read}) ||
 		c.Target == bareURL && r.happened(anyMachine, span{0, c.to}, "hub-flip-bit") // It has no digest.
 }
 
@@ -128,6 +135,27 @@ func (r *record) ownFiles(c *call) bool {
 func (r *record) hidden(c *call) bool {
 	own := c.Do == "pull" && r.trial.Shapes[c.Target].Size < mib
 	return !r.delivered(c) || !c.exposed || own || r.mayRead(c.Target, "", span{r.firstAsked(c.Target), c.read})
+}
+
+// discreet is about the same repositories, and a user who has never held them on that machine.
+func (r *record) discreet(c *call) bool {
+	return c.User == root || !slices.ContainsFunc(repos, func(repo string) bool {
+		since := span{r.firstAsked(repo), c.to}
+		return strings.Contains(c.shown, repo) && !r.mayRead(repo, "", since) && !r.called(since, func(own *call) bool {
+			return own.User == c.User && own.on == c.on && own.Target == repo && (own.Do == "path" || own.Do == "run")
+		})
+	})
+}
+
+// rightRef is about a pull into the cache, by the branch, that had the cache to itself.
+func (r *record) rightRef(c *call) bool {
+	return !c.ok() || c.Do != "pull" || !c.Cache || c.By != "" || c.ref == c.commit ||
+		r.called(span{c.from, c.read}, func(other *call) bool { return other != c && other.Cache && other.on == c.on })
+}
+
+func (r *record) refusesNonsense(c *call) bool {
+	return c.Do != "miss" && c.Do != "trespass" || c.refused() ||
+		!c.ok() && (r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span))
 }
 
 // firstAsked returns the time before which no daemon can have heard from the hub about a target.
@@ -203,10 +231,44 @@ func (r *record) toldNo(c *call) bool {
 
 func (r *record) sparesPins(c *call) bool {
 	return c.Do != "rm" || !c.ok() || !r.called(span{0, c.from}, func(pin *call) bool {
-		since := span{pin.from, c.to}
-		return pin.Do == "pin" && pin.ok() && pin.to < c.from && pin.on == c.on && pin.Target == c.Target &&
-			!r.happened(c.on, since, amnesia...) &&
-			!r.called(since, func(other *call) bool { return other.Do == "unpin" && other.on == c.on })
+		return pin.on == c.on && pin.Target == c.Target && r.stillPins(pin, c.span)
+	})
+}
+
+// stillPins reports whether a call made a pin that was in force throughout a span.
+func (r *record) stillPins(pin *call, during span) bool {
+	since := span{pin.from, during.to}
+	return pin.Do == "pin" && pin.ok() && pin.to < during.from && !r.happened(pin.on, since, amnesia...) &&
+		!r.called(since, func(other *call) bool { return other.Do == "unpin" && other.on == pin.on })
+}
+
+// protects reports whether a machine had a pin or a hold, throughout a span, on what an earlier call was given.
+func (r *record) protects(c *call, during span) bool {
+	if c.gave.Files == nil || c.to > during.from || r.happened(c.on, span{c.from, during.to}, damage...) {
+		return false
+	}
+	return c.Do == "path" && !c.brief() && !r.unheld(c, span{c.from, during.to}) ||
+		c.Do == "pull" && c.By != "id" && slices.Contains(repos, c.Target) && r.called(span{c.to, during.from}, func(pin *call) bool {
+			return pin.on == c.on && pin.Target == c.Target && pin.from > c.to && r.stillPins(pin, during) &&
+				r.keeps(c.on, c.gave, span{c.from, pin.to})
+		})
+}
+
+// unheld reports whether the hold of a call of path can have ended during a span.
+func (r *record) unheld(c *call, during span) bool {
+	return c.brief() && during.to > c.to+c.For+grace/4 || r.called(during, func(end *call) bool {
+		return end.Do == "unhold" && end.on == c.on && (end.User == c.User || end.User == root)
+	})
+}
+
+// servesPins is about a commit that was pinned before its repository had ever been closed to anyone.
+func (r *record) servesPins(c *call) bool {
+	asks := c.refused() && c.By == "commit" && c.Do != "webseed" && c.Do != "prefetch"
+	return !asks || r.troubled(c.back(branchLag)) || !r.called(span{0, c.from}, func(got *call) bool {
+		return got.Do == "pull" && got.Target == c.Target && got.gave.Commit == c.asked.Commit && !got.partial() &&
+			r.connected(c.on, got.on, c.span) && r.called(span{got.to, c.from}, func(pin *call) bool {
+			return pin.Do == "pin" && r.protects(got, span{pin.to + 1, c.to}) && !r.barred(c.Target, "", span{0, pin.to})
+		})
 	})
 }
 
@@ -219,10 +281,13 @@ func (r *record) staysRefused(c *call) bool {
 		heard := !r.happened(anyMachine, since, append(amnesia, "cut", "cut-in", "cut-out", "split", "cut-site")...) &&
 			!r.happened(refusal.on, c.span, append(restarts, "pause", "rot")...) &&
 			r.connected(refusal.on, c.on, c.span)
-		// A refusal that was reused may be from a little before its call.
+		// A refusal that was reused may be from a little before its call, and so from before a permission.
+		reused := r.was(c.Target, refusal.back(branchLag), func(h head) bool {
+			return slices.Contains(h.readers, c.Token) && r.barred(c.Target, c.Token, span{refusal.from - branchLag, h.from})
+		})
 		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < c.from && heard &&
 			refusal.Target == c.Target && refusal.Token == c.Token && r.entitled(refusal) &&
-			refusal.By != "id" && refusal.Do != "webseed" && !r.mayRead(c.Target, c.Token, since.back(branchLag))
+			refusal.By != "id" && refusal.Do != "webseed" && !r.mayRead(c.Target, c.Token, since) && !reused
 	})
 }
 
@@ -250,6 +315,14 @@ func (r *record) unpublished(name string, during span) bool {
 	})
 }
 
+// tagLag is how long a change of a published name may take to reach a call. Only the endpoint reuses answers.
+func (c *call) tagLag() time.Duration {
+	if c.endpoint() {
+		return branchLag / 2
+	}
+	return 0
+}
+
 // rightTag holds a name to its publications. While the fleet has had no trouble, every daemon knows them all: then a
 // tag is bound once, an unpublished one is gone, and a name without a tag means the latest.
 func (r *record) rightTag(c *call) bool {
@@ -266,7 +339,7 @@ func (r *record) rightTag(c *call) bool {
 	}
 	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
 		superseded := r.called(span{p.to, c.from}, func(later *call) bool {
-			if !later.ok() || later.from < p.to || later.to > c.from-branchLag {
+			if !later.ok() || later.from < p.to || later.to > c.from-c.tagLag() {
 				return false
 			}
 			return later.Do == "unpublish" && later.Target == p.Target ||
@@ -368,7 +441,7 @@ func (r *record) kept(c *call, during span) bool {
 	// A name without a tag may still mean one that is being unpublished, or whose end the fleet has yet to hear of.
 	unsure := r.called(span{0, c.to}, func(u *call) bool {
 		return c.Target == published && u.Do == "unpublish" && r.entitled(u) &&
-			(u.to > c.from-branchLag || r.troubled(u.span) || r.happened(anyMachine, span{u.from, c.to}, mishaps...))
+			(u.to > c.from-c.tagLag() || r.troubled(u.span) || r.happened(anyMachine, span{u.from, c.to}, mishaps...))
 	})
 	if done < 0 || unsure {
 		return false
@@ -453,16 +526,17 @@ func (r *record) inTime(c *call) bool {
 func (r *record) judgeOrigin(hub history.HubLog) {
 	const stragglers = time.Second // for requests that were made before the holder finished
 	for _, c := range r.calls {
-		if !r.delivered(c) || !c.moves() || r.trial.Machines[c.on].Upload > 0 {
+		fetched := c.Do == "prefetch" && r.heads[c.Target] != nil && c.ok()
+		if !(r.delivered(c) && c.moves() && c.fresh || fetched) || r.trial.Machines[c.on].Upload > 0 {
 			continue
 		}
 		has := map[string]bool{}
-		for _, e := range c.gave.Files {
+		for _, e := range r.candidates(c)[0].Files {
 			has[e.SHA256] = e.Path != common || !r.everPrivate()
 		}
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
-			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && c.fresh &&
+			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] &&
 				again.Site == siteName(r.trial.Machines[c.on].Site) &&
 				r.keeps(c.on, history.Release{Files: []history.Entry{{SHA256: again.File}}}, since) &&
 				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
@@ -470,6 +544,29 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 					again.Start.Seconds(), again.Sent, again.Path, again.Client, c)
 				return
 			}
+		}
+	}
+}
+
+// judgeDemand is the promise that files which nobody asked for are not fetched.
+func (r *record) judgeDemand(hub history.HubLog) {
+	asked := map[string]bool{}
+	for _, c := range r.calls {
+		if !c.moves() && c.Do != "head" {
+			continue
+		}
+		for _, version := range r.versions(c.Target) {
+			for _, e := range c.wanted(version).Files {
+				asked[e.SHA256] = true
+			}
+		}
+	}
+	for _, response := range hub.Responses {
+		// A single byte is how a daemon learns whether the hub will serve a repository.
+		if response.Sent > 1 && !asked[response.File] {
+			r.fail("files that nobody asked for are not fetched", "at %.2f s the hub sent %d bytes of %s to %s",
+				response.Start.Seconds(), response.Sent, response.Path, response.Client)
+			return
 		}
 	}
 }

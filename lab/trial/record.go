@@ -107,8 +107,10 @@ type call struct {
 	// before is what a pull's folder had in it beforehand, and shared lists the files there that are not the user's own.
 	before map[string]string
 	shared []string
-	// exposed is set if a stranger could read the shard that the caller got.
-	exposed bool
+	// exposed is set if a stranger could read the shard that the caller got, and writable if it could change a hold.
+	exposed, writable bool
+	// ref is the commit of the default branch in the user's cache after a pull, and shown what a look printed.
+	ref, shown string
 	// commit, gotID and remembered are what Kettle said of the files.
 	commit, gotID string
 	remembered    bool
@@ -119,6 +121,9 @@ type call struct {
 func (c *call) ok() bool { return c.code == 0 }
 
 func (c *call) refused() bool { return c.code == notFound || c.code == denied }
+
+// brief reports whether a call of path asks for a hold of only a few seconds.
+func (c *call) brief() bool { return c.Do == "path" && c.Version%2 == 1 }
 
 // endpoint reports whether the call is made over HTTP.
 func (c *call) endpoint() bool {
@@ -167,6 +172,9 @@ func (c *call) String() string {
 func (r *record) aim(c *call) bool {
 	if c.Do == "add" {
 		c.Target = checkpoint
+	}
+	if (c.Do == "miss" || c.Do == "trespass") && !slices.Contains(repos, c.Target) {
+		return false
 	}
 	versions := r.versions(c.Target)
 	c.timeout = 3 * grace
@@ -246,7 +254,8 @@ func (r *record) candidates(c *call) (releases []history.Release) {
 		return []history.Release{c.gave}
 	}
 	for _, version := range r.versions(c.Target) {
-		if c.By == "" || !verbs[c.Do].gets || version.Commit == c.asked.Commit {
+		named := cmp.Or(c.asked.Commit, c.commit, version.Commit) == version.Commit
+		if named || !verbs[c.Do].gets || r.heads[c.Target] == nil {
 			releases = append(releases, c.wanted(version))
 		}
 	}
@@ -302,7 +311,7 @@ func (r *record) story() string {
 		lines = append(lines, fmt.Sprintf("%v: FAULT %s %v", e.span, e.Do, e.On))
 	}
 	for _, l := range r.losses {
-		lines = append(lines, fmt.Sprintf("%v: LOSS on machine %d of %.12s: %s", span{l.at, l.at}, l.on, l.file, l.how))
+		lines = append(lines, l.String())
 	}
 	for target, heads := range r.heads {
 		for _, h := range heads {

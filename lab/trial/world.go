@@ -56,11 +56,20 @@ func (r *record) connected(a, b int, during span) bool {
 	for n, machine := range []int{a, b} {
 		all, on := r.trial.site(sites[n]), r.on(sites[n], during)
 		seed := slices.ContainsFunc(on, func(i int) bool { return r.trial.Machines[i].Seed })
-		if !slices.Contains(on, machine) || r.trial.Expect && len(on) < len(all) || sites[0] != sites[1] && !seed {
+		if !slices.Contains(on, machine) || !r.hasJoined(machine, during.from) || r.trial.Expect && len(on) < len(all) || sites[0] != sites[1] && !seed {
 			return false
 		}
 	}
 	return true
+}
+
+// hasJoined reports whether a machine can have reached its site by some time. Until then it waits for the site.
+func (r *record) hasJoined(machine int, by time.Duration) bool {
+	return !slices.Contains(r.trial.Absent, machine) || slices.ContainsFunc(r.events, func(e *happening) bool {
+		on := r.on(r.trial.Machines[machine].Site, span{e.to + 1, e.to + redial})
+		return e.to < by && slices.Contains(on, machine) &&
+			slices.ContainsFunc(on, func(i int) bool { return i != machine && r.trial.Machines[i].Seed })
+	})
 }
 
 // whole reports whether every machine that is on could find every other.
