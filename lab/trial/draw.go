@@ -130,42 +130,50 @@ func (d *dice) corridor() {
 	if !slices.Contains(repos, d.target) {
 		d.target = repos[0]
 	}
-	for range 2 + d.IntN(3) {
-		d.doors()
-		if d.chance(0.2) {
+	d.doors()
+	for range 1 + d.IntN(3) {
+		if d.chance(0.3) {
 			s := d.stepAt(pick(d, "commit", "restart", "stop", "pin", "pin", "rm"), d.target)
 			s.On, s.User, s.For = d.on, root, s.For/4
 			d.add(s)
 			d.add(Step{Do: "calm"})
 		}
-		if d.chance(0.6) {
+		if d.chance(0.7) {
 			d.add(d.access(d.target))
 			d.add(Step{Do: "wait", For: pick(d, 0, branchLag/2, branchLag/2)})
-			d.doors()
 		}
-		if d.chance(0.6) {
-			d.add(Step{Do: "hub-outage", On: d.on, For: 3 * time.Second})
-			d.on = pick(d, d.on, d.machines())
+		d.doors()
+		if d.on = pick(d, d.on, d.machines()); d.chance(0.6) {
+			d.add(Step{After: pick(d, 0, 2*time.Second, branchLag/2), Do: "hub-outage", On: d.on, For: memoryLag})
+			for _, token := range tokens {
+				d.knock(token, 100*time.Millisecond)
+			}
+			d.add(Step{Do: "calm"})
 		}
 	}
-	d.doors()
 }
 
 // doors has each token in turn try the many ways to the round's target on one machine. These calls cost little.
 func (d *dice) doors() {
 	for _, i := range d.Perm(len(tokens)) {
-		for _, by := range []string{"", pick(d, "commit", "id")} {
-			for _, do := range append(some(d, 0.3, "get", "ranges", "webseed", "pull", "pull", "path"), "tree", "head") {
-				s := d.stepAt(do, d.target)
-				s.After, s.For, s.Quit, s.Again = 0, 0, "", false
-				s.On, s.Token, s.By, s.Version = d.on[:1], tokens[i], by, pick(d, 0, 0, s.Version)
-				d.add(s)
-			}
-		}
-		d.add(Step{Do: pick(d, "look", "trespass", "miss"), On: d.on[:1], User: bob, Target: d.target, Version: d.IntN(4)})
+		d.knock(tokens[i], 0)
 		d.add(Step{Do: "wait"})
 	}
 	d.add(Step{Do: "calm"})
+}
+
+// knock has one token try the ways to the round's target all at once, after some time.
+func (d *dice) knock(token string, after time.Duration) {
+	other := pick(d, "look", "trespass", "miss")
+	d.add(Step{After: after, Do: other, On: d.on[:1], User: bob, Target: d.target, Version: d.IntN(4)})
+	for _, by := range []string{"", pick(d, "commit", "id")} {
+		for _, do := range append(some(d, 0.3, "get", "ranges", "webseed", "pull", "pull", "path"), "tree", "head") {
+			s := d.stepAt(do, d.target)
+			s.After, s.For, s.Quit, s.Again = 0, 0, "", false
+			s.On, s.Token, s.By, s.Version = d.on[:1], token, by, pick(d, 0, 0, s.Version)
+			d.add(s)
+		}
+	}
 }
 
 // ambush starts a call, and aims hazards at its machines and its target while it is likely to be under way. Steps that

@@ -276,7 +276,11 @@ func (r *record) staysRefused(c *call) bool {
 	if !r.delivered(c) || !c.remembered || r.pinned(c) {
 		return true
 	}
-	return !r.called(span{0, c.from}, func(refusal *call) bool {
+	heardBy := c.from
+	if c.endpoint() { // It keeps a remembered listing for a second.
+		heardBy -= memoryLag / 3
+	}
+	return !r.called(span{0, heardBy}, func(refusal *call) bool {
 		since := span{refusal.from, c.to}
 		heard := !r.happened(anyMachine, since, append(amnesia, "cut", "cut-in", "cut-out", "split", "cut-site")...) &&
 			!r.happened(refusal.on, c.span, append(restarts, "pause", "rot")...) &&
@@ -285,7 +289,7 @@ func (r *record) staysRefused(c *call) bool {
 		reused := r.was(c.Target, refusal.back(branchLag), func(h head) bool {
 			return slices.Contains(h.readers, c.Token) && r.barred(c.Target, c.Token, span{refusal.from - branchLag, h.from})
 		})
-		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < c.from && heard &&
+		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < heardBy && heard &&
 			refusal.Target == c.Target && refusal.Token == c.Token && r.entitled(refusal) &&
 			refusal.By != "id" && refusal.Do != "webseed" && !r.mayRead(c.Target, c.Token, since) && !reused
 	})
