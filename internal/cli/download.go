@@ -109,7 +109,7 @@ func describePreview(preview pull.Preview) string {
 	fmt.Fprintf(&b, "\nWould pull %d of %s, %s, into %s\n",
 		files, count(len(preview.Files), "file", "files"), progress.Size(bytes), preview.Folder)
 	if preview.Remembered {
-		b.WriteString("The origin is not answering, so this is from an earlier listing.\n")
+		b.WriteString("The origin gives no listing now, so this is from an earlier listing.\n")
 	}
 	return b.String()
 }

@@ -54,7 +54,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 // lookups, so the origin checks each credential itself, even if the site has the files already.
 func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	if err := n.CheckURL(ctx, target.URL); err != nil {
+	if err := n.checkURL(ctx, target.URL, waiting); err != nil {
 		return listing, false, err
 	}
 	q := n.question(target, token)
@@ -99,7 +99,11 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 			listing, remembered, err = n.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
 		}
 	}
-	return n.applyAnswer(ctx, q, token, listing, remembered, err)
+	refusal := err
+	if listing, remembered, err = n.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil {
+		waiting("the hub refuses " + target.Repo + ", but an operator has pinned it")
+	}
+	return listing, remembered, err
 }
 
 // applyAnswer records the hub's permission or refusal, and returns what the caller gets: the listing, a pinned release

@@ -41,8 +41,13 @@ var ErrOwnName = errcode.New(errcode.Invalid, "this name is in one of the fleet'
 // CheckURL returns ErrOwnName for a URL that would ask the hub about one of the fleet's own namespaces. Every request
 // whose URL a caller chooses must pass it, whatever its form. Names of repositories go through [Node.OwnsName].
 func (n *Node) CheckURL(ctx context.Context, address string) error {
+	return n.checkURL(ctx, address, func(string) {})
+}
+
+// checkURL is CheckURL for a caller who is told why it waits.
+func (n *Node) checkURL(ctx context.Context, address string, waiting func(reason string)) error {
 	for _, owner := range source.HubOwners(address, n.Hub()) {
-		if own, err := n.OwnsName(ctx, owner+"/name", func(string) {}); own || err != nil {
+		if own, err := n.OwnsName(ctx, owner+"/name", waiting); own || err != nil {
 			return cmp.Or[error](err, ErrOwnName)
 		}
 	}

@@ -167,3 +167,15 @@ func TestAPlainFileOnTheHubsServerIsNotTakenForARepository(t *testing.T) {
 		t.Errorf("the pull printed %s", r.Stdout)
 	}
 }
+
+func TestAPullOfAURLSaysThatItWaitsForItsSite(t *testing.T) {
+	c := cluster.New(t, 0)
+	seed := c.Me().Serve()
+	seed.Stop()
+	n := c.Me().Serve()
+	url := c.Hub.BareURL(cluster.Site, "model.bin")
+	said := n.Run(5, "kettle", "pull", "--data", n.Data, "--timeout", "3s", url).Stderr
+	if !strings.Contains(said, "cannot reach site") {
+		t.Errorf("the pull does not say what it waited for:\n%s", said)
+	}
+}

@@ -221,6 +221,10 @@ func TestAPinOutlastsTheHubsRefusal(t *testing.T) {
 	for _, n := range nodes {
 		c.Await("the pin opens every door", func() bool { return len(r.openDoors(n, "")) == 9 })
 	}
+	said := nodes[1].Run(0, "kettle", "path", "--data", nodes[1].Data, repo.Name).Stderr
+	if !strings.Contains(said, "an operator has pinned it") || strings.Contains(said, "not answering") {
+		t.Errorf("path does not say that it was served by a pin:\n%s", said)
+	}
 	if got := pulls(c, nodes[1], guest, secret.Name); got.Code == 0 {
 		t.Error("a pin kept a private release open to a revoked token")
 	}
