@@ -9,15 +9,24 @@ import (
 	"github.com/kettle-swarm/kettle/lab/history"
 )
 
-// withoutProofs leaves out the samples by which a repository proves that it has a file that is private in another.
+// waive takes some responses out of their sites' budgets. They still count as bytes that a node can have.
+func waive(responses []history.Response, free func(history.Response) bool) {
+	for i, response := range responses {
+		if free(response) {
+			responses[i].Sent, responses[i].Spared = 0, response.Spared+response.Sent
+		}
+	}
+}
+
+// waiveProofs waives the samples by which a repository proves that it has a file that is private in another.
 // They are short ranges, and may cost a site a twentieth of the file for each repository and coordinator.
-func (r *record) withoutProofs(responses []history.Response) []history.Response {
+func (r *record) waiveProofs(responses []history.Response) {
 	if !r.everPrivate() {
-		return responses
+		return
 	}
 	const proof, piece = commonSize / 20, mib / 4
 	spent := map[string]int64{}
-	return slices.DeleteFunc(responses, func(sample history.Response) bool {
+	waive(responses, func(sample history.Response) bool {
 		if !strings.HasSuffix(sample.Path, common) || sample.Length >= piece/16 {
 			return false
 		}
@@ -32,15 +41,15 @@ func (r *record) withoutProofs(responses []history.Response) []history.Response 
 	})
 }
 
-// withoutLostLoans leaves out what a site fetched only for another, if the other then lost it or fell silent before
+// waiveLostLoans waives what a site fetched only for another, if the other then lost it or fell silent before
 // this site had done with the file. Promise 3 lets those pieces be fetched again.
-func (r *record) withoutLostLoans(responses []history.Response) []history.Response {
+func (r *record) waiveLostLoans(responses []history.Response) {
 	last := map[history.Cell]time.Duration{}
 	for _, response := range responses {
 		cell := history.Cell{Site: response.Site, File: response.File}
 		last[cell] = max(last[cell], response.Start)
 	}
-	return slices.DeleteFunc(responses, func(loan history.Response) bool {
+	waive(responses, func(loan history.Response) bool {
 		abroad := func(machine int) bool { return siteName(r.trial.Machines[machine].Site) != loan.Site }
 		if r.trial.WANRate == 0 || loan.Sent == 0 || r.called(span{loan.Start, loan.End}, func(c *call) bool {
 			return !abroad(c.on) && c.moves() && r.asksFor(c, loan.File)
@@ -60,7 +69,8 @@ func (r *record) withoutLostLoans(responses []history.Response) []history.Respon
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
 	h.RestartGrace = restartGrace
-	h.Hub.Responses = r.withoutProofs(r.withoutLostLoans(h.Hub.Responses))
+	r.waiveProofs(h.Hub.Responses)
+	r.waiveLostLoans(h.Hub.Responses)
 	for _, c := range r.calls {
 		node := h.Nodes[c.on].Name
 		if c.Do == "add" || c.Do == "publish" {
