@@ -484,6 +484,8 @@ func (r *record) succeeds(c *call) bool {
 			earlier.Target == c.Target && !r.owed(earlier, earlier.span)
 	}): // The endpoint reuses a right answer for a few seconds.
 	case r.overtaken(c):
+	case c.code == changing && c.Target == bareURL && r.happened(anyMachine, span{0, c.to}, "hub-flip-bit"):
+		// Promise 2: with no digest to settle which of two copies is right, pulls fail.
 	case c.code == changing && c.Do == "ranges" && r.happened(c.on, span{0, c.to}, "damage-records"):
 		// The daemon cannot tell which start of the file it has sent, so it must not send the end alone.
 	default:
