@@ -115,6 +115,7 @@ func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, l
 		if listing, pinned = n.reportRefusal(ctx, q); !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
 		}
+		n.gate.pinsUsed.add(listing.Target(), q.Credential)
 		remembered = true
 	} else if err != nil {
 		return listing, false, err

@@ -31,6 +31,8 @@ type gate struct {
 
 	// permissions and refusals have the recent answers to each caller, by commit.
 	permissions, refusals recent
+	// pinsUsed has the callers whom the hub has recently refused a commit, and who were given it because it is pinned.
+	pinsUsed recent
 	// throttles has the lookups that the hub has recently rate-limited, by repository.
 	throttles recent
 }

@@ -173,6 +173,7 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
+		x.pinned = p.node.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
 		p.later -= uint64(x.location.Key.Size)
 		x.source = p.node.ownerOf(x.location, p.token)
 		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.

@@ -109,7 +109,7 @@ func (w *wants) tried(x *want, why *errcode.Error, late bool) *errcode.Error {
 		return nil
 	case why.Kind == errcode.Throttled: // The whole site must leave the token alone.
 		return x.anonymise(why)
-	case why.Kind == errcode.Denied && source.IsPresigned(x.location.URL, x.token):
+	case why.Kind == errcode.Denied && (x.pinned || source.IsPresigned(x.location.URL, x.token)):
 		w.expire(x, why) // The coordinator would end this node's pull, and it says nothing about the origin.
 		return nil
 	}

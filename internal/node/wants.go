@@ -45,6 +45,8 @@ type want struct {
 	release    uint64
 	later      uint64 // as in [wire.Want]
 	private    bool
+	// pinned is set if the caller's access rests on a pin, and not on the hub's word.
+	pinned bool
 	// owner is the hub's repository that granted the caller access, if that is a private one.
 	owner access.Owner
 	// source is the repository or server that listed the file, private or not.
@@ -58,8 +60,8 @@ type want struct {
 	done    bool
 	// route is shared with the file's other wants that would make the same requests.
 	route *route
-	// expired is the origin's refusal of a presigned URL that it had accepted. From then on only peers can supply the
-	// file, and stuckSince is when the site began to wait for pieces that none of them can get.
+	// expired is the origin's refusal of a presigned URL that it had accepted, or of a pinned release. From then on only
+	// peers can supply the file, and stuckSince is when the site began to wait for pieces that none of them can get.
 	expired    *errcode.Error
 	stuckSince time.Time
 }
@@ -168,8 +170,8 @@ func (w *wants) throttled(credential uint64, pause time.Duration) {
 	}
 }
 
-// expire notes that the origin no longer accepts a want's presigned URL. The signature has proven its caller's access
-// already, so the want stays, and the site leaves the fetching to callers whose signatures are still good.
+// expire notes that the origin refuses a want whose access is proven already, by a signature or a pin. The want stays,
+// and the site gets the file from its holders, or through callers whom the origin still serves.
 func (w *wants) expire(x *want, why *errcode.Error) {
 	x.expired = why
 	w.retell(x.location.Key)

@@ -230,6 +230,21 @@ func TestAPinOutlastsTheHubsRefusal(t *testing.T) {
 	}
 }
 
+func TestAPinnedReleaseThatIsGatedComesFromAnotherSite(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	holder := c.Serve(1)[0]
+	remote := remoteNode(c)
+	holder.Run(0, "kettle", "pull", "--data", holder.Data, public.Name, "--to", "got")
+	holder.Run(0, "kettle", "pin", "--data", holder.Data, public.Name)
+	c.Hub.SetAccess(public.Name, hub.Gated, token)
+	c.Await("the other site knows of the pin", func() bool {
+		return remote.Start("kettle", "pull", "--data", remote.Data, "--dry-run", public.Name)().Code == 0
+	})
+	if got := pulls(c, remote, "", public.Name); got.Code != 0 {
+		t.Errorf("the pull exited with %d:\n%s", got.Code, got.Stderr)
+	}
+}
+
 // listsShardOf returns a public repository that lists another's shard under the given path.
 func listsShardOf(other hub.Repo, name, path string) hub.Repo {
 	return hub.Repo{Name: name, Files: []hub.File{{Path: path, Size: files[0].Size, Content: other.Name + "/" + shard}}}
