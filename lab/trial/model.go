@@ -517,6 +517,9 @@ func (r *record) inTime(c *call) bool {
 	if r.trial.WANRate > 0 && !r.whole(c.on, c.span) { // Pieces that were lent to a site that is gone are waited for.
 		limit += r.trial.Silence
 	}
+	if site := r.trial.Machines[c.on].Site; c.Do == "prefetch" && len(r.on(site, c.span)) < len(r.trial.site(site)) {
+		limit += r.trial.Silence // A new coordinator does not know whether a seed that is off has the labels.
+	}
 	for _, other := range r.calls {
 		if other.overlaps(c.span) {
 			limit += r.floor(other)
