@@ -95,7 +95,7 @@ func (h *holders) absences(node string) (all []absence) {
 	for _, f := range h.x.FaultsOf(node) {
 		switch {
 		case !f.Concerns(h.file.SHA256):
-		case f.Kind == history.Remove:
+		case f.Kind == history.Remove, f.Kind == history.Stop: // a node has left before its process ends
 			all = append(all, absence{f.At, f.Until})
 		case f.Kind.DamagesDisk(): // it may go on reporting what it no longer has
 			all = append(all, absence{f.At, forever})

@@ -207,6 +207,9 @@ func (c *caller) pull() {
 		c.shared = strings.Split(shared, "\n")
 		c.snoop(into[0].path)
 	}
+	if c.ok() && c.fresh && c.Version%2 == 1 && len(c.got) > 1 {
+		_, c.hashed, _ = c.exec(false, c.fleet.kettle, "hash", into[0].path)
+	}
 }
 
 // snoop has a stranger try to read the shard in a folder.
@@ -313,12 +316,12 @@ func parseDigests(text string) map[string]string {
 	return got
 }
 
-func (c *caller) add() { c.offer("add") }
+func (c *caller) add() { c.offer("add", c.Flags...) }
 
 func (c *caller) publish() { c.offer("publish", c.Target) }
 
 // offer writes a checkpoint into a new folder, and adds or publishes it.
-func (c *caller) offer(command string, name ...string) {
+func (c *caller) offer(command string, args ...string) {
 	into, release := c.take(1, func(*call) bool { return false })
 	defer release()
 	if err := c.write(into[0].path, c.asked); err != nil {
@@ -327,7 +330,7 @@ func (c *caller) offer(command string, name ...string) {
 	}
 	// Whoever hashes the folder must name it alike: promise 2.
 	_, c.id, _ = c.exec(false, c.fleet.kettle, "hash", into[0].path)
-	c.gotID, _ = c.kettle(slices.Concat([]string{command, into[0].path, fmt.Sprint("--timeout=", c.timeout)}, name)...)
+	c.gotID, _ = c.kettle(slices.Concat([]string{command, into[0].path, fmt.Sprint("--timeout=", c.timeout)}, args)...)
 }
 
 func (c *caller) write(dir string, release history.Release) error {
@@ -384,6 +387,13 @@ func (c *caller) meddle() {
 }
 
 func (c *caller) manage() { c.kettle(append([]string{c.Do, c.Target}, c.Flags...)...) }
+
+// remove removes a target, and then looks for it.
+func (c *caller) remove() {
+	if c.manage(); c.ok() {
+		_, c.shown, _ = c.exec(false, c.fleet.kettle, "ls", c.Target)
+	}
+}
 
 // miss asks for a revision or a file that the target does not have.
 func (c *caller) miss() {

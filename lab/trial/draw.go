@@ -238,7 +238,7 @@ func (d *dice) fleet() {
 	d.Latency = pick(d, 0, 0, 20*time.Millisecond)
 	d.LinkLife = pick(d, 0, time.Second, 2*time.Second)
 	d.WANRate = pick[int64](d, 0, 0, 8)
-	d.Xet = d.chance(0.15)
+	d.Xet, d.Confined = d.chance(0.15), d.chance(0.2)
 	d.Flags = some(d, 0.15, "--no-lending", "--origin-rate=4MiB")
 	d.Shapes = map[string]Shape{}
 	for _, target := range append([]string{bareURL, checkpoint}, repos...) {
@@ -351,6 +351,8 @@ func (d *dice) stepAt(do, target string) Step {
 		s.Cache, s.Again = d.chance(0.15), d.chance(0.6)
 	case "path", "run", "drain":
 		s.For = d.seconds(3)
+	case "add":
+		s.Flags = some(d, 0.15, "--private")
 	case "rm", "gc":
 		s.Flags = some(d, 0.2, "--dry-run")
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 
@@ -37,7 +38,7 @@ type sink interface {
 
 // fetch asks the machine's endpoint for a path, and copies the body. It returns the next page, if there is one.
 // The outcome is recorded as the exit code that a command would have had.
-func (c *caller) fetch(path, byteRange string, body sink) (next string) {
+func (c *caller) fetch(address, byteRange string, body sink) (next string) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
 	defer cancel()
 	if c.Quit != "" && c.Quit != "freeze" {
@@ -50,7 +51,7 @@ func (c *caller) fetch(path, byteRange string, body sink) (next string) {
 	if c.Do == "head" {
 		method = http.MethodHead
 	}
-	request, _ := http.NewRequestWithContext(ctx, method, endpoint+strings.TrimPrefix(path, endpoint), nil)
+	request, _ := http.NewRequestWithContext(ctx, method, endpoint+strings.TrimPrefix(address, endpoint), nil)
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
@@ -164,10 +165,10 @@ func (c *caller) download(ranges ...string) {
 
 func (c *caller) webseed() { c.digest("/webseed/"+c.wanted(c.asked).Files[0].SHA256, "") }
 
-func (c *caller) digest(path string, ranges ...string) {
+func (c *caller) digest(address string, ranges ...string) {
 	sum := sha256.New()
 	for _, byteRange := range ranges {
-		if c.fetch(path, byteRange, sum); c.code != 0 {
+		if c.fetch(address, byteRange, sum); c.code != 0 {
 			return
 		}
 	}
@@ -184,10 +185,7 @@ func (c *caller) tree() {
 	for page := "/api/" + repo + "/tree/" + revision + "?recursive=true"; page != ""; {
 		var body strings.Builder
 		page = c.fetch(page, "", &body)
-		var entries []struct {
-			Type, Path string
-			LFS        struct{ OID string }
-		}
+		var entries []entry
 		_ = json.Unmarshal([]byte(body.String()), &entries) // The model misses what cannot be read.
 		for _, e := range entries {
 			if e.Type == "file" {
@@ -197,19 +195,46 @@ func (c *caller) tree() {
 	}
 	c.got, c.fresh = got, true
 	if c.ok() && c.By != "" {
-		c.describe("/api/" + repo + "/revision/" + revision)
+		c.describe(repo)
 	}
 }
 
-// describe asks for a commit's description, and leaves the call with no files unless that agrees with them.
-func (c *caller) describe(path string) {
+// describe asks the other questions about a commit's files, and leaves the call with none unless the answers agree.
+func (c *caller) describe(repo string) {
 	var body strings.Builder
 	var info struct {
 		SHA      string
 		Siblings []struct{ RFilename string }
 	}
-	if c.fetch(path, "", &body); json.Unmarshal([]byte(body.String()), &info) != nil ||
-		info.SHA != c.asked.Commit || len(info.Siblings) != len(c.got) {
+	c.fetch("/api/"+repo+"/revision/"+c.asked.Commit, "", &body)
+	agree := json.Unmarshal([]byte(body.String()), &info) == nil &&
+		info.SHA == c.asked.Commit && len(info.Siblings) == len(c.got)
+	sizes := map[string]int64{}
+	for _, e := range c.asked.Files {
+		if path.Dir(e.Path) == path.Dir(common) {
+			sizes[e.Path] = e.Size
+		}
+	}
+	if len(sizes) > 0 {
+		var entries []entry
+		c.fetch("/api/"+repo+"/tree/"+c.asked.Commit+"/"+path.Dir(common), "", &body)
+		_ = json.Unmarshal([]byte(body.String()), &entries) // What cannot be read is missed.
+		found := map[string]int64{}
+		for _, e := range entries {
+			if e.Type == "file" {
+				found[e.Path] = e.Size
+			}
+		}
+		agree = agree && maps.Equal(found, sizes)
+	}
+	if !agree {
 		clear(c.got)
 	}
+}
+
+// An entry is a file or a folder in a tree.
+type entry struct {
+	Type, Path string
+	Size       int64
+	LFS        struct{ OID string }
 }

@@ -144,9 +144,11 @@ func (f *fleet) configure(i int, node *client.Node) {
 	node.Flags = slices.Concat(node.Flags, f.Flags, m.Flags, []string{
 		fmt.Sprint("--split-wait=", f.Silence), fmt.Sprint("--restart-grace=", restartGrace),
 		fmt.Sprint("--label=machine=", i),
-		fmt.Sprint("--publisher=", alice), "--namespace=team", "--allow-origin=*",
-		"--pprof=" + profiler, "--log-level=debug",
+		fmt.Sprint("--publisher=", alice), "--namespace=team", "--pprof=" + profiler, "--log-level=debug",
 	})
+	if !f.Confined {
+		node.Flags = append(node.Flags, "--allow-origin=*")
+	}
 	if f.Expect {
 		node.Flags = append(node.Flags, fmt.Sprint("--bootstrap-expect=", len(f.site(m.Site))))
 	}

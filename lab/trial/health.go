@@ -85,15 +85,17 @@ func (f *fleet) unwell(ctx context.Context, i int) string {
 
 // A store is what "kettle ls" says.
 type store struct {
-	Releases []struct {
-		Name, Version     string
-		Revisions         []string
-		Listed, Sealed    struct{ Files int }
-		Pinned, Published bool
-		InUse             bool `json:"in_use"`
-		Holds             []struct{ Running bool }
-	}
-	Usage struct{ Bytes, Quota int64 }
+	Releases []listed
+	Usage    struct{ Bytes int64 }
+}
+
+type listed struct {
+	Name, Version     string
+	Revisions         []string
+	Listed, Sealed    struct{ Files int }
+	Pinned, Published bool
+	InUse             bool `json:"in_use"`
+	Holds             []struct{ Running bool }
 }
 
 func (f *fleet) list(ctx context.Context, i int) (s store, err error) {
@@ -104,7 +106,10 @@ func (f *fleet) list(ctx context.Context, i int) (s store, err error) {
 
 // overfull says by how much a store is over its quota.
 func (f *fleet) overfull(ctx context.Context, i int) string {
-	if f.Machines[i].Quota == 0 {
+	f.mu.Lock()
+	added := f.called(span{0, forever}, func(c *call) bool { return c.on == i && (c.Do == "add" || c.Do == "publish") })
+	f.mu.Unlock()
+	if f.Machines[i].Quota == 0 || added { // Only what is fetched is held to it.
 		return ""
 	}
 	if store, _ := f.list(ctx, i); store.Usage.Bytes > f.Machines[i].Quota*mib {
@@ -199,12 +204,19 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 		return err.Error()
 	}
 	var left string
+	if err == nil && store.Usage.Bytes > 0 && !slices.ContainsFunc(store.Releases, func(r listed) bool {
+		return r.Pinned || r.Published || r.InUse || len(r.Holds) > 0
+	}) {
+		left = fmt.Sprintf("gc has left %d bytes. ", store.Usage.Bytes)
+	}
 	for _, r := range store.Releases {
 		if len(r.Holds) > 0 && lasting {
-			_, _ = m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}) // The next look tells.
+			if _, err := m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}); err != nil {
+				left += fmt.Sprintf("unhold says: %v. ", err)
+			}
 		}
 		if len(r.Holds) > 0 || r.InUse && !repairing {
-			left += fmt.Sprintf("%s is in use, with the holds %+v. ", r.Name, r.Holds)
+			left += fmt.Sprintf("%s@%s is in use, with the holds %+v. ", r.Name, r.Version, r.Holds)
 		}
 	}
 	// A file that is pinned or published may stay open, with two descriptors and two goroutines. So may a connection to

@@ -95,6 +95,15 @@ func (r *record) lose(l loss) {
 	}) {
 		r.fail("what is pinned or held stays", "%v", l)
 	}
+	if l.how == "rm" && l.size == commonSize && r.called(before, func(c *call) bool {
+		since := span{c.from, l.at}
+		return c.on == l.on && c.Do == "pull" && c.By != "id" && r.delivered(c) && c.to < l.at-time.Second &&
+			lists(c.gave, l.file) && !r.happened(c.on, since, damage...) && !r.called(since, func(other *call) bool {
+			return other.on == c.on && (other.Do == "gc" || other.Do == "rm" && other.Target == c.Target)
+		})
+	}) {
+		r.fail("rm leaves a file that another release lists", "%v", l)
+	}
 }
 
 // keeps reports whether a machine that had a release at the start of a span must still have it at the end.

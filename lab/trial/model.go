@@ -43,6 +43,7 @@ var promises = []struct {
 	{"a branch means a commit that it named lately", (*record).freshCommit},
 	{"memory stands in only for a hub that is failing", (*record).memoryInOutage},
 	{"a caller gets only what the hub lately let it read", (*record).hadAccess},
+	{"what is only added as private is served to nobody", (*record).offered},
 	{"an outage does not undo a refusal", (*record).staysRefused},
 	{"only operators manage, and only publishers publish", (*record).hadRights},
 	{"a tag means what was published under it", (*record).rightTag},
@@ -51,6 +52,8 @@ var promises = []struct {
 	{"a caller who may not read is told so", (*record).toldNo},
 	{"a pin outlasts the hub's refusal", (*record).servesPins},
 	{"a pinned release is not removed", (*record).sparesPins},
+	{"rm removes a release that nothing protects", (*record).removes},
+	{"a machine keeps to its --download-rate", (*record).keepsToRate},
 	{"a call that has a source succeeds", (*record).succeeds},
 	{"a call that has a source takes at most its floor and ten seconds", (*record).inTime},
 }
@@ -181,6 +184,9 @@ func (r *record) oneIdentifier(c *call) bool {
 	if !verbs[c.Do].gets {
 		return !c.ok() || c.gotID == c.id
 	}
+	if c.hashed != "" && c.hashed != c.gotID && !r.spoiled(c, span{c.from, c.read}) {
+		return false
+	}
 	return c.gotID == "" || c.gave.Files == nil || !r.called(span{0, forever}, func(other *call) bool {
 		return other.gotID != "" && other.gave.Files != nil && (other.Target == bareURL) == (c.Target == bareURL) &&
 			slices.Equal(other.gave.Files, c.gave.Files) != (other.gotID == c.gotID)
@@ -222,6 +228,12 @@ func (r *record) hadAccess(c *call) bool {
 	})
 }
 
+func (r *record) offered(c *call) bool {
+	return c.Target != checkpoint || c.gave.Files == nil || r.called(span{0, c.to}, func(offer *call) bool {
+		return (offer.Do == "add" && len(offer.Flags) == 0 || offer.Do == "publish") && offer.asked.Commit == c.asked.Commit
+	})
+}
+
 // toldNo holds that such a caller is refused, and not left to wait or given some other error.
 func (r *record) toldNo(c *call) bool {
 	asks := verbs[c.Do].gets && c.Do != "prefetch" && c.By != "id" && r.heads[c.Target] != nil
@@ -233,6 +245,25 @@ func (r *record) sparesPins(c *call) bool {
 	return c.Do != "rm" || !c.ok() || !r.called(span{0, c.from}, func(pin *call) bool {
 		return pin.on == c.on && pin.Target == c.Target && r.stillPins(pin, c.span)
 	})
+}
+
+// removes is about a repository that is not pinned, held or being pulled, on a machine that has had no trouble.
+func (r *record) removes(c *call) bool {
+	if c.Do != "rm" || c.User != root || len(c.Flags) > 0 || c.quit || !slices.Contains(repos, c.Target) ||
+		r.troubled(c.back(memoryLag)) || r.happened(c.on, span{0, c.to}, damage...) {
+		return true
+	}
+	protected := r.called(span{0, c.read}, func(other *call) bool {
+		unpinned := r.called(span{other.to, c.from}, func(unpin *call) bool {
+			return unpin.Do == "unpin" && unpin.ok() && unpin.on == c.on && unpin.Target == c.Target &&
+				unpin.from > other.to && unpin.to < c.from
+		})
+		pins := other.Do == "pin" && other.Target == c.Target && !unpinned
+		uses := other.to > c.from-linger-time.Second && (other.endpoint() || other.Do == "prefetch") ||
+			other.to > c.from || other.quit
+		return other.on == c.on && (pins || other.Do == "path" || verbs[other.Do].gets && uses)
+	})
+	return protected || c.code == notFound || c.ok() && c.shown == ""
 }
 
 // stillPins reports whether a call made a pin that was in force throughout a span.
@@ -300,7 +331,8 @@ func (r *record) entitled(c *call) bool {
 	if c.Do == "publish" || c.Do == "unpublish" {
 		return c.User != bob
 	}
-	return c.User == root || !verbs[c.Do].operator
+	confined := r.trial.Confined && c.Target == bareURL && verbs[c.Do].gets
+	return c.User == root || !verbs[c.Do].operator && !confined
 }
 
 func (r *record) hadRights(c *call) bool { return !c.ok() || r.entitled(c) }
@@ -383,7 +415,7 @@ func (r *record) owed(c *call, during span) bool {
 		private := r.everPrivate() && slices.ContainsFunc(c.asked.Files, func(e history.Entry) bool {
 			return e.Path == common
 		})
-		return r.held(c, c.asked, during) && !private
+		return r.held(c, c.asked, during) && !private && !r.addedPrivately()
 	case r.heads[c.Target] == nil:
 		return r.kept(c, during)
 	case c.Do == "prefetch": // It goes by the daemon's own token, and these have none.
@@ -476,7 +508,7 @@ func (r *record) notRefused(c *call) bool {
 func (r *record) succeeds(c *call) bool {
 	switch {
 	case c.ok(), c.code == timedOut && c.to-c.from >= c.timeout: // Whether it waited too long is the next promise.
-	case c.code == noRoom && r.crowded(c.on, c.span):
+	case (c.code == noRoom || c.Do == "prefetch" && c.code == 1) && r.crowded(c.on, c.span):
 	case c.code == badDisk && r.crowded(c.on, span{0, c.to}) && r.happened(c.on, span{0, c.to}, damage...):
 		// It cannot make room while it does not know what is pinned or published.
 	case c.refused() && c.endpoint() && r.called(c.back(branchLag), func(earlier *call) bool {
@@ -527,6 +559,23 @@ func (r *record) inTime(c *call) bool {
 	}
 	last := span{c.to - limit, c.to}
 	return last.from < c.from || r.troubled(last) || !r.owed(c, last)
+}
+
+// keepsToRate is about the files that no other call had asked for on the machine. A limit allows a burst of a second.
+func (r *record) keepsToRate(c *call) bool {
+	rate := r.trial.Machines[c.on].Download * mib
+	if rate == 0 || !r.delivered(c) || !c.moves() || !c.fresh || c.Cache {
+		return true
+	}
+	var bytes int64
+	for _, e := range c.gave.Files {
+		if e.Size >= mib && e.Path != common && !r.called(span{0, c.to}, func(other *call) bool {
+			return other.on == c.on && other.from < c.from && r.asksFor(other, e.SHA256)
+		}) {
+			bytes += e.Size
+		}
+	}
+	return float64(bytes-mib) <= float64(rate)*(c.to-c.from+time.Second).Seconds()
 }
 
 // judgeOrigin is the promise that a late joiner costs no origin bytes: nothing is fetched again while a healthy
@@ -581,5 +630,10 @@ func (r *record) judgeDemand(hub history.HubLog) {
 }
 
 func (r *record) everPrivate() bool {
-	return slices.ContainsFunc(repos, func(repo string) bool { return r.barred(repo, "", span{0, forever}) })
+	return r.addedPrivately() ||
+		slices.ContainsFunc(repos, func(repo string) bool { return r.barred(repo, "", span{0, forever}) })
+}
+
+func (r *record) addedPrivately() bool {
+	return r.called(span{0, forever}, func(c *call) bool { return c.Do == "add" && len(c.Flags) > 0 })
 }

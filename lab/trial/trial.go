@@ -32,6 +32,8 @@ type Trial struct {
 	LinkLife time.Duration `toml:"link_life,omitzero"`
 	// Xet has the hub offer its Xet protocol.
 	Xet bool `toml:"xet,omitempty"`
+	// Confined leaves out --allow-origin, so that only root may pull the bare URL.
+	Confined bool `toml:"confined,omitempty"`
 	// Flags are given to every daemon.
 	Flags []string `toml:"flags,omitempty"`
 	// Shapes has the shape of the releases of each repository, and of the checkpoints that users add and publish.

@@ -47,7 +47,7 @@ func init() {
 		"trespass":  {call: (*caller).trespass},
 		"miss":      {call: (*caller).miss},
 		"look":      {call: (*caller).look},
-		"rm":        {call: (*caller).manage, operator: true},
+		"rm":        {call: (*caller).remove, operator: true},
 		"pin":       {call: (*caller).manage, operator: true},
 		"unpin":     {call: (*caller).manage, operator: true},
 		"gc":        {call: func(c *caller) { c.kettle(append([]string{"gc", "--unused-for=1s"}, c.Flags...)...) }, operator: true},
