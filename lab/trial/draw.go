@@ -114,7 +114,7 @@ func (d *dice) session() {
 			s.User = root
 		}
 		d.add(s)
-		d.add(Step{Do: "wait", For: d.seconds(pick(d, 0, 0, 0, 0, 4.0))})
+		d.add(Step{Do: "wait", For: pick(d, 0, 0, 0, 0, 0, 3*time.Second)}) // Some things are trusted only with age.
 	}
 	take(pick(d, gets...))
 	for range 4 + d.IntN(8) {
@@ -179,24 +179,29 @@ func (d *dice) knock(token string, after time.Duration) {
 // ambush starts a call, and aims hazards at its machines and its target while it is likely to be under way. Steps that
 // are drawn independently seldom hit so short a time.
 func (d *dice) ambush() {
-	s := d.step(pick(d, "pull", "pull", "pull", "get", "get", "path", "run"))
+	s := d.stepAt(pick(d, "pull", "pull", "pull", "get", "get", "path", "run"), d.target)
 	s.On, s.Quit, s.Patience = d.on, "", 0
-	if d.chance(0.6) { // A branch may mean the old commit for a few seconds yet.
+	if d.chance(0.7) { // A branch may mean the old commit for a few seconds yet.
 		s.By, s.Version, s.Only = "commit", 0, ""
 	}
+	name, _, _ := strings.Cut(s.Target, "@")
+	transfer := 0.1 + float64(d.Shapes[name].Size)/float64(d.OriginRate*mib)
+	quitter := s
+	quitter.Quit, quitter.Patience = pick(d, "interrupt", "kill"), d.seconds(transfer/2)
+	if d.chance(0.3) { // The first caller gives up, and leaves the next a part.
+		d.add(quitter)
+		s.After = d.seconds(pick(d, 0.1, transfer))
+	}
 	d.add(s)
+	if quitter.After = d.seconds(transfer / 4); d.chance(0.4) { // The same call is made again, and given up.
+		d.add(quitter)
+	}
 	if d.chance(0.6) {
 		d.add(d.neighbour(s))
 	}
-	if d.chance(0.5) { // The same call is made again, by a caller who gives up.
-		s.Quit, s.Patience = pick(d, "interrupt", "kill"), d.seconds(0.5)
-		d.add(s)
-	}
-	name, _, _ := strings.Cut(s.Target, "@")
-	transfer := float64(d.Shapes[name].Size) / float64(d.OriginRate*mib)
 	for range 1 + d.IntN(2) {
-		hazard := d.step(pick(d, d.hazards...))
-		hazard.After, hazard.Target = d.seconds(0.1+transfer*pick(d, 0.5, 1.5, 1.5)), s.Target
+		hazard := d.stepAt(pick(d, d.hazards...), d.target)
+		hazard.After = d.seconds(transfer * pick(d, 0.5, 0.5, 1.5))
 		hazard.On = pick(d, d.on, d.on[:1], hazard.On)
 		d.add(hazard)
 	}
@@ -246,7 +251,7 @@ func (d *dice) fleet() {
 		if d.chance(0.05) { // These cost most of a search's CPU time.
 			files = pick(d, 200, 200, 200, 500, 500, 500, 500, 500, 500, 3000)
 		}
-		d.Shapes[target] = Shape{files, 1 + d.Int64N(pick[int64](d, mib/4, 4*mib, 8*mib, 8*mib))}
+		d.Shapes[target] = Shape{files, 1 + d.Int64N(pick[int64](d, mib/4, 4*mib, 8*mib, 8*mib, 8*mib, 8*mib))}
 	}
 	sites := pick(d, 1, 1, 1, 2, 2, 3)
 	limited := pick(d, 0, 0, 0.3, 1)
@@ -309,7 +314,7 @@ func (d *dice) mix() {
 		}
 	}
 	d.hazards = append(some(d, 0.15, "overwrite", "rm", "gc", "verify"), pick(d, "commit", "access", "access"))
-	d.hazards = slices.Concat(d.hazards, some(d, 0.5, d.faults...), some(d, 0.5, "restart"))
+	d.hazards = slices.Concat(d.hazards, some(d, 0.5, d.faults...), some(d, 0.7, "restart"))
 	d.Expect = d.chance(0.1) ||
 		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
 }

@@ -233,8 +233,11 @@ func (f *fleet) hubLog() history.HubLog {
 
 // suffer has the injector do a fault, and lifts it after its time.
 func (f *fleet) suffer(ctx context.Context, s Step, stream uint64) {
-	if s.Do == string(scenario.OldDisk) { // A small disk has no room for the copy.
-		s.On = slices.DeleteFunc(slices.Clone(s.On), func(i int) bool { return f.Machines[i].Disk > 0 })
+	if s.Do == string(scenario.OldDisk) { // A small disk has no room for the copy, and one just wiped nothing to copy.
+		s.On = slices.DeleteFunc(slices.Clone(s.On), func(i int) bool {
+			_, err := os.Stat(f.lab.Machines[i].Node.Data)
+			return f.Machines[i].Disk > 0 || err != nil
+		})
 	}
 	if lift := f.inflict(ctx, s, scenario.Action(s.Do), stream); lift != nil {
 		sleep(ctx, s.For)

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -211,7 +212,7 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	}
 	for _, r := range store.Releases {
 		if len(r.Holds) > 0 && lasting {
-			if _, err := m.Run(ctx, []string{f.kettle, "unhold", r.Version, "--data", m.Node.Data}); err != nil {
+			if _, err := m.Run(ctx, []string{f.kettle, "unhold", cmp.Or(r.Version, r.Name), "--data", m.Node.Data}); err != nil {
 				left += fmt.Sprintf("unhold says: %v. ", err)
 			}
 		}

@@ -137,7 +137,8 @@ func (r *record) ownFiles(c *call) bool {
 // hidden is about a repository that has been private for as long as the fleet has known of it.
 func (r *record) hidden(c *call) bool {
 	own := c.Do == "pull" && r.trial.Shapes[c.Target].Size < mib
-	return !r.delivered(c) || !c.exposed || own || r.mayRead(c.Target, "", span{r.firstAsked(c.Target), c.read})
+	return !r.delivered(c) || !c.exposed || own || !c.wants(shard) ||
+		r.mayRead(c.Target, "", span{r.firstAsked(c.Target), c.read})
 }
 
 // discreet is about the same repositories, and a user who has never held them on that machine.
@@ -287,7 +288,7 @@ func (r *record) protects(c *call, during span) bool {
 
 // unheld reports whether the hold of a call of path can have ended during a span.
 func (r *record) unheld(c *call, during span) bool {
-	return c.brief() && during.to > c.to+c.For+grace/4 || r.called(during, func(end *call) bool {
+	return c.brief() && during.to > c.from+c.For+grace/2 || r.called(during, func(end *call) bool {
 		return end.Do == "unhold" && end.on == c.on && (end.User == c.User || end.User == root)
 	})
 }
