@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -65,10 +66,12 @@ func (d Disk) Snapshot() (restore func() error, err error) {
 // Rot flips a bit in each stored file that holds content. As with real rot, the
 // times of modification do not change.
 func (d Disk) Rot(isContent func(size int64) bool, random *rand.Rand) error {
+	var done []fs.FileInfo // A file may have several names.
 	return d.each(func(path string, info fs.FileInfo) error {
-		if !isContent(info.Size()) {
+		if !isContent(info.Size()) || slices.ContainsFunc(done, func(f fs.FileInfo) bool { return os.SameFile(f, info) }) {
 			return nil
 		}
+		done = append(done, info)
 		err := FlipBit(path, random)
 		if errors.Is(err, syscall.ENOSPC) { // The bit is in a hole, and the disk is full.
 			return nil
