@@ -103,6 +103,25 @@ func TestUnpublishFreesAFullDisk(t *testing.T) {
 	}
 }
 
+func TestUnholdWorksOnAFullDisk(t *testing.T) {
+	f := start(t, 1, 0)
+	n := f.here[0]
+	n.Kill()
+	if err := syscall.Mount("tmpfs", n.Data, "tmpfs", 0, "size=16m"); err != nil {
+		cluster.Missing(t, "root, to mount a small disk")
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(n.Data, syscall.MNT_DETACH) })
+	n.Boot()
+	held := f.kettle(0, n, "path", "org/model").Stdout
+	if err := os.WriteFile(filepath.Join(n.Data, "ballast"), make([]byte, 16<<20), 0o600); err == nil {
+		t.Fatal("the disk is not full")
+	}
+	f.kettle(0, n, "unhold", "org/model")
+	if _, err := os.Stat(held); err == nil {
+		t.Error("the folder is still there")
+	}
+}
+
 func TestAKeepersCopyForAHoldLeavesKeepFreeAlone(t *testing.T) {
 	f := start(t, 2, 0)
 	n := f.here[1]

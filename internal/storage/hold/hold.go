@@ -26,6 +26,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -147,7 +148,12 @@ func (s *Set) EndTime(id string) error {
 	}
 	r := h.record
 	r.Until = time.Time{}
-	return h.save(r)
+	err := h.save(r)
+	if errcode.Is(err, errcode.NoSpace) { // Ending holds is how a full disk is relieved. List removes the record.
+		h.Until = r.Until
+		return nil
+	}
+	return err
 }
 
 // Volumes returns the names of all volumes.
