@@ -20,6 +20,10 @@ import (
 // enough for the retries of one pull.
 const passOverTime = 10 * time.Second
 
+// reuseTime is longer than a site reuses an answer of the hub's. Clocks are compared only within it, so a wrong one
+// cannot keep a caller refused.
+const reuseTime = 10 * time.Second
+
 // gate is what this node remembers of the hub's permissions and refusals. It decides which remembered listings the node
 // may offer to whom. It is safe for concurrent use, and its methods may wait for the disk.
 type gate struct {
@@ -105,6 +109,11 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 			}
 		}
 	}
+	// The site reuses answers, so this one may be older than a refusal that has just been heard, and must not undo it.
+	maps.DeleteFunc(refused, func(c access.Caller, isRefused bool) bool {
+		last := g.ledger.Verdict(c)
+		return !isRefused && last.Refused && last.At.After(l.Taken) && time.Since(last.At).Abs() < reuseTime
+	})
 	g.warn(g.ledger.Record(time.Now(), refused))
 }
 

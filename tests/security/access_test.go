@@ -183,6 +183,24 @@ func TestAnOutageDoesNotUndoARefusal(t *testing.T) {
 	group.Wait()
 }
 
+func TestAnAnswerThatTheSiteReusesDoesNotUndoALaterRefusal(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	nodes := c.Serve(2)
+	commit := public.Name + "@" + c.Hub.Versions(public.Name, hub.DefaultBranch)[0].Commit
+	nodes[0].Run(0, "kettle", "pull", "--data", nodes[0].Data, commit)
+	for range 6 { // The more often a question is asked, the longer its answer is reused.
+		nodes[0].Run(0, "kettle", "pull", "--data", nodes[0].Data, "--dry-run", commit)
+	}
+	c.Hub.SetAccess(public.Name, hub.Private)
+	nodes[0].Run(notFound, "kettle", "pull", "--data", nodes[0].Data, "--dry-run", public.Name)
+	pulls(c, nodes[1], "", commit)
+
+	c.Inject(hub.Fault{Kind: hub.Outage})
+	if r := nodes[1].Start("kettle", "pull", "--data", nodes[1].Data, "--timeout", "6s", commit)(); r.Code == 0 {
+		t.Errorf("a caller who was refused got the release from memory:\n%s", r.Stderr)
+	}
+}
+
 func TestAPullUnderWayEndsWithItsAccess(t *testing.T) {
 	c := cluster.New(t, 0, private)
 	n, me := c.Serve(1)[0], c.Me().With("HF_TOKEN="+token)
