@@ -70,6 +70,7 @@ type Collector struct {
 	nudge                    chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
 	quota, keepFree          atomic.Int64 // the limits in force
+	removals                 atomic.Int64 // how many have been begun
 }
 
 // New returns a collector, and holds its store to the limits.

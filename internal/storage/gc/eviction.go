@@ -108,7 +108,7 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 	var gone []evict.File
 	defer func() { g.count(gone) }()
 	for _, f := range files {
-		removed, err := g.host.Remove(ctx, f.Key, false)
+		removed, err := g.removeFile(ctx, f.Key, false)
 		if err != nil {
 			return err
 		}
@@ -121,6 +121,11 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 		g.awaitFree(ctx, before+min(freed, need.Disk))
 	}
 	return nil
+}
+
+func (g *Collector) removeFile(ctx context.Context, key source.Key, force bool) (removed bool, _ error) {
+	g.removals.Add(1)
+	return g.host.Remove(ctx, key, force)
 }
 
 func (g *Collector) count(evicted []evict.File) {

@@ -35,10 +35,11 @@ type machine struct {
 	names   map[source.Key]string
 	pulling []source.Key
 
-	keeps    []string // the files that this machine is the keeper of
-	unheard  int      // how many more questions the coordinator misses
-	damaged  []string
-	lastWord func(name string) // runs just before a removal
+	keeps     []string // the files that this machine is the keeper of
+	unheard   int      // how many more questions the coordinator misses
+	damaged   []string
+	lastWord  func(name string) // runs just before a removal
+	verifying func()            // runs just before a file is verified
 
 	mu   sync.Mutex // guards uses
 	uses map[string]gc.Use
@@ -49,7 +50,7 @@ func onMachine(t *testing.T, limits gc.Config, test func(*testing.T, *machine)) 
 	synctest.Test(t, func(t *testing.T) {
 		m := &machine{
 			t: t, cfg: limits, disk: vfstest.New(), names: map[source.Key]string{},
-			uses: map[string]gc.Use{}, lastWord: func(string) {},
+			uses: map[string]gc.Use{}, lastWord: func(string) {}, verifying: func() {},
 		}
 		m.cfg.Data, m.cfg.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
 		m.cfg.Store = must(storage.Open(m.disk, "/store"))
@@ -194,7 +195,8 @@ func (m *machine) Remove(_ context.Context, key source.Key, force bool) (bool, e
 }
 
 func (m *machine) Verify(_ context.Context, key source.Key) (bool, error) {
-	return !slices.Contains(m.damaged, m.names[key]), nil
+	m.verifying()
+	return m.cfg.Store.Has(key) && !slices.Contains(m.damaged, m.names[key]), nil
 }
 
 func (m *machine) Companions(source.Key) ([]source.Key, error) { return m.pulling, nil }

@@ -58,6 +58,8 @@ type chore struct {
 	pinned   []inventory.Release
 	chosen   []inventory.Release
 	counted  map[fate]bool
+	// removalsBefore is the collector's count of removals at the time of the snapshot.
+	removalsBefore int64
 }
 
 // forced reports whether the operator has named the files to remove. Neighbours cannot keep those on
@@ -73,7 +75,7 @@ func (c *chore) takeSnapshot(caller inventory.Caller) error {
 	if err != nil {
 		return err
 	}
-	c.snapshot.Caller = caller
+	c.snapshot.Caller, c.removalsBefore = caller, c.removals.Load()
 	c.snapshot.Holds = c.holds.List()
 	c.snapshot.Deliveries = c.deliveries.current(files)
 	c.snapshot.Files = map[source.Key]inventory.File{}
@@ -246,6 +248,9 @@ func (c *chore) verify(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if c.removals.Load() > c.removalsBefore && !c.cfg.Store.Has(f.Key) {
+			continue // It was evicted or removed meanwhile.
+		}
 		c.done(f.File)
 		if !sound {
 			name := f.Key.String()
@@ -284,7 +289,7 @@ func (c *chore) remove(ctx context.Context, f evict.File) (err error) {
 	}
 	removed := !f.InUse
 	if !c.request.DryRun {
-		if removed, err = c.host.Remove(ctx, f.Key, c.forced()); err != nil {
+		if removed, err = c.removeFile(ctx, f.Key, c.forced()); err != nil {
 			return err
 		}
 	}

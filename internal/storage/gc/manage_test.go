@@ -131,6 +131,17 @@ func TestCollectingDoesWhatItsDryRunSays(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsRemovedDuringAVerifyIsNotCalledDamaged(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("file")
+		m.list("org/model", "file")
+		m.verifying = func() { m.run(inventory.Remove, "org/model") }
+		if report := m.run(inventory.Verify); len(report.Damaged) > 0 {
+			t.Errorf("the report is %+v", report)
+		}
+	})
+}
+
 func TestVerifyingNamesWhatIsDamaged(t *testing.T) {
 	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
 		m.store("bad", "good")
