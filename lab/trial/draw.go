@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -186,6 +187,15 @@ func (d *dice) ambush() {
 	}
 	name, _, _ := strings.Cut(s.Target, "@")
 	transfer := 0.1 + float64(d.Shapes[name].Size)/float64(d.OriginRate*mib)
+	victims := [][]int{d.on, d.on[:1], d.machines()}
+	if holder := d.slowest(); d.chance(0.3) { // The transfer is between peers, and the hazards are for its only source.
+		first := s
+		first.Do, first.On = "pull", []int{holder}
+		d.add(first)
+		d.add(Step{Do: "wait"})
+		s.On, victims = d.site(d.Machines[holder].Site), [][]int{first.On, first.On, d.on}
+		transfer = 0.1 + float64(d.Shapes[name].Size)/float64(cmp.Or(d.Machines[holder].Upload, 64)*mib)
+	}
 	quitter := s
 	quitter.Quit, quitter.Patience = pick(d, "interrupt", "kill"), d.seconds(transfer/2)
 	if d.chance(0.3) { // The first caller gives up, and leaves the next a part.
@@ -201,10 +211,19 @@ func (d *dice) ambush() {
 	}
 	for range 1 + d.IntN(2) {
 		hazard := d.stepAt(pick(d, d.hazards...), d.target)
-		hazard.After = d.seconds(transfer * pick(d, 0.5, 0.5, 1.5))
-		hazard.On = pick(d, d.on, d.on[:1], hazard.On)
+		hazard.After, hazard.On = d.seconds(transfer*pick(d, 0.5, 1, 1.5)), pick(d, victims...)
+		if transfer > 1.5 && d.chance(0.5) { // A long transfer is rare, and is the only way to see what a crash keeps.
+			hazard.Do, hazard.For = pick(d, restarts...), d.seconds(1)
+			hazard.After = time.Second + d.seconds(transfer/2)
+		}
 		d.add(hazard)
 	}
+}
+
+// slowest returns a machine with an upload limit, or any if there is none.
+func (d *dice) slowest() int {
+	all := d.Perm(len(d.Machines))
+	return all[max(0, slices.IndexFunc(all, func(i int) bool { return d.Machines[i].Upload > 0 }))]
 }
 
 // neighbour returns a call for the same files on the same machines, with another token.
@@ -255,7 +274,7 @@ func (d *dice) fleet() {
 	}
 	sites := pick(d, 1, 1, 1, 2, 2, 3)
 	limited := pick(d, 0, 0, 0.3, 1)
-	upload := pick[int64](d, 0, 1, 8)
+	upload := pick[int64](d, 0, 1, 2, 8)
 	limit := func(to ...int64) int64 {
 		if d.chance(limited) {
 			return pick(d, to...)
@@ -328,6 +347,11 @@ func (d *dice) stepAt(do, target string) Step {
 	s := Step{Do: do, After: d.seconds(d.pace), On: pick(d, d.on, d.machines())}
 	if _, ok := verbs[do]; !ok {
 		s.For = 50*time.Millisecond + d.seconds(pick(d, 1.0, 3, 6))
+		for _, shape := range d.Shapes { // The lab tells content from records by size, and these have every small size.
+			if do == "rot" && shape.Files > 100 {
+				s.Do = "reboot"
+			}
+		}
 		return s
 	}
 	s.User = pick(d, d.users...)

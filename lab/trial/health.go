@@ -144,23 +144,27 @@ func (f *fleet) unkept(ctx context.Context, i int) string {
 	if owed == nil {
 		return ""
 	}
-	copies := map[string]int{}
+	keepers := map[string][]int{}
 	for _, j := range on {
 		store, err := f.list(ctx, j)
 		if err != nil { // Its records are damaged.
 			return ""
 		}
+		f.mu.Lock()
+		garbled := f.happened(j, span{0, forever}, "damage-records") // A hold's list may then name a file too many.
+		f.mu.Unlock()
 		for _, r := range store.Releases {
 			for _, tag := range r.Revisions {
-				if r.Published && r.Sealed == r.Listed {
-					copies[r.Name+"@"+tag]++
+				if r.Published && (r.Sealed == r.Listed || garbled) {
+					keepers[r.Name+"@"+tag] = append(keepers[r.Name+"@"+tag], j)
 				}
 			}
 		}
 	}
 	for _, name := range owed {
-		if copies[name] < 2 {
-			return fmt.Sprintf("%s has %d keepers", name, copies[name])
+		if len(keepers[name]) < 2 {
+			status, _ := f.lab.Machines[i].Status(ctx)
+			return fmt.Sprintf("%s is short of keepers, which are %v; the warnings are %q", name, keepers, status.Warnings)
 		}
 	}
 	return ""

@@ -297,7 +297,7 @@ func (r *record) unheld(c *call, during span) bool {
 func (r *record) servesPins(c *call) bool {
 	asks := c.refused() && c.By == "commit" && c.Do != "webseed" && c.Do != "prefetch"
 	return !asks || r.troubled(c.back(branchLag)) || !r.called(span{0, c.from}, func(got *call) bool {
-		return got.Do == "pull" && got.Target == c.Target && got.gave.Commit == c.asked.Commit && !got.partial() &&
+		return got.whole() && got.Target == c.Target && got.gave.Commit == c.asked.Commit &&
 			r.connected(c.on, got.on, c.span) && r.called(span{got.to, c.from}, func(pin *call) bool {
 			return pin.Do == "pin" && r.protects(got, span{pin.to + 1, c.to}) && !r.barred(c.Target, "", span{0, pin.to})
 		})
@@ -458,7 +458,7 @@ func (r *record) errand(c *call, during span) bool {
 func (r *record) held(c *call, release history.Release, during span) bool {
 	return r.called(span{0, c.from}, func(h *call) bool {
 		got := h.Do == "add" && h.asked.Commit == release.Commit ||
-			h.Do == "pull" && !h.partial() && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
+			h.whole() && h.gave.Commit == release.Commit && (c.By == "id" || h.Target == c.Target)
 		since := span{h.from, c.to}
 		// An unpublish removes the keepers' copies, and the model does not know who they are.
 		removed := r.heads[h.Target] == nil && r.unpublished(published, since) ||
@@ -496,7 +496,8 @@ func (r *record) kept(c *call, during span) bool {
 			lost++
 		}
 	}
-	return lost < 2 && r.whole(c.on, during) || c.Target != published && r.held(c, all[done].asked, during)
+	named := c.Target != published && lost < len(r.trial.Machines) // Somebody must remember the tag.
+	return lost < 2 && r.whole(c.on, during) || named && r.held(c, all[done].asked, during)
 }
 
 func (r *record) notRefused(c *call) bool {
