@@ -60,8 +60,8 @@ type want struct {
 	done    bool
 	// route is shared with the file's other wants that would make the same requests.
 	route *route
-	// expired is the origin's refusal of a presigned URL that it had accepted, or of a pinned release. From then on only
-	// peers can supply the file, and stuckSince is when the site began to wait for pieces that none of them can get.
+	// expired is the origin's refusal of a presigned URL that it had accepted, or of a pinned release. Only peers can
+	// then supply the file, and stuckSince is when the site began to wait for pieces that none of them can get.
 	expired    *errcode.Error
 	stuckSince time.Time
 }

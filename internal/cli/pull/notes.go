@@ -9,13 +9,14 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// RememberedNote tells the user that a remembered listing stands in for the origin's. Only a hub's has a commit. The hub
-// may be failing, or may have refused a release that is pinned.
+// RememberedNote tells the user that a remembered listing stands in for the origin's. Only a hub's has a commit.
+// The hub may be failing, or may have refused a release that is pinned.
 func RememberedNote(commit string) string {
 	if commit == "" {
 		return "The origin is not answering. Using the version that was seen earlier; there may be a newer one."
 	}
-	return "The hub gives no listing now. Using commit " + commit + " from an earlier listing; there may be a newer one."
+	return "The hub gives no listing now. Using commit " + commit +
+		" from an earlier listing; there may be a newer one."
 }
 
 // NoDigestNote tells the user which files an object store has no SHA-256 for. It is empty if there are none.
