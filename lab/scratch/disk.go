@@ -68,7 +68,8 @@ func (d Disk) Snapshot() (restore func() error, err error) {
 func (d Disk) Rot(isContent func(size int64) bool, random *rand.Rand) error {
 	var done []fs.FileInfo // A file may have several names.
 	return d.each(func(path string, info fs.FileInfo) error {
-		if !isContent(info.Size()) || slices.ContainsFunc(done, func(f fs.FileInfo) bool { return os.SameFile(f, info) }) {
+		same := func(other fs.FileInfo) bool { return os.SameFile(other, info) }
+		if !isContent(info.Size()) || slices.ContainsFunc(done, same) {
 			return nil
 		}
 		done = append(done, info)

@@ -189,7 +189,7 @@ func (c *caller) pull() {
 		if snapshot := c.pullTo(); c.ok() {
 			c.got = c.hash(snapshot)
 			c.snoop(snapshot)
-			ref, _ := os.ReadFile(filepath.Join(snapshot, "..", "..", "refs", hub.DefaultBranch)) // The model misses it.
+			ref, _ := os.ReadFile(filepath.Join(snapshot, "..", "..", "refs", hub.DefaultBranch))
 			c.ref = string(ref)
 		}
 		return
@@ -387,6 +387,8 @@ func (c *caller) meddle() {
 }
 
 func (c *caller) manage() { c.kettle(append([]string{c.Do, c.Target}, c.Flags...)...) }
+
+func (c *caller) collect() { c.kettle(append([]string{"gc", "--unused-for=1s"}, c.Flags...)...) }
 
 // remove removes a target, and then looks for it.
 func (c *caller) remove() {

@@ -83,7 +83,7 @@ func (d *dice) round() {
 	d.add(Step{Do: "calm", For: d.seconds(pick(d, 0.1, 1, 1, 6))})
 }
 
-// session has a user work on one target, wait for each step, and mostly look at what has become of the target after it.
+// session has a user work on one target, wait for each step, and mostly look at what has then become of the target.
 // What a command does often hangs on what the last few left behind. Now and then a step is somebody else's.
 func (d *dice) session() {
 	gets := append(some(d, 0.3, "path", "run", "get", "tree", "prefetch"), pick(d, "pull", "pull", "pull", "path"))
@@ -126,7 +126,7 @@ func (d *dice) session() {
 	d.add(Step{Do: "calm"})
 }
 
-// corridor tries the doors again after each of a few changes. What a daemon remembers must give no more than the hub did.
+// corridor tries the doors again after each of a few changes. Memory must give no more than the hub did.
 func (d *dice) corridor() {
 	if !slices.Contains(repos, d.target) {
 		d.target = repos[0]

@@ -107,8 +107,10 @@ func describes(response *http.Response, byteRange string) bool {
 // trespass asks for a file as a web page would have its visitor's browser do.
 func (c *caller) trespass() {
 	c.extra = []http.Header{
-		{"Host": {"rebound.example"}}, {"Origin": {"https://page.example"}},
-		{"Sec-Fetch-Site": {"cross-site"}}, {"Referer": {"https://page.example/"}},
+		{"Host": {"rebound.example"}},
+		{"Origin": {"https://page.example"}},
+		{"Sec-Fetch-Site": {"cross-site"}},
+		{"Referer": {"https://page.example/"}},
 	}[c.Version%4]
 	c.digest("/"+c.Target+"/resolve/main/"+shard, "0-0")
 	c.got = nil

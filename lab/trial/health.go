@@ -164,7 +164,7 @@ func (f *fleet) unkept(ctx context.Context, i int) string {
 	for _, name := range owed {
 		if len(keepers[name]) < 2 {
 			status, _ := f.lab.Machines[i].Status(ctx)
-			return fmt.Sprintf("%s is short of keepers, which are %v; the warnings are %q", name, keepers, status.Warnings)
+			return fmt.Sprintf("%s lacks a keeper; they are %v, and the warnings %q", name, keepers, status.Warnings)
 		}
 	}
 	return ""
@@ -216,7 +216,8 @@ func (f *fleet) leftovers(ctx context.Context, i int) string {
 	}
 	for _, r := range store.Releases {
 		if len(r.Holds) > 0 && lasting {
-			if _, err := m.Run(ctx, []string{f.kettle, "unhold", cmp.Or(r.Version, r.Name), "--data", m.Node.Data}); err != nil {
+			name := cmp.Or(r.Version, r.Name) // A damaged record may have no version.
+			if _, err := m.Run(ctx, []string{f.kettle, "unhold", name, "--data", m.Node.Data}); err != nil {
 				left += fmt.Sprintf("unhold says: %v. ", err)
 			}
 		}

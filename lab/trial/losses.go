@@ -33,8 +33,8 @@ const (
 )
 
 // lossLine matches the lines in which a daemon logs a loss, as text or as JSON.
-var lossLine = regexp.MustCompile(
-	`time\W+([^\s"]+).*"(evicted a file|removed a file|a lease failed)"\W+key\W+([\w-]+)(?:\W+command\W+(\w+)|(.*stopped sending))?`)
+var lossLine = regexp.MustCompile(`time\W+([^\s"]+).*"(evicted a file|removed a file|a lease failed)"` +
+	`\W+key\W+([\w-]+)(?:\W+command\W+(\w+)|(.*stopped sending))?`)
 
 // readLosses records the losses that the daemons have logged since it was last called. Only a daemon knows which files
 // it chose, so the model takes its word for that, and judges whether it had cause. The caller holds the lock.
@@ -70,40 +70,46 @@ func (f *fleet) readLosses() {
 	}
 }
 
-// lose records a loss, and fails the trial unless something called for it.
+// lose records a loss, and holds a removal to its promises.
 func (r *record) lose(l loss) {
 	r.losses = append(r.losses, l)
 	if l.how == stalled || l.how == overwritten {
 		return
 	}
 	before := span{0, l.at}
-	ordered := r.called(before, func(c *call) bool {
-		if c.Do == "unpublish" { // Each keeper then removes its copy.
-			return l.how == "rm" && r.entitled(c) && slices.ContainsFunc(r.publications(c.Target, l.at), func(p *call) bool {
-				return lists(p.asked, l.file)
-			})
-		}
-		return c.Do == l.how && c.on == l.on && c.User == root && len(c.Flags) == 0 &&
-			(c.Do == "gc" || r.asksFor(c, l.file))
-	})
 	short := l.how == evicted && (r.crowded(l.on, before) || r.happened(l.on, before, "fill-disk"))
-	if !ordered && !short {
+	if !short && !r.called(before, func(c *call) bool { return r.orders(c, l) }) {
 		r.fail("a file leaves a store only by order, or for want of room", "%v", l)
 	}
-	if r.called(before, func(c *call) bool {
-		return c.on == l.on && c.Target != bareURL && l.size >= mib && lists(c.gave, l.file) && r.protects(c, span{l.at - time.Second, l.at})
-	}) {
+	// A small file has two keys, and a URL's key names no version, so such a loss may be of another copy.
+	given := func(c *call) bool {
+		return c.on == l.on && c.Target != bareURL && l.size >= mib && lists(c.gave, l.file) && c.to < l.at-time.Second
+	}
+	if r.called(before, func(c *call) bool { return given(c) && r.protects(c, span{l.at - time.Second, l.at}) }) {
 		r.fail("what is pinned or held stays", "%v", l)
 	}
-	if l.how == "rm" && l.size == commonSize && r.called(before, func(c *call) bool {
-		since := span{c.from, l.at}
-		return c.on == l.on && c.Do == "pull" && c.By != "id" && r.delivered(c) && c.to < l.at-time.Second &&
-			lists(c.gave, l.file) && !r.happened(c.on, since, damage...) && !r.called(since, func(other *call) bool {
-			return other.on == c.on && (other.Do == "gc" || other.Do == "rm" && other.Target == c.Target)
-		})
-	}) {
+	if l.how == "rm" && r.called(before, func(c *call) bool { return given(c) && r.stillListed(c, l.at) }) {
 		r.fail("rm leaves a file that another release lists", "%v", l)
 	}
+}
+
+// orders reports whether a call can be the cause of a removal.
+func (r *record) orders(c *call, l loss) bool {
+	if c.Do == "unpublish" { // Each keeper then removes its copy.
+		return l.how == "rm" && r.entitled(c) &&
+			slices.ContainsFunc(r.publications(c.Target, l.at), func(p *call) bool { return lists(p.asked, l.file) })
+	}
+	return c.Do == l.how && c.on == l.on && c.User == root && !slices.Contains(c.Flags, "--dry-run") &&
+		(c.Do == "gc" || r.asksFor(c, l.file))
+}
+
+// stillListed reports whether a machine must still know, at some time, the repository that a pull was given.
+func (r *record) stillListed(c *call, at time.Duration) bool {
+	since := span{c.from, at}
+	return c.Do == "pull" && c.By != "id" && r.delivered(c) && !r.happened(c.on, since, damage...) &&
+		!r.called(since, func(other *call) bool {
+			return other.on == c.on && (other.Do == "gc" || other.Do == "rm" && other.Target == c.Target)
+		})
 }
 
 // keeps reports whether a machine that had a release at the start of a span must still have it at the end.

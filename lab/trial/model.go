@@ -231,7 +231,8 @@ func (r *record) hadAccess(c *call) bool {
 
 func (r *record) offered(c *call) bool {
 	return c.Target != checkpoint || c.gave.Files == nil || r.called(span{0, c.to}, func(offer *call) bool {
-		return (offer.Do == "add" && len(offer.Flags) == 0 || offer.Do == "publish") && offer.asked.Commit == c.asked.Commit
+		public := offer.Do == "add" && len(offer.Flags) == 0 || offer.Do == "publish"
+		return public && offer.asked.Commit == c.asked.Commit
 	})
 }
 
@@ -279,11 +280,13 @@ func (r *record) protects(c *call, during span) bool {
 	if c.gave.Files == nil || c.to > during.from || r.happened(c.on, span{c.from, during.to}, damage...) {
 		return false
 	}
-	return c.Do == "path" && !c.brief() && !r.unheld(c, span{c.from, during.to}) ||
-		c.Do == "pull" && c.By != "id" && slices.Contains(repos, c.Target) && r.called(span{c.to, during.from}, func(pin *call) bool {
-			return pin.on == c.on && pin.Target == c.Target && pin.from > c.to && r.stillPins(pin, during) &&
-				r.keeps(c.on, c.gave, span{c.from, pin.to})
-		})
+	if c.Do == "path" {
+		return !c.brief() && !r.unheld(c, span{c.from, during.to})
+	}
+	return c.Do == "pull" && c.By != "id" && r.called(span{c.to, during.from}, func(pin *call) bool {
+		return pin.on == c.on && pin.Target == c.Target && slices.Contains(repos, c.Target) && pin.from > c.to &&
+			r.stillPins(pin, during) && r.keeps(c.on, c.gave, span{c.from, pin.to})
+	})
 }
 
 // unheld reports whether the hold of a call of path can have ended during a span.
@@ -299,7 +302,8 @@ func (r *record) servesPins(c *call) bool {
 	return !asks || r.troubled(c.back(branchLag)) || !r.called(span{0, c.from}, func(got *call) bool {
 		return got.whole() && got.Target == c.Target && got.gave.Commit == c.asked.Commit &&
 			r.connected(c.on, got.on, c.span) && r.called(span{got.to, c.from}, func(pin *call) bool {
-			return pin.Do == "pin" && r.protects(got, span{pin.to + 1, c.to}) && !r.barred(c.Target, "", span{0, pin.to})
+			return pin.Do == "pin" && r.protects(got, span{pin.to + 1, c.to}) &&
+				!r.barred(c.Target, "", span{0, pin.to})
 		})
 	})
 }
@@ -319,7 +323,8 @@ func (r *record) staysRefused(c *call) bool {
 			r.connected(refusal.on, c.on, c.span)
 		// A refusal that was reused may be from a little before its call, and so from before a permission.
 		reused := r.was(c.Target, refusal.back(branchLag), func(h head) bool {
-			return slices.Contains(h.readers, c.Token) && r.barred(c.Target, c.Token, span{refusal.from - branchLag, h.from})
+			earlier := span{refusal.from - branchLag, h.from}
+			return slices.Contains(h.readers, c.Token) && r.barred(c.Target, c.Token, earlier)
 		})
 		return verbs[refusal.Do].gets && refusal.refused() && refusal.to < heardBy && heard &&
 			refusal.Target == c.Target && refusal.Token == c.Token && r.entitled(refusal) &&

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,6 +120,39 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.timesOut()
 			x.fault("crash", 30*s, forever, 1, 2)
 		}},
+		{"no room on an empty machine", "source succeeds", func(x *story) {
+			x.trial.Machines[0].Quota = 1
+			x.fails(noRoom)
+		}},
+		{"no room for a large file", "", func(x *story) {
+			x.trial.Machines[0].Quota, x.last.size = 1, 2*mib
+			x.fails(noRoom)
+		}},
+		{"an eviction with room to spare", "want of room", func(x *story) {
+			x.trial.Machines[0].Quota = 1
+			x.lose(loss{at: 60 * s, how: evicted, file: "new"})
+		}},
+		{"an rm of another target's file", "by order", func(x *story) {
+			x.before(func(c *call) { c.Do, c.got = "rm", nil })
+			x.lose(loss{at: 50 * s, how: "rm", file: "first"})
+		}},
+		{"a held file collected", "held stays", func(x *story) {
+			x.before(func(c *call) { c.Do = "path" })
+			x.last.Do, x.last.got = "gc", nil
+			x.add(x.last)
+			x.lose(loss{at: 100 * s, how: "gc", file: "new", size: mib})
+		}},
+		{"a private name shown", "names are hidden", func(x *story) {
+			x.heads[repos[0]][0].readers = nil
+			x.last.Do, x.last.User, x.last.got, x.last.shown = "look", bob, nil, repos[0]
+		}},
+		{"a page that is served", "web page", func(x *story) { x.last.Do, x.last.got = "trespass", nil }},
+		{"a stale branch in the cache", "cache's branch", func(x *story) {
+			x.last.Cache, x.last.commit, x.last.ref = true, "new", "old"
+		}},
+		{"a file that nobody wanted", "nobody asked", func(x *story) {
+			x.hub.Responses = []history.Response{{Site: "a", File: "other", Sent: 2}}
+		}},
 		{"a second copy from the hub", "late joiner", func(x *story) {
 			x.heads[repos[0]][1].readers = tokens
 			x.hub.Responses = []history.Response{{Site: "a", Start: 120 * s, File: "new", Sent: 1}}
@@ -135,6 +169,48 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			if !strings.Contains(f.Promise, c.broken) {
 				t.Errorf("with %s, the model finds %v", c.name, f)
 			}
+		}
+	}
+}
+
+func TestASecondFetchIsExcusedOnlyByALossOfThatFile(t *testing.T) {
+	const size = 4 * mib
+	for _, c := range []struct {
+		name    string
+		excused bool
+		cause   func(x *story)
+	}{
+		{"a quota", false, func(x *story) { x.trial.Machines[0].Quota = 1 }},
+		{"an eviction of it", true, func(x *story) { x.losses = []loss{{at: 110 * s, how: evicted, file: "new"}} }},
+		{"another eviction", false, func(x *story) { x.losses = []loss{{at: 110 * s, how: evicted, file: "old"}} }},
+		{"a gc that removed nothing", false, func(x *story) {
+			x.before(func(c *call) { c.Do, c.got, c.span = "gc", nil, span{110 * s, 111 * s} })
+		}},
+		{"an overload", false, func(x *story) { x.last.got = nil; x.fault(overload, 99*s, 102*s) }},
+		{"an overload that stalled it", true, func(x *story) {
+			x.last.got, x.losses = nil, []loss{{at: 101 * s, how: stalled, file: "new"}}
+			x.fault(overload, 99*s, 102*s)
+		}},
+		{"a caller who gave up during it", true, func(x *story) { x.fails(killed) }},
+		{"a caller who was refused later", false, func(x *story) {
+			x.last.got = nil
+			x.before(func(c *call) { c.code, c.span = denied, span{110 * s, 111 * s} })
+		}},
+	} {
+		x := newStory()
+		c.cause(x)
+		x.add(x.last)
+		fetch := func(at time.Duration) history.Response {
+			return history.Response{Site: "a", Client: "ip", Start: at, End: at + s, File: "new", Sent: size}
+		}
+		x.check(&history.History{
+			End: 200 * s, Nodes: []history.Node{{Name: "a-0", Site: "a", IP: "ip"}},
+			Files: []history.File{{SHA256: "new", Size: size}},
+			Hub:   history.HubLog{Responses: []history.Response{fetch(100 * s), fetch(120 * s)}},
+		})
+		broken := slices.ContainsFunc(x.failures, func(f Failure) bool { return f.Promise == "promise 3" })
+		if broken == c.excused {
+			t.Errorf("after %s, the checker finds %v", c.name, x.failures)
 		}
 	}
 }

@@ -142,7 +142,7 @@ func (c *call) wants(path string) bool {
 // partial reports whether the call may leave some of a release out.
 func (c *call) partial() bool { return c.Only != "" || c.Except != "" }
 
-// whole reports whether the call had its daemon get all of a release. A pull asks for none that its folder has already.
+// whole reports whether the call had its daemon get all of a release. A pull skips what its folder has already.
 func (c *call) whole() bool { return c.Do == "pull" && c.fresh && !c.partial() }
 
 // wanted returns the part of a release that the call asks for.

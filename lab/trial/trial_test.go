@@ -49,7 +49,7 @@ func pass(t *testing.T, trials []Trial) {
 // cases that once failed.
 func TestAFewTrialsKeepEveryPromise(t *testing.T) {
 	var trials []Trial
-	for _, seed := range []uint64{2042, 2164, 4633} {
+	for _, seed := range []uint64{1217, 3608, 4633} {
 		trials = append(trials, Draw(seed))
 	}
 	paths, _ := filepath.Glob("testdata/*.toml")

@@ -50,7 +50,7 @@ func init() {
 		"rm":        {call: (*caller).remove, operator: true},
 		"pin":       {call: (*caller).manage, operator: true},
 		"unpin":     {call: (*caller).manage, operator: true},
-		"gc":        {call: func(c *caller) { c.kettle(append([]string{"gc", "--unused-for=1s"}, c.Flags...)...) }, operator: true},
+		"gc":        {call: (*caller).collect, operator: true},
 		"verify":    {call: func(c *caller) { c.kettle("verify") }, operator: true},
 
 		"calm":      {act: (*fleet).calm},

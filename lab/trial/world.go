@@ -56,7 +56,8 @@ func (r *record) connected(a, b int, during span) bool {
 	for n, machine := range []int{a, b} {
 		all, on := r.trial.site(sites[n]), r.on(sites[n], during)
 		seed := slices.ContainsFunc(on, func(i int) bool { return r.trial.Machines[i].Seed })
-		if !slices.Contains(on, machine) || !r.hasJoined(machine, during.from) || r.trial.Expect && len(on) < len(all) || sites[0] != sites[1] && !seed {
+		joined := slices.Contains(on, machine) && r.hasJoined(machine, during.from)
+		if !joined || r.trial.Expect && len(on) < len(all) || sites[0] != sites[1] && !seed {
 			return false
 		}
 	}
