@@ -49,7 +49,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
 	}
-	p.owner = owner
+	p.owner, p.keys = owner, source.Keys(p.queue)
 	p.later = max(expected, sizeOf(entries))
 	p.listing.Files = slices.Clone(listing.Files)
 	for i, e := range listing.Files {
@@ -157,7 +157,8 @@ type pull struct {
 	note     jobs.Note
 
 	queue   []source.Entry
-	later   uint64 // the bytes that have yet to be wanted
+	keys    []source.Key // of the queue
+	later   uint64       // the bytes that have yet to be wanted
 	wants   []*want
 	granted chan grant
 	shown   map[*want]status.File
@@ -182,9 +183,11 @@ func (p *pull) want() {
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
-	batch := make([]source.Key, len(added))
-	for i, x := range added {
-		batch[i], x.batch, x.later = x.location.Key, batch, p.later
+	// Room is made for a whole window of files at a time, since each eviction looks at every stored file.
+	batch := p.keys[:min(len(p.keys), cap(p.granted))]
+	p.keys = p.keys[len(added):]
+	for _, x := range added {
+		x.batch, x.later = batch, p.later
 	}
 	if len(added) > 0 {
 		p.node.loop.Post(func() {

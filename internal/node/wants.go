@@ -53,7 +53,7 @@ type want struct {
 	source access.Owner
 	// before is what had been received of the file when the want was made.
 	before status.Bytes
-	// batch are the keys that were wanted together. It is shared, and never changed.
+	// batch are the keys that need room together. It is shared, and never changed.
 	batch []source.Key
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
@@ -194,8 +194,8 @@ func (x *want) giveUp(waiting bool) error {
 // credentialOf shortens a token's fingerprint to the number that wants and returns carry.
 func credentialOf(q wire.Question) uint64 { return binary.BigEndian.Uint64(q.Credential[:]) | 1 }
 
-// companions returns a key together with the others that its pull asked for at the same time. It returns nil if no pull
-// wants the key any more.
+// companions returns a key together with the others that its pull asked for at the same time, or will ask for next.
+// It returns nil if no pull wants the key any more.
 func (w *wants) companions(key source.Key) []source.Key {
 	switch x := w.best(key); {
 	case x == nil:

@@ -191,6 +191,10 @@ func (g *Collector) withRoom(ctx context.Context, key source.Key, admit func() e
 	for deadline, tries := time.Now().Add(roomPatience), 0; ; time.Sleep(roomPause) {
 		var again bool
 		err := g.onDuty(ctx, func() (err error) {
+			// The files of a pull are refused together, and the first to get here makes room for them all.
+			if err = admit(); !errcode.Is(err, errcode.NoSpace) {
+				return err
+			}
 			if again, err = g.makeRoom(ctx, key, refusal); err == nil {
 				err = admit()
 				tries++ // Another pull may have taken the room.
