@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,6 +98,21 @@ func TestDamagedPinsStopAllRemoval(t *testing.T) {
 			_, err := m.Manage(t.Context(), inventory.Request{Action: action, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
 			wantProblem(t, err, errcode.Disk, "pin again")
 		}
+		m.wantFiles("a", "b")
+	})
+}
+
+func TestADigitThatChangesInThePinsStopsAllRemoval(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a", "b")
+		m.list("org/model", "a")
+		m.run(inventory.Pin, "org/model")
+		path := filepath.Join(m.cfg.Data, "pins")
+		garbled := strings.ReplaceAll(string(must(os.ReadFile(path))), m.key("a").String(), m.key("b").String())
+		check(os.WriteFile(path, []byte(garbled), 0o600))
+		request := inventory.Request{Action: inventory.Collect, UnusedFor: time.Second}
+		_, err := m.Manage(t.Context(), request, inventory.Caller{Operator: true})
+		wantProblem(t, err, errcode.Disk, "pin again")
 		m.wantFiles("a", "b")
 	})
 }

@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// pinFile is the path of the pinned releases, in JSON. They are the one thing in
+// pinFile is the path of the pinned releases. They are the one thing in
 // the data folder that cannot be learnt again, so damage stops all removal.
 type pinFile string
 
@@ -21,13 +20,14 @@ func newPinFile(data string) pinFile { return pinFile(filepath.Join(data, "pins"
 // Pins returns the pinned releases. It need not wait for other work, because their file is replaced in one step.
 func (g *Collector) Pins() ([]inventory.Release, error) { return g.pins.read() }
 
-func (p pinFile) read() (pins []inventory.Release, _ error) {
+func (p pinFile) read() ([]inventory.Release, error) {
 	text, err := os.ReadFile(string(p))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	if err == nil {
-		err = json.Unmarshal(text, &pins)
+	pins, intact := vfs.DecodeLine[[]inventory.Release](text)
+	if err == nil && !intact {
+		err = errors.New("it is damaged")
 	}
 	if err != nil {
 		return nil, errcode.New(errcode.Disk, "nothing is removed while %s cannot be read: %v; delete it and pin again", p, err)
@@ -36,10 +36,7 @@ func (p pinFile) read() (pins []inventory.Release, _ error) {
 }
 
 func (p pinFile) write(pins []inventory.Release) error {
-	text, err := json.Marshal(pins)
-	if err == nil {
-		err = vfs.Replace(string(p), string(p)+".new", text)
-	}
+	err := vfs.Replace(string(p), string(p)+".new", vfs.EncodeLine(pins))
 	if err == nil {
 		err = vfs.OS{}.SyncDir(filepath.Dir(string(p)))
 	}

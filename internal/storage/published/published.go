@@ -9,10 +9,8 @@ package published
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -58,7 +56,7 @@ func (f *Folder) Bindings() (bindings []wire.Binding, _ error) {
 		return nil, vfs.Problem(err)
 	}
 	for line := range bytes.Lines(text) {
-		if b, ok := decode[wire.Binding](line); ok {
+		if b, ok := vfs.DecodeLine[wire.Binding](line); ok {
 			bindings = append(bindings, b)
 		}
 	}
@@ -69,7 +67,7 @@ func (f *Folder) Bindings() (bindings []wire.Binding, _ error) {
 func (f *Folder) Append(bindings []wire.Binding) error {
 	text := []byte("\n") // It ends a line that a power cut has torn.
 	for _, b := range bindings {
-		text = append(text, encode(b)...)
+		text = append(text, vfs.EncodeLine(b)...)
 	}
 	return f.change("", func(dir string) error {
 		log, err := os.OpenFile(filepath.Join(dir, logName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -91,7 +89,7 @@ func (f *Folder) Promises() (map[uint64]Promise, error) {
 	for _, e := range entries {
 		if key, err := strconv.ParseUint(e.Name(), 16, 64); err == nil {
 			text, _ := os.ReadFile(f.PromisePath(key))
-			promises[key], _ = decode[Promise](text)
+			promises[key], _ = vfs.DecodeLine[Promise](text)
 		}
 	}
 	return promises, nil
@@ -105,7 +103,7 @@ func (f *Folder) PromisePath(key uint64) string {
 // Promise durably records that the node keeps a release.
 func (f *Folder) Promise(key uint64, p Promise) error {
 	return f.change(keptName, func(dir string) error {
-		return vfs.Replace(f.PromisePath(key), filepath.Join(dir, "draft"), encode(p))
+		return vfs.Replace(f.PromisePath(key), filepath.Join(dir, "draft"), vfs.EncodeLine(p))
 	})
 }
 
@@ -143,19 +141,4 @@ func (f *Folder) change(subfolder string, edit func(dir string) error) error {
 	}
 	var disk vfs.OS
 	return vfs.Problem(errors.Join(disk.SyncDir(dir), disk.SyncDir(f.path), disk.SyncDir(filepath.Dir(f.path))))
-}
-
-// encode returns a line of JSON that starts with its checksum. Without that, a binding with a flipped bit would spread
-// through the fleet as a conflict.
-func encode(value any) []byte {
-	text, _ := json.Marshal(value) // Only plain data is passed.
-	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text)
-}
-
-func decode[T any](line []byte) (value T, ok bool) {
-	check, text, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
-	if string(check) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) || json.Unmarshal(text, &value) != nil {
-		return *new(T), false
-	}
-	return value, true
 }
