@@ -388,6 +388,8 @@ func (c *caller) meddle() {
 
 func (c *caller) manage() { c.kettle(append([]string{c.Do, c.Target}, c.Flags...)...) }
 
+func (c *caller) unpublish() { c.kettle("unpublish", c.Target, fmt.Sprint("--timeout=", c.timeout)) }
+
 func (c *caller) collect() { c.kettle(append([]string{"gc", "--unused-for=1s"}, c.Flags...)...) }
 
 // remove removes a target, and then looks for it.

@@ -39,7 +39,7 @@ func init() {
 
 		"add":       {call: (*caller).add},
 		"publish":   {call: (*caller).publish},
-		"unpublish": {call: (*caller).manage},
+		"unpublish": {call: (*caller).unpublish},
 		"drain":     {call: (*caller).drain, operator: true},
 		"overwrite": {call: (*caller).overwrite},
 		"meddle":    {call: (*caller).meddle},
