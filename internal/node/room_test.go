@@ -14,13 +14,15 @@ import (
 // Each eviction looks at every stored file, so one for each file of a release would take quadratic time.
 func TestAPullOfManyFilesEvictsOnlyAFewTimes(t *testing.T) {
 	t.Parallel()
-	const files, size = 450, 100 // More files than a pull works on at once.
+	// The first 384 files, which a pull works on at once, fit beside the old ones.
+	const files, old, size = 400, 16, 100
 	repos := []hub.Repo{{Name: "lab/old"}, {Name: model}}
-	for i := range 2 * files {
-		repos[i%2].Files = append(repos[i%2].Files, hub.File{Path: fmt.Sprint(i), Size: size})
+	for i := range old + files {
+		repo := &repos[min(i/old, 1)]
+		repo.Files = append(repo.Files, hub.File{Path: fmt.Sprint(i), Size: size})
 	}
 	n := startSite(t, hub.Config{Repos: repos}, 1, func(cfg *node.Config) { cfg.Quota = files * size }).nodes[0]
-	n.pull("lab/old", files)
+	n.pull("lab/old", old)
 
 	target := must(source.ParseTarget(model))
 	listing, _, err := n.Resolve(t.Context(), target, "", func(string) {})
@@ -33,7 +35,7 @@ func TestAPullOfManyFilesEvictsOnlyAFewTimes(t *testing.T) {
 			totals[n.status().Counts.Evicted] = true
 			return nil
 		})
-	if err != nil || len(totals) > 5 {
+	if err != nil || len(totals) > 3 {
 		t.Errorf("the pull ended with %v, after %d evictions", err, len(totals))
 	}
 }
