@@ -44,8 +44,6 @@ type Request struct {
 // peer in line, and a Ready follows when the peer's turn comes.
 type Busy struct {
 	ID uint32 `cbor:"1,keyasint"`
-	// Peers have lately had pieces of the same file from the sender.
-	Peers []Addr `cbor:"2,keyasint,omitempty"`
 }
 
 // Ready says that the sender has reserved an upload slot for one request. The answer is a Request or a Pass.

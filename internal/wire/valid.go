@@ -93,8 +93,6 @@ func validOnPieceLink(m Message) bool {
 		return inPiece(m.Key, m.Index, m.Offset) && m.Usual >= 0
 	case *Piece:
 		return inPiece(m.Key, m.Index, m.Offset) && len(m.Owners) <= MaxOwners
-	case *Busy:
-		return all(m.Peers, validAddr)
 	case *Coding:
 		return m.Rate >= 0 && len(m.Bases) <= MaxBases
 	case *Complaint:

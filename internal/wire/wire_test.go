@@ -77,7 +77,7 @@ var examples = []Message{
 	&Have{Key: key, Pieces: []int{1, 0}},
 	&Request{ID: 1, Key: key, Index: 1, OrAny: true},
 	&Request{ID: 1, Key: key, Offset: 16 << 10, Usual: 1e6},
-	&Busy{ID: 1, Peers: []Addr{addr}},
+	&Busy{ID: 1},
 	&Ready{Key: key},
 	&Pass{},
 	&Uplink{Rate: 1e6, Slow: true},

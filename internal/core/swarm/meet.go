@@ -7,7 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Meet connects to the peers that the coordinator, or a busy neighbour, has named for a file.
+// Meet connects to the peers that the coordinator has named for a file.
 func (s *Swarm) Meet(m *wire.Introduce) {
 	f := s.files[m.Key]
 	if f == nil || !f.wants() {

@@ -24,7 +24,7 @@ func (r *rig) crowd(size int) (links []*wiretest.Link) {
 	return links
 }
 
-func TestAHolderServesAFewAndTellsTheRestWhoHasPieces(t *testing.T) {
+func TestAHolderServesAFewAndTellsTheRestToWait(t *testing.T) {
 	r := newRig(100, 100, 1)
 	links := r.crowd(50)
 	if len(r.uploaded) != minSlots {
@@ -32,7 +32,7 @@ func TestAHolderServesAFewAndTellsTheRestWhoHasPieces(t *testing.T) {
 	}
 	for _, link := range links[minSlots:] {
 		busy := wiretest.Take[wire.Busy](link)
-		if len(busy) != 1 || !slices.Contains(busy[0].Peers, links[minSlots-1].Peer()) {
+		if len(busy) != 1 {
 			t.Fatalf("a neighbour that found no room was told %v", busy)
 		}
 	}
@@ -161,21 +161,18 @@ func TestScarcePiecesGoToANeighbourThatCanPassThemOn(t *testing.T) {
 
 func TestABusyHolderIsWaitedForAndNeverSuspected(t *testing.T) {
 	r := newRig(4, 0, 1)
-	holder, referred := r.meet(1, r.run(0, 4)), wiretest.Addr(2)
+	holder := r.meet(1, r.run(0, 4))
 	asked := 0
 	r.pass(3*deadAfter, func() {
 		r.Meet(&wire.Introduce{Key: r.key, Peers: []wire.Addr{holder.Peer()}, Rescue: true})
 		r.offerOn(holder, r.run(0, 4))
 		for _, request := range wiretest.Take[wire.Request](holder) {
 			asked++
-			r.Receive(holder, &wire.Busy{ID: request.ID, Peers: []wire.Addr{referred}})
+			r.Receive(holder, &wire.Busy{ID: request.ID})
 		}
 	})
 	if holder.Closed || slices.Contains(r.Banned(), holder.Peer()) || asked > int(3*deadAfter/time.Second) {
 		t.Errorf("closed %v, accused %v, asked %d times", holder.Closed, r.Banned(), asked)
-	}
-	if r.To(referred) == nil {
-		t.Error("the node that the holder named was not dialled")
 	}
 	r.Receive(holder, &wire.Ready{})
 	if r.Flush(); len(wiretest.Take[wire.Request](holder)) != 1 {

@@ -114,9 +114,7 @@ type file struct {
 	asked *bitset.BitSet
 	// unsent are the pieces that the rest of the site may be able to get only from this node: no good uploader gave
 	// them to it, and it has passed them to none.
-	unsent *bitset.BitSet
-	// recipients are the last few neighbours that were sent pieces. A Busy names them as other places to ask.
-	recipients []wire.Addr
+	unsent     *bitset.BitSet
 	views      []*view
 	repair     repair
 	noProgress map[wire.Addr]noProgressTimer

@@ -89,10 +89,6 @@ func (p *plan) choose(
 	n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool,
 ) *availability.Member {
 	load := p.loads(n)
-	unfit := func(m *availability.Member) int { return flag(p.fetchers.deprioritised(p.now, m)) }
-	resting := func(m *availability.Member) int { return flag(p.fetchers.resting(p.now, m)) }
-	handicap := handicapOf(candidates, unfit)
-	restHandicap := handicapOf(candidates, func(m *availability.Member) int { return max(unfit(m), resting(m)) })
 	var best *availability.Member
 	var bestCost [4]int
 	for _, h := range candidates {
@@ -100,12 +96,12 @@ func (p *plan) choose(
 			continue
 		}
 		m := h.Member
-		untried := p.fetchers.records[h.Member] == nil
+		unfit, resting := p.fetchers.deprioritised(p.now, m), p.fetchers.resting(p.now, m)
+		untried := p.fetchers.records[m] == nil
 		cost := [...]int{
-			max(handicap*unfit(m), restHandicap*resting(m)) + uplink.MaxSlots*flag(p.spares(m, n, len(candidates))) +
-				p.uploadHandicap(m, n) +
+			uplink.MaxSlots*(flag(unfit || resting)+flag(p.spares(m, n, len(candidates)))) + p.uploadHandicap(m, n) +
 				uplink.MinSlots*flag(untried && len(load) >= p.origin.Slots()) + load[m],
-			2*unfit(m) + resting(m),
+			2*flag(unfit) + flag(resting),
 			flag(slices.Contains(p.Succession, m.Addr)), // so that one fault does not hit both a fetcher and a replica
 			flag(untried),
 		}
@@ -115,19 +111,6 @@ func (p *plan) choose(
 		}
 	}
 	return best
-}
-
-// handicapOf returns the handicap, in leases, of the members that are set aside. If most members are, the fault is
-// probably not theirs, and the handicap is small so that the few others do not get all the work.
-func handicapOf(candidates []*availability.Holding, setAside func(*availability.Member) int) int {
-	count := 0
-	for _, h := range candidates {
-		count += setAside(h.Member)
-	}
-	if len(candidates)-count < min(count, uplink.MinSlots) {
-		return 1
-	}
-	return uplink.MaxSlots
 }
 
 // loads returns how many leases each member has, for choosing the fetcher of a file. A tiny file has no slack, so if
