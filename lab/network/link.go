@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/vishvananda/netlink"
 )
@@ -36,6 +37,9 @@ func (r *routed) connect(a, b end, link Link) error {
 		if err == nil {
 			err = e.raise(r.congestion, r.packet)
 		}
+	}
+	if err == nil {
+		err = a.awaitCarrier()
 	}
 	if err == nil {
 		err = reshape(a, b, Link{Queue: link.Queue}, link)
@@ -84,6 +88,22 @@ func (e end) raise(congestion string, packet int) error {
 			LinkIndex: link.Attrs().Index, Dst: ipNet(e.reaches), Scope: netlink.SCOPE_LINK, Congctl: congestion,
 		})
 	})
+}
+
+// awaitCarrier returns once the end can send. The end that was raised first drops every packet until a kernel worker
+// has noticed that the other is up, which on a busy machine can be after the first packets are sent.
+func (e end) awaitCarrier() error {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		up := false
+		err := e.with(func(link netlink.Link) error {
+			up = link.Attrs().OperState == netlink.OperUp
+			return nil
+		})
+		if up || err != nil {
+			return err
+		}
+	}
+	return errors.New("it has not come up")
 }
 
 // traffic counts what the end has received and sent, as if in Ethernet frames.
