@@ -43,8 +43,8 @@ func (n *Node) Lend(ctx context.Context, target source.Target, listing source.Li
 }
 
 // Share is [storage.Store.Share].
-func (n *Node) Share(key source.Key, data *os.File, to storage.Recipient, link func() error) error {
-	return n.openFiles.store.Share(key, data, to, link)
+func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error {
+	return n.openFiles.store.Share(key, data, verified, to, link)
 }
 
 // Head returns the first piece of a file that is still being fetched. If the node lacks that piece, Head asks for it to

@@ -33,7 +33,7 @@ func (f *File) Seal(ctx context.Context) (record Record, err error) {
 			}
 		}
 		record, _ = f.Record()
-		record.Modified = f.stamp.Modified
+		record.Version = Version{f.stamp.Modified, f.stamp.Touched}
 		return nil
 	})
 	return record, err

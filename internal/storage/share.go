@@ -15,7 +15,8 @@ import (
 // Links share both content and permissions, so all the links to an inode outside the store must belong to
 // one audience: users who cannot write to it, or else a single user who can; and either public or private.
 // The first delivery chooses the audience, and KEY.audience records it. Once the last outside link is
-// deleted, the next delivery chooses again.
+// deleted, the next delivery chooses again. An audience is chosen only for an inode that nothing has touched since it
+// was verified. So for as long as a recipient's link exists, nobody outside that audience can have written to it.
 //
 // An outside link without a matching record may be an added original, or a delivery by an older version. No further
 // links are made to such an inode. So a record that is lost or damaged costs a copy, and is never unsafe.
@@ -47,7 +48,7 @@ func (r Recipient) audience() string {
 
 // Share gives data, which is open on the sealed file of key, the permissions that a recipient needs, and then
 // calls link to make the recipient's hard link. If it fails, the recipient must get a reflink or a copy.
-func (s *Store) Share(key source.Key, data *os.File, to Recipient, link func() error) error {
+func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipient, link func() error) error {
 	// The new link must exist before the next caller counts the links.
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
@@ -65,6 +66,8 @@ func (s *Store) Share(key source.Key, data *os.File, to Recipient, link func() e
 	}
 	record := fmt.Sprintf("%d %d %s\n", info.Inode, info.Modified.UnixNano(), to.audience())
 	switch {
+	case info.Links <= len(names) && !info.Touched.Equal(verified.Touched):
+		err = ErrShared // by a link that has just been deleted
 	case info.Links <= len(names):
 		err = s.chooseAudience(names, record, data, to)
 	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):

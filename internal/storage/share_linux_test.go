@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
 const alice, bob = 60002, 60003
@@ -20,7 +21,9 @@ func share(t *testing.T, s *Store, key source.Key, to Recipient, path string) er
 	data, err := os.Open(s.path(key, sealedSuffix))
 	check(t, err)
 	defer data.Close()
-	return s.Share(key, data, to, func() error { return os.Link(data.Name(), path) })
+	info, err := vfs.Describe(data)
+	check(t, err)
+	return s.Share(key, data, Version{info.Modified, info.Touched}, to, func() error { return os.Link(data.Name(), path) })
 }
 
 func TestKeysWithOneInodeHaveOneAudience(t *testing.T) {
@@ -36,6 +39,27 @@ func TestKeysWithOneInodeHaveOneAudience(t *testing.T) {
 	check(t, share(t, store, small.gitKey(), Recipient{UID: alice}, filepath.Join(dir, "hers")))
 	check(t, share(t, store, small.key, Recipient{UID: bob}, filepath.Join(dir, "his")))
 	wantError(t, share(t, store, small.key, owner, filepath.Join(dir, "own")), ErrShared)
+}
+
+func TestAFileThatWasTouchedAfterItsHashGetsNoAudience(t *testing.T) {
+	dir := t.TempDir()
+	store := openStore(t, vfs.OS{}, dir)
+	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
+	check(t, err)
+	own := filepath.Join(dir, "own")
+	check(t, share(t, store, small.key, Recipient{UID: os.Geteuid()}, own))
+	file, err := store.Open(t.Context(), small.key)
+	check(t, err)
+	defer file.Close()
+	record, err := file.Seal(t.Context())
+	check(t, err)
+	vfstest.Forge(t, own)
+	check(t, os.Remove(own))
+
+	data, err := os.Open(file.Path())
+	check(t, err)
+	defer data.Close()
+	wantError(t, store.Share(small.key, data, record.Version, Recipient{UID: alice}, func() error { return nil }), ErrShared)
 }
 
 func TestWithoutACLsOnlyTheOwnerLinksPrivateFiles(t *testing.T) {

@@ -62,9 +62,8 @@ type Record struct {
 	Proven bool
 	// Used is when the file was created, last sealed or last touched.
 	Used time.Time
-	// Modified is the data's modification time when it was proven. Only records
-	// from Seal have it. Data with another time is not what was sealed.
-	Modified time.Time
+	// Version is set only in records from Seal.
+	Version
 }
 
 // Store is a directory of files, owned by one process at a time.

@@ -124,7 +124,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 
 func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (held Hold, err error) {
 	err = fetch(func(s Sealed, path string) (err error) {
-		s.NoHandoff, err = draft.Put(ctx, s.Entry, path, s.Modified, IsWeights(s.Entry) || s.Entry.Key.Size > maxHeldCopy)
+		s.NoHandoff, err = draft.Put(ctx, s.Entry, path, s.Version, s.ID, IsWeights(s.Entry) || s.Entry.Key.Size > maxHeldCopy)
 		if err != nil {
 			return err
 		}

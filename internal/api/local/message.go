@@ -32,12 +32,12 @@ package local
 
 import (
 	"os"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -122,9 +122,7 @@ type Sealed struct {
 	Entry source.Entry  `json:"entry"`
 	ID    manifest.Hash `json:"id"`
 	Root  manifest.Hash `json:"root,omitzero"`
-	// Modified is the file's modification time when it was verified. A file with
-	// any other has been written to since.
-	Modified time.Time `json:"modified"`
+	storage.Version
 	// Handoff, if set, is a hard link to the file that the caller may rename into
 	// place until it hangs up. The node sends it relative to the data folder.
 	// The caller must make no other hard link to the file.

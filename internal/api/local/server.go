@@ -25,7 +25,7 @@ type Node interface {
 	Fetch(ctx context.Context, target source.Target, l source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(s Sealed, path string) error) error
 	// Share calls link if a sealed file may be delivered to a recipient by hard link, and fails otherwise.
-	Share(key source.Key, data *os.File, to storage.Recipient, link func() error) error
+	Share(key source.Key, data *os.File, verified storage.Version, to storage.Recipient, link func() error) error
 	// Add offers a file, or a folder's files, to the swarm, and returns the identifier.
 	Add(ctx context.Context, files []Addition, folder bool) (manifest.Hash, error)
 	// Status describes the node.

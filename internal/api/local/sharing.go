@@ -31,7 +31,7 @@ func IsWeights(e source.Entry) bool {
 func (x *exchange) offerLink(s *Sealed, file *os.File, links *handoff, private bool) {
 	uid, err := x.user()
 	if err == nil {
-		err = x.node.Share(s.Entry.Key, file, storage.Recipient{UID: uid, Private: private}, func() (err error) {
+		err = x.node.Share(s.Entry.Key, file, s.Version, storage.Recipient{UID: uid, Private: private}, func() (err error) {
 			s.Handoff, err = links.link(file)
 			return err
 		})

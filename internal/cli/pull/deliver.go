@@ -19,6 +19,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -50,9 +51,9 @@ var ErrChanged = errors.New("the stored file was changed from outside during its
 
 // Source is an open sealed file, and how the store's record describes it.
 type Source struct {
-	File     *os.File
-	Size     int64
-	Modified time.Time
+	File *os.File
+	Size int64
+	storage.Version
 	// Handoff, if set, is a hard link to the file that Place may use up. Place makes no other.
 	Handoff string
 	// Linkable allows the delivery to be a hard link. Otherwise it gets an inode of its own.
@@ -92,6 +93,18 @@ func (s Source) check() (fs.FileInfo, error) {
 		err = ErrChanged
 	}
 	return info, err
+}
+
+// checkCopy fails unless a finished copy has the content that was verified. Nobody but the user could have written to
+// the file while the handoff exists, so other users' links then cost no hash.
+func (s Source) checkCopy(ctx context.Context, copied *os.File) error {
+	if _, err := s.check(); err != nil {
+		return err
+	}
+	if _, err := os.Lstat(s.Handoff); err != nil && !s.Vouches(ctx, s.File, copied, s.ID) {
+		return cmp.Or(ctx.Err(), ErrChanged)
+	}
+	return nil
 }
 
 // Place makes the slash-separated relPath under dir a copy of src, by the
@@ -150,7 +163,7 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if src.Size < minStamped && f.keep(ctx, src, name) {
 		return Present, nil
 	}
-	err := f.write(src, name, func(draft *os.File) error {
+	err := f.write(ctx, src, name, func(draft *os.File) error {
 		if vfs.Reflink(draft, src.File) != nil {
 			return errNoReflink
 		}
@@ -217,10 +230,7 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 	settled := time.Since(before.ModTime()) >= clockTick
 	// The sync comes first, because a page that is already dirty can be written through a mapping unseen.
 	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || file.Sync() != nil ||
-		!vfs.SameBytes(ctx, file, src.File, src.Size) {
-		return false
-	}
-	if _, err := src.check(); err != nil {
+		!vfs.SameBytes(ctx, file, src.File, src.Size) || src.checkCopy(ctx, file) != nil {
 		return false
 	}
 	after, err := f.root.Lstat(name)
@@ -249,11 +259,11 @@ func (f parent) mayKeepCopy(src Source, info fs.FileInfo) bool {
 }
 
 func (f parent) copy(ctx context.Context, src Source, name string) error {
-	return f.write(src, name, func(draft *os.File) error { return copyAll(ctx, draft, src.File, src.Size) })
+	return f.write(ctx, src, name, func(draft *os.File) error { return copyAll(ctx, draft, src.File, src.Size) })
 }
 
 // write gives a name to a new inode, once fill has put src's content in it.
-func (f parent) write(src Source, name string, fill func(draft *os.File) error) error {
+func (f parent) write(ctx context.Context, src Source, name string, fill func(draft *os.File) error) error {
 	mode := ordinaryMode
 	if src.Private {
 		mode = privateMode
@@ -270,7 +280,7 @@ func (f parent) write(src Source, name string, fill func(draft *os.File) error) 
 	if err := draft.Sync(); err != nil {
 		return err
 	}
-	if _, err := src.check(); err != nil {
+	if err := src.checkCopy(ctx, draft); err != nil {
 		return err
 	}
 	written, err := draft.Stat()

@@ -14,7 +14,11 @@ import (
 	"testing/fstest"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
 func check(t *testing.T, err error) {
@@ -34,7 +38,10 @@ func newSource(t *testing.T, text string, mode fs.FileMode) Source {
 	info, err := file.Stat()
 	check(t, err)
 	key := source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(text)), Size: info.Size()}
-	return Source{File: file, Key: key, Size: info.Size(), Modified: info.ModTime()}
+	hasher := manifest.NewHasher()
+	hasher.Write([]byte(text))
+	version := storage.Version{Modified: info.ModTime(), Touched: vfs.ChangeTime(info)}
+	return Source{File: file, Key: key, Size: info.Size(), ID: hasher.File().ID(), Version: version}
 }
 
 func wantDelivered(t *testing.T, dir string, want ...string) {
@@ -156,6 +163,42 @@ func TestAnInterruptedCopyLeavesNothing(t *testing.T) {
 		t.Errorf("when changed before the copy: %v", err)
 	}
 	wantDelivered(t, dir)
+}
+
+func TestAWriteThatHidesItsTimeIsNeverDelivered(t *testing.T) {
+	for _, alreadyThere := range []bool{false, true} {
+		dir, src := t.TempDir(), newSource(t, "text", 0o644)
+		vfstest.Forge(t, src.File.Name())
+		if alreadyThere {
+			wrong, _ := os.ReadFile(src.File.Name())
+			check(t, os.WriteFile(filepath.Join(dir, "weights"), wrong, 0o644))
+		}
+		if method, err := Place(t.Context(), src, dir, "weights"); !errors.Is(err, ErrChanged) {
+			t.Errorf("placed by %q (%v)", method, err)
+		}
+	}
+}
+
+func TestACopyIsHashedOnlyIfAnotherMayHaveWritten(t *testing.T) {
+	src := newSource(t, "text", 0o644)
+	id := src.ID
+	place := func(id manifest.Hash) error {
+		src.ID = id
+		_, err := Place(t.Context(), src, t.TempDir(), "weights")
+		return err
+	}
+	unlike := manifest.Hash{1} // A hash would fail the delivery.
+	check(t, place(unlike))
+	src.Touched = src.Touched.Add(-1)
+	src.Handoff = filepath.Join(t.TempDir(), "link")
+	check(t, os.Link(src.File.Name(), src.Handoff))
+	check(t, place(unlike))
+
+	check(t, os.Remove(src.Handoff))
+	check(t, place(id))
+	if err := place(unlike); !errors.Is(err, ErrChanged) {
+		t.Errorf("touched, and with no handoff: %v", err)
+	}
 }
 
 // folding is a disk that ignores case.

@@ -308,7 +308,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	}
 	src := p.source(s.Entry, private)
 	src.File = file
-	src.Modified = s.Modified
+	src.Version = s.Version
 	src.Handoff = s.Handoff
 	src.Root = s.Root
 	src.ID = s.ID

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -121,10 +122,12 @@ func (d *Draft) makeSubfolder() error {
 	return nil
 }
 
-// Put gives the folder a file that has just been verified at a path in the store, with the given modification time.
+// Put gives the folder a file that has just been verified at a path in the store, as the given version of id.
 // It makes a hard link if link is set and the store allows it. If the store does not, and there are no reflinks
 // either, it returns why the file was copied.
-func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, modified time.Time, link bool) (string, error) {
+func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
+	link bool,
+) (string, error) {
 	select {
 	case d.hold.placing <- struct{}{}:
 		defer func() { <-d.hold.placing }()
@@ -136,22 +139,29 @@ func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, modified
 		return "", vfs.Problem(err)
 	}
 	defer func() { _ = data.Close() }()
-	checkUnchanged := func() error {
-		if info, err := data.Stat(); err != nil || info.Size() != e.Key.Size || !info.ModTime().Equal(modified) {
-			return errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", e.Path)
+	check := func(path string) error {
+		placed, err := os.Open(path)
+		if err != nil {
+			return vfs.Problem(err)
+		}
+		defer func() { _ = placed.Close() }()
+		own, _ := placed.Stat() // The store answers for a link, so only an inode of the hold's own may need a hash.
+		if info, err := data.Stat(); err != nil || info.Size() != e.Key.Size || !info.ModTime().Equal(verified.Modified) ||
+			!os.SameFile(own, info) && !verified.Vouches(ctx, data, placed, id) {
+			return cmp.Or[error](ctx.Err(), errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", e.Path))
 		}
 		return nil
 	}
 	final := filepath.Join(d.folder, e.Path)
 	if matches(ctx, final, data) {
-		return "", checkUnchanged()
+		return "", check(final)
 	}
 	next := filepath.Join(d.hold.dir, nextName)
 	_ = os.Remove(next) // a crash may have left one
 	defer func() { _ = os.Remove(next) }()
 	var refusal error
 	if link {
-		refusal = d.set.store.Share(e.Key, data, d.recipient, func() error { return vfs.LinkOpen(data, nil, next) })
+		refusal = d.set.store.Share(e.Key, data, verified, d.recipient, func() error { return vfs.LinkOpen(data, nil, next) })
 	}
 	var copied bool
 	if link && refusal == nil {
@@ -163,7 +173,7 @@ func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, modified
 		return "", fmt.Errorf("%s needs a second copy, because %s: %w", e.Path, refusal.Error(), vfs.Problem(err))
 	}
 	if err == nil {
-		err = checkUnchanged()
+		err = check(next)
 	}
 	if err == nil {
 		err = d.edit(filepath.Dir(final), func() error { return os.Rename(next, final) })

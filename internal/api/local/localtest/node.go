@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -109,11 +110,12 @@ func (n *Node) seal(e source.Entry) (local.Sealed, string, error) {
 		return local.Sealed{}, "", err
 	}
 	root := manifest.HashPiece(e.Key.Layout(), content)
-	return local.Sealed{Entry: e, ID: manifest.FileID(e.Key.Size, e.Key.Digest, root), Root: root, Modified: info.ModTime()}, path, nil
+	version := storage.Version{Modified: info.ModTime(), Touched: vfs.ChangeTime(info)}
+	return local.Sealed{Entry: e, ID: manifest.FileID(e.Key.Size, e.Key.Digest, root), Root: root, Version: version}, path, nil
 }
 
 // Share implements local.Node. It allows every link.
-func (*Node) Share(_ source.Key, _ *os.File, _ storage.Recipient, link func() error) error {
+func (*Node) Share(_ source.Key, _ *os.File, _ storage.Version, _ storage.Recipient, link func() error) error {
 	return link()
 }
 
