@@ -13,7 +13,6 @@ package hold
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -44,6 +43,9 @@ const (
 
 // expiryPause is how often the folders of holds that have ended are looked for.
 const expiryPause = 2 * time.Second
+
+// damagedLife is how long a hold whose record cannot be read lasts from the node's start. A job may be using its folder.
+const damagedLife = 7 * 24 * time.Hour
 
 // record is what the disk says about a hold.
 type record struct {
@@ -79,7 +81,7 @@ type Set struct {
 	keys map[source.Key]int
 }
 
-// Open reads the holds in a data folder. One whose record is missing or damaged lasts only while a job has its lock.
+// Open reads the holds in a data folder. One that has no record lasts only while a job has its lock.
 func Open(data string, store *storage.Store, makeRoom func(context.Context, int64) error, log *slog.Logger) *Set {
 	s := &Set{
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
@@ -87,10 +89,12 @@ func Open(data string, store *storage.Store, makeRoom func(context.Context, int6
 	}
 	entries, _ := os.ReadDir(s.dir)
 	for _, e := range entries {
-		var r record
 		text, err := os.ReadFile(filepath.Join(s.dir, e.Name(), recordName))
-		if err != nil || json.Unmarshal(text, &r) != nil {
-			r = record{}
+		r, intact := vfs.DecodeLine[record](text)
+		if !intact && !errors.Is(err, fs.ErrNotExist) {
+			r.Until = time.Now().Add(damagedLife).Round(0)
+			log.Error("a hold's record is damaged; hold its release again, or its folder will be removed",
+				"folder", filepath.Join(s.dir, e.Name()), "at", r.Until)
 		}
 		s.add(e.Name(), r)
 	}
@@ -223,10 +227,7 @@ func (s *Set) count(r inventory.Release, change int) {
 // save replaces the record durably.
 func (h *hold) save(r record) error {
 	path := filepath.Join(h.dir, recordName)
-	text, err := json.Marshal(r)
-	if err == nil {
-		err = vfs.Replace(path, path+".new", text)
-	}
+	err := vfs.Replace(path, path+".new", vfs.EncodeLine(r))
 	if err == nil {
 		err = vfs.OS{}.SyncDir(h.dir)
 	}
