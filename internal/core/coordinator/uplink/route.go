@@ -44,6 +44,7 @@ type Route struct {
 	epoch     epochSums
 	before    trial // zero unless more slots are on trial
 	rest      time.Duration
+	best      float64 // the total rate at the last trial that failed; a rest ends if the total falls well below it
 	restUntil time.Time
 
 	// spacedUntil is how far ahead the leases granted so far have booked the link; see Spaced.
@@ -205,10 +206,11 @@ func (r *Route) endEpoch(now time.Time) {
 		// The link filled part of the way through the step, so that part is kept.
 		used := float64(r.before.slots) * max(1, total/r.before.total)
 		r.resize(min(int(used)+margin, MaxSlots))
+		r.best = max(total, r.before.total)
 		r.before = trial{}
 		r.rest = min(max(2*r.rest, minRest), maxRest)
 		r.restUntil = now.Add(r.rest)
-	case now.After(r.restUntil) && r.slots < MaxSlots:
+	case (now.After(r.restUntil) || total < 0.9*r.best) && r.slots < MaxSlots:
 		r.before = trial{r.slots, total}
 		r.resize(min(r.slots+step, MaxSlots))
 	default:
