@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -35,7 +34,7 @@ func (s *Swarm) sendHaves() (due time.Time) {
 	s.told = s.now
 	for _, f := range s.order {
 		for _, v := range f.views {
-			if f.news && v.needsNews() && (!s.resting() || v.hasScarceNews()) {
+			if f.news && v.needsNews() {
 				v.tell()
 			}
 		}
@@ -67,13 +66,6 @@ func (v *view) needsNews() bool {
 	}
 	v.checked = len(v.unannounced)
 	return false
-}
-
-// hasScarceNews reports whether the neighbour has yet to hear of a piece that it may get only from this node.
-func (v *view) hasScarceNews() bool {
-	f := v.file
-	scarce := func(piece int) bool { return f.unsent.Test(uint(piece)) }
-	return f.hasUnsent() && slices.ContainsFunc(v.unannounced, scarce)
 }
 
 func (v *view) tell() {
