@@ -16,7 +16,7 @@ func (p *plan) grantOrigin() {
 	needs := slices.Concat(p.needs, p.lent)
 	slots := float64(p.origin.Slots())
 	for {
-		load := p.originLoad()
+		load, laggards := p.originLoad()
 		if load >= 2 && !p.origin.Spaced(p.now) {
 			return
 		}
@@ -27,11 +27,12 @@ func (p *plan) grantOrigin() {
 			}
 			return
 		}
+		room := p.HasRoom() && !o.origin.Failing()
 		run := o.Run(o.lease.First, o.lease.Count)
 		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
-			return p.mayFetch(o, h) && h.State == wire.Partial && !h.Held().IsSuperSet(run) &&
-				(o.urgency != secondCopy || !p.fetchers.lags(p.now, h.Member))
+			return p.mayFetch(o, h) && h.State == wire.Partial && (room || !laggards[h.Member]) &&
+				!h.Held().IsSuperSet(run) && (o.urgency != secondCopy || !p.fetchers.lags(p.now, h.Member))
 		})
 		if to == nil {
 			if o.source != nil && p.wholeOnly(o.need) {
@@ -48,12 +49,12 @@ func (p *plan) grantOrigin() {
 	}
 }
 
-// originLoad returns how many of the origin link's slots are filled. A member whose leases are taking too long fills
-// only one, however many it holds. The first member to ask for a file gets all of its leases, and only a lease to
-// somebody else can show whether that member or the origin is slow.
-func (p *plan) originLoad() (load float64) {
+// originLoad returns how many of the origin link's slots are filled, and the laggards: the members whose leases are
+// taking too long. A laggard fills only one slot, however many leases it holds. The first member to ask for a file gets
+// all of its leases, and only a lease to somebody else can show whether that member or the origin is slow.
+func (p *plan) originLoad() (load float64, laggards map[*availability.Member]bool) {
 	const margin = 0.25 // so that a few milliseconds of latency do not add a lease
-	laggards := map[*availability.Member]bool{}
+	laggards = map[*availability.Member]bool{}
 	for _, l := range p.leases {
 		switch {
 		case l.lapsed || !l.fetches():
@@ -63,7 +64,7 @@ func (p *plan) originLoad() (load float64) {
 			load += p.origin.Load(l.Bytes())
 		}
 	}
-	return load + margin + float64(len(laggards))
+	return load + margin + float64(len(laggards)), laggards
 }
 
 // testing returns how many of a release's leases can be expected to show whether a failing origin has recovered. One
