@@ -28,8 +28,10 @@ type originLink struct {
 }
 
 func newOriginLink(rate int64) originLink {
+	route := uplink.New()
+	route.Spare = uplink.MinSlots
 	return originLink{
-		Route: uplink.New(), bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}, pauses: pauses{},
+		Route: route, bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}, pauses: pauses{},
 	}
 }
 

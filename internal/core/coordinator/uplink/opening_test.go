@@ -32,3 +32,14 @@ func TestSlotsSoonFillTheLinkAndThenStayPut(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareSlotsOutlastTheFirstTrial(t *testing.T) {
+	r, noise := uplink.New(), rand.New(rand.NewPCG(1, 0))
+	r.Spare = uplink.MinSlots
+	for range 3 {
+		saturate(r, time.Unix(1e9, 0), 1, noise)
+	}
+	if r.Slots() != 2*uplink.MinSlots {
+		t.Errorf("%d slots on a link that one connection fills, want %d", r.Slots(), 2*uplink.MinSlots)
+	}
+}

@@ -35,6 +35,10 @@ const (
 
 // Route is what is known of one link's speed.
 type Route struct {
+	// Spare is how many slots are kept, at least, beyond those that first filled the link. Each brings less once the
+	// swarm's traffic shares its fetcher's port.
+	Spare int
+
 	slots   int           // MinSlots ≤ slots ≤ MaxSlots
 	rate    float64       // bytes a second that one lease gets once it flows; zero until known
 	latency time.Duration // from a lease's request to its first byte
@@ -44,7 +48,6 @@ type Route struct {
 	epoch     epochSums
 	before    trial // zero unless more slots are on trial
 	rest      time.Duration
-	best      float64 // the total rate at the last trial that failed; a rest ends if the total falls well below it
 	restUntil time.Time
 
 	// spacedUntil is how far ahead the leases granted so far have booked the link; see Spaced.
@@ -198,7 +201,7 @@ func (r *Route) endEpoch(now time.Time) {
 		// added only while opening, or it would accumulate. A doubling must show a large gain, because on a slow link
 		// more leases at once can look faster without being so.
 		step = r.slots
-		margin = r.before.slots / 4
+		margin = max(r.before.slots/4, r.Spare)
 		gain = 1.5
 	}
 	switch {
@@ -206,11 +209,10 @@ func (r *Route) endEpoch(now time.Time) {
 		// The link filled part of the way through the step, so that part is kept.
 		used := float64(r.before.slots) * max(1, total/r.before.total)
 		r.resize(min(int(used)+margin, MaxSlots))
-		r.best = max(total, r.before.total)
 		r.before = trial{}
 		r.rest = min(max(2*r.rest, minRest), maxRest)
 		r.restUntil = now.Add(r.rest)
-	case (now.After(r.restUntil) || total < 0.9*r.best) && r.slots < MaxSlots:
+	case now.After(r.restUntil) && r.slots < MaxSlots:
 		r.before = trial{r.slots, total}
 		r.resize(min(r.slots+step, MaxSlots))
 	default:
