@@ -64,3 +64,12 @@ of the file. The hub now logs what each Xet answer spares, and the check adds ex
 - Origin leases do not prefer members that hold an older file. Where only some do, the gain is their share of the leases.
 - Only a file of the same path is tried, so shards that are cut differently get compression alone.
 - Version 1 of the reconstruction API is not spoken. A hub without version 2 is read by plain ranges.
+
+## Removed
+
+Xet was off by default and had never met the real service, so nobody got the saving above. Yet it took 1,300 lines of the
+daemon, and gave a lease a second way to read, to count its bytes and to fail. A fetcher also made claims from bytes on its
+own disk, which nothing else does. It was deleted, with the lab's Xet service. **a6ddad7 is the last commit that has it.**
+
+The plain path still follows the hub's redirects to its Xet bridge, and the endpoint still keeps Xet hashes from clients.
+Coding and deltas between nodes are untouched.

@@ -68,7 +68,7 @@ func (n *Node) revoke(id wire.LeaseID) {
 func (n *Node) Returned(ret wire.Return) {
 	if i := slices.IndexFunc(n.leases, func(l *lease) bool { return l.ID == ret.ID }); i >= 0 {
 		if n.leases[i].Site == "" {
-			n.swarm.TimeOrigin(ret.Bytes-ret.Saved, ret.Elapsed)
+			n.swarm.TimeOrigin(ret.Bytes, ret.Elapsed)
 		}
 		n.leases = slices.Delete(n.leases, i, i+1)
 	}

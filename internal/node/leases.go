@@ -6,7 +6,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fetch"
-	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
@@ -20,7 +19,6 @@ type leases struct {
 	wants     *wants
 	counters  *counters
 	log       *slog.Logger
-	xet       *xetSource // nil unless the node uses Xet
 	running   map[wire.LeaseID]context.CancelFunc
 }
 
@@ -35,9 +33,7 @@ func (l *leases) Fetch(lease wire.Lease) {
 	if lease.Audit && lease.Source == nil {
 		x, suspects = l.wants.secondOpinion(lease.Key)
 	}
-	reader := l.wants.reader(lease.Key)
 	if lease.Source != nil {
-		reader = access.Owner{}
 		// A helper sends no token, not even its own callers'.
 		x = &want{location: helperLocation(lease.Source), route: &route{}}
 	}
@@ -51,13 +47,8 @@ func (l *leases) Fetch(lease wire.Lease) {
 		} else if hasOrigin {
 			ret = l.fetcher.Run(ctx, fetch.Job{
 				Lease: lease, Location: x.location, Token: x.token, File: sl.file, Suspects: suspects,
-				OpenXet: l.xet.opener(x.location, x.token, reader),
-				Saved: func(bytes int64) {
-					l.loop.Post(func() { l.counters.save(sl, bytes, l.openFiles.isPrivate(sl.key)) })
-				},
-				FellBack: func(why error) { l.log.Info("going on with plain ranges", "key", lease.Key, "error", why) },
-				Fetched:  func(piece int) { l.fetchedInto(sl, piece, x.route) },
-				Audited:  func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
+				Fetched: func(piece int) { l.fetchedInto(sl, piece, x.route) },
+				Audited: func(before int) { l.openFiles.conclude(sl, func() { l.loop.core.Audited(sl.key, before) }) },
 			})
 			if throttled(ret) {
 				ret.Credential = x.credential

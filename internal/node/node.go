@@ -64,8 +64,6 @@ type Config struct {
 	Key       auth.Key
 	OldKeys   []auth.Key
 	Hub       string
-	// Xet makes leases use the hub's Xet protocol where it is offered.
-	Xet bool
 	// Origins are the servers whose URLs any user may pull.
 	Origins source.Origins
 	Remotes map[string][]wire.Addr
@@ -225,10 +223,6 @@ func Open(cfg Config) (_ *Node, err error) {
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
 	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
-	if cfg.Xet {
-		n.leases.xet = &xetSource{hub: client.Hub, store: files, catalog: listings, private: n.gate.ledger}
-		n.openFiles.onDoubt = client.Hub.DistrustXet
-	}
 	n.core = core.New(time.Now(), n.coreConfig(n.roster.read()), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})

@@ -27,8 +27,6 @@ type openFiles struct {
 	collector *gc.Collector
 	// private records which files are private. That fact is sent and received with each piece.
 	private *access.Ledger
-	// onDoubt, if set, is called when a file's pieces do not add up to its digest, and the disk is not at fault.
-	onDoubt func()
 
 	slots map[source.Key]*slot
 	// turns orders the operations on each key, across a close and the next open.

@@ -30,9 +30,6 @@ func (s *openFiles) seal(sl *slot) (result func()) {
 				"since_last_piece", took)
 		}
 		sl.doubted = state == wire.Doubted
-		if sl.doubted && s.onDoubt != nil {
-			s.onDoubt()
-		}
 		if sl.doubted && sl.spoiled == nil {
 			sl.spoiled = sl.file.Layer()
 		} else if state == wire.Sealed && sl.spoiled != nil {

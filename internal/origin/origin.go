@@ -9,9 +9,7 @@
 // [source.OriginKind], a case in [source.ParseTarget], an entry in the table in [New], and a case in [Credential] that
 // finds the user's token. The steps are in docs/design/architecture.md.
 //
-// The hub has a second way to read a range, in fewer bytes: see [hf.Client.OpenXet].
-//
-// Every error is, or wraps, an [errcode.Error] or the caller's context's error. A read is not retried, except to renew an expired
+// Every error is an [errcode.Error] or the caller's context's error. A read is not retried, except to renew an expired
 // signed link once: whether the origin is asked again is for the holder of a lease to decide. Tokens and query strings
 // appear in no error, and a token is sent only to the server that it is for.
 package origin

@@ -29,8 +29,7 @@ type Response struct {
 	Offset int64  `json:"offset,omitempty"`
 	Length int64  `json:"length,omitempty"`
 	Sent   int64  `json:"sent,omitempty"`
-	// Spared is how many more bytes of the file the caller can have from an answer of the Xet service: what the chunks
-	// that it sent gain by decoding, or the chunks that it named and that another file has too.
+	// Spared is how many bytes of the file were sent besides those, and are left out of the site's budget.
 	Spared int64 `json:"spared,omitempty"`
 
 	// Spoiled names the fault with which the hub spoiled the response, if any.

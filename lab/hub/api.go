@@ -36,7 +36,7 @@ func (x *exchange) serveAPI(parts []string) {
 	if len(rest) == 0 {
 		rest = []string{"revision", DefaultBranch}
 	}
-	if len(rest) < 2 || !slices.Contains([]string{"revision", "tree", "paths-info", "xet-read-token"}, rest[0]) {
+	if len(rest) < 2 || !slices.Contains([]string{"revision", "tree", "paths-info"}, rest[0]) {
 		x.fail(http.StatusNotFound, "", "Sorry, we can't find the page you are looking for.")
 		return
 	}
@@ -47,8 +47,6 @@ func (x *exchange) serveAPI(parts []string) {
 	switch rest[0] {
 	case "revision":
 		x.serveRevision(r, c)
-	case "xet-read-token":
-		x.serveXetToken(r, c)
 	case "tree":
 		x.serveTree(c.tree(!x.mayRead(r)), strings.Join(rest[2:], "/"))
 	default:

@@ -55,8 +55,6 @@ type Repo struct {
 	// Tokens are those that may read a private or gated repository.
 	Tokens []string
 	Files  []File
-	// Xet also serves its LFS files by the Xet protocol. They are then kept in memory.
-	Xet bool
 	// Info has further fields of its description, such as "tags".
 	Info map[string]any
 }

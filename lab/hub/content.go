@@ -47,7 +47,7 @@ func (x *exchange) serveContent(b *blob, ranged bool) {
 	x.set("Content-Length", strconv.FormatInt(to-from, 10))
 	x.status(status)
 	if get {
-		x.amend(func(r *history.Response) { r.File, r.Offset, r.Length = b.sha256, from+x.shift, to-from })
+		x.amend(func(r *history.Response) { r.File, r.Offset, r.Length = b.sha256, from, to-from })
 		(&body{exchange: x, blob: b, from: from, at: from, to: to}).send()
 	}
 }

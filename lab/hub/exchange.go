@@ -25,11 +25,7 @@ type exchange struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	// path is that of the file which the request is about, if there is one.
-	path string
-	// xet is set if the request is to the Xet service.
-	xet bool
-	// shift turns an offset in the content that is served into one in that file. Only xorbs have any.
-	shift  int64
+	path   string
 	record *history.Response
 }
 
@@ -99,7 +95,7 @@ func (x *exchange) amend(change func(*history.Response)) { x.hub.ledger.amend(x.
 
 // spoil returns a fault of the given kind if one hits this response, and logs it.
 func (x *exchange) spoil(kind FaultKind, conditions ...func(Fault) bool) *activeFault {
-	f := x.site.faults.hit(kind, x.path, append(conditions, func(f Fault) bool { return x.xet || !f.OnlyXet })...)
+	f := x.site.faults.hit(kind, x.path, conditions...)
 	if f != nil {
 		x.amend(func(r *history.Response) { r.Spoiled = string(kind) })
 	}

@@ -30,8 +30,6 @@ type Fault struct {
 	Rate int64
 	// Repo is the repository of MoveBranch. Empty means all.
 	Repo string
-	// OnlyXet spares everything but the Xet service: its reconstructions and its xorbs.
-	OnlyXet bool
 }
 
 // FaultKind is a class of fault.

@@ -39,8 +39,6 @@ type site struct {
 	faults faults
 	quotas quotas
 	signer signer
-	// xetGrants maps each Xet read token to its xetGrant.
-	xetGrants sync.Map
 }
 
 // Start hashes the content and then serves it until [Hub.Close].

@@ -22,7 +22,6 @@ const DefaultBranch = "main"
 // A library is all that the hub serves. It only grows: old commits stay readable.
 type library struct {
 	seed uint64
-	xet  *xetStore
 
 	mu     sync.RWMutex // guards what follows, and each repo's revisions
 	repos  map[string]*repo
@@ -50,7 +49,6 @@ func (r recipe) blob(seed uint64) *blob {
 
 type repo struct {
 	name   string
-	xet    bool
 	info   map[string]any
 	policy atomic.Pointer[policy]
 	// revisions holds, for each branch and each commit, what it has meant, oldest first.
@@ -75,7 +73,6 @@ type bareVersion struct {
 func newLibrary(cfg Config) (*library, error) {
 	l := &library{
 		seed:   cfg.Seed,
-		xet:    newXetStore(),
 		repos:  map[string]*repo{},
 		bare:   map[string][]*bareVersion{},
 		hashed: map[recipe]*blob{},
@@ -86,7 +83,7 @@ func newLibrary(cfg Config) (*library, error) {
 		if l.repos[r.Name] != nil {
 			return nil, fmt.Errorf("repository %s is defined twice", r.Name)
 		}
-		l.repos[r.Name] = &repo{name: r.Name, xet: r.Xet, info: r.Info, revisions: map[string][]*commit{}}
+		l.repos[r.Name] = &repo{name: r.Name, info: r.Info, revisions: map[string][]*commit{}}
 		l.SetAccess(r.Name, r.Access, r.Tokens...)
 		for _, f := range r.Files {
 			recipes = append(recipes, f.recipe(r.Name))
@@ -165,11 +162,6 @@ func (l *library) Commit(repoName, branch string, files []File) (history.Release
 		recipes[i] = f.recipe(repoName)
 	}
 	blobs := l.hash(recipes)
-	for i, f := range files {
-		if r.xet && !f.Plain {
-			l.xet.upload(blobs[i], f.Path)
-		}
-	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -35,12 +35,6 @@ func (x *exchange) serveResolve(name, revision string) {
 	x.set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
 	x.set("X-Xet-Hash", e.blob.xetHash())
 	x.set("Link", fmt.Sprintf(`<http://%s/api/models/%s/xet-read-token/%s>; rel="xet-auth"`, x.r.Host, name, c.sha))
-	if x.hub.repos[name].xet && x.wantsXetFileInfo() {
-		x.set("Link", fmt.Sprintf(`%s, <http://%s/v1/reconstructions/%s>; rel="xet-reconstruction-info"`,
-			x.w.Header().Get("Link"), x.cdnHost(), e.blob.xetHash()))
-		x.reply(http.StatusOK, xetFileInfo, []byte("{}"))
-		return
-	}
 	x.set("Location", x.signedLink(e))
 	x.reply(http.StatusFound, "text/plain", []byte("Found"))
 }
@@ -71,14 +65,6 @@ const signatureField = "&Signature="
 
 // routeCDN picks the handler of a request to the CDN.
 func (x *exchange) routeCDN() handler {
-	if rest, ok := cutPrefix(splitPath(x.r.URL), "v2", "reconstructions"); ok {
-		x.xet = true
-		return handler{history.CDN, func() { x.serveReconstruction(x.hub.xet.file(rest[0])) }}
-	}
-	if rest, ok := cutPrefix(splitPath(x.r.URL), "xorbs", "default"); ok {
-		x.xet = true
-		return x.routeXorb(rest[0])
-	}
 	var sum string
 	if rest, ok := cutPrefix(splitPath(x.r.URL), "xet-bridge"); ok {
 		sum, x.path = rest[0], strings.Join(rest[1:], "/")

@@ -63,7 +63,7 @@ func (r *run) openHub(context.Context) (err error) {
 }
 
 func (r *run) hubRepo(i int) hub.Repo {
-	repo := hub.Repo{Name: r.plan.Repos[i].Name, Xet: r.plan.Hub.Xet}
+	repo := hub.Repo{Name: r.plan.Repos[i].Name}
 	if token := r.plan.Hub.Token; token != "" {
 		repo.Access, repo.Tokens = hub.Private, []string{token}
 	}

@@ -128,8 +128,6 @@ type Hub struct {
 	LinkLife time.Duration `toml:"link_life"`
 	// Token, if set, is required by the hub and given to every pull.
 	Token string `toml:"token"`
-	// Xet makes the hub offer the Xet protocol. Nodes use it if ServeFlags has --xet.
-	Xet bool `toml:"xet"`
 }
 
 // Site is a group of nodes behind one origin link. Its nodes are called NAME-0,

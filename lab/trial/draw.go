@@ -262,7 +262,8 @@ func (d *dice) fleet() {
 	d.Latency = pick(d, 0, 0, 20*time.Millisecond)
 	d.LinkLife = pick(d, 0, time.Second, 2*time.Second)
 	d.WANRate = pick[int64](d, 0, 0, 8)
-	d.Xet, d.Confined = d.chance(0.15), d.chance(0.2)
+	d.chance(0) // This draw decides nothing. Without it, every recorded seed would give another trial.
+	d.Confined = d.chance(0.2)
 	d.Flags = some(d, 0.15, "--no-lending", "--origin-rate=4MiB")
 	d.Shapes = map[string]Shape{}
 	for _, target := range append([]string{bareURL, checkpoint}, repos...) {
@@ -284,14 +285,17 @@ func (d *dice) fleet() {
 	for site := range sites {
 		seeds := 1 + d.IntN(3)
 		for i := range 1 + max(d.IntN(6-sites), d.IntN(6-sites)) {
-			d.Machines = append(d.Machines, Machine{
+			machine := Machine{
 				Site: site, Seed: i < seeds,
 				Upload: limit(upload), Download: limit(0, 4, 8),
 				Quota: limit(0, 0, 0, 16, 40), Disk: limit(0, 0, 0, 48),
-				Flags: some(d, 0.15, "--xet", "--helper-cache="+pick(d, "0", "4MiB"),
-					"--keep-free="+pick(d, "8MiB", "5%"), "--rack="+pick(d, "a", "b"), "--metrics=127.0.0.1:9100",
-					"--log-format=json", "--endpoint-name=kettle.test", "--allow-writes-from=10.0.0.0/8"),
-			})
+			}
+			// The empty flag keeps the draw of one that no longer exists.
+			machine.Flags = slices.DeleteFunc(some(d, 0.15, "", "--helper-cache="+pick(d, "0", "4MiB"),
+				"--keep-free="+pick(d, "8MiB", "5%"), "--rack="+pick(d, "a", "b"), "--metrics=127.0.0.1:9100",
+				"--log-format=json", "--endpoint-name=kettle.test", "--allow-writes-from=10.0.0.0/8"),
+				func(flag string) bool { return flag == "" })
+			d.Machines = append(d.Machines, machine)
 		}
 	}
 }

@@ -30,8 +30,6 @@ type Trial struct {
 	// Latency delays each response of the hub, and LinkLife is how long its signed links work.
 	Latency  time.Duration `toml:"latency,omitzero"`
 	LinkLife time.Duration `toml:"link_life,omitzero"`
-	// Xet has the hub offer its Xet protocol.
-	Xet bool `toml:"xet,omitempty"`
 	// Confined leaves out --allow-origin, so that only root may pull the bare URL.
 	Confined bool `toml:"confined,omitempty"`
 	// Flags are given to every daemon.

@@ -3,8 +3,6 @@
 //   hub_driver.js snapshot REPO CACHE   the folder of a snapshot
 //   hub_driver.js tour REPO FILE        what the other calls say, as JSON
 //   hub_driver.js calls CACHE           what each of many calls returns or throws, as JSON
-//   hub_driver.js xet REPO FILE         the SHA-256 of a file that is read by Xet, and of a slice of it
-//   hub_driver.js xorbs FILE            the xorbs that an upload of a local file sends, in base64
 import { createHash } from "node:crypto";
 import { readdir, readFile } from "node:fs/promises";
 import { basename, join } from "node:path";
@@ -88,41 +86,7 @@ async function calls(cacheDir) {
 	return JSON.stringify(results);
 }
 
-async function readByXet(path) {
-	const blob = await hub.downloadFile({ ...options, path });
-	if (!(blob instanceof hub.__internal_XetBlob)) {
-		throw new Error("the client did not use Xet");
-	}
-	const digest = async (part) => createHash("sha256").update(Buffer.from(await part.arrayBuffer())).digest("hex");
-	return `${await digest(blob)} ${await digest(blob.slice(1000001, 3000000))}`;
-}
-
-// Uploads a file to a hub that exists only here, as a function that agrees to everything.
-async function uploadedXorbs(path) {
-	const hubUrl = "http://hub.invalid";
-	const xorbs = [];
-	const answer = async (address, request) => {
-		const url = new URL(address).pathname;
-		if (url.includes("/preupload/")) {
-			return Response.json({ files: [{ path: "file", uploadMode: "lfs" }] });
-		} else if (url.endsWith("/batch")) {
-			const actions = { upload: { href: `${hubUrl}/token` } };
-			return Response.json({ transfer: "xet", objects: JSON.parse(request.body).objects.map((o) => ({ ...o, actions })) });
-		} else if (url === "/token") {
-			return Response.json({ accessToken: "xet", casUrl: hubUrl, exp: Date.now() / 1000 + 3600 });
-		} else if (url.startsWith("/v1/xorbs/")) {
-			xorbs.push(Buffer.from(request.body).toString("base64"));
-		}
-		return Response.json({}, { status: url.startsWith("/v1/chunks/") ? 404 : 200 });
-	};
-	const file = { path: "file", content: new Blob([await readFile(path)]) };
-	await hub.uploadFile({ hubUrl, repo: "me/model", accessToken: "hf_any", file, fetch: answer });
-	return xorbs.join("\n");
-}
-
 const commands = {
-	xet: () => readByXet(argument),
-	xorbs: () => uploadedXorbs(process.argv[3]),
 	tour: () => tour(argument),
 	snapshot: () => hub.snapshotDownload({ ...options, cacheDir: argument }),
 	calls: () => calls(process.argv[3]),

@@ -52,8 +52,6 @@ type Settings struct {
 	// HelperCache is the memory for pieces that only others want, and NoLending keeps it for this site's use.
 	HelperCache Size
 	NoLending   bool
-	// Xet makes the node use the hub's Xet protocol.
-	Xet bool
 	// Zero limits are none.
 	Quota                  Size
 	KeepFree               Space
@@ -92,8 +90,6 @@ func (s *Settings) flags() *pflag.FlagSet {
 		"fewest `NODES` with which the site may start, so that a seed that has lost its disk cannot start a second one")
 	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
-	f.BoolVar(&s.Xet, "xet", false,
-		"fetch fewer bytes from the hub by its Xet protocol; not yet tried against huggingface.co")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+", if free)")
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
 	f.Var(&s.WritesFrom, "allow-writes-from", "relay uploads and other changes to the hub for callers in `NETWORK`, such as 10.42.0.0/16, besides loopback; repeatable")

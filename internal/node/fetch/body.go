@@ -2,13 +2,11 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/origin/hf"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -51,7 +49,6 @@ type body struct {
 	stranded          int64 // what it may have sent into a link that went down, if no byte has come since
 	fruitless, stalls int   // since the last byte
 	allStalls         int
-	savedEarlier      int64 // by responses that have ended
 
 	response *response // nil between responses
 }
@@ -66,19 +63,12 @@ type response struct {
 	answered atomic.Bool // its headers have come
 }
 
-// A saver is a reader that returns more bytes than it downloads, as by compression or by copying from a stored file.
-type saver interface {
-	// Saved returns the bytes that it has returned, less those that it has downloaded.
-	Saved() int64
-}
-
 func (f *Fetcher) open(ctx context.Context, job Job, offset, length int64) *body {
 	return &body{fetcher: f, job: job, ctx: ctx, opened: time.Now(), cuts: f.cuts.Load(), offset: offset, left: length}
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	for {
-		savedBefore := b.saved()
 		n, err := b.readOnce(p[:min(int64(len(p)), b.left)])
 		if n > 0 {
 			if b.received == 0 {
@@ -89,14 +79,9 @@ func (b *body) Read(p []byte) (int, error) {
 			b.stranded = 0
 			b.fetcher.heard.Store(new(time.Now()))
 			if b.fetcher.Pace != nil { // The watchdog is stopped, so this is not taken for a stall.
-				b.fetcher.Pace(b.ctx, n-int(b.saved()-savedBefore))
+				b.fetcher.Pace(b.ctx, n)
 			}
 			return n, nil
-		}
-		if b.ctx.Err() == nil && errors.Is(err, hf.ErrXet) {
-			b.job.FellBack(err)
-			b.job.OpenXet = nil
-			continue
 		}
 		if b.fruitless++; b.ctx.Err() != nil || !errcode.Is(errcode.From(err), errcode.Unavailable) || !b.worthResuming() {
 			return 0, err
@@ -111,9 +96,6 @@ func (b *body) limit() time.Duration {
 	limit := max(b.fetcher.patience.get(), min(3*b.job.Location.Delay, maxPatience/2))
 	if b.job.Key.Tiny() {
 		return max(limit, tinyPatience)
-	}
-	if b.job.OpenXet != nil { // It takes twice the round trips.
-		return 2 * limit
 	}
 	return limit
 }
@@ -166,7 +148,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
 		b.response = r
 		r.watchdog.start(r.limit)
-		r.ReadCloser, err = b.request(ctx)
+		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
 		r.answered.Store(err == nil)
 		if errcode.Is(err, errcode.Unranged) {
 			b.abandoned += min(b.job.Key.Size, wire.MaxData)
@@ -183,12 +165,6 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		return n, nil
 	}
 	b.hangUp()
-	if b.ctx.Err() == nil && errors.Is(err, hf.ErrXet) {
-		if stalled { // The link may have gone down with bytes on their way. The plain range will show whether it has.
-			b.stranded = min(b.left, wire.MaxData)
-		}
-		return 0, err
-	}
 	if stalled {
 		// If the network was working a moment ago, it may have gone down with bytes in flight. The origin has sent
 		// those, so they count against the file's slack. A network that was down already carried none, and one that is
@@ -208,27 +184,8 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 	return 0, err
 }
 
-// request asks for all that is left.
-func (b *body) request(ctx context.Context) (io.ReadCloser, error) {
-	if b.job.OpenXet != nil {
-		return b.job.OpenXet(ctx, b.offset, b.left)
-	}
-	return b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)
-}
-
-// saved returns the bytes received so far, less those that crossed the link for them.
-func (b *body) saved() int64 {
-	if r := b.response; r != nil {
-		if s, ok := r.ReadCloser.(saver); ok {
-			return b.savedEarlier + s.Saved()
-		}
-	}
-	return b.savedEarlier
-}
-
 func (b *body) hangUp() {
 	r := b.response
-	b.savedEarlier = b.saved()
 	if r.ReadCloser != nil {
 		if b.ctx.Err() != nil {
 			b.abandoned += min(b.left, wire.InFlight)

@@ -31,13 +31,6 @@ type Job struct {
 	File     *storage.File
 	// Suspects, if there are any, are the only pieces that an audit reads again.
 	Suspects []int
-	// OpenXet, if set, is tried before the origin's Open. Its readers may be a [saver]. An audit does not use it, since
-	// the wrong piece may have come that way.
-	OpenXet func(ctx context.Context, offset, length int64) (io.ReadCloser, error)
-	// Saved is called with the bytes that OpenXet has kept off the link since the last call, and FellBack with the
-	// reason if the job goes on without it.
-	Saved    func(bytes int64)
-	FellBack func(why error)
 	// Fetched is called for each piece that the job adds to the file.
 	Fetched func(piece int)
 	// Audited is called when an audit has found that all the pieces before the given one match the origin's.
@@ -81,7 +74,6 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 	ret := wire.Return{ID: job.ID}
 	var err error
 	if job.Audit {
-		job.OpenXet = nil
 		a := &audit{Fetcher: f, job: job}
 		err = a.run(ctx)
 		ret.Wasted = min(a.read.Load(), source.MaxSize)
@@ -98,22 +90,15 @@ func (f *Fetcher) Run(ctx context.Context, job Job) wire.Return {
 func (f *Fetcher) copyRun(ctx context.Context, job Job, ret *wire.Return) error {
 	layout := job.Key.Layout()
 	body := f.open(ctx, job, layout.Offset(job.First), job.Bytes())
-	var kept, told int64
+	var kept int64
 	defer func() {
 		ret.Bytes, ret.Latency, ret.Wasted = body.received, body.latency, body.received-kept+body.close()
 		ret.Crawled = body.crawled()
-		// The slack is spent by bytes on the link, so any that Xet cost beyond what it gave are waste.
-		ret.Saved = max(0, body.saved())
-		ret.Wasted += max(0, -body.saved())
 	}()
 	for piece := job.First; piece < job.First+job.Count; piece++ {
 		stored, err := copyPiece(job.File.Write(piece, nil), body, layout.Length(piece))
 		if err != nil {
 			return err
-		}
-		if saved := body.saved(); saved > told {
-			job.Saved(saved - told)
-			told = saved
 		}
 		if stored {
 			kept += layout.Length(piece)

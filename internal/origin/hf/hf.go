@@ -17,17 +17,12 @@ import (
 type Client struct {
 	hub   *url.URL
 	http  *httpclient.Client
-	links *linkCache[*link]
-
-	indexes  *linkCache[*baseIndex]
-	xetPause pause
+	links *linkCache
 }
 
 // New returns a client of the hub with the given base URL.
 func New(client *httpclient.Client, hub *url.URL) *Client {
-	return &Client{
-		hub: hub, http: client, links: newLinkCache[*link](maxLinks), indexes: newLinkCache[*baseIndex](maxIndexes),
-	}
+	return &Client{hub: hub, http: client, links: newLinkCache()}
 }
 
 // Address returns the hub's URL, with the proxy that leads to it, if any. Nodes with the same address are taken to ask

@@ -2,6 +2,7 @@ package hf
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,19 +22,13 @@ type link struct {
 	// direct is set when the hub serves the file itself instead of redirecting.
 	direct  bool
 	expires time.Time
-	// xetHash is the file's name at the hub's Xet service, if it has one.
-	xetHash string
-	// bearer is set instead in a link to that service itself. It is the token that the service takes.
-	bearer string
 }
-
-func (l *link) expiry() time.Time { return l.expires }
 
 // sendByLink sends a request for an LFS file to the file's signed link. Only
 // resolving counts against the hub's quota, so one link serves every range.
 func (c *Client) sendByLink(ctx context.Context, r httpclient.Request, key source.Key) (*http.Response, error) {
 	// A link is as good as the token that got it, so tokens do not share links.
-	name := nameOf(r)
+	name := linkName{url: r.URL.String(), token: sha256.Sum256([]byte(r.Token))}
 	var status int
 	for range 2 {
 		to, err := c.links.get(ctx, name, func() (*link, error) { return c.resolve(ctx, r, key) })
@@ -98,8 +93,7 @@ func (c *Client) resolve(ctx context.Context, r httpclient.Request, key source.K
 		return nil, r.Changed()
 	}
 	if to, err := resp.Location(); err == nil && httpclient.IsRedirect(resp) {
-		expires := time.Now().Add(linkLife(to, httpclient.ServerTime(resp.Header)))
-		return &link{url: to, expires: expires, xetHash: resp.Header.Get("X-Xet-Hash")}, nil
+		return &link{url: to, expires: time.Now().Add(linkLife(to, httpclient.ServerTime(resp.Header)))}, nil
 	}
 	if resp.StatusCode == http.StatusOK && httpclient.IsHTML(resp.Header) && resp.ContentLength != key.Size {
 		return nil, r.Garbled(httpclient.ErrorPage)

@@ -2,11 +2,8 @@ package hf
 
 import (
 	"context"
-	"crypto/sha256"
 	"sync"
 	"time"
-
-	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 )
 
 // maxLinks bounds the cache. It is far more than the files in flight at a node.
@@ -18,20 +15,10 @@ type linkName struct {
 	token [32]byte // hashed
 }
 
-func nameOf(r httpclient.Request) linkName {
-	return linkName{url: r.URL.String(), token: sha256.Sum256([]byte(r.Token))}
-}
-
-// expiring is a link, or something else that the hub has told the holder of one token.
-type expiring interface {
-	comparable
-	expiry() time.Time
-}
-
 // resolution is one attempt to get a link. Its fields are set before done closes.
-type resolution[T expiring] struct {
+type resolution struct {
 	done chan struct{}
-	link T
+	link *link
 	err  error
 	// abandoned is set when the resolving caller gave up. That says nothing
 	// about the hub, so a waiter takes over.
@@ -40,24 +27,22 @@ type resolution[T expiring] struct {
 
 // linkCache keeps links until they expire, and lets one caller at a time
 // resolve each.
-type linkCache[T expiring] struct {
-	limit     int
+type linkCache struct {
 	mu        sync.Mutex // guards both maps
-	links     map[linkName]T
-	resolving map[linkName]*resolution[T]
+	links     map[linkName]*link
+	resolving map[linkName]*resolution
 }
 
-func newLinkCache[T expiring](limit int) *linkCache[T] {
-	return &linkCache[T]{limit: limit, links: map[linkName]T{}, resolving: map[linkName]*resolution[T]{}}
+func newLinkCache() *linkCache {
+	return &linkCache{links: map[linkName]*link{}, resolving: map[linkName]*resolution{}}
 }
 
 // get returns the cached link, or else the result of resolve, which is shared
 // with callers who arrive meanwhile. resolve must end when ctx does.
-func (c *linkCache[T]) get(ctx context.Context, name linkName, resolve func() (T, error)) (T, error) {
-	var none T
+func (c *linkCache) get(ctx context.Context, name linkName, resolve func() (*link, error)) (*link, error) {
 	for {
 		cached, attempt, mine := c.join(name)
-		if cached != none {
+		if cached != nil {
 			return cached, nil
 		}
 		if mine {
@@ -68,7 +53,7 @@ func (c *linkCache[T]) get(ctx context.Context, name linkName, resolve func() (T
 		}
 		select {
 		case <-ctx.Done():
-			return none, ctx.Err()
+			return nil, ctx.Err()
 		case <-attempt.done:
 			if !attempt.abandoned {
 				return attempt.link, attempt.err
@@ -79,27 +64,27 @@ func (c *linkCache[T]) get(ctx context.Context, name linkName, resolve func() (T
 
 // join returns a live link, or else the attempt to get one and whether the
 // caller must make it.
-func (c *linkCache[T]) join(name linkName) (cached T, attempt *resolution[T], mine bool) {
+func (c *linkCache) join(name linkName) (cached *link, attempt *resolution, mine bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cached, ok := c.links[name]; ok && time.Now().Before(cached.expiry()) {
+	if cached := c.links[name]; cached != nil && time.Now().Before(cached.expires) {
 		return cached, nil, false
 	}
 	delete(c.links, name)
 	if attempt := c.resolving[name]; attempt != nil {
-		return cached, attempt, false
+		return nil, attempt, false
 	}
-	attempt = &resolution[T]{done: make(chan struct{})}
+	attempt = &resolution{done: make(chan struct{})}
 	c.resolving[name] = attempt
-	return cached, attempt, true
+	return nil, attempt, true
 }
 
-func (c *linkCache[T]) finish(name linkName, attempt *resolution[T]) {
+func (c *linkCache) finish(name linkName, attempt *resolution) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.resolving, name)
 	if attempt.err == nil {
-		if len(c.links) >= c.limit {
+		if len(c.links) >= maxLinks {
 			delete(c.links, c.soonestToExpire())
 		}
 		c.links[name] = attempt.link
@@ -107,19 +92,19 @@ func (c *linkCache[T]) finish(name linkName, attempt *resolution[T]) {
 	close(attempt.done)
 }
 
-func (c *linkCache[T]) soonestToExpire() linkName {
+func (c *linkCache) soonestToExpire() linkName {
 	var soonest linkName
 	var at time.Time
 	for name, l := range c.links {
-		if at.IsZero() || l.expiry().Before(at) {
-			soonest, at = name, l.expiry()
+		if at.IsZero() || l.expires.Before(at) {
+			soonest, at = name, l.expires
 		}
 	}
 	return soonest
 }
 
 // drop forgets a link that failed, unless another caller has already replaced it.
-func (c *linkCache[T]) drop(name linkName, failed T) {
+func (c *linkCache) drop(name linkName, failed *link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.links[name] == failed {

@@ -13,7 +13,7 @@ func freshLink() (*link, error) { return &link{expires: time.Now().Add(time.Minu
 
 func TestLinksExpireAndAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := newLinkCache[*link](maxLinks)
+		cache := newLinkCache()
 		get := func(i int) *link {
 			l, err := cache.get(t.Context(), linkName{url: fmt.Sprint(i)}, freshLink)
 			must(t, err)
@@ -38,7 +38,7 @@ func TestLinksExpireAndAreBounded(t *testing.T) {
 func TestWaitersShareAFailureButNotACancellation(t *testing.T) {
 	for _, cancelled := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			cache, failure := newLinkCache[*link](maxLinks), errors.New("no link")
+			cache, failure := newLinkCache(), errors.New("no link")
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			go func() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -97,19 +96,6 @@ func TestAnIdleOriginRacesAnImportThatHasStalled(t *testing.T) {
 	p.pass(time.Second)
 	if imports < 3 || !p[0].members[0].held[key].All() {
 		t.Errorf("after %d imports, %d of %d pieces are in", imports, p[0].members[0].held[key].Count(), pieces)
-	}
-}
-
-func TestTheOriginRateCountsTheBytesThatCross(t *testing.T) {
-	fetched := func(spared float64) float64 {
-		s := configure(lease.Config{Site: "a", OriginRate: 4 << 20}, 8)
-		s.spared = spared
-		s.want(large, s.members...)
-		s.pass(20 * time.Second)
-		return float64(s.sent[large])
-	}
-	if gain := fetched(0.5) / fetched(0); gain < 1.7 || gain > 2.1 {
-		t.Errorf("with half of the bytes saved, %.2f times as many pieces came", gain)
 	}
 }
 

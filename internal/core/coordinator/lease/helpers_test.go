@@ -37,8 +37,6 @@ type site struct {
 	refused map[uint64]*errcode.Error
 	// crawls says that it stalls all through what it does send.
 	crawls bool
-	// spared is the share of each lease on the origin that its fetcher keeps off the link.
-	spared float64
 	// stalls, if set, says which imports never end.
 	stalls func(*wire.Lease) bool
 	// code, if set, adds what coding did to the return of each import.
@@ -168,9 +166,6 @@ func (s *site) work(m *member, l *wire.Lease) {
 	if ret.Problem == nil {
 		ret.Bytes = l.Bytes()
 		s.hold(m, l.Key, l.First, l.First+l.Count)
-	}
-	if l.Site == "" {
-		ret.Saved = int64(float64(ret.Bytes) * s.spared)
 	}
 	if l.Site != "" && s.code != nil {
 		s.code(m, l, &ret)

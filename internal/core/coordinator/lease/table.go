@@ -224,8 +224,6 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	ret.Saved = max(0, min(ret.Saved, ret.Bytes-1))
 	if ret.Bytes > 0 && ret.Problem == nil && !l.lapsed {
 		tooShort := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
-		// A lease that its fetcher copied from an older file, all but a little, says nothing about the origin's rate.
-		tooShort = tooShort || (l.fetches() && ret.Saved > 0 && ret.Bytes-ret.Saved < ret.Bytes/4)
 		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: tooShort}
 		sample.Bytes -= ret.Saved
 		if slow := t.route(l.Lease).Observe(now, sample); slow {
@@ -242,7 +240,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 
 // fetched ends a lease on the origin.
 func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
-	t.origin.bucket.Refund(l.Bytes() - ret.Bytes + ret.Saved)
+	t.origin.bucket.Refund(l.Bytes() - ret.Bytes)
 	t.book.Settle(l.Key, l.charged, ret)
 	if ret.Bytes > 0 && l.charged == 0 {
 		t.watch(l.Key).unreplicated.follow(now, l)
