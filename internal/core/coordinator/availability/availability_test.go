@@ -3,6 +3,7 @@ package availability_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -88,7 +89,7 @@ func TestAccusations(t *testing.T) {
 			site.Accuse(join(site, n, h), accused)
 		}
 		var usable []int
-		for n, h := range site.File(key).Holdings {
+		for n, h := range site.Lookup(time.Unix(1e9, 0), key).Holdings {
 			if h.Usable() {
 				usable = append(usable, n)
 			}
@@ -102,7 +103,7 @@ func TestAccusations(t *testing.T) {
 func TestOneMemberCannotFillTheTracker(t *testing.T) {
 	c := availability.New()
 	huge := func(n int) wire.Holding {
-		h := wire.Holding{Key: wiretest.Key(n, 0), State: wire.Sealed}
+		h := wire.Holding{Key: wiretest.Key(n, 0), State: wire.Unproven}
 		h.Key.Size = source.MaxSize
 		return h
 	}
