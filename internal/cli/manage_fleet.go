@@ -54,8 +54,6 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 // shortfall says why a machine has not done all that it was asked, or nothing.
 func shortfall(request inventory.Request, m fleet.Machine) string {
 	switch {
-	case m.State == fleet.Outdated:
-		return "it runs a kettle that is too old to take commands"
 	case m.State == fleet.Gone:
 		return "it has left its site"
 	case m.State == fleet.Silent:

@@ -32,13 +32,13 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 	order := wire.Order{
 		ID: rand.Uint64() | 1, Target: p.target, Taken: listing.Taken, Private: listing.Private,
 		Include: p.filter.Include, Exclude: p.filter.Exclude, Sites: p.selection.Sites, Selector: p.selection.Selector,
-	}.ForHosts(p.selection.Hosts)
+		Hosts: p.selection.Hosts,
+	}
 	switch p.target.Origin() {
 	case source.HubOrigin:
 		order.Commit = listing.Commit
 	case source.S3Origin:
 		order.Objects = p.target.URL
-		order.Private = false // An earlier release would ask for a token of the hub.
 		order.Target = source.Target{ID: listing.ObjectsSum()}
 	}
 	terms, files := prefetch.Terms{Expect: p.expect, Patience: p.patience}, p.filter.Choose(listing.Files)

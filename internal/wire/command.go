@@ -125,25 +125,9 @@ func (h Hosts) Match(addr Addr, name string) bool {
 	})
 }
 
-// namedLabel is a label that no machine has, except in the eyes of an order whose Hosts name it.
-const namedLabel = "kettle/named=yes"
-
-// ForHosts returns the order limited to some hosts, if any are given. It adds a term to the selector as well, so that a
-// coordinator too old to know of Hosts selects no machine, instead of every machine.
-func (o Order) ForHosts(hosts Hosts) Order {
-	if len(hosts) > 0 {
-		o.Hosts = hosts
-		o.Selector = append(slices.Clone(o.Selector), namedLabel)
-	}
-	return o
-}
-
 // Selects reports whether the order is for a machine of a site that it covers.
 func (o Order) Selects(addr Addr, node *NodeStatus) bool {
-	if len(o.Hosts) == 0 {
-		return o.Selector.Match(node.Labels)
-	}
-	return o.Hosts.Match(addr, node.Name) && o.Selector.Match(append(slices.Clone(node.Labels), namedLabel))
+	return (len(o.Hosts) == 0 || o.Hosts.Match(addr, node.Name)) && o.Selector.Match(node.Labels)
 }
 
 // validCommand is the part of valid for the messages of this file.

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -45,10 +44,9 @@ type Order struct {
 	// Withdrawn stops the machines, for good.
 	Withdrawn bool `cbor:"10,keyasint,omitzero" json:"withdrawn,omitempty"`
 	// Objects is set to an s3:// URL for files in an object store, which each machine lists with its daemon's own
-	// credentials. Target.ID is then the ObjectsSum that the listing must have. Earlier releases hang up on an order
-	// whose target is a URL, whereas this way they report that no node knows the identifier.
+	// credentials. Target.ID is then the ObjectsSum that the listing must have.
 	Objects string `cbor:"80,keyasint,omitzero" json:"objects,omitempty"`
-	// Hosts, if set, limits the order to the machines that it names; see ForHosts.
+	// Hosts, if set, limits the order to the machines that it names.
 	Hosts Hosts `cbor:"110,keyasint,omitempty" json:"hosts,omitempty"`
 }
 
@@ -117,7 +115,7 @@ type NodeStatus struct {
 	Jobs     []Job        `cbor:"5,keyasint,omitempty"`
 	Releases []Job        `cbor:"6,keyasint,omitempty"`
 	Outlines []Outline    `cbor:"7,keyasint,omitempty"`
-	// Build is the member's release of Kettle. Only those that take commands send it.
+	// Build is the member's release of Kettle.
 	Build string `cbor:"110,keyasint,omitzero"`
 }
 
@@ -145,33 +143,8 @@ type OutlinedFile struct {
 	Key  source.Key `cbor:"2,keyasint"`
 }
 
-// kindMark stands for the slash after a repository's kind in an order. The hub allows no "--" in a name.
-const kindMark = "--"
-
-// Escaped returns the order as it is sent, with datasets/ORG/NAME spelled datasets--ORG/NAME, and likewise for other
-// kinds. Earlier releases hang up on an order whose name has two slashes. They pass this spelling on unchanged, and
-// report that the hub has no such model.
-func (o Order) Escaped() Order {
-	if _, name := source.SplitRepo(o.Target.Repo); name != o.Target.Repo {
-		o.Target.Repo = strings.Replace(o.Target.Repo, "/", kindMark, 1)
-	}
-	return o
-}
-
-// Unescaped is the inverse of Escaped.
-func (o Order) Unescaped() Order {
-	kind, name, marked := strings.Cut(o.Target.Repo, kindMark)
-	if _, rest := source.SplitRepo(kind + "/" + name); marked && rest == name {
-		o.Target.Repo = kind + "/" + name
-	}
-	return o
-}
-
-// Valid reports whether peers will accept the order, which must be escaped.
+// Valid reports whether peers will accept the order.
 func (o Order) Valid() bool {
-	if strings.Count(o.Target.Repo, "/") > 1 {
-		return false
-	}
 	if o.Objects != "" && (o.Target.ID.IsZero() || o.Pinned().Origin() != source.S3Origin || !short(o.Objects)) {
 		return false
 	}

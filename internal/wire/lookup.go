@@ -26,9 +26,6 @@ func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal !=
 // one of the members that asked to put the question to the origin.
 type Lookup struct {
 	Question Question `cbor:"1,keyasint"`
-	// Known is an earlier answer, which older coordinators send. It is ignored, because a file list from a peer
-	// proves nothing.
-	Known *source.Listing `cbor:"2,keyasint,omitzero"`
 	// Confirmed is a listing whose files two members have lately read from this member's hub. They need not be read
 	// again if the revision still names its commit.
 	Confirmed *source.Listing `cbor:"60,keyasint,omitzero"`

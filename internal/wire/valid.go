@@ -46,7 +46,7 @@ func valid(m Message) bool {
 	case *Surplus:
 		return len(m.Keys) <= MaxSurplus
 	case *Lookup:
-		return m.Question.Valid() && validListing(m.Known) && validListing(m.Confirmed)
+		return m.Question.Valid() && validListing(m.Confirmed)
 	case *Recall:
 		return m.Question.Valid()
 	case *UsesHub:

@@ -63,7 +63,7 @@ var examples = []Message{
 	&ReplicateBudget{Stored: &StoredFiles{Added: Fingerprints("8 bytes."), Covered: []Addr{addr}}},
 	&ProofQuery{ID: 1, Owner: [16]byte{1}, Key: key, Outcome: ProofPassed},
 	&ProofReply{ID: 1, Proven: true},
-	&Lookup{Question: asked, Known: listing},
+	&Lookup{Question: asked, Confirmed: listing},
 	&Answer{Question: asked, Listing: listing},
 	&Withdraw{Question: asked},
 	&Recall{Question: asked},
@@ -141,7 +141,7 @@ func TestEveryMessageIsDocumented(t *testing.T) {
 	}
 }
 
-// A change that fails this test breaks nodes of earlier releases.
+// A change that fails this test needs a new Version.
 func TestEncodingIsStable(t *testing.T) {
 	var buf bytes.Buffer
 	Encode(&buf, &Hello{Version: 1, From: addr, Site: "a", Purpose: ForPieces})

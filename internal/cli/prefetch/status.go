@@ -108,7 +108,7 @@ func straggler(site string, m wire.Machine) Straggler {
 	case wire.Silent:
 		s.State = "silent"
 	case wire.Unknown:
-		s.State, s.Why = "silent", "it has not answered; it is down, or runs an older kettle"
+		s.State, s.Why = "silent", "it has not answered; it may be down"
 	default:
 	}
 	return s

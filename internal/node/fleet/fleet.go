@@ -70,8 +70,6 @@ const (
 	Silent State = "silent"
 	// Gone machines have left their site, or been given up for dead, within the last day.
 	Gone State = "gone"
-	// Outdated machines are in touch with their site, and run a release that takes no commands.
-	Outdated State = "outdated"
 )
 
 // Machine is one machine's part of a Report.

@@ -102,8 +102,8 @@ func (x *exchange) gatherLists(ctx context.Context) (map[string]*wire.MachineLis
 			}
 		case <-deadline:
 			if lists[x.home] == nil {
-				return nil, errcode.New(errcode.Unavailable, "site %s has no coordinator that answers, or its coordinator "+
-					"runs a kettle that is too old for this; see `kettle status`", x.home)
+				return nil, errcode.New(errcode.Unavailable,
+					"site %s has no coordinator that answers; see `kettle status`", x.home)
 			}
 			return lists, nil
 		}
@@ -122,7 +122,7 @@ func (x *exchange) unlisted(lists map[string]*wire.MachineList) map[string]strin
 		switch list := lists[site]; {
 		case !x.Selection.covers(site):
 		case list == nil:
-			why[site] = "its coordinator does not answer, or runs a kettle that is too old for this"
+			why[site] = "its coordinator does not answer"
 		case list.Unsure != "":
 			why[site] = list.Unsure
 		}
@@ -172,8 +172,6 @@ func describe(list *wire.MachineList, info wire.MachineInfo) Machine {
 		m.State = Gone
 	case info.Silent || undescribed(info):
 		m.State = Silent
-	case info.Build == "":
-		m.State = Outdated
 	}
 	for _, h := range list.Holdups {
 		if h.Addr == m.Addr {

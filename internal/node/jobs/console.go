@@ -90,7 +90,6 @@ func (c *Console) Survey() (home string, sites map[string]*wire.Summary, err err
 // Order keeps renewing an order until ctx ends, and passes on its job statuses with the name of this node's site. The
 // withdrawal of an order is sent only once.
 func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func(home string, t wire.JobStatus)) error {
-	consoleOrder = consoleOrder.Escaped()
 	if !consoleOrder.Valid() {
 		return errcode.New(errcode.Invalid, "the order is malformed, or has too many or too long patterns")
 	}

@@ -80,7 +80,7 @@ func (c *Worker) Status(m *wire.JobPoll) *wire.NodeStatus {
 			Remote: c.remote.Read(now, reply.Received.Remote),
 		}
 		for _, order := range m.Orders {
-			if job := c.obey(order.Unescaped()); job != nil {
+			if job := c.obey(order); job != nil {
 				reply.Jobs = append(reply.Jobs, job.Describe(now))
 			}
 		}
