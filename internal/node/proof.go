@@ -33,8 +33,6 @@ import (
 const (
 	// proofPoll is the pause between queries while another member is asking the origin.
 	proofPoll = 50 * time.Millisecond
-	// proofSilence is how long a coordinator may ignore a query before it is taken to be of an older version.
-	proofSilence = 3 * time.Second
 	// proofTimeout bounds the requests for one sample, and proofRetry is the least pause after one that failed.
 	proofTimeout = time.Minute
 	proofRetry   = time.Second
@@ -95,22 +93,15 @@ func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path 
 	}
 }
 
-// awaitTurn waits until the site has the proof, or until it is this node's turn to get it.
+// awaitTurn waits until the site has the proof, or until it is this node's turn to get it. A machine that
+// cannot reach its site does not go to the origin alone.
 func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery) (proven bool, _ error) {
 	replies := make(chan *wire.ProofReply, 1)
 	n.proofReplies.Store(query.ID, replies)
 	defer n.proofReplies.Delete(query.ID)
-	for heard := time.Now(); time.Since(heard) < proofSilence; {
-		var noCoordinator bool
-		err := n.loop.Call(func() {
-			noCoordinator = n.core.WhyNoCoordinator() != ""
-			n.core.Send(&query)
-		})
-		if err != nil {
+	for {
+		if err := n.loop.Call(func() { n.core.Send(&query) }); err != nil {
 			return false, err
-		}
-		if noCoordinator { // A machine that cannot reach its site does not go to the origin alone.
-			heard = time.Now()
 		}
 		select {
 		case <-ctx.Done():
@@ -120,11 +111,9 @@ func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery) (proven boo
 			if reply.Proven || reply.YourTurn {
 				return reply.Proven, nil
 			}
-			heard = time.Now()
 			time.Sleep(proofPoll)
 		}
 	}
-	return false, nil
 }
 
 // proofReplies passes the coordinator's replies to the pulls that wait for them. It maps a query's ID to a channel.

@@ -11,11 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-var (
-	errSilent = errors.New("the node does not answer")
-	// errHungUp is the result of calling a node that is too old to support published names.
-	errHungUp = errors.New("the node hung up")
-)
+var errSilent = errors.New("the node does not answer")
 
 // peer is a node of some site.
 type peer struct {
@@ -63,8 +59,6 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*
 	select {
 	case reply, ok := <-replies:
 		switch {
-		case !ok && conn.link.Delivery().Accepted:
-			return nil, errHungUp
 		case !ok:
 			return nil, errSilent
 		case reply.Problem != nil:
@@ -91,8 +85,6 @@ func (c *caller) connect(to peer) *connection {
 		return conn
 	}
 	link := c.dialer.Dial(to.addr, to.site, wire.ForNames)
-	// Earlier releases skip a message that they do not know, but hang up at once on one that they do.
-	link.Send(&wire.Probe{})
 	conn = &connection{peer: to, link: link, pending: map[uint64]chan *wire.NameReply{}}
 	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link) })
 	c.byPeer[to] = conn
@@ -215,6 +207,3 @@ func (s *Service) ask(ctx context.Context, to peer, r wire.NameRequest, timeout 
 	}
 	return s.calls.call(ctx, to, r)
 }
-
-// isSilence reports whether a call has failed for want of a reply.
-func isSilence(err error) bool { return errors.Is(err, errSilent) || errors.Is(err, errHungUp) }

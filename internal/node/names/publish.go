@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -183,7 +184,7 @@ func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameR
 		reply, err := r.callSite(ctx, sites[site], func(ctx context.Context, to peer) (*wire.NameReply, error) {
 			return r.calls.call(ctx, to, wire.NameRequest{Bind: &proposal})
 		})
-		if isSilence(err) { // It may have bound the tag. The next attempt either hears so, or finds the site silent.
+		if errors.Is(err, errSilent) { // It may have bound the tag. The next attempt either hears so, or finds the site silent.
 			err = errcode.New(errcode.Unavailable, "site %s has stopped answering", site)
 		}
 		if err != nil {

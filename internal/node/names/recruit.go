@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -97,7 +98,8 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		})
 		i := slices.IndexFunc(candidates, func(node wire.Keeper) bool {
 			last := r.failed[node.Addr]
-			return last.err == nil || time.Since(last.at) > refusalTime || isSilence(last.err) && time.Since(last.at) > unpolledTime
+			return last.err == nil || time.Since(last.at) > refusalTime ||
+				errors.Is(last.err, errSilent) && time.Since(last.at) > unpolledTime
 		})
 		if i < 0 {
 			return r.explain(candidates)

@@ -218,7 +218,7 @@ func (r *registrar) callSite(ctx context.Context, p *poller, call func(context.C
 	r.pollers.Unlock()
 	for tries := len(order); tries > 0; tries-- {
 		reply, err = call(ctx, peer{order[0], p.site})
-		if !isSilence(err) {
+		if !errors.Is(err, errSilent) {
 			break
 		}
 		order = append(order[1:], order[0])
@@ -352,16 +352,12 @@ func hasMajority(members []*poller, ownVote int) bool {
 	return balance > 0
 }
 
-// vote is 1 if a member answered its last poll, and -1 if not. A member of an older release counts neither way.
+// vote is 1 if a member answered its last poll, and -1 if not.
 func (p *poller) vote() int {
-	switch {
-	case p.tried && p.err == nil:
+	if p.tried && p.err == nil {
 		return 1
-	case errors.Is(p.err, errHungUp):
-		return 0
-	default:
-		return -1
 	}
+	return -1
 }
 
 // await has each poller make a poll that starts now or later, and waits for them. Requests that come together share one.

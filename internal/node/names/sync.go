@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -134,7 +135,7 @@ func (s *Service) refresh(ctx context.Context, ask wire.NameSync, hops int) (rep
 }
 
 // viaRegistrar calls here if this node is the registrar, and otherwise there, with one member after another until one
-// answers. So names still work where the coordinator is of an older release, or cannot be reached from this node.
+// answers. So names still work where the coordinator cannot be reached from this node.
 func (s *Service) viaRegistrar(ctx context.Context, hops int, here func(*registrar),
 	there func(context.Context, peer) error,
 ) error {
@@ -155,7 +156,7 @@ func (s *Service) viaRegistrar(ctx context.Context, hops int, here func(*registr
 		err := there(attempt, peer{addr, s.cfg.Site})
 		unwatch()
 		cancel()
-		if !isSilence(err) {
+		if !errors.Is(err, errSilent) {
 			return err
 		}
 		s.mu.Lock()
