@@ -16,7 +16,7 @@ import (
 // It drops a piece only when the coordinator says so, since it cannot know who else has the piece.
 
 // helpAbandonedAfter is how long a helper keeps a file for which it has no lease and no peer. The coordinator normally
-// ends the help much sooner, but a coordinator of an older release does not know how.
+// ends the help much sooner, but it may have been replaced by one that knows nothing of the help.
 const helpAbandonedAfter = 10 * time.Minute
 
 // lentRecord is the pieces of one file that this node has taken from the origin for other sites. A new coordinator is

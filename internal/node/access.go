@@ -149,7 +149,7 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Lis
 	if listing, _, err := n.lookUp(ctx, q, "", func(string) {}); err == nil {
 		return listing, true
 	}
-	// A coordinator of an older version does not pass the report on, even to this node.
+	// The lookup may have failed because no coordinator passed the report on, even to this node.
 	n.gate.refused(q)
 	return n.gate.pinned(q.Target)
 }
@@ -198,7 +198,7 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 	commits := listing.Commits()
 	if listing.Private && len(commits) == 0 {
 		return source.Listing{}, false, errcode.New(errcode.Denied,
-			"the files are private, and the node that knows them is too old to say from where; pull them by name")
+			"the files are private, and their listing does not say from where; pull them by name")
 	}
 	for _, commit := range commits {
 		current, fromMemory, err := n.resolveRepo(ctx, commit, token, waiting)

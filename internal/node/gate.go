@@ -54,7 +54,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		}
 		return nil
 	}
-	if isNew { // An older version kept the fact that a file is private in the catalog alone.
+	if isNew { // Losing the ledger must not make anything public, and the catalog knows what the hub keeps private.
 		private := map[access.Owner][]source.Key{}
 		for item := range listings.All() {
 			if item.Private && item.Origin() == source.HubOrigin {

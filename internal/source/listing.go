@@ -31,7 +31,7 @@ type Listing struct {
 	Delay time.Duration `cbor:"delay,omitzero" json:"-"`
 	Files []Entry       `json:"files"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how
-	// to load a model. It is empty if it was over MaxInfo, or if the listing has passed through an older release.
+	// to load a model. It is empty if it was over MaxInfo.
 	Info []byte `cbor:"50,keyasint,omitempty" json:"info,omitempty"`
 	// Partial is set on a listing of one file that the hub's resolver described. It says nothing about the commit's
 	// other files, so it never leaves the node and is never remembered.

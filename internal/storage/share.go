@@ -18,7 +18,7 @@ import (
 // deleted, the next delivery chooses again. An audience is chosen only for an inode that nothing has touched since it
 // was verified. So for as long as a recipient's link exists, nobody outside that audience can have written to it.
 //
-// An outside link without a matching record may be an added original, or a delivery by an older version. No further
+// An outside link without a matching record may be an added original, or a link that root has made. No further
 // links are made to such an inode. So a record that is lost or damaged costs a copy, and is never unsafe.
 
 // ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.

@@ -351,7 +351,7 @@ func TestTheFirstPieceDoesNotLeaveBeforeTheProof(t *testing.T) {
 	}
 }
 
-func TestAnOlderDataFolderKeepsItsFilesPrivate(t *testing.T) {
+func TestANodeThatHasLostItsLedgerKeepsItsFilesPrivate(t *testing.T) {
 	bait := listsShardOf(private, "thief/bait", "loot")
 	c := cluster.New(t, 0, private, bait)
 	c.Inject(hub.Fault{Kind: hub.RemoveFile, Path: "loot"})

@@ -70,8 +70,8 @@ type Source struct {
 	Waiting func()
 }
 
-// mayLink reports whether the delivery may have the file's own permissions. The node sees to
-// them, but one of an older version offers links with any.
+// mayLink reports whether the delivery may have the file's own permissions. The node sets them, but whoever
+// owns another link to the file may have changed them since.
 func (s Source) mayLink(info fs.FileInfo) bool {
 	allowed := fs.FileMode(0o444)
 	if s.Private {

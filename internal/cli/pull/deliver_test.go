@@ -81,7 +81,7 @@ func TestPlaceCreatesAndReplaces(t *testing.T) {
 func TestPlaceLinksOnlyWhatIsLinkableAndHandedOff(t *testing.T) {
 	for _, linkable := range []bool{false, true} {
 		src, dir := newSource(t, "weights", 0o444), t.TempDir()
-		check(t, os.Link(src.File.Name(), filepath.Join(dir, "a"))) // An earlier release has linked it.
+		check(t, os.Link(src.File.Name(), filepath.Join(dir, "a"))) // Somebody else has linked it.
 		src.Linkable = linkable
 		name := "b"
 		if !linkable {

@@ -48,7 +48,7 @@ func (r Request) namesFile() bool {
 
 // checkDigest refuses a file that does not have the digest that its URL states. A file's identifier is a hash of its
 // size, its SHA-256 and its root, so the file need not be read again. The node has checked that already, unless the
-// file is a hub's, has no known size, or was looked up by an older release.
+// file is a hub's or has no known size.
 func (r Request) checkDigest(s local.Sealed) error {
 	if r.SHA256.IsZero() || manifest.FileID(s.Entry.Key.Size, r.SHA256, s.Root) == s.ID {
 		return nil

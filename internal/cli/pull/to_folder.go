@@ -196,7 +196,7 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 }
 
 // unrecorded returns the files beside the chosen ones in a folder that was filled by something that left no
-// record, such as another tool or an older version. Any of them may be of an earlier revision.
+// record, such as another tool. Any of them may be of an earlier revision.
 func (f *folder) unrecorded() (paths []string) {
 	if !f.inherited {
 		return nil

@@ -209,7 +209,7 @@ func (c *Coverage) hearTerm(now time.Time, term uint64) {
 	}
 }
 
-// hearJoin takes the start of a session. Nodes of earlier releases do not set Behind, but have no term after a restart.
+// hearJoin takes the start of a session. A node that is behind, or knows of no term, may have lost its memory.
 func (c *Coverage) hearJoin(now time.Time, join *wire.Join) {
 	c.hearTerm(now, join.Term)
 	if join.Behind || join.Term == 0 {

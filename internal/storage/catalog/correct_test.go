@@ -36,10 +36,10 @@ func TestACorrectionOverrulesAWrongClock(t *testing.T) {
 
 func TestAListingIsOneHubsWord(t *testing.T) {
 	c, truth := open(t, t.TempDir()), listing(1, 10)
-	must(t, c.Save(branch, nobody, forged(truth), nil)) // as an older release did, with no hub
+	must(t, c.Save(branch, nobody, forged(truth), nil)) // with no hub
 	c.UseHub("first")
 	if _, ok := c.Recall(branch, nobody); !ok {
-		t.Error("an older release's listing is not recalled")
+		t.Error("a listing of no hub is not recalled")
 	}
 	must(t, c.Save(branch, nobody, truth, nil))
 	if got, _ := c.Recall(branch, nobody); got.Sum() != truth.Sum() {

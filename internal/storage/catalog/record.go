@@ -23,7 +23,7 @@ type record struct {
 	Format int `json:"format"`
 	// Listing has its files in manifest.ComparePaths order.
 	Listing source.Listing `json:"listing"`
-	// Hub is the address of the hub that the node used when it saved a repository's listing. Older releases left it out.
+	// Hub is the address of the hub that the node used when it saved a repository's listing. Other listings have none.
 	Hub string `json:"hub,omitempty"`
 	// Revisions says when each revision last named the listing. A URL has one,
 	// the empty string. A record without any is recalled by identifier only.

@@ -12,7 +12,7 @@ import (
 // maxNamed is how many hubs the warnings name, and how many members of each.
 const maxNamed = 4
 
-// hubs is which hub each member uses. A member of an older release does not say, and has the empty address.
+// hubs is which hub each member uses. One that has yet to say has the empty address.
 type hubs struct {
 	of    map[wire.Addr]user
 	count map[string]int // of members, by address

@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
-// use gives each member in turn a hub. The empty address stands for a member of an older release.
+// use gives each member in turn a hub. The empty address stands for a member that has yet to name its hub.
 func (s *site) use(hubs ...string) {
 	for n, hub := range hubs {
 		s.UsesHub(wiretest.Addr(n), hub)
@@ -189,7 +189,7 @@ func TestWhoseMemoryStandsIn(t *testing.T) {
 		"not the site's, for a member whose hub works": {
 			hubs: []string{"other", "hub", "hub"}, earlier: commit("own", 1), local: listings{nil, commit("theirs", 2)},
 		},
-		"an older release's, for want of better": {
+		"that of a member whose hub is not known, for want of better": {
 			hubs: []string{"hub", ""}, local: listings{nil, commit("true", 1)}, want: commit("true", 1),
 		},
 		"another site's, if it is newer": {
