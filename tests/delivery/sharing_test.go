@@ -162,7 +162,7 @@ func TestWeightsThatRootGaveAwayAreNotLinkedAgain(t *testing.T) {
 	m.Holds(m.pull(m.Me(), "022", private.Name), private.Name)
 }
 
-// Root can link a stored file by hand, and the node has no record of that.
+// A link that no record explains, as when the record is lost, may be anybody's.
 func TestLinksOfUnknownOriginAreNotJoined(t *testing.T) {
 	m := newMachine(t, 0, public)
 	root, alice := m.Me(), m.User(aliceUID)
