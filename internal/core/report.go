@@ -56,8 +56,10 @@ func (n *Node) report() {
 	if term != r.term {
 		report.Term = term
 	}
-	if r.first {
+	if r.first || (r.inventory.used && !n.election.CoordinatorIndexes()) {
 		n.reportEverything()
+	}
+	if r.first {
 		for _, l := range n.leases {
 			report.Leases = append(report.Leases, l.Lease)
 		}
@@ -91,17 +93,19 @@ func (n *Node) report() {
 	*r = reporter{session: r.session, sent: now, term: term, inventory: r.inventory}
 }
 
-// reportEverything puts every holding in a session's first report, except those that can be left to the inventory.
+// reportEverything puts every holding in the next report, except those that can be left to the inventory. It is called
+// as a session starts, and again if the coordinator turns out to be of a release that ignores inventories.
 func (n *Node) reportEverything() {
 	r := &n.reporter
 	r.changed = nil
-	r.inventory = inventory{due: true}
+	indexes := n.election.CoordinatorIndexes()
+	r.inventory = inventory{used: indexes, due: indexes}
 	for _, h := range n.holdings {
 		h.changed = false
 		h.listed = false
 		h.waiting = ""
 		h.askedForPeers = time.Time{}
-		if n.onlyStored(h) {
+		if indexes && n.onlyStored(h) {
 			r.inventory.unlisted = append(r.inventory.unlisted, h)
 		} else {
 			n.touch(h, false)

@@ -22,6 +22,8 @@ type CoordinatorInfo struct {
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
+	// Indexes is set if the coordinator takes an Inventory in place of the holdings of stored files.
+	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
@@ -77,6 +79,8 @@ type Heartbeat struct {
 	SlowBelow int64 `cbor:"26,keyasint,omitzero"`
 	// Slow are the members near the head of the line of succession whose uplinks are slow. They move to its end.
 	Slow []Addr `cbor:"27,keyasint,omitempty"`
+	// Indexes is as in CoordinatorInfo. A relayed session may have reached another coordinator than it was told of.
+	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // MaxSlow bounds Heartbeat.Slow.

@@ -91,7 +91,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		cfg: cfg, began: now, now: now, roster: roster, tracker: availability.New(),
 		sites: federation.New(cfg.Dialer, cfg.Remotes), coverage: roster.Coverage(),
 	}
-	c.replicas = replicas{self: cfg.Self, roster: roster}
+	c.replicas = replicas{self: cfg.Self, roster: roster, tracker: c.tracker}
 	c.table = lease.New(lease.Config{
 		Site: cfg.Site, Tracker: c.tracker, Sites: c.sites, OriginRate: cfg.OriginRate, WANRate: cfg.WANRate,
 		NoLending: cfg.NoLending, DeadAfter: cfg.DeadAfter, Hub: &c.hub, Rand: cfg.Rand, Send: c.send,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/budget"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -23,8 +24,9 @@ const (
 //
 // [membership.Coverage] decides whether a new coordinator may trust such a copy.
 type replicas struct {
-	self   wire.Addr
-	roster *membership.Roster
+	self    wire.Addr
+	roster  *membership.Roster
+	tracker *availability.Tracker
 
 	sent    budget.Copy // exactly what every replica has been sent
 	asked   uint64      // the latest round that they have been asked to confirm
@@ -79,13 +81,20 @@ func (rs *replicas) update(now time.Time, candidates []*membership.Entry, update
 	for _, m := range candidates {
 		if !slices.ContainsFunc(rs.members, func(r replica) bool { return r.link == m.Link }) {
 			rs.members = append(rs.members, replica{link: m.Link, upToDate: now})
-			m.Link.Send(&wire.ReplicateBudget{
+			rs.send(m, &wire.ReplicateBudget{
 				Reset: true, Term: update.Term, Accounts: rs.sent.List(), Stored: rs.sent.Stored(), Round: update.Round,
 			})
 		} else if changed {
-			m.Link.Send(update)
+			rs.send(m, update)
 		}
 	}
+}
+
+func (rs *replicas) send(to *membership.Entry, update *wire.ReplicateBudget) {
+	if !rs.tracker.Member(to.Addr).Indexed() {
+		update = rs.sent.ForEarlierRelease(update)
+	}
+	to.Link.Send(update)
 }
 
 func (rs *replicas) confirm(now time.Time, link wire.Link, round uint64) {

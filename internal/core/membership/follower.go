@@ -13,6 +13,7 @@ type session struct {
 	link        wire.Link
 	coordinator wire.Addr // kept after the link has closed
 	referral    wire.Addr // whom the coordinator last named: itself, or a rival to which it is yielding
+	indexes     bool      // as in wire.CoordinatorInfo
 
 	heartbeat wire.Heartbeat // the last one, without its changes to the roster
 	heard     time.Time      // when it came; a new session starts with some extra time
@@ -34,6 +35,7 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.close()
 	s.link = link
 	s.coordinator = theirs.Coordinator
+	s.indexes = theirs.Indexes
 	s.referral = wire.Addr{}
 	s.heartbeat.Members = theirs.Members
 	s.heard = now.Add(grace)
@@ -59,6 +61,7 @@ func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	}
 	s.heard = now
 	s.coordinator = cmp.Or(heartbeat.From, s.coordinator)
+	s.indexes = heartbeat.Indexes
 	if now.Before(s.drained) {
 		return
 	}

@@ -18,9 +18,15 @@ func (e *Election) Info() *wire.CoordinatorInfo {
 		slow := slices.Contains(e.session.heartbeat.Slow, e.cfg.Self)
 		return &wire.CoordinatorInfo{Eligible: e.eligible() && !slow, Members: 1, Syncing: e.mayBootstrap()}
 	default:
-		return &wire.CoordinatorInfo{Eligible: true, Coordinator: e.session.coordinator, Members: e.session.heartbeat.Members}
+		members := e.session.heartbeat.Members
+		return &wire.CoordinatorInfo{
+			Eligible: true, Coordinator: e.session.coordinator, Members: members, Indexes: e.session.indexes,
+		}
 	}
 }
+
+// CoordinatorIndexes reports whether the coordinator is known to keep an index of stored files.
+func (e *Election) CoordinatorIndexes() bool { return e.session.indexes }
 
 // Seeking reports whether the node is looking for a coordinator.
 func (e *Election) Seeking() bool { return e.search != nil }

@@ -127,7 +127,7 @@ func (r *Roster) Blocked(now time.Time) string {
 func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
-		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest,
+		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest, Indexes: true,
 	}
 }
 

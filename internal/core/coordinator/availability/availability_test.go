@@ -3,7 +3,6 @@ package availability_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -89,7 +88,7 @@ func TestAccusations(t *testing.T) {
 			site.Accuse(join(site, n, h), accused)
 		}
 		var usable []int
-		for n, h := range site.Lookup(time.Unix(1e9, 0), key).Holdings {
+		for n, h := range site.File(key).Holdings {
 			if h.Usable() {
 				usable = append(usable, n)
 			}
@@ -103,7 +102,7 @@ func TestAccusations(t *testing.T) {
 func TestOneMemberCannotFillTheTracker(t *testing.T) {
 	c := availability.New()
 	huge := func(n int) wire.Holding {
-		h := wire.Holding{Key: wiretest.Key(n, 0), State: wire.Unproven}
+		h := wire.Holding{Key: wiretest.Key(n, 0), State: wire.Sealed}
 		h.Key.Size = source.MaxSize
 		return h
 	}

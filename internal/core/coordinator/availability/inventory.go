@@ -33,6 +33,8 @@ const (
 // inventory is the coordinator's progress with one member's stored files.
 type inventory struct {
 	state inventoryState
+	// indexed is set if the member lists its stored files by fingerprint. Earlier releases report them as holdings.
+	indexed bool
 	// coveredBefore says how long the member stays covered: until another coordinator opens this term or a later one,
 	// under which the member may get files that are unknown here.
 	coveredBefore uint64
@@ -55,6 +57,9 @@ type Situation struct {
 // Listed reports whether the tracker has all of the member's files.
 func (m *Member) Listed() bool { return m.state == complete }
 
+// Indexed reports whether the member lists its stored files by fingerprint.
+func (m *Member) Indexed() bool { return m.indexed }
+
 func (t *Tracker) covered(m *Member) bool { return m.coveredBefore > t.situation.ForeignTerm }
 
 func (t *Tracker) setForeignTerm(term uint64) {
@@ -70,7 +75,7 @@ func (t *Tracker) StartSession(m *Member, inv *wire.Inventory, foreignTerm uint6
 		t.rememberFiles(m)
 	}
 	t.Clear(m)
-	m.inventory = inventory{state: m.state, coveredBefore: m.coveredBefore}
+	m.inventory = inventory{state: m.state, indexed: inv != nil, coveredBefore: m.coveredBefore}
 	if inv == nil || !inv.More {
 		t.setState(m, complete)
 		return
@@ -82,7 +87,7 @@ func (t *Tracker) StartSession(m *Member, inv *wire.Inventory, foreignTerm uint6
 
 // UpdateInventory takes the stored files in a report. It reports whether that settles anything about a needed file.
 func (t *Tracker) UpdateInventory(m *Member, inv *wire.Inventory) (news bool) {
-	if inv == nil {
+	if inv == nil || !m.indexed {
 		return false
 	}
 	for fingerprint, sealed := range inv.Files.All() {

@@ -99,8 +99,6 @@ func (s *site) want(key source.Key, members ...*member) {
 func (s *site) hold(m *member, key source.Key, first, end int) {
 	if m.held[key] == nil {
 		m.held[key] = wiretest.Run(key, 0, 0)
-		// A file that is first reported as sealed would go to the index of stored files, which leases do not read.
-		s.Tracker.Update(m.Member, wire.Holding{Key: key, State: wire.Partial})
 	}
 	m.held[key].InPlaceUnion(wiretest.Run(key, first, end))
 	h := wire.Holding{Key: key, State: wire.Partial, Held: wire.Pack(m.held[key]), Want: m.wants[key], Spent: m.receipt}
