@@ -446,6 +446,8 @@ func (b *Broker) recallFor(now time.Time, q *query, gone *errcode.Error) {
 			return
 		case gone == nil && !byID && q.moved.After(began) && q.problem == nil:
 			return // The origin has sent something since the search began.
+		case l != nil && q.needsToken != nil && !l.Private && !found.Pinned:
+			return // The hub has just said that it is public no longer.
 		case l != nil && (gone == nil || !l.Private):
 			answer.Listing = l
 			answer.Remembered = !byID

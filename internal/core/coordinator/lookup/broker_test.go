@@ -312,6 +312,12 @@ func TestTheHubsRefusalOfAHelperIsNoReasonToUseMemory(t *testing.T) {
 	if s.passUntil(time.Second, func() bool { return s.recalls > 0 }) || !slices.Contains(s.agents(), asker) {
 		t.Errorf("%d searches of memory began, or the asker was not sent to the hub", s.recalls)
 	}
+	// The asker does fail. What is remembered as public is no answer even then.
+	s.Answered(s.now, asker, &wire.Answer{Question: question, Problem: down})
+	s.passUntil(time.Minute, func() bool { return s.recalls > 0 })
+	if s.remember(question, commit("old", 1), nil, nil, nil); s.recalls == 0 || s.answer(0).Listing != nil {
+		t.Errorf("after %d searches, any token is given a release that is no longer public", s.recalls)
+	}
 }
 
 func TestASiteSaysWhenSomeOfItsMembersDidNotAnswer(t *testing.T) {
