@@ -75,3 +75,28 @@ test gets a mixed file.
   was seeing. Wants now say that their origin is elsewhere.
 
 Nothing here has been run against Amazon itself. The server in the tests is versitygw.
+
+## The SDK's `config` after all
+
+Our own chain was 380 lines that had to follow the `aws` command's rules, and had never met Amazon. The second row above
+charged `config` together with `service/s3`. Measured alone, in the same way, on stripped binaries and a busy machine:
+
+| Chain | Lines | Binary | Start-up | Resident |
+|---|---|---|---|---|
+| Ours | 380 | 16.0 MiB | 7.4 ms | 18.1 MiB |
+| The SDK's `config` | 169 | +2.0 | +1.6 | +1.4 |
+
+An earlier run gave +1.1 ms and the same +1.4 MiB. We allowed 5 MiB of binary and 4 MiB of memory, so it stays, although
+every command starts a little later. Single sign-on now needs no `aws` command. With a metadata service that never
+answers, both send their first unsigned request after 2.02 s.
+
+I expected about 100 lines to remain. The rest are there because the SDK, left to itself:
+
+- goes on to the instance's role past a garbled file, or past half a pair of keys in the environment;
+- quotes what a `credential_process` printed, which may be a key;
+- would ask for an MFA code at every pull, so that case still goes to the `aws` command, which keeps the session;
+- does not read `addressing_style`, and asks the metadata service through `HTTP_PROXY`.
+
+The SDK is stricter in ways that I saw in its source, and left. `AWS_PROFILE=default` needs such a profile, and the chosen
+profile must be valid even if the environment has keys. A container's service on plain HTTP must be at a loopback, ECS
+or EKS address, and its token file may not end in a newline.

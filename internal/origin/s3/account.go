@@ -1,10 +1,6 @@
 package s3
 
 import (
-	"cmp"
-	"context"
-	"encoding/json"
-	"os"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -43,39 +39,4 @@ func (a account) check() error {
 func validRegion(region string) bool {
 	const characters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_"
 	return region != "" && len(region) < 64 && strings.Trim(region, characters) == ""
-}
-
-// Token returns the calling process's store and credentials, found as the aws command finds them: in the environment,
-// then in the profile, then from the role of the pod, container or instance. Finding none is no error, since a bucket
-// may be open to all. Credentials that are set up but cannot be had are an error.
-func Token(ctx context.Context) (string, error) {
-	profiles, err := loadProfiles()
-	if err != nil {
-		return "", err
-	}
-	name := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
-	if name != "default" && len(profiles.sections(name)) == 0 {
-		return "", errcode.New(errcode.Invalid, "there is no AWS profile %q; check AWS_PROFILE and ~/.aws/config", name)
-	}
-	a := account{
-		Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), profiles.endpoint(name)),
-		Region:   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profiles.get(name, "region")),
-
-		VirtualHosts: nested(profiles.sections(name), "s3", "addressing_style") == "virtual",
-	}
-	if err := a.check(); err != nil {
-		return "", err
-	}
-	c := chain{profiles: profiles, region: cmp.Or(a.Region, defaultRegion)}
-	keys, err := c.find(ctx, name)
-	if ctx.Err() != nil {
-		return "", ctx.Err()
-	} else if err != nil {
-		return "", errcode.New(errcode.Denied, "cannot get AWS credentials: %v", err)
-	}
-	a.AccessKey = keys.AccessKeyID
-	a.SecretKey = keys.SecretAccessKey
-	a.SessionToken = keys.SessionToken
-	token, err := json.Marshal(a)
-	return string(token), err
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"crypto/sha1"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -13,7 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
-// issuer is an instance's metadata service, a container's credential service and STS at once.
+// issuer is an instance's metadata service, a container's credential service, single sign-on and STS at once.
 func issuer(w http.ResponseWriter, r *http.Request) {
 	const keys = `{"Code": "Success", "AccessKeyId": %q, "SecretAccessKey": "s3cret", "Token": "session"}`
 	const sts = `<%[1]sResponse xmlns="https://sts.amazonaws.com/doc/2011-06-15/"><%[1]sResult><Credentials>` +
@@ -29,6 +30,9 @@ func issuer(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, keys, "instance")
 	case "/container":
 		fmt.Fprintf(w, keys, "container"+r.Header.Get("Authorization"))
+	case "/federation/credentials":
+		fmt.Fprintf(w, `{"roleCredentials": {"accessKeyId": %q, "secretAccessKey": "s3cret", "sessionToken": "session"}}`,
+			r.FormValue("role_name")+"-by-"+r.Header.Get("X-Amz-Sso_bearer_token"))
 	case "/":
 		if r.FormValue("RoleArn") == "forbidden" {
 			w.WriteHeader(http.StatusForbidden)
@@ -69,6 +73,12 @@ source_profile = loop-a
 role_arn = admin
 source_profile = lab
 mfa_serial = 1
+[profile mfa-session]
+role_arn = admin
+source_profile = lab
+mfa_serial = 1
+[profile half]
+aws_secret_access_key = s3cret
 [profile program]
 credential_process = cat HOME/issued
 [profile broken]
@@ -77,10 +87,14 @@ credential_process = cat HOME/absent
 credential_process = echo s3cret
 [profile sso]
 sso_start_url = https://sso.example
+sso_region = eu-west-1
 sso_account_id = 1
 sso_role_name = reader
 [profile logged-out]
+sso_start_url = https://other.example
+sso_region = eu-west-1
 sso_account_id = 2
+sso_role_name = reader
 `
 
 // home makes a home folder with AWS settings, and an environment without any.
@@ -93,13 +107,16 @@ func home(t *testing.T) string {
 	}
 	t.Setenv("HOME", dir)
 	t.Setenv("PATH", dir+"/bin:"+os.Getenv("PATH"))
+	login := fmt.Sprintf(".aws/sso/cache/%x.json", sha1.Sum([]byte("https://sso.example")))
 	for name, text := range map[string]string{
+		login:              `{"accessToken": "login", "expiresAt": "2999-01-01T00:00:00Z"}`,
 		".aws/config":      strings.ReplaceAll(configFile, "HOME", dir),
 		".aws/credentials": "[lab]\naws_access_key_id = lab\naws_secret_access_key = s3cret\n",
 		"issued":           `{"Version": 1, "AccessKeyId": "program", "SecretAccessKey": "s3cret"}`,
 		"bin/aws": `#!/bin/sh
-[ "$*" = "configure export-credentials --profile=sso" ] && cat "$HOME/issued"`,
+[ "$*" = "configure export-credentials --profile=mfa-session" ] && cat "$HOME/issued"`,
 		"pod":     "pod",
+		"half":    "[default]\naws_secret_access_key = s3cret\n",
 		"garbled": "[default]\ns3cret\n",
 	} {
 		path := filepath.Join(dir, name)
@@ -134,9 +151,10 @@ func TestTheCredentialChain(t *testing.T) {
 		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/container AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE=HOME/pod": {
 			want: temporary("containerpod"),
 		},
-		"AWS_PROFILE=sso":     {want: lasting("program")},
-		"AWS_PROFILE=reader":  {want: temporary("reader-by-lab")},
-		"AWS_PROFILE=machine": {want: temporary("reader-by-instance")},
+		"AWS_PROFILE=sso":         {want: temporary("reader-by-login")},
+		"AWS_PROFILE=mfa-session": {want: lasting("program")},
+		"AWS_PROFILE=reader":      {want: temporary("reader-by-lab")},
+		"AWS_PROFILE=machine":     {want: temporary("reader-by-instance")},
 
 		// None of these may fall through to the instance's role.
 		"AWS_ACCESS_KEY_ID=env":                                       {fail: errcode.Denied},
@@ -147,6 +165,9 @@ func TestTheCredentialChain(t *testing.T) {
 		"AWS_WEB_IDENTITY_TOKEN_FILE=HOME/pod AWS_ROLE_ARN=forbidden": {fail: errcode.Denied},
 		"AWS_PROFILE=mfa":                                             {fail: errcode.Denied},
 		"AWS_PROFILE=loop-a":                                          {fail: errcode.Denied},
+		"AWS_PROFILE=half":                                            {fail: errcode.Denied},
+		"AWS_CONFIG_FILE=HOME/bin":                                    {fail: errcode.Invalid},
+		"AWS_SHARED_CREDENTIALS_FILE=HOME/half":                       {fail: errcode.Denied},
 		"AWS_PROFILE=absent":                                          {fail: errcode.Invalid},
 		"AWS_SHARED_CREDENTIALS_FILE=HOME/garbled":                    {fail: errcode.Invalid},
 		"AWS_ENDPOINT_URL=http://me:s3cret@store":                     {fail: errcode.Invalid},
@@ -156,6 +177,7 @@ func TestTheCredentialChain(t *testing.T) {
 			places := strings.NewReplacer("=HOME", "="+home(t), "=URL", "="+server.URL)
 			t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", server.URL)
 			t.Setenv("AWS_ENDPOINT_URL_STS", server.URL)
+			t.Setenv("AWS_ENDPOINT_URL_SSO", server.URL)
 			for setting := range strings.FieldsSeq(settings) {
 				name, value, _ := strings.Cut(places.Replace(setting), "=")
 				t.Setenv(name, value)
