@@ -5,8 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"github.com/jellydator/ttlcache/v3"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -46,7 +47,10 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	if err != nil {
 		return nil, err
 	}
-	g := &gate{ledger: ledger, catalog: listings, log: log}
+	g := &gate{
+		ledger: ledger, catalog: listings, log: log,
+		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
+	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
 		if owners := ledger.Owners(twin); len(owners) > 0 {
@@ -231,30 +235,21 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 	return listing, ok
 }
 
-// recent records, for up to accessLimit, when each pair of a commit and a credential was last added. The zero value is
-// empty.
+// recent records, for accessLimit, when each pair of a commit and a credential was last added.
 type recent struct {
-	mu    sync.Mutex
-	times map[wire.Question]time.Time
-	swept time.Time
+	times *ttlcache.Cache[wire.Question, time.Time]
 }
 
-func (r *recent) add(commit source.Target, credential catalog.Credential) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.times == nil {
-		r.times = map[wire.Question]time.Time{}
-	}
-	if time.Since(r.swept) > accessLimit {
-		maps.DeleteFunc(r.times, func(_ wire.Question, at time.Time) bool { return time.Since(at) > accessLimit })
-		r.swept = time.Now()
-	}
-	r.times[wire.Question{Target: commit, Credential: credential}] = time.Now()
+func newRecent() recent {
+	return recent{ttlcache.New(ttlcache.WithDisableTouchOnHit[wire.Question, time.Time]())}
 }
 
-func (r *recent) has(commit source.Target, credential catalog.Credential, within time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	at, ok := r.times[wire.Question{Target: commit, Credential: credential}]
-	return ok && time.Since(at) < within
+func (r recent) add(commit source.Target, credential catalog.Credential) {
+	r.times.DeleteExpired()
+	r.times.Set(wire.Question{Target: commit, Credential: credential}, time.Now(), accessLimit)
+}
+
+func (r recent) has(commit source.Target, credential catalog.Credential, within time.Duration) bool {
+	added := r.times.Get(wire.Question{Target: commit, Credential: credential})
+	return added != nil && time.Since(added.Value()) < within
 }

@@ -1,33 +1,24 @@
 package hfproxy
 
 import (
-	"maps"
 	"strings"
-	"sync"
 	"time"
+
+	"github.com/jellydator/ttlcache/v3"
 )
 
 // recentRepos is a set of repositories, each of which stays in it for a fixed time. Like the hub, it ignores case.
 type recentRepos struct {
-	life time.Duration
-
-	mu    sync.Mutex
-	added map[string]time.Time
+	set *ttlcache.Cache[string, struct{}]
 }
 
 func newRecentRepos(life time.Duration) *recentRepos {
-	return &recentRepos{life: life, added: map[string]time.Time{}}
+	return &recentRepos{ttlcache.New(ttlcache.WithTTL[string, struct{}](life))}
 }
 
 func (s *recentRepos) add(repo string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.added, func(_ string, at time.Time) bool { return time.Since(at) > s.life })
-	s.added[strings.ToLower(repo)] = time.Now()
+	s.set.DeleteExpired()
+	s.set.Set(strings.ToLower(repo), struct{}{}, ttlcache.DefaultTTL)
 }
 
-func (s *recentRepos) has(repo string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Since(s.added[strings.ToLower(repo)]) < s.life
-}
+func (s *recentRepos) has(repo string) bool { return s.set.Has(strings.ToLower(repo)) }
