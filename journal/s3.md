@@ -90,7 +90,7 @@ An earlier run gave +1.1 ms and the same +1.4 MiB. We allowed 5 MiB of binary an
 every command starts a little later. Single sign-on now needs no `aws` command. With a metadata service that never
 answers, both send their first unsigned request after 2.02 s.
 
-I expected about 100 lines to remain. The rest are there because the SDK, left to itself:
+We planned for about 100 lines. The rest are there because the SDK, left to itself:
 
 - goes on to the instance's role past a garbled file, or past half a pair of keys in the environment;
 - quotes what a `credential_process` printed, which may be a key;
