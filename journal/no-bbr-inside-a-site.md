@@ -42,3 +42,24 @@ CUBIC keeps a queue at each port, and that hurts in two places. Neither is wholl
   7e69a4a also took from the origin.
 
 The machines' queues were deep. A switch with shallow buffers was not tried.
+
+## Spare slots for the origin
+
+Each origin stream slows down once the swarm shares its fetcher's port, so the slots that filled the link at the start no longer do.
+Two cures ran in turn on 56 separate machines, with the hub on BBR:
+
+| | Worst wait / floor |
+|---|---|
+| Neither | 1.017, 1.022, 1.036 |
+| Try more slots as soon as the total falls by a tenth (f466557) | 1.015, 1.061, 1.017 |
+| **Keep eight spare slots from the start** (a6ddad7) | 1.015, 1.014, 1.012 |
+| 4c99ebf | 1.019 |
+
+Reacting takes seconds, since leases must end before they say anything. On 113 machines spare slots took 1.016 to 1.019. Links between
+sites keep the small margin, since more leases at once overshoot `--wan-rate`.
+
+Thin links are mended in [A peer with many links](a-peer-with-many-links.md).
+
+CUBIC's queue has one more cost. On a port that crawls behind a queue of seconds, reports wait too, and the member falls silent. An audit
+waits for silent holders, who may have the right piece. With 6 of 16 such ports a repair took 76 to 95 s, and 17 to 20 s without that wait.
+The wait protects the origin bound, so it stays.

@@ -32,3 +32,8 @@ A file of under seven pieces has no slack now, where it took four before, so it 
 alone takes a round trip or two more while the rate is unknown. A repository of 600 small files ran at 1.055 times the
 floor, against 1.058. The bound can still be passed if a small file's only fetcher is killed again and again: no rule
 avoids that without resuming from bytes that were never verified.
+
+## The exception for quick pieces is gone
+
+A random trial gave all 20 pieces of a file to one fetcher at once, because the origin was quick. That fetcher's link was crawling, and
+the file cost 1.37 copies. How fast earlier pieces came says nothing about the next fetcher, so the rule now always applies.

@@ -36,3 +36,11 @@ So the majority that permits a grant must have been heard more recently than the
 One round trip inside the site for each lease, hidden by the seven others that are running: cold-60 measured 1.007 to
 1.010 both before and after. A frozen successor now stops grants for a second, where before it cost nothing. The
 failing scenario gave 1.047 afterwards, and the simulation holds the case.
+
+## When a replica is slow
+
+Drafts then pile up, and some are for the very member whose link has failed. They are now taken back when one of its leases is revoked.
+Of 400 simulated runs with a throttled fetcher, 16 then cost over five seconds, where 58 had.
+
+A successor counts drafts as fetched, and they can cover half of a file. If it cannot pay for them, it waits for the silent members.
+Limiting drafts to half the slack broke the order among releases, since the link went to whichever had room, so that was not kept.
