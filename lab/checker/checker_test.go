@@ -178,6 +178,39 @@ func TestOriginBound(t *testing.T) {
 	})
 }
 
+// A daemon leaves its site as soon as it is told to stop, and its process may end seconds later.
+func TestAStoppedHolderIsGoneFromItsSignalUntilItIsBack(t *testing.T) {
+	stop := func(r run, nodes ...string) run {
+		return r.fault(history.Stop, 20*s, 40*s, nodes...).end(history.Stopped, 25*s, nodes...).restart(40*s, nodes...)
+	}
+	expect(t, map[string]func(run){
+		"before the signal":  func(r run) { stop(r, siteA...).refetch(18*s, size) },
+		"one holder is left": func(r run) { stop(r, "a0", "a1").refetch(21*s, size) },
+		"one copy at the signal, and another at the end": func(r run) {
+			stop(r, siteA...).refetch(21*s, size)
+			r.refetch(26*s, size)
+		},
+		"the others are back": func(r run) {
+			stop(r, "a0", "a1").fault(history.Stop, 50*s, 60*s, "a2").end(history.Stopped, 55*s, "a2").refetch(51*s, size)
+		},
+	}, checker.OriginBound)
+	expect(t, map[string]func(run){
+		"before the process ends": func(r run) { stop(r, siteA...).refetch(21*s, size) },
+	})
+}
+
+func TestARemovalExcusesOnlyItsOwnFile(t *testing.T) {
+	remove := func(file string) func(run) {
+		return func(r run) {
+			r.Faults = append(r.Faults,
+				history.Fault{Kind: history.Remove, At: 20 * s, Until: 40 * s, Victims: siteA, File: file})
+			r.refetch(21*s, size)
+		}
+	}
+	expect(t, map[string]func(run){"another file": remove("other")}, checker.OriginBound)
+	expect(t, map[string]func(run){"this file": remove(historytest.Entry.SHA256)})
+}
+
 func TestResumes(t *testing.T) {
 	// a0 crashes holding half of the file, and is back a second later.
 	crash := func(r run) run {

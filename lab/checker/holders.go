@@ -84,7 +84,7 @@ func (h *holders) absences(node string) (all []absence) {
 		switch life.Ending {
 		case history.Outlived:
 		case history.Stopped:
-			all = append(all, absence{life.End, back})
+			all = append(all, absence{h.left(life), back})
 		case history.Killed, history.Exited:
 			all = append(all, absence{life.End, life.End})
 			if dead := life.End + cmp.Or(h.x.RestartGrace, DeadAfterExit); dead < back {
@@ -95,7 +95,7 @@ func (h *holders) absences(node string) (all []absence) {
 	for _, f := range h.x.FaultsOf(node) {
 		switch {
 		case !f.Concerns(h.file.SHA256):
-		case f.Kind == history.Remove, f.Kind == history.Stop: // a node has left before its process ends
+		case f.Kind == history.Remove:
 			all = append(all, absence{f.At, f.Until})
 		case f.Kind.DamagesDisk(): // it may go on reporting what it no longer has
 			all = append(all, absence{f.At, forever})
@@ -106,6 +106,16 @@ func (h *holders) absences(node string) (all []absence) {
 		}
 	}
 	return all
+}
+
+// left returns when a daemon that was stopped left its site: at the signal, which is before its process ends.
+func (h *holders) left(life history.Life) time.Duration {
+	for _, f := range h.x.FaultsOf(life.Node) {
+		if f.Kind == history.Stop && life.Start <= f.At && f.At <= life.End {
+			return f.At
+		}
+	}
+	return life.End
 }
 
 // lost returns the origin bytes that losses of holders account for.
