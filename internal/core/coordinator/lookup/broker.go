@@ -92,6 +92,8 @@ type query struct {
 	backoff      time.Duration
 	// needsToken is set, until the wait ends, once the hub has hidden the answer from a helper.
 	needsToken *errcode.Error
+	// helped is set, until the wait ends, once a helper has come back.
+	helped bool
 
 	recalling  bool
 	nextRecall time.Time
@@ -159,7 +161,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, question wire.Question) {
 	}
 	if len(q.waiting) == 0 {
 		q.moved = now
-		q.needsToken = nil
+		q.needsToken, q.helped = nil, false
 		if !now.Before(q.retryAt) {
 			q.problem = nil
 			q.failingSince = time.Time{}
@@ -285,7 +287,7 @@ func (b *Broker) pursue(now time.Time, q *query) {
 	byID := q.OfMemory()
 	// Looking up a URL may mean downloading the whole file, so it gets neither a deadline nor a second agent.
 	slow := q.ofHub() && now.Sub(q.moved) > b.progressTimeout(now)
-	failed := q.problem != nil && (now.Sub(q.failingSince) > recallAfter || q.wasRemembered())
+	failed := q.problem != nil && (now.Sub(q.failingSince) > recallAfter || q.wasRemembered()) && !b.awaitsHelper(q)
 	if (byID || slow || failed) && !q.recalling && !now.Before(q.nextRecall) && !q.throttledBriefly(now) {
 		b.recallFor(now, q, nil)
 	}
@@ -361,7 +363,7 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 		b.hub.Reached(now, from)
 	}
 	if slices.Contains(q.helpers, from) {
-		q.helpers = without(q.helpers, from)
+		q.helpers, q.helped = without(q.helpers, from), true
 		if b.hiddenFromHelper(q, from, answer) {
 			b.pursue(now, q)
 			return

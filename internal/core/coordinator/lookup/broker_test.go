@@ -338,3 +338,15 @@ func TestASiteSaysWhenSomeOfItsMembersDidNotAnswer(t *testing.T) {
 		t.Errorf("got %+v, want to go on waiting", a.Problem)
 	}
 }
+
+func TestMemoryWaitsForAHelperWhileTheHubAnswersOthers(t *testing.T) {
+	s := newSite()
+	s.ask(branch, 0)
+	if s.passUntil(uplink.LostAfter-time.Second, func() bool {
+		s.origin(branch, nil, down)
+		s.hub.Reached(s.now, wiretest.Addr(1))
+		return s.recalls > 0
+	}) {
+		t.Error("one machine's failure to reach the hub was taken for an outage")
+	}
+}

@@ -33,13 +33,19 @@ func (b *Broker) nextAgent(q *query) wire.Addr {
 	return q.waiting[q.turn%len(q.waiting)]
 }
 
+// awaitsHelper reports whether the askers' failures say nothing about the hub: it answers others, and no helper has yet
+// put the question.
+func (b *Broker) awaitsHelper(q *query) bool {
+	return q.ofHub() && !q.helped && !slices.ContainsFunc(q.waiting, func(m wire.Addr) bool { return !b.hub.Ignored(m) })
+}
+
 // askHelper has a helper put a question if no asker can, and reports whether one is doing so.
 func (b *Broker) askHelper(now time.Time, q *query) bool {
 	if !q.ofHub() || q.needsToken != nil || !b.hub.Divided() || slices.ContainsFunc(q.waiting, b.hub.Reaches) {
 		return false
 	}
 	asking := slices.ContainsFunc(q.agents, func(agent wire.Addr) bool { return slices.Contains(q.helpers, agent) })
-	if now.Before(q.retryAt) || (asking && now.Before(q.hedgeAt)) {
+	if (q.helped && now.Before(q.retryAt)) || (asking && now.Before(q.hedgeAt)) {
 		return asking
 	}
 	able := slices.DeleteFunc(b.hub.Reaching(), func(member wire.Addr) bool {

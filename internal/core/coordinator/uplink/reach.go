@@ -101,6 +101,12 @@ func (c *Contact) Reaches(member wire.Addr) bool {
 	}
 }
 
+// Ignored reports whether the hub has answered another member since a request of this one's went unanswered.
+func (c *Contact) Ignored(member wire.Addr) bool {
+	w := c.paths[member]
+	return w != nil && !w.doubted.IsZero() && c.heard.After(w.doubted)
+}
+
 // Divided reports whether some members reach the hub and others do not.
 func (c *Contact) Divided() bool { return c.cutOff > 0 && c.reaching > 0 }
 
