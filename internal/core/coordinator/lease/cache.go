@@ -94,7 +94,7 @@ func wanted(f *availability.File) bool {
 // worthKeeping reports whether the caches have room to spare for a file that nobody waits for, and hold a piece of it
 // that the next asker could otherwise get only from the origin again, or from a weak uploader.
 func (p *plan) worthKeeping(f *availability.File, team *team) (worth bool) {
-	if f == nil {
+	if f == nil || (p.cfg.Tracker.StoredCopies(f) > 0 && team.weak.since.IsZero()) {
 		return false
 	}
 	delivered := p.delivered(f, team.weak.spreadable(f))

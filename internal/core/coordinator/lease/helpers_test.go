@@ -58,6 +58,8 @@ type member struct {
 	receipt int64
 	// A hung member works no leases, and a cut-off one trades no pieces.
 	hung, cutOff bool
+	// dismissed is set once it has been told to stop helping.
+	dismissed bool
 }
 
 func newSite(members int) *site { return configure(lease.Config{Site: "a"}, members) }
@@ -81,6 +83,8 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 	case *wire.Lease:
 		m.leases, m.receipt = append(m.leases, msg), max(m.receipt, msg.Spent)
 		s.asked++
+	case *wire.Help:
+		m.dismissed = msg.End
 	case *wire.Notice:
 		m.notice = *msg
 	}
