@@ -86,9 +86,7 @@ func TestANewSignatureGoesOnFromAnExpiredOne(t *testing.T) {
 	awaitExpiry()
 	s.says(alone.ends(denied, nil), "pull again with a new URL")
 	s.pull(n.User, n, s.presign("root", "model.bin", time.Hour)).ends(0, want)
-	// A response that stalls cannot be resumed with an expired signature, so the piece that it had begun is lost.
-	const piece = mib / 4
-	if extra := s.sent.Load() - int64(want.size()); extra > max(mib, s.stalls.Load()*piece) {
-		t.Errorf("%d bytes were fetched twice, after %d stalls", extra, s.stalls.Load())
+	if extra := s.sent.Load() - int64(want.size()); extra > mib {
+		t.Errorf("%d bytes were fetched twice", extra)
 	}
 }

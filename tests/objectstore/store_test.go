@@ -67,10 +67,8 @@ type store struct {
 	URL, direct string
 	admin       *minio.Client
 
-	sent atomic.Int64
-	// stalls counts the times that a response which had begun was silent for long enough to be given up.
-	stalls atomic.Int64
-	limit  *rate.Limiter
+	sent  atomic.Int64
+	limit *rate.Limiter
 	// fault, if set, sees each request first, and reports whether it has answered it.
 	fault atomic.Pointer[func(w http.ResponseWriter, r *http.Request) bool]
 	relay http.Handler
@@ -127,9 +125,7 @@ func (s *store) client(host, user string) *minio.Client {
 
 func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if isRead(r) {
-		m := &meter{ResponseWriter: w, store: s, request: r}
-		defer m.noteStall()
-		w = m
+		w = &meter{ResponseWriter: w, store: s, request: r}
 	}
 	if fault := s.fault.Load(); fault == nil || !(*fault)(w, r) {
 		s.relay.ServeHTTP(w, r)
@@ -160,23 +156,13 @@ type meter struct {
 	http.ResponseWriter
 	store   *store
 	request *http.Request
-	wrote   time.Time
-}
-
-func (m *meter) noteStall() {
-	const stall = 1400 * time.Millisecond // A node's patience is 1.5 s.
-	if !m.wrote.IsZero() && time.Since(m.wrote) > stall {
-		m.store.stalls.Add(1)
-	}
 }
 
 func (m *meter) Write(p []byte) (int, error) {
 	if err := m.store.limit.WaitN(m.request.Context(), len(p)); err != nil {
 		return 0, err
 	}
-	m.noteStall()
 	n, err := m.ResponseWriter.Write(p)
-	m.wrote = time.Now()
 	m.store.sent.Add(int64(n))
 	return n, err
 }

@@ -31,10 +31,8 @@ func TestOriginRateHoldsForTheWholeSite(t *testing.T) {
 		return sent >= size
 	})
 	finish()
-	// A node that really stalls has its lease granted again, so only the simulator can demand exactly one copy. It does
-	// in TestTheOriginRateIsNotTakenForAStall.
-	if sent := s.originBytes(); sent > size*13/10 {
-		t.Errorf("the origin sent %d bytes for a file of %d", sent, size)
+	if sent := s.originBytes(); sent != size {
+		t.Errorf("the origin sent %d bytes, want %d: the limit was taken for a stall", sent, size)
 	}
 }
 
