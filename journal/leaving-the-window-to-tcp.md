@@ -89,3 +89,10 @@ that are far behind. With more slots it is seldom used, and six simulated rows w
 
 Outside the real range the old rules were better. Medians in seconds, new and old: uplinks of 10 KB/s, 37 and 33; weak machines that ask
 first, 18.4 and 16.0; small caches, 18.5 and 17.3; a throttled fetcher, 10.3 and 9.6. Their tests pass with the limits they had, narrowly.
+
+## Naming a holder that is not slow
+
+`status` named a holder only if it was slow, and that is judged against the origin's rate. With the hub at 4 MB/s, three machines waited a
+minute for a holder at 1 MiB/s, and nobody was named in two runs of two. My other guess, that transfers in lockstep reset the sample, was
+not needed to explain it. A node now also reports that its uplink has just been the limit. Only `status` uses that, and only for the
+holder of a whole file.

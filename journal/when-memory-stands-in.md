@@ -44,3 +44,16 @@ removes false file lists. It costs one small message for each member, once a min
 - Announcing an unchanged answer once a minute seemed enough. The test that restarts a node with a false list on its disk
   showed that it waited for the next announcement, so members that have joined since the last one are now told at once.
 - The coordinator's own time cannot be compared with a listing's date, because it stops while the process is paused.
+
+## One machine's failure is not an outage
+
+A machine with no route to the hub was given remembered listings while the hub answered everyone else. So any token got a repository
+that had turned private. A random trial and an independent check each found a way to that.
+
+- A helper's refusal counted as a failure of the hub, and started a search of memory. It now only sends the asker to try for itself.
+- After such a refusal, a listing that is remembered as public is no answer. I took that for the whole cure, and the check still failed.
+- The search began after three seconds, before the site had found out that the asker was cut off, so no helper had been asked at all.
+  Memory now waits for a helper while the hub answers other members, for at most the six seconds that any silent lookup gets.
+
+With all three, a made-up token was refused in five runs of five. A token that once had a private release is still served there until
+another machine is refused with it, since a token never leaves its machine. Ending that would end the use of gateways for private releases.
