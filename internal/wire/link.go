@@ -14,7 +14,7 @@ import (
 
 // Version is the protocol version. Fields and message types may be added
 // within a version, since receivers skip what they do not know.
-const Version = 2
+const Version = 3
 
 // Addr is a node's listen address, which is also its name.
 type Addr = netip.AddrPort
