@@ -94,10 +94,13 @@ func TestDamagedPinsStopAllRemoval(t *testing.T) {
 		check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), []byte(`[{"name":`), 0o600))
 		m.patrol(time.Minute)
 		wantProblem(t, m.pull("x"), errcode.Disk, "pin again")
-		for _, action := range []inventory.Action{inventory.Remove, inventory.Collect, inventory.Pin} {
+		for _, action := range []inventory.Action{inventory.Remove, inventory.Collect} {
 			_, err := m.Manage(t.Context(), inventory.Request{Action: action, Names: []string{"org/model"}}, inventory.Caller{Operator: true})
 			wantProblem(t, err, errcode.Disk, "pin again")
 		}
+		m.run(inventory.Pin, "org/model") // That repairs the record, and must not expose b, which may have been pinned too.
+		m.patrol(time.Minute)
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "2.0 MiB pinned")
 		m.wantFiles("a", "b")
 	})
 }
@@ -107,9 +110,11 @@ func TestADigitThatChangesInThePinsStopsAllRemoval(t *testing.T) {
 		m.store("a", "b")
 		m.list("org/model", "a")
 		m.run(inventory.Pin, "org/model")
-		path := filepath.Join(m.cfg.Data, "pins")
-		garbled := strings.ReplaceAll(string(must(os.ReadFile(path))), m.key("a").String(), m.key("b").String())
-		check(os.WriteFile(path, []byte(garbled), 0o600))
+		for _, path := range must(filepath.Glob(filepath.Join(m.cfg.Data, "pins*"))) {
+			garbled := strings.ReplaceAll(string(must(os.ReadFile(path))), m.key("a").String(), m.key("b").String())
+			check(os.WriteFile(path, []byte(garbled), 0o600))
+		}
+		m.restart()
 		request := inventory.Request{Action: inventory.Collect, UnusedFor: time.Second}
 		_, err := m.Manage(t.Context(), request, inventory.Caller{Operator: true})
 		wantProblem(t, err, errcode.Disk, "pin again")
