@@ -54,7 +54,7 @@ neighbours that are reading a file nor spares the site's last copy.`+nameHelp+op
 	pin, _ := newManageCommand(inventory.Pin, "NAME...", "Keep releases from being evicted", `.
 
 A pin holds the commits that NAME means now. It does not follow a branch, and
-it downloads nothing.`+nameHelp+operatorHelp)
+it downloads nothing: it fails if files that were pulled have since gone.`+nameHelp+operatorHelp)
 	unpin, _ := newManageCommand(inventory.Unpin, "NAME...", "Let pinned releases be evicted again", "."+nameHelp+operatorHelp)
 	unhold, _ := newManageCommand(inventory.Unhold, "NAME...", "End holds that kettle path made, before their time", `.
 

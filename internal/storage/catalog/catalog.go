@@ -1,8 +1,8 @@
 // Package catalog keeps on disk the listings that a node has seen, so that a
 // dead hub does not stop a pull and an identifier can be turned back into files.
 //
-// The catalog holds nothing that cannot be learnt again: a damaged record is
-// removed and counts as never seen.
+// A damaged record is removed and counts as never seen. A listing that must not be lost, such as that of a pinned
+// release, is also saved elsewhere as a [Copy].
 package catalog
 
 import (
@@ -36,6 +36,7 @@ type Catalog struct {
 
 	// whole is set once every group has been read.
 	whole atomic.Bool
+	kept  atomic.Pointer[[]keptRecord] // see Keep
 
 	// mu guards groups, and which file each record's name refers to.
 	mu sync.Mutex
@@ -131,9 +132,8 @@ func (c *Catalog) Recall(target source.Target, credential Credential) (source.Li
 	return c.Search(target, func(item Item) bool { return item.Allows(credential) })
 }
 
-// Search is Recall among the items that accept chooses, private or not. The items have no Revisions or ID, and accept
-// must not call the catalog.
-func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.Listing, bool) {
+// searchStored is Search among the catalog's own records.
+func (c *Catalog) searchStored(target source.Target, accept func(Item) bool) (source.Listing, bool) {
 	if target.Origin() == source.NoOrigin {
 		return c.recallID(target.ID, accept)
 	}

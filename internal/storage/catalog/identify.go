@@ -4,7 +4,6 @@ import (
 	"iter"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -97,13 +96,13 @@ func (c *Catalog) Complete(prefix string, accept func(Item) bool) (ids []manifes
 		c.mu.Lock()
 		r, readable := c.read(found.at)
 		c.mu.Unlock()
-		if !readable || !accept(r.item()) {
-			continue
+		if readable && accept(r.item()) {
+			ids = r.complete(prefix, ids)
 		}
-		for id := range r.identified() {
-			if strings.HasPrefix(id.String(), prefix) && !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
+	}
+	for _, r := range c.keptRecords() {
+		if accept(r.item()) {
+			ids = r.complete(prefix, ids)
 		}
 	}
 	return ids

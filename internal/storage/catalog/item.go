@@ -20,6 +20,7 @@ type Item struct {
 
 	at          address
 	credentials []Credential
+	record      record
 }
 
 // Allows reports whether the holder of credential may see the item.
@@ -53,6 +54,11 @@ func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 				return
 			}
 		}
+		for _, r := range c.keptRecords() {
+			if r.isNamed(target) && !slices.Contains(addresses, r.address()) && !yield(r.item()) {
+				return
+			}
+		}
 	}
 }
 
@@ -74,7 +80,7 @@ func (c *Catalog) item(at address) (Item, bool) {
 	if !ok {
 		return Item{}, false
 	}
-	item := Item{Listing: r.Listing, at: at, credentials: r.Credentials}
+	item := Item{Listing: r.Listing, at: at, credentials: r.Credentials, record: r}
 	item.ID, _ = releaseID(r.Listing.Files)
 	for _, revision := range slices.Sorted(maps.Keys(r.Revisions)) {
 		named := rank(c.groups[at.group], func(s summary) (time.Time, bool) { return s.names(revision) })

@@ -60,8 +60,10 @@ type Collector struct {
 	// duty is a mutex in the form of a channel, so that waiting for it can be cancelled. It is held while files are
 	// chosen and removed, so that two pulls that need room do not count on evicting the same file.
 	duty  chan struct{}
-	pins  pinFile // guarded by duty
-	asked uint64  // guarded by duty; the last Surplus's ID
+	pins  *pinFile // It is changed only on duty.
+	asked uint64   // guarded by duty; the last Surplus's ID
+
+	pinsTended bool // It belongs to the patrol.
 
 	holds      *hold.Set
 	deliveries deliveryNotes
@@ -76,7 +78,7 @@ type Collector struct {
 // New returns a collector, and holds its store to the limits.
 func New(cfg Config, host Host) *Collector {
 	g := &Collector{
-		cfg: cfg, host: host, pins: newPinFile(cfg.Data),
+		cfg: cfg, host: host, pins: newPinFile(cfg.Data, cfg.Catalog),
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
@@ -130,6 +132,9 @@ func (g *Collector) Await(ctx context.Context) error {
 func (g *Collector) Patrol(ctx context.Context) {
 	for ctx.Err() == nil {
 		pause := sweepPause
+		if err := g.tendPins(ctx); err != nil && ctx.Err() == nil {
+			g.cfg.Log.Warn("cannot keep the record of pins", "error", err)
+		}
 		var err error
 		if g.quota.Load() > 0 || g.keepFree.Load() > 0 {
 			err = g.onDuty(ctx, func() error { return g.sweep(ctx) })

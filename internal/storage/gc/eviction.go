@@ -15,10 +15,14 @@ import (
 
 // survey describes every stored file. Traded are those that only the swarm is using.
 func (g *Collector) survey() (files []evict.File, traded map[source.Key]bool, err error) {
-	pins, err := g.pins.read()
+	pins, err := g.Pins()
 	if err != nil {
 		return nil, nil, err
 	}
+	return g.surveyWith(pins)
+}
+
+func (g *Collector) surveyWith(pins []inventory.Release) (files []evict.File, traded map[source.Key]bool, err error) {
 	kept, err := g.published()
 	if err != nil {
 		return nil, nil, err

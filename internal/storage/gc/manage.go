@@ -55,7 +55,7 @@ type chore struct {
 	report  inventory.Report
 
 	snapshot inventory.Snapshot
-	pinned   []inventory.Release
+	pinned   []pin
 	chosen   []inventory.Release
 	counted  map[fate]bool
 	// removalsBefore is the collector's count of removals at the time of the snapshot.
@@ -66,12 +66,15 @@ type chore struct {
 // the disk: they can get the pieces elsewhere, and in a busy site one of them is always reading.
 func (c *chore) forced() bool { return c.request.Action == inventory.Remove }
 
-func (c *chore) takeSnapshot(caller inventory.Caller) error {
+func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := c.host.AwaitListings(); err != nil {
 		return err
 	}
-	files, traded, err := c.survey()
+	if c.pinned, err = c.readPins(); err != nil {
+		return err
+	}
+	files, traded, err := c.surveyWith(releasesIn(c.pinned))
 	if err != nil {
 		return err
 	}
@@ -103,11 +106,8 @@ func (c *chore) takeSnapshot(caller inventory.Caller) error {
 	for _, r := range kept {
 		c.snapshot.Add(r)
 	}
-	if c.pinned, err = c.pins.read(); err != nil {
-		return err
-	}
 	for _, pin := range c.pinned {
-		c.snapshot.Add(pin)
+		c.snapshot.Add(pin.Release)
 	}
 	for _, h := range c.snapshot.Holds {
 		c.snapshot.Add(h.Release)
@@ -126,8 +126,10 @@ func (c *chore) act(ctx context.Context) error {
 		return c.collect(ctx)
 	case action == inventory.Remove && len(c.request.Names) > 0:
 		return c.removeChosen(ctx)
-	case (action == inventory.Pin || action == inventory.Unpin) && len(c.request.Names) > 0:
-		return c.pin(action == inventory.Pin)
+	case action == inventory.Pin && len(c.request.Names) > 0:
+		return c.pin()
+	case action == inventory.Unpin && len(c.request.Names) > 0:
+		return c.savePins(nil, false)
 	case action == inventory.Unhold && len(c.request.Names) > 0:
 		return c.unhold()
 	default:
@@ -143,7 +145,10 @@ func (c *chore) divideSpace() (err error) {
 			files = append(files, f.File)
 		}
 	} else {
-		files, _, err = c.survey()
+		var pins []pin
+		if pins, err = c.readPins(); err == nil {
+			files, _, err = c.surveyWith(releasesIn(pins))
+		}
 	}
 	c.report.Space = inventory.DivideSpace(files, c.holds.List(), c.snapshot.Deliveries)
 	return err
@@ -162,22 +167,6 @@ func (c *chore) unhold() error {
 	c.snapshot.Holds = c.holds.List()
 	c.report.Releases = c.snapshot.Summarise(c.chosen)
 	return nil
-}
-
-func (c *chore) pin(pinned bool) error {
-	for _, r := range c.chosen {
-		if i := slices.IndexFunc(c.pinned, r.Same); i >= 0 {
-			r.Private = c.pinned[i].Private // A release that was pinned while it was public stays so.
-		}
-		c.pinned = slices.DeleteFunc(c.pinned, r.Same)
-		if r.Pinned, r.Revisions = true, nil; pinned {
-			c.pinned = append(c.pinned, r)
-		}
-	}
-	for i := range c.report.Releases {
-		c.report.Releases[i].Pinned = pinned
-	}
-	return c.pins.write(c.pinned)
 }
 
 func (c *chore) removeChosen(ctx context.Context) error {

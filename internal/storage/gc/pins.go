@@ -1,44 +1,162 @@
 package gc
 
 import (
+	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// pinFile is the path of the pinned releases. They are the one thing in
-// the data folder that cannot be learnt again, so damage stops all removal.
-type pinFile string
+// lostPins is the name of the pin that stands for those of a damaged record. It has every file that was stored, so that
+// none is evicted before the operator has pinned again all that should be.
+const lostPins = "lost-pins"
 
-func newPinFile(data string) pinFile { return pinFile(filepath.Join(data, "pins")) }
-
-// Pins returns the pinned releases. It need not wait for other work, because their file is replaced in one step.
-func (g *Collector) Pins() ([]inventory.Release, error) { return g.pins.read() }
-
-func (p pinFile) read() ([]inventory.Release, error) {
-	text, err := os.ReadFile(string(p))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	pins, intact := vfs.DecodeLine[[]inventory.Release](text)
-	if err == nil && !intact {
-		err = errors.New("it is damaged")
-	}
-	if err != nil {
-		return nil, errcode.New(errcode.Disk, "nothing is removed while %s cannot be read: %v; delete it and pin again", p, err)
-	}
-	return pins, nil
+// Pins returns the pinned releases. It does not wait for other work.
+func (g *Collector) Pins() ([]inventory.Release, error) {
+	pins, err := g.pins.read()
+	return releasesIn(pins), err
 }
 
-func (p pinFile) write(pins []inventory.Release) error {
-	err := vfs.Replace(string(p), string(p)+".new", vfs.EncodeLine(pins))
-	if err == nil {
-		err = vfs.OS{}.SyncDir(filepath.Dir(string(p)))
+func releasesIn(pins []pin) (releases []inventory.Release) {
+	for _, p := range pins {
+		releases = append(releases, p.Release)
 	}
-	return vfs.Problem(err)
+	return releases
+}
+
+// Warnings says what is wrong with the pins. It does not wait for the disk.
+func (g *Collector) Warnings() []string {
+	if trouble := g.pins.trouble.Load(); trouble != nil {
+		return []string{trouble.Message}
+	}
+	if set := g.pins.known.Load(); set != nil && slices.ContainsFunc(set.pins, func(p pin) bool { return p.Name == lostPins }) {
+		return []string{"the record of pins was damaged, so all that was stored then is kept; " +
+			"pin again what was pinned, and then run `kettle unpin " + lostPins + "`"}
+	}
+	return nil
+}
+
+// tendPins restores the record of pins on the disk, and gives their listings to the pins of older builds.
+func (g *Collector) tendPins(ctx context.Context) error {
+	pins, err := g.pins.read()
+	g.pins.mend()
+	if err != nil || g.pinsTended || !slices.ContainsFunc(pins, func(p pin) bool { return len(p.Listings) == 0 }) {
+		return err
+	}
+	return g.onDuty(ctx, func() error {
+		pins, err := g.pins.read()
+		if err != nil {
+			return err
+		}
+		pins = slices.Clone(pins)
+		g.copyListings(pins)
+		err = g.pins.write(pins)
+		g.pinsTended = err == nil
+		return err
+	})
+}
+
+// copyListings gives pins the catalog's listings of their releases. A pin keeps its own if the catalog has none.
+func (g *Collector) copyListings(pins []pin) {
+	found := make([][]catalog.Copy, len(pins))
+	for item := range g.cfg.Catalog.All() {
+		// Files that were added are pinned under their own title, also while they are published under others.
+		titles := append(g.releasesOf(item), inventory.NewRelease(item.Listing, nil, item.ID))
+		for i, p := range pins {
+			if slices.ContainsFunc(titles, p.Same) {
+				found[i] = append(found[i], item.Copy())
+			}
+		}
+	}
+	for i := range pins {
+		if found[i] != nil {
+			pins[i].Listings = found[i]
+		}
+	}
+}
+
+// readPins returns the pins for a chore. While their record is damaged, the actions that remove nothing see lostPins.
+func (c *chore) readPins() ([]pin, error) {
+	pins, err := c.pins.read()
+	if !errors.Is(err, errPinsDamaged) || c.request.Action == inventory.Remove || c.request.Action == inventory.Collect {
+		return pins, err
+	}
+	lost := inventory.Release{Title: inventory.Title{Name: lostPins}, Paths: map[source.Key]string{}, Pinned: true}
+	for _, r := range c.cfg.Store.Inventory() {
+		lost.Paths[r.Key] = ""
+	}
+	return []pin{{Release: lost}}, nil
+}
+
+// pin pins the chosen releases, and fails if one of them could not be pulled from this node. Even that one is pinned, so
+// that what is left of it stays, and the rest once it has been fetched.
+func (c *chore) pin() error {
+	var pins []pin
+	for _, r := range c.chosen {
+		p := pin{Release: r}
+		if i := slices.IndexFunc(c.pinned, func(old pin) bool { return old.Same(r) }); i >= 0 {
+			p.Private = c.pinned[i].Private // A release that was pinned while it was public stays so.
+			p.Listings = c.pinned[i].Listings
+		}
+		p.Pinned, p.Revisions = true, nil
+		pins = append(pins, p)
+	}
+	c.copyListings(pins)
+	if err := c.savePins(pins, true); err != nil {
+		return err
+	}
+	for _, p := range pins {
+		if lacking := c.lacking(p); lacking != "" {
+			return errcode.New(errcode.Unavailable, "this node lacks %s of %s@%.12s, and has pinned only the rest; "+
+				"fetch it with `kettle pull --force-download` and pin again, or `kettle unpin` that version", lacking, p.Name, p.Version)
+		}
+	}
+	return nil
+}
+
+// savePins replaces the pins of the chosen releases with the given ones.
+func (c *chore) savePins(pins []pin, pinned bool) error {
+	others := slices.DeleteFunc(slices.Clone(c.pinned), func(p pin) bool { return slices.ContainsFunc(c.chosen, p.Same) })
+	for i := range c.report.Releases {
+		c.report.Releases[i].Pinned = pinned
+	}
+	return c.pins.write(append(others, pins...))
+}
+
+// lacking names what a pin needs and the node does not have. A release that was pulled only in part, on purpose, needs
+// just the files that were delivered.
+func (c *chore) lacking(p pin) string {
+	if p.Name == lostPins {
+		return ""
+	}
+	if len(p.Listings) == 0 && !p.Published {
+		return "the list of files"
+	}
+	delivered := map[source.Key]bool{}
+	for _, listing := range p.Listings {
+		for _, e := range listing.Listing().Files {
+			if e.Key.Size > 0 && !e.Root.IsZero() {
+				delivered[e.Key] = true
+			}
+		}
+	}
+	var missing []string
+	for key, path := range p.Paths {
+		f, begun := c.snapshot.Files[key]
+		if key.Size > 0 && !f.Sealed && (begun || delivered[key] || len(delivered) == 0) {
+			missing = append(missing, path)
+		}
+	}
+	slices.Sort(missing)
+	const most = 3
+	if len(missing) > most {
+		return fmt.Sprintf("%s and %d more files", strings.Join(missing[:most], ", "), len(missing)-most)
+	}
+	return strings.Join(missing, ", ")
 }

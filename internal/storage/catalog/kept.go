@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// Copy is all that the catalog knows about one listing. Whoever cannot afford to lose the listing saves a copy as JSON,
+// and gives it to [Catalog.Keep].
+type Copy struct{ record record }
+
+// Copy returns a copy of an item that All yielded.
+func (i Item) Copy() Copy { return Copy{i.record} }
+
+// Listing returns the listing. A file has a root once it has been delivered under it.
+func (c Copy) Listing() source.Listing { return c.record.Listing }
+
+// MarshalJSON implements json.Marshaler.
+func (c Copy) MarshalJSON() ([]byte, error) { return json.Marshal(c.record) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *Copy) UnmarshalJSON(text []byte) error {
+	if err := json.Unmarshal(text, &c.record); err != nil {
+		return err
+	}
+	return c.record.check()
+}
+
+type keptRecord struct {
+	record
+	summary summary
+}
+
+// Keep has searches find the given listings, and no longer those of an earlier call, whatever becomes of the catalog's
+// own records and whichever hub the node uses. All does not yield them.
+func (c *Catalog) Keep(copies []Copy) {
+	kept := make([]keptRecord, len(copies))
+	for i, one := range copies {
+		kept[i] = keptRecord{one.record, summarise(one.record)}
+	}
+	c.kept.Store(&kept)
+}
+
+func (c *Catalog) keptRecords() []keptRecord {
+	if kept := c.kept.Load(); kept != nil {
+		return *kept
+	}
+	return nil
+}
+
+// Search is Recall among the items that accept chooses, private or not. The items have no Revisions or ID, and accept
+// must not call the catalog.
+func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.Listing, bool) {
+	best, found := c.searchStored(target, accept)
+	for _, r := range c.keptRecords() {
+		l, answers := r.answer(target)
+		// A stored record of the same commit is preferred, since it has all that was learnt after the copy was made.
+		newer := target.Origin() != source.NoOrigin && l.Taken.After(best.Taken) && l.Commit != best.Commit
+		if answers && (!found || newer) && accept(r.item()) {
+			best, found = l, true
+		}
+	}
+	return best, found
+}
+
+func (r keptRecord) answer(target source.Target) (l source.Listing, ok bool) {
+	if target.Origin() == source.NoOrigin {
+		if !r.summary.mayHold(target.ID) {
+			return l, false
+		}
+		return r.identify(target.ID)
+	}
+	var taken time.Time
+	taken, ok = r.summary.names(revisionOf(target))
+	l = r.Listing
+	l.Taken = taken
+	return l, ok && r.isNamed(target)
+}
+
+// isNamed reports whether the record can be recalled by a target's repository or URL.
+func (r record) isNamed(target source.Target) bool {
+	return len(r.Revisions) > 0 && r.Listing.Repo == target.Repo && r.Listing.URL == target.URL
+}
+
+// complete adds to ids those within the record that start with a prefix.
+func (r record) complete(prefix string, ids []manifest.Hash) []manifest.Hash {
+	for id := range r.identified() {
+		if strings.HasPrefix(id.String(), prefix) && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,168 @@
+package gc_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+var mainBranch = source.Target{Repo: "org/model", Revision: "main"}
+
+// delivered gives some files of the model their roots, as a pull of them does, and returns the first one's identifier.
+func (m *machine) delivered(names ...string) manifest.Hash {
+	listing, _ := m.cfg.Catalog.Recall(mainBranch, catalog.Credential{})
+	for _, name := range names {
+		for i, e := range listing.Files {
+			if record, _ := m.cfg.Store.Record(e.Key); e.Path == name {
+				listing.Files[i].Root = record.Root
+			}
+		}
+	}
+	check(m.cfg.Catalog.Save(mainBranch, catalog.Credential{}, listing, nil))
+	record, _ := m.cfg.Store.Record(m.key(names[0]))
+	return record.ID
+}
+
+// reopen restarts the machine with another hub.
+func (m *machine) reopen(hub string) {
+	m.cfg.Catalog = must(catalog.Open(filepath.Join(m.cfg.Data, "catalog")))
+	m.cfg.Catalog.UseHub(hub)
+	m.restart()
+}
+
+func (m *machine) recalls(target source.Target) bool {
+	_, ok := m.cfg.Catalog.Recall(target, catalog.Credential{})
+	return ok
+}
+
+func (m *machine) pin(name string) error {
+	_, err := m.Manage(m.t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{name}}, inventory.Caller{Operator: true})
+	return err
+}
+
+func (m *machine) loseCatalog() { check(os.RemoveAll(filepath.Join(m.cfg.Data, "catalog"))) }
+
+func TestAPinKeepsItsListing(t *testing.T) {
+	for name, mishap := range map[string]func(*machine){
+		"the catalog is lost": func(m *machine) { m.loseCatalog(); m.reopen("http://old") },
+		"the hub moves":       func(m *machine) { m.reopen("http://new") },
+		"the listing is forgotten, as by unpublish": func(m *machine) {
+			for item := range m.cfg.Catalog.All() {
+				check(m.cfg.Catalog.Forget(item))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+				m.reopen("http://old")
+				m.store("a", "b")
+				m.list("org/model", "a", "b")
+				id := m.delivered("a", "b")
+				m.run(inventory.Pin, "org/model")
+				mishap(m)
+				if !m.recalls(mainBranch) || !m.recalls(source.Target{ID: id}) {
+					t.Error("the pinned release cannot be found by both its name and its identifier")
+				}
+				m.run(inventory.Pin, "org/model")
+				if m.run(inventory.Unpin, "org/model"); m.recalls(mainBranch) {
+					t.Error("the listing outlives the pin")
+				}
+			})
+		})
+	}
+}
+
+func TestOneDamagedCopyOfThePinsDoesNoHarm(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/model", "a")
+		m.run(inventory.Pin, "org/model")
+		for _, name := range []string{"pins", "pins.copy", "pins"} { // Each is mended before the other goes.
+			check(os.WriteFile(filepath.Join(m.cfg.Data, name), []byte("decay"), 0o600))
+			m.restart()
+			wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
+			m.patrol(time.Second)
+		}
+		check(os.Remove(filepath.Join(m.cfg.Data, "pins")))
+		m.restart()
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
+	})
+}
+
+func TestLostPinsKeepEverythingUntilTheOperatorIsDone(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 3 * unit}, func(t *testing.T, m *machine) {
+		m.store("a", "b", "c")
+		m.list("org/a", "a")
+		m.list("org/b", "b")
+		check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), []byte("decay"), 0o600))
+		m.restart()
+		for _, name := range []string{"org/a", "org/b"} {
+			if warnings := m.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "kettle unpin lost-pins") {
+				t.Errorf("the warnings are %q", warnings)
+			}
+			m.run(inventory.Pin, name)
+			m.restart()
+			wantProblem(t, m.pull("x"), errcode.NoSpace, "3.0 MiB pinned")
+		}
+		m.run(inventory.Unpin, "lost-pins")
+		check(m.pull("x"))
+		m.wantFiles("a", "b")
+		if warnings := m.Warnings(); warnings != nil {
+			t.Errorf("the warnings are still %q", warnings)
+		}
+	})
+}
+
+func TestThePinsOfOlderBuildsAreReadAndGetTheirListings(t *testing.T) {
+	for name, encode := range map[string]func(any) []byte{
+		"with a checksum": vfs.EncodeLine,
+		"without":         func(v any) []byte { return must(json.Marshal(v)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+				m.store("a")
+				m.list("org/model", "a")
+				listing, _ := m.cfg.Catalog.Recall(mainBranch, catalog.Credential{})
+				old := inventory.NewRelease(listing, nil, manifest.Hash{})
+				old.Pinned = true
+				check(os.WriteFile(filepath.Join(m.cfg.Data, "pins"), encode([]inventory.Release{old}), 0o600))
+				m.restart()
+				m.patrol(time.Second)
+				m.loseCatalog()
+				m.reopen("")
+				wantProblem(t, m.pull("x"), errcode.NoSpace, "1.0 MiB pinned")
+				if !m.recalls(mainBranch) {
+					t.Error("the pin has no listing")
+				}
+			})
+		})
+	}
+}
+
+func TestAPinFailsForWhatTheNodeLacks(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("config")
+		m.list("org/model", "config", "weights")
+		wantProblem(t, m.pin("org/model"), errcode.Unavailable, "lacks weights") // The pull was broken off.
+
+		m.delivered("config")
+		check(m.pin("org/model")) // Only a part was asked for.
+
+		m.store("weights")
+		m.delivered("config", "weights")
+		check(m.pin("org/model"))
+		check(m.cfg.Store.Remove(m.key("weights")))
+		wantProblem(t, m.pin("org/model"), errcode.Unavailable, "lacks weights")
+	})
+}
