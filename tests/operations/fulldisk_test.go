@@ -1,0 +1,38 @@
+//go:build linux
+
+package operations
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func TestAPinnedReleaseCanBeRemovedFromAFullDisk(t *testing.T) {
+	s := newSite(t, 0, nil, repo("org/first", 1, 1<<20), repo("org/second", 1, 1<<20))
+	n := s.addNode()
+	s.check(os.Mkdir(n.data(), 0o755))
+	if err := unix.Mount("tmpfs", n.data(), "tmpfs", 0, "mode=755,size=4m"); err != nil {
+		cluster.Missing(t, "root, to mount a small disk: "+err.Error())
+	}
+	t.Cleanup(func() { unix.Unmount(n.data(), unix.MNT_DETACH) })
+	n.start()
+	n.pull("org/first")()
+	n.pull("org/second")()
+	n.run(0, "pin", "org/first", "org/second")
+	if err := os.WriteFile(filepath.Join(n.data(), "filler"), make([]byte, 4<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the disk did not fill: %v", err)
+	}
+
+	n.run(0, "unpin", "org/first")
+	n.run(0, "rm", "org/first")
+	n.stop()
+	n.start()
+	s.contains(n.run(2, "rm", "org/second"), "is pinned")
+}
