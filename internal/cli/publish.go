@@ -50,6 +50,9 @@ Exit 0 means that two machines have it, verified and durable, so PATH may be
 deleted. The fleet replaces a copy that is lost, and only "kettle unpublish"
 removes them. If the command fails or is interrupted, run it again.
 
+No release can have a file or folder called .git or .cache. Those are left out,
+and the command names each one.
+
 A tag names the same content for good. A name without a tag means the tag that
 was published last.
 ` + publisherHelp + exitHelp,
@@ -118,14 +121,18 @@ func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) erro
 	if err != nil {
 		return err
 	}
+	var leftOut []string
 	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
 		// The node checks the bytes of the files that it was given, but cannot see one come, go or be replaced.
-		return node.Publish(ctx, target, files, folder, waiting, func() error {
+		return node.Publish(ctx, target, files, folder, waiting, func() (err error) {
 			if now, _, _ := listAdditions(ctx, path); !slices.EqualFunc(now, entries, scan.Entry.LooksLike) {
 				return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", path)
 			}
-			return nil
+			if folder {
+				leftOut, err = scan.LeftOut(ctx, path)
+			}
+			return err
 		})
 	})
 	if err != nil {
@@ -133,7 +140,11 @@ func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) erro
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "Published %s. Every user of the fleet can read it. It is kept on %s and %s.\n",
 		target, outcome.Keepers[0], outcome.Keepers[1])
-	if err := opts.report(cmd, outcome); err != nil || opts.json {
+	for _, skipped := range leftOut {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %q was left out, since no release can have that name. "+
+			"If you need it, keep it, or rename it and publish a new tag.\n", skipped)
+	}
+	if err := opts.report(cmd, outcome, leftOut...); err != nil || opts.json {
 		return err
 	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), outcome.Bindings[0].ID)
@@ -200,13 +211,16 @@ func (o publishOptions) change(cmd *cobra.Command,
 }
 
 // report names the sites that have not heard, and prints the JSON if that was asked for.
-func (o publishOptions) report(cmd *cobra.Command, outcome local.Publication) error {
+func (o publishOptions) report(cmd *cobra.Command, outcome local.Publication, leftOut ...string) error {
 	if len(outcome.Unanswered) > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s did not answer, and will hear of this later.\n",
 			progress.Printable(pull.NameSites(outcome.Unanswered)))
 	}
 	if o.json {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(outcome)
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+			local.Publication
+			LeftOut []string `json:"left_out,omitempty"`
+		}{outcome, leftOut})
 	}
 	return nil
 }

@@ -39,6 +39,9 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 	if !before.Mode().IsRegular() || before.Size() > source.MaxSize {
 		return nil, errcode.New(errcode.Invalid, "%s is not a regular file of at most 4 TiB", src.Name())
 	}
+	if err := checkEnd(src, before.Size()); err != nil {
+		return nil, err
+	}
 	temp := s.tempPath()
 	defer func() { _ = s.unlink(temp) }()
 	if err := s.duplicate(ctx, temp, src, before.Size(), mayLink); err != nil {
@@ -52,6 +55,18 @@ func (s *Store) importFile(ctx context.Context, src *os.File, mayLink bool, extr
 		err = s.protectOriginal(records[0].Key, src)
 	}
 	return records, classify(err)
+}
+
+// checkEnd fails if a file goes on past its size. Some filesystems report too little, and a copy would be cut short.
+func checkEnd(src io.ReaderAt, size int64) error {
+	switch surplus, err := src.ReadAt(make([]byte, 1), size); {
+	case surplus > 0:
+		return errcode.New(errcode.Changed, "the file has more than the %d bytes that its size says; "+
+			"wait until nothing writes to it, or copy it to an ordinary disk first", size)
+	case !errors.Is(err, io.EOF):
+		return vfs.Problem(err)
+	}
+	return nil
 }
 
 // duplicate gives a new path the bytes of src in the cheapest way that works.

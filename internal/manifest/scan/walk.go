@@ -31,38 +31,54 @@ func (e Entry) LooksLike(other Entry) bool {
 // Walk returns the files of the release in a folder, in the order of
 // manifest.ComparePaths. It opens none of them.
 func Walk(ctx context.Context, folder string) ([]Entry, error) {
-	entries, err := appendFolder(ctx, nil, folder, "")
-	if err == nil && len(entries) == 0 {
+	var w walker
+	if err := w.visit(ctx, folder, ""); err != nil {
+		return nil, err
+	}
+	if len(w.entries) == 0 {
 		return nil, refuse(folder, manifest.ErrNoFiles)
 	}
-	return entries, err
+	return w.entries, nil
 }
 
-// appendFolder adds the files below a folder whose path in the release, with
-// its final slash, is prefix.
-func appendFolder(ctx context.Context, entries []Entry, folder, prefix string) ([]Entry, error) {
+// LeftOut returns the paths in a folder that Walk skips, because no release may have their names.
+func LeftOut(ctx context.Context, folder string) ([]string, error) {
+	var w walker
+	err := w.visit(ctx, folder, "")
+	return w.leftOut, err
+}
+
+// walker is what a walk has found so far.
+type walker struct {
+	entries []Entry
+	leftOut []string
+}
+
+// visit adds the files below a folder whose path in the release, with its final slash, is prefix.
+func (w *walker) visit(ctx context.Context, folder, prefix string) error {
 	children, err := os.ReadDir(folder)
 	if err != nil {
-		return nil, refuse(folder, err)
+		return refuse(folder, err)
 	}
 	for _, child := range children {
 		if err := ctx.Err(); err != nil {
-			return nil, err
+			return err
 		}
 		// Not filepath.Join, which would resolve "link/.." unlike the system.
 		location := strings.TrimSuffix(folder, "/") + "/" + child.Name()
 		switch {
 		case manifest.Excluded(child.Name()):
+			w.leftOut = append(w.leftOut, prefix+child.Name())
 		case child.IsDir():
-			entries, err = appendFolder(ctx, entries, location, prefix+child.Name()+"/")
+			err = w.visit(ctx, location, prefix+child.Name()+"/")
 		default:
-			entries, err = appendFile(entries, location, prefix+child.Name(), child.Type())
+			w.entries, err = appendFile(w.entries, location, prefix+child.Name(), child.Type())
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return entries, nil
+	return nil
 }
 
 func appendFile(entries []Entry, location, path string, kind fs.FileMode) ([]Entry, error) {
