@@ -91,6 +91,9 @@ func newDrainCommand() *cobra.Command {
 Exit 0 means that this machine may be switched off and wiped. If too few others
 answer, the command waits and says so. It is safe to run on many machines at once.
 
+Pinned releases are not handed over. While there are any that are not published,
+the command names them and exits 2: pin them elsewhere, and unpin them here.
+
 The machine goes on pulling and serving. It keeps and publishes no release from
 now on, even after a restart, until "kettle drain --undo". Only root and the
 daemon's own user may run this.
@@ -181,7 +184,7 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Two other machines keep %s.\n", b)
 	}
 	if !undo {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Drained. No published release depends on this machine.")
+		fmt.Fprintln(cmd.ErrOrStderr(), "Drained. No published or pinned release depends on this machine.")
 	}
 	return opts.report(cmd, outcome)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -180,9 +181,33 @@ func (n *Node) Unpublish(ctx context.Context, target source.Target, waiting func
 	return n.names.Unpublish(ctx, target, waiting)
 }
 
-// Drain is [names.Service.Drain].
+// Drain is [names.Service.Drain], and then fails if the node has pins. Nobody can know that an origin will still have a
+// pinned release, so only the operator can say that this copy may go.
 func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)) (names.Outcome, error) {
-	return n.names.Drain(ctx, undo, waiting)
+	outcome, err := n.names.Drain(ctx, undo, waiting)
+	if err != nil || undo {
+		return outcome, err
+	}
+	pins, err := n.collector.Pins()
+	if err != nil {
+		return outcome, err
+	}
+	var pinned []string
+	for _, pin := range pins {
+		if !n.names.Published(pin.ID) { // The drain has seen to its keepers.
+			pinned = append(pinned, fmt.Sprintf("%s (%.12s)", pin.Name, pin.Version))
+		}
+	}
+	if len(pinned) == 0 {
+		return outcome, nil
+	}
+	const maxNamed = 20
+	if more := len(pinned) - maxNamed; more > 0 {
+		pinned = append(pinned[:maxNamed], fmt.Sprintf("%d more, which `kettle ls` marks", more))
+	}
+	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned on it: %s; "+
+		"pull and pin on another machine what you still need, `kettle unpin` it here, and drain again",
+		english.WordSeries(pinned, "and"))
 }
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.

@@ -107,3 +107,19 @@ func TestStatusWarnsBeforeAKeeperIsReplaced(t *testing.T) {
 		t.Errorf("the warning came with %d keepers", len(keepers))
 	}
 }
+
+func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinned(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	leaving := f.here[2]
+	f.publish(leaving, "one", "team/policy@v1")
+	f.expect(leaving, "team/policy", "one")
+	f.kettle(0, leaving, "pull", "org/model", "--to", f.Me().Home)
+	added := f.kettle(0, leaving, "add", f.write(checkpoint("two"))).Stdout
+	f.kettle(0, leaving, "pin", "team/policy", "org/model", added)
+
+	f.refused(invalid, leaving, "drain", "org/model", added[:12])
+	f.kettle(0, leaving, "unpin", "org/model")
+	f.refused(invalid, leaving, "drain", added[:12])
+	f.kettle(0, leaving, "unpin", added)
+	f.kettle(0, leaving, "drain")
+}
