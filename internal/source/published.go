@@ -37,7 +37,8 @@ func Namespace(repo string) string {
 
 // CheckNamespace returns an error unless names can be published under a namespace.
 func CheckNamespace(namespace string) error {
-	if !validName(namespace) || Namespace(strings.ToLower(namespace)+"/name") == "" || namespace == modelKind {
+	lower := strings.ToLower(namespace) // Nodes pass it on in this form, and must accept what they send.
+	if !validName(namespace) || Namespace(lower+"/name") == "" || lower == modelKind {
 		return errcode.New(errcode.Invalid, "%q cannot be a namespace; use up to %d letters, digits, dots, dashes and "+
 			"underscores, and not a kind of repository such as datasets", namespace, maxNameLength)
 	}

@@ -1,0 +1,8 @@
+# A namespace that peers refused
+
+2027-01-05
+
+With `--namespace Models`, nothing could be published in any namespace. The check at start refused only the spelling `models`. Nodes
+pass namespaces on in lower case, so every message about names failed the same check at its receiver.
+
+The check now ignores case, and the daemon does not start. `TestAKindOfRepositoryIsNoNamespaceInAnySpelling` shows it.
