@@ -20,8 +20,11 @@ type Binding struct {
 	Sum manifest.Hash `cbor:"4,keyasint" json:"sum"`
 	// Sequence orders the tags of a name. It is zero in a proposal, which is not bound yet.
 	Sequence uint64 `cbor:"5,keyasint,omitzero" json:"sequence"`
-	// Generation rises with every publish, to an even number, and with every unpublish, to an odd one.
+	// Generation is even until an unpublish ends this publish, and then odd. It is above that of every publish of the same
+	// tag and content that the publisher knew of.
 	Generation uint64 `cbor:"6,keyasint,omitzero" json:"generation"`
+	// Nonce tells this publish from others of the same tag and content, so that an unpublish ends only those that it saw.
+	Nonce uint32 `cbor:"7,keyasint,omitzero" json:"nonce,omitzero"`
 }
 
 // Live reports whether the binding is published at present.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -69,15 +70,15 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 	if err != nil {
 		return Outcome{}, err
 	}
-	var tagged []wire.Binding
-	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
+	var tagged, ended []wire.Binding
+	s.read(func(t *registry.Table) {
+		tagged, ended = t.Tagged(target.Repo, target.Revision), t.Unpublish(target.Repo, target.Revision)
+	})
 	if len(tagged) == 0 {
 		return Outcome{}, notFound(errcode.New(errcode.RevisionNotFound, "%s was never published; check the name and the tag",
 			target), heard.Unanswered)
 	}
-	for _, b := range tagged {
-		s.learn(registry.Unpublished(b))
-	}
+	s.learn(ended...)
 	for {
 		heard, err = s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 		if err != nil || !slices.Contains(heard.Unanswered, s.cfg.Site) {
@@ -119,7 +120,7 @@ func (p *publication) secure(ctx context.Context) error {
 // bind has the tag bound by the registrar of the first site, in order of name, that answers. Publishers anywhere in the
 // fleet thus meet at one node, which lets only one of them have a tag and counts the tags of a name.
 func (p *publication) bind(ctx context.Context) error {
-	p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
+	p.propose()
 	for {
 		err := p.tryBind(ctx)
 		if err == nil || !errcode.From(err).Passing() {
@@ -132,6 +133,12 @@ func (p *publication) bind(ctx context.Context) error {
 	}
 }
 
+// propose makes the proposal a publish that no unpublish has seen.
+func (p *publication) propose() {
+	p.binding.Nonce = rand.Uint32()
+	p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
+}
+
 func (p *publication) tryBind(ctx context.Context) error {
 	reply, err := p.bindInSite(ctx, p.binding, 0)
 	if err != nil {
@@ -141,8 +148,8 @@ func (p *publication) tryBind(ctx context.Context) error {
 		return errcode.New(errcode.Corrupt, "the registrar bound something else than %s; look for a faulty node", p.binding)
 	}
 	p.learn(*reply.Bound)
-	if !reply.Bound.Live() { // This node had not heard of the unpublish, so its proposal did not outrank it.
-		p.read(func(t *registry.Table) { p.binding = t.Propose(p.binding) })
+	if !reply.Bound.Live() { // An earlier attempt was bound, and an unpublish has ended it.
+		p.propose()
 		return errcode.New(errcode.Unavailable, "%s had been unpublished, and is being published again", p.binding)
 	}
 	p.binding = *reply.Bound

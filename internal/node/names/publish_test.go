@@ -131,3 +131,31 @@ func TestAPublishSucceedsOnlyIfItsTagIsLive(t *testing.T) {
 		})
 	}
 }
+
+// The other side of a split has published the tag again and unpublished it, any number of times.
+func TestAnUnpublishEndsOnlyThePublishesThatItHasSeen(t *testing.T) {
+	here, there := newPair(t), newPair(t)
+	for _, p := range []*pair{here, there} {
+		p.registrar.spawn(p.registrar.copies.maintain)
+		p.member.spawn(p.member.copies.maintain)
+		p.registrar.learn(release)
+		if _, err := p.member.Publish(t.Context(), target, release.ID, files, func(string) {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	unpublishAndHeal := func(from, to *Service) (live bool) {
+		if _, err := from.Unpublish(t.Context(), target, func(string) {}); err != nil {
+			t.Fatal(err)
+		}
+		saved, _ := from.folder.Bindings()
+		to.learn(saved...)
+		b, _ := to.binding(registry.Key(release))
+		return b.Live()
+	}
+	if !unpublishAndHeal(there.member, here.member) {
+		t.Error("an unpublish has ended a publish that it never saw")
+	}
+	if unpublishAndHeal(here.member, there.member) {
+		t.Error("the tag has outlived an unpublish that saw every publish")
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -28,8 +27,10 @@ func hash(parts ...any) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Table is a set of bindings. Nothing is ever taken out of it, and the counters of a binding only rise. So tables that
-// have merged the same bindings are equal, whatever the order, and an old table cannot undo anything.
+// Table is a set of publishes. Nothing is ever taken out of it, and the counters of a publish only rise. So tables that
+// have merged the same publishes are equal, whatever the order, and an old table cannot undo anything.
+//
+// The publishes of one tag and content make one binding, which is live while any of them is.
 //
 // The zero value is empty and ready to use.
 type Table struct {
@@ -41,26 +42,43 @@ type Table struct {
 }
 
 type bucket struct {
-	bindings map[uint64]wire.Binding
-	digest   uint64 // the exclusive or of its bindings' hashes
+	publishes map[uint64][]wire.Binding // by key
+	digest    uint64                    // the exclusive or of their hashes
 }
 
-// Merge takes in a binding. It returns the result, and whether that was news.
+// Merge takes in a publish. It returns the result, and whether that was news.
 func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	key := Key(b)
+	if len(t.publishes(key)) == 0 {
+		t.index(key, b)
+	}
 	in := &t.buckets[key%wire.NameBuckets]
-	old, known := in.bindings[key]
-	if known {
+	var old wire.Binding
+	if i := t.findPublish(key, b.Nonce); i >= 0 {
+		old = in.publishes[key][i]
 		b.Name = min(b.Name, old.Name) // They differ at most in case.
 		b.Sequence = max(b.Sequence, old.Sequence)
 		b.Generation = max(b.Generation, old.Generation)
-		in.digest ^= hash(key, old.Name, old.Sequence, old.Generation)
+		in.digest ^= hashPublish(key, old)
+		in.publishes[key][i] = b
 	} else {
-		t.index(key, b)
+		in.publishes[key] = append(in.publishes[key], b)
 	}
-	in.bindings[key] = b
-	in.digest ^= hash(key, b.Name, b.Sequence, b.Generation)
+	in.digest ^= hashPublish(key, b)
 	return b, b != old
+}
+
+func hashPublish(key uint64, b wire.Binding) uint64 {
+	return hash(key, b.Name, b.Sequence, b.Generation, b.Nonce)
+}
+
+func (t *Table) publishes(key uint64) []wire.Binding {
+	return t.buckets[key%wire.NameBuckets].publishes[key]
+}
+
+// findPublish returns an index into publishes, or -1.
+func (t *Table) findPublish(key uint64, nonce uint32) int {
+	return slices.IndexFunc(t.publishes(key), func(b wire.Binding) bool { return b.Nonce == nonce })
 }
 
 func (t *Table) index(key uint64, b wire.Binding) {
@@ -69,7 +87,7 @@ func (t *Table) index(key uint64, b wire.Binding) {
 		t.bySum = map[manifest.Hash][]uint64{}
 		t.namespaces = map[string]bool{}
 		for i := range t.buckets {
-			t.buckets[i].bindings = map[uint64]wire.Binding{}
+			t.buckets[i].publishes = map[uint64][]wire.Binding{}
 		}
 	}
 	name := strings.ToLower(b.Name)
@@ -78,18 +96,28 @@ func (t *Table) index(key uint64, b wire.Binding) {
 	t.namespaces[source.Namespace(b.Name)] = true
 }
 
-// Get returns the binding with a key.
+// Get returns the binding with a key. Its newest live publish stands for it, or else its newest.
 func (t *Table) Get(key uint64) (wire.Binding, bool) {
-	b, ok := t.buckets[key%wire.NameBuckets].bindings[key]
-	return b, ok
+	publishes := t.publishes(key)
+	if len(publishes) == 0 {
+		return wire.Binding{}, false
+	}
+	b := slices.MaxFunc(publishes, func(a, b wire.Binding) int {
+		return cmp.Or(cmp.Compare(count(a.Live()), count(b.Live())), cmp.Compare(a.Generation, b.Generation),
+			cmp.Compare(a.Nonce, b.Nonce))
+	})
+	for _, other := range publishes {
+		b.Sequence = max(b.Sequence, other.Sequence)
+	}
+	return b, true
 }
 
 // All yields every binding with its key, in no order.
 func (t *Table) All() iter.Seq2[uint64, wire.Binding] {
 	return func(yield func(uint64, wire.Binding) bool) {
 		for i := range t.buckets {
-			for key, b := range t.buckets[i].bindings {
-				if !yield(key, b) {
+			for key := range t.buckets[i].publishes {
+				if b, _ := t.Get(key); !yield(key, b) {
 					return
 				}
 			}
@@ -140,12 +168,14 @@ func (t *Table) Buckets() []uint64 {
 	return digests
 }
 
-// Differing returns the bindings in the parts that differ from those of another table, given its Buckets. It stops
+// Differing returns the publishes in the parts that differ from those of another table, given its Buckets. It stops
 // after the part with which it reaches limit.
 func (t *Table) Differing(theirs []uint64, limit int) (bindings []wire.Binding) {
 	for i, digest := range theirs {
 		if digest != t.buckets[i].digest && len(bindings) < limit {
-			bindings = slices.AppendSeq(bindings, maps.Values(t.buckets[i].bindings))
+			for _, publishes := range t.buckets[i].publishes {
+				bindings = append(bindings, publishes...)
+			}
 		}
 	}
 	return bindings

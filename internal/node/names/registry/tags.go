@@ -66,11 +66,13 @@ func conflict(tagged []wire.Binding) error {
 		"pull the one you mean by its identifier, and publish that under a new tag", tagged[0], strings.Join(ids, " and "))
 }
 
-// Propose gives a proposal the next even generation, which outranks an unpublish that the other side of a split has
-// made. The publisher fixes it, so a request that is delayed beyond the publish cannot undo a later unpublish.
+// Propose gives a proposal the next even generation. The publisher fixes that and the nonce, so a request that is delayed
+// beyond the publish cannot undo a later unpublish.
 func (t *Table) Propose(b wire.Binding) wire.Binding {
-	known, _ := t.Get(Key(b))
-	b.Generation = known.Generation + 2 - known.Generation%2
+	b.Generation = 2
+	for _, known := range t.publishes(Key(b)) {
+		b.Generation = max(b.Generation, known.Generation+2-known.Generation%2)
+	}
 	return b
 }
 
@@ -87,7 +89,10 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 			"publish them under a new tag", tagged[0], tagged[0].ID)
 	case len(tagged) == 1:
 		bound := tagged[0]
-		bound.Generation = max(bound.Generation, proposal.Generation)
+		bound.Nonce, bound.Generation = proposal.Nonce, proposal.Generation
+		if i := t.findPublish(Key(bound), bound.Nonce); i >= 0 {
+			bound.Generation = max(bound.Generation, t.publishes(Key(bound))[i].Generation)
+		}
 		return bound, nil
 	}
 	proposal.Sequence = 1
@@ -97,7 +102,17 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 	return proposal, nil
 }
 
-// Unpublished returns a binding as it is after an unpublish.
+// Unpublish returns what to merge in order to end a tag: each of its publishes that the table has, unpublished.
+func (t *Table) Unpublish(name, tag string) (ended []wire.Binding) {
+	for _, b := range t.Tagged(name, tag) {
+		for _, publish := range t.publishes(Key(b)) {
+			ended = append(ended, Unpublished(publish))
+		}
+	}
+	return ended
+}
+
+// Unpublished returns a publish as it is after an unpublish.
 func Unpublished(b wire.Binding) wire.Binding {
 	b.Generation |= 1
 	return b
