@@ -103,7 +103,7 @@ func TestAConfirmedUnpublishIsOnTheOtherNodesDisk(t *testing.T) {
 	}
 }
 
-// The registrar hears of an unpublish in the middle of a publish, as it does when a split ends.
+// The registrar hears of an unpublish in the middle of a publish. That ends an earlier publish, and this one if it is bound.
 func TestAPublishSucceedsOnlyIfItsTagIsLive(t *testing.T) {
 	for name, c := range map[string]struct {
 		when func(*wire.NameRequest) bool
@@ -118,7 +118,9 @@ func TestAPublishSucceedsOnlyIfItsTagIsLive(t *testing.T) {
 			p := newPair(t)
 			p.onRequest = func(r *wire.NameRequest) {
 				if c.when(r) {
-					p.registrar.learn(registry.Unpublished(release))
+					ended := []wire.Binding{registry.Unpublished(release)}
+					p.registrar.read(func(t *registry.Table) { ended = append(ended, t.Unpublish(release.Name, release.Tag)...) })
+					p.registrar.learn(ended...)
 				}
 			}
 			p.registrar.spawn(p.registrar.copies.maintain)
