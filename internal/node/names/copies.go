@@ -54,6 +54,7 @@ type keptCopy struct {
 	cancel  context.CancelFunc // is set while the files are being fetched or checked
 	intact  func() bool        // is set while they are whole
 	checked time.Time
+	moved   time.Time // when it last got further, or was asked to
 	problem error
 }
 
@@ -75,7 +76,7 @@ func (c *copies) state(k *keptCopy) wire.CopyState {
 	switch {
 	case k.intact != nil && (k.promised || k.isProposal()):
 		return wire.CopyWhole
-	case k.problem != nil || time.Since(c.moved) > stallTime:
+	case k.problem != nil || time.Since(c.moved) > stallTime || !k.moved.IsZero() && time.Since(k.moved) > queueTime:
 		return wire.CopyStalled
 	default:
 		return wire.CopyFilling
@@ -130,7 +131,7 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	}
 	k.renewed = time.Now()
 	if b.Sequence > 0 && b != k.binding {
-		c.moved = time.Now()
+		c.moved, k.moved = time.Now(), time.Now()
 		k.binding = b
 		k.promised = false
 		signal(c.wake)
@@ -155,6 +156,7 @@ func (c *copies) withdraw(key uint64) {
 func (c *copies) fill(key uint64, k *keptCopy) {
 	ctx, cancel := context.WithCancel(c.service.ctx)
 	k.cancel = cancel
+	k.moved = time.Time{} // Its wait for a turn to be checked is no stall.
 	binding, files, recheck := k.binding, k.files, k.inherited && k.checked.IsZero()
 	c.service.spawn(func() {
 		defer signal(c.wake)
@@ -162,13 +164,14 @@ func (c *copies) fill(key uint64, k *keptCopy) {
 		var intact func() bool
 		var err error
 		if files == nil {
+			c.advance(k)
 			files, err = c.service.filesOf(ctx, binding, func(string) {})
 			c.mu.Lock()
 			k.files = files
 			c.mu.Unlock()
 		}
 		if err == nil {
-			intact, err = c.secure(ctx, files, recheck)
+			intact, err = c.secure(ctx, k, files, recheck)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -189,7 +192,8 @@ func (c *copies) fill(key uint64, k *keptCopy) {
 
 // secure is Host.Secure. The copies that are checked as the node starts take turns, unless they lack files and may have
 // to wait for other machines.
-func (c *copies) secure(ctx context.Context, files []source.Entry, recheck bool) (intact func() bool, _ error) {
+func (c *copies) secure(ctx context.Context, k *keptCopy, files []source.Entry, recheck bool,
+) (intact func() bool, _ error) {
 	if recheck && c.service.host.Has(files) {
 		select {
 		case c.rechecks <- struct{}{}:
@@ -200,11 +204,19 @@ func (c *copies) secure(ctx context.Context, files []source.Entry, recheck bool)
 			return nil, ctx.Err()
 		}
 	}
+	c.advance(k)
 	return c.service.host.Secure(ctx, files, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.moved = time.Now()
+		c.moved, k.moved = time.Now(), time.Now()
 	})
+}
+
+// advance starts a copy's own clock anew.
+func (c *copies) advance(k *keptCopy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k.moved = time.Now()
 }
 
 // maintain looks after the copies, and saves the table, until the service stops.

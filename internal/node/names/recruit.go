@@ -96,6 +96,10 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		candidates := slices.DeleteFunc(index.Candidates(registry.Key(r.binding), beside), func(node wire.Keeper) bool {
 			return node.Addr == r.cfg.Self
 		})
+		// Those that have never failed come first, and the rest take turns.
+		slices.SortStableFunc(candidates, func(a, b wire.Keeper) int {
+			return r.failed[a.Addr].at.Compare(r.failed[b.Addr].at)
+		})
 		i := slices.IndexFunc(candidates, func(node wire.Keeper) bool {
 			last := r.failed[node.Addr]
 			return last.err == nil || time.Since(last.at) > refusalTime ||

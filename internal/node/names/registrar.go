@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +23,8 @@ type registrar struct {
 	ctx  context.Context // It ends with the role.
 	stop context.CancelFunc
 	wake chan struct{}
-	// lacking has since when each binding has had too few whole copies. Only run uses it.
-	lacking map[uint64]time.Time
+	// lacking has the bindings with too few whole copies. Only run uses it.
+	lacking map[uint64]*lack
 	// fresh has, for each live binding, until when its publish may still be under way. Only run uses it.
 	fresh map[uint64]time.Time
 	// counting lets requests share one count of the members.
@@ -402,7 +403,7 @@ func (r *registrar) giveUpOn(p *poller, done <-chan struct{}) {
 }
 
 // keepers returns the reports of the nodes that answer. Of this site, another site is told only of those that have
-// copies, and of a few that have room.
+// copies, of a few that have the most room, and of a few at random, in case those refuse.
 func (r *registrar) keepers(reach wire.Reach) []wire.Keeper {
 	r.pollers.Lock()
 	wanted := r.notice.Wanted
@@ -421,7 +422,9 @@ func (r *registrar) keepers(reach wire.Reach) []wire.Keeper {
 		return nodes
 	}
 	slices.SortFunc(nodes, func(a, b wire.Keeper) int { return cmp.Compare(b.Room, a.Room) })
-	sample := min(len(nodes), maxSample)
+	others := nodes[min(len(nodes), maxSample):]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	sample := min(len(nodes), 2*maxSample)
 	rest := slices.DeleteFunc(nodes[sample:], func(k wire.Keeper) bool { return len(k.Copies) == 0 })
 	return nodes[:sample+len(rest)]
 }

@@ -19,6 +19,14 @@ type order struct {
 	request wire.NameRequest
 }
 
+// lack is a binding that has too few whole copies.
+type lack struct {
+	since time.Time
+	// asked has, for each node that was told to keep it, how many had been told by then.
+	asked  map[wire.Addr]int
+	orders int
+}
+
 // repair makes one round of keeping every published release at two copies. It counts only the nodes that answer. It
 // warns at once, and acts when a release has been short for the grace period. Acting too early costs a spare copy, which
 // is trimmed later.
@@ -33,7 +41,7 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 	})
 	var orders []order
 	var notice wire.NamePoll
-	lacking := map[uint64]time.Time{}
+	lacking := map[uint64]*lack{}
 	fresh := map[uint64]time.Time{}
 	for key, b := range live {
 		until, seen := r.fresh[key]
@@ -47,15 +55,15 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 			orders = append(orders, r.trimOrders(index, key)...)
 			continue
 		}
-		since, known := r.lacking[key]
-		if !known {
-			since = time.Now()
+		short := r.lacking[key]
+		if short == nil {
+			short = &lack{since: time.Now(), asked: map[wire.Addr]int{}}
 		}
-		lacking[key] = since
+		lacking[key] = short
 		if time.Now().After(until) {
 			notice.Warnings = append(notice.Warnings, shortage(b, whole))
 		}
-		if time.Since(since) < r.cfg.Grace {
+		if time.Since(short.since) < r.cfg.Grace {
 			continue
 		}
 		if whole == 0 {
@@ -64,7 +72,12 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 		if len(orders) >= maxOrders {
 			continue
 		}
-		if node, ok := index.Recruit(key, r.cfg.Site); ok {
+		if node, ok := index.Recruit(key, r.cfg.Site, short.asked); ok {
+			if short.asked[node.Addr] == 0 { // If it refuses at once, the next need not wait for a tick.
+				signal(r.wake)
+			}
+			short.orders++
+			short.asked[node.Addr] = short.orders
 			r.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
 			index.Note(key, node, wire.CopyFilling)
 			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})

@@ -36,6 +36,8 @@ const (
 	proposalLife = time.Minute
 	// stallTime is how long a copy may make no progress before another machine is asked as well.
 	stallTime = 30 * time.Second
+	// queueTime is the same for a copy on a node whose other copies do make progress, and may be ahead of it.
+	queueTime = 10 * stallTime
 	// refusalTime is how long a node that failed to get a release is left alone.
 	refusalTime = 30 * time.Second
 	// checkPause spaces a keeper's looks at its files.

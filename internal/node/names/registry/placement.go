@@ -92,7 +92,10 @@ func count(so bool) int64 {
 
 // Recruit returns a node that the registrar of a site should tell to keep a binding, if it has too few keepers. Of the
 // sites that have the files, only the first by name does that, so that they do not all add a copy.
-func (c *CopyIndex) Recruit(key uint64, site string) (_ wire.Keeper, ok bool) {
+//
+// Asked says when each node was last told, as a count that rises. Those that never were come first, and the rest take
+// turns. A node forgets its refusal, so the best few would otherwise be asked for ever.
+func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_ wire.Keeper, ok bool) {
 	keepers := c.Having(key, wire.CopyWhole, wire.CopyFilling, wire.CopyStalled)
 	if len(c.Having(key, wire.CopyWhole, wire.CopyFilling)) >= Copies || len(keepers) >= maxKeepers {
 		return wire.Keeper{}, false
@@ -110,7 +113,9 @@ func (c *CopyIndex) Recruit(key uint64, site string) (_ wire.Keeper, ok bool) {
 		return first, first.Site == site
 	}
 	unfit := slices.Concat(keepers, c.Having(key, wire.CopyRefused))
-	for _, node := range c.Candidates(key, first) {
+	candidates := c.Candidates(key, first)
+	slices.SortStableFunc(candidates, func(a, b wire.Keeper) int { return cmp.Compare(asked[a.Addr], asked[b.Addr]) })
+	for _, node := range candidates {
 		if !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr }) {
 			return node, true
 		}

@@ -143,7 +143,7 @@ func TestRecruit(t *testing.T) {
 		"a cached copy is left":   {[]wire.Keeper{near, node(3, "a", "", wire.CopyCached)}, 3},
 		"nothing is left":         {[]wire.Keeper{near, far}, 0},
 	} {
-		if got, ok := NewCopyIndex(c.nodes).Recruit(key, "a"); ok != (c.want != 0) || ok && got.Addr != wiretest.Addr(c.want) {
+		if got, ok := NewCopyIndex(c.nodes).Recruit(key, "a", nil); ok != (c.want != 0) || ok && got.Addr != wiretest.Addr(c.want) {
 			t.Errorf("%s: got %v, %v", name, got.Addr, ok)
 		}
 	}

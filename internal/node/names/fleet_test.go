@@ -1,0 +1,192 @@
+package names
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// fleet is any number of services, joined in memory. Its tests run on a simulated clock, and play the part of the
+// membership themselves.
+type fleet struct {
+	t *testing.T
+
+	mu       sync.Mutex // guards what follows, and each machine's Service, zone and links
+	machines []*machine
+}
+
+// machine is a service and its host. Files are at hand at once, unless secure says otherwise.
+type machine struct {
+	*Service // nil while it is off
+	fleet    *fleet
+	config   Config
+	room     int64
+	secure   func(ctx context.Context, files []source.Entry, moved func()) error
+	// zone is the part of the network that it is in. Nothing passes between two zones.
+	zone  int
+	links []*wireEnd
+	off   func()
+}
+
+func newFleet(t *testing.T) *fleet {
+	f := &fleet{t: t}
+	t.Cleanup(func() { f.kill(f.machines...) })
+	return f
+}
+
+// addSite returns new machines, which are off. They name every other site as a remote one.
+func (f *fleet) addSite(name string, size int) (site []*machine) {
+	remotes := func() map[string][]wire.Addr {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		seeds := map[string][]wire.Addr{}
+		for _, m := range f.machines {
+			if m.config.Site != name {
+				seeds[m.config.Site] = append(seeds[m.config.Site], m.config.Self)
+			}
+		}
+		return seeds
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for range size {
+		m := &machine{fleet: f, room: 1 << 30, config: Config{
+			Data: f.t.TempDir(), Site: name, Self: wiretest.Addr(len(f.machines) + 1), Namespaces: []string{"team"},
+			Remotes: remotes, Grace: 10 * time.Second, Log: slog.New(slog.DiscardHandler),
+		}}
+		f.machines, site = append(f.machines, m), append(site, m)
+	}
+	return site
+}
+
+// start switches machines on. They have no coordinator yet.
+func (f *fleet) start(machines ...*machine) {
+	for _, m := range machines {
+		s, err := Open(m.config, m)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		running.Go(func() { s.Run(ctx) })
+		f.mu.Lock()
+		m.Service, m.off = s, func() { cancel(); running.Wait() }
+		f.mu.Unlock()
+	}
+}
+
+// boot starts machines as one site, and lets them settle.
+func (f *fleet) boot(site ...*machine) {
+	f.start(site...)
+	f.agree(site, site...)
+}
+
+// agree tells some machines that the first of them coordinates a majority of a roster, and lets them settle.
+func (f *fleet) agree(roster []*machine, side ...*machine) {
+	var addrs []wire.Addr
+	for _, m := range roster {
+		addrs = append(addrs, m.config.Self)
+	}
+	for _, m := range side {
+		m.Observe(side[0].config.Self, false, addrs)
+	}
+	time.Sleep(callTimeout)
+}
+
+func (f *fleet) kill(machines ...*machine) {
+	for _, m := range machines {
+		f.mu.Lock()
+		links, off := m.links, m.off
+		m.Service, m.links, m.off = nil, nil, nil
+		f.mu.Unlock()
+		for _, link := range links {
+			link.Close()
+		}
+		if off != nil {
+			off()
+		}
+	}
+}
+
+// publish publishes the release under a tag, or gives up after a minute.
+func (f *fleet) publish(m *machine, tag string) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	_, err := m.Publish(ctx, source.Target{Repo: target.Repo, Revision: tag}, release.ID, files, func(string) {})
+	return err
+}
+
+func (f *fleet) mustPublish(m *machine, tag string) {
+	f.t.Helper()
+	if err := f.publish(m, tag); err != nil {
+		f.t.Fatalf("publishing %s: %v", tag, err)
+	}
+}
+
+func (m *machine) Secure(ctx context.Context, files []source.Entry, moved func()) (_ func() bool, err error) {
+	if m.secure != nil {
+		err = m.secure(ctx, files, moved)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return func() bool { return true }, nil
+}
+func (*machine) Has([]source.Entry) bool                   { return false }
+func (*machine) Files(wire.Binding) []source.Entry         { return nil }
+func (*machine) Discard(context.Context, wire.Binding)     {}
+func (*machine) Complete(string, [16]byte) []manifest.Hash { return nil }
+func (m *machine) Capacity() int64                         { return m.room }
+
+func (m *machine) Dial(to wire.Addr, _ string, _ wire.Purpose) wire.Link {
+	f := m.fleet
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	other := f.machines[slices.IndexFunc(f.machines, func(m *machine) bool { return m.config.Self == to })]
+	near, far := &wireEnd{at: m, service: m.Service}, &wireEnd{at: other, service: other.Service}
+	near.other, far.other = far, near
+	m.links, other.links = append(m.links, near), append(other.links, far)
+	return near
+}
+
+// wireEnd is one end of a link, which belongs to one run of a machine's service.
+type wireEnd struct {
+	wire.Link
+	at      *machine
+	service *Service
+	other   *wireEnd
+}
+
+func (e *wireEnd) Peer() wire.Addr { return e.other.at.config.Self }
+func (e *wireEnd) Site() string    { return e.other.at.config.Site }
+
+func (e *wireEnd) Send(m wire.Message) {
+	switch connected, running := e.state(); {
+	case connected && running:
+		go e.other.service.Received(e.other, m)
+	case connected && e.service != nil:
+		go e.service.Closed(e)
+	}
+}
+
+func (e *wireEnd) Close() {
+	if connected, running := e.state(); connected && running {
+		go e.other.service.Closed(e.other)
+	}
+}
+
+// state says whether anything reaches the other machine, and whether the service that was dialled still runs there.
+func (e *wireEnd) state() (connected, running bool) {
+	e.at.fleet.mu.Lock()
+	defer e.at.fleet.mu.Unlock()
+	far := e.other
+	return e.at.zone == far.at.zone, far.service != nil && far.service == far.at.Service
+}

@@ -1,0 +1,83 @@
+package names
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// crowded returns a site in which only the first two machines and the last can take a copy, and the last looks worst.
+func crowded(t *testing.T, size int, delay time.Duration) (f *fleet, first, second, spare *machine) {
+	f = newFleet(t)
+	site := f.addSite("here", size)
+	for _, m := range site[2 : size-1] {
+		m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+			pause(ctx, delay, nil)
+			return errcode.New(errcode.NoSpace, "the disk is full of held files")
+		}
+	}
+	site[1].room *= 2
+	site[size-1].room /= 2
+	f.boot(site...)
+	return f, site[0], site[1], site[size-1]
+}
+
+func TestALostCopyIsReplacedHoweverManyBetterMachinesRefuseIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, first, second, spare := crowded(t, 25, time.Second)
+		f.mustPublish(first, "v1")
+		f.kill(second)
+		time.Sleep(2 * time.Minute)
+		if !spare.copies.has(registry.Key(release)) {
+			t.Error("the only machine with room has no copy")
+		}
+	})
+}
+
+func TestADrainFindsTheOneMachineThatDoesNotRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, first, _, _ := crowded(t, 8, refusalTime/2)
+		f.mustPublish(first, "v1")
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		if _, err := first.Drain(ctx, false, func(string) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOneCopysProgressDoesNotHideAnothersStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		m := f.addSite("here", 1)[0]
+		m.secure = func(ctx context.Context, files []source.Entry, moved func()) error {
+			for pause(ctx, time.Second, nil) {
+				if files[0].Path == "moving" {
+					moved()
+				}
+			}
+			return ctx.Err()
+		}
+		f.boot(m)
+		keep := func(path string) wire.CopyState {
+			files := []source.Entry{{Path: path, Key: files[0].Key, Root: manifest.Hash{1}}}
+			b := release
+			b.Tag, b.Sum = path, source.Listing{Files: files}.Sum()
+			state, _ := m.copies.keep(wire.KeepCopy{Binding: b, Files: files})
+			return state
+		}
+		keep("moving")
+		keep("stuck")
+		time.Sleep(20 * stallTime)
+		if moving, stuck := keep("moving"), keep("stuck"); moving != wire.CopyFilling || stuck != wire.CopyStalled {
+			t.Errorf("the copy that moves is in state %d, and the one that does not in %d", moving, stuck)
+		}
+	})
+}
