@@ -20,7 +20,7 @@ import (
 // copies are the published releases that this node keeps. A promise is the record on disk that the node keeps one.
 //
 // A copy that was ever whole is given up for only two reasons: its binding has been unpublished, or two other nodes
-// have just said that theirs are whole. Those must outrank this node, unless it is drained. A drained node never says
+// have just said that theirs are whole. Beside those it must be spare, unless it is drained. A drained node never says
 // that, so two nodes cannot each give up their copy on the word of the other.
 type copies struct {
 	service *Service
@@ -329,23 +329,22 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 		return nil
 	}
 	began := time.Now()
-	confirmed := map[wire.Addr]bool{}
-	outranked := true
+	confirmed := map[wire.Addr]wire.Keeper{}
 	for _, other := range order.Others {
 		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}, memberTimeout)
 		if err != nil {
 			return err
 		}
 		if reply.Copy == wire.CopyWhole && other.Addr != s.cfg.Self {
-			confirmed[other.Addr] = true
-			outranked = outranked && registry.Outranks(order.Key, other.Addr, s.cfg.Self)
+			confirmed[other.Addr] = other
 		}
 	}
+	spare := registry.Spare(order.Key, s.asKeeper(), slices.Collect(maps.Values(confirmed)))
 	c.giveUp(order.Key, func(k *keptCopy) bool {
 		// A node that has asked about this copy meanwhile may be draining, and counting on it. A stalled copy may go
 		// whatever its rank, unless a moment ago it was whole and others may have counted on it.
 		return len(confirmed) >= registry.Copies && k.renewed.Before(began) &&
-			(outranked || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
+			(spare || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
 	})
 	return nil
 }
@@ -370,7 +369,8 @@ func (c *copies) giveUp(key uint64, spare func(*keptCopy) bool) {
 // report describes the node's copies, and says which of the wanted bindings it has the files of without keeping them.
 func (c *copies) report(wanted []uint64) wire.Keeper {
 	s := c.service
-	node := wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack, Room: s.host.Capacity()}
+	node := s.asKeeper()
+	node.Room = s.host.Capacity()
 	said := map[uint64]bool{}
 	c.mu.Lock()
 	for key, k := range c.byKey {
@@ -398,6 +398,11 @@ func (c *copies) report(wanted []uint64) wire.Keeper {
 		}
 	}
 	return node
+}
+
+// asKeeper returns where this node is.
+func (s *Service) asKeeper() wire.Keeper {
+	return wire.Keeper{Addr: s.cfg.Self, Site: s.cfg.Site, Rack: s.cfg.Rack}
 }
 
 // cached reports whether the store has all of a release.

@@ -89,7 +89,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 	}
 	index := registry.NewCopyIndex(heard.Keepers)
 	for len(r.chosen) < count {
-		beside := wire.Keeper{Addr: r.cfg.Self, Site: r.cfg.Site, Rack: r.cfg.Rack}
+		beside := r.asKeeper()
 		if len(r.chosen) > 0 {
 			beside = r.chosen[0]
 		}

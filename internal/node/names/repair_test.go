@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,29 @@ func TestADrainFindsTheOneMachineThatDoesNotRefuse(t *testing.T) {
 		defer cancel()
 		if _, err := first.Drain(ctx, false, func(string) {}); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAKeepersRebootLeavesTheCopiesInTwoRacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		alone := site[0]
+		alone.config.Rack = "apart"
+		f.boot(site...)
+		const tags = 12
+		for tag := range tags {
+			f.mustPublish(alone, strconv.Itoa(tag))
+		}
+		f.kill(site[1])
+		time.Sleep(time.Minute)
+		f.start(site[1])
+		f.agree(site, site...)
+		time.Sleep(time.Minute)
+		kept := func(m *machine) int { return len(m.copies.report(nil).Copies) }
+		if kept(alone) != tags || kept(site[1])+kept(site[2]) != tags {
+			t.Errorf("one rack keeps %d releases, and the other %d and %d", kept(alone), kept(site[1]), kept(site[2]))
 		}
 	})
 }

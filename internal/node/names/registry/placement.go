@@ -123,19 +123,33 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 	return wire.Keeper{}, false
 }
 
-// Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on.
+// Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on. Those are the
+// first in rank, and the first in another rack, or else the second.
 func (c *CopyIndex) Surplus(key uint64) (surplus, enough []wire.Keeper) {
 	whole := c.Having(key, wire.CopyWhole)
 	if len(whole) < Copies {
 		return nil, nil
 	}
 	slices.SortFunc(whole, func(a, b wire.Keeper) int { return compareRank(key, a.Addr, b.Addr) })
+	if apart := slices.IndexFunc(whole, func(k wire.Keeper) bool { return !sameRack(k, whole[0]) }); apart > 1 {
+		whole[1], whole[apart] = whole[apart], whole[1]
+	}
 	return append(c.Having(key, wire.CopyStalled), whole[Copies:]...), whole[:Copies]
 }
 
-// Outranks reports whether a whole keeper may give up its copy because of another node's. All nodes agree on this order,
-// so however many keepers are told to give up theirs at once, the first two in the order never do.
-func Outranks(key uint64, other, keeper wire.Addr) bool { return compareRank(key, other, keeper) < 0 }
+// Spare reports whether a whole keeper may give up its copy because of some other whole ones. All nodes agree on the
+// ranks, and the two that Surplus would choose among all keepers are spare beside no others. So however many are told to
+// give up theirs at once, those two never do.
+func Spare(key uint64, keeper wire.Keeper, others []wire.Keeper) bool {
+	all := NewCopyIndex(nil)
+	for _, node := range append([]wire.Keeper{keeper}, others...) {
+		all.Note(key, node, wire.CopyWhole)
+	}
+	surplus, _ := all.Surplus(key)
+	return slices.ContainsFunc(surplus, func(k wire.Keeper) bool { return k.Addr == keeper.Addr })
+}
+
+func sameRack(a, b wire.Keeper) bool { return a.Site == b.Site && a.Rack == b.Rack }
 
 func compareRank(key uint64, a, b wire.Addr) int {
 	return cmp.Or(cmp.Compare(hash(key, a), hash(key, b)), a.Compare(b))

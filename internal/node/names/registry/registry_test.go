@@ -153,14 +153,19 @@ func TestRegistrarsWithDifferentViewsCannotTrimBelowTwo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var nodes []wire.Keeper
 		for n := range rapid.IntRange(2, 6).Draw(t, "keepers") {
-			nodes = append(nodes, node(n+1, "a", "", wire.CopyWhole))
+			nodes = append(nodes, node(n+1, "a", rapid.SampledFrom([]string{"", "r1", "r2"}).Draw(t, "rack"), wire.CopyWhole))
 		}
 		trimmed := map[wire.Addr]bool{}
 		for range 8 {
 			view := rapid.Permutation(nodes).Draw(t, "order")[:rapid.IntRange(0, len(nodes)).Draw(t, "seen")]
 			surplus, enough := NewCopyIndex(view).Surplus(key)
+			for _, k := range view { // A keeper judges whatever pair it is given.
+				if others := slices.DeleteFunc(slices.Clone(view), func(o wire.Keeper) bool { return o.Addr == k.Addr }); Spare(key, k, others) {
+					trimmed[k.Addr] = true
+				}
+			}
 			for _, k := range surplus {
-				if !Outranks(key, enough[0].Addr, k.Addr) || !Outranks(key, enough[1].Addr, k.Addr) {
+				if !Spare(key, k, enough) {
 					t.Fatalf("%s would refuse the order", k.Addr)
 				}
 				trimmed[k.Addr] = true
