@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -25,6 +26,9 @@ type Binding struct {
 	Generation uint64 `cbor:"6,keyasint,omitzero" json:"generation"`
 	// Nonce tells this publish from others of the same tag and content, so that an unpublish ends only those that it saw.
 	Nonce uint32 `cbor:"7,keyasint,omitzero" json:"nonce,omitzero"`
+	// Folder is set if ID is that of one file, and so says nothing of its name. It is the identifier of a folder that has
+	// only this file.
+	Folder manifest.Hash `cbor:"8,keyasint,omitzero" json:"folder,omitzero"`
 }
 
 // Live reports whether the binding is published at present.
@@ -33,10 +37,11 @@ func (b Binding) Live() bool { return b.Generation%2 == 0 }
 // String returns NAME@TAG.
 func (b Binding) String() string { return b.Name + "@" + b.Tag }
 
-// Commit is what stands for the content where hub clients expect a commit: the start of its identifier.
+// Commit is what stands for the content where hub clients expect a commit: the start of an identifier that covers the
+// files' names.
 func (b Binding) Commit() string {
 	const digits = 40
-	return b.ID.String()[:digits]
+	return cmp.Or(b.Folder, b.ID).String()[:digits]
 }
 
 // NameRequest is a call on a ForNames link. It sets one of the fields after Hops, and gets one NameReply.

@@ -299,3 +299,20 @@ func TestAPullWithoutADaemonKeepsANamespaceFromTheHub(t *testing.T) {
 	f.Me().With("KETTLE_NAMESPACE=team", "HF_ENDPOINT="+f.Hub.URL(cluster.Site)).
 		Run(unavailable, "kettle", "pull", "--data", "alone", "team/policy")
 }
+
+func TestOneFileUnderTwoNamesHasTwoCommits(t *testing.T) {
+	f := start(t, 2, 0)
+	names := map[string]string{"step-900": "step-900.pt", "best": "best.pt"}
+	dir := f.write(map[string][]byte{"step-900.pt": []byte("weights"), "best.pt": []byte("weights")})
+	for tag, name := range names {
+		f.kettle(0, f.here[0], "publish", filepath.Join(dir, name), "team/policy@"+tag)
+	}
+	for tag, name := range names {
+		response, _ := f.request("GET", f.here[1].URL+"/team/policy/resolve/"+tag+"/"+name)
+		to := f.Me().Home
+		f.kettle(0, f.here[0], "pull", "team/policy@"+response.Header.Get("X-Repo-Commit"), "--to", to)
+		if _, err := os.Stat(filepath.Join(to, name)); err != nil {
+			t.Errorf("the commit of %s lacks its file: %v", tag, err)
+		}
+	}
+}

@@ -44,7 +44,11 @@ func (s *Service) Admit(ctx context.Context, name string, waiting func(reason st
 func (s *Service) Publish(ctx context.Context, target source.Target, id manifest.Hash, files []source.Entry,
 	waiting func(reason string),
 ) (Outcome, error) {
-	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: source.Listing{Files: files}.Sum()}
+	listing := source.Listing{Files: files}
+	proposal := wire.Binding{Name: target.Repo, Tag: target.Revision, ID: id, Sum: listing.Sum()}
+	if folder, err := listing.ReleaseID(); err == nil && folder != id {
+		proposal.Folder = folder
+	}
 	p := &publication{s.newRecruiter(proposal, files, waiting)}
 	defer s.copies.withdraw(registry.Key(proposal))
 	if err := p.secure(ctx); err != nil {

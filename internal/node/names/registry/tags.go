@@ -41,7 +41,11 @@ func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
 func resolveIdentifier(target source.Target, live []wire.Binding) (wire.Binding, error) {
 	var found []wire.Binding
 	for _, b := range live {
-		if len(target.Revision) >= source.MinShortID && strings.HasPrefix(b.ID.String(), target.Revision) {
+		if target.Revision == b.Commit() {
+			return b, nil
+		}
+		if len(target.Revision) >= source.MinShortID &&
+			(strings.HasPrefix(b.ID.String(), target.Revision) || strings.HasPrefix(b.Commit(), target.Revision)) {
 			found = append(found, b)
 		}
 	}
