@@ -86,7 +86,7 @@ type Machine struct {
 	Answer
 }
 
-// Answer is what a machine says. It is the body of a wire.CommandResult, as JSON.
+// Answer is what a machine says.
 type Answer struct {
 	// Problem is why the machine is not ready, or why the action failed there.
 	Problem *errcode.Error `json:"problem,omitempty"`
@@ -105,4 +105,14 @@ type Answer struct {
 // command is the body of a wire.Command, as JSON.
 type command struct {
 	Manage *inventory.Request `json:"manage,omitempty"`
+	// Stamps are the latest that the recipients have sent.
+	Stamps []stamp `json:"stamps,omitempty"`
+}
+
+// reply is the body of a wire.CommandResult, as JSON. It is an answer, or else has a stamp.
+type reply struct {
+	Answer
+	Stamp *stamp `json:"stamp,omitempty"`
+	// Running says that the command has been taken, so the stamp need not come back at once.
+	Running bool `json:"running,omitempty"`
 }

@@ -60,7 +60,7 @@ func (i *Issuer) Do(ctx context.Context, r Request) (Report, error) {
 		return Report{}, err
 	}
 	body, err := json.Marshal(command{Manage: r.Manage})
-	if err != nil || len(body) > wire.MaxCommand {
+	if err != nil || len(body) > wire.MaxCommand-(wire.MaxRecipients+1)*maxStampText {
 		return Report{}, errcode.New(errcode.Invalid, "that is too many names for one command; give fewer at a time")
 	}
 	x := &exchange{Issuer: i, Request: r, id: rand.Uint64() | 1, inbox: make(chan wire.Message, backlog)}
@@ -80,7 +80,7 @@ func (i *Issuer) Do(ctx context.Context, r Request) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	return report, x.ask(ctx, report.Machines, body)
+	return report, x.ask(ctx, report.Machines)
 }
 
 // gatherLists returns the latest list of each site that has answered. It stops early once all that matter are certain.
@@ -185,11 +185,17 @@ func describe(list *wire.MachineList, info wire.MachineInfo) Machine {
 type recipient struct {
 	*Machine
 	asked time.Time
+	// stamp is its latest, if any. Until it has run out, the machine may act.
+	stamp   *stamp
+	stamped time.Time
 }
 
+// recipients are the machines that have yet to answer, by site.
+type recipients map[string]map[wire.Addr]*recipient
+
 // ask sends the command to the machines that are up, and fills in their answers. Those that give none become Silent.
-func (x *exchange) ask(ctx context.Context, machines []Machine, body []byte) error {
-	pending := map[string]map[wire.Addr]*recipient{} // by site
+func (x *exchange) ask(ctx context.Context, machines []Machine) error {
+	pending := recipients{}
 	for i := range machines {
 		if m := &machines[i]; m.State == Up {
 			if pending[m.Site] == nil {
@@ -199,47 +205,81 @@ func (x *exchange) ask(ctx context.Context, machines []Machine, body []byte) err
 			pending[m.Site][m.Addr] = &recipient{Machine: m}
 		}
 	}
-	deadline := time.NewTimer(x.Patience)
-	defer deadline.Stop()
+	deadline := time.Now().Add(x.Patience)
+	// acting is when the last stamp that was sent back runs out. Giving up earlier would let a machine act afterwards.
+	var acting time.Time
 	repeat := time.NewTicker(repeatPause / 4)
 	defer repeat.Stop()
 	for len(pending) > 0 {
-		for site, recipients := range pending {
-			if to := due(time.Now(), recipients); len(to) > 0 {
-				x.send(&wire.Command{ID: x.id, Site: site, To: to, Body: body})
-			}
+		if now := time.Now(); now.Before(deadline) {
+			acting = latest(acting, x.repeat(now, pending))
+		} else if !now.Before(acting) {
+			return nil
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-deadline.C:
-			return nil
 		case <-repeat.C:
 		case m := <-x.inbox:
-			result, ok := m.(*wire.CommandResult)
-			if !ok || pending[result.Site][result.From] == nil {
-				continue
+			if result, ok := m.(*wire.CommandResult); ok && pending.take(result) {
+				deadline = time.Now().Add(x.Patience)
 			}
-			pending[result.Site][result.From].take(result.Body)
-			delete(pending[result.Site], result.From)
-			if len(pending[result.Site]) == 0 {
-				delete(pending, result.Site)
-			}
-			deadline.Reset(x.Patience)
 		}
 	}
 	return nil
 }
 
-func (r *recipient) take(body []byte) {
-	r.State = Up
-	if err := json.Unmarshal(body, &r.Answer); err != nil {
-		r.Answer = Answer{Problem: errcode.New(errcode.Invalid, "its answer cannot be read: %v", err)}
+func latest(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// repeat sends the command to those who are due, and returns when the stamps that it has sent run out.
+func (x *exchange) repeat(now time.Time, pending recipients) (acting time.Time) {
+	for site, waiting := range pending {
+		to := due(now, waiting)
+		if len(to) == 0 {
+			continue
+		}
+		c := command{Manage: x.Manage}
+		for _, addr := range to {
+			if r := waiting[addr]; r.stamp != nil {
+				c.Stamps = append(c.Stamps, *r.stamp)
+				acting = latest(acting, r.stamped.Add(stampLife))
+			}
+		}
+		body, _ := json.Marshal(c) // Do has tried this.
+		x.send(&wire.Command{ID: x.id, Site: site, To: to, Body: body})
 	}
+	return acting
+}
+
+// take reads a machine's reply, and reports whether that was progress: its answer, or its first stamp.
+func (pending recipients) take(result *wire.CommandResult) (progress bool) {
+	r := pending[result.Site][result.From]
+	if r == nil {
+		return false
+	}
+	var said reply
+	if err := json.Unmarshal(result.Body, &said); err != nil {
+		said = failure(errcode.New(errcode.Invalid, "its answer cannot be read: %v", err))
+	}
+	if said.Stamp != nil {
+		first := r.stamp == nil
+		r.stamp, r.stamped = said.Stamp, time.Now()
+		if !said.Running {
+			r.asked = time.Time{}
+		}
+		return first
+	}
+	r.State, r.Answer = Up, said.Answer
+	delete(pending[result.Site], result.From)
+	if len(pending[result.Site]) == 0 {
+		delete(pending, result.Site)
+	}
+	return true
 }
 
 // due returns the machines of a site to ask now, and marks them as asked. Answers share the coordinator's sessions with
-// heartbeats and leases, so only a few are outstanding at a time. Those that have waited longest go first.
+// heartbeats and leases, so only a few are outstanding at a time. Those that have waited longest go first, and
+// among equals those whose stamps are running out.
 func due(now time.Time, recipients map[wire.Addr]*recipient) (to []wire.Addr) {
 	waiting := slices.DeleteFunc(slices.Collect(maps.Values(recipients)), func(r *recipient) bool {
 		return now.Sub(r.asked) < repeatPause
@@ -248,7 +288,7 @@ func due(now time.Time, recipients map[wire.Addr]*recipient) (to []wire.Addr) {
 	if room < min(len(waiting), wire.MaxRecipients/2) { // Each message costs the coordinator a pass over its roster.
 		return nil
 	}
-	slices.SortFunc(waiting, func(a, b *recipient) int { return a.asked.Compare(b.asked) })
+	slices.SortFunc(waiting, func(a, b *recipient) int { return cmp.Or(a.asked.Compare(b.asked), b.stamped.Compare(a.stamped)) })
 	for _, r := range waiting[:min(room, len(waiting))] {
 		r.asked = now
 		to = append(to, r.Addr)

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -38,70 +39,88 @@ type Responder struct {
 	loop    *loop.Queue
 	host    Host
 	send    func(wire.Message)
+	stamper stamper
 	results map[uint64]*result
 }
 
 // result is a command's answer. It has no body while the command runs.
 type result struct {
+	permit permit
 	body   []byte
 	expiry *time.Timer
 }
 
 // NewResponder returns a responder that passes its results to the coordinator with send, from any goroutine.
 func NewResponder(l *loop.Queue, host Host, send func(wire.Message)) *Responder {
-	return &Responder{loop: l, host: host, send: send, results: map[uint64]*result{}}
+	return &Responder{loop: l, host: host, send: send, stamper: newStamper(), results: map[uint64]*result{}}
 }
 
-// Obey starts a command, or sends its result again. Only the loop calls it.
-func (r *Responder) Obey(c *wire.Command) {
-	if known := r.results[c.ID]; known != nil {
-		if known.body != nil {
-			known.expiry.Reset(resultLife)
-			r.send(&wire.CommandResult{ID: c.ID, Body: known.body})
+// Obey starts a command, asks for it to be confirmed, or sends its result again. Only the loop calls it.
+func (r *Responder) Obey(m *wire.Command) {
+	answer := func(body []byte) { r.send(&wire.CommandResult{ID: m.ID, Body: body}) }
+	var c command
+	if err := json.Unmarshal(m.Body, &c); err != nil {
+		answer(encode(failure(errcode.New(errcode.Invalid, "this daemon does not understand the command; upgrade it"))))
+		return
+	}
+	res, known := r.results[m.ID]
+	if !known {
+		res = &result{permit: permit{stamper: r.stamper}}
+	}
+	res.permit.extend(c.Stamps)
+	switch {
+	case res.body != nil:
+		res.expiry.Reset(resultLife)
+		answer(res.body)
+	case c.changesStore() && (known || res.permit.check() != nil):
+		answer(encode(reply{Stamp: r.stamper.now(), Running: known}))
+	case !known && len(r.results) < maxResults:
+		r.results[m.ID] = res
+		r.loop.Work(func() { r.carryOut(m.ID, c, res) })
+	}
+}
+
+// carryOut runs on a worker.
+func (r *Responder) carryOut(id uint64, c command, res *result) {
+	answer, err := r.answer(r.loop.Context(), c, res.permit.check)
+	body := encode(reply{Answer: answer})
+	if err != nil {
+		body = encode(failure(err))
+	}
+	stale := errors.Is(err, errStale) // An issuer that is still waiting repeats the command.
+	if !stale {
+		r.send(&wire.CommandResult{ID: id, Body: body})
+	}
+	r.loop.Post(func() {
+		// A description or a failure to list is better made afresh, should it be asked for again.
+		if stale || answer.Store == nil && !c.changesStore() {
+			delete(r.results, id)
+			return
 		}
-		return
-	}
-	if len(r.results) == maxResults {
-		return
-	}
-	started := &result{}
-	r.results[c.ID] = started
-	r.loop.Work(func() {
-		answer := r.answer(r.loop.Context(), c.Body)
-		body := encode(answer)
-		r.send(&wire.CommandResult{ID: c.ID, Body: body})
-		r.loop.Post(func() {
-			if answer.Store == nil { // A description or a failure is better made afresh, should it be asked for again.
-				delete(r.results, c.ID)
-				return
-			}
-			started.body = body
-			started.expiry = time.AfterFunc(resultLife, func() { r.loop.Post(func() { delete(r.results, c.ID) }) })
-		})
+		res.body = body
+		res.expiry = time.AfterFunc(resultLife, func() { r.loop.Post(func() { delete(r.results, id) }) })
 	})
 }
 
-func encode(answer Answer) []byte {
-	body, err := json.Marshal(answer)
+func failure(err error) reply { return reply{Answer: Answer{Problem: errcode.From(err)}} }
+
+func encode(r reply) []byte {
+	body, err := json.Marshal(r)
 	if err != nil || len(body) > wire.MaxResult {
-		return encode(Answer{Problem: errcode.New(errcode.Invalid, "the answer is too long to send; name fewer releases")})
+		return encode(failure(errcode.New(errcode.Invalid, "the answer is too long to send; name fewer releases")))
 	}
 	return body
 }
 
-func (r *Responder) answer(ctx context.Context, body []byte) Answer {
-	var c command
-	if err := json.Unmarshal(body, &c); err != nil {
-		return Answer{Problem: errcode.New(errcode.Invalid, "this daemon does not understand the command; upgrade it")}
+func (r *Responder) answer(ctx context.Context, c command, confirm func() error) (Answer, error) {
+	switch {
+	case c.Manage == nil:
+		return r.describe(ctx), nil
+	case c.changesStore():
+		return r.manage(ctx, *c.Manage, confirm)
+	default:
+		return r.manage(ctx, *c.Manage, nil)
 	}
-	if c.Manage == nil {
-		return r.describe(ctx)
-	}
-	answer, err := r.manage(ctx, *c.Manage)
-	if err != nil {
-		return Answer{Problem: errcode.From(err)}
-	}
-	return answer
 }
 
 func (r *Responder) describe(ctx context.Context) Answer {
@@ -122,7 +141,8 @@ func (r *Responder) describe(ctx context.Context) Answer {
 
 // manage acts on those of the names that the machine has. An operator of another machine may remove or pin a private
 // release by its name, but is told no private names and no user's folders.
-func (r *Responder) manage(ctx context.Context, request inventory.Request) (answer Answer, err error) {
+func (r *Responder) manage(ctx context.Context, request inventory.Request, confirm func() error,
+) (answer Answer, err error) {
 	allowed := []inventory.Action{inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin}
 	if !slices.Contains(allowed, request.Action) {
 		return answer, errcode.New(errcode.Invalid, "`kettle %s` must be run on the machine itself", request.Action)
@@ -145,6 +165,7 @@ func (r *Responder) manage(ctx context.Context, request inventory.Request) (answ
 	if len(names) > 0 && len(request.Names) == 0 {
 		return answer, nil
 	}
+	caller.Confirm = confirm
 	report, err := r.host.Manage(ctx, request, caller)
 	if err != nil {
 		return answer, err

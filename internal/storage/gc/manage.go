@@ -26,6 +26,11 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 		if err := c.takeSnapshot(caller); err != nil {
 			return err
 		}
+		if caller.Confirm != nil {
+			if err := caller.Confirm(); err != nil {
+				return err
+			}
+		}
 		return c.act(ctx)
 	})
 	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.

@@ -67,6 +67,8 @@ type Caller struct {
 	UID int
 	// Operator is set for root and the node's own user.
 	Operator bool
+	// Confirm, if set, is called just before the action, once nothing else can come between. An error cancels the action.
+	Confirm func() error
 }
 
 // Count is a number of files and their total size.
