@@ -86,6 +86,9 @@ func (l *leases) prepare(sl *slot, lease wire.Lease) error {
 	if sl.cache != nil || lease.Audit {
 		return nil
 	}
+	if sl.file.Shut() {
+		return errcode.New(errcode.NoSpace, "%v", storage.ErrShut)
+	}
 	// Check for space first. If the write failed instead, the piece would already have been taken from the origin.
 	return l.openFiles.store.Room(lease.Bytes())
 }

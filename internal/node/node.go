@@ -87,6 +87,8 @@ type Config struct {
 	// BootstrapExpect is as in membership.Config.
 	BootstrapExpect int
 	Log             *slog.Logger
+	// Disk is the filesystem of the store. Nil means the machine's own.
+	Disk vfs.FS
 	// Pulse, if set, is called whenever the node's timer fires, which is often under load and seldom when idle. It must
 	// not block.
 	Pulse func(now time.Time)
@@ -166,7 +168,7 @@ func Open(cfg Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
-	files, err := storage.Open(vfs.OS{}, filepath.Join(cfg.Data, "store"))
+	files, err := storage.Open(cmp.Or[vfs.FS](cfg.Disk, vfs.OS{}), filepath.Join(cfg.Data, "store"))
 	if err != nil {
 		return nil, err
 	}
@@ -203,6 +205,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
 		Published: n.names,
 	}, collectorHost{n})
+	files.Pinned = n.collector.Pinned
 	n.openFiles.collector = n.collector
 	n.wants.onHold = n.collector.Holds().Has
 	n.openFiles.private = n.gate.ledger

@@ -32,6 +32,8 @@ type openFiles struct {
 	// turns orders the operations on each key, across a close and the next open.
 	turns  map[source.Key]*loop.Turns
 	loaded sync.Map // source.Key to *slot, for the links' goroutines
+
+	troubles diskTroubles
 }
 
 // slot is the state of a file from when it is opened until it is closed. Opening it again makes a new slot.
@@ -59,7 +61,10 @@ type slot struct {
 }
 
 func newOpenFiles(l *coreLoop, s *storage.Store, w *wants, log *slog.Logger) *openFiles {
-	return &openFiles{loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{}}
+	return &openFiles{
+		loop: l, store: s, wants: w, log: log, slots: map[source.Key]*slot{}, turns: map[source.Key]*loop.Turns{},
+		troubles: diskTroubles{byKey: map[source.Key]*diskTrouble{}},
+	}
 }
 
 // reportStored tells the core what is on disk.
@@ -79,6 +84,7 @@ func (s *openFiles) imported(records []storage.Record) {
 		if sl := s.slots[r.Key]; sl != nil && sl.cache == nil {
 			s.Seal(r.Key)
 		}
+		s.troubles.end(r.Key)
 		s.loop.core.Stored(r.Key, wire.Sealed, r.ID)
 	}
 }
@@ -141,7 +147,7 @@ func (s *openFiles) opened(sl *slot, create bool, err error) {
 	case create:
 		s.refuse(sl, errcode.From(err))
 	default:
-		s.discard(sl)
+		s.discard(sl, err)
 	}
 }
 
@@ -156,7 +162,11 @@ func (s *openFiles) turnsOf(key source.Key) *loop.Turns {
 // offered to peers, or the site would fetch them from the origin again.
 func (s *openFiles) refuse(sl *slot, why *errcode.Error) {
 	s.wants.abandon(sl.key, why)
-	s.discard(sl)
+	if why.Kind == errcode.NoSpace {
+		s.discard(sl, nil)
+	} else {
+		s.discard(sl, why)
+	}
 	if s.store.Has(sl.key) {
 		s.loop.core.Stored(sl.key, wire.Unproven, manifest.Hash{})
 	}
@@ -181,14 +191,14 @@ func (s *openFiles) Close(key source.Key) {
 	})
 }
 
-// inTurn runs a job on a closed file, before any later opening.
+// inTurn runs a job after a file's earlier operations, and before any later opening.
 func (s *openFiles) inTurn(key source.Key, job func()) {
 	t := s.turnsOf(key)
 	done := t.Take(s.loop.Queue, job)
 	s.loop.Work(func() {
 		<-done
 		s.loop.Post(func() {
-			if t.Latest(done) {
+			if t.Latest(done) && s.slots[key] == nil {
 				delete(s.turns, key)
 			}
 		})
@@ -205,6 +215,15 @@ func (s *openFiles) load(sl *slot, proven bool) {
 	} else if sealed {
 		state = wire.Sealed
 	}
+	if aside, err := sl.file.Aside(); aside > 0 {
+		s.retryLater(sl.key, err)
+	} else if sealed {
+		s.troubles.end(sl.key)
+	}
+	if sl.file.Shut() && s.wants.best(sl.key) != nil && s.wants.heldBack[sl.key] == nil {
+		s.loop.core.Want(sl.key, wire.Want{}) // No piece may be asked for until there is room to repair the file.
+		s.seekRoom(sl.key)
+	}
 	s.loop.core.Loaded(sl.key, state, held, record.ID, proven)
 }
 
@@ -215,19 +234,22 @@ func (s *openFiles) broke(sl *slot, err error) {
 		return
 	}
 	s.wants.abandon(sl.key, diskProblem(err))
-	if sl.file.Err() != nil {
-		s.discard(sl)
+	if err := sl.file.Err(); err != nil {
+		s.discard(sl, err)
 	}
 }
 
 // lose ends the pulls of a file that cannot be read, and closes it.
 func (s *openFiles) lose(sl *slot, err error) {
 	s.wants.abandon(sl.key, diskProblem(err))
-	s.discard(sl)
+	s.discard(sl, err)
 }
 
-// discard closes a file whose state is no longer known.
-func (s *openFiles) discard(sl *slot) {
+// discard closes a file whose state is no longer known. If that is the disk's fault, the file is tried again later.
+func (s *openFiles) discard(sl *slot, fault error) {
+	if fault != nil && s.store.Has(sl.key) {
+		s.retryLater(sl.key, fault)
+	}
 	s.loop.core.Loaded(sl.key, wire.Gone, nil, manifest.Hash{}, false)
 }
 

@@ -273,7 +273,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 func (n namesHost) Has(files []source.Entry) bool {
 	return !slices.ContainsFunc(files, func(e source.Entry) bool {
 		record, _ := n.openFiles.store.Record(e.Key)
-		return !record.Sealed
+		return !record.Sealed || n.openFiles.troubles.has(e.Key)
 	})
 }
 

@@ -68,7 +68,7 @@ func (h collectorHost) CloseAbandoned(ctx context.Context) error {
 				continue
 			}
 			state := wire.Unproven
-			if sl.file.Held().None() { // Closing deletes it.
+			if sl.file.Held().None() { // There is nothing to offer.
 				state = wire.Gone
 			}
 			s.loop.core.Close(key)
@@ -101,6 +101,7 @@ func (h collectorHost) Remove(ctx context.Context, key source.Key, force bool) (
 			done <- storage.ErrOpen
 			return
 		}
+		s.troubles.end(key)
 		s.loop.core.Stored(key, wire.Gone, manifest.Hash{})
 		s.inTurn(key, func() {
 			err := s.store.Remove(key)

@@ -18,6 +18,7 @@ func (s *openFiles) want(x *want) {
 		s.seekRoom(key)
 	}
 	s.wants.add(x)
+	s.retry(key)
 }
 
 // seekRoom keeps a file's wants from the core while room is made for it, if it is open and may lack pieces. The file
@@ -33,8 +34,13 @@ func (s *openFiles) seekRoom(key source.Key) {
 	s.wants.heldBack[key] = search
 	s.turns[key].Take(s.loop.Queue, func() {
 		var err error
+		var shut bool
 		if sl.file != nil {
+			shut = sl.file.Shut()
 			err = s.collector.Admit(ctx, key, sl.file)
+		}
+		if shut { // Its pieces have moved to a new inode, and some may not have made it.
+			s.conclude(sl, func() { s.load(sl, false) })
 		}
 		s.loop.Post(func() {
 			if s.wants.heldBack[key] != search {

@@ -63,12 +63,12 @@ func prove(ctx context.Context, file provable, log *slog.Logger) (storage.Record
 			return record, wire.Sealed, nil
 		case errors.Is(err, storage.ErrIncomplete):
 			return record, wire.Partial, nil
-		case !wrongDigest && !errors.Is(err, storage.ErrChanged):
+		case !wrongDigest && !errors.Is(err, storage.ErrChanged) && !errors.Is(err, storage.ErrUnreadable):
 			return record, wire.Partial, err
 		}
 		// Rule out this machine's own disk before doubting the piece hashes.
 		sound, err := file.Verify(ctx)
-		log.Warn("a file does not match its digest", "disk_at_fault", !sound || !wrongDigest)
+		log.Warn("a file cannot be read, or does not match its digest", "disk_at_fault", !sound || !wrongDigest)
 		switch {
 		case err != nil || !sound:
 			return record, wire.Partial, err

@@ -27,7 +27,7 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 		s.Leases, s.Neighbours, s.Warnings, s.Received = view.Leases, view.Neighbours, view.Warnings, n.counters.received
 		s.Helping = view.Helping
 		s.Holdups = n.fleet.currentHoldups()
-		s.Warnings = slices.Concat(s.Warnings, n.names.Warnings(), n.collector.Warnings())
+		s.Warnings = slices.Concat(s.Warnings, n.names.Warnings(), n.collector.Warnings(), n.openFiles.troubles.warnings())
 		s.Quorum = view.Isolated == ""
 		for _, key := range slices.SortedFunc(maps.Keys(n.wants.byKey), source.Key.Compare) {
 			f := n.openFiles.shownTo(access.Owner{}, n.openFiles.progress(key))

@@ -125,6 +125,14 @@ func (f *File) syncAll() error {
 		return err
 	}
 	held, _ := f.progress()
+	if f.readOnly { // Nothing has been written, and data is durable before it gets the sealed name.
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.frozen {
+			f.durable = held
+		}
+		return nil
+	}
 	err := errors.Join(syncFile(f.data), syncFile(f.ledger))
 	if err == nil && !f.named {
 		err = f.store.fs.SyncDir(f.store.content)

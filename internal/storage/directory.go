@@ -18,6 +18,7 @@ import (
 const (
 	partSuffix     = ".part"   // data being written, which has no other name
 	sealedSuffix   = ".sealed" // data that was sealed, and is never written under this name
+	spareSuffix    = ".spare"  // data that was sealed, and has pieces that were put aside; see aside.go
 	ledgerSuffix   = ".ledger"
 	audienceSuffix = ".audience" // who has hard links to the sealed data; see share.go
 	tempSuffix     = ".temp"     // after a number instead of a key; deleted at start
@@ -105,6 +106,7 @@ func (s *Store) takeInventory() error {
 		case suffix == sealedSuffix, suffix == partSuffix && !sealed:
 			found = append(found, Record{Key: key, Sealed: sealed})
 		case suffix == tempSuffix, suffix == partSuffix, suffix == audienceSuffix && !sealed,
+			suffix == spareSuffix && (sealed || !present[stem+partSuffix]),
 			suffix == ledgerSuffix && !sealed && !present[stem+partSuffix]:
 			_ = s.fs.Remove(filepath.Join(s.content, name))
 		}
@@ -147,7 +149,7 @@ func (s *Store) readRecord(key source.Key, sealed bool) Record {
 
 // erase unlinks everything stored under a key.
 func (s *Store) erase(key source.Key) error {
-	for _, suffix := range []string{partSuffix, sealedSuffix, ledgerSuffix, audienceSuffix} {
+	for _, suffix := range []string{spareSuffix, partSuffix, sealedSuffix, ledgerSuffix, audienceSuffix} {
 		if err := s.unlink(s.path(key, suffix)); err != nil {
 			return err
 		}
@@ -155,7 +157,15 @@ func (s *Store) erase(key source.Key) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.records.remove(key)
+	delete(s.needsCopy, key)
 	return nil
+}
+
+// checkContent fails if the content directory is out of reach, as when its disk has been unmounted. A name that is
+// missing then says nothing about its file.
+func (s *Store) checkContent() error {
+	_, err := s.fs.Stat(s.content)
+	return err
 }
 
 // unlink removes a name if it exists.

@@ -44,20 +44,25 @@ type File struct {
 	putting atomic.Int32 // writers that hold or await writing for a chunk
 
 	named bool // the file's names are durable
-	data  vfs.File
+	// readOnly is set if the disk refused the writes that opening makes. It changes with every lock held.
+	readOnly bool
+	data     vfs.File
 
 	// Guarded by writing.
 	written time.Time // the data's change time after our own last write
 	meddled bool      // someone else has changed the data since then
 
+	// frozen is set while data has the sealed name, and must not be written. It changes with changing and mu held.
+	frozen bool
+
 	// Guarded by changing.
-	frozen bool      // data has the sealed name, and must not be written
 	stamp  vfs.Info  // data, as it was before it was last proven
 	proven time.Time // when that was; zero if sealed data has yet to be hashed
 	spoilt bool      // the data is in doubt until it is hashed again
 
 	table   *table
 	owners  map[int]*Writer // of pieces that are being written; never of a held piece
+	aside   faults          // pieces that are not held, but may be good; see aside.go
 	drops   int             // counts the times that held pieces were given up
 	durable int64           // at most table.bytes
 	record  Record
@@ -170,15 +175,15 @@ func (f *File) holds(from, to int64) bool {
 	return from >= 0
 }
 
-// changed reports whether someone else has removed, replaced or written to the data. The caller holds changing.
+// changed reports whether someone else may have removed, replaced or written to the data. The caller holds changing.
 func (f *File) changed() bool {
-	info, same := f.look()
+	info, same, _ := f.look()
 	return !same || f.spoilt || f.frozen && !info.Modified.Equal(f.stamp.Modified)
 }
 
 // look reports whether the data's path still names our inode, with the right size. It sets spoilt if someone else has
 // written to an unsealed file. The caller holds changing.
-func (f *File) look() (info vfs.Info, same bool) {
+func (f *File) look() (info vfs.Info, same bool, err error) {
 	suffix := sealedSuffix
 	if !f.frozen {
 		suffix = partSuffix
@@ -187,8 +192,17 @@ func (f *File) look() (info vfs.Info, same bool) {
 		f.spoilt, f.meddled = f.spoilt || f.meddled, false
 		f.writing.Unlock()
 	}
-	info, err := f.store.fs.Stat(f.store.path(f.key, suffix))
-	return info, err == nil && info.Inode == f.stamp.Inode && info.Size == f.layout.Size
+	if info, err = f.store.fs.Stat(f.store.path(f.key, suffix)); errors.Is(err, fs.ErrNotExist) {
+		return info, false, f.store.checkContent()
+	}
+	return info, err == nil && info.Inode == f.stamp.Inode && info.Size == f.layout.Size, err
+}
+
+// setFrozen changes frozen. The caller holds changing.
+func (f *File) setFrozen(frozen bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.frozen = frozen
 }
 
 // Touch records that the file was used now.
@@ -198,11 +212,14 @@ func (f *File) Touch() error {
 	if err := f.Err(); err != nil {
 		return err
 	}
-	h, _ := f.ledger.header()
-	h.used = now()
 	record, _ := f.Record()
-	record.Used = h.used
+	record.Used = now()
 	f.setRecord(record)
+	h, _, err := f.ledger.readHeader()
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	h.used = record.Used
 	return vfs.Problem(f.ledger.putHeader(h))
 }
 
@@ -219,11 +236,11 @@ func (f *File) close() error {
 	defer f.changing.Unlock()
 	// A commit that passed its check before the stop ends before this lock.
 	f.writing.Lock()
-	empty := !f.frozen && f.table.bytes == 0
+	empty := !f.frozen && f.table.bytes == 0 && len(f.aside) == 0
 	f.writing.Unlock()
 
 	var err error
-	if empty {
+	if empty && (f.stamp.Allocated == 0 || !f.store.irreplaceable(f.key)) {
 		err = f.store.erase(f.key)
 	} else if errors.Is(f.Err(), ErrClosed) {
 		err = f.flush()

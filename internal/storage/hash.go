@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha1"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -21,6 +22,23 @@ const chunkSize = manifest.MinPieceLength
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
+// readError is a failure of the source of a stream, as opposed to its destination.
+type readError struct {
+	offset int64
+	err    error
+}
+
+func (e *readError) Error() string { return fmt.Sprintf("reading at byte %d: %v", e.offset, e.err) }
+
+func (e *readError) Unwrap() error { return e.err }
+
+// unreadable reports whether a read failed in a way that says nothing about the bytes. The end of a file does say
+// something: that they are not there.
+func unreadable(err error) bool {
+	_, reading := errors.AsType[*readError](err)
+	return reading && !errors.Is(err, io.EOF)
+}
+
 // stream writes length bytes of src, from offset on, to dst.
 func stream(ctx context.Context, dst io.Writer, src io.ReaderAt, offset, length int64) error {
 	buffer := chunks.Get().(*[chunkSize]byte)
@@ -31,7 +49,7 @@ func stream(ctx context.Context, dst io.Writer, src io.ReaderAt, offset, length 
 		}
 		chunk := buffer[:min(chunkSize, end-offset)]
 		if n, err := src.ReadAt(chunk, offset); n < len(chunk) {
-			return fmt.Errorf("reading at byte %d: %w", offset, err)
+			return &readError{offset, err}
 		}
 		if _, err := dst.Write(chunk); err != nil {
 			return err
@@ -114,27 +132,43 @@ func eachPiece(ctx context.Context, layout manifest.Layout, do func(piece int) e
 	return ctx.Err()
 }
 
-// prove hashes every claimed piece of data and returns a table of those that
-// match. A piece that cannot be read does not match.
-func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims []Claim) (*table, error) {
-	t := newTable(layout)
+// faults are the claimed pieces that could not be proven, each with the reason: ErrChanged if its bytes differ, or else
+// the error that reading it gave.
+type faults map[int]error
+
+// provePiece hashes a piece of data. It fails with ErrChanged if that does not match the claim.
+func provePiece(ctx context.Context, data io.ReaderAt, layout manifest.Layout, piece int, claim Claim) (proof, error) {
+	p := newPieceHasher(layout, claim.Start)
+	if err := streamPiece(ctx, p, data, layout, piece); errors.Is(err, io.EOF) {
+		return proof{}, ErrChanged
+	} else if err != nil {
+		return proof{}, err
+	}
+	if found := p.proof(layout, piece); found.Hash == claim.Hash {
+		return found, nil
+	}
+	return proof{}, ErrChanged
+}
+
+// prove hashes every claimed piece of data, and returns a table of those that match. It fails only if ctx ends.
+func prove(ctx context.Context, data io.ReaderAt, layout manifest.Layout, claims []Claim) (*table, faults, error) {
+	t, failed := newTable(layout), faults{}
 	var mu sync.Mutex
 	err := eachPiece(ctx, layout, func(piece int) error {
 		if claims[piece].Hash.IsZero() {
 			return nil
 		}
-		p := newPieceHasher(layout, claims[piece].Start)
-		if streamPiece(ctx, p, data, layout, piece) != nil {
-			return nil
-		}
-		if found := p.proof(layout, piece); found.Hash == claims[piece].Hash {
-			mu.Lock()
-			defer mu.Unlock()
+		found, err := provePiece(ctx, data, layout, piece, claims[piece])
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			failed[piece] = err
+		} else {
 			t.set(piece, found)
 		}
 		return nil
 	})
-	return t, err
+	return t, failed, err
 }
 
 // survey hashes data that has no claims, and returns a complete table. One goroutine computes the whole-file hash while

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -34,7 +35,7 @@ func (s *Store) install(ctx context.Context, key source.Key, in staged) error {
 		return err
 	}
 	s.remember(in.record(key))
-	return s.unlink(s.path(key, partSuffix))
+	return errors.Join(s.unlink(s.path(key, partSuffix)), s.unlink(s.path(key, spareSuffix)))
 }
 
 // fill completes and seals an open file from staged data.
@@ -44,6 +45,9 @@ func (f *File) fill(ctx context.Context, in staged) error {
 	}
 	for {
 		if _, err := f.Adopt(in.table.layer()); err != nil {
+			return err
+		}
+		if err := f.change(ctx, func(context.Context) error { return f.endShut() }); err != nil {
 			return err
 		}
 		for piece, p := range in.table.proofs {

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Invariant: a kept file, which is one that no origin could replace, has an inode that is linked nowhere outside the
@@ -37,6 +39,9 @@ func (f *File) Isolate(ctx context.Context) (Record, error) {
 		if err := s.duplicate(ctx, temp, f.data, f.key.Size, false); err != nil {
 			return err
 		}
+		if err := f.checkCopy(ctx, temp); err != nil {
+			return err
+		}
 		f.syncing.Lock()
 		defer f.syncing.Unlock()
 		err := errors.Join(f.becomeTwin(temp), s.fs.SyncDir(s.content))
@@ -55,18 +60,34 @@ func (f *File) Isolate(ctx context.Context) (Record, error) {
 	return f.Seal(ctx)
 }
 
-// reclaim turns a kept file's sealed data back into its part, so that a repair needs no room. It reports false if the
-// file is not kept, or if someone else may have the inode. Twins lose their links, since they have the same damage.
+// checkCopy fails unless the file at path has every held piece.
+func (f *File) checkCopy(ctx context.Context, path string) error {
+	copied, err := f.store.fs.Open(path, vfs.Read)
+	if err != nil {
+		return err
+	}
+	defer copied.Close()
+	failed, err := f.findFaultsIn(ctx, copied)
+	if err == nil && len(failed) > 0 {
+		f.spoilt = true
+		return cmp.Or(failed.readError(), ErrChanged)
+	}
+	return err
+}
+
+// reclaim turns sealed data back into the part, so that a repair needs no room. It reports false if someone else may
+// have the inode. Twins lose their links, since they have the same damage, so it also does if one is irreplaceable.
 func (f *File) reclaim() (bool, error) {
 	s := f.store
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	info, err := f.data.Stat()
-	if err != nil || !f.frozen || !s.Kept(f.key) {
-		return false, err
+	if err != nil || !f.frozen || f.data.HasWriter() {
+		return false, nil //nolint:nilerr // A copy may still work.
 	}
 	names := s.namesOf(f.key, info)
-	if !slices.Contains(names, f.key) || info.Links > len(names) {
+	needed := func(twin source.Key) bool { return twin != f.key && s.irreplaceable(twin) }
+	if !slices.Contains(names, f.key) || info.Links > len(names) || slices.ContainsFunc(names, needed) {
 		return false, nil
 	}
 	for _, twin := range names {
@@ -78,5 +99,6 @@ func (f *File) reclaim() (bool, error) {
 	if err := errors.Join(err, f.data.Unfreeze(), syncFile(f.data)); err != nil {
 		return false, err
 	}
-	return true, s.fs.Rename(f.Path(), s.path(f.key, partSuffix))
+	err = s.fs.Rename(f.Path(), s.path(f.key, partSuffix))
+	return err == nil, err
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
 	"time"
@@ -116,29 +117,55 @@ func (l ledger) putClaims(claims []Claim) error {
 	return w.Flush()
 }
 
-// header returns the header, and whether it is intact.
+// putHeldClaims records the claims of the held pieces, and leaves the other slots as they are.
+func (l ledger) putHeldClaims(t *table) error {
+	for piece := range t.held.EachSet() {
+		if err := l.putClaim(int(piece), t.proofs[piece].Claim); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// header returns the header, and whether it could be read and is intact.
 func (l ledger) header() (header, bool) {
+	h, intact, _ := l.readHeader()
+	return h, intact
+}
+
+// readHeader is header, for a caller that must not take one that could not be read for a lost one.
+func (l ledger) readHeader() (h header, intact bool, _ error) {
 	var b [entrySize]byte
-	_, _ = l.ReadAt(b[:], 0) // what cannot be read fails to decode
+	if n, err := l.ReadAt(b[:], 0); n < len(b) && !errors.Is(err, io.EOF) {
+		return header{}, false, err
+	}
 	e, _ := decodeEntry(b, 0)
 	if e == (entry{}) {
-		return header{}, false
+		return header{}, false, nil
 	}
-	return header{e.first, e.second, time.Unix(0, e.numbers[0]), mark{e.numbers[1], e.numbers[2]}}, true
+	return header{e.first, e.second, time.Unix(0, e.numbers[0]), mark{e.numbers[1], e.numbers[2]}}, true, nil
 }
 
 // claims returns a claim for each piece, zero where the slot is empty or
 // damaged, and whether all the slots are intact.
 func (l ledger) claims(pieces int) (claims []Claim, intact bool) {
+	claims, intact, _ = l.readClaims(pieces)
+	return claims, intact
+}
+
+// readClaims is claims, for a caller that must not take a slot that could not be read for an empty one.
+func (l ledger) readClaims(pieces int) (claims []Claim, intact bool, _ error) {
 	claims, intact = make([]Claim, pieces), true
 	r := bufio.NewReader(io.NewSectionReader(l, entrySize, int64(pieces)*entrySize))
 	for piece := range claims {
 		var b [entrySize]byte
-		if _, err := io.ReadFull(r, b[:]); err != nil {
-			return claims, false
+		if _, err := io.ReadFull(r, b[:]); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return claims, false, nil
+		} else if err != nil {
+			return claims, false, err
 		}
 		e, ok := decodeEntry(b, piece+1)
 		claims[piece], intact = Claim{e.first, sha256x.State(e.second)}, intact && ok
 	}
-	return claims, intact
+	return claims, intact, nil
 }

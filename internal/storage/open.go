@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -31,7 +32,7 @@ func (s *Store) Reopen(ctx context.Context, key source.Key) (*File, error) {
 		return nil, err
 	}
 	if _, sealed := f.Record(); !sealed && f.wasSealed() {
-		if _, err := f.Seal(ctx); err != nil && !errors.Is(err, ErrDigest) {
+		if _, err := f.Seal(ctx); err != nil && !errors.Is(err, ErrDigest) && !errors.Is(err, ErrIncomplete) {
 			return nil, errors.Join(err, f.Close())
 		}
 	}
@@ -53,14 +54,16 @@ func (s *Store) openFile(ctx context.Context, key source.Key, serving bool) (*Fi
 	} else if f != nil {
 		return nil, ErrOpen
 	}
-	f := &File{
-		store: s, key: key, layout: key.Layout(),
-		stalled: make(chan struct{}, 1), chained: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
-		owners: map[int]*Writer{}, record: Record{Key: key},
+	f := s.newFile(key)
+	err := f.load(ctx, serving)
+	// A disk that takes no writes can still serve what it has, and deliver what is whole.
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrAbsent) && (serving || errors.Is(err, syscall.EROFS)) {
+		f.abandon()
+		if f = s.newFile(key); f.loadReadOnly(ctx, serving) == nil && (serving || f.frozen && f.table.complete()) {
+			err = nil
+		}
 	}
-	f.ctx, f.stop = context.WithCancelCause(context.Background())
-	f.closing = sync.OnceValue(f.close)
-	if err := f.load(ctx, serving); err != nil {
+	if err != nil {
 		f.abandon()
 		s.release(key, nil)
 		return nil, classify(err)
@@ -71,32 +74,48 @@ func (s *Store) openFile(ctx context.Context, key source.Key, serving bool) (*Fi
 	return f, nil
 }
 
+func (s *Store) newFile(key source.Key) *File {
+	f := &File{
+		store: s, key: key, layout: key.Layout(),
+		stalled: make(chan struct{}, 1), chained: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
+		owners: map[int]*Writer{}, aside: faults{}, record: Record{Key: key},
+	}
+	f.ctx, f.stop = context.WithCancelCause(context.Background())
+	f.closing = sync.OnceValue(f.close)
+	return f
+}
+
 // load finds the key's data, or makes it, and builds the table.
 func (f *File) load(ctx context.Context, serving bool) error {
 	s := f.store
-	if err := f.dropIfUnreadable(); err != nil {
-		return err
-	}
 	_, noSealed := s.fs.Stat(f.Path())
 	_, noPart := s.fs.Stat(s.path(f.key, partSuffix))
 	switch {
 	case noSealed == nil:
 		f.frozen = true
-		// An interrupted seal or repair leaves both, and the sealed one is whole.
+		// An interrupted seal or repair leaves both, and the sealed one has all that the other has.
 		if err := s.unlink(s.path(f.key, partSuffix)); err != nil {
 			return err
 		}
 	case !errors.Is(noSealed, fs.ErrNotExist):
 		return noSealed
 	case errors.Is(noPart, fs.ErrNotExist):
+		if err := s.checkContent(); err != nil {
+			return err
+		}
 		if f.frozen = s.borrow(f.key); !f.frozen && serving {
 			_ = s.erase(f.key) // in case its data was deleted by hand
 			return ErrAbsent
 		} else if !f.frozen {
 			return f.create()
 		}
+	case noPart != nil:
+		return noPart
 	}
-	if err := f.openFiles(); err != nil {
+	if err := f.openFiles(); errors.Is(err, fs.ErrPermission) && f.frozen && f.ledger.File != nil && !serving {
+		// Root may have given its hard link to another user, and closed it to the rest. The file must be replaced.
+		f.data = refused{err: err}
+	} else if err != nil {
 		return err
 	}
 	h, _ := f.ledger.header()
@@ -108,25 +127,80 @@ func (f *File) load(ctx context.Context, serving bool) error {
 	if serving && unchanged && f.resume(h) {
 		return nil
 	}
-	if err := f.recover(ctx); err != nil || serving {
+	if err := f.recover(ctx, serving); err != nil || serving {
 		return err
 	}
 	return s.admit(f.key, f.key.Size-max(f.table.bytes, f.stamp.Allocated))
 }
 
-// dropIfUnreadable gives up sealed data that the node may no longer read, so that it can be fetched again.
-// That happens when root gives its hard link to another user, and closes it to the rest.
-func (f *File) dropIfUnreadable() error {
-	data, err := f.store.fs.Open(f.Path(), vfs.Read)
-	switch {
-	case err == nil:
-		return data.Close()
-	case errors.Is(err, fs.ErrPermission):
-		return f.store.erase(f.key)
-	default:
+// loadReadOnly is load, without a single write or sync.
+func (f *File) loadReadOnly(ctx context.Context, serving bool) (err error) {
+	s := f.store
+	f.readOnly, f.frozen = true, true
+	if f.data, err = s.fs.Open(f.Path(), vfs.Read); errors.Is(err, fs.ErrNotExist) {
+		f.frozen = false
+		f.data, err = s.fs.Open(s.path(f.key, partSuffix), vfs.Read)
+	}
+	if err != nil {
+		return err
+	}
+	if f.ledger.File, err = s.fs.Open(s.path(f.key, ledgerSuffix), vfs.Read); err != nil {
+		f.ledger.File = refused{err: err} // Whole data can do without.
+	}
+	if f.stamp, err = f.data.Stat(); err != nil {
+		return err
+	}
+	f.written, f.proven = f.stamp.Touched, time.Now()
+	if h, _ := f.ledger.header(); serving && f.frozen && h.showsUnchanged(f.stamp, f.key) && f.resume(h) {
 		return nil
 	}
+	return f.recover(ctx, true)
 }
+
+// leaveReadOnly is reopenWritable for a caller that holds only changing.
+func (f *File) leaveReadOnly() error {
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.reopenWritable()
+}
+
+// reopenWritable undoes loadReadOnly. The caller holds changing, syncing and writing.
+func (f *File) reopenWritable() error {
+	if !f.readOnly {
+		return nil
+	}
+	s := f.store
+	file, err := s.fs.Open(s.path(f.key, ledgerSuffix), vfs.Update)
+	if err != nil {
+		return err
+	}
+	if !f.frozen {
+		data, err := s.fs.Open(s.path(f.key, partSuffix), vfs.Guard)
+		if err != nil {
+			return errors.Join(err, file.Close())
+		}
+		f.swap(data)
+		f.spoilt = true // Nobody was watching it.
+	}
+	_ = f.ledger.Close()
+	f.mu.Lock()
+	f.ledger.File, f.readOnly = file, false
+	f.mu.Unlock()
+	return f.ledger.putHeldClaims(f.table) // They may have been salvaged.
+}
+
+// refused stands in for a file that could not be opened. It has only the methods that are needed to do without it.
+type refused struct {
+	vfs.File
+	err error
+}
+
+func (r refused) ReadAt([]byte, int64) (int, error)  { return 0, r.err }
+func (r refused) WriteAt([]byte, int64) (int, error) { return 0, r.err }
+func (r refused) Stat() (vfs.Info, error)            { return vfs.Info{}, r.err }
+func (refused) Close() error                         { return nil }
 
 func (f *File) openFiles() (err error) {
 	s := f.store

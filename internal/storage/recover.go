@@ -2,6 +2,8 @@ package storage
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -22,29 +24,25 @@ func (f *File) resume(h header) bool {
 }
 
 // recover builds the table from what is on disk, and makes it durable.
-func (f *File) recover(ctx context.Context) (err error) {
-	h, headed := f.ledger.header()
-	claims, intact := f.ledger.claims(f.layout.Pieces())
-	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
-	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
-		f.table = f.salvage(ctx, h)
-	}
-	if f.table != nil {
-		err = f.ledger.putClaims(f.table.claims())
-	} else {
-		f.table, err = prove(ctx, f.data, f.layout, claims)
-	}
+func (f *File) recover(ctx context.Context, serving bool) error {
+	h, err := f.rebuild(ctx)
 	if err != nil {
 		return err
 	}
+	_, closedToUs := f.data.(refused)
 	switch {
-	case !f.frozen:
-		err = f.resetHeader()
-	case !f.table.complete() || f.stamp.Size != f.key.Size:
-		err = f.thaw(ctx)
-	default:
+	case f.frozen && f.table.complete() && f.stamp.Size == f.key.Size && !closedToUs:
 		f.record.Used = h.used
 		f.store.remember(h.record(f.key))
+	case f.frozen:
+		f.setRecord(Record{Key: f.key, Used: h.used})
+		if serving {
+			err = f.thawIfAble(ctx)
+		} else {
+			err = f.thaw(ctx)
+		}
+	case !f.readOnly:
+		err = f.resetHeader()
 	}
 	if err != nil {
 		return err
@@ -53,16 +51,54 @@ func (f *File) recover(ctx context.Context) (err error) {
 	return f.flush() // what a killed process wrote may still be only in the cache
 }
 
+// rebuild makes the table by hashing the data, and returns the ledger's header.
+func (f *File) rebuild(ctx context.Context) (header, error) {
+	h, headed, headerErr := f.ledger.readHeader()
+	claims, intact, claimsErr := f.ledger.readClaims(f.layout.Pieces())
+	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
+	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
+		var err error
+		if f.table, err = f.salvage(ctx, h); err != nil {
+			return h, err
+		}
+		if f.table == nil && headerErr != nil && f.frozen && f.key.Kind == source.URL {
+			return h, headerErr // It has the only digest by which the data could be salvaged.
+		}
+	}
+	if f.table != nil && f.readOnly {
+		return h, nil
+	} else if f.table != nil {
+		return h, f.ledger.putClaims(f.table.claims())
+	}
+	t, failed, err := prove(ctx, f.data, f.layout, claims)
+	for piece, claim := range claims {
+		if claim.Hash.IsZero() && claimsErr != nil {
+			failed[piece] = claimsErr
+		}
+	}
+	f.table, f.aside = t, failed
+	if len(failed) > 0 && !f.mayHaveSpare() {
+		f.aside = f.worthKeeping(failed)
+	}
+	return h, err
+}
+
 // salvage hashes data whose claims have been lost. It returns a complete table if the data matches the file's digest,
-// and otherwise nil. A URL key has no digest, so the one that was saved when it was sealed is used.
-func (f *File) salvage(ctx context.Context, h header) *table {
+// and nil if it does not. A URL key has no digest, so the one that was saved when it was sealed is used.
+func (f *File) salvage(ctx context.Context, h header) (*table, error) {
 	if f.key.Kind == source.URL && h.sum.IsZero() {
-		return nil
+		return nil, nil
 	}
 	t, err := survey(ctx, f.data, f.layout)
 	sum, _ := t.sum()
-	if err != nil || checkDigest(ctx, f.key, f.data, sum) != nil || f.key.Kind == source.URL && sum != h.sum {
-		return nil
+	if err == nil {
+		err = checkDigest(ctx, f.key, f.data, sum)
 	}
-	return t
+	if errors.Is(err, io.EOF) || errors.Is(err, ErrDigest) || err == nil && f.key.Kind == source.URL && sum != h.sum {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t, nil
 }

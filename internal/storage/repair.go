@@ -3,46 +3,51 @@ package storage
 import (
 	"context"
 	"fmt"
+	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 )
 
-// Recheck hashes a held piece again, and drops it unless it is good. See Drop.
+// Recheck hashes a held piece again, and gives it up unless it is good; see Verify.
 func (f *File) Recheck(piece int) (ok bool, err error) {
 	err = f.change(f.ctx, func(ctx context.Context) error {
 		claim, held := f.Claim(piece)
 		if !held {
 			return nil
 		}
-		tree := manifest.NewPieceHasher(f.layout)
-		if ok = streamPiece(ctx, tree, f.data, f.layout, piece) == nil && tree.Sum() == claim.Hash; ok {
-			return nil
+		_, fault := provePiece(ctx, f.data, f.layout, piece, Claim{Hash: claim.Hash})
+		if ok = fault == nil; ok || ctx.Err() != nil {
+			return ctx.Err()
 		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		_, err := f.drop([]int{piece})
-		return err
+		return f.giveUp(faults{piece: fault}, f.frozen)
 	})
 	return ok, err
 }
 
-// Verify hashes every held piece again, on all cores, and reports whether all were good. It drops the bad ones as Drop
-// does. If someone has removed, replaced or resized the data, it moves the good pieces to a new inode, unsealed. Call
-// it after ErrDigest to tell a faulty disk from a wrong claim.
+// Verify hashes every held piece again, from the disk and on all cores, and reports whether all were good. The others
+// are no longer held afterwards, and the file is not sealed. If someone has removed, replaced or resized the data, it
+// moves the good pieces to a new inode. Call it after ErrDigest to tell a faulty disk from a wrong claim.
+//
+// A file that was sealed may be left [File.Shut].
 func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
-		info, same := f.look()
-		bad, err := f.findBad(ctx)
+		info, same, err := f.look()
 		if err != nil {
 			return err
 		}
-		if ok = same && len(bad) == 0; ok {
+		f.evict()
+		failed, err := f.findFaults(ctx)
+		if err != nil {
+			return err
+		}
+		if ok = same && len(failed) == 0; ok {
 			f.stamp, f.proven, f.spoilt = info, time.Now(), false
 			return nil
 		}
-		_, err = f.repair(bad, f.frozen || !same)
+		err = f.giveUp(failed, f.frozen || !same)
 		f.spoilt = err != nil
 		return err
 	})
@@ -86,53 +91,81 @@ func differing(ours, theirs []manifest.Hash) (pieces []int) {
 	return pieces
 }
 
-// findBad returns the held pieces that no longer match their claims.
-func (f *File) findBad(ctx context.Context) ([]int, error) {
+// evict makes the next reads of sealed data come from the disk, since the cache can hide decay. The caller holds
+// changing.
+func (f *File) evict() {
+	if f.frozen {
+		f.data.Evict()
+	}
+}
+
+// findFaults returns the held pieces that cannot be proven any more.
+func (f *File) findFaults(ctx context.Context) (faults, error) { return f.findFaultsIn(ctx, f.data) }
+
+func (f *File) findFaultsIn(ctx context.Context, data io.ReaderAt) (faults, error) {
 	layer := f.Layer()
 	claims := make([]Claim, len(layer))
 	for piece, hash := range layer {
 		claims[piece].Hash = hash
 	}
-	found, err := prove(ctx, f.data, f.layout, claims)
-	return differing(layer, found.layer()), err
+	_, failed, err := prove(ctx, data, f.layout, claims)
+	return failed, err
 }
 
+// giveUp stops holding the pieces that could not be proven and, if move is set, thaws the file if it can. Their claims
+// stay in the ledger, since the next Open checks those anyway. The caller holds changing. Only Close interrupts it,
+// since a half-finished thaw would leave the file useless to its other users.
+func (f *File) giveUp(failed faults, move bool) error {
+	aside := f.worthKeeping(failed)
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.release(slices.Collect(maps.Keys(failed)), aside)
+	if !move {
+		return nil
+	}
+	record, _ := f.Record()
+	f.setRecord(Record{Key: f.key, Used: record.Used})
+	if err := f.thawIfAble(f.ctx); err != nil {
+		return f.fail(err)
+	}
+	return nil
+}
+
+// drop forgets some held pieces durably, and returns all that were lost. The caller holds changing.
 func (f *File) drop(pieces []int) ([]int, error) {
 	if len(pieces) == 0 {
 		return nil, nil
 	}
-	return f.repair(pieces, f.frozen)
-}
-
-// repair drops some held pieces and, if move is set, copies the rest to a new inode. It returns all the pieces that
-// were lost. The caller holds changing. Only Close interrupts a repair, since a half-finished one would leave the file
-// useless to its other users.
-func (f *File) repair(pieces []int, move bool) ([]int, error) {
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	before := f.Layer()
-	f.mu.Lock()
-	for _, piece := range pieces {
-		f.table.drop(piece)
-		f.durable = max(0, f.durable-f.layout.Length(piece))
-	}
-	f.drops++
-	f.announce()
-	f.mu.Unlock()
-
-	if err := f.forget(pieces, move); err != nil {
-		return pieces, f.fail(err) // above all, a frozen file must refuse writers
+	f.release(pieces, nil)
+	if err := f.forget(pieces); err != nil {
+		return pieces, f.fail(err)
 	}
 	return differing(before, f.Layer()), nil
 }
 
-func (f *File) forget(pieces []int, move bool) error {
-	if move {
-		if err := f.thaw(f.ctx); err != nil {
-			return err
-		}
+// release takes held pieces out of the table, and puts some of them aside. The caller holds syncing and writing.
+func (f *File) release(pieces []int, aside faults) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, piece := range pieces {
+		f.table.drop(piece)
+		f.durable = max(0, f.durable-f.layout.Length(piece))
+	}
+	maps.Copy(f.aside, aside)
+	f.drops++
+	f.announce()
+}
+
+func (f *File) forget(pieces []int) error {
+	if err := f.makeWritable(); err != nil {
+		return err
 	}
 	for _, piece := range pieces {
 		if err := f.ledger.putClaim(piece, Claim{}); err != nil {

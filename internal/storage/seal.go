@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -18,7 +20,7 @@ const proofLife = time.Hour
 //
 // Call it before every delivery. It costs one stat if nothing has touched the
 // sealed data since a recent hash. Otherwise it hashes the pieces again, and fails
-// with ErrChanged if they differ, until Verify has put that right.
+// with ErrChanged if they differ or ErrUnreadable if one cannot be read, until Verify has put that right.
 func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
 		if held, _ := f.progress(); held < f.layout.Size {
@@ -59,18 +61,21 @@ func (f *File) change(ctx context.Context, do func(context.Context) error) error
 // confirm makes sure that the data has not changed since it was verified. A user who has a hard link to it can write to
 // it and forge the modification time, so any change to the inode, even a new link, causes it to be hashed again.
 func (f *File) confirm(ctx context.Context) error {
-	info, same := f.look()
+	info, same, err := f.look()
 	if !same {
-		return ErrChanged
+		return cmp.Or(err, ErrChanged)
 	}
 	if !f.spoilt && (!f.frozen || info == f.stamp && time.Since(f.proven) < proofLife) {
 		return nil
 	}
-	bad, err := f.findBad(ctx)
+	failed, err := f.findFaults(ctx)
 	if err != nil {
 		return err
 	}
-	if f.spoilt = len(bad) > 0; f.spoilt {
+	f.spoilt = len(failed) > 0
+	if err := failed.readError(); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	} else if f.spoilt {
 		return ErrChanged
 	}
 	f.stamp, f.proven = info, time.Now()
@@ -87,6 +92,9 @@ func (f *File) seal(ctx context.Context) error {
 	}
 	var twin string
 	if !f.frozen {
+		if err := f.leaveReadOnly(); err != nil {
+			return err
+		}
 		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
@@ -95,7 +103,7 @@ func (f *File) seal(ctx context.Context) error {
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	old, _ := f.ledger.header()
-	if err := f.ledger.putHeader(h); err != nil && (old.sum != h.sum || old.root != h.root) {
+	if err := f.ledger.putHeader(h); err != nil && !f.readOnly && (old.sum != h.sum || old.root != h.root) {
 		return err // but a full disk need not stop a file that was sealed before
 	}
 	if !f.frozen {
@@ -109,6 +117,9 @@ func (f *File) seal(ctx context.Context) error {
 		return err
 	}
 	f.setRecord(h.record(f.key))
+	if !f.readOnly {
+		_ = f.store.unlink(f.store.path(f.key, spareSuffix)) // or the next start will
+	}
 	return nil
 }
 
@@ -142,7 +153,7 @@ func (f *File) freeze(twin string) error {
 		if err := s.fs.Rename(part, f.Path()); err != nil {
 			return err
 		}
-		f.frozen = true
+		f.setFrozen(true)
 	} else if err := f.becomeTwin(twin); err != nil {
 		return err
 	}
@@ -181,7 +192,7 @@ func (f *File) becomeTwin(twin string) error {
 	if err := f.store.fs.Rename(twin, f.Path()); err != nil {
 		return err
 	}
-	f.frozen = true
+	f.setFrozen(true)
 	data, err := f.store.fs.Open(f.Path(), vfs.Read)
 	if err != nil {
 		return err

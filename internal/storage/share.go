@@ -89,7 +89,12 @@ func (s *Store) namesOf(key source.Key, inode vfs.Info) (names []source.Key) {
 		s.mu.Lock()
 		sum := s.records.byKey[key].sum
 		s.mu.Unlock()
-		candidates = s.twins(sum, key.Size)
+		if key.Kind == source.SHA256 { // Its record has no digest while it is damaged.
+			sum = key.Digest
+		}
+		if candidates = s.twins(sum, key.Size); !slices.Contains(candidates, key) {
+			candidates = append(candidates, key)
+		}
 	}
 	for _, twin := range candidates {
 		if info, err := s.fs.Stat(s.path(twin, sealedSuffix)); err == nil && info.Inode == inode.Inode {

@@ -70,12 +70,15 @@ func (s *Store) checkQuota(key source.Key) error {
 }
 
 // Admit sets room aside for the pieces that an open file lacks, as Open does, or
-// fails with NoSpace. Either way the file keeps what it holds.
+// fails with NoSpace. Either way the file keeps what it holds. It ends [File.Shut], which may take as long as a copy.
 func (f *File) Admit() error {
 	f.changing.Lock() // A close gives the room back after this, never before.
 	defer f.changing.Unlock()
 	if err := f.Err(); err != nil {
 		return err
+	}
+	if err := f.endShut(); err != nil {
+		return classify(err)
 	}
 	_, info, _ := f.store.statData(f.key)
 	f.mu.Lock()
@@ -118,6 +121,11 @@ func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.Copy(unwritten, s.reserved)
+	for _, key := range keys {
+		if s.needsCopy[key] {
+			unwritten[key] = key.Size
+		}
+	}
 	for _, bytes := range unwritten {
 		space += bytes
 	}

@@ -41,6 +41,8 @@ var (
 	ErrSuperseded = errors.New("another writer has taken the piece over")
 	ErrClaim      = errors.New("the piece does not match its claim")
 	ErrDigest     = errors.New("the file does not match the origin's digest")
+	ErrShut       = errors.New("the file takes no pieces until there is room to repair it")
+	ErrUnreadable = errors.New("the disk cannot read the stored file")
 	ErrChanged    = errors.New("the stored file was changed from outside")
 )
 
@@ -78,6 +80,8 @@ type Store struct {
 	OnTwin func(key, twin source.Key) error
 	// Kept reports whether a SHA-256 key is kept; see kept.go. Set it before any file is opened. It must not block.
 	Kept func(source.Key) bool
+	// Pinned reports whether a key is pinned, or may be. Set it before any file is opened. It must not call the store.
+	Pinned func(source.Key) bool
 
 	sharing sync.Mutex // serialises the decisions on hard links; taken before mu
 
@@ -92,18 +96,22 @@ type Store struct {
 	busy map[source.Key]chan struct{}
 	// reserved has the bytes that each open file has yet to write.
 	reserved map[source.Key]int64
+	// needsCopy has the damaged files that found no room for the copy that their repair takes.
+	needsCopy map[source.Key]bool
 }
 
 // Open locks the store in dir, creating it if necessary. It hashes nothing, and
 // no damage to the files in it makes it fail.
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{
-		fs:       fs,
-		Kept:     func(source.Key) bool { return false },
-		records:  newRecords(),
-		open:     map[source.Key]*File{},
-		busy:     map[source.Key]chan struct{}{},
-		reserved: map[source.Key]int64{},
+		fs:        fs,
+		Kept:      func(source.Key) bool { return false },
+		Pinned:    func(source.Key) bool { return false },
+		needsCopy: map[source.Key]bool{},
+		records:   newRecords(),
+		open:      map[source.Key]*File{},
+		busy:      map[source.Key]chan struct{}{},
+		reserved:  map[source.Key]int64{},
 	}
 	if err := s.mount(dir); err != nil {
 		if s.lock != nil {
@@ -298,10 +306,21 @@ func (s *Store) reserve(key source.Key, bytes int64) {
 	s.reserved[key] = bytes
 }
 
+func (s *Store) setNeedsCopy(key source.Key, needs bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.needsCopy, key); needs {
+		s.needsCopy[key] = true
+	}
+}
+
 // remember puts a record in the inventory.
 func (s *Store) remember(r Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if r.Sealed {
+		delete(s.needsCopy, r.Key)
+	}
 	s.records.put(r)
 }
 
@@ -310,7 +329,7 @@ func (s *Store) remember(r Record) {
 func classify(err error) error {
 	for _, plain := range []error{
 		context.Canceled, context.DeadlineExceeded, ErrOpen, ErrClosed, ErrAbsent, ErrHeld,
-		ErrMissing, ErrIncomplete, ErrSuperseded, ErrClaim, ErrDigest, ErrChanged,
+		ErrMissing, ErrIncomplete, ErrSuperseded, ErrClaim, ErrDigest, ErrChanged, ErrUnreadable,
 	} {
 		if errors.Is(err, plain) {
 			return err

@@ -17,7 +17,10 @@ type Writer struct {
 	claim       *Claim
 	pieceHasher *pieceHasher // nil until the first chunk
 	written     int64
-	err         error
+	// withheld is not nil if the piece was put aside. It has the chunks so far, which must not replace the old bytes
+	// before they have been verified.
+	withheld []byte
+	err      error
 }
 
 // Write returns a writer for a piece that must match claim. A nil claim means that the bytes come from the origin, and
@@ -62,7 +65,16 @@ func (w *Writer) put(chunk []byte) error {
 	if err := w.own(); err != nil {
 		return err
 	}
-	_, err := f.data.WriteAt(chunk, f.layout.Offset(w.piece)+w.written)
+	if w.withheld != nil {
+		w.withheld = append(w.withheld, chunk...)
+		return nil
+	}
+	return f.writeAt(chunk, f.layout.Offset(w.piece)+w.written)
+}
+
+// writeAt writes to the data. The caller holds writing, and has called watch.
+func (f *File) writeAt(p []byte, offset int64) error {
+	_, err := f.data.WriteAt(p, offset)
 	if info, err := f.data.Stat(); err == nil {
 		// A file can be truncated without being opened, which vfs.Guard would not notice, so check the size too.
 		f.written, f.meddled = info.Touched, f.meddled || info.Size != f.layout.Size
@@ -106,7 +118,12 @@ func (w *Writer) own() error {
 		return ErrSuperseded
 	case f.table.has(w.piece):
 		return ErrHeld
+	case f.frozen || f.readOnly:
+		return classify(ErrShut)
 	case w.pieceHasher == nil:
+		if f.aside[w.piece] != nil {
+			w.withheld = make([]byte, 0, f.layout.Length(w.piece))
+		}
 		hint := unknown
 		if w.claim != nil {
 			hint = w.claim.Start
@@ -134,6 +151,10 @@ func (w *Writer) Commit() (Claim, error) {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	err := w.own()
+	if err == nil && w.withheld != nil {
+		f.watch()
+		err = f.writeAt(w.withheld, f.layout.Offset(w.piece))
+	}
 	if err == nil {
 		err = vfs.Problem(f.ledger.putClaim(w.piece, found.Claim))
 	}
@@ -177,7 +198,7 @@ func (w *Writer) finish(err error) error {
 	if f.owners[w.piece] == w {
 		delete(f.owners, w.piece)
 	}
-	w.err, w.pieceHasher = err, nil
+	w.err, w.pieceHasher, w.withheld = err, nil, nil
 	return err
 }
 
@@ -186,6 +207,8 @@ func (f *File) hold(piece int, p proof) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.table.set(piece, p)
+	delete(f.aside, piece)
+	delete(f.owners, piece)
 	f.announce()
 }
 

@@ -42,6 +42,8 @@ type Catalog struct {
 	mu sync.Mutex
 	// groups summarises the records of each group that has been read so far.
 	groups map[string]map[address]summary
+	// unread has the groups with a record that the disk failed to read.
+	unread map[string]bool
 }
 
 // Open returns the catalog in dir, creating the folder if need be. It reads
@@ -54,7 +56,7 @@ func Open(dir string) (*Catalog, error) {
 }
 
 func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
-	c := &Catalog{fs: filesystem, dir: dir, groups: map[string]map[address]summary{}}
+	c := &Catalog{fs: filesystem, dir: dir, groups: map[string]map[address]summary{}, unread: map[string]bool{}}
 	if err := c.makeDir(dir); err != nil {
 		return nil, vfs.Problem(err)
 	}
@@ -83,21 +85,21 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	merged, changed := c.merge(at, news)
+	merged, changed, err := c.merge(at, news)
 	if !changed {
-		return nil
+		return vfs.Problem(err)
 	}
 	return vfs.Problem(c.write(at, merged))
 }
 
 // merge returns the stored record with news added, and whether it is worth writing.
-func (c *Catalog) merge(at address, news record) (record, bool) {
+func (c *Catalog) merge(at address, news record) (record, bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	group := c.group(at.group)
-	stored, ok := c.read(at)
+	stored, ok, err := c.load(at)
 	if !ok || news.replaces(stored) {
-		return news, true
+		return news, err == nil, err // To write over a record that cannot be read would lose what it knows.
 	}
 	known := stored
 	s, summarised := group[at]
@@ -106,20 +108,20 @@ func (c *Catalog) merge(at address, news record) (record, bool) {
 	}
 	merged := known.merge(news)
 	if !summarised || !same(stored.timeless(), merged.timeless()) {
-		return merged, true
+		return merged, true, nil
 	}
 	// Only the times moved, as they do with every lookup. They stay in memory
 	// unless the disk would rank another commit first.
 	for revision := range news.Revisions {
 		for other, rival := range group {
 			if taken, ok := rival.revisions[revision]; ok && other != at && !taken.Before(stored.Revisions[revision]) {
-				return merged, !same(stored, merged)
+				return merged, !same(stored, merged), nil
 			}
 		}
 	}
 	s.taken, s.revisions = merged.Listing.Taken, merged.Revisions
 	group[at] = s
-	return merged, false
+	return merged, false, nil
 }
 
 func same(a, b record) bool { return bytes.Equal(encode(a), encode(b)) }

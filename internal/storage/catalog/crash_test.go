@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"path"
+	"syscall"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -43,5 +45,33 @@ func TestFullDiskIsReported(t *testing.T) {
 	filesystem.SetFree(0)
 	if err := c.Save(branch, nobody, listing(1, 10), nil); !errcode.Is(err, errcode.NoSpace) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten(t *testing.T) {
+	for _, verb := range []string{"Open", "ReadAt"} {
+		filesystem := vfstest.New()
+		c, err := openOn(filesystem, "/catalog")
+		must(t, err)
+		sealed, ids := seal(listing(1, 10), 0, 2)
+		must(t, c.Save(branch, nobody, sealed, ids))
+		want, id := part(t, sealed, 0, 2)
+
+		c, err = openOn(filesystem, "/catalog")
+		must(t, err)
+		filesystem.SetHook(func(op vfstest.Op) error {
+			if op.Verb == verb && path.Base(op.Name) != draftName {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.Recall(id, nobody)
+		if err := c.Save(branch, nobody, listing(1, 11), nil); !errcode.Is(err, errcode.Disk) {
+			t.Errorf("saving over it gives %v", err)
+		}
+		filesystem.SetHook(nil)
+		if got, _ := c.Recall(id, nobody); !cmp.Equal(got, want) {
+			t.Errorf("after %s had failed, the identifier gives %+v", verb, got)
+		}
 	}
 }

@@ -20,18 +20,26 @@ func (c *Catalog) path(at address) string { return filepath.Join(c.dir, at.group
 
 // read returns a stored record, or removes it if it is damaged. c.mu is held.
 func (c *Catalog) read(at address) (record, bool) {
+	r, found, _ := c.load(at)
+	return r, found
+}
+
+// load is read, for a caller that must not take a record which cannot be read for a missing one.
+func (c *Catalog) load(at address) (_ record, found bool, _ error) {
 	file, err := c.readFile(c.path(at))
-	if err != nil {
-		return record{}, false
+	if errors.Is(err, fs.ErrNotExist) {
+		return record{}, false, nil
+	} else if err != nil {
+		return record{}, false, err
 	}
 	r, err := decode(file)
 	if err == nil && r.address() == at {
-		return r, true
+		return r, true, nil
 	}
 	if !errors.Is(err, errNewerFormat) {
 		_ = c.remove(at) // if it stays, it is refused again
 	}
-	return record{}, false
+	return record{}, false, nil
 }
 
 // remove deletes a record. c.mu is held.

@@ -101,27 +101,33 @@ func rank(records map[address]summary, matches func(summary) (time.Time, bool)) 
 	return found
 }
 
-// group returns the summaries of a group, reading it the first time. Groups
-// that do not exist take no memory, however many are asked for. c.mu is held.
+// group returns the summaries of a group, reading it the first time. What could not be read is tried again by the next
+// call. Groups that do not exist take no memory, however many are asked for. c.mu is held.
 func (c *Catalog) group(name string) map[address]summary {
-	if group, ok := c.groups[name]; ok {
+	group, known := c.groups[name]
+	if known && !c.unread[name] {
 		return group
 	}
 	files, err := c.fs.List(filepath.Join(c.dir, name))
 	if err != nil {
-		return nil
+		return group
 	}
-	group := make(map[address]summary, len(files))
+	if !known {
+		group = make(map[address]summary, len(files))
+		c.groups[name] = group
+	}
+	delete(c.unread, name)
 	for _, file := range files {
-		if file == draftName {
+		at := address{group: name, name: file}
+		if _, summarised := group[at]; summarised || file == draftName {
 			continue
 		}
-		at := address{group: name, name: file}
-		if r, ok := c.read(at); ok {
+		if r, found, err := c.load(at); found {
 			group[at] = summarise(r)
+		} else if err != nil {
+			c.unread[name] = true
 		}
 	}
-	c.groups[name] = group
 	return group
 }
 
@@ -132,10 +138,11 @@ func (c *Catalog) readGroups() {
 		return
 	}
 	folders, err := c.fs.List(c.dir)
+	whole := err == nil
 	for _, folder := range folders {
 		c.mu.Lock()
-		c.group(folder)
+		whole = c.group(folder) != nil && !c.unread[folder] && whole
 		c.mu.Unlock()
 	}
-	c.whole.Store(err == nil)
+	c.whole.Store(whole)
 }

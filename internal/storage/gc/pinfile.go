@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -43,6 +44,11 @@ type pinFile struct {
 type pinSet struct {
 	pins []pin
 	text []byte
+	keys map[source.Key]bool
+}
+
+func newPinSet(pins []pin) *pinSet {
+	return &pinSet{pins, vfs.EncodeLine(pins), inventory.Keys(releasesIn(pins))}
 }
 
 func newPinFile(data string, listings *catalog.Catalog) *pinFile {
@@ -74,7 +80,7 @@ func (p *pinFile) load() (*pinSet, error) {
 	for _, path := range p.paths {
 		text, err := os.ReadFile(path)
 		if pins, intact := decodePins(text); err == nil && intact {
-			return &pinSet{pins, vfs.EncodeLine(pins)}, nil
+			return newPinSet(pins), nil
 		}
 		if err == nil {
 			damaged = errPinsDamaged
@@ -108,7 +114,7 @@ func (p *pinFile) adopt(set *pinSet) {
 func (p *pinFile) write(pins []pin) error {
 	p.disk.Lock()
 	defer p.disk.Unlock()
-	set := &pinSet{pins, vfs.EncodeLine(pins)}
+	set := newPinSet(pins)
 	err := p.store(set.text)
 	if old := p.known.Load(); errcode.Is(err, errcode.NoSpace) && (old == nil || len(set.text) < len(old.text)) {
 		// Unpinning is how room is made, so one copy will do until there is some.

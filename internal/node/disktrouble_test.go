@@ -1,0 +1,148 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// sickDisk is the machine's filesystem, on which one kind of call can be made to fail for the stored files.
+type sickDisk struct {
+	vfs.OS
+
+	mu   sync.Mutex
+	call string
+	left int
+}
+
+// fail makes the next so many calls of a kind fail.
+func (d *sickDisk) fail(call string, count int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.call, d.left = call, count
+}
+
+func (d *sickDisk) fails(call, name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if call != d.call || d.left == 0 || !strings.Contains(name, "/content/") {
+		return false
+	}
+	d.left--
+	return true
+}
+
+func (d *sickDisk) Open(name string, access vfs.Access) (vfs.File, error) {
+	if d.fails("open", name) {
+		return nil, syscall.EMFILE
+	}
+	if access != vfs.Read && d.fails("write", name) {
+		return nil, syscall.EROFS
+	}
+	file, err := d.OS.Open(name, access)
+	if err != nil {
+		return nil, err
+	}
+	return sickFile{file, d, name}, nil
+}
+
+type sickFile struct {
+	vfs.File
+	disk *sickDisk
+	name string
+}
+
+func (f sickFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.disk.fails("read", f.name) || !strings.HasSuffix(f.name, ".ledger") && f.disk.fails("read data", f.name) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// soleHolder returns a node whose files are closed and have no other source, their identifier, and a second node.
+func soleHolder(t *testing.T, disk *sickDisk) (holder *testNode, id string, asker *testNode) {
+	site := startSite(t, repo(hub.File{Path: "weights.bin", Size: mib}), 1)
+	holder = site.add(func(cfg *node.Config) { cfg.Disk = disk })
+	data, _ := site.content("weights.bin")
+	id = must(holder.Add(t.Context(), additionOf(t, data), false)).String()
+	site.awaitMembers(2)
+	return holder, id, site.nodes[0]
+}
+
+func TestAFileIsServedAgainAfterItsDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	const forLong = 1 << 30
+	for _, call := range []string{"open", "read", "read data"} {
+		for _, count := range []int{1, 2, 5, forLong} {
+			t.Run(fmt.Sprint(call, "/", count), func(t *testing.T) {
+				t.Parallel()
+				disk := &sickDisk{}
+				holder, id, asker := soleHolder(t, disk)
+				disk.fail(call, count)
+				outcome, _ := asker.pullInBackground(id)
+				if count == forLong {
+					eventually(t, "the holder warns of its disk", func() bool { return holder.warns("disk fails") })
+					disk.fail("", 0)
+				}
+				if err := <-outcome; err != nil {
+					t.Fatal(err)
+				}
+				eventually(t, "the warning ends", func() bool { return !holder.warns("disk fails") })
+			})
+		}
+	}
+}
+
+func TestAReadOnlyDiskStillServesPeersAndUsers(t *testing.T) {
+	t.Parallel()
+	disk := &sickDisk{}
+	holder, id, asker := soleHolder(t, disk)
+	disk.fail("write", 1<<30)
+	asker.pull(id, 1)
+	holder.pull(id, 1)
+}
+
+func TestTheLastKeeperOutlivesReadErrors(t *testing.T) {
+	t.Parallel()
+	const name = "team/policy@1"
+	disk := &sickDisk{}
+	team := func(cfg *node.Config) { cfg.Namespaces, cfg.RestartGrace = []string{"team"}, time.Hour }
+	site := startSite(t, repo(hub.File{Path: "weights.bin", Size: mib}), 1, team, func(cfg *node.Config) { cfg.Disk = disk })
+	keeper, lost := site.nodes[0], site.add(team)
+	site.awaitMembers(2)
+	data, _ := site.content("weights.bin")
+	must(keeper.Publish(t.Context(), must(source.ParseTarget(name)), additionOf(t, data), true, func(string) {},
+		func() error { return nil }))
+	asker := site.add(team)
+	site.awaitMembers(3)
+	lost.stop()
+
+	disk.fail("read data", 1<<30)
+	outcome, _ := asker.pullInBackground(name)
+	eventually(t, "the keeper is not counted", func() bool { return keeper.warns("no machine that answers has a whole copy") })
+	disk.fail("", 0)
+	if err := <-outcome; err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "it is counted again", func() bool { return keeper.warns("only one whole copy") })
+}
+
+func additionOf(t *testing.T, data []byte) []node.Addition {
+	path := filepath.Join(t.TempDir(), "weights.bin")
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	file := must(os.Open(path))
+	t.Cleanup(func() { _ = file.Close() })
+	return []node.Addition{{Path: "weights.bin", File: file}}
+}

@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Invariant: an error of the disk is no verdict on the bytes. A piece that cannot be read is put aside: it is not held,
+// so it is neither counted nor offered, and it may be fetched again. But its claim and its bytes stay on the disk until
+// they have been read and found wrong, or a replacement has been verified. In an irreplaceable file even a piece that
+// reads wrong is only put aside, since a failing disk can return wrong bytes for a while too.
+//
+// The bytes stay where they are or, if a thaw has moved the other pieces to a new inode, in the spare.
+
+// irreplaceable reports whether the node has promised to keep a file.
+func (s *Store) irreplaceable(key source.Key) bool { return s.Kept(key) || s.Pinned(key) }
+
+// readError returns why some piece could not be read, or nil if all could.
+func (failed faults) readError() error {
+	for _, err := range failed {
+		if !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// worthKeeping returns the faults whose pieces are to be put aside.
+func (f *File) worthKeeping(failed faults) faults {
+	aside := maps.Clone(failed)
+	if len(aside) > 0 && !f.store.irreplaceable(f.key) {
+		maps.DeleteFunc(aside, func(_ int, err error) bool { return errors.Is(err, ErrChanged) })
+	}
+	return aside
+}
+
+// mayHaveSpare reports whether a piece that the data lacks may be in a spare.
+func (f *File) mayHaveSpare() bool {
+	_, err := f.store.fs.Stat(f.store.path(f.key, spareSuffix))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Aside returns how many pieces have been put aside, and the error that reading one of them gave, if any did. It never
+// waits for the disk.
+func (f *File) Aside() (pieces int, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.aside), f.aside.readError()
+}
+
+// Reread tries the pieces that were put aside again, and holds those that are good. It reports whether any was.
+func (f *File) Reread(ctx context.Context) (gained bool, err error) {
+	err = f.change(ctx, func(ctx context.Context) error {
+		f.mu.Lock()
+		pieces := slices.Sorted(maps.Keys(f.aside))
+		f.mu.Unlock()
+		claims, _, claimsErr := f.ledger.readClaims(f.layout.Pieces())
+		failed := faults{}
+		for _, piece := range pieces {
+			fault := claimsErr
+			if !claims[piece].Hash.IsZero() || claimsErr == nil {
+				fault = f.rereadPiece(ctx, piece, claims[piece])
+			}
+			if gained = gained || fault == nil; fault != nil {
+				failed[piece] = fault
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		failed = f.worthKeeping(failed)
+		f.writing.Lock()
+		defer f.writing.Unlock()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		maps.DeleteFunc(failed, func(piece int, _ error) bool { return f.table.has(piece) })
+		f.aside = failed
+		return nil
+	})
+	return gained, err
+}
+
+// rereadPiece holds a piece if the data or the spare has it. The caller holds changing.
+func (f *File) rereadPiece(ctx context.Context, piece int, claim Claim) error {
+	found, fault := provePiece(ctx, f.data, f.layout, piece, claim)
+	if fault == nil {
+		f.writing.Lock()
+		defer f.writing.Unlock()
+		if _, held := f.Claim(piece); !held {
+			f.hold(piece, found)
+			signal(f.dirty)
+		}
+		return nil
+	}
+	spare, err := f.store.fs.Open(f.store.path(f.key, spareSuffix), vfs.Read)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fault
+	} else if err != nil {
+		return err
+	}
+	defer spare.Close()
+	if _, err := provePiece(ctx, spare, f.layout, piece, claim); err != nil {
+		return err
+	}
+	if err := f.copyPiece(ctx, spare, piece, claim); err != nil {
+		return err
+	}
+	if _, held := f.Claim(piece); !held {
+		return ErrSuperseded // That writer may yet fail.
+	}
+	return nil
+}
