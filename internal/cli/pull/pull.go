@@ -306,6 +306,9 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	if err := p.checkSealed(s); err != nil {
 		return err
 	}
+	if err := p.checkUnboundName(ctx, s, file); err != nil {
+		return err
+	}
 	src := p.source(s.Entry, private)
 	src.File = file
 	src.Version = s.Version
