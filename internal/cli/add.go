@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -88,14 +89,25 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 	var id manifest.Hash
 	err = withNode(ctx, settings, display.Waiting, func(node local.Client) (err error) {
 		display.Waiting("the node is hashing " + path)
-		id, err = node.Add(ctx, files, folder)
-		return err
+		if id, err = node.Add(ctx, files, folder); err != nil {
+			return err
+		}
+		return checkUnchanged(ctx, path, entries)
 	})
 	if lacking := display.Close(); err != nil {
 		return explainEnd(ctx, err, opts.timeout, lacking)
 	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), id)
 	return err
+}
+
+// checkUnchanged fails unless a path still has the given files. The node checks the bytes of those that it was given,
+// but cannot see one come, go or be replaced.
+func checkUnchanged(ctx context.Context, path string, entries []scan.Entry) error {
+	if now, _, _ := listAdditions(ctx, path); !slices.EqualFunc(now, entries, scan.Entry.LooksLike) {
+		return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", path)
+	}
+	return nil
 }
 
 // openAdditions opens files with the user's permissions. The caller closes those that it returns, even with an error.

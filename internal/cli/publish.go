@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/user"
-	"slices"
 	"strconv"
 	"time"
 
@@ -127,12 +126,8 @@ func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) erro
 	var leftOut []string
 	outcome, err := opts.change(cmd, func(ctx context.Context, node local.Client, waiting func(string),
 	) (local.Publication, error) {
-		// The node checks the bytes of the files that it was given, but cannot see one come, go or be replaced.
 		return node.Publish(ctx, target, files, folder, waiting, func() (err error) {
-			if now, _, _ := listAdditions(ctx, path); !slices.EqualFunc(now, entries, scan.Entry.LooksLike) {
-				return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", path)
-			}
-			if folder {
+			if err = checkUnchanged(ctx, path, entries); err == nil && folder {
 				leftOut, err = scan.LeftOut(ctx, path)
 			}
 			return err

@@ -209,7 +209,7 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 		listing.Private = listing.Private || current.Private
 		if commit.Repo == listing.Repo {
 			// This node can then answer the same question during an outage, even if it is the last to have the files.
-			n.loop.Post(func() { n.resolver.save(n.question(commit, token), current, nil) })
+			n.saves.files(ctx, n.question(commit, token), current, nil)
 		}
 	}
 	return listing, remembered, nil

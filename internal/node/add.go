@@ -13,7 +13,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
-	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // Addition is a local file that a user gives to the node with `kettle add` or `kettle publish`.
@@ -27,7 +26,8 @@ type Addition struct {
 	Private bool
 }
 
-// Add offers a file, or the files of a folder, to the swarm, and returns the identifier.
+// Add offers a file, or the files of a folder, to the swarm, and returns the identifier. It fails if one has changed
+// meanwhile, since the identifier would then name a mix of two states.
 func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manifest.Hash, err error) {
 	listing := source.Listing{Taken: time.Now()}
 	ids := map[string]manifest.Hash{}
@@ -36,8 +36,13 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		if err != nil {
 			return id, fmt.Errorf("%s: %w", f.Path, err)
 		}
-		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
+		entry := source.Entry{Path: f.Path, Key: record.Key, Root: record.Root}
+		defer jobHost{n}.Reserve([]source.Entry{entry})() // The later files must not push it out.
+		listing.Files = append(listing.Files, entry)
 		id, ids[f.Path] = record.ID, record.ID
+	}
+	if err := n.checkOriginals(ctx, files, listing.Files); err != nil {
+		return id, err
 	}
 	if folder {
 		if id, err = listing.ReleaseID(); err != nil {
@@ -64,11 +69,9 @@ func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash) e
 		credentials = []catalog.Credential{{}}
 	}
 	for _, credential := range credentials {
-		var saved <-chan struct{}
-		if err := n.loop.Call(func() { saved = n.resolver.save(wire.Question{Credential: credential}, listing, ids) }); err != nil {
-			return err
+		if err := n.resolver.catalog.Save(source.Target{}, credential, listing, ids); err != nil {
+			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
 		}
-		<-saved
 	}
 	return nil
 }

@@ -4,3 +4,16 @@ package node
 func (n *Node) AwaitsAnswer() (open bool) {
 	return n.loop.Call(func() { open = len(n.resolver.questions) > 0 }) == nil && open
 }
+
+// StallCatalog holds up the catalog's work until resume is called, which returns once that work is done.
+func (n *Node) StallCatalog() (resume func()) {
+	stalled := make(chan struct{})
+	_ = n.loop.Call(func() { n.resolver.turns.Take(n.loop.Queue, func() { <-stalled }) })
+	return func() {
+		close(stalled)
+		_ = n.awaitSaves()
+	}
+}
+
+// WaitingSaves returns how many saves of listings wait for the catalog.
+func (n *Node) WaitingSaves() int { return len(n.saves.slots) }

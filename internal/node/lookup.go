@@ -79,7 +79,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 					r.keepRead(q, answer.Listing, correction.Sum)
 				}
 				if open.ctx.Err() != nil { // No pull will save it.
-					r.save(q, *answer.Listing, nil)
+					r.save(q, *answer.Listing)
 				}
 			}
 			// A request that has outlived its askers may have hung since an outage that is now over. The coordinator

@@ -115,6 +115,7 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	resolver  *resolver
+	saves     *saveQueue
 	gate      *gate
 	collector *gc.Collector
 	jobWorker *jobs.Worker
@@ -197,6 +198,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.wants = newWants(inside, &n.counters)
 	n.openFiles = newOpenFiles(inside, files, n.wants, cfg.Log)
 	n.resolver = newResolver(inside, client, listings, n.openFiles, &n.counters, cfg.Log)
+	n.saves = newSaveQueue(n.resolver)
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}

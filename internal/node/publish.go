@@ -111,7 +111,7 @@ func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []so
 	for i, e := range stored {
 		now, _ := vfs.Describe(files[i].File) // One that cannot be read differs.
 		if now.Size != e.Key.Size || !vfs.SameBytes(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size) {
-			return errcode.New(errcode.Changed, "%s changed meanwhile; publish again once nothing writes to it", e.Path)
+			return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", e.Path)
 		}
 	}
 	return nil

@@ -25,10 +25,10 @@ const progressPause = 500 * time.Millisecond
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
-	return n.fetchPart(ctx, target, listing, entries, sizeOf(entries), token, update, sealed)
+	return n.fetchPart(ctx, target, listing, entries, 0, token, update, sealed)
 }
 
-// fetchPart is Fetch for a caller that is expected to ask for so many bytes in all.
+// fetchPart is Fetch for a caller that asks for one file at a time, if expected, the bytes of them all, is not zero.
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
 	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
 ) error {
@@ -46,19 +46,16 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		node: n, question: n.question(target, token), token: token, listing: listing, update: update,
 		release: releaseOf(n.resolver.origin.Owner(listing.Target(), ""), entries),
 		queue:   slices.SortedStableFunc(slices.Values(entries), func(a, b source.Entry) int { return sizeClass(a) - sizeClass(b) }),
-		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, ids: map[string]manifest.Hash{},
-		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries), places: make(map[string]int, len(listing.Files)),
+		granted: make(chan grant, pullWindow()), shown: map[*want]status.File{}, delivered: map[string]deliveredFile{},
+		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries),
 	}
 	p.owner, p.keys = owner, source.Keys(p.queue)
 	p.later = max(expected, sizeOf(entries))
-	p.listing.Files = slices.Clone(listing.Files)
-	for i, e := range listing.Files {
-		p.places[e.Path] = i
-	}
+	p.lent = expected > 0
 	defer func() { p.drop(p.wants) }()
 	n.loop.Post(n.coded.review)
 	p.want()
-	n.loop.Post(func() { n.resolver.save(p.question, listing, nil) })
+	n.saves.files(allowed, p.question, listing, nil)
 	err := p.await(allowed)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
 		err = context.Cause(allowed)
@@ -81,17 +78,15 @@ func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing so
 		chosen[e.Path] = true
 		_ = n.openFiles.store.Touch(ctx, e.Key) // At worst it is evicted early.
 	}
-	listing.Files = slices.Clone(listing.Files)
-	ids := map[string]manifest.Hash{}
-	for i, e := range listing.Files {
+	sealed := map[string]deliveredFile{}
+	for _, e := range listing.Files {
 		record, _ := n.openFiles.store.Record(e.Key)
 		if chosen[e.Path] && record.Sealed && !n.needsProof(listing.Locate(e), token, record) {
-			listing.Files[i].Root = record.Root
-			ids[e.Path] = record.ID
+			sealed[e.Path] = deliveredFile{record.Root, record.ID}
 		}
 	}
-	if len(ids) == len(chosen) {
-		n.loop.Post(func() { n.resolver.save(n.question(target, token), listing, ids) })
+	if len(sealed) == len(chosen) {
+		n.saves.release(ctx, n.question(target, token), listing, sealed)
 	}
 }
 
@@ -148,21 +143,21 @@ type pull struct {
 	node     *Node
 	question wire.Question
 	token    string
-	listing  source.Listing
-	places   map[string]int // in the listing, by path
+	listing  source.Listing // It is shared with other callers.
+	lent     bool           // The caller asks for the listing's files one by one.
 	release  uint64
 	owner    access.Owner // stands for the repository or bucket, if that is private
 	update   func(status.File)
 	sealed   func(source.Entry, storage.Record, string) error
 	note     jobs.Note
 
-	queue   []source.Entry
-	keys    []source.Key // of the queue
-	later   uint64       // the bytes that have yet to be wanted
-	wants   []*want
-	granted chan grant
-	shown   map[*want]status.File
-	ids     map[string]manifest.Hash
+	queue     []source.Entry
+	keys      []source.Key // of the queue
+	later     uint64       // the bytes that have yet to be wanted
+	wants     []*want
+	granted   chan grant
+	shown     map[*want]status.File
+	delivered map[string]deliveredFile // by path
 }
 
 // want starts as many queued files as the pull's window allows. Every node takes them in the same order, so the nodes
@@ -252,12 +247,11 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 	if err := p.checkAccess(ctx, g); err != nil {
 		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
-	p.ids[entry.Path] = g.record.ID
-	if i, listed := p.places[entry.Path]; listed {
-		p.listing.Files[i].Root = g.record.Root
-	}
-	if len(p.wants)+len(p.queue) == 1 {
-		p.node.loop.Post(func() { p.node.resolver.save(p.question, p.listing, p.ids) })
+	p.delivered[entry.Path] = deliveredFile{g.record.Root, g.record.ID}
+	if last := len(p.wants)+len(p.queue) == 1; last && p.lent {
+		p.node.saves.files(ctx, p.question, p.listing, p.delivered)
+	} else if last {
+		p.node.saves.release(ctx, p.question, p.listing, p.delivered)
 	}
 	g.progress.Path, g.progress.Received = entry.Path, g.progress.Received.Since(g.want.before)
 	p.tell(g.progress)
@@ -294,7 +288,7 @@ func (p *pull) checkIdentifier(entry source.Entry, record storage.Record) error 
 		return nil
 	}
 	// The listing's roots are checked against the identifier only for the first file, since they do not change.
-	confirmed := len(p.ids) > 0
+	confirmed := len(p.delivered) > 0
 	if !confirmed {
 		listed, err := p.listing.ReleaseID()
 		confirmed = err == nil && listed == id

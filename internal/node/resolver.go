@@ -170,19 +170,24 @@ func (r *resolver) Probe() {
 	})
 }
 
-// save remembers a listing, and closes done when it has.
-func (r *resolver) save(q wire.Question, listing source.Listing, ids map[string]manifest.Hash) (done <-chan struct{}) {
+// save remembers a listing that this node has read from the origin. Callers' listings go through a saveQueue.
+func (r *resolver) save(q wire.Question, listing source.Listing) {
+	r.turns.Take(r.loop.Queue, func() { r.store(q, listing, nil, r.catalog.Save) })
+}
+
+// store gives a listing to one of the catalog's two ways of saving. It runs in turn.
+func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string]manifest.Hash,
+	save func(source.Target, catalog.Credential, source.Listing, map[string]manifest.Hash) error,
+) {
+	if listing.Partial {
+		return // During an outage it would be mistaken for the whole commit.
+	}
 	if listing.Published != nil { // Names in the catalog are the hub's, so save these by identifier only.
 		q = wire.Question{}
 		listing = source.Listing{Files: listing.Files, Taken: listing.Taken}
 	}
-	return r.turns.Take(r.loop.Queue, func() {
-		if listing.Partial {
-			return // During an outage it would be mistaken for the whole commit.
-		}
-		if err := r.catalog.Save(q.Target, q.Credential, listing, ids); err != nil {
-			name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
-			r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
-		}
-	})
+	if err := save(q.Target, q.Credential, listing, ids); err != nil {
+		name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
+		r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
+	}
 }

@@ -32,7 +32,8 @@ type Catalog struct {
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held
 	// across fsync, so that a busy disk does not hold up Recall.
-	writing sync.Mutex
+	writing  sync.Mutex
+	unsynced map[string]bool // see resync
 
 	// whole is set once every group has been read.
 	whole atomic.Bool
@@ -56,7 +57,9 @@ func Open(dir string) (*Catalog, error) {
 }
 
 func openOn(filesystem vfs.FS, dir string) (*Catalog, error) {
-	c := &Catalog{fs: filesystem, dir: dir, groups: map[string]map[address]summary{}, unread: map[string]bool{}}
+	c := &Catalog{
+		fs: filesystem, dir: dir, groups: map[string]map[address]summary{}, unread: map[string]bool{}, unsynced: map[string]bool{},
+	}
 	if err := c.makeDir(dir); err != nil {
 		return nil, vfs.Problem(err)
 	}
@@ -78,6 +81,20 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 	if err != nil {
 		return err
 	}
+	return c.save(target, news)
+}
+
+// SaveFiles is Save for files that were sealed one by one. They do not become a release of their own.
+func (c *Catalog) SaveFiles(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(target, credential, l, ids)
+	if err != nil {
+		return err
+	}
+	news.Selections = nil
+	return c.save(target, news)
+}
+
+func (c *Catalog) save(target source.Target, news record) error {
 	if target.Origin() == source.HubOrigin {
 		news.Hub = c.hub
 	}
@@ -86,10 +103,13 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	merged, changed, err := c.merge(at, news)
-	if !changed {
+	if changed {
+		err = c.write(at, merged)
+	}
+	if err != nil {
 		return vfs.Problem(err)
 	}
-	return vfs.Problem(c.write(at, merged))
+	return vfs.Problem(c.resync(at.group))
 }
 
 // merge returns the stored record with news added, and whether it is worth writing.

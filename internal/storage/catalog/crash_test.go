@@ -75,3 +75,22 @@ func TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten(t *testing.T)
 		}
 	}
 }
+
+func TestASaveIsNotConfirmedByWhatAFailedOneLeft(t *testing.T) {
+	filesystem := vfstest.New()
+	c, err := openOn(filesystem, "/catalog")
+	must(t, err)
+	filesystem.SetHook(func(op vfstest.Op) error {
+		if op.Verb == "SyncDir" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	for range 3 {
+		if err := c.Save(branch, nobody, listing(1, 10), nil); err == nil {
+			t.Fatal("a save that cannot be durable succeeded")
+		}
+	}
+	filesystem.SetHook(nil)
+	must(t, c.Save(branch, nobody, listing(1, 10), nil))
+}

@@ -52,7 +52,12 @@ func (c *Catalog) remove(at address) error {
 }
 
 // write replaces a record, atomically and durably. c.writing is held.
-func (c *Catalog) write(at address, r record) error {
+func (c *Catalog) write(at address, r record) (err error) {
+	defer func() {
+		if err != nil {
+			c.unsynced[at.group] = true
+		}
+	}()
 	folder := filepath.Join(c.dir, at.group)
 	draft := filepath.Join(folder, draftName)
 	if err := c.makeDir(folder); err != nil {
@@ -65,6 +70,19 @@ func (c *Catalog) write(at address, r record) error {
 		return err
 	}
 	return c.fs.SyncDir(folder)
+}
+
+// resync makes a group durable if a write to it has failed, since that may have left names that were never synced.
+// c.writing is held.
+func (c *Catalog) resync(group string) error {
+	if !c.unsynced[group] {
+		return nil
+	}
+	err := errors.Join(c.fs.SyncDir(filepath.Join(c.dir, group)), c.fs.SyncDir(c.dir))
+	if err == nil {
+		delete(c.unsynced, group)
+	}
+	return err
 }
 
 func (c *Catalog) publish(draft string, at address, s summary) error {

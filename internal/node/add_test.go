@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
+)
+
+func TestAddFailsIfItCannotSaveItsListOfFiles(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	if err := os.WriteFile(filepath.Join(n.cfg.Data, "catalog", "unnamed"), nil, 0o600); err != nil { // in a folder's place
+		t.Fatal(err)
+	}
+	if id, err := n.Add(t.Context(), []node.Addition{{Path: "a", File: n.write("a", []byte("a"))}}, true); !errcode.Is(err, errcode.Disk) {
+		t.Errorf("got %s and %v", id, err)
+	}
+}
+
+func TestAddRefusesAFolderThatChangesMeanwhile(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	first, last := n.write("first", []byte("old")), n.write("last", []byte("old"))
+	// The node looks the last file's URL up when it has stored the first.
+	saver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		os.WriteFile(first.Name(), []byte("new"), 0o600)
+		os.WriteFile(last.Name(), []byte("new"), 0o600)
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("new"))
+	}))
+	defer saver.Close()
+	files := []node.Addition{{Path: "first", File: first}, {Path: "last", File: last, URL: saver.URL + "/last"}}
+	if id, err := n.Add(t.Context(), files, true); !errcode.Is(err, errcode.Changed) {
+		t.Errorf("got %s and %v", id, err)
+	}
+}
