@@ -31,6 +31,8 @@ type Hold struct {
 // volumesRequest asks for the names of all volumes, after ending one if End is set.
 type volumesRequest struct {
 	End string `json:"end,omitempty"`
+	// Mounts, unless it is nil, has every mount point of every hold, by the hold's ID.
+	Mounts map[string][]string `json:"mounts,omitzero"`
 }
 
 type volumesReply struct {
@@ -68,9 +70,10 @@ func (p *Pull) Hold(want []int, terms hold.Terms, update func(status.File), plac
 	}
 }
 
-// Volumes returns the names of the volumes that have holds. Only root and the daemon's user may ask.
-func (c Client) Volumes(ctx context.Context) ([]string, error) {
-	r, err := c.ask(ctx, request{Volumes: &volumesRequest{}})
+// Volumes returns the names of the volumes that have holds. Only root and the daemon's user may ask. Unless mounts is
+// nil, it is for [hold.Set.RestoreVolumes].
+func (c Client) Volumes(ctx context.Context, mounts map[string][]string) ([]string, error) {
+	r, err := c.ask(ctx, request{Volumes: &volumesRequest{Mounts: mounts}})
 	if err != nil || r.Volumes == nil {
 		return nil, err
 	}
@@ -108,7 +111,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 	if err != nil {
 		return err
 	}
-	draft, err := holds.Begin(uid, l, want, terms)
+	draft, err := holds.Begin(ctx, uid, l, want, terms)
 	if err != nil {
 		return err
 	}
@@ -141,7 +144,7 @@ func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (
 	if !r.Keep {
 		return Hold{}, errUnexpected
 	}
-	held.Folder, held.Lock, err = draft.Keep()
+	held.Folder, held.Lock, err = draft.Keep(ctx)
 	return held, err
 }
 
@@ -149,6 +152,9 @@ func (x *exchange) volumes(r volumesRequest) error {
 	holds, err := x.holdsFor(true)
 	if err == nil && r.End != "" {
 		err = holds.EndVolume(r.End)
+	}
+	if err == nil && r.Mounts != nil {
+		err = holds.RestoreVolumes(r.Mounts)
 	}
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,7 +69,7 @@ func (d *download) run(ctx context.Context, daemon local.Client, path string) (p
 			p, err = d.newPull(ctx, daemon, hub, path)
 		}
 		if err == nil {
-			result, err = p.Run(ctx, daemon)
+			result, err = holdVolume(ctx, daemon, p, path)
 		}
 		if !errors.Is(err, local.ErrUnreachable) {
 			return result, err
@@ -80,6 +81,19 @@ func (d *download) run(ctx context.Context, daemon local.Client, path string) (p
 		case <-time.After(redial):
 		}
 	}
+}
+
+// holdVolume runs a volume's pull. After a reboot the volume still holds what it had before, and its branch may have
+// moved. It is not mounted, so that hold gives way if there is no room for both.
+func holdVolume(ctx context.Context, daemon local.Client, p *pull.Pull, path string) (pull.Result, error) {
+	result, err := p.Run(ctx, daemon)
+	if !errcode.Is(err, errcode.NoSpace) {
+		return result, err
+	}
+	if held, _ := daemon.Volumes(ctx, nil); !slices.Contains(held, path) || daemon.EndVolume(ctx, path) != nil {
+		return result, err
+	}
+	return p.Run(ctx, daemon)
 }
 
 // newPull completes a short identifier, if that is what the volume names.

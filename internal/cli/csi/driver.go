@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
 
 const (
@@ -191,7 +192,7 @@ func (d *driver) endHold(ctx context.Context, path string) {
 func (d *driver) sweepUntil(ctx context.Context) {
 	for ctx.Err() == nil {
 		listing, cancel := context.WithTimeout(ctx, daemonPatience)
-		paths, _ := d.daemon.Volumes(listing) // A daemon that is down evicts nothing.
+		paths, _ := d.daemon.Volumes(listing, d.mountedHolds()) // A daemon that is down evicts nothing.
 		cancel()
 		d.mu.Lock()
 		for path := range d.downloads {
@@ -222,6 +223,24 @@ func (d *driver) sweep(ctx context.Context, path string) {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		d.endHold(ctx, path)
 	}
+}
+
+// mountedHolds returns the mount points of each hold by its ID, or nil if the kernel does not say. With them the daemon
+// makes up for a hold's lost record.
+func (d *driver) mountedHolds() map[string][]string {
+	mounts, err := mountinfo.GetMounts(nil)
+	if err != nil {
+		d.log.Warn("cannot read the table of mounts", "error", err)
+		return nil
+	}
+	holds := map[string][]string{}
+	for _, m := range mounts {
+		// The root of a volume's mount is DATA/holds/ID/NAME.
+		if dir := filepath.Dir(m.Root); filepath.Base(filepath.Dir(dir)) == hold.Folder {
+			holds[filepath.Base(dir)] = append(holds[filepath.Base(dir)], m.Mountpoint)
+		}
+	}
+	return holds
 }
 
 func isMounted(path string) (bool, error) {

@@ -32,6 +32,8 @@ const (
 	nextName = ".next"
 	// copyChunk is how much is copied between looks at whether the caller is still there.
 	copyChunk = 64 << 20
+	// overhead is the room that is made when a hold's folders, links or record do not fit on the disk.
+	overhead = 1 << 20
 )
 
 // Terms say how long a caller wants a hold. They can make it last longer, and never shorter.
@@ -56,7 +58,7 @@ type Draft struct {
 
 // Begin starts a user's hold of some files of a listing, or joins the same hold if it exists. The caller has checked
 // that the user may have them, and must call Close.
-func (s *Set) Begin(uid int, listing source.Listing, files []source.Entry, terms Terms) (*Draft, error) {
+func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files []source.Entry, terms Terms) (*Draft, error) {
 	if err := source.CheckPaths(files); err != nil {
 		return nil, errcode.New(errcode.Invalid, "the listing is unsafe: %v", err)
 	}
@@ -70,22 +72,19 @@ func (s *Set) Begin(uid int, listing source.Listing, files []source.Entry, terms
 	sum := sha256.Sum256(fmt.Appendln(nil,
 		uid, mounted, release.Private, release.Name, release.Version, source.Listing{Files: files}.Sum()))
 	id := hex.EncodeToString(sum[:12])
-
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	h := s.holds[id]
-	if h == nil {
-		h = s.add(id, record{UID: uid, Release: release})
-	} else if len(h.Release.Paths) == 0 { // Its record was lost.
-		h.UID = uid
-		h.Release = release
-		s.count(release, 1)
+	if mounted {
+		id = volumePrefix + id
+	}
+	h, err := s.join(id, uid, release)
+	if err != nil {
+		return nil, err
 	}
 	// Any user of a container must be able to read a volume's files, so only the hold's subfolder keeps those private.
 	recipient := storage.Recipient{UID: uid, Private: release.Private && !mounted, ReadOnlyMount: mounted}
 	d := &Draft{set: s, hold: h, terms: terms, recipient: recipient, folder: filepath.Join(h.dir, folderName(listing))}
-	if err := d.makeSubfolder(); err != nil {
-		return nil, vfs.Problem(err)
+	if err := s.withRoom(ctx, d.makeSubfolder); err != nil {
+		d.Close()
+		return nil, err
 	}
 	d.dirs = map[string]bool{d.folder: true}
 	for _, e := range files {
@@ -93,8 +92,39 @@ func (s *Set) Begin(uid int, listing source.Listing, files []source.Entry, terms
 			d.dirs[filepath.Join(d.folder, dir)] = true
 		}
 	}
-	h.drafts++
 	return d, nil
+}
+
+// join counts one more draft of a hold, which it adds if need be. A record that could not be read must not be replaced.
+func (s *Set) join(id string, uid int, release inventory.Release) (*hold, error) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	err := s.scan()
+	h := s.holds[id]
+	if h != nil && h.unread {
+		err = s.load(h)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if h == nil {
+		h = s.add(id, record{UID: uid, Release: release})
+	} else if len(h.Release.Paths) == 0 { // Its record was lost.
+		h.UID = uid
+		h.Release = release
+		s.count(release, 1)
+	}
+	h.drafts++
+	return h, nil
+}
+
+// withRoom calls step, and again after making some room if the disk was full. The caller must not have s.changing.
+func (s *Set) withRoom(ctx context.Context, step func() error) error {
+	err := vfs.Problem(step())
+	if errcode.Is(err, errcode.NoSpace) && s.makeRoom(ctx, overhead) == nil {
+		err = vfs.Problem(step())
+	}
+	return err
 }
 
 // folderName is the repository's own, because programs name caches and served models after a model's folder.
@@ -126,6 +156,16 @@ func (d *Draft) makeSubfolder() error {
 // It makes a hard link if link is set and the store allows it. If the store does not, and there are no reflinks
 // either, it returns why the file was copied.
 func (d *Draft) Put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
+	link bool,
+) (whyCopied string, err error) {
+	err = d.set.withRoom(ctx, func() (err error) {
+		whyCopied, err = d.put(ctx, e, stored, verified, id, link)
+		return err
+	})
+	return whyCopied, err
+}
+
+func (d *Draft) put(ctx context.Context, e source.Entry, stored string, verified storage.Version, id manifest.Hash,
 	link bool,
 ) (string, error) {
 	select {
@@ -236,7 +276,15 @@ func (d *Draft) edit(dir string, change func() error) error {
 
 // Keep makes the hold durable on the draft's terms, once every file has been put. It returns the release's folder,
 // relative to the data folder. For a job it also returns the lock, which the caller must close.
-func (d *Draft) Keep() (folder string, lock *os.File, err error) {
+func (d *Draft) Keep(ctx context.Context) (folder string, lock *os.File, err error) {
+	err = d.set.withRoom(ctx, func() (err error) {
+		folder, lock, err = d.keep()
+		return err
+	})
+	return folder, lock, err
+}
+
+func (d *Draft) keep() (folder string, lock *os.File, err error) {
 	s := d.set
 	for dir := range d.dirs {
 		err = errors.Join(err, vfs.OS{}.SyncDir(dir))
@@ -257,6 +305,11 @@ func (d *Draft) Keep() (folder string, lock *os.File, err error) {
 	}
 	if err := d.hold.save(r); err != nil {
 		return "", nil, err
+	}
+	if d.terms.Volume != "" { // After a reboot, it may still hold an earlier commit.
+		if err := s.endVolume(d.terms.Volume, d.hold); err != nil {
+			return "", nil, err
+		}
 	}
 	if d.terms.Job {
 		lock, err = d.hold.lock(unix.LOCK_SH)

@@ -46,7 +46,7 @@ func begin(t *testing.T, data string, terms Terms) (d *Draft, stored string, put
 	id := hasher.File().ID()
 
 	files := []source.Entry{entry}
-	d, err = open(data, slog.DiscardHandler).Begin(1, source.Listing{Repo: "org/model", Files: files}, files, terms)
+	d, err = open(data, slog.DiscardHandler).Begin(t.Context(), 1, source.Listing{Repo: "org/model", Files: files}, files, terms)
 	check(t, err)
 	t.Cleanup(func() { d.set.remove(filepath.Base(d.hold.dir)) })
 	return d, stored, func() error {

@@ -25,7 +25,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -44,21 +43,12 @@ const (
 // expiryPause is how often the folders of holds that have ended are looked for.
 const expiryPause = 2 * time.Second
 
-// damagedLife is how long a hold whose record cannot be read lasts from the node's start. A job may be using its folder.
-const damagedLife = 7 * 24 * time.Hour
-
-// record is what the disk says about a hold.
-type record struct {
-	UID int `json:"uid"`
-	// Release has only the files that are held.
-	Release inventory.Release `json:"release"`
-	Until   time.Time         `json:"until,omitzero"`
-	Volumes []string          `json:"volumes,omitempty"`
-}
-
 type hold struct {
 	record
 	dir string
+	// unread is set while the record cannot be read, saved while the disk is known to have one for good, and stale while
+	// that one should be written again.
+	unread, saved, stale bool
 	// drafts counts the callers who are filling the folder.
 	drafts int
 	// placing lets one of them at a time change the folder. It is a channel so that a caller can give up.
@@ -76,6 +66,7 @@ type Set struct {
 
 	changing sync.Mutex // guards holds, their records and their drafts; held during I/O
 	holds    map[string]*hold
+	scanned  bool
 
 	mu   sync.Mutex // guards keys; never held during I/O
 	keys map[source.Key]int
@@ -87,18 +78,26 @@ func Open(data string, store *storage.Store, makeRoom func(context.Context, int6
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
 		added: make(chan struct{}, 1), holds: map[string]*hold{}, keys: map[source.Key]int{},
 	}
-	entries, _ := os.ReadDir(s.dir)
-	for _, e := range entries {
-		text, err := os.ReadFile(filepath.Join(s.dir, e.Name(), recordName))
-		r, intact := vfs.DecodeLine[record](text)
-		if !intact && !errors.Is(err, fs.ErrNotExist) {
-			r.Until = time.Now().Add(damagedLife).Round(0)
-			log.Error("a hold's record is damaged; hold its release again, or its folder will be removed",
-				"folder", filepath.Join(s.dir, e.Name()), "at", r.Until)
-		}
-		s.add(e.Name(), r)
-	}
+	_ = s.scan() // List tries again.
 	return s
+}
+
+// scan finds the holds on the disk, unless that has been done.
+func (s *Set) scan() error {
+	if s.scanned {
+		return nil
+	}
+	entries, err := os.ReadDir(s.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return vfs.Problem(err)
+	}
+	s.scanned = true
+	for _, e := range entries {
+		if e.IsDir() {
+			_ = s.load(s.add(e.Name(), record{})) // List tries again.
+		}
+	}
+	return nil
 }
 
 // Has reports whether a file is held. It does no I/O.
@@ -112,16 +111,24 @@ func (s *Set) Has(key source.Key) bool {
 func (s *Set) List() (holds []inventory.Held) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
+	_ = s.scan() // The next call tries again.
 	for _, id := range slices.Sorted(maps.Keys(s.holds)) {
 		h := s.holds[id]
+		if h.unread {
+			_ = s.load(h) // likewise
+		}
 		state := inventory.Hold{UID: h.UID, Running: h.drafts > 0 || h.locked(), Volumes: len(h.Volumes)}
 		if h.Until.After(time.Now()) {
 			state.Until = h.Until
 		}
-		if state.Running || state.Volumes > 0 || !state.Until.IsZero() {
-			holds = append(holds, inventory.Held{Hold: state, ID: id, Release: h.Release})
-		} else {
+		inDoubt := h.unread || h.VolumesLost && h.forVolumes()
+		if !state.Running && state.Volumes == 0 && state.Until.IsZero() && !inDoubt {
 			s.remove(id)
+			continue
+		}
+		holds = append(holds, inventory.Held{Hold: state, ID: id, Release: h.Release})
+		if h.stale {
+			_ = h.save(h.record) // likewise
 		}
 	}
 	return holds
@@ -152,39 +159,7 @@ func (s *Set) EndTime(id string) error {
 	}
 	r := h.record
 	r.Until = time.Time{}
-	err := h.save(r)
-	if errcode.Is(err, errcode.NoSpace) { // Ending holds is how a full disk is relieved. List removes the record.
-		h.Until = r.Until
-		return nil
-	}
-	return err
-}
-
-// Volumes returns the names of all volumes.
-func (s *Set) Volumes() (names []string) {
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	for _, h := range s.holds {
-		names = append(names, h.Volumes...)
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// EndVolume ends a volume's claim on its holds. An unknown name is no error.
-func (s *Set) EndVolume(name string) error {
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	for _, h := range s.holds {
-		if i := slices.Index(h.Volumes, name); i >= 0 {
-			r := h.record
-			r.Volumes = slices.Delete(slices.Clone(r.Volumes), i, i+1)
-			if err := h.save(r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return h.amend(r)
 }
 
 func (s *Set) add(id string, r record) *hold {
@@ -222,21 +197,6 @@ func (s *Set) count(r inventory.Release, change int) {
 			delete(s.keys, key)
 		}
 	}
-}
-
-// save replaces the record durably.
-func (h *hold) save(r record) error {
-	path := filepath.Join(h.dir, recordName)
-	err := vfs.Replace(path, path+".new", vfs.EncodeLine(r))
-	if err == nil {
-		err = vfs.OS{}.SyncDir(h.dir)
-	}
-	if err != nil {
-		return vfs.Problem(err)
-	}
-	h.Until = r.Until
-	h.Volumes = r.Volumes
-	return nil
 }
 
 // lock returns the open lock file with a lock of the given kind. Only the node can open it.

@@ -14,7 +14,7 @@ func TestADamagedRecordIsReportedAndKeepsItsFolder(t *testing.T) {
 	data := t.TempDir()
 	d, _, put := begin(t, data, Terms{For: time.Hour})
 	check(t, put())
-	folder, _, err := d.Keep()
+	folder, _, err := d.Keep(t.Context())
 	check(t, err)
 	if !open(data, slog.DiscardHandler).Has(entry.Key) {
 		t.Error("an intact record does not hold its file")

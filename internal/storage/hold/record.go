@@ -1,0 +1,112 @@
+package hold
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// damagedLife is how long a hold whose record is beyond repair lasts from the node's start. A job may be using its folder.
+const damagedLife = 7 * 24 * time.Hour
+
+// record is what the disk says about a hold. Its file has it twice, so that a flipped bit loses nothing.
+type record struct {
+	UID int `json:"uid"`
+	// Release has only the files that are held.
+	Release inventory.Release `json:"release"`
+	Until   time.Time         `json:"until,omitzero"`
+	Volumes []string          `json:"volumes,omitempty"`
+	// VolumesLost is set from the loss of a record until the driver has said where the folder is mounted.
+	VolumesLost bool `json:"volumes_lost,omitempty"`
+}
+
+// decode returns an intact copy of a record, if there is one, and whether the text is as save would write it.
+func decode(text []byte) (r record, found, intact bool) {
+	if bytes.HasPrefix(text, []byte("{")) && json.Unmarshal(text, &r) == nil { // An earlier build wrote no checksum.
+		return r, true, false
+	}
+	for line := range bytes.Lines(text) {
+		if r, ok := vfs.DecodeLine[record](line); ok {
+			return r, true, bytes.Equal(text, encode(r))
+		}
+	}
+	return record{}, false, false
+}
+
+// encode leaves an empty line between the copies, so that one damaged line break cannot join them.
+func encode(r record) []byte {
+	line := vfs.EncodeLine(r)
+	return slices.Concat(line, []byte("\n"), line)
+}
+
+// load reads a hold's record. A failed read says nothing about the record, so the hold then lasts until a read works.
+func (s *Set) load(h *hold) error {
+	text, err := os.ReadFile(filepath.Join(h.dir, recordName))
+	missing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !missing {
+		if !h.unread {
+			s.log.Error("cannot read a hold's record; keeping its folder, and trying again", "error", err)
+		}
+		h.unread = true
+		return vfs.Problem(err)
+	}
+	r, found, intact := decode(text)
+	switch {
+	case missing: // The hold was never finished, unless somebody has deleted the record.
+		r.VolumesLost = h.forVolumes()
+	case !found:
+		r = record{Until: time.Now().Add(damagedLife).Round(0), VolumesLost: true}
+		s.log.Error("a hold's record is damaged; hold its release again, or its folder will be removed unless it is mounted",
+			"folder", h.dir, "at", r.Until)
+	case !intact:
+		s.log.Warn("a hold's record is damaged or of an earlier build; nothing is lost, and it is written again", "folder", h.dir)
+	}
+	h.record, h.unread, h.saved, h.stale = r, false, intact, found && !intact
+	s.count(r.Release, 1)
+	return nil
+}
+
+// forVolumes reports whether a hold was made for volumes. Its folder's name says so, and outlasts its record.
+func (h *hold) forVolumes() bool { return strings.HasPrefix(filepath.Base(h.dir), volumePrefix) }
+
+// save makes r the hold's record durably. It writes nothing if the disk has r already, so that needs no room.
+func (h *hold) save(r record) error {
+	path, text := filepath.Join(h.dir, recordName), encode(r)
+	if h.saved {
+		if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
+			h.Until, h.Volumes, h.VolumesLost, h.stale = r.Until, r.Volumes, r.VolumesLost, false
+			return nil
+		}
+	}
+	err := vfs.Replace(path, path+".new", text)
+	if err == nil {
+		err = vfs.OS{}.SyncDir(h.dir)
+	}
+	h.saved = err == nil
+	if err != nil {
+		return vfs.Problem(err)
+	}
+	h.Until, h.Volumes, h.VolumesLost, h.stale = r.Until, r.Volumes, r.VolumesLost, false
+	return nil
+}
+
+// amend is save for a change that must also work on a full disk, since ending holds is how that is relieved. The change
+// then takes effect at once, and [Set.List] saves it or removes the hold.
+func (h *hold) amend(r record) error {
+	err := h.save(r)
+	if errcode.Is(err, errcode.NoSpace) {
+		h.Until, h.Volumes, h.VolumesLost, h.stale = r.Until, r.Volumes, r.VolumesLost, true
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,92 @@
+package hold
+
+import (
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+// kept makes a hold, and returns the paths of its record and its file.
+func kept(t *testing.T, data string, terms Terms) (d *Draft, recordPath, file string) {
+	d, _, put := begin(t, data, terms)
+	check(t, put())
+	folder, _, err := d.Keep(t.Context())
+	check(t, err)
+	d.Close()
+	return d, filepath.Join(d.hold.dir, recordName), filepath.Join(data, folder, entry.Path)
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func TestNoFlippedBitLosesAnythingOfARecord(t *testing.T) {
+	data := t.TempDir()
+	_, path, _ := kept(t, data, Terms{Volume: "/pod"})
+	text, err := os.ReadFile(path)
+	check(t, err)
+	for bit := range 8 * len(text) {
+		flipped := slices.Clone(text)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if r, _, _ := decode(flipped); !slices.Equal(r.Volumes, []string{"/pod"}) {
+			t.Fatalf("with bit %d flipped, the volumes are %q", bit, r.Volumes)
+		}
+	}
+}
+
+func TestARecordOfAnEarlierBuildKeepsItsVolumes(t *testing.T) {
+	data := t.TempDir()
+	d, path, _ := kept(t, data, Terms{Volume: "/pod"})
+	text, err := json.Marshal(d.hold.record)
+	check(t, err)
+	check(t, os.WriteFile(path, text, 0o600))
+	if s := open(data, slog.DiscardHandler); !slices.Equal(s.Volumes(), []string{"/pod"}) || !s.Has(entry.Key) {
+		t.Errorf("the volumes are %q", s.Volumes())
+	}
+}
+
+func TestAVolumeWithoutItsRecordLastsUntilTheDriverHasSpoken(t *testing.T) {
+	for name, lose := range map[string]func(string) error{
+		"deleted": os.Remove, "emptied": func(path string) error { return os.Truncate(path, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := t.TempDir()
+			d, path, file := kept(t, data, Terms{Volume: "/pod"})
+			id := filepath.Base(d.hold.dir)
+			check(t, lose(path))
+			var s *Set
+			for range 2 { // Saving the record must not end the doubt.
+				s = open(data, slog.DiscardHandler)
+				check(t, s.EndTime(id))
+				s.List()
+			}
+			check(t, s.RestoreVolumes(map[string][]string{id: {"/pod"}}))
+			if s.List(); !exists(file) {
+				t.Fatal("a mounted volume was emptied")
+			}
+			check(t, s.EndVolume("/pod"))
+			if s.List(); exists(file) {
+				t.Error("the hold outlasts its volume")
+			}
+		})
+	}
+}
+
+func TestARecordThatCannotBeReadIsReadAgain(t *testing.T) {
+	data := t.TempDir()
+	d, path, _ := kept(t, data, Terms{For: 30 * 24 * time.Hour})
+	check(t, os.Rename(path, path+".aside"))
+	check(t, os.Mkdir(path, 0o700))
+	s := open(data, slog.DiscardHandler)
+	s.List()
+	check(t, os.Remove(path))
+	check(t, os.Rename(path+".aside", path))
+	if holds := s.List(); len(holds) != 1 || !holds[0].Until.Equal(d.hold.Until) || !s.Has(entry.Key) {
+		t.Errorf("the holds are %+v", holds)
+	}
+}
