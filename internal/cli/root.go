@@ -74,6 +74,7 @@ crosses each site's link to the hub about once.`,
 		newDoctorCommand(), newDrainCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
+	root.AddCommand(newGuardCommand())
 	return root
 }
 

@@ -33,7 +33,7 @@ func newRunCommand() *cobra.Command {
 		Use:   "run TARGET... -- COMMAND...",
 		Short: "Hold releases while a command runs",
 		Long: `Get each target as "kettle path" does, run the command, and keep the files from
-being evicted until it ends, however it ends.
+being evicted until it and all that it started have ended, however they end.
 
 KETTLE_PATH is the first target's read-only folder, and KETTLE_PATH_1,
 KETTLE_PATH_2 and so on are each one's. HF_ENDPOINT and HF_HUB_CACHE are the
@@ -61,6 +61,14 @@ run, or 127 if it is not found.`,
 	return cmd
 }
 
+// newGuardCommand returns the command that `kettle run` puts between itself and a job.
+func newGuardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: job.GuardCommand, Hidden: true, DisableFlagParsing: true,
+		RunE: func(_ *cobra.Command, args []string) error { return job.Guard(args) },
+	}
+}
+
 func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) error {
 	// Report a mistyped command now, and not after the downloads.
 	if _, err := exec.LookPath(command[0]); err != nil {
@@ -78,9 +86,10 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 	defer cancel()
 	opts.request.Hold = &hold.Terms{Job: true}
 	var holds []pull.Held
+	var locks []*os.File
 	defer func() {
-		for _, held := range holds {
-			_ = held.Lock.Close() // it was only locked
+		for _, lock := range locks {
+			_ = lock.Close() // it was only locked
 		}
 	}()
 	for _, target := range targets {
@@ -88,7 +97,7 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 		if err != nil {
 			return err
 		}
-		holds = append(holds, held)
+		holds, locks = append(holds, held), append(locks, held.Lock)
 	}
 	hubs, err := jobHubs(ctx, cmd)
 	if err != nil {
@@ -104,7 +113,7 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 	child.Stdin = cmd.InOrStdin()
 	child.Stdout = cmd.OutOrStdout()
 	child.Stderr = cmd.ErrOrStderr()
-	status, err := job.Run(cmd.Context(), child)
+	status, err := job.Run(cmd.Context(), child, locks)
 	switch {
 	case err != nil && cmd.Context().Err() != nil:
 		return errInterrupted

@@ -1,5 +1,5 @@
-// Package job runs a user's command with held releases: it tells the command where they are, and ties the command's
-// life to that of this process, which has the holds' locks.
+// Package job runs a user's command with held releases: it tells the command where they are, and keeps the holds'
+// locks for as long as any process of the job lives.
 package job
 
 import (

@@ -2,64 +2,117 @@ package job
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"os/signal"
-	"runtime"
+	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// relayed are the signals by which people and schedulers warn or stop a job.
-var relayed = []os.Signal{
-	syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2,
+// stragglerPatience is how long Run waits for what a command has left running, so that the holds have usually ended when it
+// returns.
+const stragglerPatience = time.Second
+
+// Run runs a command under a guard that keeps the locks, passes signals on to it, and returns its status as a shell would.
+// It fails only if the command was not started, as it is not once ctx has ended.
+func Run(ctx context.Context, command *exec.Cmd, locks []*os.File) (status int, err error) {
+	signals := catchRelayed()
+	defer signal.Stop(signals)
+	if err := errors.Join(ctx.Err(), command.Err); err != nil {
+		return 0, err
+	}
+	adoptOrphans()
+	path := command.Path
+	line, err := startGuard(command, locks)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = line.Close() }()
+	var result outcome
+	reported, gone := make(chan error, 1), make(chan struct{})
+	go func() {
+		defer close(gone)
+		reported <- json.NewDecoder(line).Decode(&result)
+		_ = command.Wait() // The process's state says it all.
+	}()
+	for {
+		select {
+		case s := <-signals:
+			if !fromTerminal(s) {
+				_, _ = line.Write([]byte{byte(s.(syscall.Signal))}) // The guard may have just ended.
+			}
+		case err := <-reported:
+			if err != nil { // The guard was killed, and the job is now this process's.
+				<-gone
+				killDescendants()
+				return shellStatus(command.ProcessState.Sys().(syscall.WaitStatus)), nil
+			}
+			select {
+			case <-gone:
+			case <-time.After(stragglerPatience):
+			}
+			if result.NotStarted != 0 {
+				return 0, &fs.PathError{Op: "run", Path: path, Err: result.NotStarted}
+			}
+			return result.Status, nil
+		}
+	}
 }
 
-// Run runs a command, passes signals on to it, and returns its status as a shell would. It fails only if the command
-// was not started, as it is not once ctx has ended.
-func Run(ctx context.Context, command *exec.Cmd) (status int, err error) {
+// startGuard turns a command into its guard, starts that, and returns a line to it. The guard inherits its descriptors
+// under the numbers that they have here, since 3 and up may be the user's own, and meant for the command.
+func startGuard(command *exec.Cmd, locks []*os.File) (line *os.File, err error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = unix.Close(ends[1]) }()
+	unix.CloseOnExec(ends[0])
+	line = os.NewFile(uintptr(ends[0]), "guard")
+	for _, lock := range locks {
+		_, inherit := unix.FcntlInt(lock.Fd(), unix.F_SETFD, 0)
+		err = errors.Join(err, inherit)
+	}
+	command.Args = append([]string{os.Args[0], GuardCommand, strconv.Itoa(ends[1]), command.Path}, command.Args...)
+	if err == nil {
+		command.Path, err = ownProgram()
+	}
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		_ = line.Close()
+		return nil, err
+	}
+	return line, nil
+}
+
+func catchRelayed() chan os.Signal {
 	signals := make(chan os.Signal, len(relayed))
 	for _, s := range relayed {
 		if !signal.Ignored(s) { // Under nohup, the command must inherit that.
 			signal.Notify(signals, s)
 		}
 	}
-	defer signal.Stop(signals)
-	if err := ctx.Err(); err != nil {
-		return 0, err
-	}
-	// The kernel kills the command when the thread that started it ends.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	command.SysProcAttr = dieWithParent()
-	if err := command.Start(); err != nil {
-		return 0, err
-	}
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		_ = command.Wait() // The process's state says it all.
-	}()
-	for {
-		select {
-		case s := <-signals:
-			if !fromKeyboard(s) {
-				_ = command.Process.Signal(s) // It may have just ended.
-			}
-		case <-ended:
-			if state := command.ProcessState.Sys().(syscall.WaitStatus); state.Signaled() {
-				return 128 + int(state.Signal()), nil
-			}
-			return command.ProcessState.ExitCode(), nil
-		}
-	}
+	return signals
 }
 
-// fromKeyboard reports whether a signal is one that the terminal has sent to the command too. Many programs take
+// relayed are the signals by which people and schedulers warn or stop a job.
+var relayed = append([]os.Signal{
+	syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM,
+	syscall.SIGTERM, syscall.SIGXCPU, syscall.SIGVTALRM, syscall.SIGWINCH, syscall.SIGIO,
+}, systemSignals()...)
+
+// fromTerminal reports whether a signal is one that the terminal has sent to the command too. Many programs take
 // a second Ctrl-C as an order to stop without saving.
-func fromKeyboard(s os.Signal) bool {
-	if s != syscall.SIGINT && s != syscall.SIGQUIT {
+func fromTerminal(s os.Signal) bool {
+	if s != syscall.SIGINT && s != syscall.SIGQUIT && s != syscall.SIGWINCH {
 		return false
 	}
 	terminal, err := os.Open("/dev/tty")
@@ -69,4 +122,11 @@ func fromKeyboard(s os.Signal) bool {
 	defer func() { _ = terminal.Close() }()
 	foreground, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
 	return err == nil && foreground == syscall.Getpgrp()
+}
+
+func shellStatus(state syscall.WaitStatus) int {
+	if state.Signaled() {
+		return 128 + int(state.Signal())
+	}
+	return state.ExitStatus()
 }
