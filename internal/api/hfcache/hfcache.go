@@ -21,6 +21,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -57,11 +58,18 @@ type Snapshot struct {
 
 // NewSnapshot names a snapshot. It writes nothing.
 func NewSnapshot(root, repo, commit string) (Snapshot, error) {
-	if b, err := hex.DecodeString(commit); err != nil || len(b) != gitHashSize {
+	if !isCommit(commit) {
 		return Snapshot{}, errcode.New(errcode.Invalid, "the hub gave %q as the commit of %s", commit, repo)
 	}
+	s := Repository(root, repo)
+	s.commit = commit
+	return s, nil
+}
+
+// Repository returns a snapshot with no commit, which can only be asked what the repository's cache has.
+func Repository(root, repo string) Snapshot {
 	kind, name := source.SplitRepo(repo)
-	return Snapshot{root: root, repo: kind + "--" + strings.ReplaceAll(name, "/", "--"), commit: commit}, nil
+	return Snapshot{root: root, repo: kind + "--" + strings.ReplaceAll(name, "/", "--")}
 }
 
 // Dir returns the folder that holds the snapshot's files under their own paths.
@@ -121,6 +129,41 @@ func (s Snapshot) symlink(name, target string) error {
 	}, func(repo *os.Root, temp string) error { return repo.Symlink(target, temp) })
 }
 
+// Ref is what a branch or tag means in a cache. It is zero if there is none.
+type Ref struct {
+	Commit  string
+	written int64
+}
+
+// Written returns when the ref was written.
+func (r Ref) Written() time.Time { return time.Unix(0, r.written) }
+
+// Ref reads the ref of a branch or tag. Anything but a plain file that names a commit counts as none.
+func (s Snapshot) Ref(revision string) (Ref, error) {
+	repo, err := vfs.OpenFolder(s.RepoDir())
+	var info fs.FileInfo
+	if err == nil {
+		defer func() { _ = repo.Close() }()
+		info, err = repo.Lstat("refs/" + revision)
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!info.Mode().IsRegular() || revision == s.commit) {
+		return Ref{}, nil
+	}
+	var text []byte
+	if err == nil {
+		text, err = fs.ReadFile(vfs.PlainFS{Root: repo}, "refs/"+revision)
+	}
+	if commit := strings.TrimSpace(string(text)); err == nil && isCommit(commit) {
+		return Ref{commit, info.ModTime().UnixNano()}, nil
+	}
+	return Ref{}, vfs.Problem(err)
+}
+
+func isCommit(name string) bool {
+	digest, err := hex.DecodeString(name)
+	return err == nil && len(digest) == gitHashSize
+}
+
 // WriteRef points a branch or tag at the snapshot. A commit needs no ref.
 func (s Snapshot) WriteRef(revision string) error {
 	if revision == s.commit {
@@ -152,9 +195,9 @@ func (s Snapshot) put(name string, right func(repo *os.Root) bool, create func(r
 	if path.Clean(name) != name || !filepath.IsLocal(name) {
 		return errcode.New(errcode.Invalid, "%q is not a path inside the cache", name)
 	}
-	repo, err := vfs.OpenFolder(s.repoDir())
+	repo, err := vfs.OpenFolder(s.RepoDir())
 	if errors.Is(err, fs.ErrNotExist) {
-		repo, err = vfs.MakeFolder(s.repoDir())
+		repo, err = vfs.MakeFolder(s.RepoDir())
 	}
 	if err != nil {
 		return vfs.Problem(err)
@@ -173,9 +216,10 @@ func (s Snapshot) put(name string, right func(repo *os.Root) bool, create func(r
 		err = vfs.SyncIn(repo, dir)
 	}
 	if err != nil {
-		return vfs.Problem(fmt.Errorf("writing %s in %s: %w", name, s.repoDir(), err))
+		return vfs.Problem(fmt.Errorf("writing %s in %s: %w", name, s.RepoDir(), err))
 	}
 	return nil
 }
 
-func (s Snapshot) repoDir() string { return filepath.Join(s.root, s.repo) }
+// RepoDir returns the folder of all that the cache has of the repository.
+func (s Snapshot) RepoDir() string { return filepath.Join(s.root, s.repo) }

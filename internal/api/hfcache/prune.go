@@ -16,7 +16,7 @@ import (
 
 // Detached returns the commits of the repository's other snapshots that no ref points to.
 func (s Snapshot) Detached() (commits []string, err error) {
-	root, err := vfs.OpenFolder(s.repoDir())
+	root, err := vfs.OpenFolder(s.RepoDir())
 	if err != nil {
 		return nil, vfs.Problem(err)
 	}
@@ -34,10 +34,20 @@ func (s Snapshot) Detached() (commits []string, err error) {
 	if _, statErr := fs.Stat(repo, "refs"); err != nil && !errors.Is(statErr, fs.ErrNotExist) {
 		return nil, vfs.Problem(err)
 	}
-	snapshots, err := fs.ReadDir(repo, "snapshots")
+	commits, err = s.Snapshots()
+	return slices.DeleteFunc(commits, func(commit string) bool { return named[commit] }), err
+}
+
+// Snapshots returns the commits of all the repository's snapshots.
+func (s Snapshot) Snapshots() (commits []string, err error) {
+	root, err := vfs.OpenFolder(s.RepoDir())
+	if err != nil {
+		return nil, vfs.Problem(err)
+	}
+	defer func() { _ = root.Close() }()
+	snapshots, err := fs.ReadDir(vfs.PlainFS{Root: root}, "snapshots")
 	for _, entry := range snapshots {
-		digest, notHex := hex.DecodeString(entry.Name())
-		if entry.IsDir() && notHex == nil && len(digest) == gitHashSize && !named[entry.Name()] {
+		if entry.IsDir() && isCommit(entry.Name()) {
 			commits = append(commits, entry.Name())
 		}
 	}
@@ -53,7 +63,7 @@ func (s Snapshot) Detached() (commits []string, err error) {
 // for a file that is not cached.
 func (s Snapshot) Remove(commits []string, removeBlobs func(map[string]source.Key) (kept []string, err error),
 ) (removed, stayed []string, err error) {
-	repo, err := vfs.OpenFolder(s.repoDir())
+	repo, err := vfs.OpenFolder(s.RepoDir())
 	if err != nil {
 		return nil, nil, vfs.Problem(err)
 	}

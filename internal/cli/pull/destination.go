@@ -34,17 +34,14 @@ type destination interface {
 
 // newDestination chooses where a pull's files go. It writes nothing.
 func newDestination(r Request, listing source.Listing, files []source.Entry, o Observer) (destination, error) {
-	if r.To != "" || r.Target.Origin() != source.HubOrigin || r.namesFile() {
+	if !r.goesToCache() {
 		dir, err := filepath.Abs(cmp.Or(r.To, "."))
 		if err != nil {
 			return nil, vfs.Problem(err)
 		}
 		return newFolder(dir, r, listing, files, o), nil
 	}
-	root, err := hfcache.Root()
-	if r.Cache != "" {
-		root, err = filepath.Abs(r.Cache)
-	}
+	root, err := r.cacheRoot()
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +49,7 @@ func newDestination(r Request, listing source.Listing, files []source.Entry, o O
 	if err != nil {
 		return nil, err
 	}
-	return &cache{snapshot: snapshot, revision: r.Target.Revision, prune: r.Prune, observer: o}, nil
+	return &cache{snapshot: snapshot, commit: listing.Commit, revision: r.Target.Revision, prune: r.Prune, observer: o}, nil
 }
 
 // nearestExisting returns dir, or its nearest ancestor that exists.

@@ -59,12 +59,14 @@ type Request struct {
 
 // Pull is one request being carried out.
 type Pull struct {
-	request  Request
-	observer Observer
-	restarts int
-	copyNote sync.Once
-	waitNote sync.Once
-	held     Held
+	request     Request
+	observer    Observer
+	node        local.Client
+	restarts    int
+	copyNote    sync.Once
+	waitNote    sync.Once
+	held        Held
+	cacheBefore cacheBefore
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -86,6 +88,7 @@ func (p *Pull) SetToken(token string) { p.request.Token = token }
 // Run carries the pull on through a node. If it fails with
 // local.ErrUnreachable, it may be called again, and goes on with the same commit.
 func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
+	p.node = node
 	for {
 		err := p.attempt(ctx, node)
 		if err == nil {
@@ -105,6 +108,8 @@ func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, err
 	target := p.request.Target.Stating(p.request.SHA256)
 	if p.plan.Commit != "" {
 		target.Revision = p.plan.Commit
+	} else {
+		p.cacheBefore = p.request.lookAtCache()
 	}
 	reason := "the node has not listed the files yet"
 	if target.Origin() == source.HTTPOrigin {
@@ -233,6 +238,10 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
+		if c, ok := p.destination.(*cache); ok {
+			c.before, c.current = p.cacheBefore, isCurrent(resolved)
+			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
+		}
 		if err == nil {
 			err = p.destination.open(ctx, resolved.Listing, files, data)
 		}

@@ -3,11 +3,13 @@ package pull
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -19,12 +21,18 @@ const lockPause = 50 * time.Millisecond
 // earlier ones stay and take space.
 type cache struct {
 	snapshot hfcache.Snapshot
+	commit   string
 	revision string
 	prune    bool
 	observer Observer
 	// lock is the open folder of blobs. Every pull holds a shared lock on it, and pruning takes an exclusive
 	// one, because a snapshot that is still being filled has no ref and would pass for an earlier revision.
 	lock parent
+
+	before cacheBefore
+	// current is set while the revision is known to have meant the commit, and stillCurrent asks the origin again.
+	current      bool
+	stillCurrent func(context.Context) (bool, error)
 }
 
 // open takes the lock and writes the snapshot's tree.
@@ -35,8 +43,16 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 	if c.lock, err = descend(c.contentDir(), "."); err != nil {
 		return vfs.Problem(err)
 	}
-	for !c.tryLock(unix.LOCK_SH) {
-		c.observer.Waiting("another pull is pruning this repository's cache")
+	if err := c.await(ctx, c.lock, unix.LOCK_SH, "another pull is pruning this repository's cache"); err != nil {
+		return err
+	}
+	return c.snapshot.WriteTree(listing.Files)
+}
+
+// await takes a lock on a folder.
+func (c *cache) await(ctx context.Context, folder parent, how int, reason string) error {
+	for !tryLock(folder, how) {
+		c.observer.Waiting(reason)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -44,12 +60,12 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 			c.observer.Waiting("")
 		}
 	}
-	return c.snapshot.WriteTree(listing.Files)
+	return nil
 }
 
 // tryLock reports false if another pull is in the way. A filesystem without locks never is.
-func (c *cache) tryLock(how int) bool {
-	return !errors.Is(unix.Flock(int(c.lock.file.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
+func tryLock(folder parent, how int) bool {
+	return !errors.Is(unix.Flock(int(folder.file.Fd()), how|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 func (c *cache) place(e source.Entry, put func() (Method, error)) (Method, error) {
@@ -68,9 +84,16 @@ func (c *cache) contentDir() string { return c.snapshot.BlobDir() }
 
 // finish writes the ref, and then names or prunes the snapshots that no ref points to.
 func (c *cache) finish(ctx context.Context) error {
-	defer c.lock.close()
-	if err := c.snapshot.WriteRef(c.revision); err != nil {
+	moved, err := c.moveRef(ctx)
+	if errors.Is(err, local.ErrUnreachable) { // The pull goes on once a node is back.
 		return err
+	}
+	defer c.lock.close()
+	if err != nil {
+		return err
+	} else if !moved {
+		c.observer.Note("In the cache, " + c.revision + " still means another commit, which may be later than this one. Nothing was pruned.")
+		return nil
 	}
 	if !c.prune {
 		detached, _ := c.snapshot.Detached() // the pull is complete without this note
@@ -78,11 +101,16 @@ func (c *cache) finish(ctx context.Context) error {
 			"The cache still has revisions that no branch or tag names, which --prune would remove")
 		return nil
 	}
-	if !c.tryLock(unix.LOCK_EX) {
+	if !c.current && c.revision != c.commit {
+		c.observer.Note("Pruned nothing, because the cache's other revisions may be later than this one.")
+		return nil
+	}
+	if !tryLock(c.lock, unix.LOCK_EX) {
 		c.observer.Note("Pruned nothing, because another pull of this repository is using the cache.")
 		return nil
 	}
 	detached, err := c.snapshot.Detached()
+	detached = slices.DeleteFunc(detached, func(commit string) bool { return !slices.Contains(c.before.snapshots, commit) })
 	if err != nil || len(detached) == 0 {
 		return err
 	}
