@@ -17,6 +17,8 @@ contents:
   - { src: "dist/kettle-linux-${ARCH}", dst: /usr/bin/kettle, expand: true }
   - { src: deploy/systemd/kettle.service, dst: /lib/systemd/system/kettle.service, packager: deb }
   - { src: deploy/systemd/kettle.service, dst: /usr/lib/systemd/system/kettle.service, packager: rpm }
+  - { src: deploy/systemd/kettle.socket, dst: /lib/systemd/system/kettle.socket, packager: deb }
+  - { src: deploy/systemd/kettle.socket, dst: /usr/lib/systemd/system/kettle.socket, packager: rpm }
   - { src: deploy/systemd/kettle.toml, dst: /etc/kettle/kettle.toml, type: config|noreplace }
   - { src: dist/completion.bash, dst: /usr/share/bash-completion/completions/kettle }
   - { src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_kettle, packager: deb }

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,23 +19,34 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 )
 
-// listenEndpoint binds --endpoint. The listener is nil if nobody chose an address
-// and the default is taken, as it is when several nodes share a machine.
-func listenEndpoint(settings config.Settings) (net.Listener, error) {
-	if settings.Endpoint == "" {
-		listener, _ := net.Listen("tcp", config.DefaultEndpoint)
-		return listener, nil
-	}
-	listener, err := net.Listen("tcp", settings.Endpoint)
-	if err != nil {
+// rebindPause is how often a daemon tries again for a default endpoint that is taken.
+const rebindPause = 250 * time.Millisecond
+
+var errEndpointTaken = errors.New("another program has the endpoint's address, " + config.DefaultEndpoint +
+	", and gets what hub clients send there, their tokens included; stop it, or give this node its own --endpoint")
+
+// listenEndpoint binds --endpoint. The listener is nil if nobody chose an address and the default is taken, as it is when
+// several nodes share a machine. Such a node works, but is not ready.
+func (d *daemon) listenEndpoint(address string) (net.Listener, error) {
+	listener, err := d.endpoint.listen(cmp.Or(address, config.DefaultEndpoint))
+	d.endpointTaken.Store(err != nil)
+	if err != nil && address != "" {
 		return nil, errcode.New(errcode.Invalid, "cannot serve --endpoint: %v; choose another address", err)
 	}
 	return listener, nil
 }
 
+// fault is node.Config.Fault.
+func (d *daemon) fault() error {
+	if d.endpointTaken.Load() {
+		return errEndpointTaken
+	}
+	return nil
+}
+
 // endpointService returns the service that answers on the listener, and on the connections that commands get through
 // the control socket.
-func endpointService(listener, handed net.Listener, settings config.Settings, n *node.Node, cfg node.Config) service {
+func (d *daemon) endpointService(listener, handed net.Listener, settings config.Settings, n *node.Node, cfg node.Config) service {
 	return func(ctx context.Context) error {
 		hub := hfproxy.New(n, hfproxy.Config{Data: cfg.Data, Hub: cfg.Hub, WritesFrom: settings.WritesFrom})
 		defer hub.Close()
@@ -47,10 +61,15 @@ func endpointService(listener, handed net.Listener, settings config.Settings, n 
 		forJobs.Handle("/", hub)
 		servers.Go(func() error { return forJobs.Serve(serving) })
 		if listener == nil {
-			cfg.Log.Warn("the default endpoint is taken, so hub clients cannot use this node; choose one with --endpoint",
-				"endpoint", config.DefaultEndpoint)
-			return servers.Wait()
+			cfg.Log.Error(errEndpointTaken.Error())
 		}
+		for listener == nil {
+			if sleep(serving, rebindPause) != nil {
+				return servers.Wait()
+			}
+			listener, _ = d.listenEndpoint("") // The default is never an error.
+		}
+		notifySystemd("READY=1")
 		cfg.Log.Info("hub clients can use this node", "HF_ENDPOINT", localURL(listener.Addr()))
 		if at, ok := listener.Addr().(*net.TCPAddr); ok && !at.IP.IsLoopback() {
 			cfg.Log.Info("other machines can use the endpoint, without a key and without encryption", "endpoint", at)

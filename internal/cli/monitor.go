@@ -12,11 +12,11 @@ import (
 )
 
 // listenMetrics binds --metrics. The listener is nil if that is not set.
-func listenMetrics(address string) (listener net.Listener, err error) {
+func (d *daemon) listenMetrics(address string) (listener net.Listener, err error) {
 	if address == "" {
 		return nil, nil
 	}
-	if listener, err = net.Listen("tcp", address); err != nil {
+	if listener, err = d.metrics.listen(address); err != nil {
 		return nil, errcode.New(errcode.Invalid, "cannot serve --metrics: %v; choose another address", err)
 	}
 	return listener, nil

@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/cli/config"
@@ -33,6 +35,9 @@ type daemon struct {
 	level   slog.LevelVar
 	log     *slog.Logger
 	dns     config.LastKnown
+
+	endpoint, metrics port
+	endpointTaken     atomic.Bool
 
 	settings config.Settings
 	cfg      node.Config
@@ -104,7 +109,7 @@ func (d *daemon) take(ctx context.Context) (ignored []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := settings.DaemonAt(ctx, &d.dns, d.cfg.Listen.Addr())
+	addresses, err := d.addresses(ctx, settings)
 	if err != nil {
 		return nil, err
 	}
@@ -118,9 +123,27 @@ func (d *daemon) take(ctx context.Context) (ignored []string, err error) {
 	return ignored, nil
 }
 
+// addresses works out the addresses in some settings. It refuses a new one for this node that cannot be listened on, since
+// the running node would be ended for it.
+func (d *daemon) addresses(ctx context.Context, settings config.Settings) (config.Addresses, error) {
+	a, err := settings.DaemonAt(ctx, &d.dns, d.cfg.Listen.Addr())
+	if err != nil || a.Listen == d.cfg.Listen {
+		return a, err
+	}
+	return a, tryListening(a.Listen)
+}
+
+func tryListening(address netip.AddrPort) error {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	return listener.Close()
+}
+
 // resolve works out the addresses again, and reports whether any has changed.
 func (d *daemon) resolve(ctx context.Context) bool {
-	a, err := d.settings.DaemonAt(ctx, &d.dns, d.cfg.Listen.Addr())
+	a, err := d.addresses(ctx, d.settings)
 	if err != nil {
 		if err.Error() != d.trouble && ctx.Err() == nil {
 			d.log.Warn("cannot resolve the addresses; keeping the old ones", "error", err)

@@ -94,6 +94,11 @@ func runServe(ctx context.Context, load func() (config.Settings, error), stderr 
 		return err
 	}
 	defer stopProfiler()
+	defer d.metrics.close()
+	defer d.endpoint.close()
+	if err := d.endpoint.inheritEndpoint(settings); err != nil {
+		return err
+	}
 	for {
 		if err := d.serve(ctx); !errors.Is(err, errMoved) {
 			return err
@@ -109,27 +114,27 @@ func (d *daemon) serve(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = socket.Close() }() // Nothing was written to it.
-	listener, err := listenEndpoint(settings)
+	listener, err := d.listenEndpoint(settings.Endpoint)
 	if err != nil {
 		return err
 	}
-	metrics, err := listenMetrics(settings.Metrics)
+	metrics, err := d.listenMetrics(settings.Metrics)
 	if err != nil {
 		return err
 	}
 	_ = settings.Record() // A full disk must not keep a daemon from starting.
+	cfg.Fault = d.fault
 	n, err := node.Open(cfg)
 	if err != nil {
 		return err
 	}
 
 	log.Info("serving", "version", version(), "site", cfg.Site, "listen", cfg.Listen, "data", cfg.Data)
-	notifySystemd("READY=1")
 	defer context.AfterFunc(ctx, func() { notifySystemd("STOPPING=1") })()
 	go watchdog(n, watchPeriod, cfg.Data)
 	handed := api.NewHanded()
 	err = runNode(ctx, controlled{n, handed}, socket,
-		endpointService(listener, handed, settings, n, cfg), metricsService(metrics, n), d.follow(n))
+		d.endpointService(listener, handed, settings, n, cfg), metricsService(metrics, n), d.follow(n))
 	if err != nil {
 		return err
 	}

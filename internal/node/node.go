@@ -92,6 +92,9 @@ type Config struct {
 	// Pulse, if set, is called whenever the node's timer fires, which is often under load and seldom when idle. It must
 	// not block.
 	Pulse func(now time.Time)
+	// Fault, if set, says what is wrong with the daemon around the node. While there is something, the node is not ready, and
+	// its status warns. It must not block.
+	Fault func() error
 }
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err := n.loop.CallWithin(ctx, func() { isolated = n.core.View().Isolated }); err != nil {
 		return err
 	}
-	if err := checkAddress(n.cfg.Listen.Addr()); err != nil {
+	if err := cmp.Or(checkAddress(n.cfg.Listen.Addr()), n.fault()); err != nil {
 		return err
 	}
 	if isolated != "" {
@@ -36,6 +37,13 @@ func (n *Node) Ready(ctx context.Context) error {
 	case <-ctx.Done():
 		return errors.New("the disk of the data folder does not answer; check that it is not frozen or overloaded")
 	}
+}
+
+func (n *Node) fault() error {
+	if n.cfg.Fault == nil {
+		return nil
+	}
+	return n.cfg.Fault()
 }
 
 // Isolated reports whether the node is known to be out of touch with a majority of its site.

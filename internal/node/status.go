@@ -43,6 +43,9 @@ func (n *Node) Status(ctx context.Context) (status.Node, error) {
 	if err != nil {
 		return status.Node{}, err
 	}
+	if err := n.fault(); err != nil {
+		s.Warnings = append(s.Warnings, err.Error())
+	}
 	return *s, nil
 }
 

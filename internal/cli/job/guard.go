@@ -40,7 +40,7 @@ func Guard(args []string) error {
 	unix.CloseOnExec(fd)
 	line := os.NewFile(uintptr(fd), "run")
 	report := func(o outcome) { _ = json.NewEncoder(line).Encode(o) } // Run may have been killed.
-	catchRelayed()                                                     // Whoever signals every process reaches the command anyway.
+	catchRelayed()                                                    // Whoever signals every process reaches the command anyway.
 	ended := make(chan os.Signal, 1)
 	signal.Notify(ended, syscall.SIGCHLD)
 	adoptOrphans()
