@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
@@ -25,7 +27,7 @@ const redial = 50 * time.Millisecond
 // of use would overwrite that message at every attempt.
 func withNode(ctx context.Context, settings config.Settings, waiting func(reason string), use func(local.Client) error) error {
 	attempt := func() error {
-		client := local.Client{Data: settings.Data}
+		client := local.Client{Data: settings.Data, Origins: originSettings(settings)}
 		// This never blocks, and a timeout must be able to say that the daemon is missing.
 		if err := client.Reach(context.WithoutCancel(ctx)); err != nil {
 			return err
@@ -50,8 +52,8 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 	}
 }
 
-// embed runs a node without peers for as long as use takes. Other commands may
-// call it meanwhile; when it stops, one of them takes its place.
+// embed runs a node without peers for as long as use takes. Other commands with
+// the same hub may call it meanwhile; when it stops, one of them takes its place.
 func embed(ctx context.Context, settings config.Settings, use func() error) error {
 	if err := settings.CheckHub(); err != nil {
 		return err
@@ -63,6 +65,7 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 		return dataFolderProblem(err)
 	}
 	defer func() { _ = socket.Close() }() // the lock ends with the process anyway
+	socket.Origins = originSettings(settings)
 	n, err := node.Open(node.Config{
 		Data: settings.Data, Hub: settings.Hub, Namespaces: settings.Namespaces, Log: slog.New(slog.DiscardHandler),
 		Quota: int64(settings.Quota), KeepFree: settings.KeepFree.On(settings.Data), OriginRate: int64(settings.OriginRate),
@@ -80,6 +83,11 @@ func embed(ctx context.Context, settings config.Settings, use func() error) erro
 		return nodeErr
 	}
 	return err
+}
+
+// originSettings is local.Client.Origins.
+func originSettings(settings config.Settings) string {
+	return fmt.Sprint(strings.TrimRight(settings.Hub, "/"), slices.Sorted(slices.Values(settings.Namespaces)))
 }
 
 func dataFolderProblem(err error) error {

@@ -152,10 +152,12 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 		return err
 	}
 	var p *pull.Pull
+	var noted bool
 	var credential *origin.Credential
 	return withNode(ctx, settings, display.Waiting, func(node local.Client) error {
 		if p == nil {
-			if _, inSite := settings.InSite(); !inSite {
+			if _, inSite := settings.InSite(); !inSite && !noted {
+				noted = true
 				display.Note("No daemon uses " + settings.Data + ", so this pull goes to the origin alone. " +
 					"If this machine runs one, give its folder with --data.")
 			}

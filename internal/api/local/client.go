@@ -18,6 +18,9 @@ import (
 // ErrUnreachable if the node is absent or goes away.
 type Client struct {
 	Data string
+	// Origins describes the caller's settings that say what a name means. An embedded node that has others fails the calls
+	// that depend on them with ErrUnreachable. A daemon's settings are the machine's, and always apply.
+	Origins string
 }
 
 // Reach returns nil if a node accepts connections. It does not wait for an answer.
@@ -169,6 +172,7 @@ func (c Client) start(ctx context.Context, first request) (*call, error) {
 		return nil, err
 	}
 	call := &call{conn, ctx, context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	first.Origins = c.Origins
 	call.tell(first, nil)
 	return call, nil
 }
@@ -206,6 +210,8 @@ func (c *call) next() (r reply, file *os.File, err error) {
 		err = c.ctx.Err()
 	case err != nil && !classified:
 		err = fmt.Errorf("%w: it went away", ErrUnreachable)
+	case r.OtherOrigins:
+		err = fmt.Errorf("%w: the node there has another hub", ErrUnreachable)
 	case r.Problem != nil:
 		err = r.Problem
 	case r.Sealed != nil:

@@ -51,6 +51,7 @@ const version = 1
 // request is a message from a command. One field is set, besides Version and those that come with Want.
 type request struct {
 	Version      int                `json:"version"`
+	Origins      string             `json:"origins,omitempty"` // comes with the first request: see Client.Origins
 	Status       bool               `json:"status,omitempty"`
 	Hub          bool               `json:"hub,omitempty"`
 	Congestion   bool               `json:"congestion,omitempty"`
@@ -89,25 +90,26 @@ type addRequest struct {
 
 // reply is a message from the node. One field is set.
 type reply struct {
-	Problem     *errcode.Error    `json:"problem,omitempty"`
-	Status      *status.Node      `json:"status,omitempty"`
-	Hub         string            `json:"hub,omitempty"`
-	Congestion  string            `json:"congestion,omitempty"`
-	Endpoint    bool              `json:"endpoint,omitempty"` // comes with a descriptor
-	Report      *inventory.Report `json:"report,omitempty"`
-	Waiting     string            `json:"waiting,omitempty"`
-	Resolved    *Resolved         `json:"resolved,omitempty"`
-	Progress    *status.File      `json:"progress,omitempty"`
-	Sealed      *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
-	Placed      *Sealed           `json:"placed,omitempty"`
-	Held        *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
-	Volumes     *volumesReply     `json:"volumes,omitempty"`
-	ID          manifest.Hash     `json:"id,omitzero"`
-	Stored      bool              `json:"stored,omitempty"`
-	Publication *Publication      `json:"publication,omitempty"`
-	JobStatus   *jobStatus        `json:"turnout,omitempty"`
-	Machine     *fleet.Machine    `json:"machine,omitempty"`
-	Fleet       *fleet.Report     `json:"fleet,omitempty"` // without its machines
+	Problem      *errcode.Error    `json:"problem,omitempty"`
+	OtherOrigins bool              `json:"other_origins,omitempty"`
+	Status       *status.Node      `json:"status,omitempty"`
+	Hub          string            `json:"hub,omitempty"`
+	Congestion   string            `json:"congestion,omitempty"`
+	Endpoint     bool              `json:"endpoint,omitempty"` // comes with a descriptor
+	Report       *inventory.Report `json:"report,omitempty"`
+	Waiting      string            `json:"waiting,omitempty"`
+	Resolved     *Resolved         `json:"resolved,omitempty"`
+	Progress     *status.File      `json:"progress,omitempty"`
+	Sealed       *Sealed           `json:"sealed,omitempty"` // comes with a descriptor
+	Placed       *Sealed           `json:"placed,omitempty"`
+	Held         *Hold             `json:"held,omitempty"` // comes with a descriptor for a job
+	Volumes      *volumesReply     `json:"volumes,omitempty"`
+	ID           manifest.Hash     `json:"id,omitzero"`
+	Stored       bool              `json:"stored,omitempty"`
+	Publication  *Publication      `json:"publication,omitempty"`
+	JobStatus    *jobStatus        `json:"turnout,omitempty"`
+	Machine      *fleet.Machine    `json:"machine,omitempty"`
+	Fleet        *fleet.Report     `json:"fleet,omitempty"` // without its machines
 }
 
 // Resolved is what a target turned out to mean.

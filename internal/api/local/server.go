@@ -50,7 +50,7 @@ func (s *Socket) Serve(ctx context.Context, node Node) error {
 		c, err := s.listener.AcceptUnix()
 		switch {
 		case err == nil:
-			x := exchange{conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded, stopServer: stop}
+			x := exchange{conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded, origins: s.Origins, stopServer: stop}
 			callers.Go(func() { x.run(ctx) })
 		case errors.Is(context.Cause(ctx), ErrYielded):
 			return ErrYielded
@@ -68,6 +68,7 @@ type exchange struct {
 	node       Node
 	data       string
 	embedded   bool
+	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
 }
@@ -139,6 +140,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return err
 	case r.Version != version:
 		return errcode.New(errcode.Invalid, "this command speaks control version %d and the daemon %d; run the same kettle as the daemon", r.Version, version)
+	case x.embedded && r.Origins != x.origins && (r.Resolve != nil || r.Expand != nil || r.Add != nil || r.Hub):
+		return x.send(reply{OtherOrigins: true}, nil)
 	case r.Resolve != nil:
 		return x.pull(ctx, r.Resolve.Target, r.Resolve.Token)
 	case r.Add != nil:

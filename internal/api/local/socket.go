@@ -35,6 +35,8 @@ type Socket struct {
 	path     string
 	lock     *flock.Flock
 	embedded bool
+	// Origins, if set before Serve, is as in [Client].
+	Origins string
 }
 
 // Listen claims the data folder for a daemon, which every user may call.
