@@ -100,7 +100,9 @@ func TestAKilledJobsHoldEnds(t *testing.T) {
 		t.Run(victim, func(t *testing.T) {
 			m := newSmallMachine(t, public, other)
 			alice := m.user(aliceUID)
-			job, dir, pid := m.startJob(alice, public.Name, "")
+			job, dir, pid := m.startJob(alice, public.Name, "echo $PPID >guard; ")
+			guard, err := os.FindProcess(m.pidIn(alice.Home, "guard"))
+			m.Must(err)
 			m.restart()
 			alice.Run(6, "kettle", "path", other.Name)
 			m.contains(alice.Run(0, "kettle", "unhold", public.Name).Stdout, "for a job")
@@ -111,6 +113,7 @@ func TestAKilledJobsHoldEnds(t *testing.T) {
 			if code := job.ProcessState.ExitCode(); victim != "kettle" && code != 128+9 {
 				t.Errorf("exit code %d", code)
 			}
+			m.Await("the job's last process has ended", func() bool { return !runs(guard) })
 			alice.Run(0, "kettle", "path", other.Name)
 			m.awaitGone(dir)
 			m.Await("the command has ended", func() bool {

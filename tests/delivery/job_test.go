@@ -31,7 +31,8 @@ func (m machine) worker(home string) *os.Process {
 
 func runs(p *os.Process) bool {
 	state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Pid))
-	return err == nil && !strings.Contains(string(state), ") Z ")
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.Pid)) // The first may end before the others.
+	return err == nil && (!strings.Contains(string(state), ") Z ") || len(threads) > 1)
 }
 
 func TestNoWorkerOutlivesTheHoldOfAKilledJob(t *testing.T) {
