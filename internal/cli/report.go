@@ -27,7 +27,7 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 		describeSpace(&b, r.Space)
 	case inventory.Unhold:
 		for _, s := range r.Releases {
-			fmt.Fprintf(&b, "%s@%.12s: %s\n", s.Name, s.Version, cmp.Or(strings.Join(describeHolds(s.Holds), ", "), "not held"))
+			fmt.Fprintf(&b, "%s@%.12s: %s\n", s.Name, s.Version, cmp.Or(strings.Join(describeHolds(s.Holds), ", "), "not held any more"))
 		}
 	case inventory.Pin, inventory.Unpin:
 		verb := map[bool]string{true: "Pinned", false: "Unpinned"}

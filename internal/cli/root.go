@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 )
 
 // Main runs the command line args and returns the process's exit code.
@@ -47,6 +49,9 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	complain(stderr, err)
 	if !parsed {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
+		if cmd.Name() == "pull" && (slices.Contains(args, "--json") || slices.Contains(args, "--json=true")) {
+			progress.WriteError(stdout, errcode.Invalid, err.Error(), exitInvalid) // The flags may not have been read.
+		}
 		return exitInvalid
 	}
 	return exitCode(err)

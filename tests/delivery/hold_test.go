@@ -83,7 +83,7 @@ func TestAPathIsReadOnlyAndOutlastsEvictionAndRestarts(t *testing.T) {
 	bob.Run(6, "kettle", "path", other.Name) // A shorter hold does not cut a longer one.
 	m.Holds(dir, public.Name)
 
-	m.contains(alice.Run(0, "kettle", "unhold", public.Name).Stdout, "not held")
+	m.contains(alice.Run(0, "kettle", "unhold", public.Name).Stdout, "not held any more")
 	m.awaitGone(dir)
 	m.Holds(bob.Run(0, "kettle", "path", other.Name).Stdout, other.Name)
 }

@@ -9,6 +9,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/internal/transport/auth"
 )
 
 func (s *site) get(address, path string, code int) string {
@@ -71,4 +74,20 @@ func TestDoctor(t *testing.T) {
 	s.contains(n.run(1, "doctor"), "fail  daemon", "warn  key", "can be bound", "ok    seeds")
 	s.contains(n.run(1, "doctor", "--listen", s.nodes[0].listen, "--site", siteName, "--key-file", "none", "--hub", s.hub.URL(siteName)),
 		"fail  key", "fail  ports")
+}
+
+func TestDoctorNamesAStoppedMachineDuringAKeyRotation(t *testing.T) {
+	s := newSite(t, 3, []string{"--restart-grace", "1s"})
+	n, stopped := s.nodes[0], s.nodes[2]
+	stopped.stop()
+	key, err := os.ReadFile(n.dir + "/key")
+	s.check(err)
+	s.check(os.WriteFile(n.dir+"/key", []byte(string(key)+auth.NewKey().Text()+"\n"), 0o600))
+	s.await("the roster says that it has left", func() bool { return len(state.ReadRoster(n.data(), siteName).Dead) > 0 })
+	s.contains(n.run(0, "doctor"), "they need each step too: "+stopped.listen)
+}
+
+func TestAMistakeInAPullsFlagsIsAnEventToo(t *testing.T) {
+	s := newSite(t, 0, nil)
+	s.contains(s.addNode().run(2, "pull", "org/model", "--no-such-flag", "--json"), `"event":"error"`, `"exit":2`)
 }

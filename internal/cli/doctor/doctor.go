@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -84,7 +85,7 @@ func Examine(ctx context.Context, settings config.Settings, version string) []Fi
 	findings = append(findings, e.checkKey())
 	var hub Finding
 	var wait sync.WaitGroup
-	wait.Go(func() { hub = e.checkHub(ctx) })
+	wait.Go(func() { hub = e.checkHubOrHelpers(ctx) })
 	findings = append(findings, e.checkPorts(ctx))
 	if e.self.TLS != nil {
 		findings = append(findings, e.checkPeers(ctx)...)
@@ -139,9 +140,18 @@ func (e *exam) checkKey() Finding {
 	case len(others) > 0:
 		return find("key", Warning, "%s holds %d keys, so a rotation is under way. Finish each step on every machine "+
 			"of every site before the next:\n1. add the new key as a second line\n2. swap the lines, so that the new key "+
-			"is first\n3. only then remove the old key", e.KeyFile, len(others)+1) // Nothing says which key is the new one.
+			"is first\n3. only then remove the old key%s", e.KeyFile, len(others)+1, e.stoppedMachines()) // Nothing says which key is the new one.
 	}
 	return find("key", OK, "%s holds one key, and is closed to other users", e.KeyFile)
+}
+
+// stoppedMachines names those that have left the site. No other check sees them, and a rotation would lock them out.
+func (e *exam) stoppedMachines() string {
+	gone := state.ReadRoster(e.Data, e.Site).Dead
+	if len(gone) == 0 {
+		return ""
+	}
+	return "\nThese are stopped, so their keys were not compared; if they are to return, they need each step too: " + name(gone)
 }
 
 func (e *exam) checkPorts(ctx context.Context) Finding {
@@ -189,6 +199,35 @@ func (e *exam) checkCongestion(ctx context.Context) Finding {
 	return find("bbr", OK, "links to other sites use %s", cmp.Or(name, "the system's congestion control"))
 }
 
+// absent is a repository that does not exist.
+var absent = source.Target{Repo: "kettle-doctor/probe", Revision: source.DefaultRevision}
+
+func hubAnswered(err error) bool {
+	return err == nil || errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.Denied)
+}
+
+// checkHubOrHelpers does not fail a machine with no route to the hub, if other machines of its site have one.
+func (e *exam) checkHubOrHelpers(ctx context.Context) Finding {
+	direct := e.checkHub(ctx)
+	if direct.Grade != Failed || e.daemon == nil || e.daemon.Members < 2 {
+		return direct
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*patience)
+	defer cancel()
+	daemon := local.Client{Data: e.Data}
+	if hub, err := daemon.Hub(ctx); err != nil || strings.TrimRight(hub, "/") != strings.TrimRight(e.Hub, "/") {
+		return direct
+	}
+	pull, err := daemon.Resolve(ctx, absent, "", func(string) {})
+	if err == nil {
+		pull.Close()
+	}
+	if !hubAnswered(err) {
+		return direct
+	}
+	return find("hub", Warning, "it does not answer this command, but does answer the site, so public repositories can be pulled")
+}
+
 // checkHub asks for a repository that does not exist, as a lookup would.
 func (e *exam) checkHub(ctx context.Context) Finding {
 	client, err := origin.New(origin.Config{Hub: e.Hub, LocalIP: e.config.Listen.Addr()})
@@ -199,9 +238,9 @@ func (e *exam) checkHub(ctx context.Context) Finding {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
-	_, err = client.Lookup(ctx, source.Target{Repo: "kettle-doctor/probe", Revision: source.DefaultRevision}, "", nil)
+	_, err = client.Lookup(ctx, absent, "", nil)
 	switch {
-	case err == nil, errcode.Is(err, errcode.RepoNotFound), errcode.Is(err, errcode.Denied):
+	case hubAnswered(err):
 		return find("hub", OK, "it answers in %s", time.Since(began).Round(time.Millisecond))
 	case errcode.Is(err, errcode.Throttled):
 		return find("hub", Warning, "%v", err)

@@ -59,6 +59,7 @@ func Guard(args []string) error {
 		for anyChildEnds() {
 		}
 	} else {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // Finding the others takes longer.
 		killDescendants()
 	}
 	return nil

@@ -1,0 +1,13 @@
+# False statements in the guides
+
+Each was found by following the page on real daemons. The cause was the same throughout: the sentence had no test.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A renumbered daemon exited if `metrics` named its old address. | The daemon keeps its sockets when one node gives way to the next. | `TestARenumberedNodeKeepsItsOtherPorts` |
+| `doctor` failed a machine that helpers serve. | If the hub does not answer it, `doctor` asks through the site, and only warns if that works. | `TestDoctorDoesNotFailAMachineThatAGatewayServes` |
+| In a key rotation, `doctor` did not mention a stopped machine. | It names those that have left the site. | `TestDoctorNamesAStoppedMachineDuringAKeyRotation` |
+| `pull --json` gave no `error` event for a bad flag. | It does. | `TestAMistakeInAPullsFlagsIsAnEventToo` |
+| `run` did not pass on every signal. | It passes on all that can warn or end a job, and the page lists them. | `TestAJobKeepsItsDescriptorsAndGetsRarerSignals` |
+| `unhold` said "not held" on success. | It says "not held any more". | `TestAPathIsReadOnlyAndOutlastsEvictionAndRestarts` |
+| Pods could pass `quota`. | The page is corrected: a hold's own copies are outside the quota, and `keep-free` limits them. | None |
