@@ -32,7 +32,9 @@ func (s *Swarm) easeUplink() {
 		if v := n.view(n.last.Key); surplus >= 1 && v != nil && n.link.Queued() > 0 && !n.remote {
 			surplus -= s.slotsTaken(n)
 			s.Host.CancelUpload(n.link, n.last.ID)
-			v.file.unsent.SetTo(uint(n.last.Index), v.file.held.Test(uint(n.last.Index)))
+			if f := v.file; f.held != nil { // The file may have been closed since, and be opening again.
+				f.unsent.SetTo(uint(n.last.Index), f.held.Test(uint(n.last.Index)))
+			}
 			s.offer(v, false) // A refusal alone would say that this node lacks the piece.
 		}
 	}

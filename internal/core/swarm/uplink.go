@@ -153,6 +153,8 @@ func (s *Swarm) noteDelivery(n *neighbour) int64 {
 	before := n.delivery.Acknowledged
 	queued := n.link.Queued()
 	n.delivery = n.link.Delivery()
+	// A socket that has just closed counts nothing, and the link's end is reported only later.
+	n.delivery.Acknowledged = max(n.delivery.Acknowledged, before)
 	n.uploading = queued > 0 || n.delivery.Sent-n.delivery.Acknowledged > wire.MinData
 	n.delivery.Backlogged = n.delivery.Backlogged && n.uploading
 	n.draining = n.delivery.Backlogged && queued == 0
