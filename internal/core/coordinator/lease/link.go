@@ -71,9 +71,9 @@ func (t *Table) importLink(site string) *importLink {
 func (t *Table) SetRates(originRate, wanRate int64) {
 	t.cfg.OriginRate = originRate
 	t.cfg.WANRate = wanRate
-	t.origin.bucket.Rate = originRate
+	t.origin.bucket.SetRate(originRate)
 	for _, link := range t.imports {
-		link.bucket.Rate = wanRate
+		link.bucket.SetRate(wanRate)
 	}
 }
 
@@ -105,7 +105,7 @@ func (t *Table) Intake(now time.Time) wire.Intake {
 
 // Fetching returns the pieces of a file that are on their way from the origin.
 func (t *Table) Fetching(f *availability.File) *bitset.BitSet {
-	return t.leases.pieces(f, func(l *lease) bool { return l.fetches() && !l.lapsed })
+	return t.leased(f, func(l *lease) bool { return l.fetches() && !l.lapsed })
 }
 
 // Pooling reports whether the site is able to take its share of a file from the origin.

@@ -19,6 +19,14 @@ type Bucket struct {
 	refilled time.Time
 }
 
+// SetRate changes the limit. A debt is forgiven, because it was run up under another limit or none, and repaying it at
+// the new rate could take hours.
+func (b *Bucket) SetRate(rate int64) {
+	if rate != b.Rate {
+		b.Rate, b.tokens = rate, 0
+	}
+}
+
 // Refill adds what has been earned since the last call.
 func (b *Bucket) Refill(now time.Time) {
 	b.add(float64(b.Rate) * min(now.Sub(b.refilled), burst).Seconds())
