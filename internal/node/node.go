@@ -117,6 +117,7 @@ type Node struct {
 
 	openFiles *openFiles
 	wants     *wants
+	windows   windows
 	resolver  *resolver
 	saves     *saveQueue
 	gate      *gate

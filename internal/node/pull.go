@@ -53,6 +53,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	p.later = max(expected, sizeOf(entries))
 	p.lent = expected > 0
 	defer func() { p.drop(p.wants) }()
+	defer n.windows.leave(p)
 	n.loop.Post(n.coded.review)
 	p.want()
 	n.saves.files(allowed, p.question, listing, nil)
@@ -164,7 +165,8 @@ type pull struct {
 // work on the same files at the same time and can trade pieces.
 func (p *pull) want() {
 	var added []*want
-	for ; len(p.queue) > 0 && len(p.wants) < cap(p.granted); p.queue = p.queue[1:] {
+	window := p.node.windows.resize(p, len(p.wants), min(len(p.wants)+len(p.queue), cap(p.granted)))
+	for ; len(p.wants) < window; p.queue = p.queue[1:] {
 		x := &want{
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,

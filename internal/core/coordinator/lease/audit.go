@@ -61,7 +61,7 @@ func (p *plan) arrangeAudit(n *need) {
 	w.From, w.Site = p.sealedRemotely(n)
 	remote := w.Site != ""
 	// Another site is asked even while the origin is, which may never answer.
-	running := p.leases.running(func(l *lease) bool { return l.Audit && l.Key == n.Key && (!remote || l.imports()) })
+	running := p.leasesOf[n.Key].running(func(l *lease) bool { return l.Audit && (!remote || l.imports()) })
 	if running > 0 || p.Blocked != "" || n.proving() || p.now.Before(a.retryAt) {
 		return
 	}
@@ -137,8 +137,8 @@ func (p *plan) followAudit(n *need) {
 // piece before it reads it again, and reports the new one only when it seals the file. Like any other lease, an audit
 // is not waited for beyond hungAfter.
 func (p *plan) mending(n *need) bool {
-	return p.now.Sub(n.watch.auditedAt) < auditWait || p.leases.running(func(l *lease) bool {
-		return l.Audit && l.Key == n.Key && !l.imports() && p.now.Sub(l.granted) < hungAfter
+	return p.now.Sub(n.watch.auditedAt) < auditWait || p.leasesOf[n.Key].running(func(l *lease) bool {
+		return l.Audit && !l.imports() && p.now.Sub(l.granted) < hungAfter
 	}) > 0
 }
 
@@ -153,7 +153,7 @@ func (p *plan) maySeal(n *need) bool {
 func (p *plan) mayBeRight(n *need) bool {
 	silent := slices.ContainsFunc(n.Holdings, func(h *availability.Holding) bool { return !h.Member.Present() })
 	return p.Awaiting || (silent && n.budget.Spent() > 0) ||
-		p.leases.pieces(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
+		p.leased(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
 }
 
 // sealedRemotely returns a node of another site that has sealed the file, and that site.

@@ -88,6 +88,9 @@ func (f *fetcher) denied() bool {
 func (p *plan) choose(
 	n *need, candidates []*availability.Holding, eligible func(*availability.Holding) bool,
 ) *availability.Member {
+	if !slices.ContainsFunc(candidates, func(h *availability.Holding) bool { return !h.Opening }) {
+		return nil // A pull opens hundreds of files at once, so the leases are not counted for each.
+	}
 	load := p.loads(n)
 	var best *availability.Member
 	var bestCost [4]int
@@ -121,13 +124,12 @@ func (p *plan) loads(n *need) map[*availability.Member]int {
 	for _, l := range p.leases {
 		load[l.to]++
 	}
-	if !n.Key.Tiny() || !slices.ContainsFunc(p.needs, func(other *need) bool { return !other.Key.Tiny() }) {
+	if !n.Key.Tiny() || !p.anyLarge {
 		return load
 	}
-	for _, l := range p.leases {
-		if l.Key.Tiny() && l.fetches() && load[l.to] < uplink.MinSlots && p.lateness(l) <= 0 {
-			load[l.to] = -1
-		}
+	late := func(l *lease) bool { return l.to == p.tinyFetcher && (l.lapsed || p.lateness(l) > 0) }
+	if p.tinyFetcher != nil && load[p.tinyFetcher] < uplink.MinSlots && !slices.ContainsFunc(p.leases, late) {
+		load[p.tinyFetcher] = -1
 	}
 	return load
 }

@@ -36,9 +36,9 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 ) {
 	tally := f.Tally()
 	absent := f.All().Difference(tally.Once)
-	absent.InPlaceDifference(t.leases.pieces(f, func(l *lease) bool { return l.brings() && !l.lapsed }))
-	for _, l := range t.leases {
-		if l.Key == f.Key && l.lapsed && !l.to.Present() {
+	absent.InPlaceDifference(t.leased(f, func(l *lease) bool { return l.brings() && !l.lapsed }))
+	for _, l := range t.leasesOf[f.Key] {
+		if l.lapsed && !l.to.Present() {
 			blame(l.to, f.Run(l.First, l.Count).Intersection(absent),
 				"it fell silent while it was fetching pieces for the site")
 		}

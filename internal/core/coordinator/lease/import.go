@@ -31,8 +31,9 @@ func (p *plan) reachable(name string) bool {
 
 // grantImports fills the links from other sites, a lease from each in turn.
 func (p *plan) grantImports() {
-	for granted := true; granted; {
+	for granted, searched := true, 0; granted && searched < maxImportSearch; {
 		granted = false
+		searched += len(p.needs) * len(p.cfg.Sites)
 		for _, site := range p.cfg.Sites {
 			granted = p.grantImport(site) || granted
 		}

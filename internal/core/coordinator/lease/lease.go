@@ -67,8 +67,7 @@ func (l *lease) abandonCost() int64 {
 	return min(l.Bytes(), l.Key.Layout().PieceLength+wire.InFlight)
 }
 
-// leases is a list of leases, oldest first. There are about as many as a link has
-// slots, however large the site, so it is searched rather than indexed.
+// leases is a list of leases, oldest first. Their number follows the slots of the links, however large the site.
 type leases []*lease
 
 func (ls leases) find(m *availability.Member, id wire.LeaseID) *lease {
@@ -91,11 +90,11 @@ func (ls leases) running(match func(*lease) bool) int {
 	return n
 }
 
-// pieces returns a new set of the pieces under the file's leases that match.
-func (ls leases) pieces(f *availability.File, match func(*lease) bool) *bitset.BitSet {
+// leased returns a new set of the pieces under the file's leases that match.
+func (t *Table) leased(f *availability.File, match func(*lease) bool) *bitset.BitSet {
 	pieces := f.None()
-	for _, l := range ls {
-		if l.Key == f.Key && match(l) {
+	for _, l := range t.leasesOf[f.Key] {
+		if match(l) {
 			pieces.InPlaceUnion(f.Run(l.First, l.Count))
 		}
 	}
@@ -103,13 +102,19 @@ func (ls leases) pieces(f *availability.File, match func(*lease) bool) *bitset.B
 }
 
 // take removes the leases that match, and returns them.
-func (ls *leases) take(match func(*lease) bool) (taken leases) {
-	*ls = slices.DeleteFunc(*ls, func(l *lease) bool {
+func (t *Table) take(match func(*lease) bool) (taken leases) {
+	t.leases = slices.DeleteFunc(t.leases, func(l *lease) bool {
 		if !match(l) {
 			return false
 		}
 		taken = append(taken, l)
 		return true
 	})
+	for _, l := range taken {
+		t.leasesOf[l.Key] = slices.DeleteFunc(t.leasesOf[l.Key], func(other *lease) bool { return other == l })
+		if len(t.leasesOf[l.Key]) == 0 {
+			delete(t.leasesOf, l.Key)
+		}
+	}
 	return taken
 }

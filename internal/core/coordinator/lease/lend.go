@@ -117,7 +117,8 @@ func (p *plan) assessLoans() {
 	var seen []source.Key
 	for _, l := range p.loans {
 		key := l.Source.Key
-		wanted := slices.ContainsFunc(p.needs, func(n *need) bool { return n.Key == key })
+		f := p.cfg.Tracker.File(key)
+		wanted := f != nil && len(f.Tally().Wanters) > 0
 		if wanted || p.now.Sub(l.at) > borrowLife || slices.Contains(seen, key) {
 			continue
 		}
@@ -183,7 +184,7 @@ func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.Bi
 		return returnable
 	}
 	away := record.pieces.Difference(f.Tally().Paid)
-	away.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
+	away.InPlaceDifference(p.leased(f, (*lease).fetches))
 	unsure := false
 	for _, site := range p.cfg.Sites {
 		switch theirs := site.Availability(f.Key); {

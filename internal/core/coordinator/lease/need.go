@@ -22,6 +22,7 @@ type need struct {
 	tally  *availability.Tally
 	watch  *watch
 	budget budget.Budget
+	place  int // among the round's needs
 
 	// These come from the want of the member that leadWanter chose. Origin is nil if nobody who wants the file knows
 	// where the origin keeps it.
@@ -83,10 +84,10 @@ func (p *plan) assess(f *availability.File) *need {
 	// While the origin is down, the pieces of the one lease that tests it still count as lacking, so that they can be
 	// imported.
 	down := n.origin != nil && n.origin.Down(p.now)
-	coming := p.leases.pieces(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
+	coming := p.leased(f, func(l *lease) bool { return l.brings() && (!down || l.imports()) })
 	n.lacking = f.All().Difference(n.tally.Once)
 	n.lacking.InPlaceDifference(coming)
-	n.exposed = f.Bytes(atRisk(f).Union(p.leases.pieces(f, (*lease).fetches)))
+	n.exposed = f.Bytes(atRisk(f).Union(p.leased(f, (*lease).fetches)))
 	n.unreplicatedPieces = n.budget.Permitted(n.watch.unreplicated.review(p.now, f, &p.fetchers))
 	// There is no need to wait and see whether weak askers pass a piece on, if a helper is known to do better.
 	if !n.relieved.IsZero() && n.anyProven {
@@ -102,20 +103,20 @@ func (p *plan) assess(f *availability.File) *need {
 	n.overdue = f.None()
 	if p.cfg.WANRate > 0 {
 		n.contested = coming.Difference(n.tally.Once)
-		n.contested.InPlaceDifference(p.leases.pieces(f, func(l *lease) bool { return l.brings() && l.imports() }))
+		n.contested.InPlaceDifference(p.leased(f, func(l *lease) bool { return l.brings() && l.imports() }))
 	}
 	if p.cfg.WANRate > 0 && n.budget.AffordsOptional(0) { // Each race that the origin loses is waste.
-		n.overdue = p.leases.pieces(f, func(l *lease) bool {
+		n.overdue = p.leased(f, func(l *lease) bool {
 			return l.brings() && l.imports() && p.route(l.Lease).Overdue(l.linkBytes(), p.now.Sub(l.granted))
 		})
 		n.overdue.InPlaceDifference(n.tally.Once.Union(n.budget.Paid))
-		n.overdue.InPlaceDifference(p.leases.pieces(f, (*lease).fetches))
+		n.overdue.InPlaceDifference(p.leased(f, (*lease).fetches))
 	}
 	return n
 }
 
 // underway reports whether any lease is bringing pieces of the file.
-func (p *plan) underway(n *need) bool { return p.leases.pieces(n.File, (*lease).brings).Any() }
+func (p *plan) underway(n *need) bool { return p.leased(n.File, (*lease).brings).Any() }
 
 // proving reports whether the missing pieces may still be found on some member's disk.
 func (n *need) proving() bool {

@@ -82,7 +82,7 @@ func (p *plan) obstacle(n *need) string {
 	if absent.None() {
 		return ""
 	}
-	importing := p.leases.running(func(l *lease) bool { return l.Key == n.Key && l.imports() }) > 0
+	importing := p.leasesOf[n.Key].running((*lease).imports) > 0
 	remote := slices.ContainsFunc(p.cfg.Sites, func(s *federation.Site) bool {
 		return s.Availability(n.Key) != nil && s.Availability(n.Key).Held.IntersectionCardinality(absent) > 0
 	})

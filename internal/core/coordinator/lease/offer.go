@@ -52,7 +52,7 @@ func (p *plan) offer(n *need) *offer {
 	from := uint(0)
 	pieces.InPlaceDifference(n.returnable)
 	// While the origin is down, the pieces of the leases that test it count as lacking. Each gets its time even so.
-	pieces.InPlaceDifference(p.leases.pieces(n.File, func(l *lease) bool {
+	pieces.InPlaceDifference(p.leased(n.File, func(l *lease) bool {
 		return l.fetches() && !l.lapsed && (l.draft() || p.lateness(l) <= 0)
 	}))
 	if n.pool != nil && pieces.Any() {
@@ -117,11 +117,11 @@ func (p *plan) wholeOnly(n *need) bool {
 func (p *plan) prudent(n *need, w wire.Lease) bool {
 	pieces := n.Run(w.First, w.Count)
 	cost := n.budget.Cost(pieces)
-	working := p.leases.running(func(l *lease) bool { return l.fetches() && l.Key == n.Key })
+	working := p.leasesOf[n.Key].running((*lease).fetches)
 	if working == 0 && (cost == 0 || w.Whole()) {
 		return true // Without one fetcher, the file would never come.
 	}
-	unreplaced := p.leases.pieces(n.File, func(l *lease) bool { return l.fetches() && l.lapsed })
+	unreplaced := p.leased(n.File, func(l *lease) bool { return l.fetches() && l.lapsed })
 	unreplaced.InPlaceIntersection(n.lacking)
 	loss := cost + n.Bytes(unreplaced.Difference(pieces))
 	return n.budget.Survives(loss + int64(working+1)*n.Layout.PieceLength)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -13,14 +14,14 @@ func (p *plan) grantOrigin() {
 	if len(p.needs)+len(p.lent) == 0 {
 		p.origin.Idle()
 	}
-	needs := slices.Concat(p.needs, p.lent)
+	queues := p.queueOffers()
 	slots := float64(p.origin.Slots())
-	for {
-		load, laggards := p.originLoad()
+	load, laggards := p.originLoad()
+	for p.originGrants < maxOriginGrants {
 		if load >= 2 && !p.origin.Spaced(p.now) {
 			return
 		}
-		o := p.bestOffer(needs, load >= slots)
+		q, o := p.bestOffer(queues, load >= slots)
 		if o == nil || load >= 2*slots || !p.throttle(o) {
 			if load < slots {
 				p.origin.Underfilled()
@@ -38,7 +39,6 @@ func (p *plan) grantOrigin() {
 			if o.source != nil && p.wholeOnly(o.need) {
 				p.storeOnHelper(o.need)
 			}
-			needs = slices.DeleteFunc(needs, func(n *need) bool { return n == o.need })
 			continue
 		}
 		p.fitToHelper(o, to)
@@ -46,6 +46,10 @@ func (p *plan) grantOrigin() {
 		p.origin.Granted(p.now, o.lease.Bytes())
 		p.origin.turns.granted(o.release, o.lease.Bytes())
 		p.grant(o.need, o.lease, to)
+		p.originGrants++
+		load, laggards = p.originLoad()
+		q.testing = p.testing(q.release)
+		q.unranked = append(q.unranked, o.need)
 	}
 }
 
@@ -71,8 +75,7 @@ func (p *plan) originLoad() (load float64, laggards map[*availability.Member]boo
 // that is taking too long does not count, since the fault may be its fetcher's own.
 func (p *plan) testing(release uint64) int {
 	return p.leases.running(func(l *lease) bool {
-		drags := p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)) || p.lateness(l) > 0
-		return l.fetches() && l.release == release && !drags
+		return l.fetches() && l.release == release && !p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0
 	})
 }
 
@@ -89,44 +92,113 @@ func (p *plan) throttle(o *offer) bool {
 	return true
 }
 
-// bestOffer chooses which file gets the origin link's next lease. If the link is full, only a release that has had
-// none gets one, because on a slow link a slot can take minutes to come free. Within a release the file with the
-// least left to fetch goes first. But a file yields to the others while more of it is exposed than its slack could
-// replace, and if that is true of all of them, the least exposed goes first.
-func (p *plan) bestOffer(needs []*need, full bool) *offer {
-	var best *offer
-	var bestCost [6]int64
-	// A release may have hundreds of wanted files, so its leases are counted once.
-	testing := map[uint64]int{}
-	for _, n := range needs {
-		if n.origin == nil || n.pause != nil || n.proving() {
+// queue is the files of one release that have pieces for the origin link, best first. A grant changes the place of its
+// own file only, so the others are not looked at again.
+type queue struct {
+	release uint64
+	health  *uplink.Health
+	testing int // see plan.testing
+	bids    []bid
+	// unranked are the files that have yet to be asked for an offer. They are asked only if the release may have a lease.
+	unranked []*need
+}
+
+// bid is a file's place in a queue. The release's own rank, which changes with every grant, is left out of the cost.
+type bid struct {
+	*offer
+	cost [7]int64
+	// made is how many leases the round had granted when the offer was made.
+	made int
+}
+
+// rankInCost is where the release's rank goes in a bid's cost.
+const rankInCost = 2
+
+// queueOffers returns a queue for each release.
+func (p *plan) queueOffers() (queues []*queue) {
+	byRelease := map[uint64]*queue{}
+	for i, n := range slices.Concat(p.needs, p.lent) {
+		if n.origin == nil {
 			continue
 		}
-		if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {
-			continue
+		if byRelease[n.release] == nil {
+			byRelease[n.release] = &queue{release: n.release, health: n.origin, testing: p.testing(n.release)}
+			queues = append(queues, byRelease[n.release])
 		}
-		if _, counted := testing[n.release]; !counted {
-			testing[n.release] = p.testing(n.release)
+		n.place = i
+		byRelease[n.release].unranked = append(byRelease[n.release].unranked, n)
+	}
+	return queues
+}
+
+// enqueue adds a file to its release's queue, if it has an offer. The file with the least left to fetch goes first.
+// But a file yields to the others while more of it is exposed than its slack could replace, and if that is true of all
+// of them, the least exposed goes first.
+func (p *plan) enqueue(q *queue, n *need) {
+	o := p.prudentOffer(n)
+	if o == nil {
+		return
+	}
+	b := bid{o, [...]int64{
+		int64(flag(n.lent)),
+		int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
+		rankInCost: 0,
+		int64(o.urgency),
+		p.risk(n),
+		n.Bytes(n.lacking),
+		int64(n.place),
+	}, p.originGrants}
+	at, _ := slices.BinarySearchFunc(q.bids, b, func(a, b bid) int { return slices.Compare(a.cost[:], b.cost[:]) })
+	q.bids = slices.Insert(q.bids, at, b)
+}
+
+// prudentOffer returns a file's offer if the origin may be asked for it now, or else nil.
+func (p *plan) prudentOffer(n *need) *offer {
+	if n.pause != nil || n.proving() {
+		return nil
+	}
+	if (n.lacking.None() && n.unreplicatedPieces.None() && n.overdue.None()) || p.mending(n) || p.aheadOfAskers(n) {
+		return nil
+	}
+	if o := p.offer(n); o != nil && p.prudent(n, o.lease) {
+		return o
+	}
+	return nil
+}
+
+// bestOffer takes the file that gets the origin link's next lease out of its queue. If the link is full, only a
+// release that has had none gets one, because on a slow link a slot can take minutes to come free.
+func (p *plan) bestOffer(queues []*queue, full bool) (*queue, *offer) {
+	for {
+		var best *queue
+		var bestBid bid
+		for _, q := range queues {
+			if (full && p.origin.turns.served[q.release] > 0) || !q.health.Allows(p.now, q.testing) {
+				continue
+			}
+			for _, n := range q.unranked {
+				p.enqueue(q, n)
+			}
+			q.unranked = nil
+			if len(q.bids) == 0 || (full && q.bids[0].lent) {
+				continue
+			}
+			b := q.bids[0]
+			b.cost[rankInCost] = p.origin.turns.rank(q.release, p.remaining)
+			if best == nil || slices.Compare(b.cost[:], bestBid.cost[:]) < 0 {
+				best, bestBid = q, b
+			}
 		}
-		if (full && (p.origin.turns.served[n.release] > 0 || n.lent)) || !n.origin.Allows(p.now, testing[n.release]) {
-			continue
+		if best == nil {
+			return nil, nil
 		}
-		o := p.offer(n)
-		if o == nil || !p.prudent(n, o.lease) {
-			continue
+		best.bids = best.bids[1:]
+		if bestBid.made == p.originGrants {
+			return best, bestBid.offer
 		}
-		cost := [...]int64{
-			int64(flag(n.lent)),
-			int64(flag(o.urgency >= heldRemotely)) * int64(o.urgency),
-			p.origin.turns.rank(n.release, p.remaining),
-			int64(o.urgency),
-			p.risk(n),
-			n.Bytes(n.lacking),
-		}
-		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
-			best = o
-			bestCost = cost
+		// The offer is made afresh, because the grants since the bid have changed how long it should be.
+		if o := p.prudentOffer(bestBid.need); o != nil {
+			return best, o
 		}
 	}
-	return best
 }

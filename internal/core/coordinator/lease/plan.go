@@ -40,13 +40,15 @@ func (s Situation) knowledge() budget.Knowledge {
 type plan struct {
 	*Table
 	Situation
-	now       time.Time
-	needs     []*need
-	lent      []*need // the files that only other sites want
-	remaining remaining
-	lacking   int64 // bytes, summed over the needs
-	drafted   bool
-	suspect   map[string]bool // by site; see shuns
+	now          time.Time
+	needs        []*need
+	lent         []*need // the files that only other sites want
+	remaining    remaining
+	lacking      int64 // bytes, summed over the needs
+	anyLarge     bool  // some need is not a tiny file
+	drafted      bool
+	originGrants int
+	suspect      map[string]bool // by site; see shuns
 
 	// These are worked out when first needed; see volunteers and cacheUse.
 	volunteering []*availability.Member
@@ -55,7 +57,8 @@ type plan struct {
 
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
-	p := &plan{Table: t, Situation: s, now: now, remaining: remainingOf(t.cfg.Tracker.Wanted())}
+	t.reviewAgenda(now)
+	p := &plan{Table: t, Situation: s, now: now, remaining: t.agenda.remaining}
 	if s.Blocked != "" {
 		// By the time they could be sent, another coordinator may have leased the same pieces.
 		t.retract(now, (*lease).draft)
@@ -63,8 +66,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	t.origin.pauses.expire(now, p.remaining)
 	p.revive()
 	p.noteSilence()
-	maps.DeleteFunc(t.watches, func(key source.Key, _ *watch) bool { return !t.cfg.Tracker.IsWanted(key) })
-	for _, f := range t.cfg.Tracker.Wanted() {
+	for _, f := range t.agenda.files {
 		if len(f.Tally().Wanters) == 0 { // Those who want it are silent, so no holder is to blame for their wait.
 			t.watch(f.Key).unreplicated = unreplicated{}
 			continue
@@ -72,6 +74,7 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		n := p.assess(f)
 		p.needs = append(p.needs, n)
 		p.lacking += n.Bytes(n.lacking)
+		p.anyLarge = p.anyLarge || !n.Key.Tiny()
 	}
 	p.suspect = p.suspects()
 	for _, n := range p.needs {
@@ -95,16 +98,26 @@ func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 		}
 	}
 	p.arrangeBorrowing()
-	over := func(release uint64) bool {
-		return !slices.ContainsFunc(slices.Concat(p.needs, p.lent), func(n *need) bool { return n.release == release })
+	p.forgetReleases()
+	return remote
+}
+
+// forgetReleases drops what the links know of the releases that nobody waits for.
+func (p *plan) forgetReleases() {
+	awaited := map[uint64]bool{}
+	for _, n := range slices.Concat(p.needs, p.lent) {
+		awaited[n.release] = true
 	}
-	maps.DeleteFunc(t.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
-	t.origin.turns.expire(over)
-	for _, link := range t.imports {
+	over := func(release uint64) bool {
+		_, wanted := p.remaining[release]
+		return !awaited[release] && (!wanted || !p.agenda.crowded)
+	}
+	maps.DeleteFunc(p.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
+	p.origin.turns.expire(over)
+	for _, link := range p.imports {
 		link.turns.expire(over)
 		maps.DeleteFunc(link.savings, func(release uint64, _ *savings) bool { return over(release) })
 	}
-	return remote
 }
 
 // runLength returns how many pieces a link's next lease should have. Leases get shorter as the work that is left runs
@@ -142,6 +155,9 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 		l.Spent = n.budget.Spent()
 		n.exposed += l.Bytes()
 	}
+	if l.fetches() && n.Key.Tiny() {
+		p.tinyFetcher = to
+	}
 	p.fetchers.of(to) // A member that has a record has been tried.
 	p.supersede(l)
 	p.add(l)
@@ -151,7 +167,7 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 // supersede revokes the lapsed leases that a new one overlaps. An import does not revoke a lease on the origin, because
 // if the import then failed, the origin would have to send those pieces again.
 func (p *plan) supersede(by *lease) {
-	for _, l := range p.leases {
+	for _, l := range p.leasesOf[by.Key] {
 		if l.lapsed && l.overlaps(by.Lease) && (l.imports() || !by.imports()) {
 			p.revoke(p.now, l)
 		}

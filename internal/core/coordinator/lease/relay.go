@@ -17,7 +17,7 @@ import (
 
 // Imports returns the pieces of a wanted file that are on their way from other sites, or have come from them.
 func (t *Table) Imports(f *availability.File) *bitset.BitSet {
-	pieces := t.leases.pieces(f, func(l *lease) bool { return l.imports() && l.brings() })
+	pieces := t.leased(f, func(l *lease) bool { return l.imports() && l.brings() })
 	if w := t.watches[f.Key]; w != nil {
 		pieces.InPlaceUnion(f.Tally().Once.Intersection(&w.provenance.imported))
 	}

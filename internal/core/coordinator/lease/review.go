@@ -61,13 +61,13 @@ func (p *plan) review() {
 // origin costs slack, but that is charged only when the lease is returned, so the pending costs are added up here.
 func (p *plan) takeBack(n *need) {
 	var risked int64
-	for _, l := range p.leases {
-		if l.Key == n.Key && l.fetches() && l.askedBack() && !l.lapsed {
+	for _, l := range p.leasesOf[n.Key] {
+		if l.fetches() && l.askedBack() && !l.lapsed {
 			risked += l.abandonCost()
 		}
 	}
-	for _, l := range p.leases {
-		if l.Key != n.Key || !l.brings() || l.draft() || l.askedBack() {
+	for _, l := range p.leasesOf[n.Key] {
+		if !l.brings() || l.draft() || l.askedBack() {
 			continue
 		}
 		late := p.lateness(l)

@@ -3,8 +3,8 @@
 //
 // A [Table] keeps the leases that exist (table.go). Each call of [Table.Plan] is one round of decisions (plan.go):
 //
-//   - it works out what the site lacks of every wanted file (need.go), and which pieces are stuck on a slow fetcher
-//     (unreplicated.go);
+//   - it works out what the site lacks (need.go) of each wanted file whose turn it is (agenda.go), and which pieces are
+//     stuck on a slow fetcher (unreplicated.go);
 //   - it revokes the leases that are late (review.go);
 //   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go), except from those that send
 //     wrong pieces (provenance.go);
@@ -60,6 +60,8 @@ type Config struct {
 type Table struct {
 	cfg      Config
 	leases   leases
+	leasesOf map[source.Key]leases // the same, by file
+	agenda   agenda
 	book     *budget.Book
 	fetchers fetchers
 	watches  map[source.Key]*watch
@@ -74,6 +76,8 @@ type Table struct {
 	// the borrowed files for which no helper could be found.
 	ownDemand bool
 	unstaffed map[source.Key]bool
+	// tinyFetcher is the member that was last leased a tiny file, or nil; see plan.loads.
+	tinyFetcher *availability.Member
 	// round counts the plans that have drafted a lease.
 	round uint64
 }
@@ -89,6 +93,8 @@ type watch struct {
 	strandedSince time.Time
 	// lentMissing is since when no other site has offered some piece that this one lent, or zero.
 	lentMissing time.Time
+	// turnBegan is when the file was last given a turn; see agenda.
+	turnBegan time.Time
 	// auditedAt is when the last audit at the origin came back.
 	auditedAt    time.Time
 	unreplicated unreplicated
@@ -100,7 +106,7 @@ type watch struct {
 // New returns an empty table.
 func New(cfg Config) *Table {
 	t := &Table{
-		cfg: cfg, fetchers: newFetchers(), watches: map[source.Key]*watch{},
+		cfg: cfg, leasesOf: map[source.Key]leases{}, fetchers: newFetchers(), watches: map[source.Key]*watch{},
 		origin: newOriginLink(cfg.OriginRate), imports: map[string]*importLink{},
 		helpers: newHelpers(), lentRecords: map[source.Key]*lentRecord{}, unstaffed: map[source.Key]bool{},
 	}
@@ -111,7 +117,7 @@ func New(cfg Config) *Table {
 // outstanding returns a new set of the pieces that count as paid even if no member holds them: those under leases on
 // the origin, and those that were lent.
 func (t *Table) outstanding(f *availability.File) *bitset.BitSet {
-	pieces := t.leases.pieces(f, (*lease).fetches)
+	pieces := t.leased(f, (*lease).fetches)
 	if record := t.lentRecords[f.Key]; record != nil {
 		pieces.InPlaceUnion(record.pieces)
 	}
@@ -194,14 +200,14 @@ func (t *Table) MarkDead(m *availability.Member) {
 // Return ends a lease, and learns from how it went.
 func (t *Table) Return(now time.Time, m *availability.Member, ret wire.Return) {
 	if l := t.leases.find(m, ret.ID); l != nil {
-		t.leases.take(func(other *lease) bool { return other == l })
+		t.take(func(other *lease) bool { return other == l })
 		t.end(now, l, ret)
 	}
 }
 
 // retract undoes the drafts that match, as if they had come back untouched.
 func (t *Table) retract(now time.Time, match func(*lease) bool) {
-	for _, l := range t.leases.take(func(l *lease) bool { return l.draft() && match(l) }) {
+	for _, l := range t.take(func(l *lease) bool { return l.draft() && match(l) }) {
 		t.end(now, l, wire.Return{})
 	}
 }
@@ -310,12 +316,12 @@ func (t *Table) blame(now time.Time, l *lease, ret wire.Return) *errcode.Error {
 // writeOff drops leases that will never be returned. The origin may have sent their pieces already, so those that the
 // site still lacks are charged to the file's slack.
 func (t *Table) writeOff(gone func(*lease) bool) {
-	for _, l := range t.leases.take(gone) {
+	for _, l := range t.take(gone) {
 		t.book.Touch(l.Key)
 		if f := t.cfg.Tracker.File(l.Key); f != nil && l.fetches() {
 			lost := f.Run(l.First, l.Count)
 			lost.InPlaceDifference(f.Tally().Once)
-			lost.InPlaceDifference(t.leases.pieces(f, (*lease).brings))
+			lost.InPlaceDifference(t.leased(f, (*lease).brings))
 			t.book.WriteOff(f, lost)
 		}
 	}
@@ -323,6 +329,7 @@ func (t *Table) writeOff(gone func(*lease) bool) {
 
 func (t *Table) add(l *lease) {
 	t.leases = append(t.leases, l)
+	t.leasesOf[l.Key] = append(t.leasesOf[l.Key], l)
 	if f := t.cfg.Tracker.File(l.Key); f != nil && l.Lent {
 		t.NoteLent(l.granted, l.Key, f.Run(l.First, l.Count))
 	}
