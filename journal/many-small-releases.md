@@ -17,6 +17,9 @@ heartbeats meanwhile. After a pause it withdraws its drafts, so the next round h
 The new order of random draws showed that tiny files stayed with one fetcher only while it had a lease on one, so
 `TestTinyFilesDependOnOneFetcherAmongUnprovenMembers` failed for 9 of 50 other seeds. The table now remembers that fetcher.
 
+Small files now arrive in bursts, so a pull's next files are opened in any order. Room is therefore made for all that are under way
+together, or `TestAPullOfManyFilesEvictsOnlyAFewTimes` would see one eviction for each.
+
 With 320 pulls of 400 files on four machines, a small pull on one of them takes 0.3 s, and `status` 50 ms.
 
 **The cost.** Beyond 512 wanted files, a new pull may wait 100 ms for its turn. Beyond five large pulls on one machine, each

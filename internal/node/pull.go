@@ -181,7 +181,11 @@ func (p *pull) want() {
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
 	// Room is made for a whole window of files at a time, since each eviction looks at every stored file.
-	batch := p.keys[:min(len(p.keys), cap(p.granted))]
+	// The files that are under way count too, because they are opened in any order.
+	batch := slices.Clone(p.keys[:min(len(p.keys), cap(p.granted))])
+	for _, x := range p.wants[:len(p.wants)-len(added)] {
+		batch = append(batch, x.location.Key)
+	}
 	p.keys = p.keys[len(added):]
 	for _, x := range added {
 		x.batch, x.later = batch, p.later
