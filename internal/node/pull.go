@@ -172,6 +172,9 @@ func (p *pull) want() {
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
 		x.pinned = p.node.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
+		if !p.lent { // A borrower checks each piece as it reads it.
+			x.asked = time.Now()
+		}
 		p.later -= uint64(x.location.Key.Size)
 		x.source = p.node.ownerOf(x.location, p.token)
 		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.

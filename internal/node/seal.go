@@ -13,11 +13,16 @@ import (
 )
 
 // Seal implements core.Host.
-func (s *openFiles) Seal(key source.Key) { s.operate(key, s.seal) }
+func (s *openFiles) Seal(key source.Key) {
+	asked := s.wants.lastAsked(key)
+	s.operate(key, func(sl *slot) func() { return s.seal(sl, asked) })
+}
 
-func (s *openFiles) seal(sl *slot) (result func()) {
+// seal proves a file to the callers who had asked for it by a certain time.
+func (s *openFiles) seal(sl *slot, asked time.Time) (result func()) {
 	_, before := sl.file.Record()
 	began := time.Now()
+	sl.file.Distrust(asked)
 	record, state, err := prove(sl.ctx, sl.file, s.log.With("key", sl.key))
 	took := time.Since(began).Round(time.Millisecond)
 	return func() {
@@ -38,7 +43,11 @@ func (s *openFiles) seal(sl *slot) (result func()) {
 		}
 		s.load(sl, true)
 		if state == wire.Sealed {
-			s.loop.core.AwaitAgreement(sl.key, func() { s.wants.sealed(record, sl.file.Path(), s.progress(sl.key)) })
+			s.loop.core.AwaitAgreement(sl.key, func() {
+				if later := s.wants.sealed(record, asked, sl.file.Path(), s.progress(sl.key)); later && s.slots[sl.key] == sl {
+					s.Seal(sl.key)
+				}
+			})
 		}
 	}
 }

@@ -51,6 +51,9 @@ type want struct {
 	owner access.Owner
 	// source is the repository or server that listed the file, private or not.
 	source access.Owner
+	// asked is when the want was made. The file is hashed after that, unless it is zero because the caller checks each
+	// piece as it reads it.
+	asked time.Time
 	// before is what had been received of the file when the want was made.
 	before status.Bytes
 	// batch are the keys that need room together. It is shared, and never changed.
@@ -214,16 +217,6 @@ func (x *want) want() wire.Want {
 	}
 }
 
-// grant ends a file's wants, and reports whether any was still waiting.
-func (w *wants) grant(key source.Key, g grant) (waited bool) {
-	for _, x := range w.byKey[key] {
-		if x.end(g) {
-			waited = true
-		}
-	}
-	return waited
-}
-
 // end gives a want its grant, and reports whether it was still waiting.
 func (x *want) end(g grant) bool {
 	if x.done {
@@ -235,12 +228,29 @@ func (x *want) end(g grant) bool {
 	return true
 }
 
-// sealed hands a sealed file to its wants. If they are held back it does nothing, since the file is sealed again once
-// the core has been told of them.
-func (w *wants) sealed(record storage.Record, path string, progress status.File) {
-	if w.heldBack[record.Key] == nil {
-		w.grant(record.Key, grant{record: record, path: path, progress: progress})
+// lastAsked returns the latest time at which a waiting caller asked for a file.
+func (w *wants) lastAsked(key source.Key) (last time.Time) {
+	for _, x := range w.byKey[key] {
+		if !x.done && x.asked.After(last) {
+			last = x.asked
+		}
 	}
+	return last
+}
+
+// sealed hands a file that has been hashed since a certain time to the wants from before then, and reports whether later
+// ones are waiting. If they are held back it does nothing, since the file is sealed again once the core has been told of them.
+func (w *wants) sealed(record storage.Record, asked time.Time, path string, progress status.File) (later bool) {
+	if w.heldBack[record.Key] != nil {
+		return false
+	}
+	for _, x := range w.byKey[record.Key] {
+		if !x.asked.After(asked) {
+			x.end(grant{record: record, path: path, progress: progress})
+		}
+		later = later || !x.done
+	}
+	return later
 }
 
 // Failed implements core.Host. The core hears that the file is no longer wanted when the callers drop their wants.

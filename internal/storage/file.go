@@ -58,7 +58,9 @@ type File struct {
 	// Guarded by changing.
 	stamp  vfs.Info  // data, as it was before it was last proven
 	proven time.Time // when that was; zero if sealed data has yet to be hashed
-	spoilt bool      // the data is in doubt until it is hashed again
+	// readBack is when the last hash of sealed data from the disk began. Seal needs one from after distrusted.
+	readBack, distrusted time.Time
+	spoilt               bool // the data is in doubt until it is hashed again
 
 	table   *table
 	owners  map[int]*Writer // of pieces that are being written; never of a held piece

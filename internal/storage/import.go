@@ -23,8 +23,15 @@ const maxGitBlob = 64 << 20
 // A key that is open is completed and sealed through its File, so whoever has it
 // open should look at Held and Err afterwards.
 func (s *Store) ImportFile(ctx context.Context, src *os.File, extra ...source.Key) ([]Record, error) {
-	return s.importFile(ctx, src, true, extra)
+	records, err := s.importFile(ctx, src, true, extra)
+	if errors.Is(err, errMustCopy) {
+		return s.importFile(ctx, src, false, extra)
+	}
+	return records, err
 }
+
+// errMustCopy reports that an original's own inode was about to become that of a kept or pinned file.
+var errMustCopy = errcode.New(errcode.Disk, "the file needs an inode of its own")
 
 // CopyFile is like ImportFile, but never takes the original's own inode.
 func (s *Store) CopyFile(ctx context.Context, src *os.File) ([]Record, error) {
@@ -162,9 +169,11 @@ func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, ste
 		return nil, errcode.New(errcode.Changed, "the file changed while it was being added; add it again once nothing writes to it")
 	}
 	in := staged{path, data, t, header{sum, manifest.Root(t.layout, t.layer()), now(), markOf(info)}}
-	if twin, mark := s.linkTwin(ctx, sum, data, info.Size); twin != "" {
+	if twin, mark := s.linkTwin(ctx, sum, data, info.Size, slices.ContainsFunc(keys, s.Pinned)); twin != "" {
 		defer func() { _ = s.unlink(twin) }()
 		in.path, in.header.closed = twin, mark
+	} else if info.Links > 1 && slices.ContainsFunc(keys, s.irreplaceable) {
+		return nil, errMustCopy
 	} else if err := data.Sync(); err != nil {
 		return nil, err
 	}

@@ -29,10 +29,21 @@ func (s *Store) Exposed(key source.Key) bool {
 // Isolate is Seal for a kept file that is sealed already. If the data is exposed, or is still open for writing through
 // a link that has been deleted, a reflink or a copy first takes its place. A crash leaves one or the other.
 func (f *File) Isolate(ctx context.Context) (Record, error) {
+	if err := f.replaceInode(ctx, func() bool { return f.store.Exposed(f.key) || f.data.HasWriter() }); err != nil {
+		return Record{}, err
+	}
+	return f.Seal(ctx)
+}
+
+// replaceInode puts a verified reflink or copy in the place of sealed data, if that is needed.
+func (f *File) replaceInode(ctx context.Context, needed func() bool) error {
 	s := f.store
-	err := f.change(ctx, func(ctx context.Context) error {
-		if !f.frozen || !s.Exposed(f.key) && !f.data.HasWriter() {
+	return f.change(ctx, func(ctx context.Context) error {
+		if !f.frozen || !needed() {
 			return nil
+		}
+		if held, _ := f.progress(); held < f.layout.Size {
+			return ErrIncomplete // A copy might lack pieces that were only put aside.
 		}
 		temp := s.tempPath()
 		defer func() { _ = s.unlink(temp) }()
@@ -54,10 +65,6 @@ func (f *File) Isolate(ctx context.Context) (Record, error) {
 		f.proven = time.Time{} // so that Seal hashes the copy
 		return nil
 	})
-	if err != nil {
-		return Record{}, err
-	}
-	return f.Seal(ctx)
 }
 
 // checkCopy fails unless the file at path has every held piece.

@@ -200,6 +200,7 @@ type refused struct {
 func (r refused) ReadAt([]byte, int64) (int, error)  { return 0, r.err }
 func (r refused) WriteAt([]byte, int64) (int, error) { return 0, r.err }
 func (r refused) Stat() (vfs.Info, error)            { return vfs.Info{}, r.err }
+func (refused) Evict()                               {}
 func (refused) Close() error                         { return nil }
 
 func (f *File) openFiles() (err error) {

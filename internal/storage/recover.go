@@ -25,6 +25,7 @@ func (f *File) resume(h header) bool {
 
 // recover builds the table from what is on disk, and makes it durable.
 func (f *File) recover(ctx context.Context, serving bool) error {
+	f.readBack = f.evict()
 	h, err := f.rebuild(ctx)
 	if err != nil {
 		return err

@@ -38,7 +38,6 @@ func (f *File) Verify(ctx context.Context) (ok bool, err error) {
 		if err != nil {
 			return err
 		}
-		f.evict()
 		failed, err := f.findFaults(ctx)
 		if err != nil {
 			return err
@@ -91,16 +90,26 @@ func differing(ours, theirs []manifest.Hash) (pieces []int) {
 	return pieces
 }
 
-// evict makes the next reads of sealed data come from the disk, since the cache can hide decay. The caller holds
-// changing.
-func (f *File) evict() {
-	if f.frozen {
-		f.data.Evict()
+// findFaults returns the held pieces that cannot be proven any more. The caller holds changing.
+func (f *File) findFaults(ctx context.Context) (faults, error) {
+	began := f.evict()
+	failed, err := f.findFaultsIn(ctx, f.data)
+	if err == nil {
+		f.readBack = began
 	}
+	return failed, err
 }
 
-// findFaults returns the held pieces that cannot be proven any more.
-func (f *File) findFaults(ctx context.Context) (faults, error) { return f.findFaultsIn(ctx, f.data) }
+// evict makes the next reads of sealed data come from the disk, since the cache can hide decay. It returns the time, or
+// zero if the data is not sealed.
+func (f *File) evict() time.Time {
+	if !f.frozen {
+		return time.Time{}
+	}
+	began := time.Now()
+	f.data.Evict()
+	return began
+}
 
 func (f *File) findFaultsIn(ctx context.Context, data io.ReaderAt) (faults, error) {
 	layer := f.Layer()

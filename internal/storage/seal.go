@@ -10,16 +10,16 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// proofLife is how long sealed data is trusted before Seal hashes it again. Decay of the disk changes no timestamp, and
-// a popular file may stay open for weeks.
+// proofLife is how long sealed data is trusted before Seal hashes it again, for callers that check each piece as they
+// read it. Any other calls Distrust.
 const proofLife = time.Hour
 
 // Seal verifies the whole file against its key, and makes it read-only and durable at Path. It fails with ErrIncomplete
 // unless every piece is held. It fails with ErrDigest, and keeps the pieces, if together they do not match the key's
 // digest.
 //
-// Call it before every delivery. It costs one stat if nothing has touched the
-// sealed data since a recent hash. Otherwise it hashes the pieces again, and fails
+// It costs one stat if nothing has touched the sealed data since a recent hash, and Distrust has not been called.
+// Otherwise it hashes the pieces again, and fails
 // with ErrChanged if they differ or ErrUnreadable if one cannot be read, until Verify has put that right.
 func (f *File) Seal(ctx context.Context) (record Record, err error) {
 	err = f.change(ctx, func(ctx context.Context) error {
@@ -39,6 +39,16 @@ func (f *File) Seal(ctx context.Context) (record Record, err error) {
 		return nil
 	})
 	return record, err
+}
+
+// Distrust makes Seal read the sealed data back from the disk and hash it, unless it has done so since the given time.
+// Call it before every delivery: neither decay nor a write through a mapping need move a file's times.
+func (f *File) Distrust(before time.Time) {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if before.After(f.distrusted) {
+		f.distrusted = before
+	}
 }
 
 // change runs do with changing held, and a context that also ends with the file.
@@ -65,7 +75,7 @@ func (f *File) confirm(ctx context.Context) error {
 	if !same {
 		return cmp.Or(err, ErrChanged)
 	}
-	if !f.spoilt && (!f.frozen || info == f.stamp && time.Since(f.proven) < proofLife) {
+	if !f.spoilt && (!f.frozen || info == f.stamp && time.Since(f.proven) < proofLife && !f.readBack.Before(f.distrusted)) {
 		return nil
 	}
 	failed, err := f.findFaults(ctx)
@@ -95,7 +105,7 @@ func (f *File) seal(ctx context.Context) error {
 		if err := f.leaveReadOnly(); err != nil {
 			return err
 		}
-		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size); twin != "" {
+		if twin, _ = f.store.linkTwin(ctx, sum, f.data, f.key.Size, f.store.Pinned(f.key)); twin != "" {
 			defer func() { _ = f.store.unlink(twin) }()
 		}
 	}
@@ -148,6 +158,7 @@ func (f *File) freeze(twin string) error {
 	if err := f.syncAll(); err != nil {
 		return err
 	}
+	f.readBack = time.Time{}
 	s, part := f.store, f.store.path(f.key, partSuffix)
 	if twin == "" {
 		if err := s.fs.Rename(part, f.Path()); err != nil {

@@ -13,7 +13,8 @@ import (
 // This file decides which deliveries may be hard links to a sealed file.
 //
 // Links share both content and permissions, so all the links to an inode outside the store must belong to
-// one audience: users who cannot write to it, or else a single user who can; and either public or private.
+// one audience: users who cannot write to it, or else a single delivery to a user who can; and either public or private.
+// A pinned file is shared only with the first kind.
 // The first delivery chooses the audience, and KEY.audience records it. Once the last outside link is
 // deleted, the next delivery chooses again. An audience is chosen only for an inode that nothing has touched since it
 // was verified. So for as long as a recipient's link exists, nobody outside that audience can have written to it.
@@ -24,6 +25,12 @@ import (
 // ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.
 var ErrShared = errors.New("the node's copy is linked to an added file, or to a delivery with other rights")
 
+// ErrTaken is ErrShared if the only outside link is an earlier delivery to the same recipient, who can write to it.
+var ErrTaken = errors.New("an earlier delivery shares the node's copy, and saving over one would change the other")
+
+// ErrPinned reports that a file may not be linked, because it is pinned and the recipient could write to it.
+var ErrPinned = errors.New("it is pinned, and this user could save over the node's copy")
+
 // Recipient is the user to whom a file is delivered.
 type Recipient struct {
 	UID int
@@ -33,11 +40,18 @@ type Recipient struct {
 	ReadOnlyMount bool
 }
 
+// canWrite reports whether r could write to a link. Root ignores a file's mode, and the node's own user can change it.
+func (r Recipient) canWrite() bool { return !r.ReadOnlyMount && (r.UID == 0 || r.UID == os.Geteuid()) }
+
+// record returns the audience record of an inode that has been delivered to r.
+func (r Recipient) record(inode vfs.Info) string {
+	return fmt.Sprintf("%d %d %s\n", inode.Inode, inode.Modified.UnixNano(), r.audience())
+}
+
 // audience names the recipients with whom r may share an inode.
 func (r Recipient) audience() string {
 	who, access := "readers", "public"
-	// Root ignores a file's mode, and the node's own user can change it.
-	if !r.ReadOnlyMount && (r.UID == 0 || r.UID == os.Geteuid()) {
+	if r.canWrite() {
 		who = fmt.Sprintf("user-%d", r.UID)
 	}
 	if r.Private {
@@ -64,13 +78,19 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	if slices.ContainsFunc(names, s.Kept) {
 		return ErrKept
 	}
-	record := fmt.Sprintf("%d %d %s\n", info.Inode, info.Modified.UnixNano(), to.audience())
+	record := to.record(info)
 	switch {
-	case info.Links <= len(names) && !info.Touched.Equal(verified.Touched):
-		err = ErrShared // by a link that has just been deleted
+	case to.canWrite() && slices.ContainsFunc(names, s.Pinned):
+		err = ErrPinned
+	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || vfs.HasWriter(data)):
+		err = ErrShared // by a link that has been deleted
 	case info.Links <= len(names):
 		err = s.chooseAudience(names, record, data, to)
 	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):
+		err = ErrShared
+	case to.canWrite() && info.Links == len(names)+1:
+		err = ErrTaken
+	case to.canWrite():
 		err = ErrShared
 	}
 	if err == nil && to.Private {

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -57,11 +58,13 @@ func (s *Store) borrow(key source.Key) bool {
 
 // linkTwin looks for a sealed file with exactly the bytes of data. It returns a temporary link to that file and its
 // mark from before the comparison, or "" if there is none. Reusing the older inode saves space, since its deliveries
-// keep it on the disk anyway.
-func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64) (string, mark) {
+// keep it on the disk anyway. Pinned says that the data is for a pinned key.
+func (s *Store) linkTwin(ctx context.Context, sum manifest.Hash, data io.ReaderAt, size int64, pinned bool) (string, mark) {
 	twins := s.twins(sum, size)
 	if own := contentKey(sum, size); s.Kept(own) { // The other twins may still have the inode of a delivery.
 		twins = []source.Key{own}
+	} else if pinned {
+		twins = slices.DeleteFunc(twins, func(twin source.Key) bool { return !s.Pinned(twin) || s.Overwritable(twin) })
 	}
 	for _, twin := range twins {
 		temp := s.tempPath()

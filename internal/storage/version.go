@@ -2,12 +2,11 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // Version is the times that sealed data had when it was verified.
@@ -18,13 +17,13 @@ type Version struct {
 	Touched time.Time `json:"touched"`
 }
 
-// Vouches reports whether a finished copy of stored has the content that was verified, which id names. It hashes the
-// copy only if stored has been touched since, because someone with a hard link may then have written to it.
-func (v Version) Vouches(ctx context.Context, stored *os.File, copied io.ReaderAt, id manifest.Hash) bool {
-	info, err := stored.Stat()
-	if err != nil || vfs.ChangeTime(info).Equal(v.Touched) {
-		return err == nil
-	}
+// Matches reports whether the first size bytes of a file are the content that id names.
+func Matches(ctx context.Context, file io.ReaderAt, size int64, id manifest.Hash) (bool, error) {
 	hasher := manifest.NewHasher()
-	return stream(ctx, hasher, copied, 0, info.Size()) == nil && hasher.File().ID() == id
+	if err := stream(ctx, hasher, file, 0, size); errors.Is(err, io.EOF) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return hasher.File().ID() == id, nil
 }

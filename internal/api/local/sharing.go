@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"os"
 	"path"
 	"slices"
@@ -37,6 +38,6 @@ func (x *exchange) offerLink(s *Sealed, file *os.File, links *handoff, private b
 		})
 	}
 	if err != nil {
-		s.NoHandoff = err.Error()
+		s.NoHandoff, s.Taken = err.Error(), errors.Is(err, storage.ErrTaken)
 	}
 }

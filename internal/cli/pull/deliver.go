@@ -56,6 +56,8 @@ type Source struct {
 	storage.Version
 	// Handoff, if set, is a hard link to the file that Place may use up. Place makes no other.
 	Handoff string
+	// Taken is set if the file's only link outside the store is an earlier delivery to this user.
+	Taken bool
 	// Linkable allows the delivery to be a hard link. Otherwise it gets an inode of its own.
 	Linkable bool
 	// Private closes the delivery to other users, whatever the umask.
@@ -80,10 +82,12 @@ func (s Source) mayLink(info fs.FileInfo) bool {
 	return s.Linkable && info.Mode()&^allowed == 0
 }
 
-// mayKeepLink reports whether a path that already is a hard link to the file may stay one: if the node
-// would make that link again, or if the node's own is the only other.
+// mayKeepLink reports whether a path that already is a hard link to the file may stay one: if the node has made that
+// link for this user or would make it again, or if the user cannot write to it and the node's own is the only other.
 func (s Source) mayKeepLink(info fs.FileInfo) bool {
-	return s.mayLink(info) && (s.Handoff != "" || info.Sys().(*syscall.Stat_t).Nlink == 2)
+	stat := info.Sys().(*syscall.Stat_t)
+	canWrite := os.Geteuid() == 0 || int(stat.Uid) == os.Geteuid()
+	return s.mayLink(info) && (s.Handoff != "" || s.Taken || !canWrite && stat.Nlink == 2)
 }
 
 // check fails unless the file still fits its description.
@@ -95,14 +99,14 @@ func (s Source) check() (fs.FileInfo, error) {
 	return info, err
 }
 
-// checkCopy fails unless a finished copy has the content that was verified. Nobody but the user could have written to
-// the file while the handoff exists, so other users' links then cost no hash.
+// checkCopy fails unless a finished copy has the content that was verified. No time of the source is evidence of that,
+// since neither decay nor a write through a mapping need move one.
 func (s Source) checkCopy(ctx context.Context, copied *os.File) error {
 	if _, err := s.check(); err != nil {
 		return err
 	}
-	if _, err := os.Lstat(s.Handoff); err != nil && !s.Vouches(ctx, s.File, copied, s.ID) {
-		return cmp.Or(ctx.Err(), ErrChanged)
+	if right, err := storage.Matches(ctx, copied, s.Size, s.ID); !right {
+		return cmp.Or(err, ErrChanged)
 	}
 	return nil
 }
@@ -147,7 +151,7 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 	}
 	if existing != nil && os.SameFile(existing, info) && src.mayKeepLink(info) {
 		_ = os.Remove(src.Handoff) // If the node removed it later, that would move the change time.
-		parent.stampNew(src, name, info)
+		err = parent.keepLink(ctx, src, name)
 	} else {
 		method, err = parent.put(ctx, src, name, info)
 	}
@@ -155,6 +159,22 @@ func place(ctx context.Context, src Source, dir, relPath string) (Method, error)
 		err = parent.clearClaims(ctx, name)
 	}
 	return method, cmp.Or(err, parent.file.Sync())
+}
+
+// keepLink checks and stamps a hard link to src that is there already. Its user may have written to it since the node's
+// hash. The sync comes first, as in keep.
+func (f parent) keepLink(ctx context.Context, src Source, name string) error {
+	if err := src.File.Sync(); err != nil {
+		return err
+	}
+	before, err := src.check()
+	if err == nil {
+		err = src.checkCopy(ctx, src.File)
+	}
+	if err == nil {
+		f.stamp(src, name, before)
+	}
+	return err
 }
 
 // put gives src's content a name. A large file that is right but has blocks of its own is replaced if they can be
@@ -229,8 +249,11 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 	}
 	settled := time.Since(before.ModTime()) >= clockTick
 	// The sync comes first, because a page that is already dirty can be written through a mapping unseen.
-	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || file.Sync() != nil ||
-		!vfs.SameBytes(ctx, file, src.File, src.Size) || src.checkCopy(ctx, file) != nil {
+	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || file.Sync() != nil {
+		return false
+	}
+	vfs.Evict(file) // The cache can hide decay.
+	if !vfs.SameBytes(ctx, file, src.File, src.Size) || src.checkCopy(ctx, file) != nil {
 		return false
 	}
 	after, err := f.root.Lstat(name)

@@ -322,6 +322,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	src.File = file
 	src.Version = s.Version
 	src.Handoff = s.Handoff
+	src.Taken = s.Taken
 	src.Root = s.Root
 	src.ID = s.ID
 	src.Waiting = func() {

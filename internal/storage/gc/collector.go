@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,7 +73,7 @@ type Collector struct {
 	nudge                    chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
 	quota, keepFree          atomic.Int64 // the limits in force
-	removals                 atomic.Int64 // how many have been begun
+	verifying                sync.Map     // has the *chore of each verification under way
 }
 
 // New returns a collector, and holds its store to the limits.
@@ -130,6 +131,9 @@ func (g *Collector) Await(ctx context.Context) error {
 
 // Patrol keeps the store within its limits until ctx ends.
 func (g *Collector) Patrol(ctx context.Context) {
+	var guard sync.WaitGroup
+	defer guard.Wait()
+	guard.Go(func() { g.guardPins(ctx) })
 	for ctx.Err() == nil {
 		pause := sweepPause
 		if err := g.tendPins(ctx); err != nil && ctx.Err() == nil {

@@ -128,8 +128,11 @@ func (g *Collector) evict(ctx context.Context, files []evict.File, need evict.Ro
 }
 
 func (g *Collector) removeFile(ctx context.Context, key source.Key, force bool) (removed bool, _ error) {
-	g.removals.Add(1)
-	return g.host.Remove(ctx, key, force)
+	removed, err := g.host.Remove(ctx, key, force)
+	if removed || err != nil { // After an error it may still go.
+		g.noteRemoval(key)
+	}
+	return removed, err
 }
 
 func (g *Collector) count(evicted []evict.File) {

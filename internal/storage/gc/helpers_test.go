@@ -194,11 +194,19 @@ func (m *machine) Remove(_ context.Context, key source.Key, force bool) (bool, e
 	return true, m.cfg.Store.Remove(key)
 }
 
-func (m *machine) Verify(_ context.Context, key source.Key) (bool, error) {
+func (m *machine) Verify(_ context.Context, key source.Key) (gc.Health, error) {
 	m.verifying()
-	return m.cfg.Store.Has(key) && !slices.Contains(m.damaged, m.names[key]), nil
+	switch record, stored := m.cfg.Store.Record(key); {
+	case !stored || slices.Contains(m.damaged, m.names[key]):
+		return gc.Damaged, nil
+	case !record.Sealed:
+		return gc.Unfinished, nil
+	default:
+		return gc.Whole, nil
+	}
 }
 
+func (m *machine) Unshare(context.Context, source.Key) error   { return nil }
 func (m *machine) Companions(source.Key) ([]source.Key, error) { return m.pulling, nil }
 func (m *machine) AwaitListings() error                        { return nil }
 func (m *machine) CloseAbandoned(context.Context) error        { return nil }

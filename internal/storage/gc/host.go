@@ -26,9 +26,21 @@ type Host interface {
 	// Remove deletes a file unless a caller on this machine needs it by now. A file
 	// that neighbours are reading stays too, unless force is set.
 	Remove(ctx context.Context, key source.Key, force bool) (removed bool, err error)
-	// Verify reports whether a file that was sealed is still whole.
-	Verify(ctx context.Context, key source.Key) (sound bool, err error)
+	// Verify hashes what the store has of a file.
+	Verify(ctx context.Context, key source.Key) (Health, error)
+	// Unshare is [storage.File.Unshare].
+	Unshare(ctx context.Context, key source.Key) error
 }
+
+// Health is the outcome of a verification.
+type Health int
+
+// The outcomes.
+const (
+	Damaged    Health = iota // a piece is bad or cannot be read, or the file has vanished
+	Unfinished               // it lacks pieces, and no fault was found
+	Whole
+)
 
 // Use is what keeps a file on the disk for now.
 type Use struct {

@@ -22,6 +22,7 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 	}
 	c := &chore{Collector: g, request: r, counted: map[fate]bool{}}
 	c.report.Spared = map[inventory.Reason]inventory.Count{}
+	defer g.verifying.Delete(c)
 	err := g.onDuty(ctx, func() error {
 		if err := c.takeSnapshot(caller); err != nil {
 			return err
@@ -33,6 +34,9 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 		}
 		return c.act(ctx)
 	})
+	if err == nil && r.Action == inventory.Pin {
+		err = c.securePins(ctx)
+	}
 	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.
 		err = c.verify(ctx)
 	}
@@ -63,8 +67,8 @@ type chore struct {
 	pinned   []pin
 	chosen   []inventory.Release
 	counted  map[fate]bool
-	// removalsBefore is the collector's count of removals at the time of the snapshot.
-	removalsBefore int64
+	// removed has the files that were removed since a verification began. It is guarded by duty.
+	removed map[source.Key]bool
 }
 
 // forced reports whether the operator has named the files to remove. Neighbours cannot keep those on
@@ -83,7 +87,7 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 	if err != nil {
 		return err
 	}
-	c.snapshot.Caller, c.removalsBefore = caller, c.removals.Load()
+	c.snapshot.Caller = caller
 	c.snapshot.Holds = c.holds.List()
 	c.snapshot.Deliveries = c.deliveries.current(files)
 	c.snapshot.Files = map[source.Key]inventory.File{}
@@ -125,7 +129,11 @@ func (c *chore) takeSnapshot(caller inventory.Caller) (err error) {
 
 func (c *chore) act(ctx context.Context) error {
 	switch action := c.request.Action; {
-	case action == inventory.List, action == inventory.Verify:
+	case action == inventory.List:
+		return nil
+	case action == inventory.Verify:
+		c.removed = map[source.Key]bool{}
+		c.verifying.Store(c, nil)
 		return nil
 	case action == inventory.Collect:
 		return c.collect(ctx)
@@ -230,32 +238,6 @@ func (c *chore) collect(ctx context.Context) error {
 		i := slices.IndexFunc(c.snapshot.Releases, r.Same) // A listing saved meanwhile is not there.
 		return i >= 0 && !c.snapshot.Releases[i].Pinned && !c.snapshot.Has(r)
 	})
-}
-
-// verify hashes the chosen releases' sealed files again, one at a time.
-func (c *chore) verify(ctx context.Context) error {
-	for _, f := range c.filesOf(c.chosen) {
-		if !f.Sealed {
-			continue
-		}
-		sound, err := c.host.Verify(ctx, f.Key)
-		if err != nil {
-			return err
-		}
-		if c.removals.Load() > c.removalsBefore && !c.cfg.Store.Has(f.Key) {
-			continue // It was evicted or removed meanwhile.
-		}
-		c.done(f.File)
-		if !sound {
-			name := f.Key.String()
-			if i := slices.IndexFunc(c.chosen, func(r inventory.Release) bool { return r.Paths[f.Key] != "" }); i >= 0 {
-				name = c.chosen[i].Name + ": " + c.chosen[i].Paths[f.Key]
-			}
-			c.report.Damaged = append(c.report.Damaged, name)
-			c.cfg.Log.Warn("a stored file has gone bad", "key", f.Key)
-		}
-	}
-	return nil
 }
 
 // filesOf returns the stored files of some releases, in key order.

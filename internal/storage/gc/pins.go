@@ -129,15 +129,9 @@ func (c *chore) savePins(pins []pin, pinned bool) error {
 	return c.pins.write(append(others, pins...))
 }
 
-// lacking names what a pin needs and the node does not have. A release that was pulled only in part, on purpose, needs
-// just the files that were delivered.
-func (c *chore) lacking(p pin) string {
-	if p.Name == lostPins {
-		return ""
-	}
-	if len(p.Listings) == 0 && !p.Published {
-		return "the list of files"
-	}
+// needs returns the files that a pin needs. A release that was pulled only in part, on purpose, needs just those that
+// were delivered.
+func (c *chore) needs(p pin) map[source.Key]bool {
 	delivered := map[source.Key]bool{}
 	for _, listing := range p.Listings {
 		for _, e := range listing.Listing().Files {
@@ -146,11 +140,27 @@ func (c *chore) lacking(p pin) string {
 			}
 		}
 	}
+	needed := map[source.Key]bool{}
+	for key := range p.Paths {
+		if _, begun := c.snapshot.Files[key]; key.Size > 0 && p.Name != lostPins && (begun || delivered[key] || len(delivered) == 0) {
+			needed[key] = true
+		}
+	}
+	return needed
+}
+
+// lacking names what a pin needs and the node does not have.
+func (c *chore) lacking(p pin) string {
+	if p.Name == lostPins {
+		return ""
+	}
+	if len(p.Listings) == 0 && !p.Published {
+		return "the list of files"
+	}
 	var missing []string
-	for key, path := range p.Paths {
-		f, begun := c.snapshot.Files[key]
-		if key.Size > 0 && !f.Sealed && (begun || delivered[key] || len(delivered) == 0) {
-			missing = append(missing, path)
+	for key := range c.needs(p) {
+		if !c.snapshot.Files[key].Sealed {
+			missing = append(missing, p.Paths[key])
 		}
 	}
 	slices.Sort(missing)

@@ -185,10 +185,15 @@ func (d *Draft) put(ctx context.Context, e source.Entry, stored string, verified
 			return vfs.Problem(err)
 		}
 		defer func() { _ = placed.Close() }()
-		own, _ := placed.Stat() // The store answers for a link, so only an inode of the hold's own may need a hash.
-		if info, err := data.Stat(); err != nil || info.Size() != e.Key.Size || !info.ModTime().Equal(verified.Modified) ||
-			!os.SameFile(own, info) && !verified.Vouches(ctx, data, placed, id) {
-			return cmp.Or[error](ctx.Err(), errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", e.Path))
+		info, err := data.Stat()
+		right := err == nil && info.Size() == e.Key.Size && info.ModTime().Equal(verified.Modified)
+		// The store has just hashed its own inode, and answers for a link to it.
+		if own, _ := placed.Stat(); right && !os.SameFile(own, info) {
+			right, err = storage.Matches(ctx, placed, e.Key.Size, id)
+		}
+		if !right {
+			return cmp.Or[error](ctx.Err(), vfs.Problem(err),
+				errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", e.Path))
 		}
 		return nil
 	}
@@ -236,7 +241,11 @@ func matches(ctx context.Context, path string, data *os.File) bool {
 	if errHave != nil || errWant != nil || have.Size() != want.Size() {
 		return false
 	}
-	return os.SameFile(have, want) || vfs.SameBytes(ctx, file, data, want.Size())
+	if os.SameFile(have, want) {
+		return true
+	}
+	vfs.Evict(file) // The cache can hide decay.
+	return vfs.SameBytes(ctx, file, data, want.Size())
 }
 
 // copy makes a read-only reflink if it can, and otherwise reports that it had to copy the bytes.

@@ -160,6 +160,12 @@ func (f osFile) Freeze() error {
 
 func (f osFile) Unfreeze() error { return f.Chmod(0o600) }
 
+// HasWriter is [File.HasWriter] for an open file of the machine's own filesystem.
+func HasWriter(f *os.File) bool { return osFile{File: f}.HasWriter() }
+
+// Evict is [File.Evict] for an open file of the machine's own filesystem.
+func Evict(f *os.File) { osFile{File: f}.Evict() }
+
 // Describe describes an open file of the machine's own filesystem.
 func Describe(f *os.File) (Info, error) { return describe(f.Stat()) }
 

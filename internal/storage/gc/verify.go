@@ -1,0 +1,69 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+)
+
+// verify hashes the chosen releases' files again, one at a time. An unfinished file is passed over as a download,
+// unless the node has promised to keep it.
+func (c *chore) verify(ctx context.Context) error {
+	needed := map[source.Key]bool{}
+	for _, p := range c.pinned {
+		maps.Copy(needed, c.needs(p))
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {
+		f, stored := c.snapshot.Files[key]
+		if !f.Sealed && !f.Published && !needed[key] {
+			continue
+		}
+		health, err := c.host.Verify(ctx, key)
+		if err != nil {
+			return err
+		}
+		if health == Unfinished && !f.Sealed && !needed[key] {
+			continue // A new keeper is still fetching it.
+		}
+		if health != Whole {
+			if removed, err := c.wasRemoved(ctx, key); err != nil {
+				return err
+			} else if removed {
+				continue
+			}
+			c.noteDamage(key)
+		}
+		if stored {
+			c.done(f.File)
+		}
+	}
+	return nil
+}
+
+// wasRemoved reports whether a file has been evicted or removed since the verification began. It may be back by now.
+func (c *chore) wasRemoved(ctx context.Context, key source.Key) (removed bool, _ error) {
+	err := c.onDuty(ctx, func() error {
+		removed = c.removed[key]
+		return nil
+	})
+	return removed, err
+}
+
+// noteRemoval tells the verifications that are under way. The caller is on duty.
+func (g *Collector) noteRemoval(key source.Key) {
+	for c := range g.verifying.Range {
+		c.(*chore).removed[key] = true
+	}
+}
+
+func (c *chore) noteDamage(key source.Key) {
+	name := key.String()
+	if i := slices.IndexFunc(c.chosen, func(r inventory.Release) bool { return r.Paths[key] != "" }); i >= 0 {
+		name = c.chosen[i].Name + ": " + c.chosen[i].Paths[key]
+	}
+	c.report.Damaged = append(c.report.Damaged, name)
+	c.cfg.Log.Warn("a stored file has gone bad", "key", key)
+}

@@ -1,0 +1,49 @@
+package gc_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+)
+
+func TestVerifyNamesAPinnedFileThatIsNoLongerWhole(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("good", "lost", "short")
+		m.list("org/model", "good", "lost", "short", "never pulled")
+		m.delivered("good", "lost", "short")
+		m.run(inventory.Pin, "org/model")
+		check(m.cfg.Store.Remove(m.key("lost")))
+		check(m.cfg.Store.Remove(m.key("short")))
+		m.begin("short")
+		damaged := slices.Sorted(slices.Values(m.run(inventory.Verify).Damaged))
+		if !slices.Equal(damaged, []string{"org/model: lost", "org/model: short"}) {
+			t.Errorf("the damaged files are %q", damaged)
+		}
+	})
+}
+
+func TestAFileThatIsRemovedAndPulledAgainDuringAVerifyIsNotCalledDamaged(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("file")
+		m.list("org/model", "file")
+		m.verifying = func() {
+			m.run(inventory.Remove, "org/model")
+			m.begin("file")
+		}
+		if report := m.run(inventory.Verify); len(report.Damaged) > 0 {
+			t.Errorf("the report is %+v", report)
+		}
+	})
+}
+
+func TestAPinFailsForAFileThatHasGoneBad(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("file")
+		m.list("org/model", "file")
+		m.damaged = []string{"file"}
+		wantProblem(t, m.pin("org/model"), errcode.Corrupt, "org/model: file has gone bad")
+	})
+}

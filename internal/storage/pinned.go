@@ -1,0 +1,39 @@
+package storage
+
+import (
+	"context"
+	"os"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Invariant: the inode of a pinned file is linked outside the store only for users who cannot write to it.
+// File.Unshare establishes this, and Store.Share and Store.linkTwin preserve it.
+
+// Overwritable reports whether somebody may be able to write to a key's sealed data from outside the store: through
+// an added original, a delivery to root, or a descriptor that has outlived its link.
+func (s *Store) Overwritable(key source.Key) bool {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	info, err := s.fs.Stat(s.path(key, sealedSuffix))
+	if err != nil {
+		return false // There is nothing to protect, or it could not be copied either.
+	}
+	names := s.namesOf(key, info)
+	data, err := os.Open(s.path(key, sealedSuffix))
+	if err != nil {
+		return info.Links > len(names)
+	}
+	defer data.Close()
+	forReaders := func(private bool) bool {
+		return s.hasAudience(names, Recipient{Private: private, ReadOnlyMount: true}.record(info)) && vfs.HasAccess(data, private)
+	}
+	return vfs.HasWriter(data) || info.Links > len(names) && !slices.ContainsFunc([]bool{false, true}, forReaders)
+}
+
+// Unshare gives a sealed file an inode of its own if it is overwritable, as Isolate does.
+func (f *File) Unshare(ctx context.Context) error {
+	return f.replaceInode(ctx, func() bool { return f.store.Overwritable(f.key) })
+}

@@ -1,0 +1,73 @@
+package delivery
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+func TestRootsWritesReachNoOtherDeliveryOrHoldOfItsOwn(t *testing.T) {
+	m := newMachine(t, 0, public)
+	first := m.pull(m.Me(), "022", public.Name, "--to", "got")
+	if m.pull(m.Me(), "022", public.Name, "--to", first, "--force-download"); !m.linked(first, shard) {
+		t.Error("root's first delivery takes a second copy")
+	}
+	second := m.pull(m.Me(), "022", public.Name, "--to", "got")
+	held := m.user(0).Run(0, "kettle", "path", public.Name).Stdout
+	m.overwrite(first, shard)
+	m.Holds(second, public.Name)
+	m.Holds(held, public.Name)
+}
+
+func TestRootsWritesReachNoPinnedFile(t *testing.T) {
+	m := newMachine(t, 0, public)
+	root := m.user(0)
+	before := m.pull(m.Me(), "022", public.Name, "--to", "got")
+	root.Run(0, "kettle", "pin", public.Name)
+	m.restart()
+	after := m.pull(m.Me(), "022", public.Name, "--to", "got")
+	held := root.Run(0, "kettle", "path", public.Name).Stdout
+	for _, dir := range []string{before, after, held} {
+		m.overwrite(dir, shard)
+	}
+	m.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
+	root.Run(0, "kettle", "verify")
+	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
+	m.Holds(hers, public.Name)
+	if root.Run(0, "kettle", "pin", public.Name); !m.linked(hers, shard) {
+		t.Error("a pin takes a second copy for a user who cannot write")
+	}
+}
+
+func TestSavingOverAnAddedOriginalReachesNoPinnedFile(t *testing.T) {
+	m := newMachine(t, 0)
+	root := m.user(0)
+	original := filepath.Join(root.Home, shard)
+	var id string
+	for range 2 { // The second time, it is pinned before it is added.
+		m.Must(os.RemoveAll(original))
+		m.Must(os.WriteFile(original, []byte(strings.Repeat("weights", 1<<18)), 0o444))
+		if added := root.Run(0, "kettle", "add", original).Stdout; id == "" {
+			id = added
+			root.Run(0, "kettle", "pin", id)
+		}
+		m.overwrite(original)
+		root.Run(0, "kettle", "verify", id)
+	}
+}
+
+func TestAnOpenDescriptorOfRootsReachesNoLaterDelivery(t *testing.T) {
+	m := newMachine(t, 0, public)
+	roots := filepath.Join(m.pull(m.Me(), "022", public.Name, "--to", "got"), shard)
+	file, err := os.OpenFile(roots, os.O_WRONLY, 0)
+	m.Must(err)
+	defer file.Close()
+	m.Must(os.Remove(roots))
+	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
+	_, err = file.WriteString("fine-tuned")
+	m.Must(err)
+	m.Holds(hers, public.Name)
+}
