@@ -101,7 +101,7 @@ func TestWhoeverCanWriteToAnInodeSharesItWithNobody(t *testing.T) {
 			for i, uid := range order {
 				args := []string{public.Name, "--to", "got"}
 				dir := m.pull(m.User(uid), "022", args[:1+2*(i%2)]...) // every other one into the hub's cache
-				if want := uid == order[0] || ordinary(uid) && ordinary(order[0]); m.linked(dir, shard) != want {
+				if want := i == 0 || ordinary(uid) && ordinary(order[0]); m.linked(dir, shard) != want {
 					t.Errorf("pull %d, by user %d: linked is %v", i, uid, !want)
 				}
 				dirs = append(dirs, dir)
@@ -109,8 +109,8 @@ func TestWhoeverCanWriteToAnInodeSharesItWithNobody(t *testing.T) {
 			}
 			m.overwrite(dirs[slices.Index(order, 0)], shard)
 			m.overwrite(dirs[slices.Index(order, 0)], "config.json")
-			for i, uid := range order {
-				if uid != 0 {
+			for i := range order {
+				if i != slices.Index(order, 0) {
 					m.Holds(dirs[i], public.Name)
 				}
 			}

@@ -179,26 +179,24 @@ func TestAWriteThatHidesItsTimeIsNeverDelivered(t *testing.T) {
 	}
 }
 
-func TestACopyIsHashedOnlyIfAnotherMayHaveWritten(t *testing.T) {
+func TestEveryCopyIsHashed(t *testing.T) {
 	src := newSource(t, "text", 0o644)
-	id := src.ID
-	place := func(id manifest.Hash) error {
-		src.ID = id
-		_, err := Place(t.Context(), src, t.TempDir(), "weights")
-		return err
+	right := src.ID
+	expect := func(when string) {
+		for id, want := range map[manifest.Hash]error{right: nil, {1}: ErrChanged} {
+			src.ID = id
+			if _, err := Place(t.Context(), src, t.TempDir(), "weights"); !errors.Is(err, want) {
+				t.Errorf("%s: got %v, want %v", when, err, want)
+			}
+		}
 	}
-	unlike := manifest.Hash{1} // A hash would fail the delivery.
-	check(t, place(unlike))
+	expect("untouched")
 	src.Touched = src.Touched.Add(-1)
 	src.Handoff = filepath.Join(t.TempDir(), "link")
 	check(t, os.Link(src.File.Name(), src.Handoff))
-	check(t, place(unlike))
-
+	expect("touched, with a handoff")
 	check(t, os.Remove(src.Handoff))
-	check(t, place(id))
-	if err := place(unlike); !errors.Is(err, ErrChanged) {
-		t.Errorf("touched, and with no handoff: %v", err)
-	}
+	expect("touched, and with no handoff")
 }
 
 // folding is a disk that ignores case.
