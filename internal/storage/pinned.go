@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 
@@ -33,7 +34,25 @@ func (s *Store) Overwritable(key source.Key) bool {
 	return vfs.HasWriter(data) || info.Links > len(names) && !slices.ContainsFunc([]bool{false, true}, forReaders)
 }
 
-// Unshare gives a sealed file an inode of its own if it is overwritable, as Isolate does.
+// Unshare gives a sealed file an inode of its own if it is overwritable, as Isolate does. Its twins follow it there,
+// unless they are open.
 func (f *File) Unshare(ctx context.Context) error {
-	return f.replaceInode(ctx, func() bool { return f.store.Overwritable(f.key) })
+	s := f.store
+	var twins []source.Key
+	err := f.replaceInode(ctx, func() bool {
+		twins = s.namesOf(f.key, f.stamp)
+		return s.Overwritable(f.key)
+	})
+	for _, twin := range twins {
+		if err != nil || twin == f.key || !s.Overwritable(twin) {
+			continue
+		}
+		if open, busy := s.acquire(ctx, twin); open == nil && busy == nil {
+			if s.Has(twin) {
+				err = errors.Join(s.publish(f.Path(), twin), s.fs.SyncDir(s.content))
+			}
+			s.release(twin, nil)
+		}
+	}
+	return classify(err)
 }
