@@ -41,6 +41,9 @@ type fleet struct {
 func start(t *testing.T, here, there int, flags ...string) *fleet {
 	f := &fleet{Cluster: cluster.New(t, 0, impostor, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 3 << 20}}})}
 	flags = append([]string{"--restart-grace", "2s"}, flags...)
+	if here+there == 1 { // Otherwise it could not know that it is the whole site.
+		flags = append(flags, "--bootstrap-expect", "1")
+	}
 	for range here - 1 {
 		f.here = append(f.here, f.Me().Serve(flags...))
 	}
