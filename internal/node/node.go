@@ -279,7 +279,14 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
-	n.loop.Run(ctx, machine{n.core, n}, func(now time.Time) {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	n.loop.Work(func() {
+		<-ctx.Done()
+		n.names.Leave() // It needs the links, and so the loop.
+		stop()
+	})
+	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {
 		watcher.observe(now, n.core)
 		n.leases.fetcher.SetCutOff(n.core.CutOff())
 		n.counters.gauge.observe(now, n.counters.received.Total(), len(n.wants.byKey) == 0)

@@ -48,7 +48,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.told = true
 		r.coordinator = coordinator
 		r.isolated = isolated
-		service.Observe(coordinator, isolated, r.members)
+		service.Observe(names.Site{Coordinator: coordinator, Isolated: isolated, Majority: !isolated, Roster: r.members})
 	}
 }
 

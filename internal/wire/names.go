@@ -93,6 +93,34 @@ type NameState struct {
 	Buckets    []uint64    `cbor:"2,keyasint,omitempty"`
 	Bindings   []Binding   `cbor:"3,keyasint,omitempty"`
 	Namespaces []Namespace `cbor:"4,keyasint,omitempty"`
+	// Site and Sender say whose table it is.
+	Site   string `cbor:"5,keyasint,omitzero"`
+	Sender Voter  `cbor:"6,keyasint,omitzero"`
+	// Votes is the digest of the electorates of the two nodes' sites. Electorates are sent if it differs, and only once
+	// the tables are equal, so whoever has heard of one also has the bindings that were known when it was made.
+	Votes       uint64       `cbor:"7,keyasint,omitzero"`
+	Electorates []Electorate `cbor:"8,keyasint,omitempty"`
+}
+
+// Electorate is the nodes of a site that have caught up, and so may vote on names.
+type Electorate struct {
+	Site string `cbor:"1,keyasint" json:"site"`
+	// Epoch rises with each change of the list. It is zero if the site is not known to have had one.
+	Epoch uint64 `cbor:"2,keyasint" json:"epoch"`
+	// Voters are in order of address.
+	Voters []Voter `cbor:"3,keyasint,omitempty" json:"voters"`
+	// Chair is the site's coordinator at the time. Half of the voters are a majority if it is among them.
+	Chair Addr `cbor:"4,keyasint,omitzero" json:"chair,omitzero"`
+}
+
+// Voter is one run of a node's daemon.
+type Voter struct {
+	Addr Addr `cbor:"1,keyasint,omitzero" json:"addr"`
+	// Run is drawn each time that the daemon starts, and Disk when it starts without a record of its votes.
+	Run  uint32 `cbor:"2,keyasint,omitzero" json:"run"`
+	Disk uint32 `cbor:"3,keyasint,omitzero" json:"disk"`
+	// Left is set once the run is ending in good order, and has given up its vote.
+	Left bool `cbor:"4,keyasint,omitzero" json:"left,omitzero"`
 }
 
 // Namespace is one that some node has in its settings. Age is how long ago that node last said so.
@@ -176,14 +204,20 @@ const (
 	CopyWhole
 )
 
+// maxNameCount leaves room to count on.
+const maxNameCount = 1 << 62
+
+func (e Electorate) valid() bool {
+	return short(e.Site) && e.Epoch < maxNameCount && all(e.Voters, func(v Voter) bool { return validAddr(v.Addr) })
+}
+
 func (b Binding) valid() bool {
-	const maxCount = 1 << 62 // leaves room to count on
 	_, err := source.ParsePublished(b.String())
-	return err == nil && !b.ID.IsZero() && b.Sequence < maxCount && b.Generation < maxCount
+	return err == nil && !b.ID.IsZero() && b.Sequence < maxNameCount && b.Generation < maxNameCount
 }
 
 func (s NameState) valid() bool {
-	return (len(s.Buckets) == 0 || len(s.Buckets) == NameBuckets) &&
+	return (len(s.Buckets) == 0 || len(s.Buckets) == NameBuckets) && short(s.Site) && all(s.Electorates, Electorate.valid) &&
 		all(s.Bindings, func(b Binding) bool { return b.valid() && b.Sequence > 0 }) &&
 		all(s.Namespaces, func(n Namespace) bool { return source.CheckNamespace(n.Name) == nil && n.Age >= 0 })
 }

@@ -172,10 +172,7 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 // Closed takes the end of a ForNames link.
 func (s *Service) Closed(link wire.Link) {
 	was := s.calls.closed(link)
-	s.mu.Lock()
-	r := s.registrar
-	s.mu.Unlock()
-	if r != nil {
+	if r := s.ownRegistrar(); r != nil {
 		r.lost(was.addr)
 	}
 }

@@ -96,7 +96,7 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 		addrs = append(addrs, m.config.Self)
 	}
 	for _, m := range side {
-		m.Observe(side[0].config.Self, false, addrs)
+		m.Observe(Site{Coordinator: side[0].config.Self, Majority: true, Roster: addrs})
 	}
 	time.Sleep(callTimeout)
 }
@@ -113,6 +113,32 @@ func (f *fleet) kill(machines ...*machine) {
 		if off != nil {
 			off()
 		}
+	}
+}
+
+// stop switches machines off in good order, all at once.
+func (f *fleet) stop(machines ...*machine) {
+	var leaving sync.WaitGroup
+	for _, m := range machines {
+		leaving.Go(func() { m.Leave(); f.kill(m) })
+	}
+	leaving.Wait()
+}
+
+// wipe switches machines off, and gives them empty disks.
+func (f *fleet) wipe(machines ...*machine) {
+	f.kill(machines...)
+	for _, m := range machines {
+		m.config.Data = f.t.TempDir()
+	}
+}
+
+// move puts machines into a zone of the network.
+func (f *fleet) move(zone int, machines ...*machine) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range machines {
+		m.zone = zone
 	}
 }
 

@@ -9,6 +9,8 @@
 //	calls.go      requests and replies over links
 //	sync.go       making two tables equal, and finding the registrar
 //	registrar.go  polling members and sites
+//	count.go      deciding whether the registrar may speak for its site
+//	votes.go      who may vote, and leaving
 //	repair.go     replacing lost copies, and trimming spare ones
 //	search.go     finding a list of files, or the rest of a short identifier
 //	copies.go     a keeper's own copies
@@ -55,6 +57,16 @@ type Config struct {
 	Log   *slog.Logger
 }
 
+// Site is what the membership knows of a node's site.
+type Site struct {
+	// Coordinator is unset while there is none.
+	Coordinator wire.Addr
+	// Isolated is set while the coordinator lacks the quorum to use the origin. Majority is set only while it has most of
+	// the last roster that was agreed, however long it has waited for the rest.
+	Isolated, Majority bool
+	Roster             []wire.Addr
+}
+
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.
 type Host interface {
 	wire.Dialer
@@ -96,12 +108,12 @@ type Service struct {
 	mu      sync.Mutex // guards what follows, and is never held during I/O
 	table   registry.Table
 	unsaved []wire.Binding
+	votes   votes
 	// listed has when a node that lists each namespace was last heard to.
 	listed map[string]time.Time
 	// line is the site's line of succession, with the coordinator first. It is empty while there is no coordinator.
 	line []wire.Addr
-	// isolated is set while the coordinator lacks a majority of the site.
-	isolated bool
+	site Site
 	// term ends when the coordinator changes.
 	term    context.Context
 	endTerm context.CancelFunc
@@ -127,6 +139,11 @@ func Open(cfg Config, host Host) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	saved, err := s.folder.Votes()
+	if err != nil {
+		return nil, err
+	}
+	s.votes = newVotes(cfg.Self, saved)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
 	s.greet = sync.OnceFunc(func() { close(s.greeted) })
@@ -171,12 +188,12 @@ func (s *Service) spawn(work func()) {
 	}
 }
 
-// Observe tells the service who coordinates the site, if anyone, whether that lacks a majority, and the roster. It does
-// not block.
-func (s *Service) Observe(coordinator wire.Addr, isolated bool, roster []wire.Addr) {
+// Observe tells the service of a change in its site. It does not block.
+func (s *Service) Observe(site Site) {
+	coordinator := site.Coordinator
 	var line []wire.Addr
 	if coordinator.IsValid() {
-		others := slices.DeleteFunc(slices.Clone(roster), func(a wire.Addr) bool { return a == coordinator })
+		others := slices.DeleteFunc(slices.Clone(site.Roster), func(a wire.Addr) bool { return a == coordinator })
 		line = slices.Insert(others, 0, coordinator)
 	}
 	s.mu.Lock()
@@ -187,7 +204,7 @@ func (s *Service) Observe(coordinator wire.Addr, isolated bool, roster []wire.Ad
 		clear(s.skipped)
 	}
 	s.line = line
-	s.isolated = isolated
+	s.site = site
 	signal(s.wake)
 }
 
@@ -232,14 +249,14 @@ func (s *Service) save() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	s.mu.Lock()
-	unsaved := s.unsaved
+	unsaved, votes := s.unsaved, s.takeVotesLocked()
 	s.mu.Unlock()
-	if len(unsaved) == 0 {
-		return nil
+	if len(unsaved) > 0 {
+		if err := s.folder.Append(unsaved); err != nil {
+			return err
+		}
 	}
-	if err := s.folder.Append(unsaved); err != nil {
-		return err
-	}
+	s.saveVotes(votes) // It comes second, because it vouches for the bindings.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unsaved = slices.Clone(s.unsaved[len(unsaved):])

@@ -26,18 +26,24 @@ type Outcome struct {
 
 // Admit returns an error unless a name is in one of the fleet's namespaces.
 func (s *Service) Admit(ctx context.Context, name string, waiting func(reason string)) error {
-	if _, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting); err != nil {
-		return err
+	for {
+		informed := s.informed() // Until then, this node may simply not have heard of the namespace.
+		if _, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting); err != nil || s.Owns(name) {
+			return err
+		}
+		if informed {
+			return errcode.New(errcode.Invalid, "%[1]s is not one of the fleet's namespaces; check the name, "+
+				"or have the operator run `kettle serve` with --namespace %[1]s", source.Namespace(name))
+		}
+		waiting(errNoRegistrar.Message)
+		if !pause(ctx, retryPatience, s.greeted) {
+			return ctx.Err()
+		}
 	}
-	if !s.Owns(name) {
-		return errcode.New(errcode.Invalid, "%[1]s is not one of the fleet's namespaces; check the name, "+
-			"or have the operator run `kettle serve` with --namespace %[1]s", source.Namespace(name))
-	}
-	return nil
 }
 
 // Publish binds a tag to files that are in this node's store. It returns once two machines have them and the binding
-// on their disks.
+// on their disks, and a majority of the site has the binding.
 //
 // The second copy is made before the tag is bound. So a publish that fails does not use the tag up, and the latest tag
 // never names files that only one machine has.
@@ -60,7 +66,7 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err := p.secure(ctx); err != nil {
 		return Outcome{}, err
 	}
-	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
+	heard, err := s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 	if err == nil {
 		err = p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
 	}
@@ -74,27 +80,42 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 	if err != nil {
 		return Outcome{}, err
 	}
-	var tagged, ended []wire.Binding
-	s.read(func(t *registry.Table) {
-		tagged, ended = t.Tagged(target.Repo, target.Revision), t.Unpublish(target.Repo, target.Revision)
-	})
+	var tagged []wire.Binding
+	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
 	if len(tagged) == 0 {
 		return Outcome{}, notFound(errcode.New(errcode.RevisionNotFound, "%s was never published; check the name and the tag",
 			target), heard.Unanswered)
 	}
-	s.learn(ended...)
-	for {
-		heard, err = s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
-		if err != nil || !slices.Contains(heard.Unanswered, s.cfg.Site) {
-			break
-		}
-		waiting("a majority of this site has yet to save the change; run `kettle doctor`")
-		if !pause(ctx, retryPatience, nil) {
-			return Outcome{}, ctx.Err()
-		}
+	// The first round does not wait for a majority, which may need the room that it frees. If the table was behind, a
+	// second ends what the majority knows besides.
+	for behind := true; behind && err == nil; {
+		behind = slices.Contains(heard.Unanswered, s.cfg.Site)
+		var ended []wire.Binding
+		s.read(func(t *registry.Table) { ended = t.Unpublish(target.Repo, target.Revision) })
+		s.learn(ended...)
+		heard, err = s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 	}
 	s.copies.review(ctx) // On a full disk, this makes the room for the save.
 	return Outcome{Bindings: tagged, Unanswered: heard.Unanswered}, cmp.Or(s.save(), err)
+}
+
+// withMajority is catchUp for a change. It waits until this node's own site is among those that answer.
+func (s *Service) withMajority(ctx context.Context, ask wire.NameSync, waiting func(reason string)) (wire.NameReply, error) {
+	for {
+		heard, err := s.catchUp(ctx, ask, waiting)
+		if err != nil || !slices.Contains(heard.Unanswered, s.cfg.Site) {
+			return heard, err
+		}
+		waiting(noMajority(s.cfg.Site).Error())
+		if !pause(ctx, retryPatience, nil) {
+			return heard, ctx.Err()
+		}
+	}
+}
+
+func noMajority(site string) error {
+	return errcode.New(errcode.Unavailable, "a change of names needs a majority of site %s, on machines that have caught up "+
+		"and can save it; see `kettle status`, and run `%s` if the others are lost for good", site, giveUpCommand)
 }
 
 // publication is one call of Publish. Its binding is a proposal until bind has succeeded.
@@ -182,9 +203,13 @@ func (s *Service) bindInSite(ctx context.Context, proposal wire.Binding, hops in
 	return reply, err
 }
 
-// bind passes a proposal to the first site that answers, or binds it if that is this one.
+// bind passes a proposal to the first site that answers, or binds it if that is this one. It needs this site's
+// majority either way.
 func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
 	unanswered := r.refresh(ctx, wire.NameSync{Reach: wire.ReachFleet}).Unanswered
+	if slices.Contains(unanswered, r.cfg.Site) {
+		return wire.NameReply{}, noMajority(r.cfg.Site)
+	}
 	r.pollers.Lock()
 	sites := maps.Clone(r.sites)
 	r.pollers.Unlock()

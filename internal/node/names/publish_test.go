@@ -33,7 +33,7 @@ func newPair(t *testing.T) *pair {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.Observe(roster[0], false, roster)
+		s.Observe(Site{Coordinator: roster[0], Majority: true, Roster: roster})
 		t.Cleanup(func() { s.Run(t.Context()) }) // The context has ended by then, so this stops the service.
 		return s
 	}

@@ -10,14 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // registrar is the role of the node that polls its site's members and the other sites. It lasts until another node is
-// ahead in line. It answers nothing before it has tried every member once, so an old or empty disk does no harm.
+// ahead in line. It speaks for its site only after a head count, so an old or empty disk does no harm.
 type registrar struct {
 	*Service
 	ctx  context.Context // It ends with the role.
@@ -27,20 +25,14 @@ type registrar struct {
 	lacking map[uint64]*lack
 	// fresh has, for each live binding, until when its publish may still be under way. Only run uses it.
 	fresh map[uint64]time.Time
-	// counting lets requests share one count of the members.
-	counting singleflight.Group
 
 	pollers sync.Mutex // guards what follows, and the pollers' fields; taken before Service.mu
 	members map[wire.Addr]*poller
 	sites   map[string]*poller
 	notice  wire.NamePoll
 	count   headCount // the latest
-}
-
-// headCount is the outcome of polling all members at once.
-type headCount struct {
-	began    time.Time
-	majority bool
+	// counting is set while a head count is under way, and closed when that ends.
+	counting chan struct{}
 }
 
 // poller keeps in touch with one member, or with one other site through any of its nodes.
@@ -59,6 +51,10 @@ type poller struct {
 	tried   bool
 	err     error
 	keepers []wire.Keeper
+	// run is the member's, as last heard. shown is when it last shared its table without that counting as an answer,
+	// because it could not save, or could not be called and called by itself.
+	run   wire.Voter
+	shown time.Time
 }
 
 // errMinority is a poll of a site whose registrar hears from no majority.
@@ -88,6 +84,7 @@ func (r *registrar) run() {
 			ask = wire.NameSync{Reach: wire.ReachFleet, Spread: true}
 		}
 		r.gather(r.ctx, ask)
+		r.tendVotes()
 		r.repair(registry.NewCopyIndex(r.keepers(wire.ReachFleet)))
 	}
 }
@@ -114,7 +111,7 @@ func (r *registrar) enlist(everyone bool) (members, sites []*poller) {
 		}
 	}
 	for site, seeds := range r.cfg.Remotes() {
-		if r.sites[site] == nil && len(seeds) > 0 {
+		if r.sites[site] == nil { // One whose seeds' names do not resolve is a site that does not answer.
 			r.sites[site] = r.startPoller(site, seeds)
 		} else if len(seeds) > 0 {
 			r.sites[site].seeds = seeds
@@ -178,8 +175,12 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 	p.keepers = nil
 	if err == nil {
 		p.keepers = reply.Keepers
+		if p.site == r.cfg.Site && p.run != reply.State.Sender {
+			p.run = reply.State.Sender
+			signal(r.wake)
+		}
 		if len(reply.Unanswered) > 0 {
-			p.err = errMinority
+			p.err, p.shown = errMinority, time.Now()
 		}
 	}
 	p.spread = p.spread || ask.Spread && p.err != nil
@@ -217,6 +218,7 @@ func (r *registrar) callSite(ctx context.Context, p *poller, call func(context.C
 	r.pollers.Lock()
 	order := distinct(p.contacts, p.seeds)
 	r.pollers.Unlock()
+	err = errSilent
 	for tries := len(order); tries > 0; tries-- {
 		reply, err = call(ctx, peer{order[0], p.site})
 		if !errors.Is(err, errSilent) {
@@ -245,61 +247,6 @@ func distinct(lists ...[]wire.Addr) (addrs []wire.Addr) {
 	return addrs
 }
 
-// refresh is Service.refresh on the registrar. It speaks for the site only if a majority has just answered: while this
-// node was paused or cut off, the others may have published through another registrar.
-func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameReply {
-	current := make(chan bool, 1)
-	go func() { current <- !r.inUse() || r.confirmMajority(ctx) }()
-	reply := r.gather(ctx, ask)
-	if !<-current && !slices.Contains(reply.Unanswered, r.cfg.Site) {
-		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
-		slices.Sort(reply.Unanswered)
-	}
-	return reply
-}
-
-// confirmMajority reports whether most of the site has answered polls that began at most headCountLife before the call.
-// The table then has every change that has reached a majority.
-func (r *registrar) confirmMajority(ctx context.Context) bool {
-	oldest := time.Now().Add(-headCountLife)
-	for {
-		r.pollers.Lock()
-		count := r.count
-		r.pollers.Unlock()
-		if count.began.After(oldest) {
-			return count.majority
-		}
-		select {
-		case <-r.counting.DoChan("", func() (any, error) { r.countHeads(); return nil, nil }):
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// countHeads polls every member. It returns as soon as a majority has answered, so a silent member delays nobody.
-func (r *registrar) countHeads() {
-	began := time.Now()
-	members, _ := r.enlist(true)
-	ended := make(chan *poller, len(members))
-	for _, p := range members {
-		go func() {
-			r.await(r.ctx, []*poller{p}, false)
-			ended <- p
-		}()
-	}
-	balance := 1 - len(members) // As in hasMajority, with every member counted as silent until its poll has ended.
-	for left := len(members); left > 0 && balance <= 0; left-- {
-		p := <-ended
-		r.pollers.Lock()
-		balance += 1 + p.vote()
-		r.pollers.Unlock()
-	}
-	r.pollers.Lock()
-	defer r.pollers.Unlock()
-	r.count = headCount{began, balance > 0}
-}
-
 // gather brings the table up to date. Members tell the registrar their news at once, so it waits only for those that it
 // has never tried, or never heard while this node is learning the namespaces. Other sites are asked anew.
 //
@@ -319,22 +266,14 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 	if !everyone && r.inUse() { // The sample has shown that there is more to learn.
 		return r.gather(ctx, ask)
 	}
-	ownVote := 1
-	if ask.Spread && r.save() != nil {
-		ownVote = -1
+	if !r.hasSiteMajority() || ask.Spread && everyone && !r.savedByMajority(members) {
+		reply.Unanswered = []string{r.cfg.Site}
 	}
-
-	r.mu.Lock()
-	isolated := r.isolated
-	r.mu.Unlock()
 	r.pollers.Lock()
 	for _, p := range sites {
 		if !p.tried || p.err != nil {
 			reply.Unanswered = append(reply.Unanswered, p.site)
 		}
-	}
-	if isolated || !hasMajority(members, ownVote) {
-		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
 	}
 	r.pollers.Unlock()
 	slices.Sort(reply.Unanswered)
@@ -344,21 +283,13 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 	return reply
 }
 
-// hasMajority reports whether most of the site answers, the registrar included.
-func hasMajority(members []*poller, ownVote int) bool {
-	balance := ownVote
-	for _, p := range members {
-		balance += p.vote()
+// savedByMajority saves the table, and reports whether most voters have, after their polls have spread it.
+func (r *registrar) savedByMajority(members []*poller) bool {
+	runs := r.answers(members)
+	if r.save() != nil {
+		runs = runs[1:]
 	}
-	return balance > 0
-}
-
-// vote is 1 if a member answered its last poll, and -1 if not.
-func (p *poller) vote() int {
-	if p.tried && p.err == nil {
-		return 1
-	}
-	return -1
+	return registry.Majority(r.electorate(), runs) && 2*len(runs) > len(members) // The roster may just have grown.
 }
 
 // await has each poller make a poll that starts now or later, and waits for them. Requests that come together share one.

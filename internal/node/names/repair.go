@@ -114,6 +114,9 @@ func (r *registrar) announce(notice wire.NamePoll) {
 		notice.Warnings = append(notice.Warnings[:maxWarnings],
 			fmt.Sprintf("%d more published releases are short of copies", more))
 	}
+	if trouble := r.lastCount().trouble; trouble != "" {
+		notice.Warnings = append(notice.Warnings, trouble)
+	}
 	r.notePoll(notice.Warnings)
 	r.pollers.Lock()
 	defer r.pollers.Unlock()

@@ -59,13 +59,10 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 		if err != nil {
 			return b, nil, err
 		}
-		var tagKnown bool
-		s.read(func(t *registry.Table) {
-			b, err = t.Resolve(target)
-			tagKnown = len(t.Tagged(target.Repo, target.Revision)) > 0
-		})
+		s.read(func(t *registry.Table) { b, err = t.Resolve(target) })
+		// Even a tag that was unpublished may have been published again.
 		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
-		if !absent || tagKnown || len(heard.Unanswered) == 0 {
+		if !absent || len(heard.Unanswered) == 0 {
 			return b, heard.Unanswered, err
 		}
 		if time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {

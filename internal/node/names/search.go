@@ -121,10 +121,13 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 		asking.SetLimit(maxFanOut)
 		for _, node := range nodes {
 			asking.Go(func() error {
-				if ctx.Err() != nil {
-					return nil
+				heard := wire.NameReply{Unanswered: []string{node.site}} // Any one node may be the only one that knows.
+				if ctx.Err() == nil {
+					if reply, err := r.ask(ctx, node, wire.NameRequest{Search: &own}, memberTimeout); err == nil {
+						heard = *reply
+					}
 				}
-				if reply, err := r.ask(ctx, node, wire.NameRequest{Search: &own}, memberTimeout); err == nil && found.add(*reply) {
+				if found.add(heard) {
 					cancel()
 				}
 				return nil
@@ -137,7 +140,7 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 	var sites sync.WaitGroup
 	_, remotes := r.enlist(false)
 	for _, p := range remotes {
-		if query.Reach == wire.ReachFleet && ctx.Err() == nil {
+		if query.Reach == wire.ReachFleet && !found.done() {
 			sites.Go(func() {
 				if found.add(r.searchSite(ctx, p, query)) {
 					cancel()
@@ -152,6 +155,9 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 	}
 	r.mu.Unlock()
 	askAll(members)
+	if !r.hasSiteMajority() {
+		found.add(wire.NameReply{Unanswered: []string{r.cfg.Site}})
+	}
 	sites.Wait()
 	return found.reply
 }

@@ -20,6 +20,9 @@ func (s *Service) absorb(theirs wire.NameState) {
 	for _, b := range theirs.Bindings {
 		s.learnLocked(b)
 	}
+	for _, e := range theirs.Electorates {
+		s.learnElectorateLocked(e)
+	}
 	for _, namespace := range theirs.Namespaces {
 		if s.listed[namespace.Name].IsZero() {
 			signal(s.wake)
@@ -35,10 +38,11 @@ func (s *Service) absorb(theirs wire.NameState) {
 }
 
 // describe returns this node's side of a round, given the other side's last word, or nil in the first round.
-func (s *Service) describe(theirs *wire.NameState) wire.NameState {
+func (s *Service) describe(theirs *wire.NameState, peerSite string) wire.NameState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ours := wire.NameState{Digest: s.table.Digest(), Namespaces: s.namespacesLocked()}
+	ours := wire.NameState{Site: s.cfg.Site, Digest: s.table.Digest(), Namespaces: s.namespacesLocked()}
+	s.votes.describe(&ours, theirs, peerSite)
 	if theirs != nil && theirs.Digest != ours.Digest {
 		ours.Buckets = s.table.Buckets()
 		ours.Bindings = s.table.Differing(theirs.Buckets, maxSynced)
@@ -54,7 +58,7 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 			return nil, err
 		}
 	}
-	ask.State = s.describe(nil)
+	ask.State = s.describe(nil, with.site)
 	var first *wire.NameReply
 	for {
 		sent := ask // The link may still be reading the last one.
@@ -66,8 +70,8 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 			first = reply
 		}
 		s.absorb(reply.State)
-		ask = wire.NameSync{State: s.describe(&reply.State)}
-		if ask.State.Digest != reply.State.Digest {
+		ask = wire.NameSync{State: s.describe(&reply.State, with.site)}
+		if !equal(ask.State, reply.State) {
 			continue
 		}
 		if first.Informed {
@@ -77,8 +81,13 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 	}
 }
 
+func equal(a, b wire.NameState) bool { return a.Digest == b.Digest && a.Votes == b.Votes }
+
 func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (reply wire.NameReply) {
 	s.absorb(ask.State)
+	if r := s.ownRegistrar(); r != nil {
+		r.heardCall(ask.State.Sender, equal(ask.State, s.describe(nil, ask.State.Site)))
+	}
 	var wanted []uint64
 	if ask.Poll != nil {
 		wanted = ask.Poll.Wanted
@@ -89,17 +98,19 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (r
 		if reply, err = s.refresh(ctx, ask, hops); err != nil {
 			reply.Unanswered = []string{s.cfg.Site}
 		}
+	} else if ask.Keepers {
+		reply.Keepers = []wire.Keeper{s.copies.report(wanted)}
+	}
+	if ask.State.Site != s.cfg.Site {
 		s.mu.Lock()
 		reply.Contacts = s.line[:min(len(s.line), maxSample)]
 		s.mu.Unlock()
-	} else if ask.Keepers {
-		reply.Keepers = []wire.Keeper{s.copies.report(wanted)}
 	}
 	if ask.Reach == wire.ReachNode && ask.Spread && s.save() != nil {
 		reply.Unanswered = []string{s.cfg.Site} // A restart would forget the news, so this node must not be counted.
 	}
 	reply.Informed = s.informed()
-	reply.State = s.describe(&ask.State)
+	reply.State = s.describe(&ask.State, ask.State.Site)
 	return reply
 }
 
@@ -191,6 +202,13 @@ func (s *Service) findRegistrar() (addr wire.Addr, own *registrar, term context.
 	return addr, s.registrar, s.term
 }
 
+// ownRegistrar returns nil unless this node has that role.
+func (s *Service) ownRegistrar() *registrar {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.registrar
+}
+
 // follow learns the fleet's namespaces, and from then on keeps in touch with the registrar if there are any.
 func (s *Service) follow() {
 	for s.learnNamespaces() != nil {
@@ -219,7 +237,7 @@ func (s *Service) follow() {
 // formed can settle them: a seed with an empty disk that asks itself learns nothing.
 func (s *Service) learnNamespaces() (err error) {
 	s.mu.Lock()
-	formed := !s.isolated && len(s.line) >= s.cfg.BootstrapExpect
+	formed := !s.site.Isolated && len(s.line) >= s.cfg.BootstrapExpect
 	s.mu.Unlock()
 	if _, own, _ := s.findRegistrar(); own == nil {
 		_, err = s.refresh(s.ctx, wire.NameSync{Reach: wire.ReachNode}, 0)

@@ -2,6 +2,9 @@ package names
 
 import "time"
 
+// giveUpCommand is how the operator says that a site's missing machines are lost.
+const giveUpCommand = "kettle give-up"
+
 const (
 	// pollPause spaces a registrar's polls of each member and site. A member that has not been polled for unpolledTime
 	// calls the registrar itself.
@@ -20,6 +23,8 @@ const (
 	// crowd of lookups can cause. It is shorter than retryPatience, which is the least that a publish through another
 	// registrar waits for a silent node.
 	headCountLife = retryPatience / 2
+	// leaveTime is how long a node that is stopping looks for a member to hand its table to.
+	leaveTime = memberTimeout
 	// skipTime is how long a member that did not answer is passed over as the registrar.
 	skipTime = 10 * time.Second
 	// maxHops ends a request that goes round between nodes which disagree on the registrar.

@@ -1,0 +1,254 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// headCount is the outcome of polling all members at once.
+type headCount struct {
+	began time.Time
+	// current says that the table had by then every change that was ever confirmed in this site.
+	current bool
+	// trouble is set if it did not, and only a missing machine or the operator can help.
+	trouble string
+}
+
+// refresh is Service.refresh on the registrar. It speaks for the site only after a head count: while this node was
+// paused, cut off or switched off, the others may have published through another registrar.
+func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameReply {
+	oldest := time.Now().Add(-headCountLife)
+	if ask.Spread { // The count admits the nodes whose disks are about to be counted.
+		r.isCurrent(ctx, oldest)
+	} else if r.inUse() && !r.lastCount().began.After(oldest) {
+		r.startCount()
+	}
+	reply := r.gather(ctx, ask)
+	if !r.isCurrent(ctx, oldest) && !slices.Contains(reply.Unanswered, r.cfg.Site) {
+		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
+		slices.Sort(reply.Unanswered)
+	}
+	return reply
+}
+
+// isCurrent returns the verdict of a head count that began after oldest. A fleet without namespaces needs none.
+func (r *registrar) isCurrent(ctx context.Context, oldest time.Time) bool {
+	for r.inUse() {
+		if count := r.lastCount(); count.began.After(oldest) {
+			return count.current
+		}
+		select {
+		case <-r.startCount():
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (r *registrar) lastCount() headCount {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	return r.count
+}
+
+// startCount begins a head count unless one is under way. The channel is closed when that has ended.
+func (r *registrar) startCount() <-chan struct{} {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	if r.counting == nil {
+		done := make(chan struct{})
+		r.counting = done
+		go func() {
+			count, again := r.countHeads()
+			if again {
+				count, _ = r.countHeads()
+			}
+			r.pollers.Lock()
+			defer r.pollers.Unlock()
+			r.count, r.counting = count, nil
+			close(done)
+		}()
+	}
+	return r.counting
+}
+
+// countHeads polls every member, and admits those that were known to be running when it began. A later run may have
+// replaced one that confirmed a change during the count. Again says that the site needs such runs to have a majority.
+func (r *registrar) countHeads() (count headCount, again bool) {
+	count.began = time.Now()
+	members, sites := r.enlist(true)
+	before := r.answers(members)
+	if !r.pollForMajority(members) {
+		heard, everyone := r.heardFrom(members)
+		if !everyone || !r.hasSiteMajority() {
+			return count, false
+		}
+		if count.trouble = r.recover(heard, sites); count.trouble != "" {
+			return count, false
+		}
+		if !slices.Equal(before, r.answers(members)) {
+			count.current = true
+			return count, true
+		}
+	}
+	if count.current = r.hasSiteMajority() && r.ctx.Err() == nil; count.current {
+		r.admit(before, members)
+	}
+	return count, false
+}
+
+// pollForMajority returns true as soon as most voters have answered, so a silent member delays nobody.
+func (r *registrar) pollForMajority(members []*poller) bool {
+	ended := make(chan *poller, len(members))
+	for _, p := range members {
+		go func() {
+			r.await(r.ctx, []*poller{p}, false)
+			ended <- p
+		}()
+	}
+	answers := r.answers(nil)
+	for left := len(members); ; left-- {
+		// Any reply may bring a later electorate. To save time, it is read only when there may be a majority.
+		if e := r.electorate(); (2*len(answers) >= len(e.Voters) || left == 0) && registry.Majority(e, answers) {
+			return true
+		}
+		if left == 0 {
+			return false
+		}
+		answers = append(answers, r.answers([]*poller{<-ended})[1:]...)
+	}
+}
+
+// answers returns this node's run, and then those of the members that answered their last polls.
+func (r *registrar) answers(members []*poller) []wire.Voter {
+	r.mu.Lock()
+	runs := []wire.Voter{r.votes.self}
+	r.mu.Unlock()
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	for _, p := range members {
+		if p.tried && p.err == nil {
+			runs = append(runs, p.run)
+		}
+	}
+	return runs
+}
+
+// heardFrom is answers, with the members that have lately shown their tables in another way. It reports whether that is
+// every member. Most must have answered just now, in case the rest have confirmed a change since.
+func (r *registrar) heardFrom(members []*poller) (heard []wire.Voter, everyone bool) {
+	heard = r.answers(members)
+	direct := len(heard)
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	for _, p := range members {
+		if (!p.tried || p.err != nil) && time.Since(p.shown) < 2*unpolledTime {
+			heard = append(heard, p.run)
+		}
+	}
+	return heard, len(heard) > len(members) && 2*direct > len(heard)
+}
+
+// recover says why a site whose members have all answered may still lack something, or nothing if it cannot.
+func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string) {
+	if r.electorate().Epoch == 0 {
+		witnessed := r.askOtherSites(sites)
+		// One machine with an empty disk sees the same at a first start as when the rest of its site is out of reach.
+		alone := len(heard) == 1 && r.cfg.BootstrapExpect == 0 && !witnessed
+		if r.electorate().Epoch == 0 && (alone || len(heard) < r.cfg.BootstrapExpect) {
+			return "this site may be larger than it seems, and does not answer for published names yet; start another " +
+				"machine, or set --bootstrap-expect to the number that it has"
+		}
+	}
+	e := r.electorate()
+	if registry.Recovers(e, heard) {
+		return ""
+	}
+	absent := registry.Absent(e, heard)
+	return fmt.Sprintf("this site does not answer for published names, because machines that are missing may know more "+
+		"(%d, such as %s); bring them back, or run `%s` if they are lost for good", len(absent), absent[0], giveUpCommand)
+}
+
+// askOtherSites lets them tell of an electorate that this site has had. It reports whether any site has been heard.
+func (r *registrar) askOtherSites(sites []*poller) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
+	defer cancel()
+	var heard atomic.Bool
+	var calls sync.WaitGroup
+	for _, p := range sites {
+		calls.Go(func() {
+			var err error
+			for range 2 { // The first reply names the site's coordinator, which is the one that deals with other sites.
+				_, err = r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
+					return r.exchange(ctx, to, wire.NameSync{}, 0)
+				})
+			}
+			heard.CompareAndSwap(false, err == nil)
+		})
+	}
+	calls.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return heard.Load() || len(r.votes.electorates) > 0
+}
+
+// admit brings the electorate into line with the roster and some runs, and has the members told.
+func (r *registrar) admit(runs []wire.Voter, members []*poller) {
+	r.mu.Lock()
+	next, changed := registry.Succeed(r.votes.of(r.cfg.Site), r.withSelfLocked(), runs)
+	if changed {
+		r.learnElectorateLocked(next)
+	}
+	r.mu.Unlock()
+	for _, p := range members {
+		if changed {
+			signal(p.wake)
+		}
+	}
+}
+
+// tendVotes starts a head count if the electorate is out of date, or if the last count found trouble.
+func (r *registrar) tendVotes() {
+	members, _ := r.enlist(true)
+	runs := r.answers(members)
+	r.mu.Lock()
+	_, changed := registry.Succeed(r.votes.of(r.cfg.Site), r.withSelfLocked(), runs)
+	r.mu.Unlock()
+	if changed || r.lastCount().trouble != "" {
+		r.startCount()
+	}
+}
+
+// withSelfLocked returns the line, and this node in case that does not list it yet.
+func (s *Service) withSelfLocked() []wire.Addr { return append(slices.Clip(s.line), s.cfg.Self) }
+
+func (s *Service) hasSiteMajority() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.site.Majority
+}
+
+// heardCall notes that a member has called, and whether this node has all that the member has. A run that has just begun
+// is polled at once, so that it soon has its vote.
+func (r *registrar) heardCall(run wire.Voter, equal bool) {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	p := r.members[run.Addr]
+	if p == nil {
+		return
+	}
+	if p.run != run {
+		signal(p.wake)
+	}
+	if equal && p.err != nil {
+		p.run, p.shown = run, time.Now()
+	}
+}

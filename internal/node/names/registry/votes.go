@@ -1,0 +1,151 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A change to the table counts once a majority of the site's electorate has saved it, so any majority knows of it. That
+// holds only for voters that forget nothing. A node cannot tell whether its disk is an old one, so a vote belongs to one
+// run of a daemon, and a node that has restarted must be admitted again.
+//
+// The electorate follows the roster, but only when the old one has been heard. So the roster cannot shrink past the
+// nodes that know, on the word of others that have lost their disks.
+
+// reset is how far an operator's decision moves the epoch, so that it outranks what the lost machines may have counted.
+const reset = 1 << 24
+
+// Majority reports whether some answers include those of a majority of an electorate.
+func Majority(e wire.Electorate, answers []wire.Voter) bool {
+	answered, _ := match(e, answers, identity)
+	return isMajority(e, answered)
+}
+
+// Recovers reports whether the answers of a whole roster have all that an electorate is still able to tell. That is so if
+// each voter's machine is among them, whatever its disk, or if the disks that are missing are no majority.
+func Recovers(e wire.Electorate, answers []wire.Voter) bool {
+	_, missing := match(e, answers, func(v wire.Voter) uint32 { return v.Disk })
+	return len(Absent(e, answers)) == 0 || !isMajority(e, missing)
+}
+
+func isMajority(e wire.Electorate, some []wire.Voter) bool {
+	all := len(serving(e))
+	return 2*len(some) > all ||
+		2*len(some) == all && slices.ContainsFunc(some, func(v wire.Voter) bool { return v.Addr == e.Chair })
+}
+
+// Absent returns the voters' machines that are not among some answers.
+func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
+	present := byAddr(answers)
+	for _, v := range serving(e) {
+		if _, ok := present[v.Addr]; !ok {
+			absent = append(absent, v.Addr)
+		}
+	}
+	return absent
+}
+
+// Succeed returns the electorate that follows another, and whether that is a change. It has the admitted runs, and the
+// other voters that are still in the roster, whose first member is the coordinator. Call it only after a Majority, or
+// after Recovers.
+func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next wire.Electorate, changed bool) {
+	known := byAddr(slices.Concat(e.Voters, admitted))
+	for _, v := range e.Voters {
+		if v.Left && identity(known[v.Addr]) == identity(v) {
+			delete(known, v.Addr)
+		}
+	}
+	next = wire.Electorate{Site: e.Site, Epoch: e.Epoch + 1, Chair: roster[0]}
+	for _, addr := range slices.Compact(slices.SortedFunc(slices.Values(roster), wire.Addr.Compare)) {
+		if v, ok := known[addr]; ok && !v.Left {
+			next.Voters = append(next.Voters, v)
+		}
+	}
+	return next, next.Chair != e.Chair || !slices.Equal(next.Voters, e.Voters)
+}
+
+// Dissolve returns an electorate that outranks another, and waits for none of its voters.
+func Dissolve(e wire.Electorate) wire.Electorate {
+	return wire.Electorate{Site: e.Site, Epoch: e.Epoch + reset}
+}
+
+// SetLeft returns an electorate in which a run, if it is a voter, has or has not left.
+func SetLeft(e wire.Electorate, run wire.Voter, left bool) wire.Electorate {
+	e.Voters = slices.Clone(e.Voters)
+	for i, v := range e.Voters {
+		if identity(v) == identity(run) {
+			e.Voters[i].Left = left
+		}
+	}
+	return e
+}
+
+// MergeElectorates returns the later of two. If two registrars have each made one with the same epoch, it has the voters
+// of both. A run that has left in either has left.
+func MergeElectorates(a, b wire.Electorate) wire.Electorate {
+	merged := wire.Electorate{Site: cmp.Or(a.Site, b.Site), Epoch: max(a.Epoch, b.Epoch)}
+	left := map[wire.Voter]bool{}
+	for _, e := range []wire.Electorate{a, b} {
+		for _, v := range e.Voters {
+			left[identity(v)] = left[identity(v)] || v.Left
+		}
+		if e.Epoch == merged.Epoch {
+			merged.Voters = append(merged.Voters, e.Voters...)
+			merged.Chair = slices.MaxFunc([]wire.Addr{merged.Chair, e.Chair}, wire.Addr.Compare)
+		}
+	}
+	slices.SortFunc(merged.Voters, func(v, w wire.Voter) int {
+		return cmp.Or(v.Addr.Compare(w.Addr), cmp.Compare(v.Run, w.Run), cmp.Compare(v.Disk, w.Disk))
+	})
+	merged.Voters = slices.CompactFunc(merged.Voters, func(v, w wire.Voter) bool { return v.Addr == w.Addr })
+	for i, v := range merged.Voters {
+		merged.Voters[i].Left = left[identity(v)]
+	}
+	return merged
+}
+
+// DigestElectorate is the same for equal electorates, and zero for none.
+func DigestElectorate(e wire.Electorate) uint64 {
+	if e.Epoch == 0 {
+		return 0
+	}
+	return hash(e.Site, e.Epoch, e.Chair, e.Voters)
+}
+
+// serving returns the voters that have not left. One that has left gave its table to whoever knows of that.
+func serving(e wire.Electorate) []wire.Voter {
+	return slices.DeleteFunc(slices.Clone(e.Voters), func(v wire.Voter) bool { return v.Left })
+}
+
+func identity(v wire.Voter) wire.Voter {
+	v.Left = false
+	return v
+}
+
+// byAddr keeps the last of each address.
+func byAddr(voters []wire.Voter) map[wire.Addr]wire.Voter {
+	found := make(map[wire.Addr]wire.Voter, len(voters))
+	for _, v := range voters {
+		found[v.Addr] = v
+	}
+	return found
+}
+
+// match divides the voters by whether there is an answer with the same key. No answer stands for two.
+func match[K comparable](e wire.Electorate, answers []wire.Voter, key func(wire.Voter) K) (with, without []wire.Voter) {
+	unused := make(map[K]int, len(answers))
+	for _, v := range answers {
+		unused[key(v)]++
+	}
+	for _, v := range serving(e) {
+		if unused[key(v)] > 0 {
+			unused[key(v)]--
+			with = append(with, v)
+		} else {
+			without = append(without, v)
+		}
+	}
+	return with, without
+}

@@ -1,0 +1,165 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/storage/published"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// votes is what a node knows of who may vote on names. Service.mu guards it.
+type votes struct {
+	self wire.Voter
+	// electorates and their digests are by site.
+	electorates map[string]wire.Electorate
+	digests     map[string]uint64
+	unsaved     bool
+}
+
+func newVotes(self wire.Addr, saved published.Votes) votes {
+	v := votes{
+		self:        wire.Voter{Addr: self, Run: rand.Uint32() | 1, Disk: cmp.Or(saved.Disk, rand.Uint32()|1)},
+		electorates: map[string]wire.Electorate{}, digests: map[string]uint64{},
+	}
+	for _, e := range saved.Electorates {
+		v.set(e)
+	}
+	v.unsaved = false
+	return v
+}
+
+// of returns a site's electorate. The caller must not change its list.
+func (v *votes) of(site string) wire.Electorate {
+	e := v.electorates[site]
+	e.Site = site
+	return e
+}
+
+func (v *votes) set(e wire.Electorate) (changed bool) {
+	digest := registry.DigestElectorate(e)
+	if digest == v.digests[e.Site] {
+		return false
+	}
+	v.electorates[e.Site], v.digests[e.Site] = e, digest
+	v.unsaved = true
+	return true
+}
+
+// describe adds the electorates of two sites, which may be the same, to a node's side of a round.
+func (v *votes) describe(ours, theirs *wire.NameState, peerSite string) {
+	sites := slices.Compact([]string{ours.Site, peerSite})
+	ours.Sender = v.self
+	for _, site := range sites {
+		ours.Votes ^= v.digests[site]
+	}
+	if theirs != nil && theirs.Digest == ours.Digest && theirs.Votes != ours.Votes {
+		for _, site := range sites {
+			ours.Electorates = append(ours.Electorates, v.of(site))
+		}
+	}
+}
+
+// electorate returns that of this node's site.
+func (s *Service) electorate() wire.Electorate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.votes.of(s.cfg.Site)
+}
+
+// learnElectorateLocked merges an electorate. It reaches the disk a moment later, or with save.
+func (s *Service) learnElectorateLocked(e wire.Electorate) {
+	if s.votes.set(registry.MergeElectorates(s.votes.of(e.Site), e)) {
+		signal(s.copies.wake)
+	}
+}
+
+// takeVotesLocked returns the votes if they have yet to be saved, and otherwise nil.
+func (s *Service) takeVotesLocked() *published.Votes {
+	if !s.votes.unsaved {
+		return nil
+	}
+	return &published.Votes{Disk: s.votes.self.Disk, Electorates: slices.Collect(maps.Values(s.votes.electorates))}
+}
+
+// saveVotes writes what takeVotesLocked returned. A failure only leaves an older electorate on the disk, or none, and a
+// node has no vote after a restart in any case.
+func (s *Service) saveVotes(taken *published.Votes) {
+	if taken == nil {
+		return
+	}
+	if err := s.folder.SetVotes(*taken); err != nil {
+		s.cfg.Log.Debug("cannot save who votes on published names", "error", err)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.votes.unsaved = len(taken.Electorates) != len(s.votes.digests) ||
+		slices.ContainsFunc(taken.Electorates, func(e wire.Electorate) bool {
+			return registry.DigestElectorate(e) != s.votes.digests[e.Site]
+		})
+}
+
+// Leave gives up the node's vote, and hands that and the table to a member that stays. So a site can shrink in good
+// order to any size. If nobody takes them in time, the node stops as one that has crashed. Call it before Run ends.
+func (s *Service) Leave() {
+	if !s.inUse() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, leaveTime)
+	defer cancel()
+	s.setLeft(true)
+	s.mu.Lock()
+	others := slices.DeleteFunc(slices.Clone(s.site.Roster), func(a wire.Addr) bool { return a == s.cfg.Self })
+	s.mu.Unlock()
+
+	var taken atomic.Bool
+	var calls sync.WaitGroup
+	ended := make(chan struct{}, len(others))
+	for i, addr := range others {
+		if i >= maxSample && !pause(ctx, retryPause, ended) { // A few are asked at a time, and more if they are slow.
+			break
+		}
+		calls.Go(func() {
+			reply, err := s.exchange(ctx, peer{addr, s.cfg.Site}, wire.NameSync{Spread: true}, 0)
+			// One that is leaving too may have handed over already.
+			if err == nil && len(reply.Unanswered) == 0 && !reply.State.Sender.Left {
+				taken.Store(true)
+				cancel()
+			}
+			ended <- struct{}{}
+		})
+	}
+	calls.Wait()
+	s.setLeft(taken.Load())
+}
+
+func (s *Service) setLeft(left bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.votes.self.Left = true
+	s.votes.set(registry.SetLeft(s.votes.of(s.cfg.Site), s.votes.self, left))
+}
+
+// GiveUp is the operator's word that the site's missing machines are lost. If names have been waiting for them, the
+// members that remain start a new electorate.
+func (s *Service) GiveUp(ctx context.Context) {
+	if !s.inUse() {
+		return
+	}
+	heard, err := s.refresh(ctx, wire.NameSync{Reach: wire.ReachSite}, 0)
+	if err == nil && !slices.Contains(heard.Unanswered, s.cfg.Site) {
+		return
+	}
+	s.mu.Lock()
+	s.learnElectorateLocked(registry.Dissolve(s.votes.of(s.cfg.Site)))
+	s.mu.Unlock()
+	s.saveOrWarn()
+	_, _ = s.refresh(ctx, wire.NameSync{Reach: wire.ReachSite}, 0) // The next poll does as well.
+}

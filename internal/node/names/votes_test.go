@@ -1,0 +1,309 @@
+package names
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Wherever the membership could be fooled, these tests let it say that it has a majority.
+
+// onSite runs a test on a site that has published v1.
+func onSite(t *testing.T, size int, test func(f *fleet, site []*machine)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", size)
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		test(f, site)
+	})
+}
+
+// lookUp returns the tag that a revision means on a machine, or nothing if the machine says that it may be behind.
+func (f *fleet) lookUp(m *machine, revision string) string {
+	f.t.Helper()
+	b, unanswered, err := m.lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: revision}, func(string) {})
+	switch {
+	case len(unanswered) > 0 || errcode.Is(err, errcode.Unavailable):
+		return ""
+	case err != nil:
+		return "none"
+	}
+	return b.Tag
+}
+
+func (f *fleet) wantLatest(m *machine, want string) {
+	f.t.Helper()
+	if got := f.lookUp(m, source.DefaultRevision); got != want {
+		f.t.Fatalf("the latest tag is %q, not %q", got, want)
+	}
+}
+
+// wantNoVoice checks that a machine neither answers nor binds for its site.
+func (f *fleet) wantNoVoice(m *machine) {
+	f.t.Helper()
+	f.wantLatest(m, "")
+	if got := f.lookUp(m, "v2"); got != "" {
+		f.t.Fatalf("v2 is %q", got)
+	}
+	if err := f.publish(m, "rogue"); err == nil || f.lookUp(m, "rogue") != "" || len(m.table.Tagged(target.Repo, "rogue")) > 0 {
+		f.t.Fatalf("a tag was bound, and the publish ended with %v", err)
+	}
+}
+
+func TestMachinesWithOldDisksDoNotSpeakForTheSite(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		for size := 4; size >= 2; size-- { // Machines are lost one at a time.
+			f.kill(site[size])
+			f.agree(site[:size], site[:size]...)
+		}
+		f.mustPublish(site[0], "v2")
+		f.kill(site[:2]...)
+
+		away := site[2:]
+		f.start(away...)
+		f.agree(site, away...)
+		f.wantNoVoice(away[1])
+		f.agree(away, away...)
+		f.wantNoVoice(away[1])
+
+		f.start(site[:2]...)
+		f.agree(site, site...)
+		f.wantLatest(away[1], "v2")
+	})
+}
+
+// missOne has the first of three machines miss v2.
+func (f *fleet) missOne(site []*machine) {
+	f.move(1, site[0])
+	f.agree(site, site[1:]...)
+	f.mustPublish(site[2], "v2")
+}
+
+func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.missOne(site)
+		f.wipe(site[1])
+		f.move(1, site[1])
+		f.start(site[1])
+		f.agree(site, site[:2]...)
+		f.wantNoVoice(site[0])
+
+		f.agree(site[:2], site[:2]...) // The third has been given up for dead.
+		f.wantNoVoice(site[0])
+		if said := strings.Join(site[1].Warnings(), "\n"); !strings.Contains(said, giveUpCommand) {
+			f.t.Errorf("the warnings are: %s", said)
+		}
+		site[1].GiveUp(f.t.Context())
+		f.mustPublish(site[0], "v3")
+		f.wantLatest(site[1], "v3")
+	})
+}
+
+func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		backup := f.t.TempDir()
+		if err := os.CopyFS(backup, os.DirFS(site[1].config.Data)); err != nil {
+			f.t.Fatal(err)
+		}
+		f.missOne(site)
+		f.kill(site[1])
+		site[1].config.Data = backup
+		f.move(1, site[1])
+		f.start(site[1])
+		f.agree(site, site[:2]...)
+		f.wantNoVoice(site[0])
+
+		f.move(0, site...)
+		f.agree(site, site...)
+		f.kill(site[2])
+		time.Sleep(time.Minute)
+		f.wantLatest(site[0], "v2")
+	})
+}
+
+func TestAMinorityNeitherBindsNorAnswersHoweverItsRosterShrinks(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		most, rack := site[:3], site[3:]
+		f.move(1, rack...)
+		f.agree(site, rack...)
+		f.mustPublish(most[0], "v2")
+		f.wantNoVoice(rack[1])
+		f.agree(rack, rack...)
+		f.wantNoVoice(rack[1])
+	})
+}
+
+func TestATieGoesToTheSittingCoordinator(t *testing.T) {
+	onSite(t, 4, func(f *fleet, site []*machine) {
+		f.move(1, site[2:]...)
+		f.agree(site, site[2:]...)
+		f.mustPublish(site[1], "v2")
+		f.wantLatest(site[1], "v2")
+		f.wantNoVoice(site[2])
+		f.agree(site[2:], site[2:]...)
+		f.wantNoVoice(site[2])
+	})
+}
+
+func TestAPublishThatLosesItsMajorityAfterBindingDoesNotSucceed(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		for _, m := range site[2:] { // They answer, and cannot save.
+			log := m.config.Data + "/names/bindings"
+			if err := os.Remove(log); err != nil || os.Mkdir(log, 0o700) != nil {
+				f.t.Fatal(err)
+			}
+		}
+		if err := f.publish(site[0], "v2"); err == nil {
+			f.t.Error("the publish succeeded on the disks of two machines of five")
+		}
+	})
+}
+
+func TestAnUnpublishThatBeginsInAMinorityEndsWhatTheMajorityKnows(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.missOne(site)
+		f.mustPublish(site[2], "v1")
+		done := make(chan error)
+		go func() {
+			_, err := site[0].Unpublish(f.t.Context(), target, func(string) {})
+			done <- err
+		}()
+		time.Sleep(time.Minute)
+		f.move(0, site...)
+		f.agree(site, site...)
+		if err := <-done; err != nil || f.lookUp(site[2], "v1") != "none" {
+			f.t.Errorf("the unpublish ended with %v, and the tag is %q", err, f.lookUp(site[2], "v1"))
+		}
+	})
+}
+
+func TestASiteRecoversByItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		size  int
+		event func(f *fleet, site []*machine) (left []*machine)
+	}{
+		"from a power cut": {5, func(f *fleet, site []*machine) []*machine {
+			f.kill(site...)
+			f.start(site...)
+			return site
+		}},
+		"from a power cut that two machines do not survive": {5, func(f *fleet, site []*machine) []*machine {
+			f.kill(site...)
+			f.start(site[2:]...)
+			return site[2:]
+		}},
+		"from a replaced disk in a site of two": {2, func(f *fleet, site []*machine) []*machine {
+			f.wipe(site[0])
+			f.start(site[0])
+			return site
+		}},
+		"from a clean restart": {5, func(f *fleet, site []*machine) []*machine {
+			f.stop(site...)
+			f.start(site...)
+			return site
+		}},
+		"when most machines stop at once": {12, func(f *fleet, site []*machine) []*machine {
+			f.stop(site[:11]...)
+			f.agree(site[11:], site[11])
+			f.wantLatest(site[11], "v1")
+			f.start(site[0])
+			return []*machine{site[11], site[0]}
+		}},
+		"when every address has changed": {3, func(f *fleet, site []*machine) []*machine {
+			f.kill(site...)
+			moved := f.addSite("here", len(site))
+			for i, m := range moved {
+				m.config.Data = site[i].config.Data
+			}
+			f.start(moved...)
+			return moved
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, c.size, func(f *fleet, site []*machine) {
+				left := c.event(f, site)
+				f.agree(left, left...)
+				f.wantLatest(left[1], "v1")
+				f.mustPublish(left[1], "v2")
+			})
+		})
+	}
+}
+
+func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.missOne(site)
+		f.stop(site[1])
+		f.stop(site[2])
+		f.agree(site[:1], site[0]) // Their goodbyes have arrived.
+		f.wantLatest(site[0], "")
+	})
+}
+
+func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.wipe(site[0])
+		f.move(1, site[0])
+		f.boot(site[0])
+		f.wantNoVoice(site[0])
+	})
+}
+
+func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 5), f.addSite("there", 1)
+		f.start(there...)
+		f.boot(here...)
+		f.agree(there, there...)
+		f.move(1, here[2:]...)
+		f.agree(here, here[2:]...)
+		f.mustPublish(here[2], "v2")
+		f.wipe(here[:2]...)
+		f.boot(here[:2]...)
+		f.wantNoVoice(here[1])
+		f.wantLatest(there[0], "")
+	})
+}
+
+func TestASiteWhoseSeedsDoNotResolveDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 2)
+		for _, m := range site {
+			m.config.Remotes = func() map[string][]wire.Addr { return map[string][]wire.Addr{"east": nil} }
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		_, unanswered, _ := site[1].lookUp(t.Context(), source.Target{Repo: target.Repo, Revision: "latest"}, func(string) {})
+		if !slices.Equal(unanswered, []string{"east"}) || f.lookUp(site[1], "v2") != "" {
+			t.Errorf("the silent sites are %v, and v2 is %q", unanswered, f.lookUp(site[1], "v2"))
+		}
+	})
+}
+
+func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		expand := func() error {
+			_, err := site[1].Expand(context.Background(), "0123456789", [16]byte{}, func(string) {})
+			return err
+		}
+		if err := expand(); !errcode.Is(err, errcode.FileNotFound) {
+			f.t.Errorf("with every member: %v", err)
+		}
+		f.move(1, site[2])
+		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("with one silent: %v", err)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+# Votes on names
+
+2027-01-05
+
+Machines with old or empty disks gave an old or unpublished tag as the latest with no warning, denied a tag, and bound a taken tag again,
+which then failed for good. So did a machine that had been cut off for longer than `--split-wait`. The registrar counted every member
+that answered, over a roster that a minority could shrink. A majority knows of every change only if its members have forgotten nothing.
+
+| Option | Verdict |
+|---|---|
+| Mark a disk once it has caught up | A disk from a backup has the mark too. |
+| A flag in memory, and the roster as it is | Two machines of three, one wiped, give the third up for dead, and are then "the whole site". |
+| **A list of the runs that have caught up, changed only when the old list has been heard** | Chosen. |
+
+[The protocol](../docs/reference/protocol.md#14-published-names) has the rules. A first start, a power cut, a replaced disk and a clean
+shutdown all recover by themselves. A site whose knowing majority is gone waits for `kettle give-up`.
+
+What it costs:
+
+- After a restart of most of a site, `publish` waits and pulls warn until every member is back or given up for dead.
+- A site of one machine answers for names only with `--bootstrap-expect 1`, or once another site has been heard.
+- A daemon with a namespace stops up to 2 s later, if no member answers it.
+- Each restart sends the list to every member, about 25 bytes for each machine, and each saves it in the new file `names/votes`.
+
+Two things remain that no rule can tell from a healthy site. Two wiped machines that reach nobody else see exactly a first start. And if the
+only machines that saved a change stay away until they are given up for dead, while the others' disks are put back to before it, that
+is exactly a power cut in which the change was never made.
+
+The tests are in `internal/node/names/votes_test.go`, such as `TestMachinesWithOldDisksDoNotSpeakForTheSite`,
+`TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp` and `TestASiteRecoversByItself`.
