@@ -39,11 +39,25 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 	for _, s := range c.sites {
 		if remote && s.Send(recall) {
 			asked++
-		} else if remote && s.Unknown() {
+		} else if remote { // A site that cannot be asked may be the one that knows.
 			everyone = false
 		}
 	}
 	return asked, everyone
+}
+
+func (c lookupSite) Unreached() (names []string) {
+	for _, s := range c.sites {
+		if !s.Reachable() {
+			names = append(names, "site "+s.Name)
+		}
+	}
+	for m, present := range c.roster.All() {
+		if !present {
+			names = append(names, m.Addr.String())
+		}
+	}
+	return names
 }
 
 // jobsSite implements [jobs.Site] for a coordinator.

@@ -52,6 +52,8 @@ type Site interface {
 	// Broadcast sends a recall to every member that is present and, if remote is set, to the other sites. It returns
 	// how many will reply, and whether that is everyone.
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
+	// Unreached names the sites and members that a recall cannot reach.
+	Unreached() []string
 	// SendToSites sends a message to the other sites that can be reached.
 	SendToSites(m wire.Message)
 	// WallTime converts the broker's time, which stops while the process is paused, to the time of day.
@@ -460,7 +462,7 @@ func (b *Broker) recallFor(now time.Time, q *query, gone *errcode.Error) {
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
 			answer.Problem = errcode.New(errcode.Unavailable,
-				"no node that answers knows %s, and some do not answer", q.Target.ID)
+				"no node that answers knows %s, and some do not answer%s", q.Target.ID, b.nameSilent())
 			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
 			}

@@ -42,6 +42,8 @@ func newSite() *site {
 
 func (s *site) Send(to wire.Addr, m wire.Message) { s.links[to].Send(m) }
 
+func (s *site) Unreached() []string { return nil }
+
 func (s *site) SendToSites(wire.Message) {}
 
 func (s *site) WallTime(now time.Time) time.Time { return now }

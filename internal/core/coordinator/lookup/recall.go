@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -120,4 +121,14 @@ func (b *Broker) tickRecalls(now time.Time) {
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
 		r.done(now, found, r.everyone && r.pending == 0)
 	}
+}
+
+// nameSilent returns the end of a sentence that names a few of those who cannot be asked, if any are known.
+func (b *Broker) nameSilent() string {
+	const few = 4
+	silent := b.site.Unreached()
+	if len(silent) == 0 {
+		return ""
+	}
+	return ", such as " + strings.Join(silent[:min(len(silent), few)], ", ")
 }

@@ -1,0 +1,17 @@
+# "No" without asking
+
+2027-01-05
+
+An identifier or a tag was said not to exist, and an old tag passed for the latest, while another site had not been asked. There were four
+ways to that:
+
+- A search by identifier skipped a site that was known to be unreachable, which a change of its coordinator is enough for.
+- A site whose seeds' names did not resolve was never polled for names, and so never counted as silent.
+- A search for a short identifier ignored members that did not answer.
+- A tag that was unpublished was denied, though a silent site may have published it again.
+
+Each now counts as a site that did not answer. The cost is that a mistyped identifier or an unpublished tag gives exit 5, or waits, and not
+exit 3, for as long as any site in `--remote` is down.
+
+`TestAnIdentifierIsNotUnknownWhileASiteDoesNotAnswer`, `TestASiteWhoseSeedsDoNotResolveDoesNotAnswer` and
+`TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent` show it.
