@@ -100,6 +100,9 @@ type NameState struct {
 	// the tables are equal, so whoever has heard of one also has the bindings that were known when it was made.
 	Votes       uint64       `cbor:"7,keyasint,omitzero"`
 	Electorates []Electorate `cbor:"8,keyasint,omitempty"`
+	// Challenge is drawn by a registrar, and sent in its replies. A member's requests repeat the last that it has heard,
+	// which shows that they were made after it was drawn.
+	Challenge uint64 `cbor:"9,keyasint,omitzero"`
 }
 
 // Electorate is the nodes of a site that have caught up, and so may vote on names.

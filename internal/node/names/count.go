@@ -2,7 +2,9 @@ package names
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,15 +144,20 @@ func (r *registrar) answers(members []*poller) []wire.Voter {
 	return runs
 }
 
-// heardFrom is answers, with the members that have lately shown their tables in another way. It reports whether that is
-// every member. Most must have answered just now, in case the rest have confirmed a change since.
+// heardFrom is answers, with the members that cannot save, and those that cannot be called and have called by themselves.
+// It reports whether that is every member.
+//
+// A call may have waited in a socket, and its sender may have confirmed a change since. So it must be later than the start
+// of every run, and most members must have answered just now. Then one of those remembers that change.
 func (r *registrar) heardFrom(members []*poller) (heard []wire.Voter, everyone bool) {
 	heard = r.answers(members)
 	direct := len(heard)
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
 	for _, p := range members {
-		if (!p.tried || p.err != nil) && time.Since(p.shown) < 2*unpolledTime {
+		if errors.Is(p.err, errMinority) {
+			heard, direct = append(heard, p.run), direct+1
+		} else if p.err != nil && p.shown == r.challenge {
 			heard = append(heard, p.run)
 		}
 	}
@@ -236,19 +243,28 @@ func (s *Service) hasSiteMajority() bool {
 	return s.site.Majority
 }
 
-// heardCall notes that a member has called, and whether this node has all that the member has. A run that has just begun
-// is polled at once, so that it soon has its vote.
-func (r *registrar) heardCall(run wire.Voter, equal bool) {
+// heardCall notes that a member has called, and whether this node has all that the member had. A run that has just begun
+// is polled at once, so that it soon has its vote. It returns the challenge for the reply.
+func (r *registrar) heardCall(theirs wire.NameState, equal bool) (challenge uint64) {
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
-	p := r.members[run.Addr]
-	if p == nil {
-		return
+	if p := r.members[theirs.Sender.Addr]; p != nil {
+		if p.run != theirs.Sender {
+			signal(p.wake)
+		}
+		if equal && p.err != nil && theirs.Challenge == r.challenge {
+			r.noteRun(p, theirs.Sender)
+			p.shown = theirs.Challenge
+		}
 	}
+	return r.challenge
+}
+
+// noteRun is called with pollers held.
+func (r *registrar) noteRun(p *poller, run wire.Voter) {
 	if p.run != run {
-		signal(p.wake)
-	}
-	if equal && p.err != nil {
-		p.run, p.shown = run, time.Now()
+		p.run = run
+		r.challenge = rand.Uint64() | 1
+		signal(r.wake)
 	}
 }

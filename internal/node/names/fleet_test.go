@@ -31,9 +31,11 @@ type machine struct {
 	room     int64
 	secure   func(ctx context.Context, files []source.Entry, moved func()) error
 	// zone is the part of the network that it is in. Nothing passes between two zones.
-	zone  int
-	links []*wireEnd
-	off   func()
+	zone int
+	// closed is set if it cannot be called, and can only call.
+	closed bool
+	links  []*wireEnd
+	off    func()
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -179,6 +181,9 @@ func (m *machine) Dial(to wire.Addr, _ string, _ wire.Purpose) wire.Link {
 	other := f.machines[slices.IndexFunc(f.machines, func(m *machine) bool { return m.config.Self == to })]
 	near, far := &wireEnd{at: m, service: m.Service}, &wireEnd{at: other, service: other.Service}
 	near.other, far.other = far, near
+	if other.closed {
+		far.service = nil
+	}
 	m.links, other.links = append(m.links, near), append(other.links, far)
 	return near
 }

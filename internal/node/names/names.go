@@ -29,6 +29,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -103,7 +104,9 @@ type Service struct {
 	greeted  chan struct{}
 	greet    func() // closes it, once
 	searches singleflight.Group
-	saving   sync.Mutex // is held while the log is written, and taken before mu
+	// challenge is the last that a registrar has sent.
+	challenge atomic.Uint64
+	saving    sync.Mutex // is held while the log is written, and taken before mu
 
 	mu      sync.Mutex // guards what follows, and is never held during I/O
 	table   registry.Table

@@ -33,6 +33,8 @@ type registrar struct {
 	count   headCount // the latest
 	// counting is set while a head count is under way, and closed when that ends.
 	counting chan struct{}
+	// challenge is drawn anew whenever a member turns out to have restarted.
+	challenge uint64
 }
 
 // poller keeps in touch with one member, or with one other site through any of its nodes.
@@ -51,10 +53,10 @@ type poller struct {
 	tried   bool
 	err     error
 	keepers []wire.Keeper
-	// run is the member's, as last heard. shown is when it last shared its table without that counting as an answer,
-	// because it could not save, or could not be called and called by itself.
-	run   wire.Voter
-	shown time.Time
+	// run is the member's, as last heard.
+	run wire.Voter
+	// shown is the challenge that it repeated when it last called with a table equal to this node's.
+	shown uint64
 }
 
 // errMinority is a poll of a site whose registrar hears from no majority.
@@ -64,7 +66,8 @@ var errMinority = errors.New("only a part of the site answers")
 func newRegistrar(s *Service) *registrar {
 	r := &registrar{
 		Service: s, wake: make(chan struct{}, 1), members: map[wire.Addr]*poller{}, sites: map[string]*poller{},
-		notice: wire.NamePoll{Warnings: s.warnings}, // They stand until the first round of repair.
+		challenge: rand.Uint64() | 1,
+		notice:    wire.NamePoll{Warnings: s.warnings}, // They stand until the first round of repair.
 	}
 	r.ctx, r.stop = context.WithCancel(s.ctx)
 	return r
@@ -175,12 +178,11 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 	p.keepers = nil
 	if err == nil {
 		p.keepers = reply.Keepers
-		if p.site == r.cfg.Site && p.run != reply.State.Sender {
-			p.run = reply.State.Sender
-			signal(r.wake)
+		if p.site == r.cfg.Site {
+			r.noteRun(p, reply.State.Sender)
 		}
 		if len(reply.Unanswered) > 0 {
-			p.err, p.shown = errMinority, time.Now()
+			p.err = errMinority
 		}
 	}
 	p.spread = p.spread || ask.Spread && p.err != nil
@@ -329,7 +331,7 @@ func (r *registrar) giveUpOn(p *poller, done <-chan struct{}) {
 	select {
 	case <-done:
 	default:
-		p.err = cmp.Or(p.err, errSilent)
+		p.err = errSilent
 	}
 }
 

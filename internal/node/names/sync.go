@@ -62,6 +62,7 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 	var first *wire.NameReply
 	for {
 		sent := ask // The link may still be reading the last one.
+		sent.State.Challenge = s.challenge.Load()
 		reply, err := s.calls.call(ctx, with, wire.NameRequest{Sync: &sent, Hops: hops})
 		if err != nil {
 			return nil, err
@@ -70,6 +71,9 @@ func (s *Service) exchange(ctx context.Context, with peer, ask wire.NameSync, ho
 			first = reply
 		}
 		s.absorb(reply.State)
+		if reply.State.Challenge != 0 {
+			s.challenge.Store(reply.State.Challenge)
+		}
 		ask = wire.NameSync{State: s.describe(&reply.State, with.site)}
 		if !equal(ask.State, reply.State) {
 			continue
@@ -85,8 +89,9 @@ func equal(a, b wire.NameState) bool { return a.Digest == b.Digest && a.Votes ==
 
 func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (reply wire.NameReply) {
 	s.absorb(ask.State)
-	if r := s.ownRegistrar(); r != nil {
-		r.heardCall(ask.State.Sender, equal(ask.State, s.describe(nil, ask.State.Site)))
+	var challenge uint64
+	if r := s.ownRegistrar(); r != nil && ask.State.Site == s.cfg.Site {
+		challenge = r.heardCall(ask.State, equal(ask.State, s.describe(nil, ask.State.Site)))
 	}
 	var wanted []uint64
 	if ask.Poll != nil {
@@ -111,6 +116,7 @@ func (s *Service) serveSync(ctx context.Context, ask wire.NameSync, hops int) (r
 	}
 	reply.Informed = s.informed()
 	reply.State = s.describe(&ask.State, ask.State.Site)
+	reply.State.Challenge = challenge
 	return reply
 }
 

@@ -109,6 +109,31 @@ func TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp(t *testing.T) {
 	})
 }
 
+func TestACallThatWaitedInASocketIsNoAnswer(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		late := wire.NameSync{State: site[2].describe(nil, "here")}
+		late.State.Challenge = site[0].ownRegistrar().heardCall(late.State, false)
+		f.missOne(site)
+		f.wipe(site[1])
+		f.move(1, site[1])
+		f.start(site[1])
+		f.agree(site, site[:2]...)
+		site[0].serveSync(f.t.Context(), late, 0)
+		f.wantNoVoice(site[0])
+	})
+}
+
+func TestAMemberThatCannotBeCalledDoesNotHoldUpAFirstStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[2].closed = true
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		f.wantLatest(site[2], "v1")
+	})
+}
+
 func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		backup := f.t.TempDir()
