@@ -16,7 +16,6 @@ import (
 var (
 	errVersion   = errors.New("the peer speaks another protocol version")
 	errOtherSite = errors.New("the peer is in another site")
-	errOtherNode = errors.New("the peer has another address")
 )
 
 // connect dials a link's peer from the node's own address, so that firewalls
@@ -35,25 +34,11 @@ func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 	l.socket.Store(&conn)
 	s := secure(conn, tls.Client, t.credentials.current())
 	hello, err := t.greet(ctx, s, l.Purpose())
-	switch {
-	case err != nil:
-		return s, hello, err
-	case hello.Site != l.Site():
+	if err == nil && hello.Site != l.Site() {
+		s.close()
 		err = errOtherSite
-	case !sameNode(hello.From, l.Peer()):
-		// The key shows only that the peer is of the fleet. Anyone on the path can forward the connection to another node,
-		// whose word would then count twice.
-		err = errOtherNode
-	default:
-		return s, hello, nil
 	}
-	s.close()
 	return s, hello, err
-}
-
-// sameNode compares addresses without their zones, which each machine names for itself.
-func sameNode(a, b wire.Addr) bool {
-	return a.Port() == b.Port() && a.Addr().WithZone("").Unmap() == b.Addr().WithZone("").Unmap()
 }
 
 // greet runs TLS and trades hellos. It closes the stream if either fails.
@@ -106,8 +91,6 @@ func causeOf(err error) wire.Cause {
 		return wire.Stranger
 	case errors.Is(err, errOtherSite):
 		return wire.OtherSite
-	case errors.Is(err, errOtherNode):
-		return wire.OtherNode
 	case errors.Is(err, wire.ErrGarbled):
 		return wire.Garbled
 	default:

@@ -91,8 +91,6 @@ const (
 	OtherSite
 	// Garbled means that the peer broke the protocol.
 	Garbled
-	// OtherNode means that a node with another address answered. It says nothing about the one that was dialled.
-	OtherNode
 )
 
 // String says what the cause means to an operator.
@@ -106,8 +104,6 @@ func (c Cause) String() string {
 		return "it belongs to another site; check --site, --join and --remote"
 	case Garbled:
 		return "it broke the protocol"
-	case OtherNode:
-		return "a node with another address answers there; name each node by its own --listen, with no forwarding"
 	default:
 		return "it does not answer; check the address and the firewall"
 	}

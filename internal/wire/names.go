@@ -55,6 +55,9 @@ type NameRequest struct {
 	Bind *Binding  `cbor:"5,keyasint,omitzero"`
 	Keep *KeepCopy `cbor:"6,keyasint,omitzero"`
 	Trim *TrimCopy `cbor:"7,keyasint,omitzero"`
+	// To is the node that must answer, unless any of its site will do. The key shows only that a peer is of the fleet, and
+	// anyone on the path can forward a connection to another node, whose word would then count twice.
+	To Addr `cbor:"8,keyasint,omitzero"`
 }
 
 // Reach is how far a request goes before it is answered.

@@ -17,9 +17,11 @@ var errSilent = errors.New("the node does not answer")
 type peer struct {
 	addr wire.Addr
 	site string
+	// anyNode is set if the address only leads to the site, as a load balancer's does.
+	anyNode bool
 }
 
-func peerOf(k wire.Keeper) peer { return peer{k.Addr, k.Site} }
+func peerOf(k wire.Keeper) peer { return peer{addr: k.Addr, site: k.Site} }
 
 // caller matches replies to requests. It keeps a link to each peer for as long as there are calls.
 type caller struct {
@@ -52,6 +54,9 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*
 	conn := c.connect(to)
 	c.lastID++
 	request.ID = c.lastID
+	if !to.anyNode {
+		request.To = to.addr
+	}
 	conn.pending[request.ID] = replies
 	conn.link.Send(&request)
 	c.mu.Unlock()
@@ -153,6 +158,10 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 	case *wire.NameReply:
 		s.calls.replied(link, m)
 	case *wire.NameRequest:
+		if m.To.IsValid() && m.To != s.cfg.Self {
+			link.Close() // The node that was meant counts as silent.
+			return
+		}
 		if s.calls.serving.Load() >= maxServing {
 			return // The caller takes this node for silent, and tries another.
 		}

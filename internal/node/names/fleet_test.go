@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -34,8 +35,10 @@ type machine struct {
 	zone int
 	// closed is set if it cannot be called, and can only call.
 	closed bool
-	links  []*wireEnd
-	off    func()
+	// forwarded has where its connections to some addresses really lead.
+	forwarded map[wire.Addr]*machine
+	links     []*wireEnd
+	off       func()
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -179,6 +182,7 @@ func (m *machine) Dial(to wire.Addr, _ string, _ wire.Purpose) wire.Link {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	other := f.machines[slices.IndexFunc(f.machines, func(m *machine) bool { return m.config.Self == to })]
+	other = cmp.Or(m.forwarded[to], other)
 	near, far := &wireEnd{at: m, service: m.Service}, &wireEnd{at: other, service: other.Service}
 	near.other, far.other = far, near
 	if other.closed {

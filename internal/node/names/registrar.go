@@ -162,7 +162,7 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 		ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 		defer cancel()
 		ask.Poll = &notice
-		reply, err = r.exchange(ctx, peer{p.seeds[0], p.site}, ask, 0)
+		reply, err = r.exchange(ctx, peer{addr: p.seeds[0], site: p.site}, ask, 0)
 	} else {
 		ask.Reach = wire.ReachSite
 		reply, err = r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
@@ -222,7 +222,7 @@ func (r *registrar) callSite(ctx context.Context, p *poller, call func(context.C
 	r.pollers.Unlock()
 	err = errSilent
 	for tries := len(order); tries > 0; tries-- {
-		reply, err = call(ctx, peer{order[0], p.site})
+		reply, err = call(ctx, peer{addr: order[0], site: p.site, anyNode: true})
 		if !errors.Is(err, errSilent) {
 			break
 		}

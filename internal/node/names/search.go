@@ -151,7 +151,7 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 	var members []peer
 	r.mu.Lock()
 	for _, addr := range r.line {
-		members = append(members, peer{addr, r.cfg.Site})
+		members = append(members, peer{addr: addr, site: r.cfg.Site})
 	}
 	r.mu.Unlock()
 	askAll(members)

@@ -170,7 +170,7 @@ func (s *Service) viaRegistrar(ctx context.Context, hops int, here func(*registr
 		}
 		attempt, cancel := context.WithTimeout(ctx, callTimeout)
 		unwatch := context.AfterFunc(term, cancel)
-		err := there(attempt, peer{addr, s.cfg.Site})
+		err := there(attempt, peer{addr: addr, site: s.cfg.Site})
 		unwatch()
 		cancel()
 		if !errors.Is(err, errSilent) {

@@ -127,7 +127,7 @@ func (s *Service) Leave() {
 			break
 		}
 		calls.Go(func() {
-			reply, err := s.exchange(ctx, peer{addr, s.cfg.Site}, wire.NameSync{Spread: true}, 0)
+			reply, err := s.exchange(ctx, peer{addr: addr, site: s.cfg.Site}, wire.NameSync{Spread: true}, 0)
 			// One that is leaving too may have handed over already.
 			if err == nil && len(reply.Unanswered) == 0 && !reply.State.Sender.Left {
 				taken.Store(true)

@@ -1,0 +1,38 @@
+package names
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+func TestAConnectionThatLeadsBackToThePublisherMakesNoSecondCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		publisher, meant := site[1], site[2]
+		meant.room *= 2
+		publisher.forwarded = map[wire.Addr]*machine{meant.config.Self: publisher}
+		f.boot(site...)
+		f.mustPublish(publisher, "v1")
+		if key := registry.Key(release); !site[0].copies.has(key) && !meant.copies.has(key) {
+			t.Error("only the publisher has a copy")
+		}
+	})
+}
+
+func TestAnotherSiteMayBeCalledThroughAForwardedAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		here, there := f.addSite("here", 2), f.addSite("there", 2)
+		here[0].config.Remotes = func() map[string][]wire.Addr { return map[string][]wire.Addr{"there": {there[0].config.Self}} }
+		here[0].forwarded = map[wire.Addr]*machine{there[0].config.Self: there[1]}
+		f.start(here...)
+		f.boot(there...)
+		f.agree(here, here...)
+		f.mustPublish(there[0], "v1")
+		f.wantLatest(here[1], "v1")
+	})
+}
