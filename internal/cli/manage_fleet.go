@@ -110,6 +110,9 @@ func describeFleetReport(request inventory.Request, machines []fleet.Machine) st
 		verb := map[inventory.Action]string{inventory.Pin: "Pinned", inventory.Unpin: "Unpinned"}[request.Action]
 		for _, r := range mergeReleases(answered) {
 			fmt.Fprintf(&b, "%s %s@%.12s on %s\n", verb, r.Name, r.Version, count(r.machines, "machine", "machines"))
+			if request.Action == inventory.Pin && r.whole < r.machines {
+				fmt.Fprintf(&b, "    On %d of them it was only ever pulled in part.\n", r.machines-r.whole)
+			}
 		}
 	}
 	for _, m := range machines {

@@ -34,7 +34,7 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 		for _, s := range r.Releases {
 			fmt.Fprintf(&b, "%s %s@%.12s: %s\n", verb[s.Pinned], s.Name, s.Version, describeCount(s.Sealed))
 			if s.Pinned && s.Sealed.Files < s.Listed.Files {
-				fmt.Fprintf(&b, "    That is %d of %d files; the others were never pulled here.\n", s.Sealed.Files, s.Listed.Files)
+				fmt.Fprintf(&b, "    That is %d of %d files; the others were never asked for here.\n", s.Sealed.Files, s.Listed.Files)
 			}
 		}
 	case inventory.Verify:

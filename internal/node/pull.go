@@ -56,7 +56,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	defer n.windows.leave(p)
 	n.loop.Post(n.coded.review)
 	p.want()
-	n.saves.files(allowed, p.question, listing, nil)
+	n.saves.files(allowed, p.question, listing, chosen(entries))
 	err := p.await(allowed)
 	if err != nil && ctx.Err() == nil && allowed.Err() != nil {
 		err = context.Cause(allowed)
@@ -74,20 +74,19 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing source.Listing, files []source.Entry,
 	token string,
 ) {
-	chosen := map[string]bool{}
+	notes, whole := chosen(files), true
 	for _, e := range files {
-		chosen[e.Path] = true
 		_ = n.openFiles.store.Touch(ctx, e.Key) // At worst it is evicted early.
-	}
-	sealed := map[string]deliveredFile{}
-	for _, e := range listing.Files {
-		record, _ := n.openFiles.store.Record(e.Key)
-		if chosen[e.Path] && record.Sealed && !n.needsProof(listing.Locate(e), token, record) {
-			sealed[e.Path] = deliveredFile{record.Root, record.ID}
+		if record, _ := n.openFiles.store.Record(e.Key); record.Sealed && !n.needsProof(listing.Locate(e), token, record) {
+			notes[e.Path] = deliveredFile{record.Root, record.ID}
+		} else {
+			whole = false
 		}
 	}
-	if len(sealed) == len(chosen) {
-		n.saves.release(ctx, n.question(target, token), listing, sealed)
+	if whole {
+		n.saves.release(ctx, n.question(target, token), listing, notes)
+	} else {
+		n.saves.files(ctx, n.question(target, token), listing, notes)
 	}
 }
 

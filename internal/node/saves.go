@@ -1,8 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,7 +15,8 @@ import (
 // a search, an eviction or a shutdown waits behind them.
 const maxWaitingSaves = 8
 
-// deliveredFile is what a listing learns from the delivery of one of its files.
+// deliveredFile is what a listing learns from the delivery of one of its files. It is zero for a file that has only
+// been chosen.
 type deliveredFile struct{ root, id manifest.Hash }
 
 // saveQueue takes the listings that callers want remembered to the catalog. A save costs as much as its listing is long,
@@ -83,8 +84,10 @@ func (s *saveQueue) join(name saveName, sealed map[string]deliveredFile, open bo
 	if _, joined = s.waiting[name]; !joined && open {
 		s.waiting[name] = map[string]deliveredFile{}
 	}
-	if joined || open {
-		maps.Copy(s.waiting[name], sealed)
+	for path, file := range sealed {
+		if all := s.waiting[name]; all != nil && all[path] == (deliveredFile{}) {
+			all[path] = file
+		}
 	}
 	return joined
 }
@@ -119,8 +122,17 @@ func withRoots(listing source.Listing, sealed map[string]deliveredFile) (_ sourc
 	listing.Files = slices.Clone(listing.Files)
 	for i, e := range listing.Files {
 		if file, ok := sealed[e.Path]; ok {
-			listing.Files[i].Root, ids[e.Path] = file.root, file.id
+			listing.Files[i].Root, ids[e.Path] = cmp.Or(file.root, e.Root), file.id
 		}
 	}
 	return listing, ids
+}
+
+// chosen returns the notes for files that a caller has asked for. A pin of their release will require them.
+func chosen(files []source.Entry) map[string]deliveredFile {
+	notes := make(map[string]deliveredFile, len(files))
+	for _, e := range files {
+		notes[e.Path] = deliveredFile{}
+	}
+	return notes
 }

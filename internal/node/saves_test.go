@@ -3,10 +3,13 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
@@ -40,5 +43,26 @@ func TestFilesThatAreLentOneByOneShareASaveOfTheirListing(t *testing.T) {
 		if _, known := n.Public(record.ID); !known {
 			t.Errorf("the identifier of %s is not remembered", e.Path)
 		}
+	}
+}
+
+func TestAPinRequiresTheFilesThatAPullFoundInItsFolder(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config, weights), 1).nodes[0]
+	target := must(source.ParseTarget(model))
+	listing, _, err := n.Resolve(t.Context(), target, "", func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	small := listing.Files[slices.IndexFunc(listing.Files, func(e source.Entry) bool { return e.Path == config.Path })]
+	if err := n.Lend(t.Context(), target, listing, small, "", func(storage.Excerpt) {}); err != nil {
+		t.Fatal(err)
+	}
+	pin := inventory.Request{Action: inventory.Pin, Names: []string{model}}
+	must(n.Manage(t.Context(), pin, inventory.Caller{Operator: true}))
+
+	n.NoteRelease(t.Context(), target, listing, listing.Files, "")
+	if _, err := n.Manage(t.Context(), pin, inventory.Caller{Operator: true}); err == nil || !strings.Contains(err.Error(), weights.Path) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -17,8 +17,13 @@ type Copy struct{ record record }
 // Copy returns a copy of an item that All yielded.
 func (i Item) Copy() Copy { return Copy{i.record} }
 
-// Listing returns the listing. A file has a root once it has been delivered under it.
-func (c Copy) Listing() source.Listing { return c.record.Listing }
+// Chosen returns the files that a pull on this node has asked for, whether or not it got them from the node.
+func (c Copy) Chosen() []source.Entry {
+	return slices.DeleteFunc(slices.Clone(c.record.Listing.Files), func(e source.Entry) bool {
+		_, awaited := slices.BinarySearch(c.record.Awaited, e.Path)
+		return e.Root.IsZero() && !awaited
+	})
+}
 
 // MarshalJSON implements json.Marshaler.
 func (c Copy) MarshalJSON() ([]byte, error) { return json.Marshal(c.record) }

@@ -34,6 +34,8 @@ type record struct {
 	IDs map[string]manifest.Hash `json:"ids,omitempty"`
 	// Selections are the paths of each part of the listing that was pulled alone.
 	Selections [][]string `json:"selections,omitempty"`
+	// Awaited are the sorted paths of the files that a pull has chosen, and that have no root yet.
+	Awaited []string `json:"awaited,omitempty"`
 }
 
 // revisionOf returns the key of a repository or URL target in record.Revisions.
@@ -62,6 +64,9 @@ func newRecord(target source.Target, credential Credential, l source.Listing, id
 	var sealed []string
 	for _, file := range l.Files {
 		id, given := ids[file.Path]
+		if given && !rooted(file) {
+			r.Awaited = append(r.Awaited, file.Path)
+		}
 		if !rooted(file) || (file.Key.Size == 0 && ids != nil && !given) {
 			continue
 		}
@@ -70,6 +75,7 @@ func newRecord(target source.Target, credential Credential, l source.Listing, id
 			r.IDs[file.Path] = id
 		}
 	}
+	slices.Sort(r.Awaited)
 	if len(sealed) > 0 && len(sealed) < len(l.Files) {
 		r.Selections = [][]string{sealed}
 	}
@@ -117,6 +123,11 @@ func (r record) merge(news record) record {
 	if !out.Listing.Private {
 		out.Credentials = nil
 	}
+	out.Awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Awaited, news.Awaited))))
+	out.Awaited = slices.DeleteFunc(out.Awaited, func(path string) bool {
+		i, listed := out.find(path)
+		return !listed || rooted(out.Listing.Files[i])
+	})
 	out.Selections = union(r.Selections, out.selectionsOf(news), maxSelections, slices.Equal)
 	return out
 }

@@ -130,19 +130,17 @@ func (c *chore) savePins(pins []pin, pinned bool) error {
 }
 
 // needs returns the files that a pin needs. A release that was pulled only in part, on purpose, needs just those that
-// were delivered.
+// were asked for.
 func (c *chore) needs(p pin) map[source.Key]bool {
-	delivered := map[source.Key]bool{}
+	chosen := map[source.Key]bool{}
 	for _, listing := range p.Listings {
-		for _, e := range listing.Listing().Files {
-			if e.Key.Size > 0 && !e.Root.IsZero() {
-				delivered[e.Key] = true
-			}
+		for _, e := range listing.Chosen() {
+			chosen[e.Key] = true
 		}
 	}
 	needed := map[source.Key]bool{}
 	for key := range p.Paths {
-		if _, begun := c.snapshot.Files[key]; key.Size > 0 && p.Name != lostPins && (begun || delivered[key] || len(delivered) == 0) {
+		if _, begun := c.snapshot.Files[key]; key.Size > 0 && p.Name != lostPins && (begun || chosen[key] || len(chosen) == 0) {
 			needed[key] = true
 		}
 	}
