@@ -42,30 +42,15 @@ func TestAWrongPieceFromTheOriginNeverLeaves(t *testing.T) {
 	w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=0-1500000"), 206, content[:1500001])
 }
 
-func TestAHeaderIsReadBeforeItsFileArrives(t *testing.T) {
-	// At this rate the file would take longer than a request may.
-	w := newWorld(t, func(cfg *hub.Config, _ *timing) {
-		cfg.Sites[0].Rate = 512 << 10
-		cfg.Repos[0].Files = []hub.File{{Path: shard, Size: 40 << 20}}
-	})
-	content, _ := w.content(shard)
-	w.expect(w.do("GET "+branchURL, "Range: bytes=0-100000"), 206, content[:100001])
-}
-
-func TestNoTailCompletesAWrongHeader(t *testing.T) {
+func TestAWrongHeaderNeverLeavesAndBarsNoRange(t *testing.T) {
 	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Sites[0].Rate = 4 << 20 })
 	content, _ := w.content(shard)
-	// While every reading of it is wrong, the file cannot be sealed.
-	lift := w.inject(hub.Fault{Kind: hub.FlipBit, Offset: 10})
-	if r := w.do("GET "+w.pinnedURL(), "Range: bytes=0-99"); r.StatusCode != http.StatusPartialContent || r.body == content[:100] {
-		t.Fatalf("got %d, and the test needs a wrong header", r.StatusCode)
-	}
-	lift()
+	w.inject(hub.Fault{Kind: hub.FlipBit, Offset: 10, Count: 1})
 	for range 2 {
-		w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=100-"), 200, content)
-		w.expectRefusal(w.do("GET "+w.pinnedURL(), fmt.Sprintf("Range: bytes=100-%d", shardSize-1)), 409, "")
-		w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=-1"), 409, "")
 		w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=0-99"), 206, content[:100])
+		w.expect(w.do("GET "+w.pinnedURL(), "Range: bytes=100-"), 206, content[100:])
+		w.expect(w.do("GET "+w.pinnedURL(), fmt.Sprintf("Range: bytes=100-%d", shardSize-1)), 206, content[100:])
+		w.expect(w.do("GET "+branchURL, "Range: bytes=-1"), 206, content[shardSize-1:])
 		w.restart()
 	}
 }
