@@ -95,9 +95,6 @@ func (n *Node) Want(key source.Key, want wire.Want) {
 	}
 }
 
-// Hasten says that a caller is waiting for the first piece of a wanted file, so that it is downloaded first.
-func (n *Node) Hasten(key source.Key) { n.swarm.Hasten(key) }
-
 func (n *Node) openFile(h *holding, create bool) {
 	h.used = n.now
 	if !h.open {

@@ -47,23 +47,6 @@ func (n *Node) Share(key source.Key, data *os.File, verified storage.Version, to
 	return n.openFiles.store.Share(key, data, verified, to, link)
 }
 
-// Head returns the first piece of a file that is still being fetched. If the node lacks that piece, Head asks for it to
-// be fetched next and returns false. The piece matches the hash that came with it, but that hash is not proven until
-// the file is sealed.
-//
-// Head also returns false for a file that is private in another repository, because the check in proof.go needs the
-// sealed file.
-func (n *Node) Head(loc source.Location) (storage.Excerpt, bool) {
-	key := loc.Key
-	if sl := n.openFiles.loadedSlot(key); sl != nil {
-		if claim, held := sl.file.Claim(0); held && !n.gate.ledger.PrivateElsewhere(key, n.ownerOf(loc, "")) {
-			return storage.Excerpt{Data: sl.file, Layout: key.Layout(), Layer: []manifest.Hash{claim.Hash}}, true
-		}
-	}
-	n.loop.Post(func() { n.core.Hasten(key) })
-	return storage.Excerpt{}, false
-}
-
 // Doubt makes the node hash a piece of an open file again, before it serves any later Fetch of the file.
 func (n *Node) Doubt(key source.Key, piece int) {
 	n.loop.Post(func() {

@@ -16,8 +16,6 @@ import (
 const (
 	// linger keeps a fetch going while its client follows a redirect or resumes.
 	linger = 2 * time.Second
-	// headLinger is shorter, since a client that read a header may want no more.
-	headLinger = 100 * time.Millisecond
 	// maxRepairs bounds how many times one response waits for its file to be repaired.
 	maxRepairs = 3
 	// stallTimeout frees the file of a client that has stopped reading.
@@ -38,8 +36,6 @@ type transfer struct {
 	entry   source.Entry
 	span    span
 	sent    int64
-	// careful is set if the client checks hashes itself, so that the ledger need not.
-	careful bool
 }
 
 func (x *exchange) newTransfer(target source.Target, listing source.Listing, e source.Entry) *transfer {
@@ -72,16 +68,16 @@ func (t *transfer) run() error {
 // fetching it again will repair it.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
 	loan, leave := t.loans.join(loanName{t.listing.Locate(t.entry), t.token()}, t.borrow())
-	if t.readsHead() {
-		defer leave(headLinger)
-	} else {
-		defer leave(linger)
-	}
-	file, err := t.obtain(loan, deadline)
-	if err != nil {
+	defer leave(linger)
+	// Nothing is sent before the file is sealed, not even its header. Until then a piece rests on the word of whichever
+	// repository supplied it, and anyone can list a digest.
+	if err := t.await(loan.ready, nil, deadline); err != nil {
 		return err
 	}
-	n, err := file.Copy(t, t.span.start+t.sent, t.span.end)
+	if loan.err != nil {
+		return loan.err
+	}
+	n, err := loan.value.Copy(t, t.span.start+t.sent, t.span.end)
 	t.sent += n
 	if bad, ok := errors.AsType[*storage.BadPieceError](err); ok {
 		t.node.Doubt(t.entry.Key, bad.Piece)
@@ -99,50 +95,6 @@ func (t *transfer) borrow() work[storage.Excerpt] {
 			<-ctx.Done()
 		})
 	}
-}
-
-// readsHead reports whether the request may be answered from an unsealed file.
-// Formats keep their headers in the first piece, and clients read those from
-// files that they may never want.
-func (t *transfer) readsHead() bool {
-	return !t.careful && t.span.part() == Inner && t.span.end <= t.entry.Key.Layout().PieceLength
-}
-
-// obtain waits for a file from which the span may be sent.
-//
-// Only the first piece can be sent before the file is sealed, so its hash serves as the version in the ledger. If that
-// piece turns out to have been wrong, the ledger then keeps a client from completing the file with it.
-func (t *transfer) obtain(loan *share[storage.Excerpt], deadline <-chan time.Time) (storage.Excerpt, error) {
-	name := t.entry.Key.String()
-	if t.readsHead() {
-		var head storage.Excerpt
-		var held bool
-		loc := t.listing.Locate(t.entry)
-		if err := t.await(loan.ready, func() bool { head, held = t.node.Head(loc); return held }, deadline); err != nil {
-			return head, err
-		}
-		if held { // If the ledger cannot say yes, the seal is still to come.
-			if admitted, _ := t.ledger.Admit(name, head.Layer[0].String(), Inner); admitted {
-				return head, nil
-			}
-		}
-	}
-	if err := t.await(loan.ready, nil, deadline); err != nil {
-		return storage.Excerpt{}, err
-	}
-	if loan.err != nil || t.careful || t.span.part() != Tail {
-		return loan.value, loan.err
-	}
-	admitted, err := t.ledger.Admit(name, loan.value.Layer[0].String(), Tail)
-	switch {
-	case err != nil || admitted:
-	case t.span.resumes && !t.begun:
-		t.span = whole(t.span.size)
-	default:
-		err = refusal{status: http.StatusConflict, message: "the origin sent a wrong start of this file, which a client may still hold; " +
-			"download it whole, or delete all partial downloads and then " + t.ledger.Path(name)}
-	}
-	return loan.value, err
 }
 
 // askAgain redirects the client to the same file, which restarts its timeout. The address carries a count, for clients

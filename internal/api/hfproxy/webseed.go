@@ -48,9 +48,7 @@ func (x *exchange) serveWebseed(name string, rest []string) error {
 	if err := x.confirmPublic(id, listing); err != nil {
 		return err
 	}
-	t := x.newTransfer(source.Target{ID: id}, listing, entry)
-	t.careful = true
-	return t.run()
+	return x.newTransfer(source.Target{ID: id}, listing, entry).run()
 }
 
 // confirmPublic checks that an anonymous caller could still pull an identifier. Files that did not come from the hub

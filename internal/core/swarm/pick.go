@@ -40,9 +40,6 @@ func (s *Swarm) pick(v *view) (piece, copies int, ok bool) {
 	if (f.repair.guided && n.link != f.repair.guide) || (n.remote && !f.repair.guided) {
 		return 0, 0, false
 	}
-	if f.hastened && s.healthy(n) && v.has.Test(0) && !f.held.Test(0) && !f.asked.Test(0) {
-		return 0, 0, true
-	}
 	var buffer [32][]uint64
 	others := buffer[:0]
 	for _, o := range f.views {

@@ -102,8 +102,6 @@ type file struct {
 	hasBase bool
 	// requested is when a neighbour last asked for a piece, or the file was loaded.
 	requested time.Time
-	// hastened is set if a caller is waiting for the first piece, to read the file's header.
-	hastened bool
 	// unchained is set once the node may hold a piece that came without the state of the whole-file SHA-256 at its
 	// start. Such a piece cannot be added to that hash until all the earlier pieces are here. So the node then
 	// downloads mostly in order, or it would have to read the whole file again at the end.
@@ -181,13 +179,6 @@ func (s *Swarm) Want(key source.Key, want wire.Want) {
 		clear(f.noProgress)
 		f.began = s.now
 		s.announce(f)
-	}
-}
-
-// Hasten makes a file's first piece the next to be requested.
-func (s *Swarm) Hasten(key source.Key) {
-	if f := s.files[key]; f != nil {
-		f.hastened = true
 	}
 }
 
