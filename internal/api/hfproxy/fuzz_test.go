@@ -23,6 +23,7 @@ import (
 func FuzzSpan(f *testing.F) {
 	for _, text := range []string{
 		"bytes=0-0", "bytes=5-", "bytes=-5", "bytes=-0", "bytes=9-3", "bytes=0-1,4-5", "bytes= 1-9223372036854775807",
+		"bytes=\v0-0",
 	} {
 		f.Add(text, "", uint16(10))
 		f.Add(text, `"v1"`, uint16(5))
@@ -177,10 +178,10 @@ func FuzzLedgerPage(f *testing.F) {
 		if err := os.WriteFile(ledger.Path("name"), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if admitted, err := ledger.Admit("name", "new", Whole); !admitted || err != nil {
+		if admitted, err := ledger.Admit("name", "new", Whole, 0); !admitted || err != nil {
 			t.Fatalf("a whole file is not admitted: %v", err)
 		}
-		if admitted, err := ledger.Admit("name", "newer", Tail); admitted || err != nil {
+		if admitted, err := ledger.Admit("name", "newer", Tail, 0); admitted || err != nil {
 			t.Fatalf("the tail of another version is admitted (%v)", err)
 		}
 	})

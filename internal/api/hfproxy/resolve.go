@@ -77,10 +77,10 @@ func (t *transfer) pin(location string) error {
 		if t.r.Header.Get("If-Range") != "" {
 			part = Whole // The client has said which version it has.
 		}
-		admitted, err := t.ledger.Admit(name, t.entry.Key.String(), part)
+		admitted, err := t.ledger.Admit(name, t.entry.Key.String(), part, t.span.reach())
 		if err == nil && !admitted && t.span.resumes {
 			t.span = whole(t.span.size)
-			admitted, err = t.ledger.Admit(name, t.entry.Key.String(), Whole)
+			admitted, err = t.ledger.Admit(name, t.entry.Key.String(), Whole, 0)
 		}
 		if err != nil {
 			return err

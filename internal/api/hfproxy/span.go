@@ -23,7 +23,7 @@ func whole(size int64) span { return span{end: size, size: size} }
 // malformed or in several parts.
 func spanOf(r *http.Request, etag string, size int64) span {
 	text, ok := strings.CutPrefix(r.Header.Get("Range"), "bytes=")
-	first, last, dashed := strings.Cut(strings.TrimSpace(text), "-")
+	first, last, dashed := strings.Cut(strings.Trim(text, " \t"), "-")
 	validator := r.Header.Get("If-Range")
 	if !ok || !dashed || size == 0 || r.Method != http.MethodGet || validator != "" && validator != etag {
 		return whole(size)
@@ -52,4 +52,13 @@ func (s span) part() Part {
 		return Tail
 	}
 	return Whole
+}
+
+// reach returns the length of file that the span would complete for a client that has the bytes before it. It is zero if
+// there are none.
+func (s span) reach() int64 {
+	if s.start == 0 {
+		return 0
+	}
+	return s.end
 }

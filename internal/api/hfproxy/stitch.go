@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -19,7 +20,8 @@ import (
 //
 // Clients resume without a validator and check no hash. So when the file behind a name can change, the server has to
 // remember which parts it has sent. A client cannot complete a file without a tail, a part that includes the last byte.
-// It is therefore enough never to send parts of two different versions if either of them is a tail.
+// It is therefore enough never to send parts of two different versions if either of them is a tail. A client knows the
+// size of the version that it began with, so a part of a longer version is a tail if it gets as far as that.
 
 const (
 	// Memory is how long a client may keep a part and still be protected.
@@ -69,8 +71,9 @@ func (l *Ledger) Path(name string) string {
 }
 
 // Admit reports whether a part of a version may be handed out under a name. If
-// so, that is on the disk before it returns. A Whole is always admitted.
-func (l *Ledger) Admit(name, version string, part Part) (bool, error) {
+// so, that is on the disk before it returns. A Whole is always admitted. A version is the text of a source key, and
+// reach is as in [span.reach].
+func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, path := l.now(), l.Path(name)
@@ -80,7 +83,8 @@ func (l *Ledger) Admit(name, version string, part Part) (bool, error) {
 	}
 	maps.DeleteFunc(p, func(_ string, e entry) bool { return !remembered(now, e.Any) })
 	for other, e := range p {
-		if other != version && (part == Tail || part == Inner && remembered(now, e.Tail)) {
+		key, _ := source.ParseKey(other)
+		if other != version && (part == Tail || part == Inner && (remembered(now, e.Tail) || reach > 0 && reach >= key.Size)) {
 			return false, nil
 		}
 	}

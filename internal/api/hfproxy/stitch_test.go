@@ -10,7 +10,7 @@ import (
 
 func admit(t *testing.T, l *Ledger, version string, part Part) bool {
 	t.Helper()
-	ok, err := l.Admit("name", version, part)
+	ok, err := l.Admit("name", version, part, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

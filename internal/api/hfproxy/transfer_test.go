@@ -69,6 +69,18 @@ func TestNoResumeJoinsTwoCommits(t *testing.T) {
 	w.expect(w.do("GET "+pinned, "Range: bytes=1000-"), 206, old[1000:])
 }
 
+func TestNoRangeOfAFileThatHasGrownCompletesTheOldOne(t *testing.T) {
+	w := newWorld(t)
+	old, _ := w.content(shard)
+	w.expect(w.do("GET "+branchURL, "Range: bytes=0-999"), 206, old[:1000])
+	_, err := w.hub.Commit("org/model", hub.DefaultBranch, []hub.File{{Path: shard, Size: shardSize + 8, Content: "grown"}})
+	w.must(err)
+	w.restart()
+	content, _ := w.content(shard)
+	w.expectRefusal(w.do("GET "+branchURL, fmt.Sprintf("Range: bytes=1000-%d", shardSize-1)), 409, "")
+	w.expect(w.do("GET "+branchURL, "Range: bytes=0-999"), 206, content[:1000])
+}
+
 func TestAFileThatGoesBadIsMendedInMidResponse(t *testing.T) {
 	const size = 24 << 20 // more than the sockets hold
 	w := newWorld(t, func(cfg *hub.Config, _ *timing) { cfg.Repos[0].Files = []hub.File{{Path: shard, Size: size}} })
