@@ -71,7 +71,7 @@ func newRelay(address string) (*Mirror, error) {
 		return nil, errcode.New(errcode.Invalid, "the hub %q (from --hub or HF_ENDPOINT) is not a URL", address)
 	}
 	unchecked := func(context.Context, string) error { return nil } // Job.route checks.
-	return &Mirror{hub: hub, transport: newTransport(), check: unchecked}, nil
+	return &Mirror{hub: hub, transport: newTransport(), check: unchecked, timing: usualTiming}, nil
 }
 
 // ServeHTTP implements http.Handler.
@@ -85,13 +85,20 @@ func (j *Job) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (j *Job) route(x *exchange, p place) error {
 	pinnable := p.asksListing(x.r.Method) || p.asksFile(http.MethodHead) && reads(x.r.Method)
+	history := p.api && p.verb == "commits" && len(p.rest) > 0 && reads(x.r.Method)
+	refs := p.asksRefs() && x.r.Method == http.MethodGet
 	var pinned *Release
+	var ofRepo []Release
 	for i, held := range j.releases {
 		if !strings.EqualFold(held.Listing.Repo, p.repo) {
 			continue
 		}
-		if pinnable || held.Listing.Published != nil {
+		ofRepo = append(ofRepo, held)
+		if pinnable || history || refs || held.Listing.Published != nil {
 			x.Mirror = j.own
+		}
+		if history && held.isCalled(p) {
+			pinned = &j.releases[i]
 		}
 		if pinnable && held.isCalled(p) {
 			pinned = &j.releases[i]
@@ -99,6 +106,9 @@ func (j *Job) route(x *exchange, p place) error {
 				return err
 			}
 		}
+	}
+	if refs && ofRepo != nil {
+		return x.serveHeldRefs(p, ofRepo)
 	}
 	if x.Mirror != j.daemon {
 		if err := j.check(x.r.Context(), x.r.URL.RequestURI()); errcode.Is(err, errcode.Invalid) && j.daemon != nil {
@@ -152,10 +162,15 @@ func (held Release) pathOf(p place) string {
 	return escape(repo, []string{verb, held.Listing.Commit}, path)
 }
 
-// serveHeld answers a request from a release, if it can. Every user of the machine can reach the job's port, so a
-// private release answers only to the token that got it.
+// opensTo reports whether a caller may have the release. Every user of the machine can reach the job's port, so a
+// private one answers only to the token that got it.
+func (held Release) opensTo(token string) bool {
+	return !held.Listing.Private || subtle.ConstantTimeCompare([]byte(token), []byte(held.Token)) == 1
+}
+
+// serveHeld answers a request from a release, if it can.
 func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
-	if held.Listing.Private && subtle.ConstantTimeCompare([]byte(x.token()), []byte(held.Token)) != 1 {
+	if !held.opensTo(x.token()) {
 		return false, nil
 	}
 	if p.api {

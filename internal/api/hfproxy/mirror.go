@@ -108,7 +108,7 @@ func (x *exchange) route(parts []string) error {
 		return x.relayWrite(p)
 	case len(parts) > 1 && parts[0] == "webseed" && isHash(parts[1]):
 		return x.serveWebseed(parts[1], parts[2:])
-	case p.api && p.verb == "refs" && len(p.rest) == 0 && strings.HasPrefix(x.r.UserAgent(), "llama-cpp"):
+	case p.asksRefs() && x.isLlama():
 		return x.serveRefs(p)
 	case p.asksFile(x.r.Method):
 		return x.serveFile(p)

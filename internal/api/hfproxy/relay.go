@@ -100,7 +100,7 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 
 // tryRelay relays a read for which the mirror has an answer of its own to fall back on. It reports false, having sent
 // nothing, if the hub is failing, is out of quota, or is slow to begin.
-func (x *exchange) tryRelay(p place) bool {
+func (x *exchange) tryRelay(p place, hooks ...func(*http.Response) error) bool {
 	body, err := x.readBody()
 	if err != nil {
 		return false
@@ -113,13 +113,14 @@ func (x *exchange) tryRelay(p place) bool {
 	x.r = original.WithContext(ctx)
 	x.r.Body = io.NopCloser(bytes.NewReader(body)) // The original's is left for the fallback.
 	defer func() { x.r = original }()
-	return x.relay(p, func(resp *http.Response) error {
+	answered := func(resp *http.Response) error {
 		patience.Stop()
 		if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
 			return errHubFailing
 		}
 		return nil
-	}) == nil
+	}
+	return x.relay(p, slices.Insert(hooks, 0, answered)...) == nil
 }
 
 // adaptHeaders makes the hub's answer fit to come from this address.
