@@ -53,13 +53,14 @@ func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next wire.Electorate, changed bool) {
 	known := byAddr(slices.Concat(e.Voters, admitted))
 	for _, v := range e.Voters {
+		// A run that has left stays listed while the roster has it, or an answer from before that would admit it again.
 		if v.Left && identity(known[v.Addr]) == identity(v) {
-			delete(known, v.Addr)
+			known[v.Addr] = v
 		}
 	}
 	next = wire.Electorate{Site: e.Site, Epoch: e.Epoch + 1, Chair: roster[0]}
 	for _, addr := range slices.Compact(slices.SortedFunc(slices.Values(roster), wire.Addr.Compare)) {
-		if v, ok := known[addr]; ok && !v.Left {
+		if v, ok := known[addr]; ok {
 			next.Voters = append(next.Voters, v)
 		}
 	}
