@@ -1,14 +1,11 @@
 package delivery
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -19,17 +16,7 @@ import (
 func mountShared(c *cluster.Cluster, exported, dir string) {
 	root, err := fusefs.NewLoopbackRoot(exported)
 	c.Must(err)
-	c.Must(os.MkdirAll(dir, 0o755))
-	options := fuse.MountOptions{Name: "sshfs", DirectMountStrict: true, DisableXAttrs: true}
-	server, err := fusefs.Mount(dir, root, &fusefs.Options{MountOptions: options})
-	if err != nil {
-		c.Skip("this test needs root and FUSE:", err)
-	}
-	c.Cleanup(func() {
-		if server.Unmount() != nil { // After a failure, pulls may still be using it.
-			_ = unix.Unmount(dir, unix.MNT_DETACH)
-		}
-	})
+	mountFUSE(c, fusefs.NewNodeFS(root, &fusefs.Options{}), dir)
 }
 
 func TestMachinesWriteEachFileOnceOnAFileServerWithoutLocks(t *testing.T) {

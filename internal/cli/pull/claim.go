@@ -74,10 +74,15 @@ func (f parent) claim(ctx context.Context, name string, waiting func()) (*claim,
 	}
 }
 
+// locksAreShared reports whether every pull into the folder sees the locks of the others.
+func (f parent) locksAreShared() bool {
+	kind := vfs.FilesystemType(f.path)
+	return kind != "" && !vfs.IsNetwork(kind) && !strings.HasPrefix(kind, "fuse")
+}
+
 // watchClaim waits until a claim is released or abandoned.
 func (f parent) watchClaim(ctx context.Context, name string, number int, waiting func()) (abandoned bool, err error) {
-	kind := vfs.FilesystemType(f.path)
-	locksAreShared := kind != "" && !vfs.IsNetwork(kind) && !strings.HasPrefix(kind, "fuse")
+	locksAreShared := f.locksAreShared()
 	var last fs.FileInfo
 	var changed time.Time
 	for pause := firstClaimPause; ; pause = min(2*pause, lastClaimPause) {

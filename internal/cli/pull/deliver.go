@@ -244,7 +244,7 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	if _, _, stamped := f.readStamp(src, name, before); stamped && vfs.TimesShowWrites(file) {
+	if stamp, ok := f.readStamp(src, name, file, before); ok && stamp.proof {
 		return true
 	}
 	settled := time.Since(before.ModTime()) >= clockTick
@@ -296,6 +296,7 @@ func (f parent) write(ctx context.Context, src Source, name string, fill func(dr
 		return err
 	}
 	defer f.discard(draft, draftName)
+	_ = unix.Flock(int(draft.Fd()), unix.LOCK_EX|unix.LOCK_NB) // That tells it from litter; see litter.go.
 	if err := fill(draft); err != nil {
 		return err
 	}

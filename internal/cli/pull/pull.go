@@ -71,6 +71,7 @@ type Pull struct {
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
 	listed      int // files in the listing, chosen or not
+	private     bool
 	destination destination
 
 	mu     sync.Mutex              // guards placed while files are being delivered
@@ -221,6 +222,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if err != nil {
 		return err
 	}
+	p.private = resolved.Listing.Private
 	if p.placed != nil {
 		if slices.EqualFunc(files, p.plan.Files, func(a, b source.Entry) bool { return a.Path == b.Path && a.Key == b.Key }) {
 			return nil
@@ -375,7 +377,15 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 	if oneFile || slices.Equal(p.request.Filter.Paths, []string{p.plan.Files[0].Path}) {
 		result.Path = filepath.Join(result.Path, p.plan.Files[0].Path)
 	}
-	return result, p.destination.finish(ctx)
+	checked, err := p.confirm(ctx)
+	if err == nil {
+		p.sweep()
+		err = p.destination.finish(ctx)
+	}
+	if err == nil && p.request.Prune { // On a disk that merges names, a leftover may have been one of ours.
+		err = checked.look(ctx)
+	}
+	return result, err
 }
 
 // identify returns the identifier of what was delivered, and whether the target

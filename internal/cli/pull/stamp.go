@@ -14,6 +14,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -24,7 +25,8 @@ import (
 // the bytes.
 //
 // A stamp is kept only where no other user can write it, and is proof only on a filesystem whose times show every
-// write. Elsewhere it just says that the file is worth hashing before the node is asked for it.
+// write, and until the machine restarts: a power cut can keep a write and lose its times. Otherwise it just says that
+// the file is worth hashing before the node is asked for it.
 
 const (
 	// minStamped is the size below which reading a file costs too little to be worth a stamp.
@@ -34,6 +36,7 @@ const (
 	clockTick = 2 * time.Second
 	// fingerprintSize is short because ext4 has 4 KiB for all of a folder's attributes.
 	fingerprintSize = 12
+	epochSize       = 6
 )
 
 // stampName includes the user, since a file that is right for one may have the wrong owner or mode for another.
@@ -65,6 +68,8 @@ func (f parent) stamp(src Source, name string, info fs.FileInfo) {
 	if src.Key.Kind != source.SHA256 { // Otherwise the identifier follows from the key and the root.
 		value = append(value, src.ID[:]...)
 	}
+	epoch, _ := epochOf(f.file)
+	value = append(value, epoch...)
 	for _, store := range f.stampStores() {
 		if store.put(stampName(name), value) == nil {
 			return
@@ -79,22 +84,51 @@ func (f parent) stampNew(src Source, name string, placed fs.FileInfo) {
 	}
 }
 
-// readStamp returns the hashes in the stamp of a file, if the file is unchanged and is what src asks for.
-func (f parent) readStamp(src Source, name string, info fs.FileInfo) (root, id manifest.Hash, ok bool) {
+// epochOf returns what stands for the time in which a file's filesystem has lost no timestamp, and whether that is known.
+func epochOf(file *os.File) ([]byte, bool) {
+	epoch, known := timesEpoch(file)
+	sum := sha256.Sum256([]byte(epoch))
+	return sum[:epochSize], known
+}
+
+// timesEpoch is replaced by tests, which cannot restart the machine.
+var timesEpoch = vfs.TimesEpoch
+
+// stamped is what a stamp says of a file.
+type stamped struct {
+	root, id manifest.Hash
+	// proof is set if the file cannot have been written to since. Otherwise it must be hashed.
+	proof bool
+}
+
+// readStamp returns the stamp of an open file, if the file looks unchanged and is what src asks for.
+func (f parent) readStamp(src Source, name string, file *os.File, info fs.FileInfo) (s stamped, ok bool) {
 	if src.Size < minStamped || src.Distrust {
-		return root, id, false
+		return s, false
 	}
 	for _, store := range f.stampStores() {
-		hashes, matches := bytes.CutPrefix(store.get(stampName(name)), src.fingerprint(info))
-		switch {
-		case matches && len(hashes) == len(root):
-			root = manifest.Hash(hashes)
-			return root, manifest.FileID(src.Size, src.Key.Digest, root), true
-		case matches && len(hashes) == len(root)+len(id):
-			return manifest.Hash(hashes), manifest.Hash(hashes[len(root):]), true
+		rest, matches := bytes.CutPrefix(store.get(stampName(name)), src.fingerprint(info))
+		if !matches || len(rest) < len(s.root) {
+			continue
 		}
+		s.root, rest = manifest.Hash(rest), rest[len(s.root):]
+		s.id = manifest.FileID(src.Size, src.Key.Digest, s.root)
+		if len(rest) >= len(s.id) {
+			s.id, rest = manifest.Hash(rest), rest[len(s.id):]
+		}
+		epoch, known := epochOf(file)
+		s.proof = known && bytes.Equal(rest, epoch) && vfs.TimesShowWrites(file)
+		return s, true
 	}
-	return root, id, false
+	return s, false
+}
+
+// isIn reports whether an open file, which info describes, has the content that s.ID names.
+func (s Source) isIn(ctx context.Context, file *os.File, info fs.FileInfo) (bool, error) {
+	if info.Size() != s.Size {
+		return false, nil
+	}
+	return storage.Matches(ctx, file, s.Size, s.ID)
 }
 
 func (f parent) removeStamp(name string) {
@@ -124,12 +158,15 @@ func findStamped(ctx context.Context, src Source, dir, relPath string) (root, id
 		return root, id, false
 	}
 	defer func() { _ = file.Close() }()
-	root, id, ok = parent.readStamp(src, name, info)
-	if ok && !vfs.TimesShowWrites(file) {
-		hasher := manifest.NewHasher()
-		ok = copyAll(ctx, hasher, file, src.Size) == nil && hasher.File().ID() == id
+	stamp, ok := parent.readStamp(src, name, file, info)
+	if ok && !stamp.proof {
+		src.Root, src.ID = stamp.root, stamp.id
+		synced := file.Sync() == nil // as in keep
+		if ok, _ = src.isIn(ctx, file, info); ok && synced {
+			parent.stamp(src, name, info)
+		}
 	}
-	return root, id, ok
+	return stamp.root, stamp.id, ok
 }
 
 // sameVersion reports whether two descriptions are of one inode, which has had no ordinary write in between.

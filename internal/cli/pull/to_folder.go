@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -24,7 +25,8 @@ type folder struct {
 	own    record
 	// inherited is set if the folder had one of the chosen paths before this pull, but no record.
 	inherited bool
-	saving    sync.Once
+	// prepare makes the folder and records the pull in it, once.
+	prepare func() error
 	// single is set for a pull of one file by URL or identifier. That is no revision of anything.
 	single bool
 }
@@ -34,6 +36,7 @@ func newFolder(dir string, r Request, listing source.Listing, files []source.Ent
 		path: dir, prune: r.Prune, observer: o, own: newRecord(sourceName(r.Target), files),
 		listed: map[string]source.Key{}, chosen: map[string]bool{},
 	}
+	f.prepare = sync.OnceValue(f.saveRecord)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
 	for _, e := range listing.Files {
@@ -67,7 +70,7 @@ func (f *folder) contentDir() string { return f.path }
 func (f *folder) contentPath(e source.Entry) string { return e.Path }
 
 func (f *folder) open(ctx context.Context, _ source.Listing, files []source.Entry, data string) error {
-	if err := checkFolder(f, files, data); err != nil {
+	if err := cmp.Or(checkNoClaims(files), checkFolder(f, files, data)); err != nil {
 		return err
 	}
 	return f.clearWay(ctx)
@@ -121,21 +124,24 @@ func (f *folder) clearWay(ctx context.Context) error {
 
 func (f *folder) place(_ source.Entry, put func() (Method, error)) (Method, error) {
 	if !f.single {
-		f.saving.Do(f.saveRecord)
+		if err := f.prepare(); err != nil {
+			return "", err
+		}
 	}
 	return put()
 }
 
-// saveRecord cannot fail the pull, whose files are right without it.
-func (f *folder) saveRecord() {
+// saveRecord fails only if the folder cannot be made. The pull's files are right without the record.
+func (f *folder) saveRecord() error {
 	dir, err := descend(f.path, ".")
-	if err != nil { // Place will report that
-		return
+	if err != nil {
+		return vfs.Problem(err)
 	}
 	defer dir.close()
 	if err := f.own.saveIn(dir); err != nil {
 		f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
 	}
+	return nil
 }
 
 // finish names the files that are no part of this revision, and prunes them if that was asked for.

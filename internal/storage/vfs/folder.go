@@ -5,7 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
@@ -104,7 +107,7 @@ func MakeFolder(path string) (*os.Root, error) {
 	if err = above.Mkdir(filepath.Base(path), 0o777); err == nil {
 		err = SyncIn(above, ".")
 	} else if errors.Is(err, fs.ErrExist) || path == filepath.Dir(path) {
-		_, err = SyncIn(above, "."), nil // It may be new all the same, or on a disk that cannot be written.
+		err = unlessUnsyncable(SyncIn(above, ".")) // It may be new all the same.
 	}
 	if err != nil {
 		return nil, err
@@ -119,4 +122,40 @@ func SyncIn(root *os.Root, dir string) error {
 		return err
 	}
 	return errors.Join(d.Sync(), d.Close())
+}
+
+// unlessUnsyncable drops the errors that say that a folder is not ours to sync, as opposed to a failure of its disk.
+func unlessUnsyncable(err error) error {
+	for _, harmless := range []error{fs.ErrPermission, syscall.EROFS, syscall.EINVAL, errors.ErrUnsupported} {
+		if errors.Is(err, harmless) {
+			return nil
+		}
+	}
+	return err
+}
+
+// SyncPaths makes the entries of some folders durable, and those of the folders above them on the same filesystem.
+func SyncPaths(dirs []string) error {
+	done := map[string]bool{}
+	for _, dir := range slices.Compact(slices.Sorted(slices.Values(dirs))) {
+		dir, err := filepath.EvalSymlinks(dir)
+		if err != nil {
+			return err
+		}
+		var own, here unix.Stat_t
+		if err := unix.Stat(dir, &own); err != nil {
+			return &fs.PathError{Op: "stat", Path: dir, Err: err}
+		}
+		for ; !done[dir] && unix.Stat(dir, &here) == nil && here.Dev == own.Dev; dir = filepath.Dir(dir) {
+			done[dir] = true
+			d, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+			if err == nil {
+				err = errors.Join(d.Sync(), d.Close())
+			}
+			if errors.Is(err, syscall.EROFS) || unlessUnsyncable(err) != nil { // It was writable a moment ago.
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -72,3 +72,14 @@ func TimesShowWrites(file *os.File) bool {
 		return false
 	}
 }
+
+// TimesEpoch names the period in which the filesystem of an open file cannot have kept a write and lost its times, as a
+// power cut can make it do. That is the machine's present boot, except on a file server, which commits both together.
+func TimesEpoch(file *os.File) (epoch string, known bool) {
+	var info unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &info) == nil && uint32(info.Type) == unix.NFS_SUPER_MAGIC {
+		return "nfs", true
+	}
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(boot), err == nil && len(boot) > 0
+}
