@@ -21,8 +21,8 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 
 // NoteDelivery is [gc.Collector.NoteDelivery].
-func (n *Node) NoteDelivery(uid int, folder string, files []source.Entry) {
-	n.collector.NoteDelivery(uid, folder, files)
+func (n *Node) NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry) {
+	n.collector.NoteDelivery(ctx, uid, folder, files)
 }
 
 // Hub returns the URL of the hub that the node uses.

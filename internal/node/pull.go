@@ -182,15 +182,14 @@ func (p *pull) want() {
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
-	// Room is made for a whole window of files at a time, since each eviction looks at every stored file.
-	// The files that are under way count too, because they are opened in any order.
-	batch := slices.Clone(p.keys[:min(len(p.keys), cap(p.granted))])
-	for _, x := range p.wants[:len(p.wants)-len(added)] {
-		batch = append(batch, x.location.Key)
+	// The files that are under way need room together, because they are opened in any order.
+	batch := make([]source.Key, len(p.wants))
+	for i, x := range p.wants {
+		batch[i] = x.location.Key
 	}
 	p.keys = p.keys[len(added):]
 	for _, x := range added {
-		x.batch, x.later = batch, p.later
+		x.batch, x.rest, x.later = batch, p.keys, p.later
 	}
 	if len(added) > 0 {
 		p.node.loop.Post(func() {

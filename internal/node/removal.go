@@ -30,12 +30,12 @@ func (h collectorHost) Uses(keys []source.Key) ([]gc.Use, error) {
 }
 
 // Companions implements gc.Host.
-func (h collectorHost) Companions(key source.Key) ([]source.Key, error) {
-	var keys []source.Key
-	if err := h.node.loop.Call(func() { keys = h.node.wants.companions(key) }); err != nil {
-		return nil, err
+func (h collectorHost) Companions(key source.Key) ([]source.Key, []source.Key, error) {
+	var now, later []source.Key
+	if err := h.node.loop.Call(func() { now, later = h.node.wants.companions(key) }); err != nil {
+		return nil, nil, err
 	}
-	return keys, nil
+	return now, later, nil
 }
 
 // Ask implements gc.Host.

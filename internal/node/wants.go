@@ -56,8 +56,8 @@ type want struct {
 	asked time.Time
 	// before is what had been received of the file when the want was made.
 	before status.Bytes
-	// batch are the keys that need room together. It is shared, and never changed.
-	batch []source.Key
+	// batch are the keys that need room together, and rest those that will after them. Both are shared, and never changed.
+	batch, rest []source.Key
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool
@@ -198,15 +198,15 @@ func (x *want) giveUp(waiting bool) error {
 func credentialOf(q wire.Question) uint64 { return binary.BigEndian.Uint64(q.Credential[:]) | 1 }
 
 // companions returns a key together with the others that its pull asked for at the same time, or will ask for next.
-// It returns nil if no pull wants the key any more.
-func (w *wants) companions(key source.Key) []source.Key {
+// It returns nil if no pull wants the key any more. Later are the pull's remaining keys.
+func (w *wants) companions(key source.Key) (now, later []source.Key) {
 	switch x := w.best(key); {
 	case x == nil:
-		return nil
+		return nil, nil
 	case len(x.batch) > 0:
-		return x.batch
+		return x.batch, x.rest
 	default:
-		return []source.Key{key}
+		return []source.Key{key}, nil
 	}
 }
 

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -51,9 +50,11 @@ func (s *Store) overQuota(keys ...source.Key) int64 {
 		return 0
 	}
 	_, bytes := s.size()
-	for i, key := range keys {
-		if _, open := s.reserved[key]; !s.records.has(key) && !open && !slices.Contains(keys[:i], key) {
+	counted := map[source.Key]bool{}
+	for _, key := range keys {
+		if _, open := s.reserved[key]; !s.records.has(key) && !open && !counted[key] {
 			bytes += key.Size
+			counted[key] = true
 		}
 	}
 	return bytes - s.quota

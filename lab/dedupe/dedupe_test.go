@@ -41,7 +41,10 @@ func enter(t *testing.T, size int64) {
 	dir := t.TempDir()
 	server, err := Mount(dir, size)
 	must(t, err)
-	t.Cleanup(func() { must(t, server.Unmount()) })
+	t.Cleanup(func() { // Only force ends the copies of the mount that other namespaces have taken meanwhile.
+		must(t, syscall.Unmount(dir, syscall.MNT_FORCE|syscall.MNT_DETACH))
+		server.Wait()
+	})
 	t.Chdir(dir)
 }
 

@@ -20,7 +20,7 @@ const MaxAdditions = 1 << 15
 // Recorder is a Node that keeps notes on what its callers have pulled.
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
-	NoteDelivery(uid int, folder string, files []source.Entry)
+	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
 	NoteRelease(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string)
 }
@@ -71,7 +71,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 		return nil
 	}
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
-		recorder.NoteDelivery(uid, r.Folder, slices.Concat(have, want))
+		recorder.NoteDelivery(ctx, uid, r.Folder, slices.Concat(have, want))
 	}
 	var links *handoff
 	if !r.NoLinks {

@@ -80,7 +80,7 @@ type Collector struct {
 func New(cfg Config, host Host) *Collector {
 	g := &Collector{
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data, cfg.Catalog),
-		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries")},
+		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries"), running: map[source.Key]int{}},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
 	}
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
@@ -227,14 +227,14 @@ func (g *Collector) shortage(keys ...source.Key) (need evict.Room, err error) {
 // returns refusal with the reason added. It sets soon if there will be room once peers have finished reading some
 // files.
 func (g *Collector) makeRoom(ctx context.Context, key source.Key, refusal error) (soon bool, err error) {
-	keys, err := g.host.Companions(key)
+	keys, later, err := g.host.Companions(key)
 	if err != nil {
 		return false, err
 	}
 	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
 		return false, refusal
 	}
-	return g.evictFor(ctx, keys, refusal)
+	return g.evictFor(ctx, keys, later, refusal)
 }
 
 // WithRoomFor calls store, which adds a file of some size, and again after making room if it failed for lack of that.
@@ -246,7 +246,7 @@ func (g *Collector) WithRoomFor(ctx context.Context, size int64, store func() er
 	}
 	unhashed := source.Key{Kind: source.SHA256, Size: size}
 	err := g.onDuty(ctx, func() error {
-		_, err := g.evictFor(ctx, []source.Key{unhashed}, refusal)
+		_, err := g.evictFor(ctx, []source.Key{unhashed}, nil, refusal)
 		return err
 	})
 	if err != nil {
@@ -255,8 +255,8 @@ func (g *Collector) WithRoomFor(ctx context.Context, size int64, store func() er
 	return store()
 }
 
-// evictFor is makeRoom, given all the files that need the room.
-func (g *Collector) evictFor(ctx context.Context, keys []source.Key, refusal error) (soon bool, _ error) {
+// evictFor is makeRoom, given all the files that need the room now, and those that their pull will ask for later.
+func (g *Collector) evictFor(ctx context.Context, keys, later []source.Key, refusal error) (soon bool, _ error) {
 	if err := g.host.CloseAbandoned(ctx); err != nil {
 		return false, err
 	}
@@ -269,19 +269,23 @@ func (g *Collector) evictFor(ctx context.Context, keys []source.Key, refusal err
 	if err != nil {
 		return false, err
 	}
-	for i, f := range files {
-		if slices.Contains(keys, f.Key) { // It may have been delivered already.
-			files[i].InUse, traded[f.Key] = true, false
+	peaks, err := g.peaks(keys, later)
+	if err != nil {
+		return false, err
+	}
+	for _, p := range append(peaks, peak{keys, need}) {
+		if soon, err := g.checkRoom(files, traded, p, refusal); err != nil {
+			return soon, err
 		}
 	}
-	if _, lacking := evict.Choose(files, need); lacking.Any() {
-		why := g.noRoom(refusal, files, lacking)
-		for i, f := range files {
-			files[i].InUse = f.InUse && !traded[f.Key]
+	// Each eviction looks at every stored file, so this one makes room for the next window too if it can.
+	ahead := slices.Concat(keys, later[:min(len(later), len(keys))])
+	if more, err := g.shortage(ahead...); err == nil && len(later) > 0 {
+		if _, lacking := evict.Choose(sparing(files, setOf(ahead)), more); !lacking.Any() {
+			keys, need = ahead, more
 		}
-		_, lacking = evict.Choose(files, need)
-		return !lacking.Any(), why
 	}
+	files = sparing(files, setOf(keys)) // Some may have been delivered already.
 	chosen, err := g.choose(ctx, files, need)
 	if err != nil && !errors.Is(err, errNoCoordinator) {
 		return false, err

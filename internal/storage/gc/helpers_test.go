@@ -34,6 +34,7 @@ type machine struct {
 	disk    *vfstest.FS
 	names   map[source.Key]string
 	pulling []source.Key
+	later   []source.Key // what the pull will ask for after those
 
 	keeps     []string // the files that this machine is the keeper of
 	unheard   int      // how many more questions the coordinator misses
@@ -206,10 +207,13 @@ func (m *machine) Verify(_ context.Context, key source.Key) (gc.Health, error) {
 	}
 }
 
-func (m *machine) Unshare(context.Context, source.Key) error   { return nil }
-func (m *machine) Companions(source.Key) ([]source.Key, error) { return m.pulling, nil }
-func (m *machine) AwaitListings() error                        { return nil }
-func (m *machine) CloseAbandoned(context.Context) error        { return nil }
+func (m *machine) Unshare(context.Context, source.Key) error { return nil }
+func (m *machine) Companions(source.Key) (now, later []source.Key, _ error) {
+	return m.pulling, m.later, nil
+}
+
+func (m *machine) AwaitListings() error                 { return nil }
+func (m *machine) CloseAbandoned(context.Context) error { return nil }
 
 func must[T any](v T, err error) T {
 	check(err)

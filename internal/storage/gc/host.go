@@ -15,8 +15,8 @@ type Host interface {
 	// Uses says who is using each file.
 	Uses(keys []source.Key) ([]Use, error)
 	// Companions returns a key, and those that its pull asked for at the same time, or
-	// nothing if no pull wants it any more.
-	Companions(key source.Key) ([]source.Key, error)
+	// nothing if no pull wants it any more. Later are those that the pull has yet to ask for, in order.
+	Companions(key source.Key) (now, later []source.Key, _ error)
 	// Ask sends the coordinator a question, whose answer goes to Collector.Kept.
 	Ask(surplus *wire.Surplus)
 	// AwaitListings returns once the catalog has every listing pulled so far.

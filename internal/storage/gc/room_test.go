@@ -1,0 +1,56 @@
+package gc_test
+
+import (
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
+)
+
+func TestNothingIsEvictedForAPullWhoseLaterFilesCannotFit(t *testing.T) {
+	names := []string{"w", "x", "y", "z"}
+	hold := func(m *machine) {
+		for _, name := range names {
+			m.use(name, gc.Use{Wanted: true})
+		}
+	}
+	link := func(m *machine) {
+		var files []source.Entry
+		for _, name := range names {
+			files = append(files, source.Entry{Key: m.key(name)})
+		}
+		m.NoteDelivery(m.t.Context(), 0, "/models", files)
+	}
+	endWithAGiant := func(m *machine) { m.later = append(m.later, source.Key{Kind: source.SHA256, Size: 9 * unit}) }
+	for name, c := range map[string]struct {
+		quota   int64
+		prepare func(*machine)
+		fits    bool
+	}{
+		"held, past the quota":             {2 * unit, hold, false},
+		"held, past the disk":              {0, hold, false},
+		"linked, past the disk":            {0, link, false},
+		"one later file is too large":      {2 * unit, endWithAGiant, false},
+		"linked files leave the quota":     {2 * unit, link, true},
+		"copies elsewhere leave the store": {0, func(*machine) {}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMachine(t, gc.Config{Quota: c.quota}, func(t *testing.T, m *machine) {
+				if m.store("a", "b"); c.quota == 0 {
+					m.disk.SetFree(unit / 2)
+				}
+				for _, name := range names[1:] {
+					m.later = append(m.later, m.key(name))
+				}
+				c.prepare(m)
+				if err := m.pull(names[0]); c.fits {
+					check(err)
+				} else {
+					wantProblem(t, err, errcode.NoSpace, "short")
+					m.wantFiles("a", "b")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# Evicting in vain
+
+**How it showed.** `kettle path` of 1,000 files that exceeded the quota evicted every other release, and then exited 6.
+
+**Cause.** A pull works on 384 files at a time, and room was judged for those alone.
+
+**Fix.** Before it evicts, the node works out the moment at which the pull will need most, for the quota and for the disk
+(`gc/room.go`), and refuses unless there could be room for that. To demand room for the whole release would have been simpler. But a large
+dataset can pass through a small store on its way to another disk, and that still works.
+
+**Cost.** Each eviction looks at the pull's remaining files.
+
+**Test.** `TestNothingIsEvictedForAPullWhoseLaterFilesCannotFit`.
