@@ -11,6 +11,9 @@ inode if need be, and later deliveries and additions respect it. Since root may 
 is no longer made while someone has the file open for writing. Giving root only copies would have been simpler, but would double the
 space of the commonest case, one pull by root on ext4.
 
+A job can still save over its own folder. Its endpoint therefore checks each piece before it sends it, as the daemon's does, and leaves
+a bad one to the daemon.
+
 **Cost.** Without reflinks, root's second delivery or hold of a file is a copy, and so is each of a pinned file. Pinning what root has
 pulled takes its space again. `pin` reads the whole release. Ordinary users and read-only volumes share as before.
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -35,6 +36,20 @@ func (s *Store) Peek(key source.Key, p []byte, offset int64) error {
 	defer data.Close()
 	if n, err := data.ReadAt(p, offset); n < len(p) {
 		return err
+	}
+	return nil
+}
+
+// Layer returns the piece hashes of an open file, or nil unless they have the given root. It does no I/O.
+func (s *Store) Layer(key source.Key, root manifest.Hash) []manifest.Hash {
+	s.mu.Lock()
+	f := s.open[key]
+	s.mu.Unlock()
+	if f == nil {
+		return nil
+	}
+	if layer := f.Layer(); manifest.Root(f.layout, layer) == root {
+		return layer
 	}
 	return nil
 }

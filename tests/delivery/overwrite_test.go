@@ -1,9 +1,13 @@
 package delivery
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -70,4 +74,23 @@ func TestAnOpenDescriptorOfRootsReachesNoLaterDelivery(t *testing.T) {
 	_, err = file.WriteString("fine-tuned")
 	m.Must(err)
 	m.Holds(hers, public.Name)
+}
+
+func TestAJobsEndpointDoesNotServeWhatTheJobHasSavedOver(t *testing.T) {
+	m := newMachine(t, 0, public)
+	root := m.user(0)
+	job, dir, _ := m.startJob(root, public.Name, "echo $HF_ENDPOINT >endpoint; ")
+	defer func() { _, _ = job.Process.Signal(syscall.SIGTERM), job.Wait() }()
+	endpoint, err := os.ReadFile(filepath.Join(root.Home, "endpoint"))
+	m.Must(err)
+	want, err := os.ReadFile(filepath.Join(dir, shard))
+	m.Must(err)
+	scribble(m.Cluster, filepath.Join(dir, shard))
+
+	response, err := http.Get(strings.TrimSpace(string(endpoint)) + "/" + public.Name + "/resolve/main/" + shard)
+	m.Must(err)
+	defer response.Body.Close()
+	if got, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the endpoint answers %s with other bytes (%v)", response.Status, err)
+	}
 }

@@ -10,10 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
 // Release is a commit that a job holds.
@@ -24,6 +25,8 @@ type Release struct {
 	// Folder has Files, which may be only some of the listing's.
 	Folder string
 	Files  []source.Entry
+	// Layers are the hashes of their pieces.
+	Layers map[source.Key][]manifest.Hash
 	// Token is the one that the hub accepted, if the listing is private.
 	Token string
 }
@@ -189,14 +192,24 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	case p.verb == "raw" || !slices.ContainsFunc(held.Files, named):
 		return false, nil
 	}
-	file, err := os.Open(filepath.Join(held.Folder, path))
+	return x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).sendHeld(held)
+}
+
+// sendHeld sends a file from a release's folder. The job may have saved over that, so each piece is checked first. If
+// one is bad and nothing has been sent, the request is left to the daemon or the hub.
+func (t *transfer) sendHeld(held Release) (answered bool, err error) {
+	if t.span.start >= t.span.size {
+		return true, t.run() // There is nothing to read.
+	}
+	excerpt := storage.Excerpt{Layout: t.entry.Key.Layout(), Layer: held.Layers[t.entry.Key]}
+	file, err := os.Open(filepath.Join(held.Folder, t.entry.Path))
 	if err != nil {
-		return true, errcode.New(errcode.Disk, "cannot read a held file: %v", err)
+		return false, nil //nolint:nilerr // It counts as a bad piece.
 	}
 	defer func() { _ = file.Close() }()
-	x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).describe()
-	x.set("ETag", etagOf(held.Listing.Files[i]))
-	x.set("Content-Type", "application/octet-stream")
-	http.ServeContent(x.w, x.r, "", time.Time{}, file)
-	return true, nil
+	if excerpt.Data = file; len(excerpt.Layer) != excerpt.Layout.Pieces() {
+		return false, nil
+	}
+	_, err = excerpt.Copy(t, t.span.start, t.span.end)
+	return t.begun, err
 }

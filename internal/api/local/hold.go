@@ -131,6 +131,7 @@ func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (
 		if err != nil {
 			return err
 		}
+		s.Layer = draft.Layer(s.Entry.Key, s.Root)
 		return x.send(reply{Placed: &s}, nil)
 	})
 	if err != nil {

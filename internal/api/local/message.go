@@ -129,6 +129,8 @@ type Sealed struct {
 	// place until it hangs up. The node sends it relative to the data folder.
 	// The caller must make no other hard link to the file.
 	Handoff string `json:"handoff,omitempty"`
+	// Layer has the hashes of its pieces, if it is held for a job.
+	Layer []manifest.Hash `json:"layer,omitempty"`
 	// Taken is set if there is no Handoff because the caller has the file's only link already.
 	Taken bool `json:"taken,omitempty"`
 	// NoHandoff says why weights that could have had a Handoff have none.

@@ -42,6 +42,7 @@ func Prepare(holds []pull.Held, hubs Hubs) (variables []string, cleanUp func(), 
 	for _, held := range repos {
 		release := hfproxy.Release{
 			Listing: held.Listing, Revisions: revisions(held, repos), Folder: held.Folder, Files: held.Files, Token: held.Token,
+			Layers: held.Layers,
 		}
 		releases = append(releases, release)
 		err = cmp.Or(err, addSnapshot(cache, release))

@@ -4,6 +4,7 @@ import (
 	"os"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -17,6 +18,8 @@ type Held struct {
 	Listing source.Listing
 	// Files are those of the listing that the folder has.
 	Files []source.Entry
+	// Layers are the hashes of their pieces, for a job.
+	Layers map[source.Key][]manifest.Hash
 	// Token is the one with which the listing was looked up.
 	Token string
 }
@@ -33,16 +36,18 @@ func (p *Pull) hold(remote *local.Pull) error {
 			want = append(want, i)
 		}
 	}
+	layers := map[source.Key][]manifest.Hash{}
 	held, err := remote.Hold(want, *p.request.Hold, p.observer.Progress, func(s local.Sealed) error {
 		if err := p.checkSealed(s); err != nil {
 			return err
 		}
+		layers[s.Entry.Key] = s.Layer
 		if s.NoHandoff != "" {
 			p.noteCopying(s.NoHandoff)
 		}
 		p.record(s, File{Path: s.Entry.Path, Size: s.Entry.Key.Size, ID: s.ID})
 		return nil
 	})
-	p.held = Held{held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, p.request.Token}
+	p.held = Held{held.Folder, held.Lock, p.request.Target, remote.Listing, p.plan.Files, layers, p.request.Token}
 	return err
 }

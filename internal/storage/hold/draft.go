@@ -229,6 +229,14 @@ func (d *Draft) put(ctx context.Context, e source.Entry, stored string, verified
 	return "", vfs.Problem(err)
 }
 
+// Layer returns the piece hashes under a root, of a file that is being put for a job. The job's endpoint needs them.
+func (d *Draft) Layer(key source.Key, root manifest.Hash) []manifest.Hash {
+	if !d.terms.Job {
+		return nil
+	}
+	return d.set.store.Layer(key, root)
+}
+
 // matches reports whether the file at a path is data itself, or has the same bytes. Root may have written to a copy.
 func matches(ctx context.Context, path string, data *os.File) bool {
 	file, err := os.Open(path)
