@@ -149,7 +149,7 @@ func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) erro
 	case opts.follow:
 		return p.followBranch(ctx, resolved)
 	}
-	return p.deploy(ctx, resolved)
+	return p.deploy(pinning, resolved) // The listing has had its share of the timeout.
 }
 
 // clientFlags leaves out --site and --label, which here are not the settings of those names.
