@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -23,6 +24,22 @@ func (s *Store) SetMargin(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.margin = bytes
+}
+
+// headroom returns what downloads must leave free above the margin, given what each has yet to write. It is for their
+// ledgers and last blocks, and a release's listing. Those would otherwise take the disk below the margin, and a file that
+// had just arrived would be evicted. The caller holds mu.
+func (s *Store) headroom(unwritten map[source.Key]int64) (room int64) {
+	const (
+		fixed   = 256 << 10
+		perFile = 12 << 10
+	)
+	for _, bytes := range unwritten {
+		if bytes > 0 && s.margin > 0 {
+			room = max(room, fixed) + perFile + bytes/manifest.MinPieceLength*entrySize
+		}
+	}
+	return room
 }
 
 // Size returns the number of files and the sum of their full sizes. Twins count
@@ -129,6 +146,9 @@ func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
 	}
 	for _, bytes := range unwritten {
 		space += bytes
+	}
+	if len(keys) > 0 {
+		space += s.headroom(unwritten)
 	}
 	return s.overQuota(keys...), space + s.margin - free, vfs.Problem(err)
 }

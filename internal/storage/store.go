@@ -287,7 +287,13 @@ func (s *Store) admit(key source.Key, need int64) error {
 			"%s more is needed in %s, which has %s free after downloads under way; free some space, or use a larger disk for --data",
 			humanize.IBytes(uint64(need)), s.content, humanize.IBytes(uint64(max(free, 0))))
 	}
-	if free-need < s.margin {
+	margin := s.margin
+	if key.Valid() && margin > 0 {
+		unwritten := maps.Clone(s.reserved)
+		unwritten[key] = need
+		margin += s.headroom(unwritten)
+	}
+	if free-need < margin {
 		return errcode.New(errcode.NoSpace,
 			"%s more would leave less than the --keep-free of %s in %s, which has %s free after downloads under way; "+
 				"free some space, or lower that setting",

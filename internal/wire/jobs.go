@@ -77,7 +77,7 @@ const (
 	// Done means that every file is sealed.
 	Done
 	Failed
-	// Silent machines were working when they were last heard.
+	// Silent machines are selected, and do not answer. They may have finished, but nobody can say that they still have the files.
 	Silent
 	// Unknown machines have not said whether an order selects them.
 	Unknown

@@ -116,15 +116,16 @@ func (s *site) hear(now time.Time, t wire.JobStatus, selective bool) {
 		}
 	}
 	for addr, m := range unlisted {
-		if m.Phase == wire.Unknown && selective { // Nothing says that it was selected.
+		if m.Phase == wire.Unknown && selective { // It has turned out not to be selected.
 			delete(s.machines, addr)
 		}
 		m.miss()
 	}
 }
 
+// miss marks a machine as silent. Having finished is no excuse, since its copy may be lost with it.
 func (m *machine) miss() {
-	if m.Phase == wire.Working {
+	if m.Phase == wire.Working || m.Phase == wire.Done {
 		m.Phase, m.Rate, m.Why = wire.Silent, 0, ""
 	}
 }

@@ -105,6 +105,8 @@ func (s *subscription) local() bool { return s.link.Purpose() == wire.ForSite }
 type order struct {
 	wire.Order
 	subscription
+	// unknown are the members that have not said whether the order selects them. They stay listed if they die.
+	unknown map[wire.Addr]bool
 }
 
 func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Contains(o.Sites, site) }
@@ -126,7 +128,7 @@ func NewBoard(cfg Config) *Board {
 func (b *Board) Receive(now time.Time, link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Order:
-		b.post(&order{*m, subscription{link, now}})
+		b.post(&order{*m, subscription{link, now}, map[wire.Addr]bool{}})
 	case *wire.Survey:
 		b.view(&subscription{link, now})
 	case *wire.MachineQuery:
@@ -166,6 +168,7 @@ func (b *Board) post(o *order) {
 		b.orders = append(b.orders, o)
 		b.hurry = true
 	} else if !b.orders[i].Withdrawn {
+		o.unknown = b.orders[i].unknown
 		b.orders[i] = o
 		b.hurry = b.hurry || o.Withdrawn
 	}
@@ -294,20 +297,28 @@ func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
 		return t
 	}
 	for _, m := range recipients {
-		node := b.statuses[m.Addr]
-		if node == nil {
-			name := b.name(m.Addr)
-			if len(o.Hosts) == 0 || name == "" || o.Hosts.Match(m.Addr, name) {
-				unknown := wire.Machine{Addr: m.Addr, Name: name, Progress: wire.Progress{Phase: wire.Unknown}}
-				t.Machines = append(t.Machines, unknown)
+		node, known := b.statuses[m.Addr], b.directory[m.Addr]
+		delete(o.unknown, m.Addr)
+		switch {
+		case node == nil && known == nil:
+			o.unknown[m.Addr] = true
+		case node == nil:
+			if o.Selects(m.Addr, &wire.NodeStatus{Name: known.Name, Labels: known.Labels}) {
+				t.Machines = append(t.Machines, wire.Machine{Addr: m.Addr, Name: known.Name, Progress: wire.Progress{Phase: wire.Silent}})
 			}
-		} else if o.Selects(m.Addr, node) {
+		case o.Selects(m.Addr, node):
 			var job wire.Job
 			if i := slices.IndexFunc(node.Jobs, func(j wire.Job) bool { return j.ID == o.ID }); i >= 0 {
 				job = node.Jobs[i]
 			}
+			if m.Link == nil && job.Phase == wire.Done { // Its copy may be lost with it.
+				job.Phase = wire.Silent
+			}
 			t.Machines = append(t.Machines, m.machine(node, job))
 		}
+	}
+	for _, addr := range slices.SortedFunc(maps.Keys(o.unknown), wire.Addr.Compare) {
+		t.Machines = append(t.Machines, wire.Machine{Addr: addr, Progress: wire.Progress{Phase: wire.Unknown}})
 	}
 	return t
 }

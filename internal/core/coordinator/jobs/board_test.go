@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -289,5 +290,36 @@ func BenchmarkRound(b *testing.B) {
 		s.now = s.now.Add(2 * time.Second)
 		s.Receive(s.now, viewer, &wire.Survey{})
 		s.Tick(s.now)
+	}
+}
+
+func TestAnOrderListsEverySelectedMachineThatIsAway(t *testing.T) {
+	s := newSite(5)
+	done, forgotten, unselected, stranger := s.members[0], s.members[2], s.members[3], s.members[4]
+	done.node.Jobs = []wire.Job{{ID: 1, Progress: wire.Progress{Phase: wire.Done}}}
+	// A new coordinator has heard of all but one, and only the first two have joined it.
+	var inherited jobs.Directory
+	for _, m := range s.members[:4] {
+		inherited.Update(&wire.MachineList{Machines: []wire.MachineInfo{{Addr: m.addr, Name: m.node.Name, Labels: m.node.Labels}}})
+	}
+	s.Board = jobs.NewBoard(jobs.Config{Name: "home", Tracker: s.tracker, Site: s, Inherited: inherited})
+	for _, m := range s.members[:2] {
+		s.ReceiveStatus(m.addr, &m.node)
+	}
+	done.silent, forgotten.silent, unselected.silent, stranger.silent = true, true, true, true
+
+	want := map[wire.Addr]wire.Phase{done.addr: wire.Silent, forgotten.addr: wire.Silent, stranger.addr: wire.Unknown}
+	issuer := &link{purpose: wire.ForSite}
+	for range 2 {
+		s.Receive(s.now, issuer, &wire.Order{ID: 1, Selector: []string{"half=0"}})
+		s.run(time.Second)
+		got := map[wire.Addr]wire.Phase{}
+		for _, m := range issuer.sent[len(issuer.sent)-1].(*wire.JobStatus).Machines {
+			got[m.Addr] = m.Phase
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("the phases are %v, not %v", got, want)
+		}
+		s.members = s.members[:4] // The stranger is given up for dead.
 	}
 }

@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+)
+
+func TestAFileThatIsAdmittedLeavesTheMarginFreeWithItsLedger(t *testing.T) {
+	const margin = 1 << 20
+	admitted := 0
+	for spare := int64(1); spare <= 1<<20; spare *= 4 {
+		fake := vfstest.New()
+		store := openStore(t, fake, dataDir)
+		store.SetMargin(margin)
+		fake.SetFree(margin + small.key.Size + spare)
+		_, short, _ := store.Shortage(small.key)
+		f, err := store.Open(t.Context(), small.key)
+		if (err == nil) != (short <= 0) {
+			t.Errorf("with %d bytes to spare the shortage is %d, and the open ends with %v", spare, short, err)
+		}
+		if err != nil {
+			continue
+		}
+		admitted++
+		small.finish(t, f)
+		if _, short, _ := store.Shortage(); short > 0 {
+			t.Errorf("with %d bytes to spare, the new file calls for an eviction of %d", spare, short)
+		}
+	}
+	if admitted == 0 {
+		t.Error("the file was never admitted")
+	}
+}
