@@ -170,7 +170,7 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 		witnessed := r.askOtherSites(sites)
 		// One machine with an empty disk sees the same at a first start as when the rest of its site is out of reach.
 		alone := len(heard) == 1 && r.cfg.BootstrapExpect == 0 && !witnessed
-		if r.electorate().Epoch == 0 && (alone || len(heard) < r.cfg.BootstrapExpect) {
+		if alone && r.electorate().Epoch == 0 {
 			return "this site may be larger than it seems, and does not answer for published names yet; start another " +
 				"machine, or set --bootstrap-expect to the number that it has"
 		}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // Wherever the membership could be fooled, these tests let it say that it has a majority.
@@ -134,18 +136,25 @@ func TestAMemberThatCannotBeCalledDoesNotHoldUpAFirstStart(t *testing.T) {
 	})
 }
 
+// restoreOne has the first of three machines miss v2, and the second forget it, because its disk is put back.
+func (f *fleet) restoreOne(site []*machine) {
+	backup := f.t.TempDir()
+	if err := os.CopyFS(backup, os.DirFS(site[1].config.Data)); err != nil {
+		f.t.Fatal(err)
+	}
+	f.missOne(site)
+	f.kill(site[1])
+	site[1].config.Data = backup
+	f.move(1, site[1])
+	f.start(site[1])
+}
+
 func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		backup := f.t.TempDir()
-		if err := os.CopyFS(backup, os.DirFS(site[1].config.Data)); err != nil {
-			f.t.Fatal(err)
-		}
-		f.missOne(site)
-		f.kill(site[1])
-		site[1].config.Data = backup
-		f.move(1, site[1])
-		f.start(site[1])
+		f.restoreOne(site)
 		f.agree(site, site[:2]...)
+		f.wantNoVoice(site[0])
+		f.agree(site[:2], site[:2]...) // The third has been given up for dead.
 		f.wantNoVoice(site[0])
 
 		f.move(0, site...)
@@ -153,6 +162,50 @@ func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 		f.kill(site[2])
 		time.Sleep(time.Minute)
 		f.wantLatest(site[0], "v2")
+	})
+}
+
+// answersOldTag returns an error if a machine gives anything but v2 as the latest, and no warning.
+func (f *fleet) answersOldTag(m *machine) error {
+	if got := f.lookUp(m, source.DefaultRevision); got != "" && got != "v2" {
+		return fmt.Errorf("the latest tag is %q", got)
+	}
+	return nil
+}
+
+func TestABackupThatIsRestoredAfterAPowerCutHidesNoTag(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.restoreOne(site)
+		f.kill(site[0], site[2])
+		f.start(site[0])
+		f.agree(site[:2], site[:2]...)
+		bug = f.answersOldTag(site[0])
+	})
+	knownissue.Expect(t, bug)
+}
+
+func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
+	var bug error
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.mustPublish(site[2], "v2")
+		f.wipe(site[:2]...)
+		f.move(1, site[:2]...)
+		f.boot(site[:2]...)
+		bug = f.answersOldTag(site[0])
+	})
+	knownissue.Expect(t, bug)
+}
+
+func TestASiteThatHasShrunkBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.config.BootstrapExpect = 4 // The membership applies it, and only as a site starts.
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
 	})
 }
 

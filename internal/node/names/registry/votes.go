@@ -24,10 +24,14 @@ func Majority(e wire.Electorate, answers []wire.Voter) bool {
 }
 
 // Recovers reports whether the answers of a whole roster have all that an electorate is still able to tell. That is so if
-// each voter's machine is among them, whatever its disk, or if the disks that are missing are no majority.
+// each voter's machine is among them, whatever its disk.
+//
+// If no run has survived, as after a power cut, the disks are all that a site has. It is then enough that the missing
+// ones are no majority, or one machine that stays off would stop the site.
 func Recovers(e wire.Electorate, answers []wire.Voter) bool {
+	running, _ := match(e, answers, identity)
 	_, missing := match(e, answers, func(v wire.Voter) uint32 { return v.Disk })
-	return len(Absent(e, answers)) == 0 || !isMajority(e, missing)
+	return len(Absent(e, answers)) == 0 || len(running) == 0 && !isMajority(e, missing)
 }
 
 func isMajority(e wire.Electorate, some []wire.Voter) bool {
