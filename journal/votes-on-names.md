@@ -17,17 +17,14 @@ shutdown all recover by themselves. A site whose knowing majority is gone waits 
 
 What it costs:
 
-- After a restart of most of a site, `publish` waits and pulls warn until every member is back or given up for dead.
-- If most of a site crashes while some machines go on, and one never returns, names need `kettle give-up`. The first version trusted
-  the disks there too, and one disk from a backup then hid a tag while the only other machine that knew it was down for 16 s.
+- After a crash of most of a site, `publish` waits and pulls warn until every machine is back. If one never returns, that takes
+  `kettle give-up`. The first version went on once the missing disks were no majority. One disk from a backup then hid a tag while the only
+  other machine that knew it was down for 16 s, and nothing tells that from a power cut.
 - A site of one machine answers for names only with `--bootstrap-expect 1`, or once another site has been heard.
 - A daemon with a namespace stops up to 2 s later, if no member answers it.
 - Each restart sends the list to every member, about 25 bytes for each machine, and each saves it in the new file `names/votes`.
 
-Two wrong answers remain, and are known issues. Two wiped machines that reach nobody else see exactly a first start. And if every daemon has
-restarted, one that saved a change has a disk from before it, and the others that saved it stay away until they are given up for dead, that
-is exactly a power cut in which the change was never made. Only making every first start, or every power cut that one machine does not
-survive, wait for the operator would cure them.
+One wrong answer remains, and is a known issue. Two wiped machines that reach nobody else see exactly what they would at a first start.
 
 The tests are in `internal/node/names/votes_test.go`, such as `TestMachinesWithOldDisksDoNotSpeakForTheSite`,
 `TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp` and `TestASiteRecoversByItself`.

@@ -175,11 +175,10 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 				"machine, or set --bootstrap-expect to the number that it has"
 		}
 	}
-	e := r.electorate()
-	if registry.Recovers(e, heard) {
+	absent := registry.Absent(r.electorate(), heard)
+	if len(absent) == 0 {
 		return ""
 	}
-	absent := registry.Absent(e, heard)
 	return fmt.Sprintf("this site does not answer for published names, because machines that are missing may know more "+
 		"(%d, such as %s); bring them back, or run `%s` if they are lost for good", len(absent), absent[0], giveUpCommand)
 }

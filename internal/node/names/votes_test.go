@@ -165,24 +165,16 @@ func TestADiskFromABackupHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 	})
 }
 
-// answersOldTag returns an error if a machine gives anything but v2 as the latest, and no warning.
-func (f *fleet) answersOldTag(m *machine) error {
-	if got := f.lookUp(m, source.DefaultRevision); got != "" && got != "v2" {
-		return fmt.Errorf("the latest tag is %q", got)
-	}
-	return nil
-}
-
 func TestABackupThatIsRestoredAfterAPowerCutHidesNoTag(t *testing.T) {
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.restoreOne(site)
 		f.kill(site[0], site[2])
 		f.start(site[0])
 		f.agree(site[:2], site[:2]...)
-		bug = f.answersOldTag(site[0])
+		f.wantNoVoice(site[0])
+		site[0].GiveUp(f.t.Context())
+		f.mustPublish(site[0], "v3")
 	})
-	knownissue.Expect(t, bug)
 }
 
 func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
@@ -192,7 +184,9 @@ func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
 		f.wipe(site[:2]...)
 		f.move(1, site[:2]...)
 		f.boot(site[:2]...)
-		bug = f.answersOldTag(site[0])
+		if got := f.lookUp(site[0], source.DefaultRevision); got != "" && got != "v2" {
+			bug = fmt.Errorf("the latest tag is %q", got)
+		}
 	})
 	knownissue.Expect(t, bug)
 }
@@ -275,10 +269,13 @@ func TestASiteRecoversByItself(t *testing.T) {
 			f.start(site...)
 			return site
 		}},
-		"from a power cut that two machines do not survive": {5, func(f *fleet, site []*machine) []*machine {
-			f.kill(site...)
-			f.start(site[2:]...)
-			return site[2:]
+		"from losing machines one at a time": {5, func(f *fleet, site []*machine) []*machine {
+			for range 3 {
+				f.kill(site[0])
+				site = site[1:]
+				f.agree(site, site...)
+			}
+			return site
 		}},
 		"from a replaced disk in a site of two": {2, func(f *fleet, site []*machine) []*machine {
 			f.wipe(site[0])

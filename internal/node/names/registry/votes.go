@@ -17,33 +17,19 @@ import (
 // reset is how far an operator's decision moves the epoch, so that it outranks what the lost machines may have counted.
 const reset = 1 << 24
 
-// Majority reports whether some answers include those of a majority of an electorate.
+// Majority reports whether some answers include those of most of an electorate's runs, or of half with the chair.
 func Majority(e wire.Electorate, answers []wire.Voter) bool {
-	answered, _ := match(e, answers, identity)
-	return isMajority(e, answered)
+	with, without := match(e, answers, identity)
+	return len(with) > len(without) ||
+		len(with) == len(without) && slices.ContainsFunc(with, func(v wire.Voter) bool { return v.Addr == e.Chair })
 }
 
-// Recovers reports whether the answers of a whole roster have all that an electorate is still able to tell. That is so if
-// each voter's machine is among them, whatever its disk.
-//
-// If no run has survived, as after a power cut, the disks are all that a site has. It is then enough that the missing
-// ones are no majority, or one machine that stays off would stop the site.
-func Recovers(e wire.Electorate, answers []wire.Voter) bool {
-	running, _ := match(e, answers, identity)
-	_, missing := match(e, answers, func(v wire.Voter) uint32 { return v.Disk })
-	return len(Absent(e, answers)) == 0 || len(running) == 0 && !isMajority(e, missing)
-}
-
-func isMajority(e wire.Electorate, some []wire.Voter) bool {
-	all := len(serving(e))
-	return 2*len(some) > all ||
-		2*len(some) == all && slices.ContainsFunc(some, func(v wire.Voter) bool { return v.Addr == e.Chair })
-}
-
-// Absent returns the voters' machines that are not among some answers.
+// Absent returns the voters that are not among some answers, by address or, if they have moved, by disk. Without a
+// majority, a site has caught up only once none is: any one of them may be the last that remembers a change.
 func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 	present := byAddr(answers)
-	for _, v := range serving(e) {
+	_, missing := match(e, answers, func(v wire.Voter) uint32 { return v.Disk })
+	for _, v := range missing {
 		if _, ok := present[v.Addr]; !ok {
 			absent = append(absent, v.Addr)
 		}
@@ -53,7 +39,7 @@ func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 
 // Succeed returns the electorate that follows another, and whether that is a change. It has the admitted runs, and the
 // other voters that are still in the roster, whose first member is the coordinator. Call it only after a Majority, or
-// after Recovers.
+// if nobody is Absent.
 func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next wire.Electorate, changed bool) {
 	known := byAddr(slices.Concat(e.Voters, admitted))
 	for _, v := range e.Voters {
