@@ -21,6 +21,7 @@ type strictHost struct {
 	node    *core.Node
 	files   map[source.Key]*file
 	pending []func()
+	answers []*wire.Answer
 	// wrongDigest decides how each seal ends.
 	wrongDigest func() bool
 }
@@ -138,7 +139,8 @@ func (h *strictHost) Begun(key source.Key, _ int) int64 {
 }
 
 func (h *strictHost) Lookup(m *wire.Lookup) {
-	h.pending = append(h.pending, func() { h.node.Send(&wire.Answer{Question: m.Question, Listing: &source.Listing{}}) })
+	answer := &wire.Answer{Question: m.Question, Stamp: m.Stamp, Listing: &source.Listing{}}
+	h.pending = append(h.pending, func() { h.node.Send(answer) })
 }
 
 func (*strictHost) Probe() {}
@@ -152,7 +154,7 @@ func (h *strictHost) Recheck(key source.Key, _ int)         { h.loaded(key) }
 func (h *strictHost) AcceptCoded(wire.Link, source.Key)     {}
 func (h *strictHost) CancelUpload(wire.Link, uint32)        {}
 func (h *strictHost) Abort(wire.LeaseID)                    {}
-func (h *strictHost) Answered(*wire.Answer)                 {}
+func (h *strictHost) Answered(a *wire.Answer)               { h.answers = append(h.answers, a) }
 func (h *strictHost) Failed(source.Key, *errcode.Error)     {}
 func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
 func (h *strictHost) Remember(membership.Record)            {}

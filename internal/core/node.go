@@ -10,6 +10,7 @@
 //
 //   - what the node has and wants of each file (holding.go), and which files stay open (openfiles.go);
 //   - what it tells the coordinator (report.go, and inventory.go for files that are only stored);
+//   - the lookups that it waits for (question.go);
 //   - the leases that it accepts (lease.go), and what it remembers of their cost (receipt.go);
 //   - fetching files that only other nodes want (helper.go);
 //   - the clock that stops while the process is paused (clock.go).
@@ -77,6 +78,7 @@ type Node struct {
 
 	clock         clock
 	now, nextTick time.Time // by the clock
+	hostNow       time.Time
 
 	election    *membership.Election
 	coordinator *coordinator.Coordinator // nil unless this node coordinates
@@ -89,7 +91,7 @@ type Node struct {
 	queued    []*holding // to be opened for other nodes
 	wanted    int        // how many holdings are wanted
 	leases    []*lease
-	questions []wire.Question
+	questions []*question
 	reporter  reporter
 	receipts  receipts
 	// lentRecords has the pieces that the node has fetched for other sites.
@@ -99,7 +101,7 @@ type Node struct {
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
 // the first Flush.
 func New(now time.Time, cfg Config, host Host) *Node {
-	n := &Node{cfg: cfg, host: host, now: now, nextTick: now, holdings: map[source.Key]*holding{}}
+	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
 	n.lentRecords = map[source.Key]*lentRecord{}
 	n.swarm = swarm.New(swarm.Config{
@@ -115,6 +117,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 // Wake sets the time for the inputs that follow.
 func (n *Node) Wake(now time.Time) {
 	var pause time.Duration
+	n.hostNow = now
 	n.now, pause = n.clock.read(now, n.nextTick)
 	n.swarm.Wake(n.now)
 	if pause == 0 {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -84,7 +83,7 @@ func (n *Node) report() {
 	if r.first {
 		r.session.Send(&wire.UsesHub{Address: n.cfg.Hub, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
 		for _, q := range n.questions {
-			r.session.Send(&wire.Lookup{Question: q})
+			r.session.Send(n.stamp(q))
 		}
 	}
 	if r.first && n.cfg.JobWorker != nil { // The coordinator needs the labels even if this node falls silent.
@@ -141,23 +140,6 @@ func (n *Node) describe(h *holding) wire.Holding {
 	return d
 }
 
-// Ask asks the coordinator which files a name stands for. Host.Answered follows, perhaps several times with a temporary
-// problem before the final answer.
-func (n *Node) Ask(q wire.Question) {
-	if !slices.Contains(n.questions, q) {
-		n.questions = append(n.questions, q)
-		n.Send(&wire.Lookup{Question: q})
-	}
-}
-
-// Withdraw cancels an Ask.
-func (n *Node) Withdraw(q wire.Question) {
-	if i := slices.Index(n.questions, q); i >= 0 {
-		n.questions = slices.Delete(n.questions, i, i+1)
-		n.Send(&wire.Withdraw{Question: q})
-	}
-}
-
 // Send sends the coordinator a message. Without a session the message is dropped, which is safe because a new
 // coordinator asks again for whatever it needs.
 //
@@ -166,6 +148,7 @@ func (n *Node) Withdraw(q wire.Question) {
 func (n *Node) Send(msg wire.Message) {
 	if answer, ok := msg.(*wire.Answer); ok && answer.Problem != nil && answer.Problem.Local {
 		n.Withdraw(answer.Question)
+		answer.Asked = n.hostNow
 		n.host.Answered(answer)
 		return
 	}
@@ -173,15 +156,4 @@ func (n *Node) Send(msg wire.Message) {
 		n.report() // An answer may name a file that this node has just stored.
 		r.session.Send(msg)
 	}
-}
-
-func (n *Node) answered(answer *wire.Answer) {
-	i := slices.Index(n.questions, answer.Question)
-	if i < 0 {
-		return
-	}
-	if answer.Problem == nil || !answer.Problem.Passing() {
-		n.questions = slices.Delete(n.questions, i, i+1)
-	}
-	n.host.Answered(answer)
 }

@@ -21,10 +21,10 @@ import (
 
 const (
 	// AccessLife is how long the hub's permission is relied on before it is asked again. Whatever keeps the result of
-	// Resolve must not keep it for longer.
+	// Resolve must not use it for longer than that after the listing's Allowed.
 	AccessLife = 30 * time.Second
-	// accessLimit is the age at which a permission is too old to start a fetch with, so the fetch waits for a new one.
-	// Even with the few seconds for which a site reuses an answer, revoked access ends within a minute.
+	// accessLimit is the age at which a permission is too old to deliver a file with, so the fetch waits for a new one.
+	// The age runs from when the hub was asked, so revoked access ends within a minute.
 	accessLimit = 45 * time.Second
 
 	// pinSearchTime is how long the fleet has to find a pin after a refusal.
@@ -46,24 +46,27 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 	case source.HubOrigin:
 		return n.resolveRepo(ctx, target, token, waiting)
 	default:
-		return n.resolveURL(ctx, target, token, waiting)
+		return n.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
 	}
 }
 
 // resolveURL resolves a target at an origin other than the hub. Callers with different credentials do not share
 // lookups, so the origin checks each credential itself, even if the site has the files already.
-func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, waiting func(reason string),
+func (n *Node) resolveURL(ctx context.Context, target source.Target, token string, need freshness, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	if err := n.checkURL(ctx, target.URL, waiting); err != nil {
 		return listing, false, err
 	}
 	q := n.question(target, token)
-	listing, remembered, err = n.lookUp(ctx, q, token, waiting)
+	listing, remembered, err = n.lookUpWithin(ctx, q, token, need, waiting)
 	switch {
-	case q.Credential == catalog.Credential{}:
 	case err == nil:
 		n.gate.allowed(listing, q.Credential, remembered)
-	case errcode.Is(err, errcode.Denied):
+	case errcode.Is(err, errcode.FileNotFound):
+		q.Refusal = wire.RevisionRefused
+		n.reportRefusal(ctx, q)
+	case errcode.Is(err, errcode.Denied) && (q.Credential != catalog.Credential{} || !target.Confined):
+		// A confined caller may have been refused by this node, which says nothing about other callers without a token.
 		q.Refusal = wire.TokenRefused
 		n.reportRefusal(ctx, q)
 	}
@@ -92,7 +95,7 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 		defer cancel()
 		public, fromMemory, why := n.resolveRepo(brief, target, "", func(string) {})
 		if why == nil && !fromMemory && public.Commit != listing.Commit {
-			n.gate.asked(n.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token))
+			n.gate.asked(n.question(source.Target{Repo: public.Repo, Revision: public.Commit}, token), public.Allowed)
 			return public, false, nil
 		}
 		if refusalIn(why, "") != 0 {
@@ -144,6 +147,7 @@ func refusalIn(err error, token string) wire.Refusal {
 // reportRefusal tells every node of every site that the hub has refused a question, so that none lets this caller back
 // in from memory during a later outage. It returns the release if some node has it pinned.
 func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Listing, pinned bool) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
 	defer cancel()
 	if listing, _, err := n.lookUp(ctx, q, "", func(string) {}); err == nil {
@@ -151,7 +155,9 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Lis
 	}
 	// The lookup may have failed because no coordinator passed the report on, even to this node.
 	n.gate.refused(q)
-	return n.gate.pinned(q.Target)
+	listing, pinned := n.gate.pinned(q.Target)
+	listing.Asked, listing.Allowed = began, began
+	return listing, pinned
 }
 
 func withPinAdvice(err error, target source.Target) error {
@@ -206,6 +212,9 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 			return source.Listing{}, false, err
 		}
 		remembered = remembered || fromMemory
+		if current.Allowed.Before(listing.Allowed) {
+			listing.Allowed = current.Allowed
+		}
 		listing.Private = listing.Private || current.Private
 		if commit.Repo == listing.Repo {
 			// This node can then answer the same question during an outage, even if it is the last to have the files.
@@ -213,58 +222,4 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 		}
 	}
 	return listing, remembered, nil
-}
-
-// keepAccess returns a context that is cancelled, with the refusal as its cause, if the origin revokes the token's
-// access to a listing. It checks in the background, so a hub that is slow or failing does not hold up a fetch that is
-// under way. The caller must call stop.
-func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token string) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	if err := n.renew(ctx, listing, token, accessLimit); err != nil {
-		cancel(err)
-	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		ticker := time.NewTicker(time.Second)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-				if err := n.renew(ctx, listing, token, AccessLife); err != nil {
-					cancel(err)
-				}
-			}
-		}
-	}()
-	return ctx, func() {
-		cancel(nil)
-		<-done
-	}
-}
-
-// renew asks the origin again for each of a listing's permissions that is older than maxAge. It returns an error only
-// if access has been revoked. A commit that no longer exists, as after a forced push, does not count as that.
-func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration) error {
-	for _, commit := range listing.Permissions() {
-		q := n.question(permitted(commit, listing), token)
-		if n.gate.askedWithin(q, maxAge) {
-			continue
-		}
-		var err error
-		if listing.Partial {
-			_, _, err = n.ResolveFile(ctx, commit, listing.Files[0].Path, token)
-		} else {
-			_, _, err = n.Resolve(ctx, commit, token, func(string) {})
-		}
-		if slices.Contains([]wire.Refusal{wire.TokenRefused, wire.RepoRefused}, refusalIn(err, token)) {
-			return err
-		}
-		if ctx.Err() == nil {
-			n.gate.asked(q)
-		}
-	}
-	return nil
 }

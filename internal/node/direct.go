@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -19,7 +20,10 @@ func (n *Node) ResolveAfresh(ctx context.Context, target source.Target, token st
 	if own, err := n.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
 		return n.resolveRepo(ctx, target, token, func(string) {})
 	}
+	began := time.Now()
 	listing, err = n.resolver.origin.Lookup(ctx, target, token, nil)
+	listing.Asked = cmp.Or(listing.Asked, began)
+	listing.Allowed = listing.Asked
 	return n.applyAnswer(ctx, n.question(target, token), token, listing, false, err)
 }
 
@@ -30,7 +34,9 @@ func (n *Node) ResolveFile(ctx context.Context, target source.Target, path, toke
 	if own, err := n.OwnsName(ctx, target.Repo, func(string) {}); own || err != nil {
 		return n.resolveRepo(ctx, target, token, func(string) {})
 	}
+	began := time.Now()
 	listing, err = n.resolver.origin.Hub.LookupFile(ctx, target, path, token)
+	listing.Asked, listing.Allowed = began, began
 	return n.applyAnswer(ctx, n.question(target, token), token, listing, false, err)
 }
 

@@ -21,10 +21,6 @@ import (
 // enough for the retries of one pull.
 const passOverTime = 10 * time.Second
 
-// reuseTime is longer than a site reuses an answer of the hub's. Clocks are compared only within it, so a wrong one
-// cannot keep a caller refused.
-const reuseTime = 10 * time.Second
-
 // gate is what this node remembers of the hub's permissions and refusals. It decides which remembered listings the node
 // may offer to whom. It is safe for concurrent use, and its methods may wait for the disk.
 type gate struct {
@@ -92,7 +88,7 @@ func (g *gate) warn(err error) {
 
 // allowed notes that a caller has been given a listing.
 func (g *gate) allowed(l source.Listing, credential catalog.Credential, remembered bool) {
-	g.asked(wire.Question{Target: permitted(l.Target(), l), Credential: credential})
+	g.asked(wire.Question{Target: permitted(l.Target(), l), Credential: credential}, l.Allowed)
 	if remembered || l.Partial {
 		return
 	}
@@ -113,12 +109,14 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 			}
 		}
 	}
-	// The site reuses answers, so this one may be older than a refusal that has just been heard, and must not undo it.
+	// This answer may be older than a refusal that has been heard since, and must not undo it. A refusal that is dated
+	// in the future does not count, so that a wrong clock cannot keep a caller refused.
+	now := time.Now()
 	maps.DeleteFunc(refused, func(c access.Caller, isRefused bool) bool {
 		last := g.ledger.Verdict(c)
-		return !isRefused && last.Refused && last.At.After(l.Taken) && time.Since(last.At).Abs() < reuseTime
+		return !isRefused && last.Refused && last.At.After(l.Allowed) && !last.At.After(now)
 	})
-	g.warn(g.ledger.Record(time.Now(), refused))
+	g.warn(g.ledger.Record(l.Allowed, refused))
 }
 
 // permitted returns what the hub has let a caller read by giving it a listing of a commit. A partial listing is
@@ -133,8 +131,8 @@ func permitted(commit source.Target, l source.Listing) source.Target {
 	return commit
 }
 
-// asked records that the origin has just been asked about a commit, and did not revoke access.
-func (g *gate) asked(q wire.Question) { g.permissions.add(q.Target, q.Credential) }
+// asked records that the origin was asked about a commit at some time, and did not revoke access.
+func (g *gate) asked(q wire.Question, at time.Time) { g.permissions.addAt(q.Target, q.Credential, at) }
 
 func (g *gate) askedWithin(q wire.Question, age time.Duration) bool {
 	return g.permissions.has(q.Target, q.Credential, age)
@@ -166,6 +164,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 
 // anyCallerOf returns the ledger's key for a verdict on a revision, which applies to every caller.
 func anyCallerOf(target source.Target) access.Caller {
+	if target.Origin() != source.HubOrigin {
+		return access.Caller{Repo: access.OwnerOf(target.URL + "\n")} // No URL has a line break.
+	}
 	return access.Caller{Repo: access.OwnerOf(strings.ToLower(target.Repo) + "@" + target.Revision)}
 }
 
@@ -245,11 +246,18 @@ func newRecent() recent {
 }
 
 func (r recent) add(commit source.Target, credential catalog.Credential) {
+	r.addAt(commit, credential, time.Now())
+}
+
+// addAt is add for something that happened earlier. It does not replace a later time.
+func (r recent) addAt(commit source.Target, credential catalog.Credential, at time.Time) {
 	r.times.DeleteExpired()
-	r.times.Set(wire.Question{Target: commit, Credential: credential}, time.Now(), accessLimit)
+	if !r.has(commit, credential, age(at)) {
+		r.times.Set(wire.Question{Target: commit, Credential: credential}, at, accessLimit)
+	}
 }
 
 func (r recent) has(commit source.Target, credential catalog.Credential, within time.Duration) bool {
 	added := r.times.Get(wire.Question{Target: commit, Credential: credential})
-	return added != nil && time.Since(added.Value()) < within
+	return added != nil && age(added.Value()) < within
 }

@@ -134,13 +134,13 @@ func (r *resolver) sendSource(x *want, s *wire.Source) {
 }
 
 // lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves nothing to disk.
-func (r *resolver) lookUpForOthers(q wire.Question) {
+func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	if q.Target.Origin() != source.HubOrigin || r.lookups >= maxDetached {
 		return
 	}
 	r.lookups++
 	anonymous := wire.Question{Target: q.Target}
-	known := r.known(anonymous)
+	known, paused := r.known(anonymous), r.loop.core.WatchPauses()
 	r.loop.Work(func() {
 		answer, _ := r.askOrigin(r.loop.Context(), q, "", known)
 		r.loop.Post(func() {
@@ -148,8 +148,9 @@ func (r *resolver) lookUpForOthers(q wire.Question) {
 			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {
 				r.keepRead(anonymous, listing, listing.Sum())
 			}
-			if answer.Problem == nil || !answer.Problem.Local { // This node's own settings are no answer for others.
-				r.loop.core.Send(answer)
+			// This node's own settings, and its own pause, are no answer for others.
+			if why := answer.Problem; why == nil || !why.Local && (!why.Passing() || !paused()) {
+				r.reply(from, answer)
 			}
 		})
 	})

@@ -39,17 +39,33 @@ type readListing struct {
 	at         time.Time
 }
 
+// order is the coordinator's word to put a question to the origin.
+type order struct {
+	stamp   int64
+	arrived time.Time
+}
+
+// reply sends the coordinator the answer to an order, with its age.
+func (r *resolver) reply(to order, answer *wire.Answer) {
+	sent := *answer
+	sent.Stamp, sent.Age, sent.Asked = to.stamp, source.Elapsed(answer.Asked, to.arrived), time.Time{}
+	r.loop.core.Send(&sent)
+}
+
 // Lookup implements core.Host. A token is used only for the caller that supplied it. The lookup of a repository goes on
 // after its callers have left or been given a remembered listing, so that even a very slow hub eventually corrects what
 // the nodes remember.
 func (r *resolver) Lookup(m *wire.Lookup) {
 	q := m.Question
 	if m.ForOthers {
-		r.lookUpForOthers(q)
+		r.lookUpForOthers(q, order{m.Stamp, time.Now()})
 		return
 	}
 	open := r.questions[q]
-	if open == nil || open.busy {
+	if open == nil {
+		return
+	}
+	if open.order = (order{m.Stamp, time.Now()}); open.busy {
 		return
 	}
 	open.busy = true
@@ -58,7 +74,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		ctx = r.loop.Context()
 	}
 	r.lookups++
-	known := cmp.Or(r.known(q), m.Confirmed)
+	known, paused := cmp.Or(r.known(q), m.Confirmed), r.loop.core.WatchPauses()
 	r.loop.Work(func() {
 		answer, downloaded := r.askOrigin(ctx, q, open.token, known)
 		var correction *wire.Correction
@@ -74,7 +90,9 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			}
 			r.openFiles.imported(downloaded)
 			if correction != nil {
-				r.correct(correction)
+				if age(answer.Asked) < staleOnArrival { // Otherwise the branch may have moved, and been remembered so.
+					r.correct(correction)
+				}
 				if known == nil || known.Commit != correction.Commit {
 					r.keepRead(q, answer.Listing, correction.Sum)
 				}
@@ -84,9 +102,14 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			}
 			// A request that has outlived its askers may have hung since an outage that is now over. The coordinator
 			// would take its failure for the present state of the hub, and give new askers a remembered listing.
-			outdated := open.ctx.Err() != nil && answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
-			if ctx.Err() == nil && !outdated {
-				r.loop.core.Send(answer)
+			// One that timed out while this node was paused says nothing about the hub either.
+			failed := answer.Problem != nil && answer.Problem.Kind == errcode.Unavailable
+			switch {
+			case ctx.Err() != nil, failed && open.ctx.Err() != nil:
+			case failed && paused():
+				r.Lookup(&wire.Lookup{Question: q, Stamp: open.order.stamp})
+			default:
+				r.reply(open.order, answer)
 			}
 		})
 	})
@@ -104,8 +127,15 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 			r.loop.Post(func() { r.loop.core.Send(&wire.LookupProgress{Question: q}) })
 		}
 	})
+	var lastRequest atomic.Int64 // likewise
+	ctx = httpclient.WithRequests(ctx, func() { lastRequest.Store(int64(time.Since(began))) })
 	listing, err := r.origin.Lookup(ctx, q.Target, token, known)
 	listing.Delay = time.Since(began)
+	asked := cmp.Or(listing.Asked, began)
+	allowed := cmp.Or(listing.Allowed, began.Add(time.Duration(lastRequest.Load())))
+	if q.Target.NamesCommit() || err != nil {
+		asked = allowed // A commit does not change while it is listed, and a refusal answers the last request.
+	}
 	if errors.Is(err, httpfile.ErrUnversioned) {
 		var record storage.Record
 		record, err = r.download(ctx, q.Target, token)
@@ -113,8 +143,11 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 			listing.Files[0].Key = record.Key
 			downloaded = []storage.Record{record}
 		}
+		// Whoever asks while the origin is sending the file shares it, since another look would cost another copy.
+		asked = time.Now()
+		allowed = asked
 	}
-	answer = &wire.Answer{Question: q, Problem: errcode.From(err)}
+	answer = &wire.Answer{Question: q, Problem: errcode.From(err), Asked: asked, Lasted: allowed.Sub(asked)}
 	if err == nil {
 		answer.Listing = &listing
 	}

@@ -158,6 +158,8 @@ type pull struct {
 	granted   chan grant
 	shown     map[*want]status.File
 	delivered map[string]deliveredFile // by path
+	// excused is when a public file was last delivered although its permission was overdue.
+	excused time.Time
 }
 
 // want starts as many queued files as the pull's window allows. Every node takes them in the same order, so the nodes
@@ -276,15 +278,15 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 // checkAccess returns nil if the caller may have a sealed file now. The context ends when the hub takes access away.
 func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	loc := g.want.location
+	waiting := func(reason string) {
+		p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
+	}
 	if p.node.needsProof(loc, p.token, g.record) {
-		waiting := func(reason string) {
-			p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
-		}
 		if err := p.node.awaitProof(ctx, loc, p.token, g.path, waiting); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(p.confirmAccess(ctx, waiting), ctx.Err())
 }
 
 // checkIdentifier makes sure, in a pull by identifier, that a file really belongs to that identifier. The listing came

@@ -17,12 +17,16 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 	return wire.Question{Target: target, Credential: n.fingerprint(token)}
 }
 
-// lookUp sends one question to the site's coordinator, and waits for the final answer. It checks no access, which is
-// left to Resolve.
+// lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no
+// access, which is left to Resolve.
 func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
+	return n.lookUpWithin(ctx, q, token, freshness{since: time.Now()}, waiting)
+}
+
+func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, need freshness, waiting func(reason string),
+) (listing source.Listing, remembered bool, err error) {
 	target := q.Target
-	a := &asker{answer: make(chan *wire.Answer, 1)}
 	if server := n.resolver.origin.Owner(target, token); target.Confined && target.URL != "" &&
 		!n.cfg.Origins.Allows(server) {
 		// This is checked here, since the lookup may be made by another node, which allows other origins.
@@ -31,6 +35,26 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
+	for ; ; need.repeated = true {
+		answer, err := n.awaitAnswer(ctx, q, token, waiting)
+		switch {
+		case err != nil:
+			return listing, false, err
+		case !need.accepts(answer):
+			continue
+		case answer.Problem != nil:
+			return listing, false, answer.Problem
+		}
+		listing = n.confine(target, *answer.Listing)
+		listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
+		return listing, answer.Remembered, checkListing(target, *answer.Listing)
+	}
+}
+
+// awaitAnswer asks the coordinator a question, and returns its final answer.
+func (n *Node) awaitAnswer(ctx context.Context, q wire.Question, token string, waiting func(reason string),
+) (*wire.Answer, error) {
+	a := &asker{answer: make(chan *wire.Answer, 1)}
 	n.loop.Post(func() { n.resolver.ask(q, token, a) })
 	defer n.loop.Post(func() { n.resolver.withdraw(q, a) })
 	ticker := time.NewTicker(progressPause)
@@ -38,15 +62,12 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 	for said := ""; ; {
 		select {
 		case <-ctx.Done():
-			return listing, false, ctx.Err()
+			return nil, ctx.Err()
 		case answer := <-a.answer:
-			if answer.Problem != nil {
-				return listing, false, answer.Problem
-			}
 			if answer.Remembered && a.waiting != "" && a.waiting != said {
 				waiting(a.waiting) // Tell the user why a remembered listing was used.
 			}
-			return n.confine(target, *answer.Listing), answer.Remembered, checkListing(target, *answer.Listing)
+			return answer, nil
 		case <-ticker.C:
 			var reason string
 			err := n.loop.Call(func() {
@@ -55,7 +76,7 @@ func (n *Node) lookUp(ctx context.Context, q wire.Question, token string, waitin
 				}
 			})
 			if err != nil {
-				return listing, false, err
+				return nil, err
 			}
 			if reason != said {
 				said = reason

@@ -56,6 +56,7 @@ type question struct {
 	token  string
 	askers []*asker
 	busy   bool            // this node is asking the origin
+	order  order           // the latest that this node has had to do so
 	ctx    context.Context // It ends when nobody waits any more.
 	cancel context.CancelFunc
 }

@@ -29,7 +29,11 @@ type Listing struct {
 	// Delay is how long the origin took over it, which tells every fetcher how
 	// patient to be. It is passed on, but not remembered.
 	Delay time.Duration `cbor:"delay,omitzero" json:"-"`
-	Files []Entry       `json:"files"`
+	// Asked is when the origin was asked which files these are, and Allowed when it last let the caller in. Both are by
+	// this process's clock, and never later than the truth. Whoever keeps a listing judges its age by them.
+	Asked   time.Time `cbor:"-" json:"-"`
+	Allowed time.Time `cbor:"-" json:"-"`
+	Files   []Entry   `json:"files"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how
 	// to load a model. It is empty if it was over MaxInfo.
 	Info []byte `cbor:"50,keyasint,omitempty" json:"info,omitempty"`

@@ -31,7 +31,12 @@ type Lookup struct {
 	Confirmed *source.Listing `cbor:"60,keyasint,omitzero"`
 	// ForOthers has a member put a question that it did not ask, with no token.
 	ForOthers bool `cbor:"40,keyasint,omitzero"`
+	// Stamp tells the sender which of its Lookups an Answer is for. It means nothing to the receiver.
+	Stamp int64 `cbor:"2,keyasint,omitzero"`
 }
+
+// MaxAnswerAge is how long after the origin was asked its answer may be given to a new caller.
+const MaxAnswerAge = 5 * time.Second
 
 // Answer replies to a Lookup. If its problem is a temporary one, it says what the asker is waiting for, and another
 // Answer follows.
@@ -43,6 +48,14 @@ type Answer struct {
 	Remembered bool `cbor:"4,keyasint,omitzero"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
 	Handed bool `cbor:"60,keyasint,omitzero"`
+	// Stamp is that of the Lookup. Age is how long before that Lookup arrived the origin was asked, and is negative if
+	// it was asked afterwards.
+	Stamp int64         `cbor:"5,keyasint,omitzero"`
+	Age   time.Duration `cbor:"6,keyasint,omitzero"`
+	// Lasted is how much later than that the origin was last asked, and still let the caller in.
+	Lasted time.Duration `cbor:"7,keyasint,omitzero"`
+	// Asked is what the receiver makes of Stamp and Age: when the origin was asked, by the receiver's clock.
+	Asked time.Time `cbor:"-"`
 }
 
 // Withdraw says that the member no longer waits for an answer.

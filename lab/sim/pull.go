@@ -155,7 +155,7 @@ func (p *process) Lookup(m *wire.Lookup) {
 	if !asks && !m.ForOthers {
 		return
 	}
-	answer, takes := &wire.Answer{Question: m.Question, Problem: p.world.refusal(&p.site.hub)}, p.site.HubDelay
+	answer, takes := &wire.Answer{Question: m.Question, Stamp: m.Stamp, Problem: p.world.refusal(&p.site.hub)}, p.site.HubDelay
 	if p.hubSilent() {
 		answer.Problem, takes = stalled(), lookupPatience
 	}

@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -41,6 +42,22 @@ type answer struct {
 	err        error
 	// asked is the target that was looked up. For a question about a commit, it may be the branch that led there.
 	asked source.Target
+	// began is when the node was asked, and life how long after the hub was asked the answer is good for other requests.
+	began time.Time
+	life  time.Duration
+}
+
+// serves reports whether the answer is recent enough for a request that came at some time. A timer drops it too, but
+// after a pause the requests may be quicker than the timer.
+func (a answer) serves(came time.Time) bool {
+	if !a.began.Before(came) {
+		return true // The node has judged that.
+	}
+	dated := a.listing.Asked
+	if a.life == node.AccessLife {
+		dated = a.listing.Allowed
+	}
+	return source.Elapsed(cmp.Or(dated, a.began), came) < a.life
 }
 
 // lookUp resolves a revision to the listing that the caller's token may see.
@@ -64,10 +81,11 @@ func (x *exchange) lookUpFile(target source.Target, path string) (source.Listing
 		}
 	}
 
-	whole, leave := x.listings.join(all, x.resolve(all))
-	defer leave(node.AccessLife)
+	came := time.Now()
 	throttled := func() bool { return x.node.Throttled(target.Repo, all.token) }
-	if err := x.await(whole.ready, throttled, nil); err != nil {
+	whole, leave, err := x.share(all, came, throttled)
+	defer leave()
+	if err != nil {
 		return source.Listing{}, err
 	}
 	var lookupErr error
@@ -81,6 +99,9 @@ func (x *exchange) lookUpFile(target source.Target, path string) (source.Listing
 			x.noteUnlistable(target.Repo, lookupErr)
 			return listing, err
 		}
+	}
+	if !whole.isReady() || !whole.value.serves(came) && whole.err == nil {
+		return x.askSince(all, came)
 	}
 	return x.take(whole)
 }
@@ -108,17 +129,34 @@ func (x *exchange) noteUnlistable(repo string, lookupErr error) {
 }
 
 // ask returns the node's answer to a question, which requests share for as long as it may be relied on.
-func (x *exchange) ask(q question) (source.Listing, error) {
-	sh, leave := x.listings.join(q, x.resolve(q))
-	defer leave(node.AccessLife) // The work ends by itself.
+func (x *exchange) ask(q question) (source.Listing, error) { return x.askSince(q, time.Now()) }
+
+func (x *exchange) askSince(q question, came time.Time) (source.Listing, error) {
+	sh, leave, err := x.share(q, came, nil)
+	defer leave()
+	if err != nil {
+		return source.Listing{}, err
+	}
 	return x.take(sh)
 }
 
-// take waits for an answer, and marks the response if the answer is a remembered listing.
-func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
-	if err := x.await(sh.ready, nil, nil); err != nil {
-		return source.Listing{}, err
+// share waits until a question has failed, or has an answer that serves a request which came at some time. It stops
+// waiting if poll, which may be nil, reports true. The caller must call leave.
+func (x *exchange) share(q question, came time.Time, poll func() bool) (_ *share[answer], leave func(), _ error) {
+	for {
+		sh, release := x.listings.join(q, x.resolve(q))
+		leave = func() { release(node.AccessLife) } // The work ends by itself.
+		err := x.await(sh.ready, poll, nil)
+		if err != nil || !sh.isReady() || sh.err != nil || sh.value.serves(came) {
+			return sh, leave, err
+		}
+		sh.retire()
+		leave()
 	}
+}
+
+// take returns an answer that is ready, and marks the response if it is a remembered listing.
+func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 	if sh.value.remembered || x.r.URL.Query().Has(rememberedParameter) {
 		x.set(rememberedHeader, "true")
 	}
@@ -149,11 +187,12 @@ func (m *Mirror) resolve(q question) work[answer] {
 	return func(ctx context.Context, offer func(answer)) error {
 		timed, cancel := context.WithTimeout(ctx, m.timing.lookup)
 		defer cancel()
+		began := time.Now()
 		listing, remembered, err := m.askNode(timed, q)
 		if !isFinal(err) {
 			return err
 		}
-		a := answer{listing: listing, remembered: remembered, err: err, asked: q.target}
+		a := answer{listing: listing, remembered: remembered, err: err, asked: q.target, began: began}
 		if err == nil && q.target.Repo != "" && listing.Commit != q.target.Revision {
 			// The client's next requests will name the commit.
 			q.target.Revision = listing.Commit
@@ -195,7 +234,7 @@ func (m *Mirror) keep(a answer) work[answer] {
 }
 
 func hold(ctx context.Context, offer func(answer), a answer, life time.Duration) error {
-	if a.remembered {
+	if a.life = life; a.remembered {
 		life = min(life, rememberedLife)
 	}
 	offer(a)

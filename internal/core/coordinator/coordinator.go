@@ -159,7 +159,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.LookupProgress:
 		c.lookups.Progressed(now, from.Addr, m.Question)
 	case *wire.Lookup:
-		c.lookups.Ask(now, from.Addr, m.Question)
+		c.lookups.Ask(now, from.Addr, m)
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.ProofQuery:

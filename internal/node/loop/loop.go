@@ -98,9 +98,9 @@ func (l *Loop) Run(ctx context.Context, m Machine, observe func(now time.Time)) 
 		case <-timer.C:
 			due = time.Time{}
 		}
-		now := time.Now()
-		m.Wake(now)
 		events := l.take(buffer)
+		now := time.Now() // No event is handled at a time before it was posted.
+		m.Wake(now)
 		for _, event := range events {
 			event()
 		}

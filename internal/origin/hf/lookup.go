@@ -39,7 +39,12 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 		began := time.Now()
 		listing, err := c.lookupRepo(ctx, target.Repo, name, token, known)
 		if err != nil && listings > 1 && errcode.From(err).Passing() {
-			return *known, nil // It is still newer than anything that memory has.
+			// It is still newer than anything that memory has. Its date tells those who asked later that it is too old.
+			known.Allowed = known.Asked
+			return *known, nil
+		}
+		if listings > 1 || time.Since(began) >= repinAfter {
+			listing.Asked = began
 		}
 		if err != nil || target.NamesCommit() || time.Since(began) < repinAfter || listings == maxListings ||
 			(listings > 1 && known.Commit == listing.Commit) {
@@ -107,6 +112,7 @@ func (c *Client) pin(ctx context.Context, r httpclient.Request, repo, name strin
 		return rev, err
 	}
 	var text json.RawMessage
+	began := time.Now()
 	header, err := c.getJSON(ctx, r, &text)
 	if err != nil {
 		return rev, err
@@ -115,7 +121,7 @@ func (c *Client) pin(ctx context.Context, r httpclient.Request, repo, name strin
 		return rev, r.Garbled("something other than a listing")
 	}
 	rev.info = infoIn(text)
-	rev.taken = hubTime(header, time.Now())
+	rev.taken = hubTime(header, began)
 	if !isObjectName(rev.Commit) {
 		return rev, r.Garbled("an answer that names no commit")
 	}

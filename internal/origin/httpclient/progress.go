@@ -34,3 +34,17 @@ func (progress progressWriter) Write(p []byte) (int, error) {
 	progress()
 	return len(p), nil
 }
+
+type requestsKey struct{}
+
+// WithRequests returns a context under which sending is called just before each request. The calls may come from several
+// goroutines.
+func WithRequests(ctx context.Context, sending func()) context.Context {
+	return context.WithValue(ctx, requestsKey{}, sending)
+}
+
+func noteRequest(ctx context.Context) {
+	if sending, ok := ctx.Value(requestsKey{}).(func()); ok {
+		sending()
+	}
+}

@@ -64,6 +64,7 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 	if len(r.Token) > maxTokenLength {
 		return nil, errcode.New(errcode.Invalid, "the hub token is longer than any token; check HF_TOKEN")
 	}
+	noteRequest(ctx)
 	at, token := r.URL, r.Token
 	for range maxRedirects {
 		if server := at.Scheme + "://" + at.Host; r.Confined && !c.origins.Allows(server) {

@@ -26,7 +26,7 @@ const (
 	// with each lookup up to maxFresh, which bounds both the requests that the hub
 	// sees and how far behind a branch can be.
 	minFresh = 250 * time.Millisecond
-	maxFresh = 5 * time.Second
+	maxFresh = wire.MaxAnswerAge
 	// forgetAfter is how long a question is kept after its last asker.
 	forgetAfter = time.Minute
 
@@ -76,6 +76,7 @@ type query struct {
 	wire.Question
 	hub     string // the address that the askers use, if the question is about a repository
 	waiting []wire.Addr
+	askings map[wire.Addr]asking
 	touched time.Time
 	// moved is when waiting last became non-empty, or an agent last got further.
 	moved time.Time
@@ -83,6 +84,7 @@ type query struct {
 	agents  []wire.Addr // those who are asking the origin for the members that wait
 	late    []wire.Addr // those who are still asking it, although the askers have had an answer
 	helpers []wire.Addr // those agents, late or not, who are asking only for others
+	errands []time.Time // when agents were sent
 	turn    int
 	hedgeAt time.Time // when another agent joins those that are asking
 
@@ -141,19 +143,21 @@ func (b *Broker) find(member wire.Addr, question wire.Question) *query {
 }
 
 // Ask takes a member's question.
-func (b *Broker) Ask(now time.Time, from wire.Addr, question wire.Question) {
+func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
+	question := m.Question
 	q := b.find(from, question)
 	if q == nil {
 		if !b.makeRoom(from) {
-			b.site.Send(from, &wire.Answer{Question: question, Problem: errcode.New(errcode.Invalid,
+			b.site.Send(from, &wire.Answer{Question: question, Stamp: m.Stamp, Problem: errcode.New(errcode.Invalid,
 				"the site has too many different lookups under way; try again in a minute")})
 			return
 		}
-		q = &query{Question: question, hub: b.hubFor(from, question)}
+		q = &query{Question: question, hub: b.hubFor(from, question), askings: map[wire.Addr]asking{}}
 		b.queries = append(b.queries, q)
 	}
 	q.touched = now
-	if q.reusable(now, from) {
+	q.askings[from] = asking{m.Stamp, b.site.WallTime(now)}
+	if b.reusable(now, q, from) {
 		if q.answer.Remembered && q.problem != nil {
 			// Tell the member why a saved listing is used.
 			b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
@@ -176,16 +180,6 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, question wire.Question) {
 		b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
 	}
 	b.pursue(now, q)
-}
-
-// reusable reports whether the last answer can be given to a member. It cannot if the member has had it already, since
-// a member that asks again wants to know whether the branch has moved. An answer from a saved listing is reused only
-// until the origin may be tried again.
-func (q *query) reusable(now time.Time, member wire.Addr) bool {
-	if q.answer == nil || q.told[member] || now.Sub(q.answered) >= q.fresh {
-		return false
-	}
-	return !q.answer.Remembered || now.Before(q.retryAt) || now.Sub(q.answered) < minFresh
 }
 
 // makeRoom reports whether a member may open another question, and if need be
@@ -239,6 +233,7 @@ func (b *Broker) Silent(addr wire.Addr) {
 // drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
 func (q *query) drop(addr wire.Addr) {
 	q.waiting = without(q.waiting, addr)
+	delete(q.askings, addr)
 	if slices.Contains(q.agents, addr) {
 		q.dismiss(addr)
 		q.makeLate(addr)
@@ -291,7 +286,7 @@ func (b *Broker) pursue(now time.Time, q *query) {
 	slow := q.ofHub() && now.Sub(q.moved) > b.progressTimeout(now)
 	failed := q.problem != nil && (now.Sub(q.failingSince) > recallAfter || q.wasRemembered()) && !b.awaitsHelper(q)
 	if (byID || slow || failed) && !q.recalling && !now.Before(q.nextRecall) && !q.throttledBriefly(now) {
-		b.recallFor(now, q, nil)
+		b.recallFor(now, q)
 	}
 	if byID || len(q.waiting) == 0 || b.askHelper(now, q) || now.Before(q.retryAt) || now.Before(q.hedgeAt) ||
 		(len(q.agents) > 0 && q.Target.Origin() == source.HTTPOrigin) {
@@ -304,7 +299,7 @@ func (b *Broker) pursue(now time.Time, q *query) {
 	q.agents = append(q.agents, agent)
 	q.helpers = without(q.helpers, agent)
 	q.hedgeAt = now.Add(hedgeAfter << min(len(q.agents)-1, 5))
-	b.site.Send(agent, &wire.Lookup{Question: q.Question, Confirmed: q.confirmed(now)})
+	b.sendAgent(now, q, agent, &wire.Lookup{Question: q.Question, Confirmed: q.confirmed(now)})
 	if q.ofHub() {
 		b.hub.Expect(now)
 		b.hub.Doubt(now, agent)
@@ -352,10 +347,17 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	if q == nil || !q.sent(from) {
 		return
 	}
+	if answer = q.dated(answer); answer == nil {
+		return
+	}
 	if slices.Contains(q.agents, from) {
 		q.dismiss(from)
 	} else {
 		q.late = without(q.late, from)
+	}
+	if q.overtaken(answer) {
+		b.pursue(now, q)
+		return
 	}
 	if answer.Listing != nil && !answer.Listing.Answers(q.Target) {
 		answer = &wire.Answer{Question: q.Question, Problem: errcode.New(errcode.Unavailable,
@@ -371,15 +373,9 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 			return
 		}
 	}
-	switch why := answer.Problem; {
-	case why == nil:
-		b.accept(now, q, from, answer)
-	case why.Passing():
+	if why := answer.Problem; why != nil && why.Passing() {
 		b.retry(now, q, answer)
-	case !q.ofHub() && why.Kind == errcode.FileNotFound:
-		q.hedgeAt = now.Add(2 * recallTimeout)
-		b.recallFor(now, q, why)
-	default:
+	} else {
 		b.accept(now, q, from, answer)
 	}
 }
@@ -431,32 +427,32 @@ func (b *Broker) retry(now time.Time, q *query, answer *wire.Answer) {
 	q.problem = why
 }
 
-// recallFor searches the saved listings, and answers the askers with the best one. Gone is set if a plain HTTP server
-// has said that the URL does not exist. That is then the answer, unless a public listing is found.
-func (b *Broker) recallFor(now time.Time, q *query, gone *errcode.Error) {
+// recallFor searches the saved listings, and answers the askers with the best one.
+func (b *Broker) recallFor(now time.Time, q *query) {
 	if len(b.recalls) >= 2*maxQuestions {
 		return
 	}
 	q.recalling = true
-	began := now
-	b.recall(now, q.Question, q.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
+	began, asked := now, b.site.WallTime(now)
+	var r *recall
+	r = b.recall(now, q.Question, q.hub, true, func(now time.Time, found *wire.Memory, everyone bool) {
 		l := found.Listing
 		q.recalling = false
 		q.nextRecall = now.Add(recallTimeout)
-		answer := &wire.Answer{Question: q.Question}
+		answer := &wire.Answer{Question: q.Question, Asked: asked}
 		byID := q.OfMemory()
 		switch {
 		case len(q.waiting) == 0:
 			return
-		case gone == nil && !byID && q.moved.After(began) && q.problem == nil:
+		case !byID && q.moved.After(began) && q.problem == nil:
 			return // The origin has sent something since the search began.
+		case !byID && q.problem == nil && !b.hub.Lost(now) && r.missed(q.agents):
+			return // It is the agents that are silent, and not the origin.
 		case l != nil && q.needsToken != nil && !l.Private && !found.Pinned:
 			return // The hub has just said that it is public no longer.
-		case l != nil && (gone == nil || !l.Private):
+		case l != nil:
 			answer.Listing = l
 			answer.Remembered = !byID
-		case gone != nil:
-			answer.Problem = gone
 		case byID && everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
@@ -507,9 +503,4 @@ func (b *Broker) keep(latest *query) {
 			q.weight = 0
 		}
 	}
-}
-
-func (b *Broker) tell(q *query, addr wire.Addr) {
-	q.told[addr] = true
-	b.site.Send(addr, q.answer)
 }

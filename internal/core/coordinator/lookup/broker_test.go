@@ -27,12 +27,14 @@ type site struct {
 	hub      uplink.Contact
 	now      time.Time
 	links    map[wire.Addr]*wiretest.Link
+	stamps   map[wire.Addr]int64 // of the last Lookup that each member was sent
 	recalls  int
 	everyone bool
 }
 
 func newSite() *site {
 	s := &site{now: time.Unix(1e9, 0), links: map[wire.Addr]*wiretest.Link{}, everyone: true}
+	s.stamps = map[wire.Addr]int64{}
 	for n := range members {
 		s.links[wiretest.Addr(n)] = new(wiretest.Link)
 	}
@@ -40,7 +42,18 @@ func newSite() *site {
 	return s
 }
 
-func (s *site) Send(to wire.Addr, m wire.Message) { s.links[to].Send(m) }
+func (s *site) Send(to wire.Addr, m wire.Message) {
+	if order, ok := m.(*wire.Lookup); ok {
+		s.stamps[to] = order.Stamp
+	}
+	s.links[to].Send(m)
+}
+
+// Answered has an agent answer the last order that it was sent.
+func (s *site) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
+	answer.Stamp = s.stamps[from]
+	s.Broker.Answered(now, from, answer)
+}
 
 func (s *site) Unreached() []string { return nil }
 
@@ -55,7 +68,7 @@ func (s *site) Broadcast(*wire.Recall, bool) (int, bool) {
 
 func (s *site) ask(question wire.Question, askers ...int) {
 	for _, n := range askers {
-		s.Ask(s.now, wiretest.Addr(n), question)
+		s.Ask(s.now, wiretest.Addr(n), &wire.Lookup{Question: question})
 	}
 }
 

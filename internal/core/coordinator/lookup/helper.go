@@ -60,7 +60,7 @@ func (b *Broker) askHelper(now time.Time, q *query) bool {
 	q.agents = append(q.agents, helper)
 	q.helpers = append(without(q.helpers, helper), helper)
 	q.hedgeAt = now.Add(hedgeAfter)
-	b.site.Send(helper, &wire.Lookup{Question: q.Question, ForOthers: true})
+	b.sendAgent(now, q, helper, &wire.Lookup{Question: q.Question, ForOthers: true})
 	b.hub.Doubt(now, helper)
 	return true
 }

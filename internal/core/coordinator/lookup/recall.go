@@ -45,7 +45,7 @@ func (b *Broker) Recall(now time.Time, site string, question wire.Question, repl
 
 func (b *Broker) recall(now time.Time, question wire.Question, hub string, remote bool,
 	done func(time.Time, *wire.Memory, bool),
-) {
+) *recall {
 	r := &recall{
 		question: question, hub: hub, remote: remote, deadline: now.Add(recallTimeout), done: done,
 		replied: map[wire.Addr]bool{},
@@ -57,7 +57,7 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 	request := &wire.Recall{Question: question}
 	if question.Refusal == 0 || hub == "" || hub == b.hubs.usual() {
 		r.pending, r.everyone = b.site.Broadcast(request, remote)
-		return
+		return r
 	}
 	// Nodes stop offering a listing once they hear that the hub has refused it. So a refusal by a hub that is not the
 	// site's usual one is sent only to the members that use that hub.
@@ -66,6 +66,12 @@ func (b *Broker) recall(now time.Time, question wire.Question, hub string, remot
 		b.site.Send(member, request)
 		r.pending++
 	}
+	return r
+}
+
+// missed reports whether there are some members, and none of them has replied.
+func (r *recall) missed(members []wire.Addr) bool {
+	return len(members) > 0 && !slices.ContainsFunc(members, func(m wire.Addr) bool { return r.replied[m] })
 }
 
 // Remembered takes a member's reply to a recall.

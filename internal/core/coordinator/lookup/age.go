@@ -1,0 +1,70 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// An answer is as old as the request that the origin answered, however long it then lay in a socket or a paused process.
+// No two clocks are compared. Each Lookup carries a stamp, and its Answer repeats the stamp and gives its age at the
+// moment when the Lookup arrived. The sender counts that age back from when it sent the Lookup, which errs on the old
+// side. The broker does so for its agents, and each member for the broker. All these times are by Site.WallTime.
+
+// maxErrands is how many of a question's latest orders to agents are remembered.
+const maxErrands = 4 * maxLate
+
+// asking is a member's latest Lookup of a question.
+type asking struct {
+	stamp   int64
+	arrived time.Time
+}
+
+// sendAgent tells a member to put a question to the origin.
+func (b *Broker) sendAgent(now time.Time, q *query, agent wire.Addr, m *wire.Lookup) {
+	sent := b.site.WallTime(now)
+	q.errands = append(q.errands[max(len(q.errands)+1-maxErrands, 0):], sent)
+	m.Stamp = sent.UnixNano()
+	b.site.Send(agent, m)
+}
+
+// dated returns a copy of an agent's answer with Asked set. It returns nil for an answer to another coordinator's order,
+// whose age cannot be known.
+func (q *query) dated(answer *wire.Answer) *wire.Answer {
+	i := slices.IndexFunc(q.errands, func(sent time.Time) bool { return sent.UnixNano() == answer.Stamp })
+	if i < 0 {
+		return nil
+	}
+	dated := *answer
+	dated.Asked = q.errands[i].Add(-answer.Age)
+	return &dated
+}
+
+// overtaken reports whether the origin has given a later answer than this one. Requests of about the same moment cannot
+// be put in order, and either will do.
+func (q *query) overtaken(answer *wire.Answer) bool {
+	return q.answer != nil && !q.answer.Remembered && q.answer.Asked.Sub(answer.Asked) > wire.MaxAnswerAge
+}
+
+// reusable reports whether the last answer can be given to a member. It cannot if the member has had it already, since
+// a member that asks again wants to know whether the branch has moved. An answer from a saved listing is reused only
+// until the origin may be tried again.
+func (b *Broker) reusable(now time.Time, q *query, member wire.Addr) bool {
+	if q.answer == nil || q.told[member] || now.Sub(q.answered) >= q.fresh ||
+		source.Elapsed(q.answer.Asked, b.site.WallTime(now)) >= wire.MaxAnswerAge {
+		return false
+	}
+	return !q.answer.Remembered || now.Before(q.retryAt) || now.Sub(q.answered) < minFresh
+}
+
+// tell sends a member the last answer.
+func (b *Broker) tell(q *query, member wire.Addr) {
+	asked, answer := q.askings[member], *q.answer
+	answer.Stamp, answer.Age = asked.stamp, source.Elapsed(answer.Asked, asked.arrived)
+	answer.Asked = time.Time{}
+	delete(q.askings, member)
+	q.told[member] = true
+	b.site.Send(member, &answer)
+}

@@ -1,0 +1,77 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// pauseSpoilsMemory is how long this node may be paused during a lookup before the origin's apparent silence could be
+// its own.
+const pauseSpoilsMemory = 2 * time.Second
+
+// question is a lookup that this node has asked the coordinator for.
+type question struct {
+	wire.Question
+	// sent is when it was last sent, by the host's time, and paused reports whether the node has been paused since.
+	sent   time.Time
+	paused func() bool
+}
+
+// Ask asks the coordinator which files a name stands for. Host.Answered follows, perhaps several times with a temporary
+// problem before the final answer.
+func (n *Node) Ask(q wire.Question) {
+	if n.findQuestion(q) < 0 {
+		open := &question{Question: q}
+		n.questions = append(n.questions, open)
+		n.Send(n.stamp(open))
+	}
+}
+
+func (n *Node) findQuestion(q wire.Question) int {
+	return slices.IndexFunc(n.questions, func(open *question) bool { return open.Question == q })
+}
+
+// stamp returns the message that asks a question now.
+func (n *Node) stamp(q *question) *wire.Lookup {
+	q.sent, q.paused = n.hostNow, n.WatchPauses()
+	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano()}
+}
+
+// Withdraw cancels an Ask.
+func (n *Node) Withdraw(q wire.Question) {
+	if i := n.findQuestion(q); i >= 0 {
+		n.questions = slices.Delete(n.questions, i, i+1)
+		n.Send(&wire.Withdraw{Question: q})
+	}
+}
+
+// answered gives the host an answer, dated by the host's own clock. The date does not depend on when the answer is
+// read, so one that has waited in a socket shows its true age.
+func (n *Node) answered(answer *wire.Answer) {
+	i := n.findQuestion(answer.Question)
+	if i < 0 {
+		return
+	}
+	switch q := n.questions[i]; {
+	case answer.Problem != nil && answer.Problem.Passing():
+		n.host.Answered(answer)
+	case answer.Stamp != q.sent.UnixNano():
+		// It answers an earlier asking, which was withdrawn. The answer to this one follows.
+	case answer.Remembered && q.paused():
+		n.Send(n.stamp(q))
+	default:
+		n.questions = slices.Delete(n.questions, i, i+1)
+		dated := *answer
+		dated.Asked = q.sent.Add(-answer.Age)
+		n.host.Answered(&dated)
+	}
+}
+
+// WatchPauses returns a function that reports whether the node has since been paused for so long that a failure or a
+// silence of the origin may be its own.
+func (n *Node) WatchPauses() (paused func() bool) {
+	before := n.clock.paused
+	return func() bool { return n.clock.paused-before > pauseSpoilsMemory }
+}

@@ -1,0 +1,52 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+var branch = wire.Question{Target: source.Target{Repo: "org/model", Revision: "main"}}
+
+// following returns a member, and its session with a coordinator that the test plays.
+func following() (*pausable, *wiretest.Link) {
+	coordinator := wiretest.Addr(1)
+	p := newPausable(coordinator)
+	session := p.host.To(coordinator)
+	p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator})
+	p.Receive(session, &wire.Heartbeat{Interval: time.Hour / 100})
+	p.run(time.Millisecond)
+	return p, session
+}
+
+func TestAnAnswerIsAsOldAsItsQuestionHoweverLateItIsRead(t *testing.T) {
+	p, session := following()
+	p.Ask(branch)
+	withdrawn := wiretest.Take[wire.Lookup](session)[0].Stamp
+	p.Withdraw(branch)
+	p.run(time.Millisecond)
+	p.Ask(branch)
+	sent, stamp := p.now, wiretest.Take[wire.Lookup](session)[0].Stamp
+	p.pause(20 * time.Second)
+	p.Receive(session, &wire.Answer{Question: branch, Listing: &source.Listing{}, Stamp: withdrawn})
+	p.Receive(session, &wire.Answer{Question: branch, Listing: &source.Listing{}, Stamp: stamp, Age: time.Second})
+	if got := p.host.answers; len(got) != 1 || !got[0].Asked.Equal(sent.Add(-time.Second)) {
+		t.Errorf("the host got %+v, want one answer from a second before %v", got, sent)
+	}
+}
+
+func TestOurOwnPauseIsNotAnOutage(t *testing.T) {
+	p, session := following()
+	p.Ask(branch)
+	for _, pause := range []time.Duration{7 * time.Second, 0} {
+		stamp := wiretest.Take[wire.Lookup](session)[0].Stamp
+		p.pause(pause)
+		p.Receive(session, &wire.Answer{Question: branch, Listing: &source.Listing{}, Stamp: stamp, Remembered: true})
+		if taken := len(p.host.answers) > 0; taken != (pause == 0) {
+			t.Fatalf("after a pause of %v, a remembered listing was taken: %v", pause, taken)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A fetch can outlast its permission, so it asks the origin again in the background. Only the origin's yes renews a
+// permission, or a remembered listing that stands in for it. An error renews nothing.
+
+const (
+	// renewalRetry is the pause after a renewal that has ended with an error.
+	renewalRetry = 3 * time.Second
+	// publicPatience is how long the delivery of a public file waits for an overdue renewal.
+	publicPatience = 10 * time.Second
+)
+
+// keepAccess returns a context that is cancelled, with the refusal as its cause, if the origin revokes the token's
+// access to a listing. It checks in the background, so a hub that is slow or failing does not hold up a fetch that is
+// under way. The caller must call stop.
+func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token string) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if err := n.awaitRenewal(ctx, listing, token, func(string) {}); err != nil {
+		cancel(err)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for pause := time.Second; sleep(ctx, pause) == nil; {
+			pause = time.Second
+			if err := n.renew(ctx, listing, token, AccessLife, func(string) {}); revokes(err, token) {
+				cancel(err)
+			} else if err != nil {
+				pause = renewalRetry
+			}
+		}
+	}()
+	return ctx, func() {
+		cancel(nil)
+		<-done
+	}
+}
+
+// revokes reports whether an error is the origin's word that the token may no longer read a repository.
+func revokes(err error, token string) bool {
+	return !slices.Contains([]wire.Refusal{0, wire.RevisionRefused}, refusalIn(err, token))
+}
+
+// awaitRenewal returns nil once none of a listing's permissions is too old to be used. It retries temporary failures.
+func (n *Node) awaitRenewal(ctx context.Context, listing source.Listing, token string, waiting func(reason string)) error {
+	for {
+		began := time.Now()
+		err := n.renew(ctx, listing, token, accessLimit, waiting)
+		if err == nil && age(began) < AccessLife {
+			return nil
+		} else if err == nil {
+			continue // The answer may have waited for this node to wake.
+		}
+		why := errcode.From(err)
+		if ctx.Err() != nil || !why.Passing() {
+			return err
+		}
+		waiting(why.Message)
+		if err := sleep(ctx, renewalRetry); err != nil {
+			return err
+		}
+	}
+}
+
+// renew asks the origin again for each of a listing's permissions that is older than maxAge. A commit that no longer
+// exists, as after a forced push, is no error: the origin says so only to those who may read the repository.
+func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration, waiting func(string),
+) error {
+	for _, commit := range listing.Permissions() {
+		q := n.question(permitted(commit, listing), token)
+		if n.gate.askedWithin(q, maxAge) {
+			continue
+		}
+		began := time.Now()
+		current, err := n.resolveAgain(ctx, listing, commit, token, waiting)
+		switch {
+		case err == nil:
+			n.gate.asked(q, current.Allowed)
+		case refusalIn(err, token) == wire.RevisionRefused:
+			n.gate.asked(q, began)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// resolveAgain asks for one of a listing's permissions in the way that the listing was got.
+func (n *Node) resolveAgain(ctx context.Context, listing source.Listing, commit source.Target, token string,
+	waiting func(string),
+) (current source.Listing, err error) {
+	began := time.Now()
+	switch {
+	case listing.Partial:
+		current, _, err = n.ResolveFile(ctx, commit, listing.Files[0].Path, token)
+	case commit.Origin() == source.HubOrigin:
+		current, _, err = n.resolveRepo(ctx, commit, token, waiting)
+	default:
+		current, _, err = n.resolveURL(ctx, commit, token, freshness{since: began, renewal: true}, waiting)
+	}
+	if err == nil && current.Allowed.IsZero() { // The name has turned out to be one of the fleet's own.
+		current.Allowed = began
+	}
+	return current, err
+}
+
+// confirmAccess returns nil if the pull's permissions are recent enough to deliver a file. They are, unless the
+// renewals in the background have failed or this node has been paused. Files that were public are held up only briefly.
+func (p *pull) confirmAccess(ctx context.Context, waiting func(reason string)) error {
+	patient := ctx
+	if !p.listing.Private {
+		if age(p.excused) < AccessLife {
+			return nil
+		}
+		var cancel context.CancelFunc
+		patient, cancel = context.WithTimeout(ctx, publicPatience)
+		defer cancel()
+	}
+	err := p.node.awaitRenewal(patient, p.listing, p.token, func(reason string) {
+		waiting("the origin has to confirm this caller's access again: " + reason)
+	})
+	if !p.listing.Private && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		p.excused = time.Now()
+		return nil
+	}
+	return err
+}
