@@ -86,7 +86,8 @@ func TestALateAnswerReplacesMemory(t *testing.T) {
 	s.remember(branch, commit("old", 1), nil, nil, nil)
 	wantCommit(t, s.answer(0), "old", true)
 
-	s.Answered(s.now, agent, &wire.Answer{Question: branch, Listing: commit("new", 2)})
+	// The agent has looked at the branch a second time, as it does after a long listing.
+	s.Answered(s.now, agent, &wire.Answer{Question: branch, Listing: commit("new", 2), Age: -6 * time.Second})
 	for n, want := range []int{1, 1, 1, 0} {
 		if got := wiretest.Take[wire.Correction](s.links[wiretest.Addr(n)]); len(got) != want {
 			t.Errorf("member %d got %d corrections, want %d", n, len(got), want)
