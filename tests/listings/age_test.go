@@ -84,8 +84,11 @@ func TestAWithdrawnURLIsNotDeliveredFromMemory(t *testing.T) {
 		status    int32
 		delivered bool
 	}{
-		{0, true}, {http.StatusGone, false}, {http.StatusServiceUnavailable, false},
-		{0, true}, {http.StatusServiceUnavailable, true},
+		{0, true},
+		{http.StatusGone, false},
+		{http.StatusServiceUnavailable, false},
+		{0, true},
+		{http.StatusServiceUnavailable, true},
 	} {
 		status.Store(step.status)
 		timeout := cluster.Patience
