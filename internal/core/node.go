@@ -163,6 +163,7 @@ func (n *Node) tick() {
 	}
 	n.swarm.SetSlowBelow(n.election.SlowBelow())
 	n.swarm.Tick()
+	n.repeatQuestions()
 	n.expireAgreements()
 	n.closeIdle()
 }
@@ -273,6 +274,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 			n.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
 		}
 	case *wire.Lookup:
+		n.setBegun(msg.Question, true)
 		n.host.Lookup(msg)
 	case *wire.Recall:
 		n.host.Recall(msg.Question)

@@ -7,9 +7,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// pauseSpoilsMemory is how long this node may be paused during a lookup before the origin's apparent silence could be
-// its own.
-const pauseSpoilsMemory = 2 * time.Second
+const (
+	// pauseSpoilsMemory is how long this node may be paused during a lookup before the origin's apparent silence could
+	// be its own.
+	pauseSpoilsMemory = 2 * time.Second
+	// maxRepeats is how many of the questions that the coordinator had no room for are asked again at each tick.
+	maxRepeats = 32
+)
 
 // question is a lookup that this node has asked the coordinator for.
 type question struct {
@@ -17,6 +21,10 @@ type question struct {
 	// sent is when it was last sent, by the host's time, and paused reports whether the node has been paused since.
 	sent   time.Time
 	paused func() bool
+	// begun is set from when this node is sent to the origin with the question, until that fails.
+	begun bool
+	// dropped is set while the coordinator has no room for it.
+	dropped bool
 }
 
 // Ask asks the coordinator which files a name stands for. Host.Answered follows, perhaps several times with a temporary
@@ -36,7 +44,24 @@ func (n *Node) findQuestion(q wire.Question) int {
 // stamp returns the message that asks a question now.
 func (n *Node) stamp(q *question) *wire.Lookup {
 	q.sent, q.paused = n.hostNow, n.WatchPauses()
-	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano()}
+	q.dropped = false
+	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun}
+}
+
+// setBegun notes whether this node is putting one of its own questions to the origin.
+func (n *Node) setBegun(q wire.Question, begun bool) {
+	if i := n.findQuestion(q); i >= 0 {
+		n.questions[i].begun = begun
+	}
+}
+
+// repeatQuestions asks some of the dropped questions again, those first that have waited longest.
+func (n *Node) repeatQuestions() {
+	dropped := slices.DeleteFunc(slices.Clone(n.questions), func(q *question) bool { return !q.dropped })
+	slices.SortStableFunc(dropped, func(a, b *question) int { return a.sent.Compare(b.sent) })
+	for _, q := range dropped[:min(len(dropped), maxRepeats)] {
+		n.Send(n.stamp(q))
+	}
 }
 
 // Withdraw cancels an Ask.
@@ -56,6 +81,7 @@ func (n *Node) answered(answer *wire.Answer) {
 	}
 	switch q := n.questions[i]; {
 	case answer.Problem != nil && answer.Problem.Passing():
+		q.dropped = q.dropped || answer.Dropped
 		n.host.Answered(answer)
 	case answer.Stamp != q.sent.UnixNano():
 		// It answers an earlier asking, which was withdrawn. The answer to this one follows.

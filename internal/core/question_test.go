@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -48,5 +49,16 @@ func TestOurOwnPauseIsNotAnOutage(t *testing.T) {
 		if taken := len(p.host.answers) > 0; taken != (pause == 0) {
 			t.Fatalf("after a pause of %v, a remembered listing was taken: %v", pause, taken)
 		}
+	}
+}
+
+func TestAQuestionThatHadNoRoomIsAskedAgain(t *testing.T) {
+	p, session := following()
+	p.Ask(branch)
+	wiretest.Take[wire.Lookup](session)
+	p.Receive(session, &wire.Answer{Question: branch, Dropped: true, Problem: errcode.New(errcode.Unavailable, "no room")})
+	p.run(time.Minute / 2)
+	if again := wiretest.Take[wire.Lookup](session); len(again) != 1 {
+		t.Errorf("it was asked %d times more", len(again))
 	}
 }

@@ -146,11 +146,13 @@ func (n *Node) describe(h *holding) wire.Holding {
 // A lookup that failed because of this node's own settings is not passed on, since it is no answer for anyone else. The
 // node withdraws its question, and the coordinator turns to the next member that asked.
 func (n *Node) Send(msg wire.Message) {
-	if answer, ok := msg.(*wire.Answer); ok && answer.Problem != nil && answer.Problem.Local {
-		n.Withdraw(answer.Question)
-		answer.Asked = n.hostNow
-		n.host.Answered(answer)
-		return
+	if answer, ok := msg.(*wire.Answer); ok && answer.Problem != nil {
+		if n.setBegun(answer.Question, false); answer.Problem.Local {
+			n.Withdraw(answer.Question)
+			answer.Asked = n.hostNow
+			n.host.Answered(answer)
+			return
+		}
 	}
 	if r := &n.reporter; r.session != nil && !r.first {
 		n.report() // An answer may name a file that this node has just stored.

@@ -38,6 +38,9 @@ type Error struct {
 	// Local is set when the cause is one machine's own settings, such as its proxy. It says nothing about the origin,
 	// so it ends only that machine's pulls.
 	Local bool `json:"local,omitempty"`
+	// Exhausted is set on a temporary failure for which this machine lacked descriptors, memory or ports. It says nothing
+	// about the origin, and a user can bring it about.
+	Exhausted bool `json:"exhausted,omitempty"`
 	// Source is set when the cause is what one repository or URL serves for a file, and stands for its name. Others may
 	// list the same digest, so it ends only the pulls from that source.
 	Source [16]byte `cbor:"60,keyasint,omitzero" json:"-"`

@@ -68,6 +68,11 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	if open.order = (order{m.Stamp, time.Now()}); open.busy {
 		return
 	}
+	if answer := open.downloaded; answer != nil {
+		open.downloaded = nil
+		r.reply(open.order, answer)
+		return
+	}
 	open.busy = true
 	ctx := open.ctx
 	if q.Target.Origin() == source.HubOrigin && r.lookups < maxDetached {
@@ -87,6 +92,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			r.lookups--
 			for _, record := range downloaded {
 				r.counters.received.Origin += record.Key.Size
+				open.downloaded = answer
 			}
 			r.openFiles.imported(downloaded)
 			if correction != nil {

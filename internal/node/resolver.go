@@ -55,10 +55,12 @@ type resolver struct {
 type question struct {
 	token  string
 	askers []*asker
-	busy   bool            // this node is asking the origin
-	order  order           // the latest that this node has had to do so
-	ctx    context.Context // It ends when nobody waits any more.
-	cancel context.CancelFunc
+	busy   bool // this node is asking the origin
+	// downloaded is the answer for which this node has read a whole file. The coordinator may have gone without hearing it.
+	downloaded *wire.Answer
+	order      order           // the latest that this node has had to do so
+	ctx        context.Context // It ends when nobody waits any more.
+	cancel     context.CancelFunc
 }
 
 type asker struct {

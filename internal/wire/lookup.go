@@ -33,6 +33,8 @@ type Lookup struct {
 	ForOthers bool `cbor:"40,keyasint,omitzero"`
 	// Stamp tells the sender which of its Lookups an Answer is for. It means nothing to the receiver.
 	Stamp int64 `cbor:"2,keyasint,omitzero"`
+	// Begun is set by a member that was sent to the origin with this question in an earlier session, and has not failed.
+	Begun bool `cbor:"3,keyasint,omitzero"`
 }
 
 // MaxAnswerAge is how long after the origin was asked its answer may be given to a new caller.
@@ -48,11 +50,14 @@ type Answer struct {
 	Remembered bool `cbor:"4,keyasint,omitzero"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
 	Handed bool `cbor:"60,keyasint,omitzero"`
+	// Dropped is set, with a temporary problem, if the coordinator has no room for the question. The member asks again.
+	Dropped bool `cbor:"8,keyasint,omitzero"`
 	// Stamp is that of the Lookup. Age is how long before that Lookup arrived the origin was asked, and is negative if
 	// it was asked afterwards.
 	Stamp int64         `cbor:"5,keyasint,omitzero"`
 	Age   time.Duration `cbor:"6,keyasint,omitzero"`
-	// Lasted is how much later than that the origin was last asked, and still let the caller in.
+	// Lasted is how much later than that the origin was last asked, and still let the caller in. It is negative for
+	// a remembered listing that rests on an earlier permission.
 	Lasted time.Duration `cbor:"7,keyasint,omitzero"`
 	// Asked is what the receiver makes of Stamp and Age: when the origin was asked, by the receiver's clock.
 	Asked time.Time `cbor:"-"`

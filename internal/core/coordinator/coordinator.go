@@ -102,6 +102,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
+	c.lookups.SetRegrouping(c.regrouping(now))
 	c.board = newBoard(c)
 	return c
 }
@@ -188,6 +189,7 @@ func (c *Coordinator) Tick(now time.Time) {
 	c.now = now
 	c.urgent = true
 	c.probe(now)
+	c.lookups.SetRegrouping(c.regrouping(now))
 	c.lookups.Tick(now)
 	c.board.Tick(now)
 	c.tracker.RequestPages(c.send)

@@ -48,3 +48,11 @@ func (c *Coordinator) askersFirst() []wire.Addr {
 	}
 	return slices.Concat(askers, others)
 }
+
+// regrouping reports whether members of the last coordinator may still be about to say which lookups they are making.
+func (c *Coordinator) regrouping(now time.Time) bool {
+	const soon, atLast = time.Second, 5 * time.Second
+	present, all := c.roster.Size()
+	age := now.Sub(c.began)
+	return all > 1 && (age < soon || present < all && age < atLast)
+}

@@ -5,9 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 )
@@ -51,8 +54,24 @@ func (r Request) unreachable(ctx context.Context, at *url.URL, err error) error 
 			"cannot trust %s (%s); check the address, or name a private authority's certificate in SSL_CERT_FILE",
 			at.Host, r.scrub(at, err))
 	}
+	if exhausted(err) {
+		why := r.Fail(errcode.Unavailable, "this machine cannot make a request to %s now (%s); "+
+			"look for a program that holds many of the daemon's connections, or raise its limits", at.Host, r.scrub(at, err))
+		why.Exhausted = true
+		return why
+	}
 	return r.Fail(errcode.Unavailable, "no answer from %s (%s); check the address, the network and any proxy",
 		at.Host, r.scrub(at, err))
+}
+
+// exhausted reports whether a request failed for want of something on this machine. The resolver keeps only the text of
+// its errors.
+func exhausted(err error) bool {
+	lookup, _ := errors.AsType[*net.DNSError](err)
+	lacks := []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE}
+	return slices.ContainsFunc(lacks, func(lack syscall.Errno) bool {
+		return errors.Is(err, lack) || lookup != nil && strings.Contains(lookup.Err, lack.Error())
+	})
 }
 
 // scrub returns an error's text without secrets. The transport quotes malformed

@@ -26,6 +26,9 @@ type asking struct {
 func (b *Broker) sendAgent(now time.Time, q *query, agent wire.Addr, m *wire.Lookup) {
 	sent := b.site.WallTime(now)
 	q.errands = append(q.errands[max(len(q.errands)+1-maxErrands, 0):], sent)
+	if _, known := q.attempts[agent]; !known {
+		q.attempts[agent] = attempt{began: now}
+	}
 	m.Stamp = sent.UnixNano()
 	b.site.Send(agent, m)
 }
@@ -50,13 +53,13 @@ func (q *query) overtaken(answer *wire.Answer) bool {
 
 // reusable reports whether the last answer can be given to a member. It cannot if the member has had it already, since
 // a member that asks again wants to know whether the branch has moved. An answer from a saved listing is reused only
-// until the origin may be tried again.
+// until the origin may be tried again, and only for a member that would fare no better.
 func (b *Broker) reusable(now time.Time, q *query, member wire.Addr) bool {
 	if q.answer == nil || q.told[member] || now.Sub(q.answered) >= q.fresh ||
 		source.Elapsed(q.answer.Asked, b.site.WallTime(now)) >= wire.MaxAnswerAge {
 		return false
 	}
-	return !q.answer.Remembered || now.Before(q.retryAt) || now.Sub(q.answered) < minFresh
+	return !q.answer.Remembered || (now.Before(q.retryAt) || now.Sub(q.answered) < minFresh) && b.failsFor(now, q, member)
 }
 
 // tell sends a member the last answer.

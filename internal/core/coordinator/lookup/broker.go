@@ -6,7 +6,8 @@
 // Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go) that the hub has not refused since (verdicts.go). The real lookup goes on meanwhile, and
-// its answer corrects the saved listings (history.go).
+// its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go), and every
+// answer says how old it is (age.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -69,6 +70,12 @@ type Broker struct {
 	disputes disputes
 	queries  []*query
 	recalls  []*recall
+	// served is when the hub last gave any member a listing or a refusal, and grants when it last let each token in.
+	served time.Time
+	grants map[grant]time.Time
+
+	regrouping bool
+	ticked     time.Time
 }
 
 // query is one question to one hub, and the members that wait for its answer.
@@ -88,6 +95,12 @@ type query struct {
 	turn    int
 	hedgeAt time.Time // when another agent joins those that are asking
 
+	// downloader is the agent that is known to be reading a URL's file.
+	downloader wire.Addr
+
+	// began is when the present attempts began, and attempts how each agent has fared since.
+	began    time.Time
+	attempts map[wire.Addr]attempt
 	// problem is why the origin is failing now. It is cleared when the origin sends anything, and when a new wait
 	// begins that will get an attempt of its own, since an old failure says nothing about the present.
 	problem      *errcode.Error
@@ -113,7 +126,7 @@ type query struct {
 
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
-	return &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}}
+	return &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, grants: map[grant]time.Time{}}
 }
 
 // UsesHub takes the address of a member's hub.
@@ -147,9 +160,8 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	question := m.Question
 	q := b.find(from, question)
 	if q == nil {
-		if !b.makeRoom(from) {
-			b.site.Send(from, &wire.Answer{Question: question, Stamp: m.Stamp, Problem: errcode.New(errcode.Invalid,
-				"the site has too many different lookups under way; try again in a minute")})
+		if !b.makeRoom(from, question) {
+			b.turnAway(from, question)
 			return
 		}
 		q = &query{Question: question, hub: b.hubFor(from, question), askings: map[wire.Addr]asking{}}
@@ -171,6 +183,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 		if !now.Before(q.retryAt) {
 			q.problem = nil
 			q.failingSince = time.Time{}
+			q.began, q.attempts = now, map[wire.Addr]attempt{}
 		}
 	}
 	if !slices.Contains(q.waiting, from) {
@@ -179,25 +192,10 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	if q.problem != nil {
 		b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
 	}
+	if m.Begun {
+		b.adopt(now, q, from)
+	}
 	b.pursue(now, q)
-}
-
-// makeRoom reports whether a member may open another question, and if need be
-// forgets one that nobody waits on.
-func (b *Broker) makeRoom(from wire.Addr) bool {
-	own := 0
-	idle := -1
-	for i, q := range slices.Backward(b.queries) {
-		if len(q.waiting) == 0 {
-			idle = i
-		} else if q.waiting[0] == from {
-			own++
-		}
-	}
-	if len(b.queries) == maxQuestions && idle >= 0 {
-		b.queries = slices.Delete(b.queries, idle, idle+1)
-	}
-	return own < maxEach && len(b.queries) < maxQuestions
 }
 
 // Askers returns the members that wait for an answer, once for each question.
@@ -218,7 +216,10 @@ func (b *Broker) Withdraw(from wire.Addr, question wire.Question) {
 // Forget takes a member off every question, when its session has ended.
 func (b *Broker) Forget(addr wire.Addr) {
 	for _, q := range b.queries {
-		q.drop(addr)
+		downloading := q.downloader == addr
+		if q.drop(addr); downloading {
+			q.hedgeAt = b.ticked.Add(sessionPatience)
+		}
 	}
 	b.hubs.set(addr, "")
 }
@@ -226,7 +227,10 @@ func (b *Broker) Forget(addr wire.Addr) {
 // Silent stops counting on a member to put questions to the origin.
 func (b *Broker) Silent(addr wire.Addr) {
 	for _, q := range b.queries {
-		q.dismiss(addr)
+		if q.downloader != addr {
+			q.dismiss(addr)
+			delete(q.attempts, addr)
+		}
 	}
 }
 
@@ -244,6 +248,9 @@ func (q *query) dismiss(addr wire.Addr) {
 	if slices.Contains(q.agents, addr) {
 		q.agents = without(q.agents, addr)
 		q.hedgeAt = time.Time{}
+	}
+	if q.downloader == addr {
+		q.downloader = wire.Addr{}
 	}
 }
 
@@ -267,7 +274,9 @@ func without(addrs []wire.Addr, addr wire.Addr) []wire.Addr {
 
 // Tick does whatever is due for each question, and forgets those that nobody has asked lately.
 func (b *Broker) Tick(now time.Time) {
+	b.ticked = now
 	b.tickRecalls(now)
+	b.expireGrants(now)
 	b.disputes.expire(now)
 	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool {
 		b.pursue(now, q)
@@ -285,11 +294,17 @@ func (b *Broker) pursue(now time.Time, q *query) {
 	// Looking up a URL may mean downloading the whole file, so it gets neither a deadline nor a second agent.
 	slow := q.ofHub() && now.Sub(q.moved) > b.progressTimeout(now)
 	failed := q.problem != nil && (now.Sub(q.failingSince) > recallAfter || q.wasRemembered()) && !b.awaitsHelper(q)
-	if (byID || slow || failed) && !q.recalling && !now.Before(q.nextRecall) && !q.throttledBriefly(now) {
+	if slow && !q.throttled() { // The agents' routes may have been lost since the hub last answered them.
+		for _, agent := range q.agents {
+			b.hub.Doubt(now, agent)
+		}
+	}
+	if !q.recalling && !now.Before(q.nextRecall) && !q.throttledBriefly(now) &&
+		(byID || (slow || failed) && b.failsForAll(now, q)) {
 		b.recallFor(now, q)
 	}
 	if byID || len(q.waiting) == 0 || b.askHelper(now, q) || now.Before(q.retryAt) || now.Before(q.hedgeAt) ||
-		(len(q.agents) > 0 && q.Target.Origin() == source.HTTPOrigin) {
+		b.awaitsDownload(q) {
 		return
 	}
 	agent := b.nextAgent(q)
@@ -321,8 +336,7 @@ func (q *query) wasRemembered() bool { return q.answer != nil && q.answer.Rememb
 // throttledBriefly reports whether the origin has promised a real answer soon.
 func (q *query) throttledBriefly(now time.Time) bool {
 	const brief = 10 * time.Second
-	return q.problem != nil && q.problem.Kind == errcode.Throttled && q.retryAt.Sub(q.failingSince) < brief &&
-		now.Sub(q.failingSince) < brief
+	return q.throttled() && q.retryAt.Sub(q.failingSince) < brief && now.Sub(q.failingSince) < brief
 }
 
 // Progressed says that the hub has just sent a member more of an answer. Such a lookup is not failing, however long it
@@ -334,7 +348,10 @@ func (b *Broker) Progressed(now time.Time, from wire.Addr, question wire.Questio
 	}
 	if q.ofHub() {
 		b.hub.Reached(now, from)
+	} else if q.ofURL() && slices.Contains(q.agents, from) {
+		q.downloader = from
 	}
+	q.attempts[from] = attempt{began: now}
 	q.problem = nil
 	q.moved = now
 	q.touched = now
@@ -363,9 +380,7 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 		answer = &wire.Answer{Question: q.Question, Problem: errcode.New(errcode.Unavailable,
 			"%s answered with a listing of something else; check that node", from)}
 	}
-	if why := answer.Problem; q.ofHub() && (why == nil || why.Kind != errcode.Unavailable) {
-		b.hub.Reached(now, from)
-	}
+	b.noteAttempt(now, q, from, answer.Problem)
 	if slices.Contains(q.helpers, from) {
 		q.helpers, q.helped = without(q.helpers, from), true
 		if b.hiddenFromHelper(q, from, answer) {
@@ -387,6 +402,9 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 	q.failingSince = time.Time{}
 	q.retryAt = time.Time{}
 	q.backoff = 0
+	if q.ofHub() {
+		b.noteAccess(q, answer)
+	}
 	if q.ofHub() && answer.Listing != nil {
 		correction := wire.NewCorrection(q.Target, answer.Listing)
 		q.witnesses.add(now, agent, correction, answer.Handed)
@@ -406,7 +424,7 @@ func (b *Broker) accept(now time.Time, q *query, agent wire.Addr, answer *wire.A
 // retry schedules another attempt after a temporary failure. Only a rate limit can put that off for long, or saved
 // listings would go on being used after the hub had recovered.
 func (b *Broker) retry(now time.Time, q *query, answer *wire.Answer) {
-	if q.needsToken != nil && answer.Problem.Kind == errcode.Unavailable {
+	if q.needsToken != nil && answer.Problem.Kind == errcode.Unavailable && !answer.Problem.Exhausted {
 		answer = &wire.Answer{Question: q.Question, Problem: q.needsToken}
 	}
 	why := answer.Problem
@@ -419,7 +437,7 @@ func (b *Broker) retry(now time.Time, q *query, answer *wire.Answer) {
 	if q.failingSince.IsZero() {
 		q.failingSince = now
 	}
-	if q.problem == nil || q.problem.Kind != why.Kind {
+	if q.problem == nil || q.problem.Kind != why.Kind || q.problem.Exhausted != why.Exhausted {
 		for _, addr := range q.waiting {
 			b.site.Send(addr, answer)
 		}
@@ -448,6 +466,10 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // The origin has sent something since the search began.
 		case !byID && q.problem == nil && !b.hub.Lost(now) && r.missed(q.agents):
 			return // It is the agents that are silent, and not the origin.
+		case !byID && !b.failsForAll(now, q):
+			return // Somebody has come who may fare better.
+		case l != nil && l.Private && !byID && !b.permit(now, q, answer):
+			return
 		case l != nil && q.needsToken != nil && !l.Private && !found.Pinned:
 			return // The hub has just said that it is public no longer.
 		case l != nil:
@@ -484,6 +506,7 @@ func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
 	q.makeLate(q.agents...)
 	q.waiting = nil
 	q.agents = nil
+	q.downloader = wire.Addr{}
 	q.hedgeAt = time.Time{}
 	q.nextRecall = time.Time{}
 	b.keep(q)

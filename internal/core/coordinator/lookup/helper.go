@@ -77,7 +77,7 @@ func (b *Broker) hiddenFromHelper(q *query, helper wire.Addr, answer *wire.Answe
 	q.needsToken = errcode.New(errcode.Unavailable,
 		"this machine cannot reach the hub, and others cannot ask for it: the hub shows %s only to a token, "+
 			"if at all, and a token never leaves its machine; pull it once with the same token on a machine "+
-			"that reaches the hub, such as %s, or give this daemon a way there with HTTPS_PROXY",
+			"that reaches the hub, such as %s, while this pull waits, or give this daemon a way there with HTTPS_PROXY",
 		q.Target.Repo, helper)
 	q.problem = nil
 	for _, addr := range q.waiting {

@@ -27,7 +27,7 @@ func (c *Contact) Expect(now time.Time) {
 }
 
 // Heard says that the hub has answered some member, whatever it said.
-func (c *Contact) Heard() { c.missed = time.Time{} }
+func (c *Contact) Heard() { c.missed, c.searched = time.Time{}, false }
 
 // Lost reports whether the hub has answered nobody for LostAfter, probes included.
 func (c *Contact) Lost(now time.Time) bool {

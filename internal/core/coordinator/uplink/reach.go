@@ -32,11 +32,14 @@ type reach struct {
 	// batch is how many members the last round of the search probed.
 	batch int
 	round time.Time // when the last round was
+	// searched is set once every member has ignored a probe, until the hub answers one.
+	searched bool
 }
 
 // hubPath is what is known of one member's route to the hub.
 type hubPath struct {
 	answered bool
+	heard    time.Time // when the hub last answered it
 	// doubted is since when a request of the member's has gone unanswered, or zero.
 	doubted time.Time
 	// probed and lastProbed are the member's first and latest probes since then, or zero.
@@ -68,7 +71,7 @@ func (c *Contact) Reached(now time.Time, member wire.Addr) {
 	}
 	c.Heard()
 	c.heard = now
-	*c.path(member) = hubPath{answered: true}
+	*c.path(member) = hubPath{answered: true, heard: now}
 }
 
 // Doubt says that a member has asked the hub something, and has had no answer. It is probed unless one comes soon.
@@ -106,6 +109,20 @@ func (c *Contact) Ignored(member wire.Addr) bool {
 	w := c.paths[member]
 	return w != nil && !w.doubted.IsZero() && c.heard.After(w.doubted)
 }
+
+// AnsweredSince reports whether the hub has answered a member after some time, and is not known to have stopped.
+func (c *Contact) AnsweredSince(member wire.Addr, since time.Time) bool {
+	w := c.paths[member]
+	return w != nil && !w.cutOff && w.heard.After(since)
+}
+
+// CutOff reports whether a member is known to have no route to the hub.
+func (c *Contact) CutOff(member wire.Addr) bool {
+	return c.paths[member] != nil && c.paths[member].cutOff
+}
+
+// NobodyReaches reports whether every member has tried the hub in vain.
+func (c *Contact) NobodyReaches() bool { return c.searched }
 
 // Divided reports whether some members reach the hub and others do not.
 func (c *Contact) Divided() bool { return c.cutOff > 0 && c.reaching > 0 }
@@ -165,6 +182,10 @@ func (c *Contact) choose(now time.Time, members []wire.Addr, searching bool) (pr
 		c.batch = min(max(1, searchGrowth*c.batch), len(members))
 		room = c.batch
 	}
+	c.searched = !c.missed.IsZero() && !slices.ContainsFunc(members, func(member wire.Addr) bool {
+		w := c.path(member)
+		return w.probed.IsZero() || now.Sub(w.probed) < probePause
+	})
 	var longest wire.Addr
 	for _, member := range members {
 		w := c.path(member)

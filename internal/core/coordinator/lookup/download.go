@@ -1,0 +1,37 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// The lookup of a URL that has no ETag is a download of the whole file, so a second agent costs a second copy. An agent
+// that has begun keeps the question until it answers, leaves or is dead, through its own silence and through a change of
+// coordinator.
+
+// sessionPatience is how long a downloading agent whose session has ended has to say that it is still at work.
+const sessionPatience = time.Second
+
+// SetRegrouping says whether members may still be on their way from an earlier coordinator. Meanwhile no agent is sent
+// for a URL, since one of them may be downloading it.
+func (b *Broker) SetRegrouping(regrouping bool) { b.regrouping = regrouping }
+
+func (q *query) ofURL() bool { return q.Target.Origin() == source.HTTPOrigin }
+
+// adopt makes an agent of a member that began to look a URL up in an earlier session.
+func (b *Broker) adopt(now time.Time, q *query, member wire.Addr) {
+	if !q.ofURL() || q.OfMemory() || slices.Contains(q.agents, member) {
+		return
+	}
+	q.agents = append(q.agents, member)
+	q.downloader = member
+	b.sendAgent(now, q, member, &wire.Lookup{Question: q.Question})
+}
+
+// awaitsDownload reports whether some member is, or may be, downloading the question's file.
+func (b *Broker) awaitsDownload(q *query) bool {
+	return q.ofURL() && (len(q.agents) > 0 || b.regrouping)
+}

@@ -1,0 +1,30 @@
+package lookup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+var download = wire.Question{Target: source.Target{URL: "https://example.com/model.bin"}}
+
+func TestANewCoordinatorWaitsForADownloadThatIsUnderWay(t *testing.T) {
+	s := newSite()
+	s.SetRegrouping(true)
+	s.ask(download, 0, 1)
+	s.Ask(s.now, wiretest.Addr(2), &wire.Lookup{Question: download, Begun: true})
+	s.SetRegrouping(false)
+	s.Silent(wiretest.Addr(2))
+	s.passUntil(30*time.Second, func() bool { return false })
+	if agents := s.agents(); !slices.Equal(agents, []wire.Addr{wiretest.Addr(2)}) {
+		t.Errorf("%v were sent to download it", agents)
+	}
+	s.Forget(wiretest.Addr(2))
+	if !s.passUntil(5*time.Second, func() bool { return len(s.agents()) > 0 }) {
+		t.Error("nobody took over from a dead agent")
+	}
+}

@@ -1,0 +1,128 @@
+package lookup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+var withToken = wire.Question{Target: branch.Target, Credential: [16]byte{1}}
+
+func private(name string) *source.Listing {
+	l := commit(name, 1)
+	l.Private = true
+	return l
+}
+
+// network plays the members of a site for up to a minute, or until member 0 has a listing, which it returns. Those in
+// routed reach the hub, which answers their probes, and their lookups as hub says. Every member remembers saved.
+func (s *site) network(q wire.Question, saved *source.Listing, routed []int, hub func(*wire.Lookup) *wire.Answer,
+	unrouted *errcode.Error,
+) (got *wire.Answer) {
+	var all []wire.Addr
+	for n := range members {
+		all = append(all, wiretest.Addr(n))
+	}
+	hasRoute := func(member wire.Addr) bool { return slices.Contains(routed, slices.Index(all, member)) }
+	s.passUntil(time.Minute, func() bool {
+		for _, member := range s.hub.Review(s.now, true, func() []wire.Addr { return all }) {
+			if hasRoute(member) {
+				s.hub.Reached(s.now, member)
+			}
+		}
+		for _, member := range all {
+			for _, order := range wiretest.Take[wire.Lookup](s.links[member]) {
+				if hasRoute(member) {
+					s.Answered(s.now, member, hub(order))
+				} else if unrouted != nil {
+					s.Answered(s.now, member, &wire.Answer{Question: q, Problem: unrouted})
+				}
+			}
+		}
+		s.remember(q, saved, saved, saved, saved)
+		got = s.answer(0)
+		return got.Listing != nil
+	})
+	return got
+}
+
+func failing(why *errcode.Error) func(*wire.Lookup) *wire.Answer {
+	return func(order *wire.Lookup) *wire.Answer { return &wire.Answer{Question: order.Question, Problem: why} }
+}
+
+func TestPrivateMemoryStandsInOnlyWhenTheHubFailsTheWholeSite(t *testing.T) {
+	refusal := errcode.New(errcode.Denied, "no")
+	exhausted := &errcode.Error{Kind: errcode.Unavailable, Exhausted: true}
+	throttled := &errcode.Error{Kind: errcode.Throttled, RetryAfter: time.Hour}
+	for name, c := range map[string]struct {
+		routed          []int
+		hub, unrouted   *errcode.Error
+		helps, standsIn bool
+	}{
+		"the hub answers 503":          {routed: []int{0, 1, 2, 3}, hub: down, standsIn: true},
+		"the hub refuses connections":  {unrouted: down, standsIn: true},
+		"the hub is silent":            {standsIn: true},
+		"a gateway gets 503":           {routed: []int{3}, hub: down, unrouted: down, helps: true, standsIn: true},
+		"a gateway is answered":        {routed: []int{3}, hub: refusal, unrouted: down, helps: true},
+		"its firewall drops the rest":  {routed: []int{3}, hub: refusal, helps: true},
+		"the gateway helps nobody":     {routed: []int{3}, hub: refusal, unrouted: down},
+		"the token's quota is spent":   {routed: []int{0, 1, 2, 3}, hub: throttled},
+		"the asker has no descriptors": {unrouted: exhausted},
+	} {
+		s := newSite()
+		s.use("hub", "hub", "hub", "hub")
+		if c.helps {
+			s.Helps(wiretest.Addr(3))
+		}
+		s.ask(withToken, 0)
+		if got := s.network(withToken, private("one"), c.routed, failing(c.hub), c.unrouted); (got.Listing != nil) != c.standsIn {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestAYesOnAGatewayServesTheMachinesBehindItBriefly(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "hub")
+	s.Helps(wiretest.Addr(3))
+	granted := s.now
+	s.ask(withToken, 3)
+	s.origin(withToken, private("one"), nil)
+	refused := failing(errcode.New(errcode.Denied, "no"))
+
+	s.now = s.now.Add(10 * time.Second)
+	asked := s.now
+	s.ask(withToken, 0)
+	got := s.network(withToken, private("one"), []int{3}, refused, down)
+	if allowed := asked.Add(got.Lasted - got.Age); got.Listing == nil || !allowed.Equal(granted) {
+		t.Errorf("got %+v, want a permission that dates from the gateway's", got)
+	}
+	s.now = granted.Add(45 * time.Second)
+	s.ask(withToken, 0)
+	if got := s.network(withToken, private("one"), []int{3}, refused, down); got.Listing != nil {
+		t.Error("an old permission was passed on")
+	}
+}
+
+func TestOtherMachinesLostRoutesAreNoOutage(t *testing.T) {
+	s := newSite()
+	s.ask(branch, 1, 2, 0) // The first two are sent to the hub first.
+	hub := func(*wire.Lookup) *wire.Answer { return &wire.Answer{Question: branch, Listing: commit("new", 2)} }
+	s.ask(branch, 3)
+	wantCommit(t, s.network(branch, commit("old", 1), []int{0}, hub, nil), "new", false)
+}
+
+func TestMemoryThatServedACutOffMachineIsNotReusedForAHealthyOne(t *testing.T) {
+	s := newSite()
+	s.ask(branch, 0)
+	wantCommit(t, s.network(branch, commit("old", 1), []int{1, 2, 3}, failing(down), down), "old", true)
+	s.ask(branch, 1)
+	if got := s.answer(1); got.Listing != nil {
+		t.Errorf("a machine that reaches the hub got %+v", got)
+	}
+}

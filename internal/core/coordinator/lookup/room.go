@@ -1,0 +1,50 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// When there are too many questions, those of the token that has most give way. So a token that is over its quota holds
+// up only its own. A question that gets no room is not refused: its member asks it again.
+
+// makeRoom reports whether a member may open another question. If need be it forgets one that nobody waits on, or turns
+// away one of a token that has more.
+func (b *Broker) makeRoom(from wire.Addr, question wire.Question) bool {
+	idle := slices.IndexFunc(b.queries, func(q *query) bool { return len(q.waiting) == 0 })
+	if len(b.queries) == maxQuestions && idle >= 0 {
+		b.queries = slices.Delete(b.queries, idle, idle+1)
+	}
+	rivals := slices.DeleteFunc(slices.Clone(b.queries), func(q *query) bool {
+		return len(q.waiting) == 0 || q.waiting[0] != from
+	})
+	if len(rivals) < maxEach {
+		if len(b.queries) < maxQuestions {
+			return true
+		}
+		rivals = b.queries
+	}
+	counts := map[[16]byte]int{}
+	victim := rivals[0]
+	for _, q := range rivals {
+		if counts[q.Credential]++; counts[q.Credential] >= counts[victim.Credential] {
+			victim = q
+		}
+	}
+	if counts[victim.Credential] <= counts[question.Credential]+1 {
+		return false
+	}
+	for _, member := range victim.waiting {
+		b.turnAway(member, victim.Question)
+	}
+	victim.waiting = nil
+	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool { return q == victim })
+	return true
+}
+
+func (b *Broker) turnAway(member wire.Addr, question wire.Question) {
+	b.site.Send(member, &wire.Answer{Question: question, Dropped: true, Problem: errcode.New(errcode.Unavailable,
+		"the site has too many different lookups under way, so this one waits its turn")})
+}
