@@ -261,6 +261,7 @@ func TestWhichVerdictsOverruleMemory(t *testing.T) {
 		s := newSite()
 		s.use("hub", "hub", "hub", "other")
 		s.outage(t)
+		s.hub.Reached(s.now, wiretest.Addr(0)) // Its probe is answered, so the failure is the hub's.
 		listing := commit("one", 5)
 		listing.Private = c.private
 		s.Remembered(s.now, wiretest.Addr(0), &wire.Memory{Question: branch, Listing: listing, Pinned: c.pinned})
