@@ -58,7 +58,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		private := map[access.Owner][]source.Key{}
 		for item := range listings.All() {
 			if item.Private && item.Origin() == source.HubOrigin {
-				owner := repoOwner(item.Repo)
+				owner := keeperOfRepo(item.Listing)
 				private[owner] = append(private[owner], source.Keys(item.Files)...)
 			}
 		}
@@ -71,6 +71,11 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 
 // repoOwner ignores case, as the hub does.
 func repoOwner(repo string) access.Owner { return access.OwnerOf(strings.ToLower(repo)) }
+
+// keeperOfRepo is [Node.keeperOf] for a repository that is private now, whatever its listing says.
+func keeperOfRepo(l source.Listing) access.Owner {
+	return access.OwnerOf(strings.ToLower(l.Repo) + l.Realm)
+}
 
 // ledgerName returns the name under which the ledger keeps the verdicts on a target's repository or URL.
 func ledgerName(target source.Target) access.Owner {
@@ -214,7 +219,7 @@ func (g *gate) refused(q wire.Question) {
 		if caller := callerOf(item, q.Credential); item.Allows(q.Credential) && refused[caller] {
 			guarding = append(guarding, caller)
 			if item.Origin() == source.HubOrigin { // Only a repository can have been public until now.
-				g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), repo))
+				g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), keeperOfRepo(item.Listing)))
 			}
 		}
 	}

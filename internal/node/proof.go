@@ -49,13 +49,22 @@ var errOtherBytes = errors.New("the origin sent other bytes")
 
 // ownerOf returns the repository, bucket or server that a location belongs to.
 func (n *Node) ownerOf(loc source.Location, token string) access.Owner {
-	return access.OwnerOf(n.resolver.origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token))
+	return access.OwnerOf(n.resolver.origin.Owner(source.Target{Repo: loc.Repo, URL: loc.URL}, token) + loc.Realm)
 }
 
-// needsProof reports whether a location must serve a sample of a sealed file before the file is delivered from it. A
+// keeperOf returns the owner who keeps a listing's files private. It is zero for a public listing, which keeps nothing
+// private, whoever has had its name before.
+func (n *Node) keeperOf(l source.Listing, token string) access.Owner {
+	if !l.Private || l.Origin() == source.NoOrigin {
+		return access.Owner{}
+	}
+	return n.ownerOf(l.Locate(source.Entry{}), token)
+}
+
+// needsProof reports whether a listing must have a sample of a sealed file served before it is given the file. A
 // listing gets a file's root only when some node delivers the file under it, so a matching root shows an earlier proof.
-func (n *Node) needsProof(loc source.Location, token string, record storage.Record) bool {
-	return loc.Root != record.Root && n.gate.ledger.PrivateElsewhere(loc.Key, n.ownerOf(loc, token))
+func (n *Node) needsProof(e source.Entry, keeper access.Owner, record storage.Record) bool {
+	return e.Root != record.Root && n.gate.ledger.PrivateElsewhere(e.Key, keeper)
 }
 
 // awaitProof returns once some member of the site has seen the location serve a sample of the sealed file at path. It

@@ -37,9 +37,8 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	if allowed.Err() != nil {
 		return context.Cause(allowed)
 	}
-	var owner access.Owner
-	if listing.Private && listing.Origin() != source.NoOrigin {
-		owner = access.OwnerOf(n.resolver.origin.Owner(listing.Target(), token))
+	owner := n.keeperOf(listing, token)
+	if owner != (access.Owner{}) {
 		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), owner))
 	}
 	p := &pull{
@@ -77,7 +76,7 @@ func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing so
 	notes, whole := chosen(files), true
 	for _, e := range files {
 		_ = n.openFiles.store.Touch(ctx, e.Key) // At worst it is evicted early.
-		if record, _ := n.openFiles.store.Record(e.Key); record.Sealed && !n.needsProof(listing.Locate(e), token, record) {
+		if record, _ := n.openFiles.store.Record(e.Key); record.Sealed && !n.needsProof(e, n.keeperOf(listing, token), record) {
 			notes[e.Path] = deliveredFile{record.Root, record.ID}
 		} else {
 			whole = false
@@ -281,7 +280,7 @@ func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	waiting := func(reason string) {
 		p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
 	}
-	if p.node.needsProof(loc, p.token, g.record) {
+	if p.node.needsProof(loc.Entry, p.owner, g.record) {
 		if err := p.node.awaitProof(ctx, loc, p.token, g.path, waiting); err != nil {
 			return err
 		}

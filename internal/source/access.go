@@ -1,6 +1,16 @@
 package source
 
-import "slices"
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+)
+
+// RealmOf returns the Listing.Realm for what an origin calls itself. It is short, and does not show the name.
+func RealmOf(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return hex.EncodeToString(sum[:16])
+}
 
 // Commits returns the commits that the hub must let a caller read before it gets any of the listing's files. There are
 // none for a URL, a published name, or files that were added and are not known as private.

@@ -18,6 +18,9 @@ type Listing struct {
 	Commit string `json:"commit,omitempty"`
 	// URL is set when a bare HTTP server or an object store gave it.
 	URL string `json:"url,omitempty"`
+	// Realm tells apart the sources that can have one name: it is the hub's identifier of the repository, which a new
+	// repository of that name does not inherit, or stands for the object store. It is empty if the origin gives none.
+	Realm string `json:"realm,omitempty"`
 	// Private listings are only for callers whose token the origin has accepted.
 	Private bool `json:"private,omitempty"`
 	// Requires names the commits that the files came from, where Repo cannot: for a file that has left its folder,
@@ -65,6 +68,8 @@ type Entry struct {
 // Location is where the origin keeps one file.
 type Location struct {
 	Repo, Commit, URL string
+	// Realm is as in Listing.
+	Realm string
 	// Link is set instead of those for a private file that is fetched for another node. It is the hub's signed link.
 	Link string
 	Entry
@@ -112,7 +117,7 @@ func (l Listing) Locate(e Entry) Location {
 	if l.Published != nil {
 		return Location{Entry: e}
 	}
-	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Entry: e, Delay: l.Delay}
+	return Location{Repo: l.Repo, Commit: l.Commit, URL: l.URL, Realm: l.Realm, Entry: e, Delay: l.Delay}
 }
 
 // HasOrigin reports whether anything but a peer can supply the file.

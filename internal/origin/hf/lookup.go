@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -56,6 +57,7 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 
 // revision is the hub's description of a repository at one commit.
 type revision struct {
+	ID       any    `json:"_id"`
 	Commit   string `json:"sha"`
 	Private  *bool  `json:"private"`
 	Gated    any    `json:"gated"` // false, or how access is approved
@@ -86,6 +88,9 @@ func (c *Client) lookupRepo(ctx context.Context, repo, name, token string, known
 	}
 
 	listing := source.Listing{Repo: repo, Commit: rev.Commit, Taken: rev.taken, Info: rev.info}
+	if rev.ID != nil {
+		listing.Realm = source.RealmOf(fmt.Sprint(rev.ID))
+	}
 	switch {
 	case rev.listedBy(known, repo):
 		listing.Files = slices.Clone(known.Files)

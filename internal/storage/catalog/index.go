@@ -39,6 +39,9 @@ func (r record) address() address {
 		// A private and a public source of the same files must both stay true.
 		group, identity = unnamedGroup, fmt.Append(identity, l.Private)
 	}
+	if l.Realm != "" { // What one source has proved, and whom it has let in, says nothing about another of its name.
+		identity = fmt.Appendf(identity, " realm %q", l.Realm)
+	}
 	for _, commit := range l.Requires {
 		identity = fmt.Appendf(identity, " %q", commit)
 	}

@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// moveTo restarts a node with a hub on which one repository lists the files of the site's model, and serves none.
+func (n *testNode) moveTo(r hub.Repo) {
+	other := must(hub.Start(hub.Config{Sites: []hub.Site{{Name: siteName}}, Repos: []hub.Repo{r}}))
+	n.site.t.Cleanup(other.Close)
+	must(other.Inject(hub.Fault{Kind: hub.RemoveFile, Path: r.Files[0].Path}))
+	n.stop()
+	n.cfg.Hub = other.URL(siteName)
+	n.start()
+}
+
+func TestANameThatChangesHandsBringsNoFiles(t *testing.T) {
+	t.Parallel()
+	files := []hub.File{{Path: "model.bin", Size: mib, Content: "secret"}}
+	identified := func(id string) map[string]any { return map[string]any{"_id": id} }
+	for name, c := range map[string]struct {
+		info map[string]any
+		heir hub.Repo
+	}{
+		"to a private repository": {identified("1"), hub.Repo{Info: identified("2"), Access: hub.Private, Tokens: []string{"heir"}}},
+		"to a public one":         {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			owned := hub.Repo{Name: model, Files: files, Info: c.info, Access: hub.Private, Tokens: []string{"owner"}}
+			n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1).nodes[0]
+			must(n.tryPull(t.Context(), model, "owner"))
+			c.heir.Name, c.heir.Files = model, files
+			n.moveTo(c.heir)
+			if _, err := n.tryPull(t.Context(), model, "heir"); !errcode.Is(err, errcode.Denied) {
+				t.Errorf("the new repository's pull ended with %v", err)
+			}
+		})
+	}
+}
