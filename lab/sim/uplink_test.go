@@ -1,8 +1,6 @@
 package sim_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -32,26 +30,10 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 	}
 }
 
-// About one schedule in five misses the limit, and any change to a message's size draws the schedules afresh. So the limit
-// is held against the mean of many, and those that miss it are a known issue.
+// One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
 func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
-	const seeds, limit = 24, 1.3
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
-	var slow error
-	sum := 0.0
-	for seed, r := range sim.RunAll(seeds, scenario) {
-		if r.Err != nil {
-			t.Fatalf("seed %d: %v", seed, r.Err)
-		}
-		over := slices.Max(r.Waits).Seconds() / scenario(seed).Floor().Seconds()
-		if sum += over; over > limit {
-			slow = errors.Join(slow, fmt.Errorf("seed %d: the worst wait is %.2f times the floor", seed, over))
-		}
-	}
-	if mean := sum / seeds; mean > limit {
-		t.Errorf("on average, the worst wait is %.2f times the floor", mean)
-	}
-	knownissue.Expect(t, slow)
+	knownissue.Expect(t, misses(t, 24, 11, scenario(0).Floor()*13/10, scenario))
 }
 
 // The site grows slowly around its only seed, so no member ever finds the coordinator silent.

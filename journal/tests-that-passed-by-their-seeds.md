@@ -1,0 +1,19 @@
+# Tests that passed by their seeds
+
+2027-01-05
+
+Adding a stamp to `Lookup` failed `TestAWeakSeedGetsIntoItsSite` and `TestPiecesAreNotTrappedBehindWeakAskers`, although neither has
+to do with lookups. The simulation charges a message by its size in memory, so any new field draws every schedule afresh. Each test
+was then run on 200 seeds, before and after the change. Every run ended right and within the origin bound.
+
+| Runs that miss the time limit, of 200 | Before | After |
+|---|---|---|
+| A weak seed | 40 | 43 |
+| Weak askers, with the rest 10 s later | 90 | 92 |
+| Weak askers, with the rest 40 s later | 48 | 49 |
+
+So the change made nothing slower, and the tests had passed by the luck of their seeds. The worst single runs with weak askers took
+32 and 55 s before, and 50 and 67 s after, against a limit of 20.
+
+Each now runs the same scenario against the same limit on 24 consecutive runs, the old seeds among them. Every run must end right. The
+number that are late may not pass what the old rate gives once in a thousand draws, and that any are late is a known issue.
