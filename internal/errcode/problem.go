@@ -5,6 +5,7 @@ package errcode
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -50,7 +51,17 @@ type Error struct {
 
 // New returns a problem with a formatted message.
 func New(kind Kind, format string, args ...any) *Error {
-	return &Error{Kind: kind, Message: fmt.Sprintf(format, args...)}
+	return &Error{Kind: kind, Message: clip(fmt.Sprintf(format, args...))}
+}
+
+// clip shortens a message to what peers accept. One may quote any amount of what an origin or a user has sent, and a node
+// that passed it on whole would be taken for a faulty one. The end stays, since it says what to do.
+func clip(message string) string {
+	const half = 8 << 10
+	if len(message) <= 2*half {
+		return message
+	}
+	return strings.ToValidUTF8(message[:half-8]+" … "+message[len(message)-half:], "")
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -70,7 +81,7 @@ func From(err error) *Error {
 	if known, ok := errors.AsType[*Error](err); ok {
 		out = *known
 	}
-	out.Message = err.Error()
+	out.Message = clip(err.Error())
 	return &out
 }
 

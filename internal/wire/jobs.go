@@ -17,6 +17,10 @@ const (
 	MaxOutlined = 256
 	// MaxText bounds a name, a pattern or a sentence, in bytes.
 	MaxText = 400
+	// MaxProgress bounds the bytes in a Progress, so that their sum over a site cannot overflow. A release may be larger.
+	MaxProgress = 1 << 46
+	// MaxWarnings bounds the warnings in a Summary.
+	MaxWarnings = 256
 
 	maxPatterns = 64
 	maxSites    = 256
@@ -180,9 +184,8 @@ func (t *JobStatus) valid() bool {
 func (m Machine) valid() bool { return m.Addr.IsValid() && short(m.Name) && m.Progress.valid() }
 
 func (p Progress) valid() bool {
-	const maxBytes = 1 << 46 // keeps the sum over a site from overflowing
-	return p.Phase <= Unknown && p.Held >= 0 && p.Held <= p.Size && p.Size <= maxBytes &&
-		p.Rate >= 0 && p.Rate <= maxBytes && p.Elapsed >= 0 && short(p.Why)
+	return p.Phase <= Unknown && p.Held >= 0 && p.Held <= p.Size && p.Size <= MaxProgress &&
+		p.Rate >= 0 && p.Rate <= MaxProgress && p.Elapsed >= 0 && short(p.Why)
 }
 
 func (m *JobPoll) valid() bool {

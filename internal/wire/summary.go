@@ -84,7 +84,7 @@ const CellFetching = -1
 
 func (s *Summary) valid() bool {
 	listed := func(i int) bool { return i >= 0 && i < len(s.Machines) }
-	return short(s.Site) && upTo(maxSites, s.Others, short) && upTo(maxSites, s.Warnings, short) &&
+	return short(s.Site) && upTo(maxSites, s.Others, short) && upTo(MaxWarnings, s.Warnings, short) &&
 		upTo(maxMachines, s.Machines, short) && upTo(len(s.Machines), s.Silent, listed) &&
 		upTo(MaxHoldups, s.Holdups, Holdup.valid) &&
 		upTo(MaxReleases, s.Releases, func(r Release) bool { return len(r.Levels) == len(s.Machines) && r.valid() })

@@ -17,7 +17,9 @@ import (
 
 // Fail returns an error about the request's subject.
 func (r Request) Fail(kind errcode.Kind, format string, args ...any) *errcode.Error {
-	return &errcode.Error{Kind: kind, Message: r.Subject + ": " + fmt.Sprintf(format, args...), Subject: r.Subject}
+	problem := errcode.New(kind, "%s: %s", r.Subject, fmt.Sprintf(format, args...))
+	problem.Subject = r.Subject
+	return problem
 }
 
 // misconfigured reports a problem with this machine's own way to the origin. Waiting would not help, so it is not an

@@ -99,6 +99,7 @@ func (j *Job) Describe(now time.Time) wire.Job {
 		d.Received = d.Received.Plus(p.received)
 		waiting = max(waiting, p.waiting) // any, but always the same one
 	}
+	d.Held, d.Size = min(d.Held, wire.MaxProgress), min(d.Size, wire.MaxProgress)
 	d.Why = Clip(j.why)
 	if j.ended.IsZero() {
 		if d.Why == "" {

@@ -22,7 +22,8 @@ type participants struct {
 
 func (b *Board) summary(recipients []Recipient) *wire.Summary {
 	s := &wire.Summary{Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others, Holdups: b.holdups.named}
-	for _, warning := range b.cfg.Site.Warnings() {
+	warnings := b.cfg.Site.Warnings()
+	for _, warning := range warnings[:min(len(warnings), wire.MaxWarnings)] {
 		s.Warnings = append(s.Warnings, Clip(warning))
 	}
 	byRelease := map[uint64]*participants{}
