@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -59,7 +60,11 @@ func (r *reader) readBulk(frame byte, length int) error {
 }
 
 func (r *reader) readMessage(frame byte, length int) error {
-	m, err := r.stream.readMessage(frame, length)
+	var from io.Reader = r.stream
+	if length > wire.SmallMessage && r.link.Purpose() == wire.ForSite { // Heartbeats wait behind it.
+		from = counted{from, &r.link.progress}
+	}
+	m, err := readMessage(from, frame, length)
 	if m == nil {
 		return err
 	}

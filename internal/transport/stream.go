@@ -56,6 +56,10 @@ func (s *stream) readHeader() (frame byte, length int, err error) {
 
 // readMessage returns a nil message for a frame type of a later release.
 func (s *stream) readMessage(frame byte, length int) (wire.Message, error) {
+	return readMessage(s, frame, length)
+}
+
+func readMessage(s io.Reader, frame byte, length int) (wire.Message, error) {
 	if !wire.Known(frame) {
 		_, err := io.CopyN(io.Discard, s, int64(length))
 		return nil, err
@@ -65,6 +69,18 @@ func (s *stream) readMessage(frame byte, length int) (wire.Message, error) {
 		return nil, err
 	}
 	return wire.Decode(frame, body)
+}
+
+// counted is a reader that counts bytes as they come.
+type counted struct {
+	io.Reader
+	progress *atomic.Int64
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	c.progress.Add(int64(n))
+	return n, err
 }
 
 // readData fills p. It counts bytes as they come, so that a slow link is not

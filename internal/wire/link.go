@@ -45,7 +45,8 @@ type Link interface {
 	Purpose() Purpose
 	// Send queues a message, which the caller must not change afterwards.
 	Send(Message)
-	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding.
+	// Progress counts the piece bytes received so far, verified or not, and as they are after decoding. On a ForSite link
+	// it counts the bytes of large messages.
 	Progress() int64
 	// Queued counts the piece bytes that have yet to be written to the connection.
 	Queued() int64

@@ -24,6 +24,10 @@ type session struct {
 	informed time.Time
 	// Heartbeats that are read between a pause of this node's and drained may have waited in the socket.
 	drained time.Time
+
+	// progress is the link's, and stirred is when that last rose.
+	progress int64
+	stirred  time.Time
 }
 
 // interval is how often the coordinator wants a report.
@@ -34,6 +38,7 @@ func (s *session) interval() time.Duration { return max(s.heartbeat.Interval, re
 func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo, grace time.Duration) {
 	s.close()
 	s.link = link
+	s.progress, s.stirred = 0, time.Time{}
 	s.coordinator = theirs.Coordinator
 	s.indexes = theirs.Indexes
 	s.referral = wire.Addr{}
@@ -84,7 +89,19 @@ func (s *session) woke(now time.Time, pause time.Duration) {
 // silent reports whether it is time to look for another coordinator. One whose heartbeats have been irregular gets
 // longer. It is probably short of CPU, its successor would be too, and replacing it costs every member a handshake.
 func (s *session) silent(now time.Time) bool {
-	return now.Sub(s.heard) > silenceTimeout(s.interval())+2*s.jitter
+	return s.quiet(now) > silenceTimeout(s.interval())+2*s.jitter
+}
+
+// quiet returns for how long the coordinator has shown no sign of life. A large message that is still arriving is one,
+// because heartbeats wait behind it, and a new session would begin it again.
+func (s *session) quiet(now time.Time) time.Duration {
+	if s.link != nil && s.link.Progress() != s.progress {
+		s.progress, s.stirred = s.link.Progress(), now
+	}
+	if s.stirred.After(s.heard) {
+		return now.Sub(s.stirred)
+	}
+	return now.Sub(s.heard)
 }
 
 // late reports whether two heartbeats have been missed. That is sooner than the coordinator counts as silent.

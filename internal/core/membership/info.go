@@ -48,7 +48,7 @@ func (e *Election) Unsure() bool { return e.roster != nil && e.roster.phase < ta
 
 // Unanswered reports whether the last few reports have had no reply. It is the earliest sign that the node is cut off.
 func (e *Election) Unanswered(now time.Time) bool {
-	return e.search != nil || now.Sub(e.session.heard) > 3*e.Interval() ||
+	return e.search != nil || e.session.quiet(now) > 3*e.Interval() ||
 		(e.roster != nil && !e.roster.quorumPresent())
 }
 

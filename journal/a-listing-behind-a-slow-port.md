@@ -1,0 +1,12 @@
+# A listing behind a slow port
+
+2027-01-05
+
+A listing of 99,000 files never reached a machine whose port had fallen to 100 Mbit/s. It takes over a second there, and heartbeats wait
+behind it. The member took its coordinator for silent, found it again, and opened a new session, on which the listing began again.
+
+The transport now counts the bytes of a large message on a session as they arrive, and a member does not give up while that count rises.
+Nothing else changes: only a heartbeat says who may grant leases. The cost is that a member notices a frozen coordinator only after what
+that had already sent.
+
+`TestACoordinatorIsNotSilentWhileALargeMessageIsArriving` and `TestALargeMessageInASessionCountsAsProgress` show it.
