@@ -10,6 +10,10 @@ it had failed to read as missing, and wrote over it at the next save.
 report it as `Unproven` on a timer would have made the site wait, again and again, for a disk that is still failing. Meanwhile
 the file counts as no copy, and `status` warns. The catalog reads such a record again at the next question, and refuses to save over it.
 
+A file whose sync had failed in the background stayed open with that error, which kept it from being read again and failed the next
+pull. It is now closed as soon as the error arises.
+
 **Cost.** A file that stays damaged is hashed again now and then, for a tenth of the time at most.
 
-**Tests.** `TestAFileIsServedAgainAfterItsDiskHasFailed`, `TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten`.
+**Tests.** `TestASyncThatFailedWithNobodyWaitingFailsNoLaterPull`,
+`TestAFileIsServedAgainAfterItsDiskHasFailed`, `TestARecordThatCouldNotBeReadIsNeitherForgottenNorOverwritten`.

@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,8 @@ import (
 // sickDisk is the machine's filesystem, on which one kind of call can be made to fail for the stored files.
 type sickDisk struct {
 	vfs.OS
+	// syncs gives a failing sync two values: one when it begins, and then its error.
+	syncs chan error
 
 	mu   sync.Mutex
 	call string
@@ -69,6 +73,14 @@ func (f sickFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
+func (f sickFile) Sync() error {
+	if f.disk.fails("sync", f.name) {
+		<-f.disk.syncs
+		return <-f.disk.syncs
+	}
+	return f.File.Sync()
+}
+
 // soleHolder returns a node whose files are closed and have no other source, their identifier, and a second node.
 func soleHolder(t *testing.T, disk *sickDisk) (holder *testNode, id string, asker *testNode) {
 	site := startSite(t, repo(hub.File{Path: "weights.bin", Size: mib}), 1)
@@ -101,6 +113,28 @@ func TestAFileIsServedAgainAfterItsDiskHasFailed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASyncThatFailedWithNobodyWaitingFailsNoLaterPull(t *testing.T) {
+	t.Parallel()
+	disk := &sickDisk{syncs: make(chan error)}
+	var noticed atomic.Bool
+	n := startSite(t, repo(hub.File{Path: "weights.bin", Size: 6 * mib}), 1, func(cfg *node.Config) {
+		cfg.Log = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			noticed.CompareAndSwap(false, strings.HasPrefix(a.Value.String(), "cannot use a stored file"))
+			return a
+		}}))
+		cfg.Disk, cfg.DownloadRate = disk, 2*mib // The first sync comes after a second, in mid-download.
+	}).nodes[0]
+	disk.fail("sync", 1)
+	outcome, cancel := n.pullInBackground(model)
+	disk.syncs <- nil
+	cancel()
+	<-outcome
+	eventually(t, "the download has stopped", func() bool { return len(n.status().Files) == 0 && n.status().Leases == 0 })
+	disk.syncs <- syscall.EIO
+	eventually(t, "the node has noticed", noticed.Load)
+	n.pull(model, 1)
 }
 
 func TestAReadOnlyDiskStillServesPeersAndUsers(t *testing.T) {

@@ -143,6 +143,8 @@ func (s *openFiles) opened(sl *slot, create bool, err error) {
 	case err == nil:
 		sl.loaded = true
 		s.loaded.Store(sl.key, sl)
+		// A sync may fail with nobody waiting for it. Only opening the file again ends that error.
+		sl.file.OnFailure(func(err error) { s.conclude(sl, func() { s.broke(sl, err) }) })
 		s.load(sl, false)
 	case create:
 		s.refuse(sl, errcode.From(err))

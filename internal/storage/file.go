@@ -82,6 +82,15 @@ func signal(c chan<- struct{}) {
 // Closing it and opening it again recovers what is good.
 func (f *File) Err() error { return context.Cause(f.ctx) }
 
+// OnFailure has report called, on a goroutine of its own, as soon as the disk has given the file a lasting error.
+func (f *File) OnFailure(report func(error)) {
+	context.AfterFunc(f.ctx, func() {
+		if err := f.Err(); !errors.Is(err, ErrClosed) {
+			report(err)
+		}
+	})
+}
+
 // fail makes err the file's lasting error, unless it has one.
 func (f *File) fail(err error) error {
 	f.stop(classify(err))

@@ -40,8 +40,8 @@ type Recipient struct {
 	ReadOnlyMount bool
 }
 
-// canWrite reports whether r could write to a link. Root ignores a file's mode, and the node's own user can change it.
-func (r Recipient) canWrite() bool { return !r.ReadOnlyMount && (r.UID == 0 || r.UID == os.Geteuid()) }
+// CanWrite reports whether r could write to a link. Root ignores a file's mode, and the node's own user can change it.
+func (r Recipient) CanWrite() bool { return !r.ReadOnlyMount && (r.UID == 0 || r.UID == os.Geteuid()) }
 
 // record returns the audience record of an inode that has been delivered to r.
 func (r Recipient) record(inode vfs.Info) string {
@@ -51,7 +51,7 @@ func (r Recipient) record(inode vfs.Info) string {
 // audience names the recipients with whom r may share an inode.
 func (r Recipient) audience() string {
 	who, access := "readers", "public"
-	if r.canWrite() {
+	if r.CanWrite() {
 		who = fmt.Sprintf("user-%d", r.UID)
 	}
 	if r.Private {
@@ -80,7 +80,7 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	}
 	record := to.record(info)
 	switch {
-	case to.canWrite() && slices.ContainsFunc(names, s.Pinned):
+	case to.CanWrite() && slices.ContainsFunc(names, s.Pinned):
 		err = ErrPinned
 	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || vfs.HasWriter(data)):
 		err = ErrShared // by a link that has been deleted
@@ -88,9 +88,9 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 		err = s.chooseAudience(names, record, data, to)
 	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):
 		err = ErrShared
-	case to.canWrite() && info.Links == len(names)+1:
+	case to.CanWrite() && info.Links == len(names)+1:
 		err = ErrTaken
-	case to.canWrite():
+	case to.CanWrite():
 		err = ErrShared
 	}
 	if err == nil && to.Private {

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestRootsWritesReachNoOtherDeliveryOrHoldOfItsOwn(t *testing.T) {
@@ -93,4 +95,44 @@ func TestAJobsEndpointDoesNotServeWhatTheJobHasSavedOver(t *testing.T) {
 	if got, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("the endpoint answers %s with other bytes (%v)", response.Status, err)
 	}
+}
+
+func TestAHoldIsTakenOffAnInodeThatAnOlderBuildLetRootShare(t *testing.T) {
+	m := newMachine(t, 0, public)
+	root := m.user(0)
+	held := root.Run(0, "kettle", "path", public.Name).Stdout
+	m.Must(os.Link(filepath.Join(held, shard), filepath.Join(root.Home, shard)))
+	root.Run(0, "kettle", "path", public.Name)
+	m.overwrite(root.Home, shard)
+	m.Holds(held, public.Name)
+}
+
+func TestAPinThatFindsNoRoomForItsCopyFailsAndIsWarnedOf(t *testing.T) {
+	m := newMachine(t, 0, public)
+	root := m.user(0)
+	m.pull(root, "022", public.Name, "--to", "got")
+	root.Run(0, "kettle", "pin", public.Name)
+	stored, _ := filepath.Glob(filepath.Join(m.node.Data, "store", "content", "sha256-*.sealed"))
+	m.node.Restart("--keep-free", "1000TiB")
+	m.Must(os.Link(stored[0], filepath.Join(root.Home, shard)))
+	m.contains(root.Run(6, "kettle", "pin", public.Name).Stderr, "saving over", shard)
+	warns := func() bool { return strings.Contains(m.node.Status(), "would destroy a pinned one") }
+	m.Await("status warns", warns)
+	root.Run(0, "kettle", "unpin", public.Name)
+	m.Await("the warning ends", func() bool { return !warns() })
+}
+
+func TestRootsWriteToAnotherUsersDeliveryReachesNoPinnedFile(t *testing.T) {
+	m := newMachine(t, 0, public)
+	root := m.user(0)
+	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
+	root.Run(0, "kettle", "pin", public.Name)
+	m.overwrite(hers, shard)
+	var bug error
+	if r := root.Start("kettle", "verify")(); r.Code == 8 {
+		bug = errors.New(r.Stdout)
+	} else if r.Code != 0 {
+		t.Fatalf("verify ends with %+v", r)
+	}
+	knownissue.Expect(t, bug)
 }

@@ -66,6 +66,10 @@ type Collector struct {
 
 	pinsTended bool // It belongs to the patrol.
 
+	// pinsChanged wakes guardPins, which sets pinsAtRisk while it cannot unshare some pinned file.
+	pinsChanged chan struct{}
+	pinsAtRisk  atomic.Bool
+
 	holds      *hold.Set
 	deliveries deliveryNotes
 
@@ -82,6 +86,7 @@ func New(cfg Config, host Host) *Collector {
 		cfg: cfg, host: host, pins: newPinFile(cfg.Data, cfg.Catalog),
 		deliveries: deliveryNotes{dir: filepath.Join(cfg.Data, "deliveries"), running: map[source.Key]int{}},
 		duty:       make(chan struct{}, 1), keeps: make(chan *wire.Keep, keepTries), nudge: make(chan struct{}, 1),
+		pinsChanged: make(chan struct{}, 1),
 	}
 	g.holds = hold.Open(cfg.Data, cfg.Store, func(ctx context.Context, size int64) error {
 		return g.WithRoomFor(ctx, size, func() error { return cfg.Store.Spare(size) })

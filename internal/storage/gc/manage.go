@@ -37,6 +37,9 @@ func (g *Collector) Manage(ctx context.Context, r inventory.Request, caller inve
 	if err == nil && r.Action == inventory.Pin {
 		err = c.securePins(ctx)
 	}
+	if r.Action == inventory.Pin || r.Action == inventory.Unpin {
+		offer(g.pinsChanged, struct{}{})
+	}
 	if err == nil && r.Action == inventory.Verify { // It takes long, and must not hold up eviction.
 		err = c.verify(ctx)
 	}

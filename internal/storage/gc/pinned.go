@@ -11,7 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 )
 
-// unsharePause is the time between two looks at every pinned file.
+// unsharePause is the time between two looks at every pinned file. After a failure it starts at a second.
 const unsharePause = 5 * time.Minute
 
 // Pinned reports whether a file is pinned. While the pins cannot be read, any file may be.
@@ -62,15 +62,23 @@ func (g *Collector) unshare(ctx context.Context, releases []inventory.Release) (
 // guardPins unshares, until ctx ends, what `kettle pin` has not: because it was interrupted or found no room, or was an
 // older build's, or because the file has been restored since.
 func (g *Collector) guardPins(ctx context.Context) {
-	for ctx.Err() == nil {
+	for retry := time.Second; ctx.Err() == nil; {
 		pins, _ := g.Pins() // The patrol reports that.
 		pins = slices.DeleteFunc(pins, func(r inventory.Release) bool { return r.Name == lostPins })
-		if err := g.unshare(ctx, pins); err != nil && ctx.Err() == nil {
+		err := g.unshare(ctx, pins)
+		if g.pinsAtRisk.Store(err != nil); err != nil && ctx.Err() == nil {
 			g.cfg.Log.Warn("a pinned file is at risk", "error", err)
 		}
+		pause := unsharePause
+		if err == nil {
+			retry = time.Second
+		} else {
+			pause, retry = retry, min(2*retry, unsharePause)
+		}
 		select {
+		case <-g.pinsChanged:
 		case <-ctx.Done():
-		case <-time.After(unsharePause):
+		case <-time.After(pause):
 		}
 	}
 }

@@ -39,6 +39,10 @@ func (g *Collector) Warnings() []string {
 		return []string{"the record of pins was damaged, so all that was stored then is kept; " +
 			"pin again what was pinned, and then run `kettle unpin " + lostPins + "`"}
 	}
+	if g.pinsAtRisk.Load() {
+		return []string{"saving over a delivered or added file would destroy a pinned one, which the node has failed to copy; " +
+			"`kettle pin` says which and why"}
+	}
 	return nil
 }
 

@@ -198,7 +198,7 @@ func (d *Draft) put(ctx context.Context, e source.Entry, stored string, verified
 		return nil
 	}
 	final := filepath.Join(d.folder, e.Path)
-	if matches(ctx, final, data) {
+	if d.mayKeep(ctx, final, e.Key, data, verified) {
 		return "", check(final)
 	}
 	next := filepath.Join(d.hold.dir, nextName)
@@ -237,8 +237,9 @@ func (d *Draft) Layer(key source.Key, root manifest.Hash) []manifest.Hash {
 	return d.set.store.Layer(key, root)
 }
 
-// matches reports whether the file at a path is data itself, or has the same bytes. Root may have written to a copy.
-func matches(ctx context.Context, path string, data *os.File) bool {
+// mayKeep reports whether the file at a path has the same bytes as data, or is data itself and may stay so. Root may
+// have written to a copy.
+func (d *Draft) mayKeep(ctx context.Context, path string, key source.Key, data *os.File, verified storage.Version) bool {
 	file, err := os.Open(path)
 	if err != nil {
 		return false
@@ -249,8 +250,9 @@ func matches(ctx context.Context, path string, data *os.File) bool {
 	if errHave != nil || errWant != nil || have.Size() != want.Size() {
 		return false
 	}
-	if os.SameFile(have, want) {
-		return true
+	if os.SameFile(have, want) { // Older builds let root's holds and deliveries share one inode.
+		return !d.recipient.CanWrite() ||
+			errors.Is(d.set.store.Share(key, data, verified, d.recipient, func() error { return nil }), storage.ErrTaken)
 	}
 	vfs.Evict(file) // The cache can hide decay.
 	return vfs.SameBytes(ctx, file, data, want.Size())
