@@ -27,10 +27,12 @@ const (
 	// URL keys hold a hash of the normalised URL and its strong ETag. They say
 	// nothing about the content.
 	URL
+	// Checked keys hold a checksum that the server gives, and the start of the URL key's hash; see [Key.With].
+	Checked
 )
 
 // kindNames are the kinds as a key's text spells them.
-var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url"}
+var kindNames = [...]string{SHA256: "sha256", GitBlob: "git", URL: "url", Checked: "checked"}
 
 const gitDigestLength = 20
 
@@ -62,6 +64,9 @@ func URLKey(url, etag string, size int64) (Key, error) {
 	}
 	return key, nil
 }
+
+// ByAddress reports whether the key names a version of a URL or object, and not content wherever it is found.
+func (k Key) ByAddress() bool { return k.Kind == URL || k.Kind == Checked }
 
 // StrongETag reports whether an ETag header's value promises identical bytes.
 func StrongETag(etag string) bool {
@@ -139,7 +144,10 @@ func (k Key) Valid() bool {
 	if k.Kind == GitBlob && [12]byte(k.Digest[gitDigestLength:]) != [12]byte{} {
 		return false
 	}
-	return k.Kind >= SHA256 && k.Kind <= URL && k.Size >= 0 && k.Size <= MaxSize
+	if a := Algorithm(k.Digest[0]); k.Kind == Checked && (a < SumCRC32 || a > SumSHA256) {
+		return false
+	}
+	return k.Kind >= SHA256 && k.Kind <= Checked && k.Size >= 0 && k.Size <= MaxSize
 }
 
 // Compare orders keys, so that walks over them are repeatable.

@@ -124,7 +124,7 @@ func (l Listing) Locate(e Entry) Location {
 func (l Location) HasOrigin() bool {
 	if l.Origin() == HTTPOrigin {
 		// Without an ETag or a digest, parts that are read now may be of another version.
-		return l.Key.Kind == URL || (l.Key.Kind == SHA256 && l.Key.Digest == StatedDigest(l.URL))
+		return l.Key.ByAddress() || (l.Key.Kind == SHA256 && l.Key.Digest == StatedDigest(l.URL))
 	}
 	return l.Origin() != NoOrigin
 }

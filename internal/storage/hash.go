@@ -223,6 +223,11 @@ func checkDigest(ctx context.Context, key source.Key, data io.ReaderAt, sum mani
 		found.Digest = sum
 	case source.GitBlob:
 		found, err = gitKey(ctx, data, key.Size)
+	case source.Checked:
+		checker := key.Checksum().Checker()
+		if err = stream(ctx, checker, data, 0, key.Size); err == nil && !checker.Matches() {
+			return ErrDigest
+		}
 	case source.URL:
 	}
 	if err == nil && found != key {

@@ -290,6 +290,29 @@ func TestTheStoresDigestCatchesDamage(t *testing.T) {
 	}
 }
 
+func TestTheStoresChecksumCatchesDamageToo(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	want := files{"model.bin": s.put("model.bin", 6*mib, plain), "other.bin": s.put("other.bin", 6*mib, plain)}
+	var flips atomic.Int32
+	s.inject(func(w http.ResponseWriter, r *http.Request) bool {
+		if !isRead(r) || r.Header.Get("If-Match") == "" || flips.Add(-1) != 0 {
+			return false
+		}
+		s.relay.ServeHTTP(&flipper{ResponseWriter: w}, r)
+		return true
+	})
+	n := s.Serve(1)[0]
+	for name, target := range map[string]string{
+		"model.bin": "s3://" + bucket + "/model.bin", "other.bin": s.presign("root", "other.bin", time.Hour),
+	} {
+		flips.Store(1)
+		s.pull(s.as(n.User, "root"), n, target).ends(0, files{name: want[name]})
+		if flips.Load() > 0 {
+			t.Errorf("nothing of %s was damaged", name)
+		}
+	}
+}
+
 // An object with a digest has the same kind of key as a file of the hub.
 func TestAStoreThatWorksIsNotTakenForTheHub(t *testing.T) {
 	s := startStore(cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "a.bin", Size: 100}}}))

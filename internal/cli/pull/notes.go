@@ -29,13 +29,14 @@ func NoDigestNote(target source.Target, files []source.Entry) string {
 	if len(bare) > 1 {
 		which = fmt.Sprintf("%d of the %d files, such as %s", len(bare), len(files), bare[0])
 	}
-	return "The store has no SHA-256 for " + which + ". Such a file is checked only against its ETag and size."
+	return "The store has no SHA-256 for " + which + ". Such a file is checked only against its ETag, its size and any weaker checksum that the store has."
 }
 
-// withoutDigest returns the paths of the files whose source keys say nothing about their content.
+// withoutDigest returns the paths of the files whose source keys have no digest of their content. A checksum is too weak
+// to count as one.
 func withoutDigest(files []source.Entry) (paths []string) {
 	for _, e := range files {
-		if e.Key.Kind == source.URL && e.Key.Size > 0 {
+		if e.Key.ByAddress() && e.Key.Size > 0 {
 			paths = append(paths, e.Path)
 		}
 	}

@@ -109,6 +109,9 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 	}
 	file.ETag = etag
 	file.Key, err = source.URLKey(address, etag, size)
+	if sum, parts := httpclient.Checksum(resp, false); parts == 0 {
+		file.Key = file.Key.With(sum)
+	}
 	return file, err
 }
 

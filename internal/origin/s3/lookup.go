@@ -213,7 +213,9 @@ func (b bucket) describe(ctx context.Context, key, path string) (source.Entry, e
 	if file.Key, err = source.URLKey(b.objectURL(key), file.ETag, size); err != nil {
 		return file, r.Fail(errcode.Invalid, "%v", err)
 	}
-	return file, nil
+	sum, err := b.checksum(ctx, key, resp)
+	file.Key = file.Key.With(sum)
+	return file, err
 }
 
 // wholeSHA256 returns the SHA-256 of an object's content, if the store has it. For an object that was uploaded in parts

@@ -1,0 +1,124 @@
+package source
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"hash/crc32"
+	"hash/crc64"
+	"math"
+	"sync"
+)
+
+// Algorithm is a kind of checksum that servers give for a file. Its number is part of a Checked key.
+type Algorithm uint8
+
+// The algorithms. They find damage. Most are too weak to name content, since a file can be made to fit them.
+const (
+	SumCRC32 Algorithm = 1 + iota
+	SumCRC32C
+	SumCRC64NVME
+	SumMD5
+	SumSHA1
+	SumSHA256
+)
+
+var nvmeTable = sync.OnceValue(func() *crc64.Table { return crc64.MakeTable(0x9a6c9329ac4bc9b5) })
+
+// New returns a hash of the algorithm, or nil if there is no such algorithm.
+func (a Algorithm) New() hash.Hash {
+	switch a {
+	case SumCRC32:
+		return crc32.NewIEEE()
+	case SumCRC32C:
+		return crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	case SumCRC64NVME:
+		return crc64.New(nvmeTable())
+	case SumMD5:
+		return md5.New()
+	case SumSHA1:
+		return sha1.New()
+	case SumSHA256:
+		return sha256.New()
+	}
+	return nil
+}
+
+// MaxPartSize bounds Checksum.PartSize.
+const MaxPartSize = math.MaxUint32
+
+// Checksum is what a server says that a file's bytes add up to. The zero value says nothing.
+type Checksum struct {
+	Algorithm Algorithm
+	// PartSize is set if the file was uploaded in parts of that size. Value is then the checksum of the parts' checksums.
+	PartSize uint32
+	// Value is the start of the checksum, with zeros after one that is shorter.
+	Value [12]byte
+}
+
+// NewChecksum returns the checksum of a whole file, or zero if value cannot be one of the algorithm.
+func NewChecksum(a Algorithm, value []byte) (c Checksum) {
+	if len(value) == a.New().Size() {
+		c.Algorithm = a
+		copy(c.Value[:], value)
+	}
+	return c
+}
+
+// With returns the Checked key for a URL key and the server's checksum. It returns k if there is no checksum.
+func (k Key) With(c Checksum) Key {
+	if c.Algorithm == 0 {
+		return k
+	}
+	digest := binary.BigEndian.AppendUint32([]byte{byte(c.Algorithm)}, c.PartSize)
+	digest = append(append(digest, c.Value[:]...), k.Digest[:]...)
+	return Key{Kind: Checked, Digest: [sha256.Size]byte(digest), Size: k.Size}
+}
+
+// Checksum returns what a Checked key has of the server's checksum.
+func (k Key) Checksum() Checksum {
+	return Checksum{Algorithm(k.Digest[0]), binary.BigEndian.Uint32(k.Digest[1:]), [12]byte(k.Digest[5:])}
+}
+
+// Checker holds the bytes that are written to it against a checksum.
+type Checker struct {
+	want        Checksum
+	whole, part hash.Hash
+	inPart      int64 // bytes
+}
+
+// Checker returns a checker. The checksum must not be zero.
+func (c Checksum) Checker() *Checker {
+	return &Checker{want: c, whole: c.Algorithm.New(), part: c.Algorithm.New()}
+}
+
+func (c *Checker) Write(p []byte) (int, error) {
+	if c.want.PartSize == 0 {
+		return c.whole.Write(p)
+	}
+	for rest := p; len(rest) > 0; {
+		n, _ := c.part.Write(rest[:min(int64(len(rest)), int64(c.want.PartSize)-c.inPart)])
+		if rest, c.inPart = rest[n:], c.inPart+int64(n); c.inPart == int64(c.want.PartSize) {
+			c.endPart()
+		}
+	}
+	return len(p), nil
+}
+
+func (c *Checker) endPart() {
+	_, _ = c.whole.Write(c.part.Sum(nil))
+	c.part.Reset()
+	c.inPart = 0
+}
+
+// Matches reports whether what was written is the whole file. Nothing may be written afterwards.
+func (c *Checker) Matches() bool {
+	if c.inPart > 0 {
+		c.endPart()
+	}
+	sum := c.whole.Sum(nil)
+	return bytes.HasPrefix(c.want.Value[:], sum[:min(len(sum), len(c.want.Value))])
+}
