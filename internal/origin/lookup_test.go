@@ -113,3 +113,22 @@ func TestPagesAreAskedOfTheMirrorWhateverItsLinksName(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatedRepositorysCardProvesNoAccess(t *testing.T) {
+	for _, card := range []string{"README.md", "LICENSE", "assets/results.png"} {
+		server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case strings.Contains(r.URL.Path, "/revision/"):
+				fmt.Fprintf(w, `{"sha":%q,"gated":"manual"}`, commit)
+			case strings.Contains(r.URL.Path, "/tree/"):
+				fmt.Fprint(w, page(plainFile(card, 9000), plainFile("config.yaml", 10)))
+			case !strings.HasSuffix(r.URL.Path, card) && r.Header.Get("Authorization") == "":
+				answer(403, "", "X-Error-Code", "GatedRepo")(w, r)
+			}
+		})
+		_, err := newClient(t, server).Lookup(t.Context(), repo, "", nil)
+		wantKind(t, err, errcode.Denied)
+		_, err = newClient(t, server).Lookup(t.Context(), repo, token, nil)
+		must(t, err)
+	}
+}

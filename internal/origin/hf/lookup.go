@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -206,15 +208,38 @@ func (c *Client) restricted(ctx context.Context, listing source.Listing, rev rev
 	return true, err
 }
 
-// proveAccess resolves the largest file, since a gated repository leaves its
-// small README and licence open to all.
+// proveAccess resolves the largest file. A gated repository leaves its card open to all, and that may be the largest, so
+// it also resolves the file that is least likely to be open.
 func (c *Client) proveAccess(ctx context.Context, listing source.Listing, token string) error {
 	if len(listing.Files) == 0 {
 		return nil
 	}
-	loc := listing.Locate(slices.MaxFunc(listing.Files, func(a, b source.Entry) int {
-		return cmp.Compare(a.Key.Size, b.Key.Size)
-	}))
+	bySize := func(a, b source.Entry) int { return cmp.Compare(a.Key.Size, b.Key.Size) }
+	guarded := slices.MaxFunc(listing.Files, func(a, b source.Entry) int { return cmp.Or(openness(b)-openness(a), bySize(a, b)) })
+	for _, e := range slices.Compact([]source.Entry{guarded, slices.MaxFunc(listing.Files, bySize)}) {
+		if err := c.proveFile(ctx, listing.Locate(e), token); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openness ranks a file by how likely a hub is to show it to callers whom it has not let in.
+func openness(e source.Entry) int {
+	name := strings.ToLower(e.Path)
+	starts := func(prefix string) bool { return strings.HasPrefix(path.Base(name), prefix) }
+	switch {
+	case slices.ContainsFunc([]string{"readme", "licen", "notice", "use_policy"}, starts):
+		return 3
+	case strings.HasPrefix(name, "."), slices.Contains([]string{".md", ".pdf", ".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp", ".mp4"}, path.Ext(name)):
+		return 2
+	case source.IsDataFile(name):
+		return 0
+	}
+	return 1
+}
+
+func (c *Client) proveFile(ctx context.Context, loc source.Location, token string) error {
 	r, err := c.fileRequest(loc, token)
 	if err != nil {
 		return err
