@@ -142,9 +142,9 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	if q.Target.NamesCommit() || err != nil {
 		asked = allowed // A commit does not change while it is listed, and a refusal answers the last request.
 	}
-	if errors.Is(err, httpfile.ErrUnversioned) {
+	if unversioned, ok := errors.AsType[httpfile.UnversionedError](err); ok {
 		var record storage.Record
-		record, err = r.download(ctx, q.Target, token)
+		record, err = r.download(ctx, q.Target, token, unversioned.Size)
 		if err == nil {
 			listing.Files[0].Key = record.Key
 			downloaded = []storage.Record{record}

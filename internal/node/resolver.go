@@ -119,12 +119,12 @@ func (r *resolver) Answered(answer *wire.Answer) {
 }
 
 // download stores a file whose key cannot be known until all of it has been read.
-func (r *resolver) download(ctx context.Context, target source.Target, token string) (storage.Record, error) {
+func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64) (storage.Record, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(downloadPatience, cancel)
 	defer watchdog.Stop()
-	body, err := r.origin.Files.Download(ctx, target, token)
+	body, err := r.origin.Files.Download(ctx, target, token, size)
 	if err != nil {
 		return storage.Record{}, err
 	}

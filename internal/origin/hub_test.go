@@ -267,7 +267,7 @@ func TestUnversionedFileIsDownloadedWhole(t *testing.T) {
 			t.Fatalf("got %+v, %v", l, err)
 		}
 		download := func() (int64, error) {
-			body, err := c.Files.Download(t.Context(), source.Target{URL: url}, "")
+			body, err := c.Files.Download(t.Context(), source.Target{URL: url}, "", 0)
 			if err != nil {
 				return 0, err
 			}

@@ -131,11 +131,13 @@ func TestTokenReachesOnlyTheHub(t *testing.T) {
 		}
 	})
 	c := newClient(t, hub)
+	listed := lookup(t, c, source.Target{URL: cdn + "/model.bin"}).Files[0]
 	for _, kind := range []source.Kind{source.SHA256, source.GitBlob, source.URL} {
-		_, err := read(t.Context(), c, locate(kind, cdn), token, 1, 10)
+		loc := locate(kind, cdn)
+		loc.Via = listed.Via
+		_, err := read(t.Context(), c, loc, token, 1, 10)
 		must(t, err)
 	}
-	lookup(t, c, source.Target{URL: cdn + "/model.bin"})
 }
 
 func TestRefusedLinkIsRenewedOnlyOnce(t *testing.T) {

@@ -65,6 +65,15 @@ func URLKey(url, etag string, size int64) (Key, error) {
 	return key, nil
 }
 
+// At returns the key of a URL that means one file at one place, and may mean another elsewhere. It returns k for no place,
+// and for a key that says something about its content.
+func (k Key) At(place string) Key {
+	if place != "" && k.Kind == URL {
+		k.Digest = sha256.Sum256(append(k.Digest[:], place...))
+	}
+	return k
+}
+
 // ByAddress reports whether the key names a version of a URL or object, and not content wherever it is found.
 func (k Key) ByAddress() bool { return k.Kind == URL || k.Kind == Checked }
 

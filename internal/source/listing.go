@@ -61,6 +61,8 @@ type Entry struct {
 	GitOID string `json:"git_oid,omitempty"`
 	// ETag is the strong validator that a URL key was made from, or that an object in a store was listed with.
 	ETag string `json:"etag,omitempty"`
+	// Via is a hash of the place to which the URL redirected, if the ETag means something only there. See [Key.At].
+	Via string `json:"via,omitempty"`
 	// Unranged is set when the origin is known to ignore Range.
 	Unranged bool `json:"unranged,omitempty"`
 }

@@ -42,7 +42,7 @@ var checksumHeaders = []checksumHeader{
 // uploaded in that many parts, and the checksum is of theirs. Set s3 if the server is known to be an S3 store.
 func Checksum(resp *http.Response, s3 bool) (sum source.Checksum, parts int) {
 	h := resp.Header
-	if h.Get("X-Goog-Stored-Content-Encoding") == "gzip" && !isEncoded(h) {
+	if h.Get("X-Goog-Stored-Content-Encoding") == "gzip" && !IsEncoded(h) {
 		return sum, 0 // The server has unpacked the bytes that its checksums are of.
 	}
 	etag, count, _ := strings.Cut(strings.Trim(h.Get("ETag"), `"`), "-")

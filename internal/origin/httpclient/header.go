@@ -107,8 +107,8 @@ func StrongETag(h http.Header) string {
 	return ""
 }
 
-// isEncoded reports whether a body is not the file's own bytes.
-func isEncoded(h http.Header) bool {
+// IsEncoded reports whether a body is not the file's own bytes.
+func IsEncoded(h http.Header) bool {
 	encoding := h.Get("Content-Encoding")
 	return encoding != "" && !strings.EqualFold(encoding, "identity")
 }

@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,7 +22,33 @@ func (r Request) ReadRange(resp *http.Response, file source.Entry, offset, lengt
 		Discard(resp)
 		return nil, err
 	}
+	if got, _ := ParseContentRange(resp.Header.Get("Content-Range")); resp.StatusCode == http.StatusPartialContent && got.length < length {
+		return shortened{r.Body(resp, got.length), r.Garbled("only the start of %s", r.Range)}, nil
+	}
 	return r.Body(resp, length), nil
+}
+
+// shortened is the body from a server that limits the length of a range. It ends as a cut one does, so that the rest is
+// asked for.
+type shortened struct {
+	io.ReadCloser
+	end error
+}
+
+func (s shortened) Read(p []byte) (int, error) {
+	n, err := s.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = s.end
+	}
+	return n, err
+}
+
+// mendStatus gives status 206 to a 200 that says that it has only a part of the file. Some proxies lose the status.
+func mendStatus(resp *http.Response) {
+	got, ok := ParseContentRange(resp.Header.Get("Content-Range"))
+	if ok && resp.StatusCode == http.StatusOK && got.length != got.Size && agrees(resp.ContentLength, got.length) {
+		resp.StatusCode = http.StatusPartialContent
+	}
 }
 
 // checkRange decides from its headers whether a response is the asked range of
@@ -42,14 +69,17 @@ func checkRange(r Request, resp *http.Response, file source.Entry, offset, lengt
 }
 
 func checkPart(r Request, resp *http.Response, file source.Entry, offset, length int64) error {
+	got, ok := ParseContentRange(resp.Header.Get("Content-Range"))
+	if IsHTML(resp.Header) && source.IsDataFile(file.Path) && (file.Key.ByAddress() || ok && !agrees(got.Size, file.Key.Size)) {
+		return r.Garbled(ErrorPage) // A static page is served in ranges like any file, and its ETag is no sign of change.
+	}
 	if err := checkVersion(r, resp, file); err != nil {
 		return err
 	}
-	got, ok := ParseContentRange(resp.Header.Get("Content-Range"))
 	switch {
 	case ok && !agrees(got.Size, file.Key.Size):
 		return wrongSize(r, file)
-	case !ok || got.offset != offset || got.length != length || !agrees(resp.ContentLength, length):
+	case !ok || got.offset != offset || got.length > length || !agrees(resp.ContentLength, got.length):
 		return r.Garbled("another range than %s", r.Range)
 	}
 	return nil
@@ -68,6 +98,8 @@ func checkWhole(r Request, resp *http.Response, file source.Entry, length int64)
 		return err
 	}
 	switch {
+	case otherSize && r.Bare && !r.Handed && !mutable(file) && resp.ContentLength > file.Key.Size:
+		return r.Changed() // It was listed while it was still being copied to the server.
 	case otherSize:
 		return r.Garbled("%d bytes in place of the file's %d", resp.ContentLength, file.Key.Size)
 	case length < file.Key.Size:
@@ -100,7 +132,7 @@ func CheckContent(r Request, resp *http.Response, name string) error {
 	switch {
 	case isErrorPage(resp, name):
 		return r.Garbled(ErrorPage)
-	case isEncoded(resp.Header) && !r.Presigned: // A store repeats whatever Content-Encoding the uploader set.
+	case IsEncoded(resp.Header) && !r.Presigned: // A store repeats whatever Content-Encoding the uploader set.
 		return r.Garbled("compressed bytes, though asked not to")
 	}
 	return nil
@@ -108,14 +140,14 @@ func CheckContent(r Request, resp *http.Response, name string) error {
 
 // wrongSize reports a file of another size. A URL may change; a commit cannot.
 func wrongSize(r Request, file source.Entry) error {
-	if mutable(file) {
+	if mutable(file) || r.Bare && !r.Handed {
 		return r.Changed()
 	}
 	return r.Garbled("a file that is not of the listed %d bytes", file.Key.Size)
 }
 
 // mutable reports whether a file was listed with an ETag, because its origin can replace it under the same name.
-func mutable(file source.Entry) bool { return file.Key.Kind == source.URL || file.ETag != "" }
+func mutable(file source.Entry) bool { return file.Key.ByAddress() || file.ETag != "" }
 
 // agrees reports whether a server's figure, if it gave one, is the wanted one.
 func agrees(stated, want int64) bool { return stated == UnknownLength || stated == want }

@@ -32,6 +32,8 @@ type Request struct {
 	Range  string // the Range header, if any
 	// IfMatch, if set, is the ETag that the file must still have. A server that honours it sends no other version.
 	IfMatch string
+	// IfNoneMatch, if set, is an ETag for which the server need send no body.
+	IfNoneMatch string
 	// Header has further headers. They may be signed for this one URL, so a request that has any follows no redirect.
 	Header http.Header
 	// Secret is anything in Header that errors must not quote.
@@ -83,6 +85,7 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 			return nil, r.unreachable(ctx, at, err)
 		}
 		if !IsRedirect(resp) || r.Header != nil {
+			mendStatus(resp)
 			return resp, nil
 		}
 		at, err = resp.Location()
@@ -109,6 +112,9 @@ func (r Request) hop(ctx context.Context, to *url.URL, token string) *http.Reque
 	}
 	if r.IfMatch != "" {
 		header.Set("If-Match", r.IfMatch)
+	}
+	if r.IfNoneMatch != "" {
+		header.Set("If-None-Match", r.IfNoneMatch)
 	}
 	return (&http.Request{Method: r.Method, URL: to, Header: header}).WithContext(ctx)
 }

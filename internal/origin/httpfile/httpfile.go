@@ -3,9 +3,9 @@ package httpfile
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 	"time"
 
@@ -20,11 +20,21 @@ import (
 var ErrUnversioned error = errcode.New(errcode.Invalid,
 	"the server gives no size or no strong ETag, so the file can only be downloaded whole")
 
+// UnversionedError is ErrUnversioned, with the size that the server has stated, or else zero.
+type UnversionedError struct{ Size int64 }
+
+func (UnversionedError) Error() string { return ErrUnversioned.Error() }
+
+func (UnversionedError) Unwrap() error { return ErrUnversioned }
+
 // Client looks up and reads files by their URLs. It is safe for concurrent use.
-type Client struct{ http *httpclient.Client }
+type Client struct {
+	http      *httpclient.Client
+	wanderers wanderers
+}
 
 // New returns a client.
-func New(client *httpclient.Client) *Client { return &Client{http: client} }
+func New(client *httpclient.Client) *Client { return &Client{http: client, wanderers: newWanderers()} }
 
 // newRequest returns a GET of a URL that the user gave. If the token is a presigned URL of it, that is what is asked.
 func newRequest(address, token string, confined bool) (httpclient.Request, error) {
@@ -46,7 +56,7 @@ func newRequest(address, token string, confined bool) (httpclient.Request, error
 // Lookup implements origin.Origin. A presigned URL is always private. A URL on the hub is probed without the token
 // first, and is private exactly if that fails.
 //
-// For a URL whose content cannot be named, it returns ErrUnversioned along with a listing whose one entry has only a
+// For a URL whose content cannot be named, it returns an [UnversionedError] along with a listing whose one entry has only a
 // path.
 func (c *Client) Lookup(ctx context.Context, target source.Target, token string, _ *source.Listing,
 ) (source.Listing, error) {
@@ -67,18 +77,27 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	listing := source.Listing{URL: address, Taken: time.Now(), Files: []source.Entry{file}}
 	listing.Private = r.Presigned || r.Token != ""
+	if file.Via != "" { // A URL that leads somewhere new each time has no version.
+		again, err := c.probe(ctx, r, address)
+		if err != nil {
+			return source.Listing{}, err
+		}
+		if again.Via != file.Via || c.wanderers.has(address) {
+			file.Key = source.Key{Size: again.Key.Size}
+		}
+	}
 	if !file.Key.Valid() {
-		return listing, ErrUnversioned
+		listing.Files[0] = source.Entry{Path: file.Path}
+		return listing, UnversionedError{file.Key.Size}
 	}
 	return listing, nil
 }
 
-// probe asks for a file's first byte, which unlike HEAD shows whether ranges
-// work and is allowed by links signed for GET. The entry of an unversioned file
-// has only a path.
+// probe asks for a file's first byte, which unlike HEAD shows whether ranges work and is allowed by links signed for GET.
+// The key of an unversioned file has at most a size.
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (source.Entry, error) {
 	r.Range = httpclient.FirstByte
-	resp := c.glance(ctx, r)
+	resp, stated := c.glance(ctx, r)
 	if resp == nil {
 		var err error
 		if resp, err = c.http.Send(ctx, r); err != nil {
@@ -92,14 +111,20 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 	if err != nil {
 		return source.Entry{}, err
 	}
-	if err := httpclient.CheckContent(r, resp, file.Path); err != nil {
-		return source.Entry{}, err
-	}
-	if size > source.MaxSize {
-		return source.Entry{}, r.Fail(errcode.Invalid, "the file is over %d TiB; split it", source.MaxSize>>40)
-	}
 	etag, digest := httpclient.StrongETag(resp.Header), source.StatedDigest(address)
-	if size == httpclient.UnknownLength || (etag == "" && digest.IsZero()) {
+	if digest.IsZero() || resp.StatusCode == http.StatusOK {
+		err = checkPage(r, resp)
+	}
+	switch {
+	case httpclient.IsEncoded(resp.Header) && !r.Presigned && !httpclient.IsHTML(resp.Header):
+		return source.Entry{}, r.Fail(errcode.Invalid, "the server compresses the file, though asked not to, so its own bytes "+
+			"cannot be had; turn that off for such files, in the server or any proxy before it")
+	case err != nil:
+		return source.Entry{}, err
+	case size > source.MaxSize:
+		return source.Entry{}, r.Fail(errcode.Invalid, "the file is over %d TiB; split it", source.MaxSize>>40)
+	case size == httpclient.UnknownLength || etag == "" && digest.IsZero():
+		file.Key.Size = max(size, stated)
 		return file, nil
 	}
 	file.Unranged = resp.StatusCode == http.StatusOK && size > 0
@@ -107,41 +132,65 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 		file.Key = source.Key{Kind: source.SHA256, Digest: digest, Size: size}
 		return file, nil
 	}
-	file.ETag = etag
+	file.ETag, file.Via = etag, via(r, resp)
 	file.Key, err = source.URLKey(address, etag, size)
+	file.Key = file.Key.At(file.Via)
 	if sum, parts := httpclient.Checksum(resp, false); parts == 0 {
 		file.Key = file.Key.With(sum)
 	}
 	return file, err
 }
 
+// checkPage refuses a response that is plainly not the file. Servers guess text/html for many texts, so a name that says
+// nothing gets the benefit of the doubt, unless it has redirected to another name, as it does to a page for signing in.
+func checkPage(r httpclient.Request, resp *http.Response) error {
+	name := fileName(r.URL)
+	ext := strings.ToLower(path.Ext(name))
+	misled := name != fileName(resp.Request.URL) && ext != ".html" && ext != ".htm"
+	if httpclient.IsHTML(resp.Header) && resp.StatusCode < http.StatusMultipleChoices && (misled || source.IsDataFile(name)) {
+		return r.Garbled(httpclient.ErrorPage)
+	}
+	return httpclient.CheckContent(r, resp, name)
+}
+
 // glance tries a probe as a HEAD, and returns the response if it will do. A server
 // that ignores Range answers a GET with the whole file, and megabytes of that are
 // on their way before it can be stopped: more than a small file's slack. So a small
 // file is taken to be unranged unless its server says otherwise.
-func (c *Client) glance(ctx context.Context, r httpclient.Request) *http.Response {
+//
+// It also returns the size that the server has stated, or zero.
+func (c *Client) glance(ctx context.Context, r httpclient.Request) (_ *http.Response, stated int64) {
 	const small = 64 << 20
 	if r.Presigned {
-		return nil // It is signed for GET alone, and every object store honours Range.
+		return nil, 0 // It is signed for GET alone, and every object store honours Range.
 	}
 	r.Method = http.MethodHead
 	resp, err := c.http.Send(ctx, r)
 	if err != nil {
-		return nil
+		return nil, 0
 	}
 	httpclient.Discard(resp)
+	if httpclient.IsEncoded(resp.Header) {
+		return nil, 0
+	}
+	if resp.StatusCode == http.StatusOK && !httpclient.IsHTML(resp.Header) {
+		stated = max(resp.ContentLength, 0)
+	}
 	unranged := resp.StatusCode == http.StatusOK && resp.Header.Get("Accept-Ranges") != "bytes" &&
 		resp.ContentLength > 0 && resp.ContentLength <= small
 	if unranged || resp.StatusCode == http.StatusPartialContent || resp.StatusCode == http.StatusTooManyRequests {
-		return resp
+		return resp, stated
 	}
-	return nil
+	return nil, stated
 }
 
 // probedSize returns the size of the file that answered a probe, or unknownLength.
 func probedSize(r httpclient.Request, resp *http.Response) (int64, error) {
 	switch resp.StatusCode {
 	case http.StatusOK:
+		if resp.ContentLength == 1 { // That may be the range, from a proxy that has dropped its status and headers.
+			return httpclient.UnknownLength, nil
+		}
 		return resp.ContentLength, nil
 	case http.StatusRequestedRangeNotSatisfiable:
 		// Only an empty file has no first byte, but a server may also be refusing
@@ -161,44 +210,6 @@ func probedSize(r httpclient.Request, resp *http.Response) (int64, error) {
 
 // Owner implements origin.Origin.
 func (c *Client) Owner(target source.Target, _ string) string { return target.URL }
-
-// Open implements origin.Origin.
-func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
-) (io.ReadCloser, error) {
-	r, err := newRequest(loc.URL, token, loc.Confined)
-	if err != nil {
-		return nil, err
-	}
-	r = r.ForRange(offset, length)
-	r.IfMatch = loc.ETag // Bytes of a newer version would be thrown away, and count against that version's bound.
-	resp, err := c.http.Send(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	return r.ReadRange(resp, loc.Entry, offset, length)
-}
-
-// Download reads a whole file with one unranged GET. A cut body is an error,
-// unless the server marks the end only by closing the connection.
-func (c *Client) Download(ctx context.Context, target source.Target, token string) (io.ReadCloser, error) {
-	r, err := newRequest(target.URL, token, target.Confined)
-	if err != nil {
-		return nil, err
-	}
-	resp, err := c.http.Send(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode != http.StatusOK {
-		httpclient.Discard(resp)
-		return nil, r.Refused(resp)
-	}
-	if err := httpclient.CheckContent(r, resp, fileName(r.URL)); err != nil {
-		httpclient.Discard(resp)
-		return nil, err
-	}
-	return r.Body(resp, httpclient.UnknownLength), nil
-}
 
 // fallbackName is the name of a file whose URL offers no usable one.
 const fallbackName = "download"

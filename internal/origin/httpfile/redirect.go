@@ -1,0 +1,71 @@
+package httpfile
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
+
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+// An ETag tells apart the versions of one file, and not two files: nginx gives the same one to all that have one size and
+// time. So a URL that redirects, such as latest/model.bin, has a version only together with the place that it leads to.
+
+var (
+	// uniqueETag matches an ETag that has a hash or a fine enough time in it to stand for its file anywhere. Object stores
+	// give those, and their signed links need not be alike twice.
+	uniqueETag = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[0-9a-fA-F]{15}`) })
+	// signing matches the parameters of a query that let a caller in, as opposed to naming a file.
+	signing = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?i)^((e|st|ts|exp)=|[^=]*(sig|token|expir|hmac|md5|auth|policy|nonce|jwt|timestamp|x-amz-|x-goog-))`)
+	})
+)
+
+// via returns source.Entry.Via for a response. It leaves out the host, since mirrors have one file at one path.
+func via(r httpclient.Request, resp *http.Response) string {
+	final := place(resp.Request.URL)
+	if final == place(r.URL) || uniqueETag().MatchString(httpclient.StrongETag(resp.Header)) {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(final))
+	return hex.EncodeToString(sum[:16])
+}
+
+func place(u *url.URL) string {
+	return u.EscapedPath() + "?" + strings.Join(slices.DeleteFunc(strings.Split(u.RawQuery, "&"), signing().MatchString), "&")
+}
+
+// wanderers notices the URLs that keep leading somewhere new, as those do that have the time in a signed path. No range
+// of one can be trusted, so it is downloaded whole. It is safe for concurrent use.
+type wanderers struct {
+	left *ttlcache.Cache[string, string] // by URL: the Via that it last moved away from, or keepsMoving
+}
+
+const keepsMoving = "*"
+
+func newWanderers() wanderers {
+	const memory, most = 10 * time.Minute, 1024
+	return wanderers{ttlcache.New(ttlcache.WithTTL[string, string](memory), ttlcache.WithCapacity[string, string](most),
+		ttlcache.WithDisableTouchOnHit[string, string]())}
+}
+
+// moved notes that a file's URL no longer leads where it did when it was listed.
+func (w wanderers) moved(loc source.Location) {
+	if last, known := w.left.GetOrSet(loc.URL, loc.Via); known && last.Value() != loc.Via {
+		w.left.Set(loc.URL, keepsMoving, ttlcache.DefaultTTL)
+	}
+}
+
+func (w wanderers) has(address string) bool {
+	last := w.left.Get(address)
+	return last != nil && last.Value() == keepsMoving
+}

@@ -1,0 +1,11 @@
+# A sign-in page for weights
+
+**How it showed.** A URL of `model.safetensors` redirected to a static sign-in page, and the pull delivered the page with
+exit 0.
+
+**Cause.** A page was recognised only with status 200. A web server answers a range of a static page with 206.
+
+**Fix.** The lookup refuses a page with either status, and so does a read of a file that has no digest. A page is also
+refused under any name if a redirect to another name led to it.
+
+**Tests.** `TestAStaticPageIsNotTakenForTheFile`.
