@@ -17,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // fetchOptions are the options of every command that pulls.
@@ -173,13 +174,24 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 			if opts.hub.token != "" && address.Origin() == source.HubOrigin {
 				credential = origin.FixedCredential(opts.hub.token)
 			}
-			p = pull.New(request, display)
+			p = pull.New(request, crediting{display, credential})
 		}
 		return credential.Use(ctx, func(token string) error {
 			p.SetToken(token)
 			return use(p, node)
 		})
 	})
+}
+
+// crediting is an observer that also tells a credential what it has brought.
+type crediting struct {
+	pull.Observer
+	credential *origin.Credential
+}
+
+func (c crediting) Progress(f status.File) {
+	c.credential.Holds(f.Key, f.Held)
+	c.Observer.Progress(f)
 }
 
 // limit applies --timeout, where zero means none.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"sync"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/hf"
@@ -9,27 +10,34 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// maxRenewals bounds how often a credential is replaced, since some sources give a new one every time they are asked.
+// maxRenewals bounds how often in a row a credential is replaced without bringing any bytes, since some sources give a
+// new one every time they are asked.
 const maxRenewals = 3
 
 // Token is [hf.Token].
 func Token() string { return hf.Token() }
 
 // Credential is the calling process's token for one address. It is found when it is first needed, because that may take
-// a request or a program. It is not safe for concurrent use.
+// a request or a program. Only one call of Use may run at a time.
 type Credential struct {
-	address  source.Address
-	token    string
-	found    bool
+	address source.Address
+	token   string
+	found   bool
+	fixed   bool
+
+	mu       sync.Mutex // guards what follows
 	renewals int
+	held     map[source.Key]int64 // the most that the caller has had
 }
 
 // CredentialFor returns the calling process's credential for an address.
-func CredentialFor(address source.Address) *Credential { return &Credential{address: address} }
+func CredentialFor(address source.Address) *Credential {
+	return &Credential{address: address, held: map[source.Key]int64{}}
+}
 
 // FixedCredential returns a credential that is always the given token.
 func FixedCredential(token string) *Credential {
-	return &Credential{token: token, found: true, renewals: maxRenewals}
+	return &Credential{token: token, found: true, fixed: true, held: map[source.Key]int64{}}
 }
 
 // Use calls use with the token. Temporary credentials can expire in the middle of a download, so after a denial it
@@ -43,7 +51,7 @@ func (c *Credential) Use(ctx context.Context, use func(token string) error) (err
 	}
 	for {
 		err := use(c.token)
-		if !errcode.Is(err, errcode.Denied) || c.renewals == maxRenewals {
+		if !errcode.Is(err, errcode.Denied) || !c.mayRenew() {
 			return err
 		}
 		newer, findErr := c.find(ctx)
@@ -51,8 +59,25 @@ func (c *Credential) Use(ctx context.Context, use func(token string) error) (err
 			return err
 		}
 		c.token = newer
-		c.renewals++
 	}
+}
+
+// Holds says how many bytes of a file the caller has by now. If that is more than ever, the token has worked, and its
+// expiry does not count against the next. Any goroutine may call it during Use.
+func (c *Credential) Holds(key source.Key, bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if bytes > c.held[key] {
+		c.held[key], c.renewals = bytes, 0
+	}
+}
+
+// mayRenew counts a renewal, and reports whether it is allowed.
+func (c *Credential) mayRenew() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.renewals++
+	return !c.fixed && c.renewals <= maxRenewals
 }
 
 func (c *Credential) find(ctx context.Context) (string, error) {

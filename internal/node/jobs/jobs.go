@@ -62,20 +62,21 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 // run carries an order out. After it succeeds it keeps the files reserved until ctx ends. Otherwise later downloads
 // could evict them while the job is still reported as done.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
+	credential := origin.CredentialFor(source.Address{Target: order.Named()})
 	if !order.Private && order.Objects == "" {
-		return c.fetch(ctx, order, "", job) // Tokens stay out of it, since the hub is asked once for each that differs.
+		return c.fetch(ctx, order, "", job, credential) // Tokens stay out of it, since the hub is asked once for each that differs.
 	}
-	return origin.CredentialFor(source.Address{Target: order.Named()}).Use(ctx, func(token string) error {
+	return credential.Use(ctx, func(token string) error {
 		if token == "" {
 			return errcode.New(errcode.Denied,
 				"the repository is private, and this daemon has no token; give it HF_TOKEN or HF_TOKEN_PATH")
 		}
-		return c.fetch(ctx, order, token, job)
+		return c.fetch(ctx, order, token, job, credential)
 	})
 }
 
 // fetch is run, with one token.
-func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job *jobs.Job) error {
+func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job *jobs.Job, from *origin.Credential) error {
 	listing, want, err := c.list(ctx, order, token, job)
 	if err != nil {
 		return err
@@ -84,7 +85,10 @@ func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job 
 	defer release()
 	c.locked(func(now time.Time) { job.Want(now, want) })
 	err = c.host.Fetch(ctx, order.Named(), listing, want, token,
-		func(f status.File) { c.locked(func(now time.Time) { job.Update(now, f) }) },
+		func(f status.File) {
+			from.Holds(f.Key, f.Held)
+			c.locked(func(now time.Time) { job.Update(now, f) })
+		},
 		func(e source.Entry, _ storage.Record, _ string) error {
 			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
 			return nil
