@@ -87,7 +87,7 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 		if err != nil {
 			return storage.Record{}, err
 		}
-		keys = append(keys, listing.Files[0].Key)
+		keys = append(keys, n.ownKey(address.URL, listing.Files[0].Key))
 	}
 	records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
 	if err != nil {

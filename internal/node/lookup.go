@@ -90,11 +90,9 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		r.loop.Post(func() {
 			open.busy = false
 			r.lookups--
-			for _, record := range downloaded {
-				r.counters.received.Origin += record.Key.Size
+			if r.downloaded(downloaded); len(downloaded) > 0 {
 				open.downloaded = answer
 			}
-			r.openFiles.imported(downloaded)
 			if correction != nil {
 				if age(answer.Asked) < staleOnArrival { // Otherwise the branch may have moved, and been remembered so.
 					r.correct(correction)
@@ -158,6 +156,14 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		answer.Listing = &listing
 	}
 	return answer, downloaded
+}
+
+// downloaded takes in the files that askOrigin has stored.
+func (r *resolver) downloaded(records []storage.Record) {
+	for _, record := range records {
+		r.counters.received.Origin += record.Key.Size
+	}
+	r.openFiles.imported(records)
 }
 
 // known returns the latest listing that this node has read of a question's repository with its token, or nil.

@@ -35,8 +35,12 @@ func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, 
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
+	ask := n.awaitAnswer
+	if q.Refusal == 0 && target.URL != "" && n.isOwnServer(n.resolver.origin.Owner(target, token)) {
+		ask = n.answerHere
+	}
 	for ; ; need.repeated = true {
-		answer, err := n.awaitAnswer(ctx, q, token, waiting)
+		answer, err := ask(ctx, q, token, waiting)
 		switch {
 		case err != nil:
 			return listing, false, err
@@ -102,9 +106,9 @@ func checkListing(target source.Target, l source.Listing) error {
 }
 
 // confine takes the URL out of a listing that was found by its identifier, unless
-// the caller could have named that URL itself. Its files then come from peers only.
+// the caller could have named that URL itself, and meant the same server. Its files then come from peers only.
 func (n *Node) confine(target source.Target, l source.Listing) source.Listing {
-	if target.Confined && target.URL == "" && (l.HasQuery() || !n.cfg.Origins.Allows(l.URL)) {
+	if target.URL == "" && (n.isOwnServer(l.URL) || target.Confined && (l.HasQuery() || !n.cfg.Origins.Allows(l.URL))) {
 		l.URL = ""
 	}
 	return l
