@@ -50,7 +50,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	}
 	p.owner, p.keys = owner, source.Keys(p.queue)
 	p.later = max(expected, sizeOf(entries))
-	p.lent = expected > 0
+	p.lent, p.began = expected > 0, time.Now()
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
 	n.loop.Post(n.coded.review)
@@ -150,6 +150,8 @@ type pull struct {
 	sealed   func(source.Entry, storage.Record, string) error
 	note     jobs.Note
 
+	began, outdatedSince time.Time
+
 	queue     []source.Entry
 	keys      []source.Key // of the queue
 	later     uint64       // the bytes that have yet to be wanted
@@ -220,7 +222,7 @@ func (p *pull) show() error {
 			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != ""))
 		}
 	})
-	if err := cmp.Or(err, hopeless); err != nil {
+	if err := cmp.Or(err, hopeless, p.checkOutdated(files)); err != nil {
 		return err
 	}
 	// The keepers of an unpublished release have removed it, so waiting would be for ever.

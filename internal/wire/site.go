@@ -257,6 +257,9 @@ type Introduce struct {
 	Rescue bool `cbor:"3,keyasint,omitzero"`
 }
 
+// NoSourceLeft ends a Notice's Waiting if not even a silent member may have the missing pieces.
+const NoSourceLeft = "no node has them, and there is no origin to ask"
+
 // Notice says why a file is not moving. An empty one withdraws the last.
 type Notice struct {
 	Key     source.Key `cbor:"1,keyasint"`

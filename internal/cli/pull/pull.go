@@ -72,6 +72,7 @@ type Pull struct {
 	plan        Plan
 	listed      int // files in the listing, chosen or not
 	private     bool
+	published   bool
 	destination destination
 
 	mu     sync.Mutex              // guards placed while files are being delivered
@@ -95,8 +96,13 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 		if err == nil {
 			return p.finish(ctx)
 		}
-		if !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts {
+		// The hub may drop a commit, as when a branch is squashed. The branch still means something.
+		dropped := errcode.Is(err, errcode.RevisionNotFound) && p.plan.Commit != "" && !p.request.Target.NamesCommit() && !p.published
+		if !dropped && !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts {
 			return Result{}, p.request.explainMismatch(err)
+		}
+		if dropped {
+			p.plan, p.placed = Plan{}, nil
 		}
 		p.restarts++
 		p.observer.Note("Starting over: " + err.Error())
@@ -237,6 +243,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if resolved.Listing.Origin() == source.HubOrigin {
 		p.plan.Commit = resolved.Listing.Commit
 	}
+	p.published = resolved.Listing.Published != nil
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)

@@ -96,6 +96,8 @@ func (p *plan) obstacle(n *need) string {
 		why = fmt.Sprintf("%s is checking its copy", n.tally.Unproven[0].Member.Addr)
 	case importing || (remote && p.mayImport(n)):
 		return ""
+	case n.origin == nil && !n.MayBeStored() && n.All().Difference(n.tally.Paid).Any():
+		why = wire.NoSourceLeft
 	case n.origin == nil:
 		why = "no node that answers has them, and there is no origin to ask"
 	case p.cutOffAdvice(n) != "":

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+)
+
+// outdatedPatience is how long a pull whose listing is outdated waits for peers to finish it all the same.
+const outdatedPatience = 5 * time.Second
+
+// checkOutdated fails a pull that has been waiting for what only a new lookup can bring. The error is errcode.Changed, on
+// which the command looks its target up again.
+func (p *pull) checkOutdated(files []status.File) error {
+	var why error
+	for _, f := range files {
+		if f.Waiting != "" && why == nil {
+			why = p.outdated(f.Waiting)
+		}
+	}
+	switch {
+	case why == nil:
+		p.outdatedSince = time.Time{}
+	case p.outdatedSince.IsZero():
+		p.outdatedSince = time.Now()
+	case time.Since(p.outdatedSince) > outdatedPatience:
+		return why
+	}
+	return nil
+}
+
+// outdated returns why the listing can no longer be fetched from the origin, if that is so, given why a file waits.
+func (p *pull) outdated(waiting string) error {
+	gate, commit, credential := p.node.gate, p.listing.Target(), p.question.Credential
+	switch p.question.Target.Origin() {
+	case source.HTTPOrigin:
+		// Without an ETag the lookup is the download, and no piece can be fetched by itself.
+		if !p.listing.Locate(p.listing.Files[0]).HasOrigin() && strings.HasSuffix(waiting, wire.NoSourceLeft) {
+			return errcode.New(errcode.Changed, "the node that downloaded the file has gone, and the server gives no ETag to resume by")
+		}
+	case source.HubOrigin:
+		// Every fetch asks about its commit now and then, to renew its access.
+		since := min(time.Since(p.began), accessLimit)
+		if gate.refusals.has(commit, credential, since) && !gate.pinsUsed.has(commit, credential, accessLimit) {
+			return errcode.New(errcode.Changed, "the hub no longer has commit %s, and no node that answers has the rest of it", commit.Revision)
+		}
+	default:
+	}
+	return nil
+}

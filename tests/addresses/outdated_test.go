@@ -1,0 +1,109 @@
+//go:build linux
+
+package addresses
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+func TestAURLWithoutAnETagOutlivesTheNodeThatDownloadedIt(t *testing.T) {
+	c := cluster.New(t, 0)
+	content := make([]byte, 8<<20)
+	rand.Read(content)
+	asked, answer := make(chan struct{}, 100), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Length", fmt.Sprint(len(content))); r.Method == http.MethodGet {
+			asked <- struct{}{}
+			select {
+			case <-answer:
+				w.Write(content)
+			case <-r.Context().Done():
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	c.Me().Serve()
+	downloader, other := c.Me().Serve("--upload-rate", "256KiB"), c.Me().Serve()
+	c.Settle()
+
+	first := downloader.Start("kettle", "pull", "--data", downloader.Data, server.URL+"/model.bin")
+	<-asked
+	second := other.Start("kettle", "pull", "--data", other.Data, server.URL+"/model.bin")
+	c.Await("the second pull shares the lookup", func() bool { return strings.Contains(other.Status(), "waiting for a listing") })
+	close(answer)
+	first()
+	c.Await("the second pull has its listing", func() bool { return !strings.Contains(other.Status(), "waiting for a listing") })
+	downloader.Stop()
+
+	result := second()
+	if got, _ := os.ReadFile(result.Stdout); !bytes.Equal(got, content) {
+		t.Errorf("got %d bytes, and %+v", len(got), result)
+	}
+}
+
+func TestAPullOfABranchOutlivesItsCommit(t *testing.T) {
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: files})
+	dropped := c.Hub.Versions("org/model", hub.DefaultBranch)[0].Commit
+	behind, err := url.Parse(c.Hub.URL(cluster.Site))
+	c.Must(err)
+	var squashed atomic.Bool
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/resolve/") && !squashed.Swap(true) {
+			if _, err := c.Hub.Commit("org/model", hub.DefaultBranch, append(files[:len(files):len(files)], hub.File{Path: "new", Size: 9})); err != nil {
+				t.Error(err)
+			}
+		}
+		if squashed.Load() && strings.Contains(r.URL.Path, dropped) {
+			w.Header().Set("X-Error-Code", "RevisionNotFound")
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(behind).ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	n := c.Me().Serve("--hub", front.URL)
+	c.Holds(n.Run(0, "kettle", "pull", "--data", n.Data, "--to", "model", "org/model").Stdout, "org/model")
+}
+
+func TestABitThatFlipsWithoutAChecksumIsNoticed(t *testing.T) {
+	c := cluster.New(t, 0)
+	var flips atomic.Int32
+	flips.Store(1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		content := []byte("the weights")
+		if r.Method == http.MethodGet && r.Header.Get("Range") != "bytes=0-0" && flips.Add(-1) == 0 {
+			content[4] ^= 1
+		}
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+	}))
+	t.Cleanup(server.Close)
+	n := c.Serve(1)[0]
+	result := n.Run(0, "kettle", "pull", "--data", n.Data, server.URL+"/model.bin")
+	got, err := os.ReadFile(result.Stdout)
+	c.Must(err)
+	if strings.Contains(result.Stderr, "Verified") || flips.Load() > 0 {
+		t.Errorf("with %d flips to go, the pull says %q", flips.Load(), result.Stderr)
+	}
+	var bug error
+	if string(got) != "the weights" {
+		bug = errors.New("the pull delivered " + string(got))
+	}
+	knownissue.Expect(t, bug)
+}
