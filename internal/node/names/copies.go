@@ -58,10 +58,10 @@ type keptCopy struct {
 	problem error
 }
 
-func newCopies(s *Service, promises map[uint64]published.Promise) *copies {
+func newCopies(s *Service, promises map[uint64]published.Promise, drained bool) *copies {
 	c := &copies{
 		service: s, wake: make(chan struct{}, 1), rechecks: make(chan struct{}, maxRechecks),
-		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(), drained: s.folder.Drained(),
+		byKey: map[uint64]*keptCopy{}, refused: map[uint64]failure{}, moved: time.Now(), drained: drained,
 	}
 	for key, p := range promises {
 		c.byKey[key] = &keptCopy{binding: p.Binding, files: p.Files, promised: p.Files != nil, inherited: true, relied: true}
@@ -235,9 +235,34 @@ func (c *copies) review(ctx context.Context) {
 	maps.DeleteFunc(c.refused, func(_ uint64, f failure) bool { return time.Since(f.at) > refusalTime })
 	c.mu.Unlock()
 	for _, key := range keys {
+		c.reread(key)
 		c.inspect(key, checkPause)
 		if b, gone := c.settle(key); gone {
 			c.service.host.Discard(ctx, b)
+		}
+	}
+}
+
+// reread tries again to read a promise that could not be read as the node started. It may have the only list of the files.
+func (c *copies) reread(key uint64) {
+	unread := func() *keptCopy {
+		if k := c.byKey[key]; k != nil && k.inherited && k.files == nil {
+			return k
+		}
+		return nil
+	}
+	c.mu.Lock()
+	k := unread()
+	c.mu.Unlock()
+	if k == nil {
+		return
+	}
+	if p := c.service.folder.ReadPromise(key); p.Files != nil {
+		c.service.learn(p.Binding)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if unread() == k {
+			k.binding, k.files = p.Binding, p.Files
 		}
 	}
 }

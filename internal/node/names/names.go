@@ -146,12 +146,16 @@ func Open(cfg Config, host Host) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	drained, err := s.folder.Drained()
+	if err != nil {
+		return nil, err
+	}
 	s.votes = newVotes(cfg.Self, saved)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.term, s.endTerm = context.WithCancel(s.ctx)
 	s.greet = sync.OnceFunc(func() { close(s.greeted) })
 	s.calls = newCaller(host)
-	s.copies = newCopies(s, promises)
+	s.copies = newCopies(s, promises, drained)
 	for _, b := range bindings {
 		s.table.Merge(b)
 	}

@@ -2,6 +2,8 @@ package names
 
 import (
 	"context"
+	"errors"
+	"os"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -73,6 +75,31 @@ func TestAKeepersRebootLeavesTheCopiesInTwoRacks(t *testing.T) {
 		kept := func(m *machine) int { return len(m.copies.report(nil).Copies) }
 		if kept(alone) != tags || kept(site[1])+kept(site[2]) != tags {
 			t.Errorf("one rack keeps %d releases, and the other %d and %d", kept(alone), kept(site[1]), kept(site[2]))
+		}
+	})
+}
+
+func TestAListThatNoKeeperCouldReadAtItsStartIsReadAgain(t *testing.T) {
+	onSite(t, 2, func(f *fleet, site []*machine) {
+		key := registry.Key(release)
+		paths := []string{site[0].folder.PromisePath(key), site[1].folder.PromisePath(key)}
+		f.kill(site...)
+		for _, path := range paths { // A folder in its place makes every read fail.
+			if err := errors.Join(os.Rename(path, path+".real"), os.Mkdir(path, 0o700)); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		f.boot(site...)
+		for _, path := range paths {
+			if err := errors.Join(os.Remove(path), os.Rename(path+".real", path)); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		time.Sleep(time.Minute)
+		for _, m := range site {
+			if state, err := m.copies.keep(wire.KeepCopy{Binding: release}); state != wire.CopyWhole {
+				f.t.Errorf("the copy on %s is in state %d (%v)", m.config.Self, state, err)
+			}
 		}
 	})
 }

@@ -113,11 +113,17 @@ func (f *Folder) Promises() (map[uint64]Promise, error) {
 	promises := map[uint64]Promise{}
 	for _, e := range entries {
 		if key, err := strconv.ParseUint(e.Name(), 16, 64); err == nil {
-			text, _ := os.ReadFile(f.PromisePath(key))
-			promises[key], _ = vfs.DecodeLine[Promise](text)
+			promises[key] = f.ReadPromise(key)
 		}
 	}
 	return promises, nil
+}
+
+// ReadPromise returns a promise, or zero if it is damaged or cannot be read just now.
+func (f *Folder) ReadPromise(key uint64) Promise {
+	text, _ := os.ReadFile(f.PromisePath(key))
+	p, _ := vfs.DecodeLine[Promise](text)
+	return p
 }
 
 // PromisePath returns where a promise is kept.
@@ -138,9 +144,12 @@ func (f *Folder) Retract(key uint64) error {
 }
 
 // Drained reports whether the node is being retired.
-func (f *Folder) Drained() bool {
+func (f *Folder) Drained() (bool, error) {
 	_, err := os.Stat(filepath.Join(f.path, drainedName))
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, vfs.Problem(err)
 }
 
 // SetDrained durably records whether the node is being retired.
