@@ -1,12 +1,15 @@
 package delivery
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // startWorker starts a process as a launcher such as torchrun does: in a session of its own, and with no other descriptors
@@ -76,4 +79,29 @@ func TestAJobKeepsItsDescriptorsAndGetsRarerSignals(t *testing.T) {
 			t.Errorf("after %v: %v", signal, job.ProcessState)
 		}
 	}
+}
+
+func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	alice := m.user(aliceUID)
+	job, dir, _ := m.startJob(alice, public.Name, startWorker+"echo $PPID >guard; ")
+	worker := m.worker(alice.Home)
+	guard, err := os.FindProcess(m.pidIn(alice.Home, "guard"))
+	m.Must(err)
+	m.Must(guard.Signal(syscall.SIGSTOP))
+	m.Await("the guard has stopped", func() bool {
+		state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", guard.Pid))
+		return strings.Contains(string(state), ") T ")
+	})
+	m.Must(job.Process.Kill())
+	_ = job.Wait()
+	m.Must(guard.Kill())
+	var bug error
+	m.Await("the worker or its folder has gone", func() bool {
+		if _, err := os.Stat(dir); os.IsNotExist(err) && runs(worker) {
+			bug = errors.New("a worker runs on, and its folder is gone")
+		}
+		return bug != nil || !runs(worker)
+	})
+	knownissue.Expect(t, bug)
 }

@@ -172,11 +172,20 @@ func (s Snapshot) WriteRef(revision string) error {
 	return s.writeFile("refs/"+revision, []byte(s.commit)) // clients fail on a newline
 }
 
+// RenewRef writes a ref that is right already, to give it the present time.
+func (s Snapshot) RenewRef(revision string) error {
+	return s.put("refs/"+revision, func(*os.Root) bool { return false }, s.creating([]byte(s.commit)))
+}
+
 func (s Snapshot) writeFile(name string, content []byte) error {
 	return s.put(name, func(repo *os.Root) bool {
 		old, err := fs.ReadFile(vfs.PlainFS{Root: repo}, name)
 		return err == nil && bytes.Equal(old, content)
-	}, func(repo *os.Root, temp string) error {
+	}, s.creating(content))
+}
+
+func (s Snapshot) creating(content []byte) func(repo *os.Root, temp string) error {
+	return func(repo *os.Root, temp string) error {
 		f, err := repo.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err != nil {
 			return err
@@ -186,7 +195,7 @@ func (s Snapshot) writeFile(name string, content []byte) error {
 			err = f.Sync()
 		}
 		return cmp.Or(err, f.Close())
-	})
+	}
 }
 
 // put durably gives a name in the repository's folder to what create makes, unless what has that name is right. It

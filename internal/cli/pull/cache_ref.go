@@ -86,6 +86,10 @@ func (c *cache) swapRef(ctx context.Context, replace func(hfcache.Ref) bool) (fo
 	if err != nil || found.Commit != "" && found.Commit != c.commit && !replace(found) {
 		return found, false, err
 	}
+	if found.Commit == c.commit && c.current {
+		// The branch may have been moved and put back, and a slower pull must see that. This one needs no such write.
+		_ = c.snapshot.RenewRef(c.revision)
+	}
 	return found, true, c.snapshot.WriteRef(c.revision)
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
@@ -74,4 +75,19 @@ func TestTheLaterCommitWinsAlsoIfTheEarlierPullEndsMeanwhile(t *testing.T) {
 	t.Parallel()
 	cache := t.TempDir()
 	wantLater(t, cache, pullInto(t, cache, nodeAt(later), func() { pullInto(t, cache, nodeAt(earlier), func() {}) }))
+}
+
+func TestASlowPullDoesNotUndoARollback(t *testing.T) {
+	t.Parallel()
+	cache, slow := t.TempDir(), nodeAt(earlier)
+	snapshot := pullInto(t, cache, nodeAt(later), func() {})
+	longAgo := time.Now().Add(-time.Hour)
+	if err := os.Chtimes(filepath.Join(cache, "models--org--model", "refs", "main"), longAgo, longAgo); err != nil {
+		t.Fatal(err)
+	}
+	pullInto(t, cache, slow, func() {
+		pullInto(t, cache, nodeAt(later), func() {})
+		slow.Commit = later
+	})
+	wantLater(t, cache, snapshot)
 }
