@@ -89,16 +89,12 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 		}
 		keys = append(keys, n.ownKey(address.URL, listing.Files[0].Key))
 	}
+	if f.Private {
+		ctx = n.gate.importing(ctx, access.Added)
+	}
 	records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
 	if err != nil {
 		return storage.Record{}, err
-	}
-	if f.Private {
-		for _, record := range records {
-			if err := n.gate.ledger.MarkPrivate([]source.Key{record.Key}, access.Added); err != nil {
-				return storage.Record{}, err
-			}
-		}
 	}
 	return records[0], n.loop.Call(func() { n.openFiles.imported(records) })
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -39,7 +41,16 @@ type gate struct {
 }
 
 func openGate(data string, store *storage.Store, listings *catalog.Catalog, log *slog.Logger) (*gate, error) {
-	ledger, isNew, err := access.Open(data, store.Has)
+	cfg := access.Config{Data: data, Stored: store.Has, Remembers: func() bool {
+		for range listings.All() {
+			return true
+		}
+		return false
+	}}
+	for _, r := range store.Inventory() {
+		cfg.Files = append(cfg.Files, r.Key)
+	}
+	ledger, err := access.Open(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -50,22 +61,11 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
 		if owners := ledger.Owners(twin); len(owners) > 0 {
-			return ledger.MarkPrivate([]source.Key{key}, owners...)
+			return g.markPrivate([]source.Key{key}, owners...)
 		}
 		return nil
 	}
-	if isNew { // Losing the ledger must not make anything public, and the catalog knows what the hub keeps private.
-		private := map[access.Owner][]source.Key{}
-		for item := range listings.All() {
-			if item.Private && item.Origin() == source.HubOrigin {
-				owner := keeperOfRepo(item.Listing)
-				private[owner] = append(private[owner], source.Keys(item.Files)...)
-			}
-		}
-		if len(private) > 0 {
-			g.warn(ledger.Create(private))
-		}
-	}
+	store.OnNew = ledger.MarkNew
 	return g, nil
 }
 
@@ -91,6 +91,21 @@ func (g *gate) warn(err error) {
 	}
 }
 
+// markPrivate fails only if a restart could make one of the files public.
+func (g *gate) markPrivate(keys []source.Key, owners ...access.Owner) error {
+	err := g.ledger.MarkPrivate(keys, owners...)
+	if errors.Is(err, access.ErrExposed) {
+		return err
+	}
+	g.warn(err)
+	return nil
+}
+
+// importing returns the context for an import whose files an owner keeps private from their first byte.
+func (g *gate) importing(ctx context.Context, owner access.Owner) context.Context {
+	return storage.BeforeImport(ctx, func(keys []source.Key) error { return g.markPrivate(keys, owner) })
+}
+
 // allowed notes that a caller has been given a listing.
 func (g *gate) allowed(l source.Listing, credential catalog.Credential, remembered bool) {
 	g.asked(wire.Question{Target: permitted(l.Target(), l), Credential: credential}, l.Allowed)
@@ -109,7 +124,7 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 		// A public listing carries its date, so it needs no verdict of its own. Only an earlier refusal has to be
 		// withdrawn.
 		for _, c := range []access.Caller{anyone, caller} {
-			if g.ledger.Verdict(c).Refused {
+			if g.ledger.Verdict(c).Refused || c == anyone && g.ledger.Doubted() {
 				refused[c] = false
 			}
 		}
@@ -181,7 +196,7 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 		return false
 	}
 	if q.Target.ID.IsZero() {
-		return !g.ledger.Verdict(callerOf(item, q.Credential)).Refused
+		return g.admits(item, q.Credential)
 	}
 	// The asking node checks these commits with the hub, so an old refusal need not hide the listing. A recent one
 	// must, or that node would never be offered another repository with the same files.
@@ -190,6 +205,19 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 		return false
 	}
 	return !slices.ContainsFunc(commits, func(c source.Target) bool { return g.refusals.has(c, q.Credential, passOverTime) })
+}
+
+// admits reports whether the hub's last word, as far as this node knows, lets a caller have a listing. If the ledger
+// may have lost a refusal, it needs a yes since then, unless the listing is public and no refusal has marked its files.
+func (g *gate) admits(item catalog.Item, credential catalog.Credential) bool {
+	last := g.ledger.Verdict(callerOf(item, credential))
+	if last.Refused || !last.At.IsZero() || !g.ledger.Doubted() {
+		return !last.Refused
+	}
+	keeper := keeperOfRepo(item.Listing)
+	return !item.Private && !slices.ContainsFunc(item.Files, func(e source.Entry) bool {
+		return slices.Contains(g.ledger.Owners(e.Key), keeper)
+	})
 }
 
 // callerOf returns the caller on whose access a listing depends. A public listing is open to all only as long as it is

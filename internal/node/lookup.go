@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/origin/httpfile"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -142,6 +143,9 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	}
 	if unversioned, ok := errors.AsType[httpfile.UnversionedError](err); ok {
 		var record storage.Record
+		if listing.Private {
+			ctx = r.gate.importing(ctx, access.OwnerOf(r.origin.Owner(q.Target, token)))
+		}
 		record, err = r.download(ctx, q.Target, token, unversioned.Size)
 		if err == nil {
 			listing.Files[0].Key = record.Key

@@ -39,7 +39,9 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	}
 	owner := n.keeperOf(listing, token)
 	if owner != (access.Owner{}) {
-		n.gate.warn(n.gate.ledger.MarkPrivate(source.Keys(listing.Files), owner))
+		if err := n.gate.markPrivate(source.Keys(listing.Files), owner); err != nil {
+			return err
+		}
 	}
 	p := &pull{
 		node: n, question: n.question(target, token), token: token, listing: listing, update: update,

@@ -177,6 +177,9 @@ func (s *Store) ingest(ctx context.Context, path string, extra []source.Key, ste
 	} else if err := data.Sync(); err != nil {
 		return nil, err
 	}
+	if err := s.announceImport(ctx, keys); err != nil {
+		return nil, err
+	}
 	twins := s.twins(sum, info.Size)
 	for _, key := range s.closedFirst(keys) {
 		if err := s.announceTwins(key, twins); err != nil {

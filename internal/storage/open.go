@@ -54,6 +54,9 @@ func (s *Store) openFile(ctx context.Context, key source.Key, serving bool) (*Fi
 	} else if f != nil {
 		return nil, ErrOpen
 	}
+	if !serving {
+		s.announceNew(key)
+	}
 	f := s.newFile(key)
 	err := f.load(ctx, serving)
 	// A disk that takes no writes can still serve what it has, and deliver what is whole.

@@ -75,6 +75,9 @@ type Store struct {
 	lock    io.Closer
 	temps   atomic.Int64 // numbers temporary names
 
+	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
+	// opened.
+	OnNew func(source.Key)
 	// OnTwin, if set, is called before a key is given the data that is stored under another. If it fails, the data is
 	// not given. Set it before any file is opened.
 	OnTwin func(key, twin source.Key) error

@@ -34,7 +34,9 @@ type machine struct {
 
 // newMachine stores files, the most recently used last.
 func newMachine(t testing.TB, files ...[]byte) *machine {
-	ledger, _, err := access.Open(t.TempDir(), func(source.Key) bool { return true })
+	ledger, err := access.Open(access.Config{
+		Data: t.TempDir(), Stored: func(source.Key) bool { return true }, Remembers: func() bool { return false },
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,23 +1,21 @@
 // Package access keeps on disk what a node has learnt about access: which stored files are private, and whether the hub
 // last allowed or refused each caller.
 //
-// The file is a log with one fact on each line. It is compacted when it is opened and when it has grown, and a line that
-// cannot be read is skipped.
+// It fails closed. The facts are in a log, with a checksum on each line, and a folder of marks vouches for that log
+// (marks.go). A stored file is public only if its mark says so and the log names no owner. A log that is damaged, out of
+// date or missing keeps its refusals and loses its permissions.
 package access
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -34,6 +32,15 @@ func OwnerOf(name string) Owner {
 // Added is the owner of the files that were given to `kettle add --private`. No repository or URL has this name.
 var Added = OwnerOf("(added)")
 
+// Unknown is the owner of a file whose mark has been lost. No repository or URL has this name either.
+var Unknown = OwnerOf("(unknown)")
+
+// ErrExposed says that a private file still has a mark that says less, so a restart could make it public.
+var ErrExposed = errcode.New(errcode.Disk, "cannot record that a file is private; check the disk of the data folder")
+
+// pruneAfter is how many files are marked before the marks of those that have gone are removed.
+const pruneAfter = 1 << 12
+
 // maxOwners is enough to answer the only question that is asked: whether anyone but a given owner keeps a file private.
 const maxOwners = 2
 
@@ -49,63 +56,35 @@ type Caller struct {
 // Ledger is safe for concurrent use. A change takes effect in memory even if it cannot be written, and the next
 // change tries the write again.
 type Ledger struct {
-	path string
+	path   string
+	marks  marks
+	stored func(source.Key) bool
 
 	// writing serialises changes. It is taken before mu and, unlike mu, is held across fsync.
 	writing   sync.Mutex
 	unwritten []byte
 	appended  int // since the file was last rewritten
+	// serial counts the writes of new refusals, and serialMark is the name of its mark. Advance is set if one is due.
+	serial     uint64
+	serialMark string
+	advance    bool
+	// stale has the marks that have yet to be renamed, and unsynced is set if some have been.
+	stale    map[source.Key]string
+	unsynced bool
+	// created counts the new marks, and latest has the files of the last few, which may not be stored yet.
+	created int
+	latest  [64]source.Key
 
 	mu       sync.RWMutex
 	owners   map[source.Key][]Owner // The slices are never changed in place.
 	verdicts map[Caller]verdict
-}
-
-// Open reads the ledger of a data folder, and forgets the files that are no longer stored. IsNew is set if the folder
-// had no ledger.
-func Open(data string, stored func(source.Key) bool) (l *Ledger, isNew bool, err error) {
-	l = &Ledger{path: filepath.Join(data, "access"), owners: map[source.Key][]Owner{}, verdicts: map[Caller]verdict{}}
-	text, err := os.ReadFile(l.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return l, true, nil
-	} else if err != nil {
-		return nil, false, vfs.Problem(err)
-	}
-	for line := range strings.Lines(string(text)) {
-		l.replay(strings.Fields(line))
-	}
-	maps.DeleteFunc(l.owners, func(key source.Key, _ []Owner) bool { return !stored(key) })
-	if compact := l.encode(); len(compact) < len(text)/2 {
-		_ = vfs.Replace(l.path, l.path+".new", compact) // If the disk is full, the longer file says the same.
-	}
-	return l, false, nil
-}
-
-func (l *Ledger) replay(fields []string) {
-	if len(fields) < 3 {
-		return
-	}
-	owner, ok := parseHex(fields[1])
-	if !ok {
-		return
-	}
-	if key, err := source.ParseKey(fields[2]); err == nil && fields[0] == "private" {
-		l.addOwner(key, owner)
-	}
-	if credential, ok := parseHex(fields[2]); ok {
-		if v, ok := parseVerdict(fields[0], fields[3:]); ok {
-			l.setVerdict(Caller{owner, credential}, v)
-		}
-	}
-}
-
-func parseHex(text string) (value [16]byte, ok bool) {
-	decoded, err := hex.DecodeString(text)
-	copy(value[:], decoded)
-	return value, err == nil && len(decoded) == len(value)
+	doubted  bool
 }
 
 func (l *Ledger) encode() (text []byte) {
+	if l.doubted {
+		text = appendLine(text, doubtLine)
+	}
 	for key, owners := range l.owners {
 		for _, owner := range owners {
 			text = appendPrivate(text, key, owner)
@@ -114,12 +93,22 @@ func (l *Ledger) encode() (text []byte) {
 	for caller, v := range l.verdicts {
 		text = appendVerdict(text, caller, v)
 	}
-	return text
+	return appendLine(text, serialName(l.serial))
 }
 
-// Lines begin with their separator, so that one that was cut short cannot spoil the next.
 func appendPrivate(text []byte, key source.Key, owner Owner) []byte {
-	return fmt.Appendf(text, "\nprivate %x %s", owner, key)
+	return appendLine(text, fmt.Sprintf("private %x %s", owner, key))
+}
+
+// addOwners adds owners to a file, and has them written to the log.
+func (l *Ledger) addOwners(key source.Key, owners []Owner) (added bool) {
+	for _, owner := range owners {
+		if key.Size > 0 && l.addOwner(key, owner) {
+			l.unwritten = appendPrivate(l.unwritten, key, owner)
+			added = true
+		}
+	}
+	return added
 }
 
 func (l *Ledger) addOwner(key source.Key, owner Owner) (added bool) {
@@ -143,14 +132,32 @@ func (l *Ledger) PrivateElsewhere(key source.Key, owner Owner) bool {
 	return slices.ContainsFunc(l.Owners(key), func(other Owner) bool { return other != owner })
 }
 
-// MarkPrivate durably records that each of the owners keeps each of the files private.
+// MarkNew gives a file its mark, before any of it is stored. If that fails, the file is private after a restart.
+func (l *Ledger) MarkNew(key source.Key) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.created++; l.created%pruneAfter == 0 {
+		names, _ := l.marks.list()
+		for _, name := range names {
+			if key, _, ok := parseMark(name); ok && !l.stored(key) && !slices.Contains(l.latest[:], key) {
+				_ = l.marks.remove(name)
+			}
+		}
+	}
+	if key.Size > 0 {
+		l.latest[l.created%len(l.latest)] = key
+		_ = l.marks.create(markName(key, l.Owners(key)))
+	}
+}
+
+// MarkPrivate durably records that each of the owners keeps each of the files private. After any error but ErrExposed
+// the files stay private all the same, although a restart may forget for whom.
 func (l *Ledger) MarkPrivate(keys []source.Key, owners ...Owner) error {
 	return l.change(func() {
 		for _, key := range keys {
-			for _, owner := range owners {
-				if key.Size > 0 && l.addOwner(key, owner) {
-					l.unwritten = appendPrivate(l.unwritten, key, owner)
-				}
+			before := l.owners[key]
+			if _, known := l.stale[key]; l.addOwners(key, owners) && !known {
+				l.stale[key] = markName(key, before)
 			}
 		}
 	})
@@ -163,6 +170,49 @@ func (l *Ledger) change(apply func()) error {
 	l.mu.Lock()
 	apply()
 	l.mu.Unlock()
+	return l.flush()
+}
+
+// flush changes the marks before the log, so that they show it if the log's write is lost.
+func (l *Ledger) flush() error {
+	if l.advance {
+		l.advanceSerial()
+	}
+	return errors.Join(l.renameMarks(), l.writeLog())
+}
+
+func (l *Ledger) advanceSerial() {
+	l.serial++
+	l.unwritten = appendLine(l.unwritten, serialName(l.serial))
+	name := serialName(l.serial)
+	if l.serialMark != "" {
+		if _, err := l.marks.replace(l.serialMark, name); err != nil {
+			return
+		}
+	}
+	l.serialMark, l.advance = name, l.marks.create(name) != nil
+	l.unsynced = l.unsynced || !l.advance
+}
+
+func (l *Ledger) renameMarks() error {
+	for key, old := range l.stale {
+		found, err := l.marks.replace(old, markName(key, l.owners[key]))
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrExposed, vfs.Problem(err))
+		}
+		l.unsynced = l.unsynced || found
+		delete(l.stale, key)
+	}
+	if l.unsynced {
+		if err := l.marks.sync(); err != nil {
+			return fmt.Errorf("%w: %w", ErrExposed, vfs.Problem(err))
+		}
+		l.unsynced = false
+	}
+	return nil
+}
+
+func (l *Ledger) writeLog() error {
 	if len(l.unwritten) == 0 {
 		return nil
 	}
@@ -190,23 +240,4 @@ func (l *Ledger) rewrite() error {
 	l.unwritten = nil
 	l.appended = 0
 	return nil
-}
-
-// Create writes a new ledger in one step, with the private files of a data folder that had none.
-func (l *Ledger) Create(private map[Owner][]source.Key) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for owner, keys := range private {
-		for _, key := range keys {
-			l.addOwner(key, owner)
-		}
-	}
-	text := l.encode()
-	err := vfs.Replace(l.path, l.path+".new", text)
-	if err != nil {
-		l.unwritten = text
-	}
-	return vfs.Problem(err)
 }

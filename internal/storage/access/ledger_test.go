@@ -28,7 +28,9 @@ func must(t *testing.T, err error) {
 
 func open(t *testing.T, data string) *access.Ledger {
 	t.Helper()
-	l, _, err := access.Open(data, func(key source.Key) bool { return key != evicted })
+	l, err := access.Open(access.Config{
+		Data: data, Stored: func(key source.Key) bool { return key != evicted }, Remembers: func() bool { return false },
+	})
 	must(t, err)
 	return l
 }

@@ -32,7 +32,7 @@ func appendVerdict(text []byte, caller Caller, v verdict) []byte {
 	} else if v.Refused {
 		verb = "heard-refused"
 	}
-	return fmt.Appendf(text, "\n%s %x %x %s", verb, caller.Repo, caller.Credential, v.At.UTC().Format(time.RFC3339Nano))
+	return appendLine(text, fmt.Sprintf("%s %x %x %s", verb, caller.Repo, caller.Credential, v.At.UTC().Format(time.RFC3339Nano)))
 }
 
 // parseVerdict takes a line's first field, and those after the caller. A time that is missing or torn reads as long ago.
@@ -53,6 +53,19 @@ func (l *Ledger) Verdict(caller Caller) wire.Verdict {
 	return l.verdicts[caller].Verdict
 }
 
+// Doubted reports whether refusals may ever have been lost. If so, that a caller has no verdict proves nothing. Those
+// that it does have are from after the loss, or are refusals.
+func (l *Ledger) Doubted() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.doubted
+}
+
+func (l *Ledger) doubt() {
+	l.doubted = true
+	maps.DeleteFunc(l.verdicts, func(_ Caller, v verdict) bool { return !v.Refused })
+}
+
 // Record durably notes the hub's latest answers. They replace the earlier ones whatever the clock says. Refusals are
 // forgotten in the end, oldest first, except those of the callers in keep.
 func (l *Ledger) Record(at time.Time, refused map[Caller]bool, keep ...Caller) error {
@@ -68,6 +81,7 @@ func (l *Ledger) Record(at time.Time, refused map[Caller]bool, keep ...Caller) e
 				news.saved = at
 				l.unwritten = appendVerdict(l.unwritten, caller, news)
 			}
+			l.advance = l.advance || isRefused && !old.Refused
 			l.setVerdict(caller, news)
 		}
 	})

@@ -1,0 +1,113 @@
+package access_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+)
+
+var (
+	public = source.Key{Kind: source.SHA256, Digest: manifest.Hash{3}, Size: 1}
+	guest  = access.Caller{Repo: owner, Credential: [16]byte{1}}
+)
+
+// reopen opens the ledger of a node that stores two files, and remembers listings.
+func reopen(t *testing.T, data string) *access.Ledger {
+	t.Helper()
+	l, err := access.Open(access.Config{
+		Data: data, Files: []source.Key{kept, public},
+		Stored: func(source.Key) bool { return true }, Remembers: func() bool { return true },
+	})
+	must(t, err)
+	return l
+}
+
+// turned returns a data folder in which a file has turned private and a caller has been refused, and a copy from before.
+func turned(t *testing.T) (data, before string) {
+	t.Helper()
+	data, before = t.TempDir(), t.TempDir()
+	l := open(t, data)
+	l.MarkNew(kept)
+	l.MarkNew(public)
+	must(t, l.Record(noon, map[access.Caller]bool{guest: false}))
+	must(t, os.CopyFS(before, os.DirFS(data)))
+	must(t, l.MarkPrivate([]source.Key{kept}, owner))
+	must(t, l.Record(noon.Add(time.Second), map[access.Caller]bool{guest: true}))
+	return data, before
+}
+
+func wantClosed(t *testing.T, what, data string) {
+	t.Helper()
+	for range 2 { // The first start must not hide the damage from the second.
+		l := reopen(t, data)
+		if !l.PrivateElsewhere(kept, thief) {
+			t.Errorf("%s: the file is public", what)
+		}
+		if v := l.Verdict(guest); !v.Refused && (!v.At.IsZero() || !l.Doubted()) {
+			t.Errorf("%s: the caller is let in", what)
+		}
+	}
+}
+
+func TestNoLostOrOldRecordOpensAnything(t *testing.T) {
+	for _, name := range []string{"access", "marks"} {
+		data, _ := turned(t)
+		must(t, os.RemoveAll(filepath.Join(data, name)))
+		wantClosed(t, name+" is lost", data)
+
+		data, before := turned(t)
+		must(t, os.RemoveAll(filepath.Join(data, name)))
+		must(t, os.Rename(filepath.Join(before, name), filepath.Join(data, name)))
+		wantClosed(t, name+" is old", data)
+	}
+	wantClosed(t, "all is lost", t.TempDir())
+}
+
+func TestNoDamageToTheLogOpensAnything(t *testing.T) {
+	data, _ := turned(t)
+	text, err := os.ReadFile(filepath.Join(data, "access"))
+	must(t, err)
+	for i := 0; i < len(text); i += 7 {
+		flipped := bytes.Clone(text)
+		flipped[i] ^= 1
+		for what, damaged := range map[string][]byte{"flipped": flipped, "cut": text[:i]} {
+			spoilt := t.TempDir()
+			must(t, os.CopyFS(spoilt, os.DirFS(data)))
+			must(t, os.WriteFile(filepath.Join(spoilt, "access"), damaged, 0o600))
+			wantClosed(t, what, spoilt)
+		}
+	}
+}
+
+func TestASoundLedgerIsBelieved(t *testing.T) {
+	data, before := turned(t)
+	for range 2 {
+		if l := reopen(t, data); l.Doubted() || len(l.Owners(public)) > 0 || l.PrivateElsewhere(kept, owner) {
+			t.Errorf("doubted: %v; the owners are %x and %x", l.Doubted(), l.Owners(public), l.Owners(kept))
+		}
+		if v := reopen(t, before).Verdict(guest); v.Refused || v.At.IsZero() {
+			t.Errorf("the permission has become %+v", v)
+		}
+	}
+}
+
+func TestWhatTheLogCouldNotTakeStaysClosed(t *testing.T) {
+	_, data := turned(t)
+	l, log := reopen(t, data), filepath.Join(data, "access")
+	must(t, os.Rename(log, log+".aside"))
+	must(t, os.Mkdir(log, 0o700))
+	if err := l.MarkPrivate([]source.Key{kept}, owner); err == nil || errors.Is(err, access.ErrExposed) {
+		t.Errorf("the mark ended with %v", err)
+	}
+	_ = l.Record(noon.Add(time.Second), map[access.Caller]bool{guest: true})
+	must(t, os.Remove(log))
+	must(t, os.Rename(log+".aside", log))
+	wantClosed(t, "unwritten", data)
+}

@@ -1,0 +1,100 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// marks is a folder of empty files, which says again what the log says, so that neither can be lost, damaged or put back
+// to an earlier state unnoticed. All its facts are in the names, so they can be changed on a full disk:
+//
+//	KEY.public          the file was not known as private when it was first stored, nor has been since
+//	KEY.OWNER[.OWNER]   these keep it private
+//	serial.N            the log is out of date unless it has reached serial N
+//
+// A missing mark opens nothing, so a new one needs no sync. Only a mark that says too little is a danger.
+type marks struct{ dir string }
+
+const (
+	publicMark = "public"
+	serialMark = "serial"
+)
+
+func markName(key source.Key, owners []Owner) string {
+	name := key.String()
+	for _, owner := range owners {
+		name += fmt.Sprintf(".%x", owner)
+	}
+	if len(owners) == 0 {
+		name += "." + publicMark
+	}
+	return name
+}
+
+func serialName(serial uint64) string { return fmt.Sprint(serialMark, ".", serial) }
+
+// parseMark is the inverse of markName.
+func parseMark(name string) (key source.Key, owners []Owner, ok bool) {
+	parts := strings.Split(name, ".")
+	key, err := source.ParseKey(parts[0])
+	for _, part := range parts[1:] {
+		if owner, ok := parseHex(part); ok {
+			owners = append(owners, owner)
+		}
+	}
+	return key, owners, err == nil && name == markName(key, owners)
+}
+
+func parseSerial(name string) (serial uint64, ok bool) {
+	number, ok := strings.CutPrefix(name, serialMark+".")
+	serial, err := strconv.ParseUint(number, 10, 64)
+	return serial, ok && err == nil
+}
+
+func (m marks) list() ([]string, error) {
+	names, err := vfs.OS{}.List(m.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func (m marks) create(name string) error {
+	if err := os.Mkdir(m.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(m.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+func (m marks) remove(name string) error {
+	if err := os.Remove(filepath.Join(m.dir, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// replace renames a mark, or failing that removes it. It reports whether there was one, and fails only if it may still
+// be there.
+func (m marks) replace(old, name string) (found bool, err error) {
+	if _, err := os.Lstat(filepath.Join(m.dir, old)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if os.Rename(filepath.Join(m.dir, old), filepath.Join(m.dir, name)) != nil {
+		err = m.remove(old)
+	}
+	return true, err
+}
+
+func (m marks) sync() error { return vfs.OS{}.SyncDir(m.dir) }

@@ -1,0 +1,33 @@
+package storage
+
+import (
+	"context"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+type beforeImportKey struct{}
+
+// BeforeImport returns a context under which an import calls before with its keys, as soon as it knows them. Nothing
+// is stored under them until that has returned nil.
+func BeforeImport(ctx context.Context, before func([]source.Key) error) context.Context {
+	return context.WithValue(ctx, beforeImportKey{}, before)
+}
+
+func (s *Store) announceImport(ctx context.Context, keys []source.Key) error {
+	if before, ok := ctx.Value(beforeImportKey{}).(func([]source.Key) error); ok {
+		if err := before(keys); err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		s.announceNew(key)
+	}
+	return nil
+}
+
+func (s *Store) announceNew(key source.Key) {
+	if s.OnNew != nil && !s.Has(key) {
+		s.OnNew(key)
+	}
+}
