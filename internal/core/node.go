@@ -47,6 +47,8 @@ type Config struct {
 	Kept func(*wire.Keep)
 	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
 	ProofReplied func(*wire.ProofReply)
+	// Sample, if set, is given each ProofQuery that this node is to answer for another. It must not call back.
+	Sample func(*wire.ProofQuery)
 	// Hub is the address of the hub that this node asks.
 	Hub string
 	// Correct, if set, is called when the coordinator passes on what that hub has just told another member about a
@@ -264,10 +266,8 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		if n.cfg.Kept != nil {
 			n.cfg.Kept(msg)
 		}
-	case *wire.ProofReply:
-		if n.cfg.ProofReplied != nil {
-			n.cfg.ProofReplied(msg)
-		}
+	case *wire.ProofReply, *wire.ProofQuery:
+		n.proof(msg)
 	case *wire.ReplicateBudget:
 		n.replica.Update(msg)
 		if msg.Round != 0 {
@@ -296,6 +296,14 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 		}
 	case *wire.Command, *wire.CommandResult, *wire.MachineList, *wire.Holdups:
 		n.operations(msg)
+	}
+}
+
+func (n *Node) proof(msg wire.Message) {
+	if reply, ok := msg.(*wire.ProofReply); ok && n.cfg.ProofReplied != nil {
+		n.cfg.ProofReplied(reply)
+	} else if query, ok := msg.(*wire.ProofQuery); ok && n.cfg.Sample != nil {
+		n.cfg.Sample(query)
 	}
 }
 

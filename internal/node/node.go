@@ -131,6 +131,7 @@ type Node struct {
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
 	proofReplies proofReplies
+	sampling     int // how many samples are being fetched for others
 }
 
 // coreLoop is what the parts that run on the loop know of it: its queue, which cannot make them wait, and the core.
@@ -253,9 +254,9 @@ func (n *Node) coreConfig(roster membership.Record) core.Config {
 		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
-		ProofReplied: n.proofReplies.deliver,
-		Operations:   n.fleet.heard,
-		JobWorker:    jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data),
+		ProofReplied: n.proofReplies.deliver, Sample: n.sampleForOthers,
+		Operations: n.fleet.heard,
+		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -67,39 +66,57 @@ func (n *Node) needsProof(e source.Entry, keeper access.Owner, record storage.Re
 	return e.Root != record.Root && n.gate.ledger.PrivateElsewhere(e.Key, keeper)
 }
 
-// awaitProof returns once some member of the site has seen the location serve a sample of the sealed file at path. It
-// retries temporary failures, and calls waiting with the reason.
-func (n *Node) awaitProof(ctx context.Context, loc source.Location, token, path string, waiting func(string)) error {
-	query := wire.ProofQuery{ID: rand.Uint64(), Owner: n.ownerOf(loc, token), Key: loc.Key}
+// awaitProof returns once it is known that the pull's source really has a sealed file. It retries temporary failures,
+// and calls waiting with the reason.
+func (p *pull) awaitProof(ctx context.Context, g grant, waiting func(string)) error {
+	n, loc := p.node, g.want.location
+	if p.deliveredHere(loc.Key, g.record.Root) {
+		return nil
+	}
+	sample, err := n.sampleOf(loc, g.path)
+	if err != nil {
+		return diskProblem(vfs.Problem(err))
+	}
+	// A public repository's proof is not that of a private one which had its name.
+	owner := n.ownerOf(loc, p.token)
+	query := wire.ProofQuery{ID: rand.Uint64(), Owner: access.OwnerOf(fmt.Sprint(owner, p.listing.Private)), Key: loc.Key}
+	if loc.Origin() == source.HubOrigin && !p.listing.Private && sample.Valid() {
+		query.Sample = sample
+	}
+	var searched time.Time
 	for mismatches := 0; ; {
 		if proven, err := n.awaitTurn(ctx, query); proven || err != nil {
 			return err
 		}
-		err := n.compareSample(ctx, loc, token, path)
+		err := n.compareSample(ctx, loc, p.token, sample)
+		why := errcode.From(err)
+		if errors.Is(err, errOtherBytes) {
+			if mismatches++; mismatches < proofTries {
+				continue
+			}
+		} else if err != nil && why.Passing() && age(searched) > witnessPause {
+			if searched = time.Now(); p.deliveredElsewhere(ctx, loc.Key, g.record.Root) {
+				err = nil
+			}
+		}
 		if err == nil {
 			query.Outcome = wire.ProofPassed
 			return n.loop.Call(func() { n.core.Send(&query) })
-		}
-		why := errcode.From(err)
-		if errors.Is(err, errOtherBytes) {
-			mismatches++
-			if mismatches < proofTries {
-				continue
-			}
-		}
-		if why.Kind == errcode.Disk {
-			return err
 		} else if !why.Passing() || mismatches == proofTries {
 			query.Outcome = wire.ProofFailed
 			n.loop.Post(func() { n.core.Send(&query) })
-			return errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
-				"serve it (%v); pull it from a repository that has it, with a token that may read it", err)
+			return unproven(err)
 		}
 		waiting("the file is private elsewhere, so this source has to serve a sample of it: " + why.Message)
 		if err := sleep(ctx, max(proofRetry, why.RetryAfter)); err != nil {
 			return err
 		}
 	}
+}
+
+func unproven(cause error) error {
+	return errcode.New(errcode.Denied, "the file is private elsewhere, and this source lists it but did not "+
+		"serve it (%v); pull it from a repository that has it, with a token that may read it", cause)
 }
 
 // awaitTurn waits until the site has the proof, or until it is this node's turn to get it. A machine that
@@ -117,7 +134,9 @@ func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery) (proven boo
 			return false, ctx.Err()
 		case <-time.After(proofRetry):
 		case reply := <-replies:
-			if reply.Proven || reply.YourTurn {
+			if reply.Failed {
+				return false, unproven(errors.New("a machine that reaches the hub has asked it"))
+			} else if reply.Proven || reply.YourTurn {
 				return reply.Proven, nil
 			}
 			time.Sleep(proofPoll)
@@ -140,11 +159,10 @@ func (r *proofReplies) deliver(reply *wire.ProofReply) {
 // span is a range of a file.
 type span struct{ offset, length int64 }
 
-// sample returns the ranges of a file that a proof asks for, in order. The file is cut into equal parts, and one range
-// lies at a random place in each, because a fine-tune shares long stretches with its public base. The places are derived
-// from the fleet key, so an outsider can neither predict them nor get others by trying again. Together the ranges are at
+// spansOf returns the ranges of a file that a proof asks for, in order. The file is cut into equal parts, and one range
+// lies at a random place in each, because a fine-tune shares long stretches with its public base. Together the ranges are at
 // most a piece long, and small enough to keep the site within the origin bound.
-func (n *Node) sample(key source.Key) []span {
+func spansOf(key source.Key, seed [16]byte) []span {
 	total := min(key.Size/20, key.Layout().PieceLength)
 	if key.Tiny() { // It has no slack.
 		total = min(max(key.Size/4, 1), key.Size)
@@ -154,32 +172,49 @@ func (n *Node) sample(key source.Key) []span {
 	for i := range count {
 		start, end := key.Size*i/count, key.Size*(i+1)/count
 		length := total*(i+1)/count - total*i/count
-		random := n.fingerprint(fmt.Sprint("range to prove\n", key, " ", i)) // No token has a line break.
+		random := sha256.Sum256(fmt.Append(seed[:], i))
 		spans[i] = span{start + int64(binary.BigEndian.Uint64(random[:])%uint64(end-start-length+1)), length}
 	}
 	return spans
 }
 
-// compareSample asks the origin for the sample, and compares it with the sealed file at path. It asks for every range
-// before it compares any, so that the origin cannot tell which of them it had right.
-func (n *Node) compareSample(ctx context.Context, loc source.Location, token, path string) error {
-	spans := n.sample(loc.Key)
+// sampleOf describes the sample of the sealed file at path. Its places are derived from the fleet key, so an outsider can
+// neither predict them nor get others by trying again.
+func (n *Node) sampleOf(loc source.Location, path string) (*wire.Sample, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return diskProblem(vfs.Problem(err))
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	ours := make([]digest, len(spans))
+	seed := n.fingerprint(fmt.Sprint("ranges to prove\n", loc.Key))
+	spans := spansOf(loc.Key, seed)
+	sums := make([]digest, len(spans))
 	for i, s := range spans {
-		if ours[i], err = digestOf(io.NewSectionReader(file, s.offset, s.length), 0, s.length); err != nil {
-			return diskProblem(vfs.Problem(err))
+		if sums[i], err = digestOf(io.NewSectionReader(file, s.offset, s.length), 0, s.length); err != nil {
+			return nil, err
 		}
 	}
+	return &wire.Sample{Repo: loc.Repo, Commit: loc.Commit, Path: loc.Path, Seed: seed, Sum: sumOf(sums)}, nil
+}
+
+func sumOf(digests []digest) digest {
+	hash := sha256.New()
+	for _, d := range digests {
+		hash.Write(d[:])
+	}
+	return digest(hash.Sum(nil))
+}
+
+// compareSample asks the origin for a sample. It asks for every range before it compares any, so that the origin cannot
+// tell which of them it had right.
+func (n *Node) compareSample(ctx context.Context, loc source.Location, token string, sample *wire.Sample) error {
+	spans := spansOf(loc.Key, sample.Seed)
 	theirs := make([]digest, len(spans))
-	if err = n.readByRanges(ctx, loc, token, spans, theirs); errcode.Is(err, errcode.Unranged) {
+	err := n.readByRanges(ctx, loc, token, spans, theirs)
+	if errcode.Is(err, errcode.Unranged) {
 		err = n.readSpans(ctx, loc, token, span{0, loc.Key.Size}, spans, theirs)
 	}
-	if err == nil && !slices.Equal(theirs, ours) {
+	if err == nil && sumOf(theirs) != sample.Sum {
 		return errOtherBytes
 	}
 	return err

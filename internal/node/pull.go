@@ -161,6 +161,8 @@ type pull struct {
 	granted   chan grant
 	shown     map[*want]status.File
 	delivered map[string]deliveredFile // by path
+	// earlier has the roots of the files that are known to have been delivered from this source, once a proof is needed.
+	earlier map[source.Key]manifest.Hash
 	// excused is when a public file was last delivered although its permission was overdue.
 	excused time.Time
 }
@@ -285,7 +287,7 @@ func (p *pull) checkAccess(ctx context.Context, g grant) error {
 		p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
 	}
 	if p.node.needsProof(loc.Entry, p.owner, g.record) {
-		if err := p.node.awaitProof(ctx, loc, p.token, g.path, waiting); err != nil {
+		if err := p.awaitProof(ctx, g, waiting); err != nil {
 			return err
 		}
 	}

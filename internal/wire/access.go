@@ -40,13 +40,32 @@ type Verdicts struct {
 const MaxOwners = 8
 
 // ProofQuery asks the coordinator whether a repository has shown that it really has a file that is private elsewhere.
-// With an Outcome, it reports the member's own attempt instead, and gets no reply.
+// With an Outcome, it reports the member's own attempt instead, and gets no reply. Sent the other way, it has a helper
+// make the attempt.
 type ProofQuery struct {
 	ID uint64 `cbor:"1,keyasint"`
 	// Owner stands for the repository.
 	Owner   [16]byte     `cbor:"2,keyasint"`
 	Key     source.Key   `cbor:"3,keyasint"`
 	Outcome ProofOutcome `cbor:"4,keyasint,omitzero"`
+	// Sample is set if the repository is public, so that a helper can ask for it.
+	Sample *Sample `cbor:"5,keyasint,omitzero"`
+}
+
+func (q *ProofQuery) valid() bool { return q.Sample == nil || q.Key.Valid() && q.Sample.Valid() }
+
+// Sample says what a repository has to serve: the ranges that follow from Seed, whose digests together have the digest Sum.
+type Sample struct {
+	Repo   string   `cbor:"1,keyasint"`
+	Commit string   `cbor:"2,keyasint"`
+	Path   string   `cbor:"3,keyasint"`
+	Seed   [16]byte `cbor:"4,keyasint"`
+	Sum    [32]byte `cbor:"5,keyasint"`
+}
+
+// Valid reports whether peers accept the sample in a message.
+func (s *Sample) Valid() bool {
+	return s.Repo != "" && len(s.Repo)+len(s.Commit)+len(s.Path) <= maxString
 }
 
 // ProofOutcome is how a member's attempt at a proof ended.
@@ -56,12 +75,16 @@ type ProofOutcome uint8
 const (
 	ProofPassed ProofOutcome = 1 + iota
 	ProofFailed
+	// ProofAbandoned means that a helper could not find out.
+	ProofAbandoned
 )
 
-// ProofReply answers a ProofQuery. With neither flag set, another member is at work and this one asks again shortly.
+// ProofReply answers a ProofQuery. With no flag set, another member is at work and this one asks again shortly.
 type ProofReply struct {
 	ID     uint64 `cbor:"1,keyasint"`
 	Proven bool   `cbor:"2,keyasint,omitzero"`
 	// YourTurn tells the member to ask the origin for the proof.
 	YourTurn bool `cbor:"3,keyasint,omitzero"`
+	// Failed says that the origin did not serve the sample to a helper that asked for this member.
+	Failed bool `cbor:"4,keyasint,omitzero"`
 }

@@ -16,11 +16,13 @@ type Question struct {
 	// Refusal is set once the hub has refused this question. Every node takes note of that, and only a release that
 	// an operator has pinned can be the answer.
 	Refusal Refusal `cbor:"20,keyasint,omitzero"`
+	// Saved asks what the nodes remember, for the sake of the files' roots. The answer is no permission.
+	Saved bool `cbor:"3,keyasint,omitzero"`
 }
 
 // OfMemory reports whether the question is answered only from the listings that nodes have saved, and is never put to
 // the origin.
-func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal != 0 }
+func (q Question) OfMemory() bool { return !q.Target.ID.IsZero() || q.Refusal != 0 || q.Saved }
 
 // Lookup asks the coordinator what a target means. Sent the other way, it tells
 // one of the members that asked to put the question to the origin.

@@ -77,7 +77,7 @@ func valid(m Message) bool {
 		return m.valid()
 	case *MachineList, *Command, *CommandResult, *Holdups:
 		return validCommand(m)
-	case *Summary, *NameRequest, *NameReply:
+	case *ProofQuery, *Summary, *NameRequest, *NameReply:
 		return m.(interface{ valid() bool }).valid()
 	default:
 		return validOnPieceLink(m)

@@ -164,7 +164,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
 	case *wire.ProofQuery:
-		if reply := c.proofs.Query(now, m); reply != nil {
+		if reply := c.proofs.Query(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
 			link.Send(reply)
 		}
 	case *wire.Withdraw:

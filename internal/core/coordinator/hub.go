@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/lease"
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/possession"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -55,4 +56,17 @@ func (c *Coordinator) regrouping(now time.Time) bool {
 	present, all := c.roster.Size()
 	age := now.Sub(c.began)
 	return all > 1 && (age < soon || present < all && age < atLast)
+}
+
+// routeOf returns how a member that needs a proof can be helped to the hub.
+func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.ProofQuery) possession.Route {
+	return possession.Route{CutOff: !c.hub.Reaches(member), Help: func() bool {
+		helper, found := c.lookups.HelperFor(member)
+		if found {
+			c.send(helper, query)
+		} else {
+			c.hub.Expect(now) // The members take turns to probe it, until one is answered.
+		}
+		return found
+	}}
 }

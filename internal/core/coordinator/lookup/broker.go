@@ -75,6 +75,7 @@ type Broker struct {
 	grants map[grant]time.Time
 
 	regrouping bool
+	turn       int // of HelperFor
 	ticked     time.Time
 }
 

@@ -21,6 +21,23 @@ func (b *Broker) Helps(member wire.Addr) {
 	}
 }
 
+// HelperFor returns another member that reaches a member's hub, and is ready to ask it for others. They take turns.
+func (b *Broker) HelperFor(member wire.Addr) (helper wire.Addr, found bool) {
+	able := b.helpersAt(b.hubs.of[member].address, []wire.Addr{member})
+	if len(able) == 0 {
+		return helper, false
+	}
+	b.turn++
+	return able[b.turn%len(able)], true
+}
+
+func (b *Broker) helpersAt(hub string, except []wire.Addr) []wire.Addr {
+	return slices.DeleteFunc(b.hub.Reaching(), func(member wire.Addr) bool {
+		u := b.hubs.of[member]
+		return !u.helps || u.address != hub || slices.Contains(except, member)
+	})
+}
+
 // nextAgent returns the asker whose turn it is to put a question, passing over those that cannot reach the hub
 // unless that is all of them.
 func (b *Broker) nextAgent(q *query) wire.Addr {
@@ -48,10 +65,7 @@ func (b *Broker) askHelper(now time.Time, q *query) bool {
 	if (q.helped && now.Before(q.retryAt)) || (asking && now.Before(q.hedgeAt)) {
 		return asking
 	}
-	able := slices.DeleteFunc(b.hub.Reaching(), func(member wire.Addr) bool {
-		u := b.hubs.of[member]
-		return !u.helps || u.address != q.hub || slices.Contains(q.agents, member)
-	})
+	able := b.helpersAt(q.hub, q.agents)
 	if len(able) == 0 {
 		return asking
 	}

@@ -1,8 +1,10 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -22,8 +24,30 @@ func (o *offers) add(m memory) {
 		best = &o.private
 	}
 	if m.outranks(*best) {
-		*best = m
+		*best, m = m, *best
 	}
+	if m.listing != nil && m.trusted == best.trusted {
+		best.listing = withRoots(best.listing, m.listing)
+	}
+}
+
+// withRoots returns a listing with the roots that another of the same commit has. They show which files have been
+// delivered under it, and the node with the newest listing may have asked for only one.
+func withRoots(l, other *source.Listing) *source.Listing {
+	if l.Commit != other.Commit || l.Realm != other.Realm || len(l.Files) != len(other.Files) {
+		return l
+	}
+	merged := l
+	for i, e := range other.Files {
+		if ours := l.Files[i]; ours.Root.IsZero() && !e.Root.IsZero() && ours.Key == e.Key && ours.Path == e.Path {
+			if merged == l {
+				merged = new(*l)
+				merged.Files = slices.Clone(l.Files)
+			}
+			merged.Files[i].Root = e.Root
+		}
+	}
+	return merged
 }
 
 // best returns the best listing that the verdicts do not rule out. It may be empty.

@@ -13,7 +13,7 @@ func TestMembersTakeTurnsUntilOneHasTheProof(t *testing.T) {
 	var table possession.Table
 	now := time.Unix(1e9, 0)
 	query := func(id uint64, owner byte, outcome wire.ProofOutcome) *wire.ProofReply {
-		return table.Query(now, &wire.ProofQuery{ID: id, Owner: [16]byte{owner}, Key: wiretest.Key(1, 8), Outcome: outcome})
+		return table.Query(now, &wire.ProofQuery{ID: id, Owner: [16]byte{owner}, Key: wiretest.Key(1, 8), Outcome: outcome}, possession.Route{})
 	}
 	expect := func(when string, id uint64, owner byte, want wire.ProofReply) {
 		t.Helper()
