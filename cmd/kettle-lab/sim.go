@@ -38,7 +38,8 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	helpers := cmd.Flags().Bool("helpers", false, "draw members that fetch for others: gateways, and sites that lend their links")
 	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
 	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size")
-	return func(seed uint64) sim.Scenario {
+	operator := cmd.Flags().Bool("operator", false, "give the nodes no --split-wait, and have an operator give up a lost majority")
+	draw := func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
 			return sim.DrawAmnesia(seed)
@@ -53,6 +54,11 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 		default:
 			return sim.Draw(seed)
 		}
+	}
+	return func(seed uint64) sim.Scenario {
+		s := draw(seed)
+		s.Operator = s.Operator || *operator
+		return s
 	}
 }
 

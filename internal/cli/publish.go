@@ -24,7 +24,7 @@ Only root, the daemon's own user and the users in "kettle serve --publisher" may
 run this.
 `
 
-// publishOptions are the options of publish, unpublish and drain.
+// publishOptions are the options of publish, unpublish, drain and give-up.
 type publishOptions struct {
 	timeout time.Duration
 	json    bool
@@ -184,7 +184,7 @@ func runDrain(cmd *cobra.Command, opts publishOptions, undo bool) error {
 	return opts.report(cmd, outcome)
 }
 
-// change calls the daemon, and again if that restarts. All three commands are safe to repeat.
+// change calls the daemon, and again if that restarts. All these commands are safe to repeat.
 func (o publishOptions) change(cmd *cobra.Command,
 	call func(ctx context.Context, node local.Client, waiting func(string)) (local.Publication, error),
 ) (outcome local.Publication, _ error) {

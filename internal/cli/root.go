@@ -76,7 +76,7 @@ crosses each site's link to the hub about once.`,
 		newPrefetchCommand(), newAddCommand())
 	addGroup(root, "Publishing your own releases:", newPublishCommand(), newUnpublishCommand())
 	addGroup(root, "Running a site:", newKeygenCommand(), newServeCommand(), newStatusCommand(), newNodesCommand(),
-		newDoctorCommand(), newDrainCommand())
+		newDoctorCommand(), newDrainCommand(), newGiveUpCommand())
 	addGroup(root, "Managing stored files:", newManageCommands()...)
 	addGroup(root, "Identifying files:", newHashCommand(), newTorrentCommand())
 	root.AddCommand(newGuardCommand())

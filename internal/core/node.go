@@ -143,6 +143,7 @@ func (n *Node) Flush() time.Time {
 	n.openQueued()
 	due := n.swarm.Flush()
 	n.report()
+	n.election.SayGoodbye()
 	n.saveReceipts()
 	if n.coordinator != nil {
 		n.coordinator.Flush(n.now)
@@ -315,5 +316,16 @@ func (n *Node) operations(msg wire.Message) {
 	}
 }
 
-// Leave tells the site that this node is shutting down, so that nobody waits for it. It must be the last input.
-func (n *Node) Leave() { n.election.Leave(n.now) }
+// Leave tells the site that this node is shutting down. Go on driving the node until it has Left, or for LeaveWait.
+func (n *Node) Leave() {
+	n.election.Leave(n.now)
+	n.reconcile()
+	n.reporter.urgent = true
+}
+
+// LeaveWait is how long a node that is shutting down looks for somebody to hear its goodbye. It outlasts the
+// replacement of a silent coordinator.
+const LeaveWait = 4 * time.Second
+
+// Left reports whether a survivor has heard the node's goodbye, or there is none.
+func (n *Node) Left() bool { return n.election.Left() }

@@ -40,6 +40,21 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 	return n.election.Info().Coordinator, n.election.Isolated() != "" || n.election.Unsure()
 }
 
+// Majority is [membership.Election.Majority].
+func (n *Node) Majority() bool { return n.election.Majority() }
+
+// GiveUp asks the coordinator to declare dead the members that do not answer. It reports whether there are none left,
+// and the site has a majority. Repeat it until then.
+func (n *Node) GiveUp() (done bool) {
+	if n.election.Majority() && n.election.Absent() == 0 {
+		return true
+	}
+	if !n.election.Seeking() {
+		n.Send(&wire.GiveUp{})
+	}
+	return false
+}
+
 // CutOff reports whether the node seems to have lost its network.
 func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 

@@ -76,8 +76,8 @@ func (n *Node) SharedSettings() map[string]string {
 		}
 		return humanize.Comma(bytes) + " B/s"
 	}
-	splitWait := cmp.Or(cfg.SplitWait, membership.DefaultSplitWait).String()
-	if cfg.SplitWait == math.MaxInt64 {
+	splitWait := cfg.SplitWait.String()
+	if cmp.Or(cfg.SplitWait, membership.DefaultSplitWait) == math.MaxInt64 {
 		splitWait = "forever"
 	}
 	var keys []string

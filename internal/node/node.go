@@ -99,7 +99,7 @@ type Config struct {
 
 func (c Config) embedded() bool { return !c.Listen.IsValid() }
 
-// leaveTime is how long a stopping node waits for its goodbye messages to be sent.
+// leaveTime is how long a stopping node waits for its last messages to be sent.
 const leaveTime = 50 * time.Millisecond
 
 // Node is a running Kettle node. Its exported methods are safe for concurrent use.
@@ -190,6 +190,10 @@ func Open(cfg Config) (_ *Node, err error) {
 	listings.UseHub(client.Hub.Address())
 
 	n := &Node{cfg: cfg, loop: loop.New()}
+	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
+	if err := n.roster.check(); err != nil {
+		return nil, err
+	}
 	inside := &coreLoop{Queue: n.loop.Queue}
 	n.reloaded.Store(&cfg)
 	if n.gate, err = openGate(cfg.Data, files, listings, cfg.Log); err != nil {
@@ -228,7 +232,6 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%v", err)
 	}
-	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
 	receipts := &receiptFile{loop: n.loop.Queue, cfg: cfg}
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
@@ -296,15 +299,38 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 	})
 	n.leases.abortAll() // The site is about to lease those pieces again.
-	n.core.Leave()
 	if !n.cfg.embedded() {
-		time.Sleep(leaveTime)
+		n.leave()
 	}
 	n.loop.Stop()
 	n.transport.Close()
 	n.loop.Wait()
 	n.resolver.origin.Close()
 	return n.openFiles.store.Close()
+}
+
+// leave runs the loop again, until another node has heard this one's goodbye.
+func (n *Node) leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), core.LeaveWait)
+	defer cancel()
+	n.core.Leave()
+	n.loop.Run(ctx, leaver{n.core, cancel}, func(time.Time) {})
+	time.Sleep(leaveTime)
+}
+
+// leaver is the machine of a node that is leaving.
+type leaver struct {
+	*core.Node
+	done func()
+}
+
+// Flush implements loop.Machine.
+func (m leaver) Flush() time.Time {
+	due := m.Node.Flush()
+	if m.Left() {
+		m.done()
+	}
+	return due
 }
 
 // Watch is [loop.Loop.Watch].

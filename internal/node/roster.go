@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -21,11 +22,21 @@ type rosterFile struct {
 	// that come faster than the disk takes them cost one write.
 	unsaved atomic.Pointer[membership.Record]
 
-	// members is the latest roster. told is set once the service for names has been given members, coordinator and
+	// listed are all members, with or without a vote.
+	listed []wire.Addr
+	// members are the voters of the latest roster. told is set once the service for names has been given members, coordinator and
 	// isolated as they are now.
 	members        []wire.Addr
 	coordinator    wire.Addr
 	isolated, told bool
+}
+
+// check refuses a data folder that belongs to another site.
+func (r *rosterFile) check() error {
+	if r.cfg.embedded() {
+		return nil
+	}
+	return state.CheckSite(r.cfg.Data, r.cfg.Site)
 }
 
 func (r *rosterFile) read() membership.Record {
@@ -37,7 +48,7 @@ func (r *rosterFile) read() membership.Record {
 	if len(record.Members) == 1 && record.Members[0] == r.cfg.MovedFrom {
 		record.Members[0] = r.cfg.Listen
 	}
-	r.members = record.Members
+	r.members, r.listed = record.Members, slices.Concat(record.Members, record.Voteless)
 	return record
 }
 
@@ -54,9 +65,9 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) {
-	r.members = record.Members
+	r.members, r.listed = record.Members, slices.Concat(record.Members, record.Voteless)
 	r.told = false
-	if r.cfg.embedded() || r.unsaved.Swap(&record) != nil {
+	if r.cfg.embedded() || record.Guess || r.unsaved.Swap(&record) != nil {
 		return
 	}
 	r.turns.Take(r.loop, func() {

@@ -19,7 +19,7 @@ func limit(frame byte) int {
 		return MaxData
 	}
 	switch prototype(frame).(type) {
-	case Hello, CoordinatorInfo, Relay, Join, Goodbye, Lease, Revoke, Prove, Introduce, Notice,
+	case Hello, CoordinatorInfo, Relay, Join, Goodbye, GiveUp, Lease, Revoke, Prove, Introduce, Notice,
 		ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink,
 		Survey, Surplus, Keep:

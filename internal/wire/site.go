@@ -22,13 +22,28 @@ type CoordinatorInfo struct {
 	Syncing bool `cbor:"5,keyasint,omitzero"`
 	// Roster is the digest of the sender's roster.
 	Roster uint64 `cbor:"6,keyasint,omitzero"`
+	// Edition is the number of the sender's roster, and Minority is set if it lacks a majority of that. Only a
+	// coordinator sets them.
+	Edition  uint64 `cbor:"7,keyasint,omitzero"`
+	Minority bool   `cbor:"8,keyasint,omitzero"`
 	// Indexes is set if the coordinator takes an Inventory in place of the holdings of stored files.
 	Indexes bool `cbor:"30,keyasint,omitzero"`
 }
 
 // Remind gives the sender's roster to a node that is syncing with a different one.
 type Remind struct {
-	Roster []Addr `cbor:"1,keyasint,omitempty"`
+	// Roster are the voters, and Voteless the other members.
+	Roster   []Addr  `cbor:"1,keyasint,omitempty"`
+	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
+	Edition  Edition `cbor:"3,keyasint,omitzero"`
+}
+
+// Edition places a roster in its site's history.
+type Edition struct {
+	// Number rises whenever a majority changes the roster. It is zero until one has agreed on it.
+	Number uint64 `cbor:"1,keyasint,omitzero"`
+	// Peak is the most members that the site has had.
+	Peak int `cbor:"2,keyasint,omitzero"`
 }
 
 // Relay asks a member to forward the rest of this link to its coordinator, which the sender cannot reach.
@@ -45,19 +60,28 @@ type Join struct {
 	// Behind is set from the member's start until it has had a Heartbeat with a term and without Behind. Until then it
 	// may have forgotten a later term, so its Term does not show that there was none.
 	Behind bool `cbor:"6,keyasint,omitzero"`
+	// Edition is the number of the member's roster.
+	Edition uint64 `cbor:"7,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }
 
-// Goodbye says that the member is leaving, so nobody need wait for it.
-type Goodbye struct{}
+// Goodbye says that a member is leaving, and gives up its vote. In answer to a Join it says that the node does not
+// coordinate.
+type Goodbye struct {
+	// Heard is set in the coordinator's answer to a Goodbye.
+	Heard bool `cbor:"1,keyasint,omitzero"`
+}
+
+// GiveUp is the operator's word that the members which do not answer are gone for good.
+type GiveUp struct{}
 
 // Heartbeat is the coordinator's sign of life, with the changes to the roster.
 type Heartbeat struct {
 	Members int `cbor:"1,keyasint"`
 	// Interval is how often the member should report.
 	Interval time.Duration `cbor:"2,keyasint"`
-	// Reset makes Joined the whole roster.
+	// Reset makes Joined and Voteless the whole roster. Joined have a vote.
 	Reset    bool     `cbor:"3,keyasint,omitzero"`
 	Joined   []Addr   `cbor:"4,keyasint,omitempty"`
 	Gone     []Addr   `cbor:"5,keyasint,omitempty"`
@@ -71,9 +95,17 @@ type Heartbeat struct {
 	Missing []Addr `cbor:"11,keyasint,omitempty"`
 	// Presumed are the seeds that are in the roster only in case the site runs there. They are not known as members.
 	Presumed []Addr `cbor:"12,keyasint,omitempty"`
+	// Voteless are members that have been added without a vote, or have lost it.
+	Voteless []Addr `cbor:"13,keyasint,omitempty"`
+	// Edition is sent when it has changed.
+	Edition *Edition `cbor:"14,keyasint,omitzero"`
+	// Doubtful is set until the coordinator has a majority of the last agreed roster, and has finished starting.
+	Doubtful bool `cbor:"15,keyasint,omitzero"`
+	// Absent is how many members the coordinator does not hear from.
+	Absent int `cbor:"17,keyasint,omitzero"`
 	// Behind is set while the coordinator may itself have missed a later term.
 	Behind bool `cbor:"16,keyasint,omitzero"`
-	// NoQuorum is set while the coordinator does not have a majority of its site.
+	// NoQuorum is set while the coordinator may not use the origin for want of a majority.
 	NoQuorum bool `cbor:"20,keyasint,omitzero"`
 	// SlowBelow is the rate, in bytes a second, under which an uplink is slow for this site. Zero means unknown.
 	SlowBelow int64 `cbor:"26,keyasint,omitzero"`

@@ -27,9 +27,9 @@ func valid(m Message) bool {
 	case *Join:
 		return len(m.Rack) <= maxString && (m.Member == Addr{} || validAddr(m.Member))
 	case *Remind:
-		return all(m.Roster, validAddr)
+		return all(m.Roster, validAddr) && all(m.Voteless, validAddr)
 	case *Heartbeat:
-		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) &&
+		return m.Interval > 0 && m.Interval <= maxInterval && all(m.Joined, validAddr) && all(m.Voteless, validAddr) &&
 			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&

@@ -43,6 +43,7 @@ var examples = []Message{
 	&Join{Member: addr, Rack: "r1"},
 	&Remind{Roster: []Addr{addr}},
 	&Goodbye{},
+	&GiveUp{},
 	&Heartbeat{Members: 2, Interval: time.Second, Joined: []Addr{addr}, Warnings: []string{"hot"}},
 	&Report{
 		Holdings: []Holding{{Key: key, State: Partial, Held: Bits{1}, Want: Want{Release: 1, Origin: true}}},

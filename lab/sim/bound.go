@@ -129,12 +129,12 @@ func (f *fetch) charge(piece int, bytes int64) {
 // first boot looks like, so a system that waited here could never start.
 func (m *machine) amnesiac() bool {
 	seeds := m.site.machines[:m.site.Seeds]
-	informed := func(seed *machine) bool { return seed.off || (seed.process != nil && seed.disk.roster != nil) }
-	if !slices.Contains(seeds, m) || m.disk.roster != nil || slices.ContainsFunc(seeds, func(s *machine) bool { return s != m && informed(s) }) {
+	informed := func(seed *machine) bool { return seed.off || (seed.process != nil && seed.disk.listed() > 0) }
+	if !slices.Contains(seeds, m) || m.disk.listed() > 0 || slices.ContainsFunc(seeds, func(s *machine) bool { return s != m && informed(s) }) {
 		return false
 	}
 	return m.site.hidden() && !slices.ContainsFunc(m.site.machines, func(other *machine) bool {
-		return other.process != nil && other.process.running() && len(other.disk.roster) > 1 && !m.world.network.parts(m, other)
+		return other.process != nil && other.process.running() && other.disk.listed() > 1 && !m.world.network.parts(m, other)
 	})
 }
 
@@ -142,7 +142,7 @@ func (m *machine) amnesiac() bool {
 func (s *place) hidden() bool {
 	cut := slices.ContainsFunc(s.rifts, func(r *rift) bool { return r.healed == 0 && !r.amnesia })
 	return slices.ContainsFunc(s.machines, func(m *machine) bool {
-		return m.disk.roster != nil && (cut || (!m.life.dead && (m.process == nil || !m.process.running())))
+		return m.disk.listed() > 0 && (cut || (!m.life.dead && (m.process == nil || !m.process.running())))
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 func Cold(seed uint64, nodes int, size, originRate int64, faults ...Fault) Scenario {
 	s := Scenario{
 		Seed: seed, Releases: [][]int64{{size}}, Faults: faults, BootSpread: time.Second,
-		DeadAfter: membership.DefaultDeadAfter, SplitWait: membership.DefaultSplitWait, RestartGrace: membership.DefaultRestartGrace,
+		DeadAfter: membership.DefaultDeadAfter, SplitWait: operatorWait, Operator: true, RestartGrace: membership.DefaultRestartGrace,
 		Sites: []Site{{
 			Nodes: nodes, Seeds: min(nodes, 3), Link: 120 * MiB, Origin: originRate, Connection: 50 * MiB,
 			Latency: 200 * time.Microsecond, HubDelay: 20 * time.Millisecond,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -21,13 +22,15 @@ const (
 // disk is a machine's data folder.
 type disk struct {
 	files    []*file
-	roster   []wire.Addr
-	dead     []wire.Addr // saved with the roster
+	roster   membership.Record
 	receipts map[source.Key]int64
 	listings map[wire.Question]*source.Listing
 }
 
 func newDisk() disk { return disk{listings: map[wire.Question]*source.Listing{}} }
+
+// listed returns how many members the saved roster has.
+func (d *disk) listed() int { return len(d.roster.Members) + len(d.roster.Voteless) }
 
 // file is a file on a disk.
 type file struct {

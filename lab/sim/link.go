@@ -115,6 +115,14 @@ func (l *link) establish(host *process) {
 	}
 }
 
+// post gives the link's owner an input. A process that is leaving still hears from its site.
+func (l *link) post(input func()) {
+	if p := l.owner; !p.ended || (p.leaver == p && l.purpose == wire.ForSite) {
+		p.inbox = append(p.inbox, input)
+		p.rouse()
+	}
+}
+
 // Send implements wire.Link.
 func (l *link) Send(m wire.Message) {
 	if l.closed {
@@ -156,7 +164,7 @@ func (l *link) end(cause wire.Cause) {
 	p := l.owner
 	l.closed, l.uploads = true, nil
 	p.links = slices.DeleteFunc(p.links, func(other *link) bool { return other == l })
-	p.later(0, func() { p.core.Closed(l, cause) })
+	p.world.after(0, func() { l.post(func() { p.core.Closed(l, cause) }) })
 }
 
 func (l *link) transmit(s segment) {
@@ -204,7 +212,7 @@ func (l *link) receive(s segment) {
 	switch p := l.owner; {
 	case l.closed:
 	case s.message != nil:
-		p.post(func() { p.core.Receive(l, s.message) })
+		l.post(func() { p.core.Receive(l, s.message) })
 	case s.piece != nil:
 		p.post(func() { p.arrive(l, s.piece) })
 	default:

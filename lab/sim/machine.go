@@ -89,6 +89,7 @@ type machine struct {
 	off     bool     // it has no power
 	downs   int      // the faults that keep its process from starting
 	hubCuts int      // the faults that keep it from the hub
+	leaver  *process // one that has stopped, except for its goodbye
 	struck  bool     // a fault has been aimed at it
 	life    life
 	usage   usage
@@ -123,6 +124,7 @@ func (m *machine) boot() {
 	}
 	w := m.world
 	w.say(m.name, "boots")
+	m.endLeaving()
 	if w.BootstrapExpect == 0 && m.amnesiac() {
 		r := m.site.openRift(w.now)
 		r.long, r.amnesia = true, true
@@ -132,13 +134,13 @@ func (m *machine) boot() {
 	cfg := core.Config{
 		Site: membership.Config{
 			Self: m.addr, Name: m.site.name, Seeds: m.site.seeds,
-			DeadAfter: w.DeadAfter, SplitWait: w.SplitWait, RestartGrace: w.RestartGrace,
+			DeadAfter: w.DeadAfter, SplitWait: w.nodesSplitWait(), RestartGrace: w.RestartGrace,
 			BootstrapExpect: w.BootstrapExpect,
 		},
 		Hub:     "https://hub",
 		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
 		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending, OriginRate: w.OriginLimit,
-		Roster: membership.Record{Members: m.disk.roster, Dead: m.disk.dead},
+		Roster: m.disk.roster,
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	cfg.InventoryPage = w.InventoryPage
@@ -157,6 +159,7 @@ func (m *machine) boot() {
 // stop ends the machine's process, if it has one.
 func (m *machine) stop(how Kind) {
 	p := m.process
+	m.endLeaving()
 	if how == PowerOff {
 		m.off = true
 		m.loseLastWrites()
@@ -168,9 +171,7 @@ func (m *machine) stop(how Kind) {
 		f.excuseUnstored()
 	}
 	if how == Leave && p.pauses == 0 {
-		p.core.Wake(m.world.date())
-		p.core.Leave()
-		m.die()
+		m.leaver = p
 	} else {
 		m.disk.distrust()
 	}
@@ -178,14 +179,35 @@ func (m *machine) stop(how Kind) {
 	m.process, p.ended, p.unplugged = nil, true, how == PowerOff
 	p.loseCaches()
 	for _, l := range slices.Clone(p.links) {
-		l.Close()
+		if m.leaver != p || l.purpose != wire.ForSite {
+			l.Close()
+		}
 	}
 	for _, pull := range m.pulls {
 		pull.suspend()
 	}
+	if m.leaver == p {
+		p.inbox = append(p.inbox, p.core.Leave)
+		p.rouse()
+		m.world.after(core.LeaveWait, func() {
+			if m.leaver == p {
+				m.endLeaving()
+			}
+		})
+	}
 }
 
-func (p *process) running() bool { return !p.ended && p.pauses == 0 }
+// endLeaving ends the process that is saying goodbye, if there is one.
+func (m *machine) endLeaving() {
+	if p := m.leaver; p != nil {
+		m.leaver = nil
+		for _, l := range slices.Clone(p.links) {
+			l.Close()
+		}
+	}
+}
+
+func (p *process) running() bool { return (!p.ended || p.leaver == p) && p.pauses == 0 }
 
 // post gives the member an input, on the process's next turn.
 func (p *process) post(input func()) {
@@ -228,6 +250,9 @@ func (p *process) turn() {
 			}
 		})
 	}
+	if p.leaver == p && p.core.Left() {
+		p.endLeaving()
+	}
 	if w.trace != nil {
 		p.traceCoordinator()
 	}
@@ -249,7 +274,10 @@ func (p *process) resume() {
 
 // Remember implements core.Host.
 func (p *process) Remember(r membership.Record) {
-	p.disk.roster, p.disk.dead = r.Members, r.Dead
+	if r.Guess {
+		return
+	}
+	p.disk.roster = r
 	p.backups = append(p.backups, backup{at: p.world.now, roster: r})
 }
 
@@ -263,7 +291,7 @@ type backup struct {
 func (m *machine) restore(at time.Duration) {
 	for _, b := range m.backups {
 		if b.at < at {
-			m.disk.roster, m.disk.dead = b.roster.Members, b.roster.Dead
+			m.disk.roster = b.roster
 		}
 	}
 }

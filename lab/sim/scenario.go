@@ -27,6 +27,9 @@ type Scenario struct {
 	OriginLimit int64
 	// These define dead; see site.Config.
 	DeadAfter, SplitWait, RestartGrace time.Duration
+	// Operator gives the nodes the default --split-wait, which is for ever. If a site is still in trouble SplitWait after
+	// the last fault, an operator runs `kettle give-up` there.
+	Operator bool
 	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
 	Tokens int
 	// BootstrapExpect is as in membership.Config.

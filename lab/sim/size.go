@@ -14,7 +14,8 @@ func DrawRealSize(seed uint64) Scenario {
 	d := dice{rand.New(rand.NewPCG(seed, 5))}
 	s := d.settings(seed)
 	s.DeadAfter = membership.DefaultDeadAfter
-	s.SplitWait = membership.DefaultSplitWait
+	s.SplitWait = operatorWait
+	s.Operator = true
 	s.RestartGrace = membership.DefaultRestartGrace
 
 	site := d.site(1)

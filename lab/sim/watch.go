@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 )
 
 // watchPause is how often the run looks at itself.
@@ -29,7 +31,39 @@ func (w *world) watch() {
 			w.fail("%s, %s after the last fault", trouble, w.patience())
 		}
 	}
+	if w.Operator && w.faults.awaited == 0 && w.now-w.faults.last > w.SplitWait {
+		w.giveUp()
+	}
 	w.after(watchPause, w.watch)
+}
+
+// operatorWait is how long an operator takes to notice a site that has lost its majority.
+const operatorWait = 10 * time.Minute
+
+func (w *world) nodesSplitWait() time.Duration {
+	if w.Operator {
+		return membership.DefaultSplitWait
+	}
+	return w.SplitWait
+}
+
+// giveUp is the operator's step, in each site that has lost half of its voters for good. Any other must go on by itself.
+func (w *world) giveUp() {
+	for _, s := range w.sites {
+		m := s.coordinator()
+		if m == nil {
+			continue
+		}
+		lost := 0
+		for _, addr := range m.disk.roster.Members {
+			if w.network.machines[addr].process == nil {
+				lost++
+			}
+		}
+		if p := m.process; 2*lost >= len(m.disk.roster.Members) {
+			p.post(func() { p.core.GiveUp() })
+		}
+	}
 }
 
 // patience is how long a healthy fleet may take: the longest silence, time to

@@ -69,6 +69,7 @@ type request struct {
 	Publish      *publishRequest    `json:"publish,omitempty"`
 	Unpublish    string             `json:"unpublish,omitempty"`
 	Drain        *drainRequest      `json:"drain,omitempty"`
+	GiveUp       bool               `json:"give_up,omitempty"`
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
@@ -106,6 +107,7 @@ type reply struct {
 	Volumes      *volumesReply     `json:"volumes,omitempty"`
 	ID           manifest.Hash     `json:"id,omitzero"`
 	Stored       bool              `json:"stored,omitempty"`
+	GivenUp      *givenUp          `json:"given_up,omitempty"`
 	Publication  *Publication      `json:"publication,omitempty"`
 	JobStatus    *jobStatus        `json:"turnout,omitempty"`
 	Machine      *fleet.Machine    `json:"machine,omitempty"`

@@ -148,6 +148,8 @@ func (x *exchange) answer(ctx context.Context) error {
 		return x.add(ctx, *r.Add)
 	case r.Publish != nil, r.Unpublish != "", r.Drain != nil, r.Expand != nil:
 		return x.names(ctx, r.request)
+	case r.GiveUp:
+		return x.giveUp(ctx)
 	case r.Manage != nil:
 		return x.manage(ctx, *r.Manage)
 	case r.ResolveOrder != nil, r.Order != nil:

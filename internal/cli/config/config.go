@@ -114,7 +114,7 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
 	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
-	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever" (default 10m)`)
+	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever", which is the default`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
 	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")
 	f.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT` of the log: text or json")

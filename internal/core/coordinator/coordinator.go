@@ -151,7 +151,9 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
 	case *wire.Goodbye:
-		c.roster.Left(now, from)
+		c.goodbye(from)
+	case *wire.GiveUp:
+		c.roster.GiveUp(now)
 	case *wire.UsesHub:
 		c.usesHub(from.Addr, m)
 	case *wire.Source:

@@ -15,7 +15,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	m := c.tracker.Member(from.Addr)
 	m.Rack = from.Rack
 	m.Neighbours = r.Neighbours
-	m.Reported = c.now
+	m.Reported, m.Left = c.now, false
 	m.Uplink = r.Uplink
 	if first {
 		c.tracker.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
@@ -70,6 +70,17 @@ func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availabili
 		}
 	}
 	return f
+}
+
+// goodbye takes a member's last word. What is on its disk stays paid, since it may be restarting. Its leases and its
+// cache end with its process.
+func (c *Coordinator) goodbye(from *membership.Entry) {
+	m := c.tracker.Member(from.Addr)
+	c.table.Lapse(c.now, m)
+	c.table.MarkDead(m)
+	c.tracker.Leave(m)
+	c.forgetSession(m)
+	c.roster.Left(c.now, from)
 }
 
 // forgetSession drops what a member asked, and was asked, in a session that is over.

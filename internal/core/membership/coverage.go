@@ -96,7 +96,9 @@ func (c *Coverage) ForeignTerm() uint64 { return c.foreign }
 // it may be restarting. A seed that is only presumed counts at a first boot, because it may have started the site.
 func (c *Coverage) Awaited() int {
 	firstBoot := c.roster.phase.firstBoot()
-	return c.roster.count(func(m *Entry) bool { return !c.hasReported(m) && (m.role != presumedVoter || firstBoot) })
+	return c.roster.count(func(m *Entry) bool {
+		return !c.hasReported(m) && !m.waived && !m.accounted && (m.role != presumedVoter || firstBoot)
+	})
 }
 
 // Inherit takes a copy of the budget that some member kept as a replica, and reports whether it was of any use.
@@ -206,6 +208,7 @@ func (c *Coverage) hearTerm(now time.Time, term uint64) {
 	c.roster.authority = min(c.roster.authority, majority)
 	for _, m := range c.roster.members {
 		m.heard = now
+		m.accounted = false
 	}
 }
 
@@ -243,12 +246,23 @@ func (c *Coverage) openGap(since time.Time) {
 	if c.gap != nil {
 		return
 	}
-	c.gap = &gap{since: since, voters: c.roster.line.size(), witnesses: map[wire.Addr]bool{}}
+	c.gap = &gap{since: since, voters: c.electorate(), witnesses: map[wire.Addr]bool{}}
 	for addr, m := range c.roster.members {
-		if m.mayVote() {
+		if m.mayVote() && !m.exited() {
 			c.gap.witnesses[addr] = true
 		}
 	}
+}
+
+// electorate returns how many members a quorum in a gap may have been drawn from.
+func (c *Coverage) electorate() int {
+	n := 0
+	for _, entry := range c.roster.line.order {
+		if !entry.voteless {
+			n++
+		}
+	}
+	return max(n, 1)
 }
 
 // closeGap ends the gap once no term in it can have been missed, or everyone who could have had a lease in it has
@@ -273,7 +287,7 @@ func (c *Coverage) woke(now time.Time, pause time.Duration) {
 // rosterGrew says that the roster was larger during the gap than the coordinator knew, so more witnesses are needed.
 func (c *Coverage) rosterGrew() {
 	if c.gap != nil {
-		c.gap.voters = max(c.gap.voters, c.roster.line.size())
+		c.gap.voters = max(c.gap.voters, c.electorate())
 	}
 }
 

@@ -138,7 +138,7 @@ func TestThoseWhoWereOutWhenAGapOpenedAreNoWitnesses(t *testing.T) {
 
 func TestAReminderRaisesTheNumberOfWitnessesNeeded(t *testing.T) {
 	o := succeed(t, 3)
-	o.merge(o.now, addrs(first(7)...))
+	o.reconcile(o.now, &wire.Remind{Roster: addrs(first(7)...), Edition: o.edition.Edition})
 	o.join(lastTerm, 1)
 	o.wantNoGap("with two of seven", false)
 }

@@ -7,8 +7,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// Once a member is dead, the site may fetch everything that it held again. So a member is declared dead only if it says
-// goodbye, stays silent for a long time, or its machine keeps refusing connections.
+// Once a member is dead, the site may fetch everything that it held again. So a member is declared dead only if it stays
+// silent for a long time, or does not restart after it has said goodbye or its machine has begun to refuse connections.
+// And only a majority declares it: to a minority, a firewall looks like the death of everybody else.
 
 // refusals is an unbroken run of connections that a member's machine has refused.
 type refusals struct{ first, last time.Time }
@@ -25,9 +26,6 @@ func (m *Entry) stayedDown(now time.Time, grace time.Duration) bool {
 	run := m.refusals
 	return m.exited() && now.Sub(run.first) > grace && run.last.Sub(run.first) >= grace-probePause
 }
-
-// Left records that a member said goodbye.
-func (r *Roster) Left(now time.Time, m *Entry) { r.markDead(now, m.Addr) }
 
 // refused records that a machine has refused a probe. A seed that is only presumed usually gets no grace period, or a
 // first boot would have to wait for every seed that has not been started yet.
@@ -47,12 +45,17 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 }
 
 // rejected records that a member answered with another fleet key or site name. A majority gives that member up as if
-// it were silent. A minority must not: it is most likely the one with the wrong settings, and the rest of the site is
-// plainly alive. If it gave them up, it would become a site of its own and fetch its own copy of every release.
+// it were silent. A minority with another key must not waive it: that side most likely has the wrong settings, and the
+// rest of the site is plainly alive. The same goes for a seed of another site. But a known member under another name has
+// been moved, since a node does not start with the roster of another site.
 func (r *Roster) rejected(now time.Time, addr wire.Addr, cause wire.Cause) {
-	if m := r.members[addr]; m != nil && m.Link == nil && !r.quorumPresent() {
+	m := r.members[addr]
+	if m == nil || m.Link != nil || r.quorumPresent() {
+		return
+	}
+	r.rejection = rejection{at: now, by: addr, cause: cause}
+	if cause == wire.Stranger || m.role == presumedVoter {
 		m.heard = now
-		r.rejection = rejection{at: now, by: addr, cause: cause}
 	}
 }
 
@@ -76,16 +79,19 @@ func (r *Roster) noteHandshakes(now time.Time) {
 
 // judgeSilences marks the members that have not been heard as silent, and later as dead.
 func (r *Roster) judgeSilences(now time.Time) {
-	deadAfter := r.deadAfter(now)
 	silentAfter := silenceTimeout(r.interval())
 	var dead []wire.Addr
 	for m := range r.all {
-		quiet := now.Sub(m.heard)
-		overdue := quiet > deadAfter && now.Sub(m.greeted) > deadAfter
 		switch {
-		case quiet <= silentAfter && !m.exited():
-		case m.Addr != r.cfg.Self && (overdue || m.stayedDown(now, r.cfg.RestartGrace)):
+		case now.Sub(m.heard) <= silentAfter && !m.exited():
+		case m.Addr == r.cfg.Self:
+			r.setPresence(m, Silent)
+		case r.isDead(now, m):
 			dead = append(dead, m.Addr)
+		case !r.hasMajority && !m.waived && m.quietFor(now, r.cfg.SplitWait):
+			r.hangUp(m)
+			r.setPresence(m, Dead)
+			m.waived = true
 		default:
 			r.setPresence(m, Silent)
 		}
@@ -95,13 +101,28 @@ func (r *Roster) judgeSilences(now time.Time) {
 	}
 }
 
-// deadAfter returns how long a member may be silent. Without a quorum that is the longer SplitWait. It stays so for a
-// while after a split heals, when the first members to return have made a quorum and the rest are still on their way.
-func (r *Roster) deadAfter(now time.Time) time.Duration {
-	if now.Sub(r.lackedQuorum) < min(r.cfg.DeadAfter, 10*replyTimeout(len(r.members))) {
-		return r.cfg.SplitWait
+func (m *Entry) quietFor(now time.Time, d time.Duration) bool {
+	return now.Sub(m.heard) > d && now.Sub(m.greeted) > d
+}
+
+// isDead reports whether to take an absent member off the roster. Nobody is taken off for a while after a split heals
+// or a site restarts, when the first members to return have made a majority and the rest are still on their way.
+func (r *Roster) isDead(now time.Time, m *Entry) bool {
+	hadMajorityFor := func(d time.Duration) bool {
+		return r.hasMajority && now.Sub(r.lackedMajority) >= min(d, 10*replyTimeout(len(r.members)))
 	}
-	return r.cfg.DeadAfter
+	grace := r.cfg.RestartGrace
+	gone := m.stayedDown(now, grace) || (m.left && m.quietFor(now, grace))
+	switch {
+	case m.role == presumedVoter && r.phase.firstBoot() && gone:
+		return true
+	case m.role == presumedVoter && !r.phase.firstBoot(): // It is not in the agreed roster, so that does not change.
+		return m.quietFor(now, r.cfg.DeadAfter)
+	case !m.hasVote() && m.role != presumedVoter && r.authority != minority && !r.hasMajority:
+		return gone || m.quietFor(now, r.cfg.DeadAfter)
+	default:
+		return (gone && hadMajorityFor(grace)) || (m.quietFor(now, r.cfg.DeadAfter) && hadMajorityFor(r.cfg.DeadAfter))
+	}
 }
 
 func (r *Roster) markDead(now time.Time, addr wire.Addr) {

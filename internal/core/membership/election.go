@@ -23,6 +23,9 @@ type Election struct {
 
 	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
 
+	leaving     leaving
+	toldGoodbye wire.Link // the session on which it last said goodbye
+
 	askers []wire.Link // nodes that want to be told when this one follows another coordinator
 	probes probes      // to missing seeds
 	relays relays
@@ -76,7 +79,7 @@ func (e *Election) Receive(now time.Time, link wire.Link, m wire.Message) bool {
 	case *wire.CoordinatorInfo:
 		e.hearInfo(now, link, m)
 	case *wire.Remind:
-		e.hearRemind(now, m.Roster)
+		e.hearRemind(now, m)
 	case *wire.Relay:
 		e.relay(link)
 	case *wire.Join:
@@ -94,6 +97,9 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 		e.session.hear(now, m, e.Seeking())
 		e.endSearch()
 	case *wire.Goodbye:
+		if m.Heard && e.leaving != staying {
+			e.leaving = left
+		}
 		e.loseSession(now)
 	case *wire.CoordinatorInfo:
 		e.session.referral = m.Coordinator
@@ -163,17 +169,6 @@ func (e *Election) Woke(now time.Time, pause time.Duration) {
 	}
 }
 
-// Leave tells the site not to wait for this node. No other method may be called afterwards.
-func (e *Election) Leave(now time.Time) {
-	if e.roster != nil {
-		e.roster.markDead(now, e.cfg.Self)
-		e.resign()
-	} else if link := e.session.link; link != nil {
-		link.Send(&wire.Goodbye{})
-		link.Close()
-	}
-}
-
 func (e *Election) loseSession(now time.Time) {
 	e.session.close()
 	e.resign()
@@ -186,6 +181,9 @@ func (e *Election) loseSession(now time.Time) {
 // seek starts a search, or goes on with the one under way. Hints are nodes that may
 // know of a coordinator.
 func (e *Election) seek(now time.Time, hints ...wire.Addr) {
+	if e.leaving == left {
+		return
+	}
 	if e.search == nil {
 		e.search = newSearch(now, e.cfg, e.dialer, e.ahead(), replyTimeout(e.memory.line.size()), e.session.jitter)
 		e.search.setLast(now, &e.session)
@@ -209,6 +207,8 @@ func (e *Election) advance(now time.Time) {
 		lag := e.search.quickest
 		e.follow(now, link, found.info)
 		e.session.jitter = max(e.session.jitter, min(lag, maxLag))
+	case lead && e.leaving != staying: // There is nobody to tell.
+		e.leaving = left
 	case lead && e.eligible():
 		e.roster = newRoster(now, e.cfg, e.dialer, &e.memory, &e.session)
 		e.follow(now, e.dialer.Dial(e.cfg.Self, e.cfg.Name, wire.ForSite), e.roster.info())
@@ -220,7 +220,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 	link.Send(&wire.Join{
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
-		SteppedDown: now.Sub(e.steppedDown) < stepDownFor,
+		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
 	})
 	e.endSearch()
 }
@@ -241,6 +241,7 @@ func (e *Election) resign() {
 	e.session.close()
 	e.session.coordinator = wire.Addr{}
 	e.memory.line = e.roster.line
+	e.memory.edition = e.roster.edition.Edition
 	e.memory.presumed = e.roster.presumed()
 	e.roster = nil
 }

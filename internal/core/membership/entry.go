@@ -10,7 +10,8 @@ import (
 // Presence is whether the coordinator hears from a member.
 type Presence uint8
 
-// A member goes between Present and Silent any number of times, and in the end is Dead.
+// A member goes between Present and Silent any number of times, and in the end is Dead. One that is dead only to a
+// minority can become Present again.
 const (
 	// Silent members may be alive, and may still hold their pieces.
 	Silent Presence = iota
@@ -26,10 +27,15 @@ type Change struct {
 
 // role is how a member counts toward a quorum; quorum.go gives the reasons. It changes only as follows:
 //
-//	nonVoter      → newVoter  when the coordinator has a quorum
-//	nonVoter      → voter     when another node's roster lists it
+//	nonVoter      → newVoter  when the coordinator has a majority
+//	nonVoter      → voter     when another node's roster gives it a vote
+//	nonVoter      → voteless  when the coordinator goes on without a majority
 //	newVoter      → voter     when the rest of the site must have heard of it
-//	presumedVoter → voter     when it joins, or another node's roster lists it
+//	presumedVoter → voter     when another node's roster gives it a vote, or it joins at a first boot
+//	presumedVoter → voteless  when it joins later
+//	any voter     → voteless  when it says goodbye, or a later roster gives it no vote
+//	voteless      → newVoter  when it is present, and the coordinator has a majority
+//	voteless      → voter     when a later roster gives it a vote
 type role uint8
 
 const (
@@ -40,6 +46,8 @@ const (
 	// A presumedVoter is the address of a seed, where there may never have been a node.
 	presumedVoter
 	voter
+	// A voteless member is in the line, so every coordinator allows for what it may hold.
+	voteless
 )
 
 // Entry is one entry of the roster.
@@ -57,14 +65,24 @@ type Entry struct {
 	// greeted is when a probe first completed its handshake with the member after heard; see noteHandshakes.
 	greeted  time.Time
 	refusals refusals
-	uplink   uplink
+	// left is set from its goodbye to this coordinator until it joins again.
+	left bool
+	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.
+	accounted bool
+	// waived is set while a minority goes on without it; see Config.SplitWait. It stays in the roster, with its vote.
+	waived bool
+	uplink uplink
 
-	nextHeartbeat time.Time // the earliest time for the next one; zero until the session's first report
-	cursor        int       // how much of the changelog it has been sent
+	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
+	edition       wire.Edition // as it was last sent
+	cursor        int          // how much of the changelog it has been sent
 }
 
 // Present reports whether the member can be reached.
 func (m *Entry) Present() bool { return m.presence == Present }
+
+// Left reports whether the member has said goodbye, and may still be restarting.
+func (m *Entry) Left() bool { return m.left }
 
 // memberSet holds the members that are not dead. Each is either in the line of succession or a non-voter.
 type memberSet struct {
@@ -124,11 +142,15 @@ func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
 	return m
 }
 
-// addToLine gives a non-voter a vote, and a place in the line of succession.
+// addToLine gives a member a role in the line of succession.
 func (ms *memberSet) addToLine(m *Entry, as role) {
 	m.role = as
 	ms.nonVoters = without(ms.nonVoters, m)
 	ms.line.add(m.Addr)
+	ms.line.setVoteless(as == voteless, m.Addr)
+	if as == voteless {
+		ms.newVoters = without(ms.newVoters, m)
+	}
 	ms.log.add(m.Addr)
 }
 
@@ -142,7 +164,7 @@ func (ms *memberSet) remove(m *Entry) {
 }
 
 func (ms *memberSet) setPresence(m *Entry, presence Presence) {
-	if m.presence == presence {
+	if m.presence == presence || (m.waived && presence == Silent) {
 		return
 	}
 	if m.presence == Present {

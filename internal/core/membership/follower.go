@@ -46,6 +46,7 @@ func (s *session) open(now time.Time, link wire.Link, theirs *wire.CoordinatorIn
 	s.heard = now.Add(grace)
 	s.jitter /= 2
 	s.heartbeat.Behind = false
+	s.heartbeat.Doubtful = true
 	s.heartbeat.NoQuorum = true // Only the new coordinator's own heartbeat can say otherwise.
 }
 
@@ -60,6 +61,7 @@ func (s *session) close() {
 func (s *session) hear(now time.Time, heartbeat *wire.Heartbeat, seeking bool) {
 	s.heartbeat = *heartbeat
 	s.heartbeat.Joined = nil
+	s.heartbeat.Voteless = nil
 	s.heartbeat.Gone = nil
 	if late := now.Sub(s.heard) - s.interval(); !seeking || late < 2*silenceTimeout(s.interval()) {
 		s.jitter = max(late, s.jitter-s.jitter/16)

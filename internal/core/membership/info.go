@@ -20,7 +20,7 @@ func (e *Election) Info() *wire.CoordinatorInfo {
 	default:
 		members := e.session.heartbeat.Members
 		return &wire.CoordinatorInfo{
-			Eligible: true, Coordinator: e.session.coordinator, Members: members, Indexes: e.session.indexes,
+			Eligible: e.leaving == staying, Coordinator: e.session.coordinator, Members: members, Indexes: e.session.indexes,
 		}
 	}
 }
@@ -43,6 +43,19 @@ func (e *Election) Isolated() string {
 	return ""
 }
 
+// Majority reports whether the node's coordinator speaks for the site: it has a majority of the last agreed roster, and
+// has waited to be found by a site that may be running without it. Unlike the use of the origin, that does not follow
+// from Config.SplitWait.
+func (e *Election) Majority() bool {
+	if e.roster != nil {
+		return e.roster.agreed()
+	}
+	return e.search == nil && !e.session.heartbeat.Doubtful
+}
+
+// Absent returns how many members the coordinator did not hear from, as last heard.
+func (e *Election) Absent() int { return e.session.heartbeat.Absent }
+
 // Unsure reports whether the node has begun to coordinate, but the site may still turn out to be running without it.
 func (e *Election) Unsure() bool { return e.roster != nil && e.roster.phase < takingOver }
 
@@ -55,7 +68,7 @@ func (e *Election) Unanswered(now time.Time) bool {
 // Successor returns who is next in line, if anyone.
 func (e *Election) Successor() wire.Addr {
 	for _, r := range e.memory.line.order {
-		if r.addr != e.session.coordinator && !slices.Contains(e.session.heartbeat.Slow, r.addr) {
+		if r.addr != e.session.coordinator && !r.voteless && !slices.Contains(e.session.heartbeat.Slow, r.addr) {
 			return r.addr
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -20,6 +21,16 @@ func Rank(addr wire.Addr) uint64 {
 type ranked struct {
 	addr wire.Addr
 	rank uint64
+	// voteless is set for a member that has a place in line, but no vote.
+	voteless bool
+}
+
+// mark is the entry's part in a line's digest.
+func (r ranked) mark() uint64 {
+	if r.voteless {
+		return bits.RotateLeft64(r.rank, 1)
+	}
+	return r.rank
 }
 
 func compareRanks(a, b ranked) int {
@@ -29,11 +40,11 @@ func compareRanks(a, b ranked) int {
 // line is a set of addresses in order of succession.
 type line struct {
 	order  []ranked
-	digest uint64 // the XOR of all ranks
+	digest uint64 // the XOR of all marks
 }
 
 func (l *line) find(addr wire.Addr) (r ranked, at int, found bool) {
-	r = ranked{addr, Rank(addr)}
+	r = ranked{addr: addr, rank: Rank(addr)}
 	at, found = slices.BinarySearchFunc(l.order, r, compareRanks)
 	return r, at, found
 }
@@ -57,11 +68,41 @@ func (l *line) add(addrs ...wire.Addr) {
 
 func (l *line) remove(addrs ...wire.Addr) {
 	for _, addr := range addrs {
-		if r, at, found := l.find(addr); found {
+		if _, at, found := l.find(addr); found {
+			l.digest ^= l.order[at].mark()
 			l.order = slices.Delete(l.order, at, at+1)
-			l.digest ^= r.rank
 		}
 	}
+}
+
+// setVoteless takes the vote from those of some addresses that are in line, or gives it back.
+func (l *line) setVoteless(voteless bool, addrs ...wire.Addr) {
+	for _, addr := range addrs {
+		if _, at, found := l.find(addr); found {
+			l.digest ^= l.order[at].mark()
+			l.order[at].voteless = voteless
+			l.digest ^= l.order[at].mark()
+		}
+	}
+}
+
+// byVote returns the addresses that have a vote, and those that have none.
+func (l *line) byVote() (voters, voteless []wire.Addr) {
+	for _, r := range l.order {
+		if r.voteless {
+			voteless = append(voteless, r.addr)
+		} else {
+			voters = append(voters, r.addr)
+		}
+	}
+	return voters, voteless
+}
+
+// addAll adds voters, and members without a vote.
+func (l *line) addAll(voters, voteless []wire.Addr) {
+	l.add(voters...)
+	l.add(voteless...)
+	l.setVoteless(true, voteless...)
 }
 
 // except returns the line without some addresses. The result must not be changed.

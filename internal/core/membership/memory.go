@@ -8,7 +8,12 @@ import (
 
 // Record is what a node keeps of its site across a restart.
 type Record struct {
-	Members []wire.Addr
+	// Members are the voters, and Voteless the other members.
+	Members, Voteless []wire.Addr
+	Edition           wire.Edition
+	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
+	// after a restart for seeds that may never have run.
+	Guess bool
 	// Dead are the members that died most recently. They may be back, in a site of their own.
 	Dead []wire.Addr
 }
@@ -26,24 +31,33 @@ const (
 	caughtUp
 )
 
-// memory is what a node knows of its site, from one coordinator to the next. Only the line and the tombstones outlast
-// a restart.
+// memory is what a node knows of its site, from one coordinator to the next. Only the line, its edition and the
+// tombstones outlast a restart.
 type memory struct {
 	line       line        // the roster, as last heard
 	presumed   []wire.Addr // as in wire.Heartbeat
 	tombstones tombstones
 	term       uint64 // the latest that it has heard of
-	saved      uint64 // the digest of the roster on disk
+	edition    wire.Edition
+	saved      summary // of the record on disk
 	trust      trust
 }
 
+// summary tells one record from another.
+type summary struct {
+	digest  uint64
+	edition wire.Edition
+	guess   bool
+}
+
 func (m *memory) load(record Record) {
-	m.line.add(record.Members...)
+	m.line.addAll(record.Members, record.Voteless)
+	m.edition = record.Edition
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = m.line.digest
-	if len(record.Members) > 0 {
+	m.saved = summary{digest: m.line.digest, edition: m.edition}
+	if m.line.size() > 0 {
 		m.trust = remembered
 	}
 }
@@ -53,7 +67,12 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 		m.line = line{}
 	}
 	room := max(0, maxMembers-m.line.size())
-	m.line.add(heartbeat.Joined[:min(len(heartbeat.Joined), room)]...)
+	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
+	m.line.setVoteless(false, heartbeat.Joined...)
+	m.line.setVoteless(true, heartbeat.Voteless...)
+	if heartbeat.Edition != nil {
+		m.edition = *heartbeat.Edition
+	}
 	m.line.remove(heartbeat.Gone...)
 	m.presumed = heartbeat.Presumed
 	for _, addr := range heartbeat.Gone {
@@ -76,15 +95,27 @@ func (e *Election) Term() uint64 { return e.memory.term }
 // after a restart: a node does not wait for a member that its disk does not list.
 func (e *Election) Unsaved() (record Record, changed bool) {
 	latest := e.knownLine()
-	if latest.digest == e.memory.saved {
-		return Record{}, false
-	}
-	e.memory.saved = latest.digest
+	current := summary{digest: latest.digest, edition: e.knownEdition()}
 	dead := e.memory.tombstones
 	if e.roster != nil {
 		dead = e.roster.tombstones
+		current.guess = latest.size() > 1 && e.roster.aloneAtFirstBoot()
 	}
-	return Record{Members: latest.addrs(), Dead: slices.Clone(dead)}, true
+	if current == e.memory.saved {
+		return Record{}, false
+	}
+	e.memory.saved = current
+	record = Record{Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
+	record.Members, record.Voteless = latest.byVote()
+	return record, true
+}
+
+// knownEdition returns the edition of knownLine.
+func (e *Election) knownEdition() wire.Edition {
+	if e.roster != nil {
+		return e.roster.edition.Edition
+	}
+	return e.memory.edition
 }
 
 // knownLine returns the nodes that are known to be members. A coordinator does not wait for its own heartbeat to tell it.
@@ -99,8 +130,9 @@ func (e *Election) knownLine() *line {
 }
 
 // eligible reports whether this node may become the coordinator. A node that no roster has ever listed may do so only
-// if it is one of its own seeds, or has none. Otherwise a node that cannot reach its site would start another.
+// if it is one of its own seeds, or has none. Otherwise a node that cannot reach its site would start another. A node
+// that is leaving may not.
 func (e *Election) eligible() bool {
 	_, listed := e.memory.line.place(e.cfg.Self)
-	return listed || len(e.cfg.Seeds) == 0 || e.cfg.isSeed(e.cfg.Self)
+	return e.leaving == staying && (listed || len(e.cfg.Seeds) == 0 || e.cfg.isSeed(e.cfg.Self))
 }

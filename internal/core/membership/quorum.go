@@ -5,11 +5,15 @@ import (
 	"time"
 )
 
-// A quorum is more than half of the roster's voters. Only a coordinator with a quorum uses the origin, so when the
-// network splits, only one side does.
+// A majority is more than half of the roster's voters. Only a coordinator with a majority changes who votes, and only
+// one with a quorum uses the origin, so when the network splits, only one side does. The two are the same, unless a
+// finite Config.SplitWait has let a minority waive the rest for its quorum.
 //
-// The roster also grows only under a quorum. Until there is one, nodes that join are non-voters. Otherwise both sides
-// of a split could fill up until each had a quorum. At a first boot they would, because the roster then starts as the
+// A member whose machine refuses connections still votes. A firewall refuses in the same way, and the member may be
+// running behind it. The two ways to lose a vote without a majority are in goodbye.go.
+//
+// The roster also grows only under a majority. Until there is one, nodes that join are non-voters. Otherwise both sides
+// of a split could fill up until each had a majority. At a first boot they would, because the roster then starts as the
 // seeds, and every other node is new.
 //
 // A coordinator may also be cut off and not have noticed yet, and then the other side never hears of the voters that
@@ -32,30 +36,42 @@ const (
 	incumbent
 )
 
-// mayVote reports whether a member counts toward the size of a quorum. One whose process has exited does not, because
-// it cannot be on the other side of a split.
-func (m *Entry) mayVote() bool { return m.role != nonVoter && !m.exited() }
+// hasVote reports whether a member counts toward the size of a majority. A presumed seed that refuses connections does
+// not, because no roster has ever listed it.
+func (m *Entry) hasVote() bool {
+	return m.role != nonVoter && m.role != voteless && (m.role != presumedVoter || !m.exited())
+}
+
+// mayVote reports whether a member counts toward the size of a quorum.
+func (m *Entry) mayVote() bool { return m.hasVote() && !m.waived }
 
 // voters counts the members that may vote.
 func (ms *memberSet) voters() int { return ms.count((*Entry).mayVote) }
 
 // presentVoters counts the voters that are present.
 func (ms *memberSet) presentVoters() int {
-	n := ms.present
-	for _, m := range ms.nonVoters {
-		if m.Present() {
-			n--
-		}
-	}
-	return n
+	return ms.count(func(m *Entry) bool { return m.Present() && m.mayVote() })
 }
+
+// majorityPresent reports whether the present members are a majority. A coordinator that has waived members wins no
+// tie, because it may have become the incumbent only by that.
+func (r *Roster) majorityPresent() bool {
+	if !r.quorumPresent() {
+		return false
+	}
+	all := r.count((*Entry).hasVote)
+	return all == r.voters() || 2*(r.presentVoters()-len(r.newVoters)) > all
+}
+
+// agreed reports whether the coordinator speaks for its site: it has a majority, and has waited to be found.
+func (r *Roster) agreed() bool { return r.hasMajority && !r.phase.starting() }
 
 // quorumPresent reports whether the present members are a quorum.
 func (r *Roster) quorumPresent() bool { return r.isQuorum(r.presentVoters(), (*Entry).Present) }
 
 // hasQuorum reports whether the present members that agree to something are a quorum.
 func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
-	voted := func(m *Entry) bool { return m.role != nonVoter && m.Present() && agrees(m) }
+	voted := func(m *Entry) bool { return m.mayVote() && m.Present() && agrees(m) }
 	return r.isQuorum(r.count(voted), voted)
 }
 
@@ -82,7 +98,7 @@ func (r *Roster) isQuorum(votes int, voted func(*Entry) bool) bool {
 		if voted(m) {
 			votes--
 		}
-		if !m.exited() {
+		if m.mayVote() {
 			voters--
 		}
 	}
@@ -112,6 +128,9 @@ func (r *Roster) winsTies() bool {
 
 // recount notes the loss and the return of the quorum.
 func (r *Roster) recount(now time.Time) {
+	if r.hasMajority = r.majorityPresent(); !r.hasMajority {
+		r.lackedMajority = now
+	}
 	if r.quorumPresent() {
 		r.authority = max(r.authority, majority)
 		return
@@ -123,9 +142,13 @@ func (r *Roster) recount(now time.Time) {
 	r.lackedQuorum = now
 }
 
-// promote turns new voters into voters, and non-voters into new voters, if there is a quorum to do it.
+// promote turns new voters into voters, and the present members without a vote into new voters, if there is a majority
+// to do it. A minority that uses the origin lists its newcomers without a vote, since they may come to hold pieces.
 func (r *Roster) promote(now time.Time) {
-	if len(r.nonVoters)+len(r.newVoters) == 0 || !r.quorumPresent() {
+	if !r.hasMajority {
+		for len(r.nonVoters) > 0 && r.authority != minority {
+			r.addToLine(r.nonVoters[0], voteless)
+		}
 		return
 	}
 	// A member that gets no heartbeats stops reporting after one timeout, and is missed after another.
@@ -136,6 +159,11 @@ func (r *Roster) promote(now time.Time) {
 	}
 	joined := r.nonVoters
 	r.nonVoters = nil
+	for _, entry := range r.line.order {
+		if entry.voteless && r.isPresent(entry.addr) {
+			joined = append(joined, r.members[entry.addr])
+		}
+	}
 	r.newVoters = append(r.newVoters, joined...)
 	for _, m := range joined {
 		m.promoted = now

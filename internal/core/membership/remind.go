@@ -9,7 +9,7 @@ import (
 
 // A seed with an empty disk cannot tell by itself whether this is the site's first boot. So the nodes that remember the
 // site keep probing the seeds that are missing. Whoever finds a node that is starting with a different roster sends it
-// their own in a Remind, and from then on that node needs a quorum of the combined roster.
+// their own in a Remind, and from then on that node needs a majority of the later of the two rosters.
 
 func (r *Roster) missingSeeds() (missing []wire.Addr) {
 	for _, seed := range r.cfg.Seeds {
@@ -46,11 +46,17 @@ func (e *Election) probeSeeds(now time.Time) {
 	}
 }
 
-// remind sends the roster to a node that is syncing with a different one. A guessed roster is not passed on, or a seed
-// that was never started would be waited for as if it were a member.
+// remind sends the roster to a node that is syncing with a different one, or to a coordinator that may lack a majority
+// only because its roster is old. A guessed roster is not passed on, or a seed that was never started would be waited
+// for as if it were a member.
 func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
-	if ours := e.knownLine(); e.memory.trust != guessed && theirs.Syncing && theirs.Roster != ours.digest {
-		link.Send(&wire.Remind{Roster: ours.addrs()})
+	ours, edition := e.knownLine(), e.knownEdition()
+	stranded := theirs.Minority && theirs.Edition <= edition.Number
+	differs := theirs.Roster != ours.digest || theirs.Edition < edition.Number
+	if e.memory.trust != guessed && (theirs.Syncing || stranded) && differs {
+		m := &wire.Remind{Edition: edition}
+		m.Roster, m.Voteless = ours.byVote()
+		link.Send(m)
 	}
 }
 
@@ -59,25 +65,49 @@ func (e *Election) mayBootstrap() bool {
 	return e.search != nil && e.memory.line.size() == 0 && e.eligible()
 }
 
-// hearRemind adds another node's roster to this node's, but only while its own may be old or empty. After that, a node
-// with an old disk would only bring dead members back.
-func (e *Election) hearRemind(now time.Time, roster []wire.Addr) {
-	switch {
-	case len(roster) == 0 || e.knownLine().size()+len(roster) > maxMembers:
+// hearRemind takes another node's roster, but only while this node's may be old or empty. After that, a node with an
+// old disk would only bring dead members back.
+func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
+	size := len(m.Roster) + len(m.Voteless)
+	switch r := e.roster; {
+	case size == 0 || e.knownLine().size()+size > maxMembers:
 		return
 	case e.mayBootstrap():
-		e.memory.line.add(roster...)
-	case e.roster != nil && e.roster.phase.syncing():
-		e.roster.merge(now, roster)
+		e.memory.line.addAll(m.Roster, m.Voteless)
+		e.memory.edition = m.Edition
+	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
+		r.reconcile(now, m)
 	default:
 		return
 	}
 	e.memory.trust = max(e.memory.trust, remembered)
 }
 
-func (r *Roster) merge(now time.Time, earlier []wire.Addr) {
-	for _, addr := range earlier {
-		r.addVoter(now, addr)
+// reconcile combines another node's roster with this one. The members of both may hold pieces, so all are listed. The
+// later edition says who votes. Two rosters of one edition differ only by goodbyes, so a vote needs both.
+func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
+	later, earlier := theirs.Edition.Number > r.edition.Number, theirs.Edition.Number < r.edition.Number
+	var votes line
+	votes.add(theirs.Roster...)
+	for _, addr := range slices.Concat(theirs.Roster, theirs.Voteless) {
+		m := r.findOrAdd(now, addr)
+		_, hasVote := votes.place(addr)
+		switch unlisted := m.role == nonVoter || m.role == presumedVoter; {
+		case earlier && !unlisted:
+		case earlier || !hasVote:
+			r.addToLine(m, voteless)
+		case later || m.role != voteless:
+			r.addVoter(now, addr)
+		}
+	}
+	if later {
+		for _, addr := range r.line.addrs() {
+			if _, hasVote := votes.place(addr); !hasVote && r.members[addr].role != presumedVoter {
+				r.addToLine(r.members[addr], voteless)
+			}
+		}
+		r.edition = edition{Edition: theirs.Edition, heard: r.edition.heard}
+		r.authority = min(r.authority, majority)
 	}
 	r.phase = r.phase.afterFirstBoot()
 	r.recount(now)

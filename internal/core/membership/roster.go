@@ -26,7 +26,11 @@ type Roster struct {
 
 	authority    authority
 	lackedQuorum time.Time // the last time that no quorum was present
-	coverage     Coverage
+	// hasMajority is majorityPresent as of the last recount, and lackedMajority is the last time that it was false.
+	hasMajority    bool
+	lackedMajority time.Time
+	edition        edition
+	coverage       Coverage
 
 	uplinks    uplinks
 	probes     probes
@@ -40,21 +44,25 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r := &Roster{
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
-		probes: newProbes(cfg, dialer),
+		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition}, lackedMajority: now,
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
-	for _, addr := range known.line.addrs() {
-		if m := r.addVoter(now, addr); slices.Contains(known.presumed, addr) && addr != cfg.Self {
+	for _, entry := range known.line.order {
+		switch m := r.addVoter(now, entry.addr); {
+		case entry.voteless:
+			r.addToLine(m, voteless)
+		case slices.Contains(known.presumed, m.Addr) && m.Addr != cfg.Self:
 			m.role = presumedVoter
 		}
 	}
 	r.coverage.openGap(last.leaderlessSince(now))
 	if r.phase != takingOver {
-		r.presumeSeeds(now)
+		r.presumeSeeds(now, known.tombstones)
 	}
 	r.findOrAdd(now, cfg.Self)
+	r.hasMajority = r.majorityPresent()
 	r.promote(now)
 	r.probeAbsent(now)
 	r.tombstones = slices.Clone(known.tombstones)
@@ -83,11 +91,11 @@ func (r *Roster) Present(limit int) []*Entry {
 	return found
 }
 
-// All yields the voters in order of succession, and whether each is present.
+// All yields the members that are in the line of succession, in order, and whether each is present.
 func (r *Roster) All() iter.Seq2[*Entry, bool] {
 	return func(yield func(*Entry, bool) bool) {
 		for m := range r.all {
-			if m.role == nonVoter || !yield(m, m.Present()) {
+			if m.role == nonVoter || (!m.waived && !yield(m, m.Present())) {
 				return
 			}
 		}
@@ -95,7 +103,9 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 }
 
 // Size returns how many members are present, and how many are not dead.
-func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }
+func (r *Roster) Size() (present, all int) {
+	return r.present, r.count(func(m *Entry) bool { return !m.waived })
+}
 
 // Changes returns the changes of presence since the last call.
 func (r *Roster) Changes() []Change {
@@ -108,11 +118,11 @@ func (r *Roster) Changes() []Change {
 func (r *Roster) Blocked(now time.Time) string {
 	switch {
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
-		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s",
-			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause)
+		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
+			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause, giveUpAdvice)
 	case !r.quorumPresent():
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached, and the rest may be fetching; "+
-			"this side waits for them, or for --split-wait to pass", r.presentVoters(), r.voters())
+			"this side waits for them for as long as --split-wait says; %s", r.presentVoters(), r.voters(), giveUpAdvice)
 	case r.tooSmall():
 		return fmt.Sprintf("this node knows of only %d of the %d nodes that --bootstrap-expect asks for, and the "+
 			"site may be running without it; start more nodes, check the network, or lower that setting",
@@ -128,6 +138,7 @@ func (r *Roster) info() *wire.CoordinatorInfo {
 	return &wire.CoordinatorInfo{
 		Coordinator: r.cfg.Self, Members: max(r.present, 1), Eligible: true,
 		Syncing: r.phase.syncing(), Roster: r.line.except(r.presumed()).digest, Indexes: true,
+		Edition: r.edition.Number, Minority: !r.hasMajority,
 	}
 }
 
@@ -146,6 +157,7 @@ func (r *Roster) review(now time.Time) {
 	if r.phase.starting() && r.waitIsOver(now) {
 		r.phase = r.phase.afterWait()
 	}
+	r.reviewEdition()
 }
 
 // woke takes a pause of the coordinator's, during which its members may have turned to another.

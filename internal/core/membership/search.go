@@ -71,6 +71,10 @@ func (e *Election) succession() []wire.Addr {
 // ahead returns the nodes that would coordinate before this one. If this one is not eligible, that is all of them.
 func (e *Election) ahead() []wire.Addr {
 	order := e.succession()
+	// The members without a vote have probably left. If one is back and coordinates too, the two will meet.
+	if _, gone := e.memory.line.byVote(); e.eligible() {
+		order = slices.DeleteFunc(order, func(addr wire.Addr) bool { return addr != e.cfg.Self && slices.Contains(gone, addr) })
+	}
 	if !e.eligible() {
 		return without(order, e.cfg.Self)
 	}

@@ -20,9 +20,13 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.recount(now)
 	r.coverage.hearJoin(now, join)
 
-	if m.role == presumedVoter {
+	if m.role == presumedVoter && r.edition.Number != 0 {
+		r.addToLine(m, voteless)
+	} else if m.role == presumedVoter {
 		m.role = voter
 	}
+	m.left, m.accounted, m.waived = false, false, false
+	r.edition.heard = max(r.edition.heard, join.Edition)
 	if join.SteppedDown {
 		m.uplink.steppedDown = now
 	}
@@ -68,6 +72,11 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 		From: r.cfg.Self, Term: r.coverage.latest, Behind: r.coverage.gap != nil, NoQuorum: r.authority == minority,
 		Members: r.present, Interval: r.interval(), Missing: r.missingSeeds(), Warnings: r.Warnings, Intake: r.Intake,
 		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(), Indexes: true,
+		Doubtful: !r.agreed(), Absent: len(r.members) - r.present,
+	}
+	if m.nextHeartbeat.IsZero() || m.edition != r.edition.Edition {
+		m.edition = r.edition.Edition
+		heartbeat.Edition = new(m.edition)
 	}
 	if r.cfg.Self.IsValid() {
 		r.addRosterChanges(heartbeat, m)
@@ -81,13 +90,16 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	m.cursor = r.log.end()
 	if !complete {
 		heartbeat.Reset = true
-		heartbeat.Joined = r.line.addrs()
+		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()
 	}
 	for _, addr := range changed {
-		if other := r.members[addr]; other != nil && other.role != nonVoter {
-			heartbeat.Joined = append(heartbeat.Joined, addr)
-		} else {
+		switch other := r.members[addr]; {
+		case other == nil || other.role == nonVoter:
 			heartbeat.Gone = append(heartbeat.Gone, addr)
+		case other.role == voteless:
+			heartbeat.Voteless = append(heartbeat.Voteless, addr)
+		default:
+			heartbeat.Joined = append(heartbeat.Joined, addr)
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.

@@ -12,11 +12,13 @@
 // Every node runs an [Election], and the coordinator's election also has a [Roster]. These files hold the rules that
 // keep two coordinators from fetching the same piece:
 //
-//	quorum.go    only a coordinator with a quorum uses the origin, or adds voters to the roster
+//	quorum.go    only a coordinator with a quorum uses the origin, and only a majority changes who votes
 //	coverage.go  whether the coordinator's budget covers the leases that other coordinators have granted
 //	startup.go   what a new coordinator waits for before it grants its first lease
 //	remind.go    how a running site finds a seed that has come back with an empty or old disk
 //	death.go     when a member is declared dead
+//	goodbye.go   how a member gives up its vote, and how the operator takes it
+//	edition.go   which of two rosters is the later
 //	rival.go     which of two coordinators yields
 //
 // A coordinator whose link cannot carry its sessions hands over to another node; see uplink.go.
@@ -39,11 +41,11 @@ type Config struct {
 	Rack  string
 	Seeds []wire.Addr
 
-	// DeadAfter is how long a member may be silent before a coordinator with a quorum declares it dead.
+	// DeadAfter is how long a member may be silent before a coordinator with a majority declares it dead.
 	DeadAfter time.Duration
-	// SplitWait is how long a member may be silent before a coordinator without a quorum declares it dead.
+	// SplitWait is how long a member may be silent before a coordinator without a majority uses the origin without it.
 	SplitWait time.Duration
-	// RestartGrace is how long a member has to restart once its machine refuses connections.
+	// RestartGrace is how long a member has to restart once it has said goodbye, or its machine refuses connections.
 	RestartGrace time.Duration
 	// BootstrapExpect is how many nodes the roster must list before a node that starts the site uses the origin.
 	BootstrapExpect int

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -90,7 +91,7 @@ func (p phase) afterFirstBoot() phase {
 func (r *Roster) addVoter(now time.Time, addr wire.Addr) *Entry {
 	m := r.findOrAdd(now, addr)
 	switch m.role {
-	case nonVoter:
+	case nonVoter, voteless:
 		r.addToLine(m, voter)
 	case presumedVoter:
 		m.role = voter
@@ -100,14 +101,20 @@ func (r *Roster) addVoter(now time.Time, addr wire.Addr) *Entry {
 	return m
 }
 
-// presumeSeeds gives a vote to each seed that the roster lacks, because the site may be running wherever it is.
-func (r *Roster) presumeSeeds(now time.Time) {
+// presumeSeeds counts each seed that the roster lacks against the coordinator, because the site may be running wherever
+// it is. A seed that a site of several has seen go is left out, or retiring the seeds would stall every restart.
+func (r *Roster) presumeSeeds(now time.Time, dead tombstones) {
+	several := r.line.size() > 1
 	for _, addr := range r.cfg.Seeds {
-		if r.members[addr] != nil {
-			continue
-		}
-		if m := r.addVoter(now, addr); addr != r.cfg.Self && addr != r.predecessor {
-			m.role = presumedVoter
+		known := addr == r.cfg.Self || addr == r.predecessor
+		switch {
+		case r.members[addr] != nil:
+		case known && r.edition.Number != 0: // Only a majority can add to an agreed roster.
+			r.addToLine(r.findOrAdd(now, addr), voteless)
+		case known:
+			r.addVoter(now, addr)
+		case !several || !slices.Contains(dead, addr):
+			r.addVoter(now, addr).role = presumedVoter
 		}
 	}
 }
@@ -128,9 +135,11 @@ func (r *Roster) aloneAtFirstBoot() bool {
 	return r.phase.firstBoot() && r.count(func(m *Entry) bool { return m.role != presumedVoter }) == 1
 }
 
-// tooSmall reports whether the coordinator is starting a site with fewer nodes than the operator expects.
+// tooSmall reports whether the coordinator is starting a site with fewer nodes than the operator expects. A site
+// that once had that many has been started, however far it has shrunk since.
 func (r *Roster) tooSmall() bool {
-	return (r.phase == bootstrapping || r.phase == recovering) && len(r.members) < r.cfg.BootstrapExpect
+	size := max(len(r.members), r.edition.Peak)
+	return (r.phase == bootstrapping || r.phase == recovering) && size < r.cfg.BootstrapExpect
 }
 
 // startAgain has a coordinator go on as if it had restarted. The site may have declared it dead, and may be running
@@ -143,7 +152,7 @@ func (r *Roster) startAgain(now time.Time) {
 	} else {
 		r.phase = recovering
 	}
-	r.presumeSeeds(now)
+	r.presumeSeeds(now, r.tombstones)
 }
 
 // waitIsOver reports whether a starting coordinator has a quorum, and need not wait for anyone else.
@@ -158,10 +167,9 @@ func (r *Roster) waitIsOver(now time.Time) bool {
 	if r.phase == takingOver && r.coverage.hasLatestCopy() && r.coverage.closeGap(now) {
 		return true
 	}
-	expected := r.voters()
-	if m := r.members[r.predecessor]; m != nil && !m.Present() && !m.exited() {
-		expected--
-	}
+	expected := r.count(func(m *Entry) bool {
+		return m.mayVote() && !m.exited() && (m.Present() || m.Addr != r.predecessor)
+	})
 	// A quorum that came late may mean that a split is healing, with another coordinator behind it.
 	waited := min(now.Sub(r.began), now.Sub(r.lackedQuorum))
 	return r.presentVoters() >= expected || waited > replyTimeout(len(r.members))

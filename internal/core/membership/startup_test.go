@@ -79,7 +79,7 @@ func TestABootstrappingNodeSyncsUntilItHasHeardOfEverySeedOrOfARoster(t *testing
 	if o.pass(time.Second, 0, 1); !o.phase.syncing() {
 		t.Error("it has stopped, with a seed silent")
 	}
-	if o.merge(o.now, addrs(0, 1, 2)); o.phase.syncing() {
+	if o.reconcile(o.now, &wire.Remind{Roster: addrs(0, 1, 2)}); o.phase.syncing() {
 		t.Error("it goes on, after a reminder")
 	}
 }

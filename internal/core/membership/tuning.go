@@ -1,11 +1,14 @@
 package membership
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Defaults for the durations in Config.
 const (
 	DefaultDeadAfter    = time.Minute
-	DefaultSplitWait    = 10 * time.Minute
+	DefaultSplitWait    = time.Duration(math.MaxInt64) // for ever
 	DefaultRestartGrace = 10 * time.Second
 )
 

@@ -28,7 +28,7 @@ func FuzzRoster(f *testing.F) {
 	f.Add("[fe80::1%eth" + string(make([]byte, 40)) + "0]:7400\n")
 	data := f.TempDir()
 	f.Fuzz(func(t *testing.T, text string) {
-		check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(rosterHeading("a")+"\n"+text), 0o600))
+		check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(`kettle roster 1 "a"`+"\n"+text), 0o600))
 		record := ReadRoster(data, "a")
 		_, err := wiretest.RoundTrip(&wire.Heartbeat{Interval: time.Second, Joined: record.Members, Gone: record.Dead})
 		check(t, err)

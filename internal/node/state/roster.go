@@ -1,9 +1,9 @@
 // Package state keeps a site's members on disk across a restart, so that a node
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
-// The file has a heading and then one address on each line, with a prefix on those of dead members. Each line ends in a
-// checksum, or a flipped bit could invent a member, for whom the site would wait. A damaged line is skipped, and the
-// first coordinator that the node joins supplies the missing member.
+// The file has a heading, the roster's edition, and then one address on each line, with a prefix on those of members
+// that are dead or have no vote. Each line ends in a checksum, or a flipped bit could invent a member, for whom the site
+// would wait. A damaged line is skipped, and the first coordinator that the node joins supplies the missing member.
 package state
 
 import (
@@ -15,51 +15,96 @@ import (
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 const (
-	rosterFile = "roster"
-	dead       = "dead "
+	rosterFile    = "roster"
+	rosterHeading = "kettle roster %d %q"
+	rosterVersion = 2 // Version 1 has no edition, and no members without a vote.
+	editionLine   = "edition %d %d"
+	dead          = "dead "
+	voteless      = "voteless "
 )
-
-func rosterHeading(siteName string) string { return fmt.Sprintf("kettle roster 1 %q", siteName) }
 
 func checked(line string) string {
 	return fmt.Sprintf("%s\t%08x", line, crc32.ChecksumIEEE([]byte(line)))
 }
 
-// ReadRoster returns what the node in a data folder last knew of a site.
-func ReadRoster(data, siteName string) (record membership.Record) {
+// readRoster returns the site that a data folder's roster is of, if any, and the roster.
+func readRoster(data string) (siteName string, record membership.Record) {
 	text, _ := os.ReadFile(filepath.Join(data, rosterFile))
 	lines := strings.Split(string(text), "\n")
-	if lines[0] != rosterHeading(siteName) {
-		return record
+	heading, _, _ := strings.Cut(lines[0], "\t")
+	var version int
+	if _, err := fmt.Sscanf(heading, rosterHeading, &version, &siteName); err != nil {
+		return "", record
 	}
+	if version != 1 && lines[0] != checked(heading) {
+		return "", record
+	}
+	whole := true
 	for _, line := range lines[1:] {
-		entry, _, _ := strings.Cut(line, "\t")
-		address, isDead := strings.CutPrefix(entry, dead)
-		switch addr, err := netip.ParseAddrPort(address); {
-		case line != checked(entry) || err != nil || !wire.ValidAddr(addr):
-		case isDead:
-			record.Dead = append(record.Dead, addr)
-		default:
-			record.Members = append(record.Members, addr)
+		if entry, _, _ := strings.Cut(line, "\t"); line == checked(entry) {
+			readEntry(entry, &record)
+		} else if line != "" {
+			whole = false
 		}
 	}
-	return record
+	if !whole { // It must not overrule another node's roster.
+		record.Edition.Number = 0
+	}
+	return siteName, record
+}
+
+func readEntry(entry string, record *membership.Record) {
+	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
+		return
+	}
+	list := &record.Members
+	if address, ok := strings.CutPrefix(entry, dead); ok {
+		entry, list = address, &record.Dead
+	} else if address, ok := strings.CutPrefix(entry, voteless); ok {
+		entry, list = address, &record.Voteless
+	}
+	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) {
+		*list = append(*list, addr)
+	}
+}
+
+// ReadRoster returns what the node in a data folder last knew of a site.
+func ReadRoster(data, siteName string) membership.Record {
+	if of, record := readRoster(data); of == siteName {
+		return record
+	}
+	return membership.Record{}
+}
+
+// CheckSite fails if a data folder belongs to another site. The name is then probably mistyped, and machines that
+// started under it would form a second site. A node that has never known another may change its name.
+func CheckSite(data, siteName string) error {
+	of, record := readRoster(data)
+	if of == siteName || max(len(record.Members)+len(record.Voteless), record.Edition.Peak) < 2 {
+		return nil
+	}
+	return errcode.New(errcode.Invalid, "--site is %q, but this machine is a member of site %q; correct the name, or to "+
+		"move the machine to another site, delete %s", siteName, of, filepath.Join(data, rosterFile))
 }
 
 // WriteRoster replaces the roster in a data folder.
 func WriteRoster(data, siteName string, record membership.Record) error {
-	text := []byte(rosterHeading(siteName) + "\n")
-	for _, addr := range record.Members {
-		text = fmt.Appendln(text, checked(addr.String()))
+	text := fmt.Appendln(nil, checked(fmt.Sprintf(rosterHeading, rosterVersion, siteName)))
+	text = fmt.Appendln(text, checked(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak)))
+	write := func(prefix string, addrs []wire.Addr) {
+		for _, addr := range addrs {
+			text = fmt.Appendln(text, checked(prefix+addr.String()))
+		}
 	}
-	for _, addr := range record.Dead {
-		text = fmt.Appendln(text, checked(dead+addr.String()))
-	}
+	write("", record.Members)
+	write(voteless, record.Voteless)
+	write(dead, record.Dead)
 	path := filepath.Join(data, rosterFile)
 	return vfs.Replace(path, path+".new", text)
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -24,6 +25,24 @@ func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 		if got := ReadRoster(data, siteName); !slices.Equal(got.Members, want.Members) || !slices.Equal(got.Dead, want.Dead) {
 			t.Errorf("%s: got %v, want %v", siteName, got, want)
 		}
+	}
+}
+
+func TestARosterKeepsItsEditionAndItsMembersWithoutAVote(t *testing.T) {
+	data := t.TempDir()
+	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9}}
+	check(t, WriteRoster(data, "oslo", record))
+	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
+		t.Errorf("got %v, want %v", got, record)
+	}
+}
+
+func TestARosterOfTheFirstVersionIsRead(t *testing.T) {
+	data := t.TempDir()
+	text := "kettle roster 1 \"oslo\"\n" + checked(members[0].String()) + "\n" + checked(members[1].String()) + "\n"
+	check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(text), 0o600))
+	if got := ReadRoster(data, "oslo").Members; !slices.Equal(got, members) || CheckSite(data, "olso") == nil {
+		t.Errorf("got %v, and under another name %v", got, CheckSite(data, "olso"))
 	}
 }
 

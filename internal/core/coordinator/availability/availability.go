@@ -70,6 +70,8 @@ type Member struct {
 	Uplink wire.Uplink
 	// Reported is when its last report came.
 	Reported time.Time
+	// Left is set from its goodbye until its next report. It receives no pieces meanwhile.
+	Left bool
 
 	present  bool
 	accused  []wire.Addr
@@ -189,6 +191,16 @@ func (t *Tracker) Clear(m *Member) {
 		t.remove(h)
 	}
 	t.index.clear(&m.stored)
+}
+
+// Leave takes a member's goodbye, and forgets the pieces that it holds only in memory.
+func (t *Tracker) Leave(m *Member) {
+	m.Left = true
+	for _, h := range m.holdings {
+		if h.Helping == wire.Cached {
+			t.remove(h)
+		}
+	}
 }
 
 // MarkDead forgets a member.

@@ -1,0 +1,40 @@
+package membership
+
+import "github.com/kettle-swarm/kettle/internal/wire"
+
+// The disks of a site that restarts hold rosters of many ages: a machine that was stopped early still lists all those
+// that were retired after it. If their votes were added up, a site that has shrunk could never start again. So rosters
+// are numbered, and the later one says who votes; see Roster.reconcile.
+
+// editionsPerCoordinator is how far a coordinator's first edition jumps, so that it is later than any that its
+// predecessor made before it noticed that it was cut off.
+const editionsPerCoordinator = 1 << 24
+
+// edition is the coordinator's end of the numbering.
+type edition struct {
+	wire.Edition
+	// own is set if the number is this coordinator's, and digest is then that of the roster which it stands for.
+	own    bool
+	digest uint64
+	// heard is the highest number that a member has joined with.
+	heard uint64
+}
+
+// reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
+func (r *Roster) reviewEdition() {
+	e := &r.edition
+	if !r.agreed() {
+		e.own = false // Another coordinator may make editions meanwhile.
+		return
+	}
+	if !r.phase.firstBoot() {
+		switch {
+		case !e.own || e.heard > e.Number:
+			e.Number = max(e.Number, e.heard) | (editionsPerCoordinator - 1) + 1
+		case e.digest != r.line.digest:
+			e.Number++
+		}
+		e.own, e.digest = true, r.line.digest
+	}
+	e.Peak = max(e.Peak, r.present)
+}

@@ -1,0 +1,12 @@
+# A mistyped site name
+
+**How it showed.** A rollout with a wrong `site` passed `/readyz` on the first two seeds, went on, and split the site.
+
+**The cause.** A roster under another name was taken for an empty disk, so those seeds founded a site.
+
+**The fix.** The daemon refuses to start, and says how to correct the name or move the machine. A node that has never known another
+may still change its name. The roster's heading has a checksum now, so that a flipped bit in it does not stop the daemon.
+
+**The cost.** Moving a machine to another site takes deleting one file.
+
+**Test.** `TestAMemberDoesNotStartUnderAnotherSitesName`.

@@ -1,0 +1,69 @@
+//go:build linux
+
+package operations
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/state"
+)
+
+// awaitRosters waits until each of some nodes has saved a roster in which they all vote.
+func (s *site) awaitRosters(nodes ...*node) {
+	s.Helper()
+	for _, n := range nodes {
+		s.await("the roster is saved", func() bool {
+			saved := state.ReadRoster(n.data(), siteName)
+			return len(saved.Members) == len(nodes) && saved.Edition.Number != 0
+		})
+	}
+}
+
+func TestASiteThatLostItsMajoritySaysSoAndGoesOnAfterGiveUp(t *testing.T) {
+	s := newSite(t, 3, []string{"--restart-grace", "100ms"}, repo("org/model", 1, 1000))
+	survivor := s.nodes[2]
+	s.awaitReady(s.nodes...)
+	s.awaitRosters(s.nodes...)
+	for _, n := range s.nodes[:2] {
+		s.check(n.daemon.cmd.Process.Signal(syscall.SIGSTOP)) // so that neither outlives the other
+	}
+	for _, n := range s.nodes[:2] {
+		s.check(n.daemon.cmd.Process.Kill())
+	}
+	const advice = "kettle give-up"
+	s.await("status names the step", func() bool { return strings.Contains(survivor.run(0, "status"), advice) })
+	report, _ := survivor.command("doctor").CombinedOutput()
+	s.contains(string(report), advice)
+	s.contains(survivor.run(5, "pull", "org/model", "--to", "early", "--timeout", "3s"), advice)
+	if sent := s.originBytes(); sent != 0 {
+		t.Errorf("one machine of three took %d bytes from the origin", sent)
+	}
+
+	s.contains(survivor.run(0, "give-up"), s.nodes[0].listen, s.nodes[1].listen)
+	survivor.pull("org/model")()
+	s.awaitReady(survivor)
+}
+
+func TestStoppingAllButOneMachineAtOnceStrandsNobody(t *testing.T) {
+	s := newSite(t, 5, nil, repo("org/model", 1, 1000))
+	s.awaitRosters(s.nodes...)
+	leavers, survivor := s.nodes[:4], s.nodes[4]
+	for _, n := range leavers {
+		s.check(n.daemon.cmd.Process.Signal(syscall.SIGTERM))
+	}
+	for _, n := range leavers {
+		n.daemon.expect(0)
+	}
+	survivor.pull("org/model")()
+	s.awaitReady(survivor)
+}
+
+func TestAMemberDoesNotStartUnderAnotherSitesName(t *testing.T) {
+	s := newSite(t, 2, nil)
+	s.awaitRosters(s.nodes...)
+	n := s.nodes[1]
+	n.stop()
+	s.contains(n.run(2, "serve", "--site", "typo", "--listen", n.listen, "--key-file", "key"), "--site", siteName, "roster")
+}
