@@ -55,7 +55,8 @@ func TestNodesWithAWrongSettingAreNeverReady(t *testing.T) {
 				if setting == "key" {
 					n.setKeys(key)
 					n.start()
-				} else {
+				} else { // With its roster, it would not even start.
+					s.check(os.Remove(filepath.Join(n.data(), "roster")))
 					n.start("--site", "typo")
 				}
 			}
@@ -77,6 +78,9 @@ func TestNodesWithAWrongSettingAreNeverReady(t *testing.T) {
 
 			for _, n := range wrong {
 				n.stop()
+				if setting == "site" {
+					s.check(os.RemoveAll(filepath.Join(n.data(), "roster")))
+				}
 				n.setKeys(s.key)
 				n.start()
 			}

@@ -31,12 +31,17 @@ func TestAMemberThatStopsRefusingMayHaveRestartedBehindACut(t *testing.T) {
 	}
 }
 
-func TestAMinorityGivesUpNobodyUntilTheSplitWait(t *testing.T) {
+func TestAMinorityGoesOnAfterTheSplitWaitButKeepsTheRoster(t *testing.T) {
 	o := running(t, 3)
 	o.pass(o.cfg.SplitWait, 0)
-	o.wantAlive("within the wait", 1, true)
+	o.wantLeasing("within the wait", false)
 	o.pass(time.Second, 0)
-	o.wantAlive("after it", 1, false)
+	o.wantLeasing("after it", true)
+	o.join(0, 5, 6)
+	o.pass(2*o.cfg.SplitWait, 0, 5, 6)
+	if voters, _ := o.copyOf(5).line.byVote(); !slices.Equal(voters, addrs(0, 1, 2)) || o.agreed() {
+		t.Errorf("the voters are %v, and that it speaks for the site is %v", voters, o.agreed())
+	}
 }
 
 func TestTheLastToReturnFromASplitAreNotGivenUp(t *testing.T) {
@@ -51,6 +56,7 @@ func TestTheLastToReturnFromASplitAreNotGivenUp(t *testing.T) {
 func TestTheDeadAreProbedEvenByASuccessorThatNeverKnewThem(t *testing.T) {
 	o := running(t, 3)
 	o.Left(o.now, o.Member(everyone[2]))
+	o.pass(o.cfg.RestartGrace+step, 0, 1)
 	o.join(0, 5)
 	known := o.copyOf(5)
 	if !slices.Equal(known.tombstones, addrs(2)) {
@@ -90,7 +96,7 @@ func TestOnlyAMajorityGivesUpMembersThatHaveAnotherKey(t *testing.T) {
 			}
 			majority := len(side) == 2
 			o.wantAlive("long after the split wait", 2, !majority)
-			o.wantLeasing("long after the split wait", majority)
+			o.wantLeasing("long after the split wait", majority || cause == wire.OtherSite) // Those have been moved.
 		}
 	}
 }

@@ -14,11 +14,12 @@ func TestAMinorityDoesNotLease(t *testing.T) {
 	o.wantLeasing("with two", false)
 }
 
-func TestExitedMembersHaveNoVote(t *testing.T) {
+func TestMembersThatRefuseConnectionsKeepTheirVotes(t *testing.T) {
 	o := running(t, 5)
 	o.kill(2, 3, 4)
-	o.pass(time.Second, 0, 1)
-	o.wantLeasing("with two, and three that refuse", true)
+	o.pass(o.cfg.SplitWait-time.Second, 0, 1)
+	o.wantLeasing("with two, and three that refuse", false)
+	o.wantAlive("long after the grace", 2, true)
 }
 
 func TestTheMajorityLapsesBeforeItsMembersAreSilent(t *testing.T) {

@@ -195,7 +195,7 @@ func TestAMemberThatFallsBehindTheChangelogGetsTheWholeRoster(t *testing.T) {
 		o.join(0, 9)
 		o.Left(o.now, o.Member(everyone[9]))
 	}
-	o.pass(time.Second, 0, 1, 2)
+	o.pass(o.cfg.RestartGrace+time.Second, 0, 1, 2)
 	if got := o.copyOf(1).line.addrs(); !slices.Equal(got, addrs(0, 1, 2)) {
 		t.Errorf("the member's roster is %v", got)
 	}

@@ -26,12 +26,15 @@ type network struct {
 	nodes []*node // in order of succession
 	pipes []*pipe
 	cut   func(from, to *node) bool
+	// rejects makes the cut refuse connections, as a firewall may.
+	rejects bool
 }
 
 type node struct {
 	*membership.Election
 	net    *network
 	cfg    membership.Config
+	disk   membership.Record
 	exited bool
 }
 
@@ -77,9 +80,16 @@ func (net *network) pass(d time.Duration) {
 			if n.exited {
 				continue
 			}
+			if saved, changed := n.Unsaved(); changed && !saved.Guess {
+				n.disk = saved
+			}
+			if n.exited = n.Left(); n.exited {
+				continue
+			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
 				n.Session().Send(&wire.Report{Term: n.Term()})
 			}
+			n.SayGoodbye()
 			if r := n.Roster(); r != nil {
 				r.Coverage().Review(net.now, noBudget{})
 			}
@@ -90,11 +100,11 @@ func (net *network) pass(d time.Duration) {
 func (net *network) carry(p *pipe) {
 	cause := wire.Broken
 	switch {
-	case p.from != p.to && net.cut(p.from, p.to):
+	case p.from != p.to && net.cut(p.from, p.to) && !net.rejects:
 		if p.near.Closed {
 			p.near.Sent = nil
 		}
-	case p.to.exited:
+	case p.to.exited || (p.from != p.to && net.cut(p.from, p.to)):
 		p.near.Sent, p.near.Closed, p.far.Closed, cause = nil, true, true, wire.Refused
 	default:
 		sent := p.near.Sent
@@ -162,7 +172,7 @@ func TestASiteThatBootsAtOnceFollowsItsFirstSeed(t *testing.T) {
 	net.pass(settle)
 	net.want(t, "after booting", map[int]int{3: 9})
 	for i, n := range net.nodes {
-		if known, _ := n.Unsaved(); len(known.Members) != 9 || n.Successor() != net.nodes[0].cfg.Self {
+		if known := n.disk; len(known.Members) != 9 || n.Successor() != net.nodes[0].cfg.Self {
 			t.Errorf("node %d knows %v, and expects %s to succeed", i, known, n.Successor())
 		}
 	}
@@ -243,10 +253,10 @@ func TestWhenAMemberIsDead(t *testing.T) {
 	net.nodes[1].Leave(net.now)
 	net.pass(2 * tick)
 	net.nodes[1].exited, net.nodes[2].exited = true, true
-	net.wantRoster(t, "one has said goodbye", 0, 6)
+	net.wantRoster(t, "one has said goodbye", 0, 7)
 	net.split(3)
 	net.pass(settle)
-	net.wantRoster(t, "one may be restarting, and one is silent", 0, 6)
+	net.wantRoster(t, "two may be restarting, and one is silent", 0, 7)
 	net.pass(2 * settle)
 	net.wantRoster(t, "the restart grace is over", 0, 5)
 	net.pass(deadAfter - 2*settle)
