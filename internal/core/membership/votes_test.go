@@ -1,0 +1,197 @@
+package membership_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+)
+
+// settled returns a running site with the default SplitWait.
+func settled(size int, seeds ...int) *network {
+	net := boot(size, seeds...)
+	for i, n := range net.nodes {
+		n.cfg.SplitWait = membership.DefaultSplitWait
+		net.start(i)
+	}
+	net.pass(settle)
+	return net
+}
+
+// start runs some nodes afresh from their disks.
+func (net *network) start(nodes ...int) {
+	for _, i := range nodes {
+		n := net.nodes[i]
+		net.pipes = slices.DeleteFunc(net.pipes, func(p *pipe) bool {
+			if p.to == n {
+				p.near.Closed = true
+			}
+			return p.from == n
+		})
+		n.Election, n.exited = membership.NewElection(net.now, n.cfg, n, n.disk), false
+	}
+}
+
+// stop has some nodes say goodbye, each so many ticks after the last, and waits until they have exited.
+func (net *network) stop(t *testing.T, gap int, nodes ...int) {
+	t.Helper()
+	for _, i := range nodes {
+		net.nodes[i].Leave(net.now)
+		for range gap {
+			net.pass(tick)
+		}
+	}
+	net.pass(settle / 4)
+	for _, i := range nodes {
+		if !net.nodes[i].exited {
+			t.Fatalf("node %d is still saying goodbye", i)
+		}
+	}
+}
+
+func (net *network) kill(nodes ...int) {
+	for _, i := range nodes {
+		net.nodes[i].exited = true
+	}
+}
+
+// wantSite checks that exactly some nodes speak for the site, and that only their coordinator may use the origin.
+func (net *network) wantSite(t *testing.T, when string, nodes ...int) {
+	t.Helper()
+	leaders := map[int]int{}
+	for i, n := range net.nodes {
+		if got := !n.exited && n.Majority(); got != slices.Contains(nodes, i) {
+			t.Fatalf("%s: that node %d has a majority is %v: %q", when, i, got, n.Isolated())
+		} else if got && n.Roster() != nil {
+			leaders[i] = len(nodes)
+		}
+	}
+	net.want(t, when, leaders)
+}
+
+func TestAFirewallBetweenAllMachinesLetsNoneUseTheOrigin(t *testing.T) {
+	for _, rejects := range []bool{false, true} {
+		net := settled(5, 0, 1, 2)
+		net.cut, net.rejects = func(_, _ *node) bool { return true }, rejects
+		net.pass(deadAfter + settle)
+		net.wantSite(t, "behind the firewall")
+		net.start(0, 3)
+		net.pass(3 * settle)
+		net.wantSite(t, "after a restart behind it")
+		net.split()
+		net.pass(settle)
+		net.wantSite(t, "once it is gone", 0, 1, 2, 3, 4)
+	}
+}
+
+func TestAScaleDownStrandsNobody(t *testing.T) {
+	for survivor := range 6 {
+		for _, gap := range []int{0, 1, 2, 3, 5, 40} {
+			t.Run(fmt.Sprint(survivor, " stays, gap ", gap), func(t *testing.T) {
+				net := settled(6, 2)
+				net.stop(t, gap, slices.DeleteFunc([]int{2, 0, 1, 3, 4, 5}, func(i int) bool { return i == survivor })...)
+				net.wantSite(t, "after the rest have left", survivor)
+			})
+		}
+	}
+}
+
+func TestAGoodbyeDoesNotCostASiteItsMajority(t *testing.T) {
+	for leaver := range 2 {
+		net := settled(4, 0)
+		net.kill(2, 3)
+		net.pass(settle / 4)
+		net.stop(t, 0, leaver)
+		net.wantSite(t, "with two that have just crashed", 1-leaver)
+	}
+}
+
+func TestALeaverCannotUseItsVoteOnTheOtherSideOfASplit(t *testing.T) {
+	net := settled(3, 0)
+	net.split(2)
+	net.stop(t, 0, 1)
+	net.split(0)
+	net.start(1)
+	net.pass(deadAfter)
+	net.wantSite(t, "with the leaver beside the node that never heard its goodbye", 0)
+}
+
+func TestASiteThatLosesMachinesOneAtATimeGoesOn(t *testing.T) {
+	net := settled(5, 0)
+	left := []int{0, 1, 2, 3, 4}
+	for ; len(left) > 2; left = left[1:] {
+		net.kill(left[0])
+		net.pass(3 * settle)
+		net.wantSite(t, fmt.Sprint("without node ", left[0]), left[1:]...)
+	}
+}
+
+func TestASiteThatWasShutDownRestartsInAnyOrder(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2, 3, 4}, {4, 3, 2, 1, 0}, {2, 4, 0, 3, 1}} {
+		for _, gap := range []int{0, 2, int(3 * settle / tick)} {
+			net := settled(5, 0, 1)
+			net.stop(t, gap, 0, 1, 2, 3, 4)
+			for _, i := range order {
+				net.start(i)
+				net.pass(settle / 4)
+			}
+			net.pass(settle)
+			net.wantSite(t, fmt.Sprint("in the order ", order, " after gaps of ", gap), 0, 1, 2, 3, 4)
+		}
+	}
+}
+
+func TestAnOldRosterDoesNotBringRetiredVotersBack(t *testing.T) {
+	net := settled(7, 0)
+	net.stop(t, int(3*settle/tick), 0, 1, 2, 3, 4, 5, 6)
+	net.start(0)
+	net.pass(settle)
+	net.wantSite(t, "with only the first to have left")
+	net.start(6)
+	net.pass(settle)
+	net.wantSite(t, "with the last too", 0, 6)
+}
+
+func TestTheOperatorLetsAMinorityGoOn(t *testing.T) {
+	net := settled(5, 0)
+	net.kill(0, 1, 2)
+	net.pass(2 * splitWait)
+	net.wantSite(t, "with two of five")
+	net.nodes[3].Roster().GiveUp(net.now)
+	net.pass(settle)
+	net.wantSite(t, "once the rest are given up", 3, 4)
+	net.start(0)
+	net.pass(settle)
+	net.wantSite(t, "once one is back after all", 0, 3, 4)
+}
+
+func TestRetiredSeedsDoNotStopARestart(t *testing.T) {
+	net := settled(6, 3, 4, 5)
+	net.stop(t, 10, 3, 4, 5)
+	net.split(3, 4, 5) // They are switched off.
+	net.pass(3 * settle)
+	net.kill(0, 1, 2)
+	net.start(0, 1, 2)
+	net.pass(settle)
+	net.wantSite(t, "after a power cut", 0, 1, 2)
+}
+
+func TestBootstrapExpectDoesNotStopASiteThatHasShrunk(t *testing.T) {
+	net := boot(4, 0)
+	for i, n := range net.nodes {
+		n.cfg.BootstrapExpect = 4
+		net.start(i)
+	}
+	net.pass(settle)
+	net.stop(t, 0, 3)
+	net.pass(3 * settle)
+	for _, n := range net.nodes[:3] {
+		n.Woke(net.now, 2*deadAfter)
+	}
+	net.pass(settle)
+	net.wantSite(t, "after a pause", 0, 1, 2)
+	net.start(0, 1, 2)
+	net.pass(settle)
+	net.wantSite(t, "after a restart", 0, 1, 2)
+}
