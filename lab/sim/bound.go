@@ -191,6 +191,7 @@ type life struct {
 	// died is when its pieces were last written off; lasted is when its last process ended.
 	died, lasted time.Duration
 	exited       bool // its last process ended on a running machine
+	left         bool // it has said goodbye, and not been heard since
 	dead         bool
 }
 
@@ -205,9 +206,10 @@ func (w *world) reviewLives(s *place) {
 			if l.dead {
 				l.revived = w.now
 			}
-			l.heard, l.dead = w.now, false
+			l.heard, l.dead, l.left = w.now, false, false
 		}
-		if !l.dead && w.overdue(l.heard, l.ran) {
+		// A leaver that restarts behind a cut has not returned.
+		if !l.dead && (w.overdue(l.heard, l.ran) || (l.left && w.overdue(l.heard, l.heard))) {
 			m.die()
 		}
 		if p != nil {

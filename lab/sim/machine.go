@@ -171,7 +171,7 @@ func (m *machine) stop(how Kind) {
 		f.excuseUnstored()
 	}
 	if how == Leave && p.pauses == 0 {
-		m.leaver = p
+		m.leaver, m.life.left = p, true
 	} else {
 		m.disk.distrust()
 	}

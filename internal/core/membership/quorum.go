@@ -91,18 +91,22 @@ func (r *Roster) isQuorum(votes int, voted func(*Entry) bool) bool {
 		return true
 	}
 	voters := r.voters()
+	if !r.enough(votes, voters) {
+		return false
+	}
 	for _, m := range slices.Backward(r.newVoters) {
-		if !r.enough(votes, voters) {
-			return false
-		}
 		if voted(m) {
 			votes--
 		}
 		if m.mayVote() {
 			voters--
 		}
+		// Half of an earlier roster will do, since the other half was following this coordinator and is no incumbent.
+		if !r.enough(votes, voters) && (2*votes != voters || r.phase.firstBoot()) {
+			return false
+		}
 	}
-	return r.enough(votes, voters)
+	return true
 }
 
 func (r *Roster) enough(votes, voters int) bool {

@@ -127,3 +127,14 @@ func TestTheOnlySeedGoesOnIfItsFirstMemberFallsSilentAtOnce(t *testing.T) {
 	o.pass(10*time.Second, 0)
 	o.wantLeasing("with one of two", true)
 }
+
+func TestANewVoterThatDiesDoesNotStrandAMajority(t *testing.T) {
+	o := running(t, 1)
+	o.join(0, 1, 2)
+	o.kill(1, 2)
+	o.pass(5*time.Second, 0)
+	o.refusing = []int{1}
+	o.join(0, 2)
+	o.pass(5*time.Second, 0, 2)
+	o.wantLeasing("with two of three", true)
+}
