@@ -26,6 +26,7 @@ func (n *Node) GiveUp(ctx context.Context, waiting func(reason string)) (gone []
 			gone = slices.Clone(listed)
 		}
 		if done && !first { // The first look may have been at a heartbeat from before a member fell silent.
+			n.names.GiveUp(ctx)
 			return slices.DeleteFunc(gone, func(addr wire.Addr) bool { return slices.Contains(listed, addr) }), nil
 		}
 		waiting(why)

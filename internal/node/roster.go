@@ -24,11 +24,11 @@ type rosterFile struct {
 
 	// listed are all members, with or without a vote.
 	listed []wire.Addr
-	// members are the voters of the latest roster. told is set once the service for names has been given members, coordinator and
-	// isolated as they are now.
-	members        []wire.Addr
-	coordinator    wire.Addr
-	isolated, told bool
+	// members are the voters of the latest roster. told is set once the service for names has been given the fields from
+	// here on as they are now.
+	members                  []wire.Addr
+	coordinator              wire.Addr
+	isolated, majority, told bool
 }
 
 // check refuses a data folder that belongs to another site.
@@ -55,11 +55,12 @@ func (r *rosterFile) read() membership.Record {
 // tell passes the roster and the coordinator on, if either has changed.
 func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 	coordinator, isolated := node.Coordinator()
-	if !r.told || coordinator != r.coordinator || isolated != r.isolated {
+	majority := node.Majority() && !isolated
+	if !r.told || coordinator != r.coordinator || isolated != r.isolated || majority != r.majority {
 		r.told = true
 		r.coordinator = coordinator
-		r.isolated = isolated
-		service.Observe(names.Site{Coordinator: coordinator, Isolated: isolated, Majority: !isolated, Roster: r.members})
+		r.isolated, r.majority = isolated, majority
+		service.Observe(names.Site{Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members})
 	}
 }
 
