@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -48,7 +47,7 @@ func (r *rosterFile) read() membership.Record {
 	if len(record.Members) == 1 && record.Members[0] == r.cfg.MovedFrom {
 		record.Members[0] = r.cfg.Listen
 	}
-	r.members, r.listed = record.Members, slices.Concat(record.Members, record.Voteless)
+	r.members, r.listed = record.Members, record.Listed()
 	return record
 }
 
@@ -66,7 +65,7 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) {
-	r.members, r.listed = record.Members, slices.Concat(record.Members, record.Voteless)
+	r.members, r.listed = record.Members, record.Listed()
 	r.told = false
 	if r.cfg.embedded() || record.Guess || r.unsaved.Swap(&record) != nil {
 		return

@@ -53,7 +53,7 @@ func (s Settings) Daemon(ctx context.Context, dns Resolver) (Addresses, error) {
 	return s.DaemonAt(ctx, dns, netip.Addr{})
 }
 
-func (s Settings) roster() []netip.AddrPort { return state.ReadRoster(s.Data, s.Site).Members }
+func (s Settings) roster() []netip.AddrPort { return state.ReadRoster(s.Data, s.Site).Listed() }
 
 // DaemonAt is Daemon for one that listens on an IP address already, and keeps it if --listen still allows that.
 func (s Settings) DaemonAt(ctx context.Context, dns Resolver, current netip.Addr) (Addresses, error) {

@@ -50,7 +50,7 @@ func (e *exam) checkPeers(ctx context.Context) (findings []Finding) {
 		}
 		return probes
 	}
-	seeds, members := start(e.config.Join, e.Site), start(state.ReadRoster(e.Data, e.Site).Members, e.Site)
+	seeds, members := start(e.config.Join, e.Site), start(state.ReadRoster(e.Data, e.Site).Listed(), e.Site)
 	remotes := map[string][]probe{}
 	for site, addrs := range e.config.Remotes {
 		remotes[site] = start(addrs, site)

@@ -18,6 +18,9 @@ type Record struct {
 	Dead []wire.Addr
 }
 
+// Listed returns every member, with or without a vote.
+func (r Record) Listed() []wire.Addr { return slices.Concat(r.Members, r.Voteless) }
+
 // trust is how far a node's memory of its site can be relied on. It only rises while the process runs.
 type trust uint8
 

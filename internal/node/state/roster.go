@@ -86,7 +86,7 @@ func ReadRoster(data, siteName string) membership.Record {
 // started under it would form a second site. A node that has never known another may change its name.
 func CheckSite(data, siteName string) error {
 	of, record := readRoster(data)
-	if of == siteName || max(len(record.Members)+len(record.Voteless), record.Edition.Peak) < 2 {
+	if of == siteName || max(len(record.Listed()), record.Edition.Peak) < 2 {
 		return nil
 	}
 	return errcode.New(errcode.Invalid, "--site is %q, but this machine is a member of site %q; correct the name, or to "+
