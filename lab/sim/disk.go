@@ -30,7 +30,7 @@ type disk struct {
 func newDisk() disk { return disk{listings: map[wire.Question]*source.Listing{}} }
 
 // listed returns how many members the saved roster has.
-func (d *disk) listed() int { return len(d.roster.Listed()) }
+func (d *disk) listed() int { return len(d.roster.Members) + len(d.roster.Voteless) }
 
 // file is a file on a disk.
 type file struct {

@@ -18,8 +18,12 @@ type Record struct {
 	Dead []wire.Addr
 }
 
-// Listed returns every member, with or without a vote.
-func (r Record) Listed() []wire.Addr { return slices.Concat(r.Members, r.Voteless) }
+// Listed returns every member, with or without a vote, in order of succession.
+func (r Record) Listed() []wire.Addr {
+	var all line
+	all.addAll(r.Members, r.Voteless)
+	return all.addrs()
+}
 
 // trust is how far a node's memory of its site can be relied on. It only rises while the process runs.
 type trust uint8
