@@ -90,7 +90,7 @@ func (l *leases) prepare(sl *slot, lease wire.Lease) error {
 		return errcode.New(errcode.NoSpace, "%v", storage.ErrShut)
 	}
 	// Check for space first. If the write failed instead, the piece would already have been taken from the origin.
-	return l.openFiles.store.Room(lease.Bytes())
+	return l.openFiles.store.Room(lease.Key, lease.Bytes())
 }
 
 // Locate implements core.Host. For a public file it sends the repository, commit and path, and the helper asks its own

@@ -20,6 +20,11 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 // Holds returns the folders that the node keeps for its users.
 func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 
+// MakeRoomForCopies is [gc.Collector.MakeRoomForCopies].
+func (n *Node) MakeRoomForCopies(ctx context.Context, files []source.Entry, copies int64) error {
+	return n.collector.MakeRoomForCopies(ctx, files, copies)
+}
+
 // NoteDelivery is [gc.Collector.NoteDelivery].
 func (n *Node) NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry) {
 	n.collector.NoteDelivery(ctx, uid, folder, files)

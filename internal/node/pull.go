@@ -156,8 +156,10 @@ type pull struct {
 
 	queue     []source.Entry
 	keys      []source.Key // of the queue
+	recent    []source.Key // of the files that were delivered last
 	later     uint64       // the bytes that have yet to be wanted
 	wants     []*want
+	window    pullSpan // It belongs to the loop.
 	granted   chan grant
 	shown     map[*want]status.File
 	delivered map[string]deliveredFile // by path
@@ -189,22 +191,24 @@ func (p *pull) want() {
 		x.location.Confined = p.question.Target.Confined
 		added, p.wants = append(added, x), append(p.wants, x)
 	}
-	// The files that are under way need room together, because they are opened in any order.
-	batch := make([]source.Key, len(p.wants))
-	for i, x := range p.wants {
-		batch[i] = x.location.Key
+	// The files that are under way need room together, because they are opened in any order. The last ones that were
+	// delivered fill up the window, so that a release which fits in it evicts none of its own.
+	p.recent = p.recent[max(0, len(p.recent)+len(p.wants)-cap(p.granted)):]
+	now := slices.Clone(p.recent)
+	for _, x := range p.wants {
+		now = append(now, x.location.Key)
 	}
 	p.keys = p.keys[len(added):]
 	for _, x := range added {
-		x.batch, x.rest, x.later = batch, p.keys, p.later
+		x.window, x.later = &p.window, p.later
 	}
-	if len(added) > 0 {
-		p.node.loop.Post(func() {
-			for _, x := range added {
-				p.node.openFiles.want(x)
-			}
-		})
-	}
+	current := pullSpan{now, p.keys}
+	p.node.loop.Post(func() {
+		p.window = current
+		for _, x := range added {
+			p.node.openFiles.want(x)
+		}
+	})
 }
 
 func (p *pull) drop(wants []*want) {
@@ -274,6 +278,7 @@ func (p *pull) deliver(ctx context.Context, g grant) error {
 		return err
 	}
 	p.drop([]*want{g.want})
+	p.recent = append(p.recent, entry.Key)
 	delete(p.shown, g.want)
 	p.wants = slices.DeleteFunc(p.wants, func(x *want) bool { return x == g.want })
 	p.want()

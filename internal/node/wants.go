@@ -56,8 +56,8 @@ type want struct {
 	asked time.Time
 	// before is what had been received of the file when the want was made.
 	before status.Bytes
-	// batch are the keys that need room together, and rest those that will after them. Both are shared, and never changed.
-	batch, rest []source.Key
+	// window is that of the want's pull, as it is now.
+	window *pullSpan
 	// granted gets exactly one grant, and has room for it.
 	granted chan<- grant
 	done    bool
@@ -68,6 +68,10 @@ type want struct {
 	expired    *errcode.Error
 	stuckSince time.Time
 }
+
+// pullSpan is the keys that a pull needs room for together, and those that it will ask for later. The slices are shared,
+// and never changed.
+type pullSpan struct{ now, later []source.Key }
 
 // hasOrigin reports whether the file can be fetched from the origin on this want's behalf.
 func (x *want) hasOrigin() bool { return x.location.HasOrigin() && x.expired == nil }
@@ -203,8 +207,8 @@ func (w *wants) companions(key source.Key) (now, later []source.Key) {
 	switch x := w.best(key); {
 	case x == nil:
 		return nil, nil
-	case len(x.batch) > 0:
-		return x.batch, x.rest
+	case x.window != nil && len(x.window.now) > 0:
+		return x.window.now, x.window.later
 	default:
 		return []source.Key{key}, nil
 	}

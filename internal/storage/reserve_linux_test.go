@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
 )
 
 func TestAFileOfOnePieceHasItsSpaceBeforeItIsFetched(t *testing.T) {
@@ -20,5 +21,16 @@ func TestAFileOfOnePieceHasItsSpaceBeforeItIsFetched(t *testing.T) {
 	check(t, err)
 	if allocated := info.Sys().(*syscall.Stat_t).Blocks * 512; allocated < key.Size {
 		t.Errorf("%d of its %d bytes are allocated", allocated, key.Size)
+	}
+}
+
+func TestAFileThatHasItsBlocksNeedsNoRoom(t *testing.T) {
+	fake := vfstest.New()
+	store := openStore(t, fake, dataDir)
+	small.write(t, openFile(t, store, small.key), 0, 1)
+	fake.SetFree(0)
+	check(t, store.Room(small.key, 1))
+	if store.Room(small.urlKey(), 1) == nil {
+		t.Error("there is room for another file")
 	}
 }

@@ -34,10 +34,18 @@ func (s *Store) headroom(unwritten map[source.Key]int64) (room int64) {
 		fixed   = 256 << 10
 		perFile = 12 << 10
 	)
+	var files int
 	for _, bytes := range unwritten {
-		if bytes > 0 && s.margin > 0 {
-			room = max(room, fixed) + perFile + bytes/manifest.MinPieceLength*entrySize
+		if bytes > 0 {
+			files++
+			room += perFile + bytes/manifest.MinPieceLength*entrySize
 		}
+	}
+	if s.margin > 0 && files > 0 {
+		return room + fixed
+	}
+	if files < 2 { // With no margin to keep, one file may have the last byte. Many would run out together, in mid-write.
+		return 0
 	}
 	return room
 }
@@ -105,9 +113,12 @@ func (f *File) Admit() error {
 	return classify(f.store.admit(f.key, f.key.Size-max(held, info.Allocated)))
 }
 
-// Room fails with NoSpace if the disk could not take so many bytes right now.
-func (s *Store) Room(bytes int64) error {
+// Room fails with NoSpace if the disk could not take so many bytes of a file right now.
+func (s *Store) Room(key source.Key, bytes int64) error {
 	if free, err := s.fs.Free(s.content); err == nil && free < bytes {
+		if _, info, _ := s.statData(key); info.Allocated >= key.Size { // A small file gets its blocks when it is opened.
+			return nil
+		}
 		return errcode.New(errcode.NoSpace, "the disk that holds %s is full; free some space, or run `kettle gc`", s.content)
 	}
 	return nil
@@ -180,4 +191,16 @@ func (s *Store) statData(key source.Key) (path string, info vfs.Info, ok bool) {
 		}
 	}
 	return "", info, false
+}
+
+// HasReflinks reports whether a copy of a stored file can share its blocks. It tries, with an empty file.
+func (s *Store) HasReflinks() bool {
+	original, clone := s.tempPath(), s.tempPath()
+	defer func() { _, _ = s.unlink(original), s.unlink(clone) }()
+	file, err := s.fs.Open(original, vfs.Update)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return s.fs.Share(file, clone, false) == nil
 }

@@ -285,16 +285,17 @@ func (s *Store) admit(key source.Key, need int64) error {
 			free -= bytes
 		}
 	}
-	if need > free {
-		return errcode.New(errcode.NoSpace,
-			"%s more is needed in %s, which has %s free after downloads under way; free some space, or use a larger disk for --data",
-			humanize.IBytes(uint64(need)), s.content, humanize.IBytes(uint64(max(free, 0))))
-	}
-	margin := s.margin
-	if key.Valid() && margin > 0 {
+	var headroom int64
+	if key.Valid() {
 		unwritten := maps.Clone(s.reserved)
 		unwritten[key] = need
-		margin += s.headroom(unwritten)
+		headroom = s.headroom(unwritten)
+	}
+	margin := s.margin + headroom
+	if need > free || s.margin == 0 && need+headroom > free {
+		return errcode.New(errcode.NoSpace,
+			"%s more is needed in %s, which has %s free after downloads under way; free some space, or use a larger disk for --data",
+			humanize.IBytes(uint64(need+headroom)), s.content, humanize.IBytes(uint64(max(free, 0))))
 	}
 	if free-need < margin {
 		return errcode.New(errcode.NoSpace,

@@ -81,6 +81,8 @@ type Pull struct {
 	NoLinks bool
 	// Folder, if set before Fetch, is where the files will share the node's blocks. `kettle ls` shows it.
 	Folder string
+	// Copies, if set with Folder, are the indexes of the wanted files that will be copied there, and take new blocks.
+	Copies []int
 	// Have, if set before Fetch, has the ascending indexes of the files that belong to the pull but need no fetching.
 	Have []int
 
@@ -121,7 +123,9 @@ func (p *Pull) Only(index int) {
 // Fetch gets the files at the given indexes of the listing, which must ascend.
 // It calls sealed once for each, with a read-only file that sealed must close.
 func (p *Pull) Fetch(want []int, update func(status.File), sealed func(Sealed, *os.File)) error {
-	p.call.tell(request{Want: p.indexes(want), Have: p.indexes(p.Have), NoLinks: p.NoLinks, Folder: p.Folder}, nil)
+	p.call.tell(request{
+		Want: p.indexes(want), Have: p.indexes(p.Have), NoLinks: p.NoLinks, Folder: p.Folder, Copies: p.indexes(p.Copies),
+	}, nil)
 	if len(want) == 0 && len(p.Have) > 0 {
 		_, _, _ = p.call.next() // The node hangs up once it has taken note. The caller needs nothing from it.
 	} else if len(want) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -14,6 +15,8 @@ import (
 // maxHeldCopy is the size above which a hold links even a text file, such as a dataset's. Smaller ones get an inode of
 // their own, as in any delivery, since root can write to them and many repositories have the same.
 const maxHeldCopy = 64 << 20
+
+func isHeldByLink(e source.Entry) bool { return IsWeights(e) || e.Key.Size > maxHeldCopy }
 
 // Holder is a Node that keeps folders of its own for callers.
 type Holder interface {
@@ -116,7 +119,11 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 		return err
 	}
 	// The draft is closed before the reply, so that a job which ends at once leaves nothing held.
-	held, err := x.fill(ctx, draft, fetch)
+	var held Hold
+	copies := slices.DeleteFunc(slices.Clone(want), func(e source.Entry) bool { return isHeldByLink(e) || draft.Has(e) })
+	if err = x.makeRoomForCopies(ctx, want, copies); err == nil {
+		held, err = x.fill(ctx, draft, fetch)
+	}
 	draft.Close()
 	if err != nil {
 		return err
@@ -127,7 +134,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 
 func (x *exchange) fill(ctx context.Context, draft *hold.Draft, fetch fetcher) (held Hold, err error) {
 	err = fetch(func(s Sealed, path string) (err error) {
-		s.NoHandoff, err = draft.Put(ctx, s.Entry, path, s.Version, s.ID, IsWeights(s.Entry) || s.Entry.Key.Size > maxHeldCopy)
+		s.NoHandoff, err = draft.Put(ctx, s.Entry, path, s.Version, s.ID, isHeldByLink(s.Entry))
 		if err != nil {
 			return err
 		}

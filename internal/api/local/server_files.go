@@ -21,6 +21,8 @@ const MaxAdditions = 1 << 15
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
 	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
+	// MakeRoomForCopies makes room for some files, and for so many bytes of copies of them on the node's own disk.
+	MakeRoomForCopies(ctx context.Context, files []source.Entry, copies int64) error
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
 	NoteRelease(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string)
 }
@@ -73,6 +75,13 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
 		recorder.NoteDelivery(ctx, uid, r.Folder, slices.Concat(have, want))
 	}
+	copies, err := chosen(r.Copies, listing)
+	if err == nil {
+		err = x.makeRoomForCopies(ctx, want, copies)
+	}
+	if err != nil {
+		return err
+	}
 	var links *handoff
 	if !r.NoLinks {
 		links = newHandoff(x.data)
@@ -93,6 +102,20 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 		}
 		return nil
 	})
+}
+
+// makeRoomForCopies makes room for the wanted files, of which some will also be copied to the node's own disk.
+func (x *exchange) makeRoomForCopies(ctx context.Context, want, copies []source.Entry) error {
+	const block = 4 << 10
+	recorder, records := x.node.(Recorder)
+	if !records {
+		return nil
+	}
+	var bytes int64
+	for _, e := range copies {
+		bytes += (e.Key.Size + block - 1) / block * block
+	}
+	return recorder.MakeRoomForCopies(ctx, want, bytes)
 }
 
 // chosen reads a caller's choice from the listing.

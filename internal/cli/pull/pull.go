@@ -161,9 +161,18 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	near := sameFilesystem(p.destination.contentDir(), node.Data)
 	remote.NoLinks = p.request.Copy || !near
 	if near {
-		remote.Folder = p.destination.dir()
+		remote.Folder, remote.Copies = p.destination.dir(), p.newCopies(remote.Listing, want)
 	}
 	return p.fetch(ctx, remote, want)
+}
+
+// newCopies returns those of the wanted files that will get an inode of their own, and replace nothing.
+func (p *Pull) newCopies(listing source.Listing, want []int) []int {
+	return slices.DeleteFunc(slices.Clone(want), func(i int) bool {
+		e := listing.Files[i]
+		_, err := os.Lstat(filepath.Join(p.destination.contentDir(), p.destination.contentPath(e)))
+		return err == nil || p.source(e, false).Linkable
+	})
 }
 
 // skipPlaced tells the node which of the chosen files are in place, and returns the others. Finding out may take a hash

@@ -1,9 +1,15 @@
 package gc
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/kettle-swarm/kettle/internal/core/evict"
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -35,12 +41,28 @@ func (g *Collector) peaks(window, later []source.Key) ([]peak, error) {
 	}
 	forQuota := fullest(all, len(window), stays)
 	forDisk := fullest(all, len(window), func(i int) bool { return g.deliveries.underWay(all[i]) || stays(i) })
-	quota, err := g.shortage(forQuota...)
+	quota, err := g.after(window, forQuota)
 	if err != nil {
 		return nil, err
 	}
-	disk, err := g.shortage(forDisk...)
-	return []peak{{forQuota, evict.Room{Quota: quota.Quota}}, {forDisk, evict.Room{Disk: disk.Disk}}}, err
+	disk, err := g.after(window, forDisk)
+	quota.need.Disk, disk.need.Quota = 0, 0
+	return []peak{quota, disk}, err
+}
+
+// after returns the peak at which some files are stored, and the rest of the present window has come and gone.
+func (g *Collector) after(window, stored []source.Key) (peak, error) {
+	const ledger = 4 << 10
+	keys := slices.Concat(window, stored)
+	need, err := g.shortage(keys...)
+	staying := setOf(stored)
+	for key := range setOf(window) {
+		if !staying[key] {
+			need.Quota -= key.Size
+			need.Disk -= key.Size + ledger
+		}
+	}
+	return peak{keys, need}, err
 }
 
 // fullest returns the files that are stored when most are: a window of some length, and those before it that stay.
@@ -97,4 +119,53 @@ func setOf(keys []source.Key) map[source.Key]bool {
 		set[key] = true
 	}
 	return set
+}
+
+// minCopies is the size below which a pull's copies are left to take their chance.
+const minCopies = 1 << 20
+
+// MakeRoomForCopies prepares for a pull or a hold that keeps its files on the store's disk, and also makes so many bytes
+// of copies there. Those take no notice of the room that was made for a window, so it evicts for all at once, or fails.
+// A pull of files that are all stored needs no room.
+func (g *Collector) MakeRoomForCopies(ctx context.Context, entries []source.Entry, copies int64) error {
+	keys := source.Keys(entries)
+	if copies < minCopies || !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
+		return nil
+	}
+	lacking := func() (evict.Room, error) {
+		need, err := g.shortage(keys...)
+		return evict.Room{Disk: need.Disk + copies}, err
+	}
+	if need, err := lacking(); err != nil || !need.Any() || g.cfg.Store.HasReflinks() {
+		return err
+	}
+	refusal := errcode.New(errcode.NoSpace, "the disk that holds %s must take these files beside any --keep-free, "+
+		"and %s more for copies of them", g.cfg.Data, humanize.IBytes(uint64(copies)))
+	return g.onDuty(ctx, func() error {
+		if err := g.host.CloseAbandoned(ctx); err != nil {
+			return err
+		}
+		files, traded, err := g.survey()
+		if err != nil {
+			return err
+		}
+		need, err := lacking()
+		if err != nil {
+			return err
+		}
+		peaks, err := g.peaks(keys[:1], keys[1:]) // for the quota
+		for _, p := range append(peaks, peak{keys, need}) {
+			if soon, why := g.checkRoom(files, traded, p, refusal); !soon {
+				err = cmp.Or(err, why)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need)
+		if err != nil && !errors.Is(err, errNoCoordinator) {
+			return err
+		}
+		return g.evict(ctx, chosen, need)
+	})
 }

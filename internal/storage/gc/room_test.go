@@ -54,3 +54,26 @@ func TestNothingIsEvictedForAPullWhoseLaterFilesCannotFit(t *testing.T) {
 		})
 	}
 }
+
+func TestRoomIsMadeForCopiesAtOnceOrNotAtAll(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a", "b", "c")
+		m.disk.SetFree(unit / 2)
+		x, y := source.Entry{Key: m.key("x")}, source.Entry{Key: m.key("y")}
+		wantProblem(t, m.MakeRoomForCopies(t.Context(), []source.Entry{x, y}, 2*unit), errcode.NoSpace, "for copies")
+		check(m.MakeRoomForCopies(t.Context(), []source.Entry{{Key: m.key("a")}}, unit))
+		m.wantFiles("a", "b", "c")
+		check(m.MakeRoomForCopies(t.Context(), []source.Entry{x}, unit))
+		m.wantFiles("c")
+	})
+}
+
+func TestTheFilesUnderWayDoNotStandInTheWayOfLaterOnes(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 2 * unit}, func(t *testing.T, m *machine) {
+		m.store("old")
+		m.begin("w")
+		m.use("w", gc.Use{Wanted: true})
+		m.later = []source.Key{m.key("y"), m.key("z")}
+		check(m.pull("x", "w"))
+	})
+}

@@ -152,6 +152,12 @@ func (d *Draft) makeSubfolder() error {
 	return nil
 }
 
+// Has reports whether the folder has a file already, right or not.
+func (d *Draft) Has(e source.Entry) bool {
+	_, err := os.Lstat(filepath.Join(d.folder, e.Path))
+	return err == nil
+}
+
 // Put gives the folder a file that has just been verified at a path in the store, as the given version of id.
 // It makes a hard link if link is set and the store allows it. If the store does not, and there are no reflinks
 // either, it returns why the file was copied.
