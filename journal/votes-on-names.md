@@ -15,6 +15,9 @@ that answered, over a roster that a minority could shrink. A majority knows of e
 [The protocol](../docs/reference/protocol.md#14-published-names) has the rules. A first start, a power cut, a replaced disk and a clean
 shutdown all recover by themselves. A site whose knowing majority is gone waits for `kettle give-up`.
 
+A voter whose daemon has ended is dropped at once, and not when the roster drops it. Before that, one lost machine and one restart in a site
+of four could stop publishing, which `TestAPublishOutlastsFaultsWhileTheCopyIsMade` showed now and then.
+
 What it costs:
 
 - After a crash of most of a site, `publish` waits and pulls warn until every machine is back. If one never returns, that takes

@@ -51,7 +51,7 @@ func (in *inbox) Drain() { _ = in.loop.Call(func() {}) }
 
 func (in *inbox) Closed(link wire.Link, cause wire.Cause) {
 	if link.Purpose() == wire.ForNames {
-		in.names.Closed(link)
+		in.names.Closed(link, cause)
 		return
 	}
 	in.post(func() {

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-var errSilent = errors.New("the node does not answer")
+var (
+	errSilent = errors.New("the node does not answer")
+	// errEnded is a silence in which the node's machine says that no daemon runs there.
+	errEnded = fmt.Errorf("%w, since nothing listens there", errSilent)
+)
 
 // peer is a node of some site.
 type peer struct {
@@ -39,6 +44,7 @@ type connection struct {
 	link    wire.Link
 	idle    *time.Timer
 	heard   time.Time
+	refused bool                            // is set before the link is dropped
 	pending map[uint64]chan *wire.NameReply // Each is closed if the link ends.
 }
 
@@ -64,6 +70,8 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*
 	select {
 	case reply, ok := <-replies:
 		switch {
+		case !ok && conn.refused:
+			return nil, errEnded
 		case !ok:
 			return nil, errSilent
 		case reply.Problem != nil:
@@ -91,7 +99,7 @@ func (c *caller) connect(to peer) *connection {
 	}
 	link := c.dialer.Dial(to.addr, to.site, wire.ForNames)
 	conn = &connection{peer: to, link: link, pending: map[uint64]chan *wire.NameReply{}}
-	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link) })
+	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link, wire.Broken) })
 	c.byPeer[to] = conn
 	c.byLink[link] = conn
 	return conn
@@ -123,10 +131,11 @@ func (c *caller) replied(link wire.Link, reply *wire.NameReply) {
 }
 
 // closed returns the link's peer, unless the link was dropped already.
-func (c *caller) closed(link wire.Link) (was peer) {
+func (c *caller) closed(link wire.Link, cause wire.Cause) (was peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if conn := c.byLink[link]; conn != nil {
+		conn.refused = cause == wire.Refused
 		c.drop(conn)
 		was = conn.peer
 	}
@@ -179,8 +188,8 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 }
 
 // Closed takes the end of a ForNames link.
-func (s *Service) Closed(link wire.Link) {
-	was := s.calls.closed(link)
+func (s *Service) Closed(link wire.Link, cause wire.Cause) {
+	was := s.calls.closed(link, cause)
 	if r := s.ownRegistrar(); r != nil {
 		r.lost(was.addr)
 	}

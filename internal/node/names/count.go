@@ -208,33 +208,39 @@ func (r *registrar) askOtherSites(sites []*poller) bool {
 
 // admit brings the electorate into line with the roster and some runs, and has the members told.
 func (r *registrar) admit(runs []wire.Voter, members []*poller) {
-	r.mu.Lock()
-	next, changed := registry.Succeed(r.votes.of(r.cfg.Site), r.withSelfLocked(), runs)
-	if changed {
-		r.learnElectorateLocked(next)
+	next, changed := r.nextElectorate(runs)
+	if !changed {
+		return
 	}
+	r.mu.Lock()
+	r.learnElectorateLocked(next)
 	r.mu.Unlock()
 	for _, p := range members {
-		if changed {
-			signal(p.wake)
-		}
+		signal(p.wake)
 	}
 }
 
 // tendVotes starts a head count if the electorate is out of date, or if the last count found trouble.
 func (r *registrar) tendVotes() {
 	members, _ := r.enlist(true)
-	runs := r.answers(members)
-	r.mu.Lock()
-	_, changed := registry.Succeed(r.votes.of(r.cfg.Site), r.withSelfLocked(), runs)
-	r.mu.Unlock()
-	if changed || r.lastCount().trouble != "" {
+	if _, changed := r.nextElectorate(r.answers(members)); changed || r.lastCount().trouble != "" {
 		r.startCount()
 	}
 }
 
-// withSelfLocked returns the line, and this node in case that does not list it yet.
-func (s *Service) withSelfLocked() []wire.Addr { return append(slices.Clip(s.line), s.cfg.Self) }
+// nextElectorate leaves out the members whose daemons have ended, without waiting for the roster to. Their runs can never
+// vote again, and one more crash would otherwise cost the site its majority.
+func (r *registrar) nextElectorate(runs []wire.Voter) (next wire.Electorate, changed bool) {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roster := slices.DeleteFunc(append(slices.Clone(r.line), r.cfg.Self), func(addr wire.Addr) bool {
+		p := r.members[addr]
+		return p != nil && errors.Is(p.err, errEnded)
+	})
+	return registry.Succeed(r.votes.of(r.cfg.Site), roster, runs)
+}
 
 func (s *Service) hasSiteMajority() bool {
 	s.mu.Lock()

@@ -208,13 +208,17 @@ func (e *wireEnd) Send(m wire.Message) {
 	case connected && running:
 		go e.other.service.Received(e.other, m)
 	case connected && e.service != nil:
-		go e.service.Closed(e)
+		cause := wire.Refused
+		if e.other.at.closed {
+			cause = wire.Broken
+		}
+		go e.service.Closed(e, cause)
 	}
 }
 
 func (e *wireEnd) Close() {
 	if connected, running := e.state(); connected && running {
-		go e.other.service.Closed(e.other)
+		go e.other.service.Closed(e.other, wire.Broken)
 	}
 }
 

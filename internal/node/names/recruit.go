@@ -83,7 +83,11 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 
 // choose picks nodes until there are count, if enough can be keepers now. It fails if all the others lack the room.
 func (r *recruiter) choose(ctx context.Context, count int) error {
-	heard, err := r.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, r.waiting)
+	ask := r.catchUp
+	if r.binding.Sequence == 0 && len(r.failed) > 0 { // A lost keeper may have been the majority that the tag will need.
+		ask = r.withMajority
+	}
+	heard, err := ask(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, r.waiting)
 	if err != nil {
 		return err
 	}

@@ -172,7 +172,7 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
-	before := wholeCopies(p.keepers)
+	before, ended := wholeCopies(p.keepers), errors.Is(p.err, errEnded)
 	p.tried = true
 	p.err = err
 	p.keepers = nil
@@ -186,7 +186,7 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 		}
 	}
 	p.spread = p.spread || ask.Spread && p.err != nil
-	if wholeCopies(p.keepers) != before {
+	if wholeCopies(p.keepers) != before || errors.Is(err, errEnded) != ended {
 		signal(r.wake)
 	}
 }
@@ -202,11 +202,12 @@ func wholeCopies(keepers []wire.Keeper) (count int) {
 	return count
 }
 
-// lost has a member polled at once if its link has closed, so that a keeper that was stopped is missed at once.
+// lost has a member polled at once if its link has closed, so that a keeper or a voter that has crashed is missed
+// at once.
 func (r *registrar) lost(addr wire.Addr) {
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
-	if p := r.members[addr]; p != nil && wholeCopies(p.keepers) > 0 {
+	if p := r.members[addr]; p != nil && (p.err == nil || wholeCopies(p.keepers) > 0) {
 		signal(p.wake)
 	}
 }

@@ -277,6 +277,13 @@ func TestASiteRecoversByItself(t *testing.T) {
 			}
 			return site
 		}},
+		"from a restart just after a machine was lost": {4, func(f *fleet, site []*machine) []*machine {
+			f.kill(site[3])
+			time.Sleep(retryPause)
+			f.kill(site[0])
+			f.start(site[0])
+			return site[:3]
+		}},
 		"from a replaced disk in a site of two": {2, func(f *fleet, site []*machine) []*machine {
 			f.wipe(site[0])
 			f.start(site[0])
