@@ -43,6 +43,7 @@ type machine struct {
 
 func newFleet(t *testing.T) *fleet {
 	f := &fleet{t: t}
+	t.TempDir() // The first call arranges for all such folders to be removed, which must come after the services have stopped.
 	t.Cleanup(func() { f.kill(f.machines...) })
 	return f
 }
