@@ -6,7 +6,9 @@ A listing of 99,000 files never reached a machine whose port had fallen to 100 M
 behind it. The member took its coordinator for silent, found it again, and opened a new session, on which the listing began again.
 
 The transport now counts the bytes of a large message on a session as they arrive, and a member does not give up while that count rises.
+The coordinator does the same for a member that is sending a listing, and goes on with its heartbeats; the first fix had missed that.
 Nothing else changes: only a heartbeat says who may grant leases. The cost is that a member notices a frozen coordinator only after what
 that had already sent.
 
-`TestACoordinatorIsNotSilentWhileALargeMessageIsArriving` and `TestALargeMessageInASessionCountsAsProgress` show it.
+`TestACoordinatorIsNotSilentWhileALargeMessageIsArriving`, `TestAMemberStaysPresentAndAnsweredWhileItsLargeMessageIsArriving` and
+`TestALargeMessageInASessionCountsAsProgress` show it.

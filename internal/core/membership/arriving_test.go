@@ -23,3 +23,22 @@ func TestACoordinatorIsNotSilentWhileALargeMessageIsArriving(t *testing.T) {
 		t.Error("it is not silent once the message has stalled")
 	}
 }
+
+func TestAMemberStaysPresentAndAnsweredWhileItsLargeMessageIsArriving(t *testing.T) {
+	o := running(t, 3)
+	m := o.Member(everyone[2])
+	link := m.Link.(*wiretest.Link)
+	for range 10 {
+		link.Sent = nil
+		for range time.Second / step {
+			link.Bytes += 1 << 20
+			o.pass(step, 0, 1)
+		}
+		if heartbeats := len(wiretest.Take[wire.Heartbeat](link)); !m.Present() || heartbeats == 0 {
+			t.Fatalf("after %d MiB, present is %v, and a second brought %d heartbeats", link.Bytes>>20, m.Present(), heartbeats)
+		}
+	}
+	if o.pass(3*time.Second, 0, 1); m.Present() {
+		t.Error("it is still present once the message has stalled")
+	}
+}

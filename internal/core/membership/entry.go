@@ -73,6 +73,7 @@ type Entry struct {
 	waived bool
 	uplink uplink
 
+	progress      int64        // its link's, at the last tick
 	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
 	edition       wire.Edition // as it was last sent
 	cursor        int          // how much of the changelog it has been sent

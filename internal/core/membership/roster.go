@@ -145,6 +145,7 @@ func (r *Roster) info() *wire.CoordinatorInfo {
 func (r *Roster) tick(now time.Time) {
 	r.recount(now)
 	r.noteHandshakes(now)
+	r.noteArrivals(now)
 	r.judgeSilences(now)
 	r.review(now)
 	r.probeAbsent(now)

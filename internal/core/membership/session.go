@@ -33,7 +33,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	r.probes.forget(m.Addr)
 	m.mayBeRunning()
 	m.heard = now
-	m.Link = link
+	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack = join.Rack
 	m.nextHeartbeat = time.Time{}
@@ -65,6 +65,25 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 		m.nextHeartbeat = now.Add(r.interval() / 2)
 	}
 	return first
+}
+
+// noteArrivals lets a large message that is arriving from a member stand for the reports that wait behind it. Without
+// heartbeats the member would start a new session, and the message with it.
+func (r *Roster) noteArrivals(now time.Time) {
+	for m := range r.all {
+		if m.Link == nil || m.Link.Progress() == m.progress {
+			continue
+		}
+		m.progress = m.Link.Progress()
+		if !m.Present() {
+			continue
+		}
+		m.heard = now
+		if now.Sub(m.nextHeartbeat) >= r.interval()/2 {
+			r.sendHeartbeat(m)
+			m.nextHeartbeat = now.Add(r.interval() / 2)
+		}
+	}
 }
 
 func (r *Roster) sendHeartbeat(m *Entry) {
