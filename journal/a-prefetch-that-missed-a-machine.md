@@ -14,5 +14,5 @@
 The cost is that a machine that is switched off while others are still fetching fails the command, and that a release which fits within
 about 0.05% is refused.
 
-`TestAnOrderListsEverySelectedMachineThatIsAway`, `TestVerdicts` and
+`TestAnOrderListsEverySelectedMachineThatIsAway`, `TestVerdicts`, `TestACommandForAllMachinesNamesOneThatIsRestarting` and
 `TestAFileThatIsAdmittedLeavesTheMarginFreeWithItsLedger` show them.

@@ -1,0 +1,26 @@
+package addresses
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func TestACommandForAllMachinesNamesOneThatIsRestarting(t *testing.T) {
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 1 << 20}}})
+	for range 3 {
+		c.Me().Serve("--restart-grace", "10m", "--dead-after", "20m")
+	}
+	c.Settle()
+	operator, away := c.Nodes[1], c.Nodes[2]
+	operator.Run(0, "kettle", "prefetch", "--data", operator.Data, "--all", "--expect", "3", "org/model")
+	away.Stop()
+	for _, command := range []string{"prefetch", "pin", "unpin", "rm"} {
+		c.Await(command+" names the machine", func() bool {
+			r := operator.Run(5, "kettle", command, "--data", operator.Data, "--all", "--patience", "1s", "org/model")
+			return strings.Contains(r.Stdout+r.Stderr, away.Listen)
+		})
+	}
+}
