@@ -2,6 +2,7 @@ package publishing
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -16,4 +17,29 @@ func TestAnIdentifierIsNotUnknownWhileASiteDoesNotAnswer(t *testing.T) {
 	})
 	f.there[0].Boot()
 	f.expect(f.here[0], id, "one")
+}
+
+func TestAfterAPowerCutThatOneMachineDoesNotSurviveNamesWaitForGiveUp(t *testing.T) {
+	f := start(t, 3, 0)
+	lost := without(f.here, f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), f.here)...)[0]
+	for _, n := range f.here {
+		n.Signal(syscall.SIGSTOP) // so that none outlives another
+	}
+	for _, n := range f.here {
+		n.Kill()
+	}
+	left := without(f.here, lost)
+	for _, n := range left {
+		n.Boot()
+	}
+	f.Await("status names the machine and the step", func() bool {
+		_, warning, _ := strings.Cut(left[1].Status(), "does not answer for published names")
+		return strings.Contains(warning, lost.Listen) && strings.Contains(warning, "kettle give-up")
+	})
+	if said := f.expect(left[1], "team/policy", "one"); !strings.Contains(said, "Site here did not answer") {
+		t.Errorf("the pull does not warn:\n%s", said)
+	}
+	f.kettle(0, left[1], "give-up")
+	f.publish(left[1], "two", "team/policy@v2")
+	f.expect(left[0], "team/policy", "two")
 }

@@ -50,6 +50,8 @@ func (r *registrar) isCurrent(ctx context.Context, oldest time.Time) bool {
 		case <-r.startCount():
 		case <-ctx.Done():
 			return false
+		case <-r.ctx.Done():
+			return false
 		}
 	}
 	return true
@@ -68,7 +70,7 @@ func (r *registrar) startCount() <-chan struct{} {
 	if r.counting == nil {
 		done := make(chan struct{})
 		r.counting = done
-		go func() {
+		r.spawn(func() {
 			count, again := r.countHeads()
 			if again {
 				count, _ = r.countHeads()
@@ -77,7 +79,7 @@ func (r *registrar) startCount() <-chan struct{} {
 			defer r.pollers.Unlock()
 			r.count, r.counting = count, nil
 			close(done)
-		}()
+		})
 	}
 	return r.counting
 }
@@ -90,7 +92,7 @@ func (r *registrar) countHeads() (count headCount, again bool) {
 	before := r.answers(members)
 	if !r.pollForMajority(members) {
 		heard, everyone := r.heardFrom(members)
-		if !everyone || !r.hasSiteMajority() {
+		if !everyone || !r.hasSiteMajority() || r.ctx.Err() != nil {
 			return count, false
 		}
 		if count.trouble = r.recover(heard, sites); count.trouble != "" {
@@ -111,10 +113,10 @@ func (r *registrar) countHeads() (count headCount, again bool) {
 func (r *registrar) pollForMajority(members []*poller) bool {
 	ended := make(chan *poller, len(members))
 	for _, p := range members {
-		go func() {
+		r.spawn(func() {
 			r.await(r.ctx, []*poller{p}, false)
 			ended <- p
-		}()
+		})
 	}
 	answers := r.answers(nil)
 	for left := len(members); ; left-- {
@@ -125,7 +127,12 @@ func (r *registrar) pollForMajority(members []*poller) bool {
 		if left == 0 {
 			return false
 		}
-		answers = append(answers, r.answers([]*poller{<-ended})[1:]...)
+		select {
+		case p := <-ended:
+			answers = append(answers, r.answers([]*poller{p})[1:]...)
+		case <-r.ctx.Done():
+			return false
+		}
 	}
 }
 
