@@ -3,9 +3,10 @@ package cli
 import (
 	"context"
 	"net"
-	"net/http"
-	"time"
+	"os"
+	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/metrics"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -22,21 +23,18 @@ func (d *daemon) listenMetrics(address string) (listener net.Listener, err error
 	return listener, nil
 }
 
-// metricsService lets other machines monitor the node without opening the
-// endpoint to them.
-func metricsService(listener net.Listener, n *node.Node) service {
+// metricsService lets other machines monitor the node without opening the endpoint to them. They may call it by the
+// machine's own name, as well as by the endpoint's.
+func metricsService(listener net.Listener, n *node.Node, names []string) service {
 	return func(ctx context.Context) error {
 		if listener == nil {
 			return nil
 		}
-		const patience = 10 * time.Second
-		mux := http.NewServeMux()
-		metrics.Mount(mux, n)
-		server := &http.Server{Handler: mux, ReadTimeout: patience, WriteTimeout: patience, MaxHeaderBytes: 8 << 10}
-		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-		if err := server.Serve(listener); ctx.Err() == nil {
-			return err
+		if own, err := os.Hostname(); err == nil {
+			names = append(slices.Clip(names), own)
 		}
-		return nil
+		server := api.New(listener, names...)
+		metrics.Mount(server, n)
+		return server.Serve(ctx)
 	}
 }

@@ -134,7 +134,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	go watchdog(n, watchPeriod, cfg.Data)
 	handed := api.NewHanded()
 	err = runNode(ctx, controlled{n, handed}, socket,
-		d.endpointService(listener, handed, settings, n, cfg), metricsService(metrics, n), d.follow(n))
+		d.endpointService(listener, handed, settings, n, cfg), metricsService(metrics, n, settings.EndpointNames), d.follow(n))
 	if err != nil {
 		return err
 	}

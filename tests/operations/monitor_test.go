@@ -54,6 +54,29 @@ func TestMetricsAndHealth(t *testing.T) {
 	s.get(spare, "/api/models/org/secret", http.StatusNotFound)
 }
 
+func TestTheMetricsPortIsClosedToPages(t *testing.T) {
+	s := newSite(t, 0, nil)
+	n, port := s.addNode(), s.addNode().http
+	n.start("--metrics", port, "--endpoint-name", "node.example")
+	for _, c := range []struct {
+		host, origin string
+		want         int
+	}{
+		{"rebound.example", "", http.StatusForbidden}, {port, "http://page.example", http.StatusForbidden},
+		{port, "", http.StatusOK}, {"node.example", "", http.StatusOK},
+	} {
+		request, err := http.NewRequest(http.MethodGet, "http://"+port+"/metrics", nil)
+		s.check(err)
+		request.Host = c.host
+		request.Header.Set("Origin", c.origin)
+		response, err := http.DefaultClient.Do(request)
+		s.check(err)
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Errorf("%+v: got %s", c, response.Status)
+		}
+	}
+}
+
 func TestDoctorAsksForBootstrapExpectInASiteThatHasOutgrownItsSeeds(t *testing.T) {
 	s := newSite(t, 2, nil)
 	s.contains(s.nodes[1].run(0, "doctor"), "warn  start", "set --bootstrap-expect to 2")
