@@ -27,7 +27,7 @@ type Server struct {
 // New returns a server with nothing mounted. Callers may address it by any IP
 // address, as localhost, or by one of names.
 func New(listener net.Listener, names ...string) *Server {
-	return &Server{listener: listener, names: names, mux: http.NewServeMux()}
+	return &Server{listener: limit(listener), names: names, mux: http.NewServeMux()}
 }
 
 // Handle mounts a handler at a pattern of http.ServeMux. The hub's API has "/",
@@ -43,6 +43,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           guard{next: s.mux, names: s.names},
 		ReadHeaderTimeout: headerTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState: func(_ net.Conn, state http.ConnState) {

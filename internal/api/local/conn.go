@@ -25,7 +25,11 @@ const (
 // descriptor, if it has one, travels with its first byte.
 type conn struct {
 	*net.UnixConn
-	limit   uint32
+	limit uint32
+	// account is that of the user at the other end. It is nil in a command.
+	account *account
+	// admit, if set, may refuse a message by its size.
+	admit   func(bytes int64) error
 	sending sync.Mutex // keeps messages whole
 }
 
@@ -51,51 +55,47 @@ func (c *conn) send(message any, file *os.File) error {
 // receive reads one message, and returns the file that came with it, if any.
 func (c *conn) receive(message any) (_ *os.File, err error) {
 	var header [4]byte
-	rights := make([]byte, unix.CmsgSpace(4))
+	rights := make([]byte, maxRights)
 	n, rightsLen, flags, _, err := c.ReadMsgUnix(header[:], rights)
 	if err != nil {
 		return nil, err
 	}
 	file := firstFile(rights[:rightsLen])
-	defer func() {
-		if err != nil {
-			closeIfAny(file)
-		}
-	}()
 	if flags&unix.MSG_CTRUNC != 0 {
-		return nil, errcode.New(errcode.Disk, "too many open files to receive another; raise the limit (ulimit -n)")
+		err = errcode.New(errcode.Disk, "too many open files to receive another; raise the limit (ulimit -n)")
+	} else {
+		err = c.receiveRest(header[:n], message)
 	}
-	if _, err := io.ReadFull(c, header[n:]); err != nil {
+	if err != nil {
+		closeIfAny(file)
 		return nil, err
-	}
-	size := binary.BigEndian.Uint32(header[:])
-	if size > c.limit {
-		return nil, malformed(fmt.Errorf("%d bytes are too many", size))
-	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(c, body); err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal(body, message); err != nil {
-		return nil, malformed(err)
 	}
 	return file, nil
 }
 
-// firstFile takes the first of the received descriptors and closes the rest.
-func firstFile(rights []byte) (file *os.File) {
-	messages, _ := unix.ParseSocketControlMessage(rights) // the kernel wrote them
-	for _, m := range messages {
-		fds, _ := unix.ParseUnixRights(&m)
-		for _, fd := range fds {
-			if file == nil {
-				file = os.NewFile(uintptr(fd), "received file")
-			} else {
-				_ = unix.Close(fd)
-			}
+// receiveRest reads what follows the first bytes of a message, of which there may be none.
+func (c *conn) receiveRest(first []byte, message any) error {
+	var header [4]byte
+	if _, err := io.ReadFull(c, header[copy(header[:], first):]); err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > c.limit {
+		return malformed(fmt.Errorf("%d bytes are too many", size))
+	}
+	if c.admit != nil {
+		if err := c.admit(int64(size)); err != nil {
+			return err
 		}
 	}
-	return file
+	body := make([]byte, size)
+	if _, err := io.ReadFull(c, body); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(body, message); err != nil {
+		return malformed(err)
+	}
+	return nil
 }
 
 // closeIfAny closes a file that was only read, so that closing cannot lose data.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,12 +67,29 @@ func (x *exchange) endpoint(ctx context.Context) error {
 	ours, theirs := os.NewFile(uintptr(pair[0]), "endpoint"), os.NewFile(uintptr(pair[1]), "endpoint")
 	defer closeIfAny(ours)
 	defer closeIfAny(theirs)
-	conn, err := net.FileConn(ours)
-	if err == nil {
-		err = node.ServeEndpoint(ctx, conn)
-	}
+	socket, err := net.FileConn(ours)
 	if err != nil {
 		return err
 	}
+	if !x.account.connections.TryAcquire(1) {
+		_ = socket.Close()
+		return overShare("connections")
+	}
+	c := &conn{UnixConn: socket.(*net.UnixConn), account: x.account}
+	dispose := sync.OnceFunc(func() { x.account.dispose(c, func() { x.account.connections.Release(1) }) })
+	if err := node.ServeEndpoint(ctx, handed{c, dispose}); err != nil {
+		return err
+	}
 	return x.send(reply{Endpoint: true}, theirs)
+}
+
+// handed is a connection to the endpoint, which counts among its user's.
+type handed struct {
+	net.Conn
+	dispose func()
+}
+
+func (h handed) Close() error {
+	h.dispose()
+	return nil
 }

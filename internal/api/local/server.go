@@ -46,12 +46,20 @@ func (s *Socket) Serve(ctx context.Context, node Node) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(ctx, func() { _ = s.listener.Close() })()
+	refused := make(chan struct{}, s.accounts.shares.connections)
 	for {
 		c, err := s.listener.AcceptUnix()
 		switch {
 		case err == nil:
-			x := exchange{conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded, origins: s.Origins, stopServer: stop}
-			callers.Go(func() { x.run(ctx) })
+			x := &exchange{
+				conn: &conn{UnixConn: c, limit: maxRequest}, node: node, data: filepath.Dir(s.path), embedded: s.embedded,
+				origins: s.Origins, stopServer: stop,
+			}
+			if x.account = s.accounts.of(x.conn); x.account.connections.TryAcquire(1) {
+				callers.Go(func() { x.run(ctx) })
+			} else {
+				x.refuse(ctx, refused)
+			}
 		case errors.Is(context.Cause(ctx), ErrYielded):
 			return ErrYielded
 		case errors.Is(err, net.ErrClosed):
@@ -71,6 +79,9 @@ type exchange struct {
 	origins    string
 	stopServer context.CancelCauseFunc
 	requests   chan received
+
+	// held is what the call has taken from the account. It belongs to the reader while that runs.
+	held struct{ bytes, files, additions int64 }
 }
 
 type received struct {
@@ -78,13 +89,37 @@ type received struct {
 	file *os.File
 }
 
+// refuse turns away a caller who has too many connections. Closing has a place in refused, and if there is none, further
+// callers have to wait.
+func (x *exchange) refuse(ctx context.Context, refused chan struct{}) {
+	x.tell(reply{Problem: overShare("connections")}) // It fits in the socket's buffer.
+	select {
+	case refused <- struct{}{}:
+		x.account.dispose(x.conn, func() { <-refused })
+	case <-ctx.Done():
+		x.account.dispose(x.conn, func() {})
+	}
+}
+
 func (x *exchange) run(server context.Context) {
+	defer func() {
+		x.account.requestBytes.Release(x.held.bytes)
+		x.account.files.Release(x.held.files)
+		x.account.additions.Release(x.held.additions)
+		x.account.dispose(x.conn, func() { x.account.connections.Release(1) })
+	}()
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	ctx, end := context.WithCancel(server)
 	defer end()
-	// Closing also frees a send that is stuck on a stopped caller.
-	context.AfterFunc(ctx, func() { _ = x.Close() })
+	context.AfterFunc(ctx, x.shutDown) // That also frees a send that is stuck on a stopped caller.
+	x.admit = func(bytes int64) error {
+		if !x.account.requestBytes.TryAcquire(bytes) {
+			return overShare("large requests")
+		}
+		x.held.bytes += bytes
+		return nil
+	}
 	x.requests = make(chan received)
 	reader.Go(func() {
 		defer end()
@@ -99,17 +134,12 @@ func (x *exchange) run(server context.Context) {
 // read passes on the caller's messages until it hangs up.
 func (x *exchange) read(ctx context.Context) {
 	for {
-		var r received
-		var err error
-		if r.file, err = x.receive(&r.request); err != nil {
+		r, err := x.readOne(ctx)
+		if err != nil {
 			if p, ok := errors.AsType[*errcode.Error](err); ok {
 				x.tell(reply{Problem: p})
 			}
 			return
-		}
-		if r.File == nil {
-			closeIfAny(r.file)
-			r.file = nil
 		}
 		select {
 		case x.requests <- r:
@@ -118,6 +148,29 @@ func (x *exchange) read(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// readOne reads a message. Descriptors are taken only for an addition whose turn has come.
+func (x *exchange) readOne(ctx context.Context) (r received, err error) {
+	if x.held.additions == 0 {
+		if err = x.receiveRest(nil, &r.request); err == nil && (r.Add != nil || r.Publish != nil) {
+			if err = x.account.additions.Acquire(ctx, 1); err == nil {
+				x.held.additions++
+			}
+		}
+		return r, err
+	}
+	if r.file, err = x.receive(&r.request); r.file == nil {
+		return r, err
+	}
+	if r.File != nil && x.account.files.TryAcquire(1) {
+		x.held.files++
+		return r, nil
+	}
+	if closeIfAny(r.file); r.File != nil {
+		err = overShare("files open")
+	}
+	return received{request: r.request}, err
 }
 
 func (x *exchange) next(ctx context.Context) (received, error) {

@@ -45,7 +45,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	if err != nil {
 		return err
 	}
-	x.tell(reply{Resolved: &Resolved{listing, remembered}})
+	x.tellListing(ctx, &Resolved{listing, remembered})
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
 	if err != nil {
@@ -116,6 +116,20 @@ func (x *exchange) makeRoomForCopies(ctx context.Context, want, copies []source.
 		bytes += (e.Key.Size + block - 1) / block * block
 	}
 	return recorder.MakeRoomForCopies(ctx, want, bytes)
+}
+
+// tellListing sends a listing, once the user's other callers have read enough of theirs.
+func (x *exchange) tellListing(ctx context.Context, r *Resolved) {
+	const entrySize = 200 // without its path
+	size := int64(len(r.Listing.Info))
+	for _, e := range r.Listing.Files {
+		size += entrySize + int64(len(e.Path))
+	}
+	size = min(3*size, x.account.shares.listingBytes) // Encoding copies it.
+	if x.account.listingBytes.Acquire(ctx, size) == nil {
+		defer x.account.listingBytes.Release(size)
+		x.tell(reply{Resolved: r})
+	}
 }
 
 // chosen reads a caller's choice from the listing.

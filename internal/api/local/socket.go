@@ -35,6 +35,7 @@ type Socket struct {
 	path     string
 	lock     *flock.Flock
 	embedded bool
+	accounts *accounts
 	// Origins, if set before Serve, is as in [Client].
 	Origins string
 }
@@ -55,6 +56,7 @@ func listen(data string, embedded bool) (*Socket, error) {
 		return nil, err
 	}
 	s := &Socket{path: filepath.Join(data, socketName), lock: flock.New(filepath.Join(data, lockName)), embedded: embedded}
+	s.accounts = newAccounts()
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {

@@ -1,0 +1,104 @@
+package local
+
+import (
+	"context"
+	"math"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+)
+
+// Every user of the machine may call the socket, so each has a share of what the daemon can run out of. That includes
+// threads: closing a descriptor that a user has passed, or a connection with one in it, can block for as long as the user
+// likes. Root and the daemon's own user have no limits.
+
+// shares are what one user may have the daemon hold at once.
+type shares struct {
+	connections, files int64
+	// requestBytes bounds the requests of the calls under way, and listingBytes the listings that are being sent.
+	requestBytes, listingBytes int64
+	// Further additions wait their turn, as do further connections that are being closed.
+	additions, closings int64
+}
+
+func usualShares() shares {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	descriptors := int64(min(limit.Cur, math.MaxInt32))
+	return shares{
+		connections: min(max(descriptors/16, 64), 1024), files: min(descriptors/4, 2*MaxAdditions),
+		requestBytes: 64 << 20, listingBytes: 256 << 20, additions: 32, closings: 4,
+	}
+}
+
+const unlimited = math.MaxInt64
+
+// account is what is left of one user's shares. It is safe for concurrent use.
+type account struct {
+	shares                                                              shares
+	connections, files, requestBytes, listingBytes, additions, closings *semaphore.Weighted
+}
+
+func newAccount(s shares) *account {
+	share := semaphore.NewWeighted
+	return &account{
+		s, share(s.connections), share(s.files), share(s.requestBytes), share(s.listingBytes), share(s.additions), share(s.closings),
+	}
+}
+
+// accounts has an account for each user who has called. It is safe for concurrent use.
+type accounts struct {
+	shares    shares
+	operators []int
+
+	mu     sync.Mutex
+	byUser map[int]*account
+}
+
+func newAccounts() *accounts {
+	return &accounts{shares: usualShares(), operators: []int{0, os.Geteuid()}, byUser: map[int]*account{}}
+}
+
+func (a *accounts) of(c *conn) *account {
+	uid, err := c.user()
+	if err != nil {
+		uid = -1
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byUser[uid] == nil {
+		s := a.shares
+		for _, operator := range a.operators {
+			if uid == operator {
+				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
+			}
+		}
+		a.byUser[uid] = newAccount(s)
+	}
+	return a.byUser[uid]
+}
+
+func overShare(what string) *errcode.Error {
+	return errcode.New(errcode.Unavailable, "this user has too many %s with the daemon; try again when some have ended", what)
+}
+
+// dispose ends a connection at once, and closes it in the background. It calls done afterwards.
+func (a *account) dispose(c *conn, done func()) {
+	c.shutDown()
+	go func() {
+		defer done()
+		defer a.beginClosing()()
+		c.drain()
+		_ = c.Close()
+	}()
+}
+
+// beginClosing waits until a thread may block for this user.
+func (a *account) beginClosing() (end func()) {
+	_ = a.closings.Acquire(context.Background(), 1) // It fails only if its context ends.
+	return func() { a.closings.Release(1) }
+}
