@@ -8,4 +8,7 @@ exit 0.
 **Fix.** The lookup refuses a page with either status, and so does a read of a file that has no digest. A page is also
 refused under any name if a redirect to another name led to it.
 
-**Tests.** `TestAStaticPageIsNotTakenForTheFile`.
+The type is not enough, since a store labels a page called `login` as plain bytes. So the first kilobyte of a file without a digest
+is looked at too.
+
+**Tests.** `TestAPageIsKnownByItsFirstBytes`, `TestAStaticPageIsNotTakenForTheFile`.

@@ -73,13 +73,14 @@ func redirector(t *testing.T, place func() string) string {
 		if r.URL.Path == "/latest.bin" {
 			http.Redirect(w, r, place(), http.StatusFound)
 		} else {
-			serveContent(w, r)
+			w.Header().Set("ETag", `"`+digitsMD5+`"`) // It looks unique, but may be a hash of the size and time.
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
 		}
 	}) + "/latest.bin"
 }
 
 func TestARedirectThatMovesIsAnotherVersion(t *testing.T) {
-	for _, pattern := range []string{"/v%d/model.bin?token=%d", "/get?version=%d&expires=%d"} {
+	for _, pattern := range []string{"/v%d/model.bin?token=%d", "/get?design=%[1]d"} {
 		var version, signature atomic.Int32
 		c := newClient(t, "")
 		target := source.Target{URL: redirector(t, func() string { return fmt.Sprintf(pattern, version.Load(), signature.Add(1)) })}
@@ -97,14 +98,14 @@ func TestARedirectThatMovesIsAnotherVersion(t *testing.T) {
 }
 
 func TestARedirectThatKeepsMovingIsDownloadedWhole(t *testing.T) {
-	for _, lasting := range []int32{1, 2} { // requests, of which a lookup makes two
+	for _, lasting := range []int32{1, 3} { // requests, of which a lookup makes three
 		var requests atomic.Int32
 		c := newClient(t, "")
 		url := redirector(t, func() string { return fmt.Sprintf("/%d/model.bin", (requests.Add(1)-1)/lasting) })
 		var got []byte
 		err := error(errcode.New(errcode.Changed, "not begun"))
 		for tries := 0; tries < 3 && errcode.Is(err, errcode.Changed); tries++ {
-			requests.Add(requests.Load() % 2)
+			requests.Add((3 - requests.Load()%3) % 3)
 			got, err = fetchURL(t, c, url)
 		}
 		if err != nil || !bytes.Equal(got, content) {
@@ -114,7 +115,9 @@ func TestARedirectThatKeepsMovingIsDownloadedWhole(t *testing.T) {
 }
 
 func TestAFileThatIsOverwrittenOnItsWayIsRefused(t *testing.T) {
-	for name, want := range map[string]errcode.Kind{"ETag": errcode.Changed, "Last-Modified": errcode.Unavailable} {
+	for name, want := range map[string]errcode.Kind{
+		"ETag": errcode.Changed, "weak ETag": errcode.Unavailable, "Last-Modified": errcode.Unavailable,
+	} {
 		var saved atomic.Bool
 		url := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			tag, modified := `"old"`, time.Now().Add(-time.Hour)
@@ -123,6 +126,9 @@ func TestAFileThatIsOverwrittenOnItsWayIsRefused(t *testing.T) {
 			}
 			if name == "ETag" {
 				w.Header().Set("ETag", tag)
+			} else if name == "weak ETag" {
+				w.Header().Set("ETag", "W/"+tag)
+				modified = time.Time{}
 			}
 			if r.Method == http.MethodGet && r.Header.Get("Range") != httpclient.FirstByte {
 				saved.Store(true)
@@ -153,6 +159,7 @@ func TestAnswersToAWholePull(t *testing.T) {
 	}{
 		"sized only by HEAD":        {byMethod(answer(200, "", size, "100"), answer(200, all)), ""},
 		"short of that size":        {byMethod(answer(200, "", size, "100"), answer(200, all[:50])), errcode.Unavailable},
+		"cut behind a buffer":       {byMethod(answer(200, "", size, "100"), answer(200, all[:50], size, "50")), errcode.Unavailable},
 		"ranges with status 200":    {losing("Nothing"), ""},
 		"and without Content-Range": {losing("Content-Range"), ""},
 		"no HEAD":                   {byMethod(answer(405, ""), serveContent), ""},
@@ -196,4 +203,39 @@ func TestAURLWithADigestThatHasGrownHasChanged(t *testing.T) {
 		_, err := read(t.Context(), newClient(t, ""), source.Location{URL: url, Entry: source.Entry{Key: key}}, "", 0, 60)
 		wantKind(t, err, errcode.Changed)
 	}
+}
+
+func TestAPageIsKnownByItsFirstBytes(t *testing.T) {
+	for _, page := range []string{"<!DOCTYPE html><p>Sign in", "\ufeff\n<?xml version=\"1.0\"?>\n<html lang=en>", "<!-- a -->\n<html>"} {
+		for _, tag := range []string{`"v1"`, ""} {
+			server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", tag)
+				w.Header().Set("Content-Type", "application/octet-stream")
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(page))
+			})
+			for name, want := range map[string]errcode.Kind{"model.nemo": errcode.Unavailable, "index.html": "", "README.md": ""} {
+				_, err := fetchURL(t, newClient(t, ""), server+"/"+name)
+				wantKind(t, err, want)
+			}
+		}
+	}
+}
+
+func TestAFileThatIsStillGrowingIsRefused(t *testing.T) {
+	var size atomic.Int32
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		answer(200, string(content[:size.Add(10)]), "Content-Length", fmt.Sprint(size.Load()),
+			"Last-Modified", time.Now().UTC().Format(http.TimeFormat))(w, r)
+	})
+	_, err := fetchURL(t, newClient(t, ""), server+"/model.bin")
+	wantKind(t, err, errcode.Unavailable)
+}
+
+func TestContentThatIsMadeForEachResponseStillComes(t *testing.T) {
+	var responses atomic.Int32
+	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		answer(200, "data", "ETag", fmt.Sprintf(`W/"%d"`, responses.Add(1)), "Last-Modified", time.Now().UTC().Format(http.TimeFormat))(w, r)
+	})
+	_, err := fetchURL(t, newClient(t, ""), server+"/model.bin")
+	must(t, err)
 }

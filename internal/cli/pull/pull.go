@@ -102,7 +102,10 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			return Result{}, p.request.explainMismatch(err)
 		}
 		if dropped {
-			p.plan, p.placed = Plan{}, nil
+			if c, ok := p.destination.(*cache); ok {
+				c.lock.close() // It would keep the next attempt from pruning.
+			}
+			p.plan, p.placed, p.destination = Plan{}, nil, nil
 		}
 		p.restarts++
 		p.observer.Note("Starting over: " + err.Error())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"path"
 	"strings"
 	"time"
 
@@ -77,7 +76,8 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 	}
 	listing := source.Listing{URL: address, Taken: time.Now(), Files: []source.Entry{file}}
 	listing.Private = r.Presigned || r.Token != ""
-	if file.Via != "" { // A URL that leads somewhere new each time has no version.
+	// A URL that leads somewhere new each time has no version. One that picks among mirrors may pick one twice.
+	for probes := 1; probes < 3 && file.Via != "" && file.Key.Valid(); probes++ {
 		again, err := c.probe(ctx, r, address)
 		if err != nil {
 			return source.Listing{}, err
@@ -139,18 +139,6 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 		file.Key = file.Key.With(sum)
 	}
 	return file, err
-}
-
-// checkPage refuses a response that is plainly not the file. Servers guess text/html for many texts, so a name that says
-// nothing gets the benefit of the doubt, unless it has redirected to another name, as it does to a page for signing in.
-func checkPage(r httpclient.Request, resp *http.Response) error {
-	name := fileName(r.URL)
-	ext := strings.ToLower(path.Ext(name))
-	misled := name != fileName(resp.Request.URL) && ext != ".html" && ext != ".htm"
-	if httpclient.IsHTML(resp.Header) && resp.StatusCode < http.StatusMultipleChoices && (misled || source.IsDataFile(name)) {
-		return r.Garbled(httpclient.ErrorPage)
-	}
-	return httpclient.CheckContent(r, resp, name)
 }
 
 // glance tries a probe as a HEAD, and returns the response if it will do. A server

@@ -37,6 +37,9 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		c.wanderers.moved(loc)
 		return nil, r.Changed()
 	}
+	if err == nil && offset == 0 {
+		body, err = sniff(r, resp, body)
+	}
 	if err != nil || r.Presigned || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
 		return body, err
 	}
@@ -106,8 +109,13 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 		httpclient.Discard(resp)
 		return nil, err
 	}
-	d := &download{client: c, ctx: ctx, request: r, resp: resp, stated: stated}
-	d.body = httpclient.ReportProgress(ctx, r.Body(resp, httpclient.UnknownLength))
+	body := r.Body(resp, httpclient.UnknownLength)
+	if source.StatedDigest(target.URL).IsZero() {
+		if body, err = sniff(r, resp, body); err != nil {
+			return nil, err
+		}
+	}
+	d := &download{client: c, ctx: ctx, request: r, resp: resp, stated: stated, body: httpclient.ReportProgress(ctx, body)}
 	if sum, parts := httpclient.Checksum(resp, false); sum.Algorithm != 0 && parts == 0 {
 		d.checker = sum.Checker()
 		d.body = io.TeeReader(d.body, d.checker)
@@ -144,7 +152,7 @@ func (d *download) Close() error { return d.resp.Body.Close() }
 // judge returns io.EOF for a body that is the whole file.
 func (d *download) judge() error {
 	switch {
-	case d.resp.ContentLength == httpclient.UnknownLength && d.got < d.stated:
+	case d.got < d.stated:
 		return d.request.Garbled("%d of the %d bytes that it had stated", d.got, d.stated)
 	case d.checker != nil && !d.checker.Matches():
 		return d.request.Fail(errcode.Corrupt, "the bytes do not match the checksum that came with them; try again, and if "+
@@ -155,23 +163,50 @@ func (d *download) judge() error {
 	return io.EOF
 }
 
-// overwritten reports whether the server now gives the file another time than it did in the response. One that dates every
-// response by the clock says nothing by that.
+// overwritten reports whether the server now describes another file than it sent: a longer one, or one of another time or
+// ETag. A server that makes up a time or an ETag for each response says nothing by those.
 func (d *download) overwritten() bool {
-	const patience = 10 * time.Second
-	before, err := http.ParseTime(d.resp.Header.Get("Last-Modified"))
-	if err != nil || d.request.Presigned || httpclient.ServerTime(d.resp.Header).Sub(before) <= time.Second {
+	if d.request.Presigned {
 		return false
 	}
+	sent := d.resp.Header
+	modified, err := http.ParseTime(sent.Get("Last-Modified"))
+	dated := err == nil
+	fresh := dated && httpclient.ServerTime(sent).Sub(modified) <= time.Second
+	if fresh { // It may be being written, so give the writer time to show.
+		select {
+		case <-d.ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+	now, size := d.describe()
+	differs := func(a, b http.Header, name string) bool {
+		return a.Get(name) != "" && b.Get(name) != "" && a.Get(name) != b.Get(name)
+	}
+	if size > d.got || dated && !fresh && differs(sent, now, "Last-Modified") {
+		return true
+	}
+	if !differs(sent, now, "ETag") {
+		return false
+	}
+	again, _ := d.describe()
+	return dated && !fresh || !differs(now, again, "ETag")
+}
+
+// describe returns the headers and the size that a HEAD gives for the file, or nothing.
+func (d *download) describe() (_ http.Header, size int64) {
+	const patience = 10 * time.Second
 	ctx, cancel := context.WithTimeout(d.ctx, patience)
 	defer cancel()
 	r := d.request
 	r.Method = http.MethodHead
 	resp, err := d.client.http.Send(ctx, r)
 	if err != nil {
-		return false
+		return nil, 0
 	}
 	httpclient.Discard(resp)
-	now, err := http.ParseTime(resp.Header.Get("Last-Modified"))
-	return resp.StatusCode == http.StatusOK && err == nil && !now.Equal(before)
+	if resp.StatusCode != http.StatusOK || checkPage(r, resp) != nil {
+		return nil, 0
+	}
+	return resp.Header, resp.ContentLength
 }

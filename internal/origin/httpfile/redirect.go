@@ -21,27 +21,41 @@ import (
 // time. So a URL that redirects, such as latest/model.bin, has a version only together with the place that it leads to.
 
 var (
-	// uniqueETag matches an ETag that has a hash or a fine enough time in it to stand for its file anywhere. Object stores
-	// give those, and their signed links need not be alike twice.
+	// uniqueETag matches an ETag that has a hash or a fine time in it. An object store's then stands for its file anywhere.
+	// Other servers may hash just the size and the time.
 	uniqueETag = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[0-9a-fA-F]{15}`) })
 	// signing matches the parameters of a query that let a caller in, as opposed to naming a file.
 	signing = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`(?i)^((e|st|ts|exp)=|[^=]*(sig|token|expir|hmac|md5|auth|policy|nonce|jwt|timestamp|x-amz-|x-goog-))`)
+		return regexp.MustCompile(`(?i)^(e|st|se|ts|exp|range|x-(amz|goog)-[^=]*|[^=]*(token|signature)|` +
+			`([^=]*[-_.])?(sig|sign|expire|expires|expiry|hmac|md5|auth|policy|nonce|jwt|timestamp)([-_.][^=]*)?)=`)
 	})
 )
 
-// via returns source.Entry.Via for a response. It leaves out the host, since mirrors have one file at one path.
+// via returns source.Entry.Via for a response.
 func via(r httpclient.Request, resp *http.Response) string {
-	final := place(resp.Request.URL)
-	if final == place(r.URL) || uniqueETag().MatchString(httpclient.StrongETag(resp.Header)) {
+	h := resp.Header
+	fromStore := h.Get("X-Amz-Request-Id")+h.Get("X-Goog-Generation")+h.Get("X-Ms-Request-Id") != "" || h.Get("Server") == "AmazonS3"
+	unique := uniqueETag().MatchString(httpclient.StrongETag(h))
+	final := place(resp.Request.URL, unique)
+	if final == place(r.URL, unique) || fromStore && unique {
 		return ""
 	}
 	sum := sha256.Sum256([]byte(final))
 	return hex.EncodeToString(sum[:16])
 }
 
-func place(u *url.URL) string {
-	return u.EscapedPath() + "?" + strings.Join(slices.DeleteFunc(strings.Split(u.RawQuery, "&"), signing().MatchString), "&")
+// place returns what names a file in a URL. A signed link is for any of its signer's hosts. Beside an ETag that looks
+// unique, its path is enough.
+func place(u *url.URL, uniqueETag bool) string {
+	all := strings.Split(u.RawQuery, "&")
+	switch naming := slices.DeleteFunc(slices.Clone(all), signing().MatchString); {
+	case len(naming) == len(all):
+		return u.Host + u.EscapedPath() + "?" + u.RawQuery
+	case uniqueETag:
+		return u.EscapedPath()
+	default:
+		return u.EscapedPath() + "?" + strings.Join(naming, "&")
+	}
 }
 
 // wanderers notices the URLs that keep leading somewhere new, as those do that have the time in a signed path. No range
