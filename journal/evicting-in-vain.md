@@ -9,7 +9,8 @@
 dataset can pass through a small store on its way to another disk, and that still works.
 
 Small files and text are copied, so on the store's own disk they need their room twice, and a copy takes no notice of what was set
-aside for a window. Such a pull or hold now gets all its room before it starts, or is refused. Ledgers are counted too, also without
+aside for a window. Such a pull or hold now gets all its room before it starts. If there is not that much, a pull may still let
+its files pass through the store, which then leaves a window's worth free for the copies. Otherwise it is refused. Ledgers are counted too, also without
 `keep-free`, and the window is the pull's present one, so that files which are done do not stand in the way.
 
 **Cost.** Each eviction looks at the pull's remaining files.

@@ -21,7 +21,7 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 
 // MakeRoomForCopies is [gc.Collector.MakeRoomForCopies].
-func (n *Node) MakeRoomForCopies(ctx context.Context, files []source.Entry, copies int64) error {
+func (n *Node) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error {
 	return n.collector.MakeRoomForCopies(ctx, files, copies)
 }
 

@@ -26,6 +26,17 @@ func (s *Store) SetMargin(bytes int64) {
 	s.margin = bytes
 }
 
+// AddMargin raises the margin by so many bytes, until undo is called.
+func (s *Store) AddMargin(bytes int64) (undo func()) {
+	add := func(bytes int64) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.cushion += bytes
+	}
+	add(bytes)
+	return func() { add(-bytes) }
+}
+
 // headroom returns what downloads must leave free above the margin, given what each has yet to write. It is for their
 // ledgers and last blocks, and a release's listing. Those would otherwise take the disk below the margin, and a file that
 // had just arrived would be evicted. The caller holds mu.
@@ -161,7 +172,7 @@ func (s *Store) Shortage(keys ...source.Key) (quota, space int64, err error) {
 	if len(keys) > 0 {
 		space += s.headroom(unwritten)
 	}
-	return s.overQuota(keys...), space + s.margin - free, vfs.Problem(err)
+	return s.overQuota(keys...), space + s.margin + s.cushion - free, vfs.Problem(err)
 }
 
 // Frees returns the disk space that removing each stored file would give back.

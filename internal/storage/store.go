@@ -92,6 +92,7 @@ type Store struct {
 	closed  bool
 	quota   int64
 	margin  int64 // the disk space that new data must leave free
+	cushion int64 // what AddMargin has added to that
 	records records
 	open    map[source.Key]*File
 	// busy has the keys whose files are being opened, closed, imported or
@@ -289,7 +290,7 @@ func (s *Store) admit(key source.Key, need int64) error {
 	if key.Valid() {
 		unwritten := maps.Clone(s.reserved)
 		unwritten[key] = need
-		headroom = s.headroom(unwritten)
+		headroom = s.headroom(unwritten) + s.cushion
 	}
 	margin := s.margin + headroom
 	if need > free || s.margin == 0 && need+headroom > free {

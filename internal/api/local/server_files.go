@@ -21,8 +21,8 @@ const MaxAdditions = 1 << 15
 type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
 	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
-	// MakeRoomForCopies makes room for some files, and for so many bytes of copies of them on the node's own disk.
-	MakeRoomForCopies(ctx context.Context, files []source.Entry, copies int64) error
+	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
+	MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
 	NoteRelease(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string)
 }
@@ -106,16 +106,10 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 
 // makeRoomForCopies makes room for the wanted files, of which some will also be copied to the node's own disk.
 func (x *exchange) makeRoomForCopies(ctx context.Context, want, copies []source.Entry) error {
-	const block = 4 << 10
-	recorder, records := x.node.(Recorder)
-	if !records {
-		return nil
+	if recorder, records := x.node.(Recorder); records {
+		return recorder.MakeRoomForCopies(ctx, want, copies)
 	}
-	var bytes int64
-	for _, e := range copies {
-		bytes += (e.Key.Size + block - 1) / block * block
-	}
-	return recorder.MakeRoomForCopies(ctx, want, bytes)
+	return nil
 }
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.

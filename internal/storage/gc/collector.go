@@ -4,6 +4,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -239,7 +240,18 @@ func (g *Collector) makeRoom(ctx context.Context, key source.Key, refusal error)
 	if len(keys) == 0 { // Its pull has failed on another file, which is no longer in use and could be evicted.
 		return false, refusal
 	}
-	return g.evictFor(ctx, keys, later, refusal)
+	if err := g.tidy(ctx); err != nil {
+		return false, err
+	}
+	peaks, err := g.peaks(keys, later)
+	if err != nil {
+		return false, err
+	}
+	// If it has failed meanwhile, its hold or its reservation has ended too, and the peaks are too low.
+	if still, _, err := g.host.Companions(key); err != nil || len(still) == 0 {
+		return false, cmp.Or(err, refusal)
+	}
+	return g.evictFor(ctx, keys, later, peaks, refusal)
 }
 
 // WithRoomFor calls store, which adds a file of some size, and again after making room if it failed for lack of that.
@@ -251,7 +263,10 @@ func (g *Collector) WithRoomFor(ctx context.Context, size int64, store func() er
 	}
 	unhashed := source.Key{Kind: source.SHA256, Size: size}
 	err := g.onDuty(ctx, func() error {
-		_, err := g.evictFor(ctx, []source.Key{unhashed}, nil, refusal)
+		if err := g.tidy(ctx); err != nil {
+			return err
+		}
+		_, err := g.evictFor(ctx, []source.Key{unhashed}, nil, nil, refusal)
 		return err
 	})
 	if err != nil {
@@ -260,21 +275,19 @@ func (g *Collector) WithRoomFor(ctx context.Context, size int64, store func() er
 	return store()
 }
 
-// evictFor is makeRoom, given all the files that need the room now, and those that their pull will ask for later.
-func (g *Collector) evictFor(ctx context.Context, keys, later []source.Key, refusal error) (soon bool, _ error) {
-	if err := g.host.CloseAbandoned(ctx); err != nil {
-		return false, err
-	}
+// tidy takes back the room that nobody needs any more, so that a shortage is not overrated.
+func (g *Collector) tidy(ctx context.Context) error {
 	g.holds.List() // Holds that have ended may have copies of their own.
+	return g.host.CloseAbandoned(ctx)
+}
+
+// evictFor is makeRoom, given all the files that need the room now, and those that their pull will ask for later.
+func (g *Collector) evictFor(ctx context.Context, keys, later []source.Key, peaks []peak, refusal error) (soon bool, _ error) {
 	need, err := g.shortage(keys...)
 	if err != nil || !need.Any() {
 		return false, err
 	}
 	files, traded, err := g.survey()
-	if err != nil {
-		return false, err
-	}
-	peaks, err := g.peaks(keys, later)
 	if err != nil {
 		return false, err
 	}

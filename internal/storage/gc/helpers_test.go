@@ -40,6 +40,7 @@ type machine struct {
 	unheard   int      // how many more questions the coordinator misses
 	damaged   []string
 	lastWord  func(name string) // runs just before a removal
+	asking    func()            // runs when the uses of files are asked for
 	verifying func()            // runs just before a file is verified
 
 	mu   sync.Mutex // guards uses
@@ -51,7 +52,7 @@ func onMachine(t *testing.T, limits gc.Config, test func(*testing.T, *machine)) 
 	synctest.Test(t, func(t *testing.T) {
 		m := &machine{
 			t: t, cfg: limits, disk: vfstest.New(), names: map[source.Key]string{},
-			uses: map[string]gc.Use{}, lastWord: func(string) {}, verifying: func() {},
+			uses: map[string]gc.Use{}, lastWord: func(string) {}, verifying: func() {}, asking: func() {},
 		}
 		m.cfg.Data, m.cfg.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
 		m.cfg.Store = must(storage.Open(m.disk, "/store"))
@@ -172,6 +173,7 @@ func (m *machine) wantListings(want ...string) {
 }
 
 func (m *machine) Uses(keys []source.Key) (uses []gc.Use, _ error) {
+	m.asking()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, key := range keys {

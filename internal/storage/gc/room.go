@@ -52,14 +52,13 @@ func (g *Collector) peaks(window, later []source.Key) ([]peak, error) {
 
 // after returns the peak at which some files are stored, and the rest of the present window has come and gone.
 func (g *Collector) after(window, stored []source.Key) (peak, error) {
-	const ledger = 4 << 10
 	keys := slices.Concat(window, stored)
 	need, err := g.shortage(keys...)
 	staying := setOf(stored)
 	for key := range setOf(window) {
 		if !staying[key] {
 			need.Quota -= key.Size
-			need.Disk -= key.Size + ledger
+			need.Disk -= key.Size + blockSize // for its ledger
 		}
 	}
 	return peak{keys, need}, err
@@ -121,51 +120,79 @@ func setOf(keys []source.Key) map[source.Key]bool {
 	return set
 }
 
-// minCopies is the size below which a pull's copies are left to take their chance.
-const minCopies = 1 << 20
+const (
+	// minCopies is the size below which a pull's copies are left to take their chance.
+	minCopies = 1 << 20
+	// maxWindow is how many files a pull works on at once.
+	maxWindow = 384
+	blockSize = 4 << 10
+)
 
-// MakeRoomForCopies prepares for a pull or a hold that keeps its files on the store's disk, and also makes so many bytes
-// of copies there. Those take no notice of the room that was made for a window, so it evicts for all at once, or fails.
-// A pull of files that are all stored needs no room.
-func (g *Collector) MakeRoomForCopies(ctx context.Context, entries []source.Entry, copies int64) error {
-	keys := source.Keys(entries)
-	if copies < minCopies || !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
+// MakeRoomForCopies prepares for a pull or a hold that keeps some files on the store's disk, and also makes copies of
+// some of them there. A copy takes no notice of the room that was made for a window, so this evicts for all at once. If
+// that is too much, it lets the copied files pass through the store until ctx ends, or else fails. A pull of files that
+// are all stored needs no room.
+func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error {
+	keys, copied := source.Keys(files), source.Keys(copies)
+	bytes := blocksOf(copied)
+	if bytes < minCopies || !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
 		return nil
 	}
-	lacking := func() (evict.Room, error) {
-		need, err := g.shortage(keys...)
-		return evict.Room{Disk: need.Disk + copies}, err
-	}
-	if need, err := lacking(); err != nil || !need.Any() || g.cfg.Store.HasReflinks() {
+	if need, err := g.shortage(keys...); err != nil || need.Disk+bytes <= 0 || g.cfg.Store.HasReflinks() {
 		return err
 	}
 	refusal := errcode.New(errcode.NoSpace, "the disk that holds %s must take these files beside any --keep-free, "+
-		"and %s more for copies of them", g.cfg.Data, humanize.IBytes(uint64(copies)))
+		"and %s more for copies of them", g.cfg.Data, humanize.IBytes(uint64(bytes)))
 	return g.onDuty(ctx, func() error {
-		if err := g.host.CloseAbandoned(ctx); err != nil {
+		if err := g.tidy(ctx); err != nil {
 			return err
 		}
-		files, traded, err := g.survey()
-		if err != nil {
+		err := g.evictForCopies(ctx, keys, bytes, true, refusal)
+		if !errcode.Is(err, errcode.NoSpace) || len(copied) <= maxWindow || g.holds.Has(copied[0]) {
 			return err
 		}
-		need, err := lacking()
-		if err != nil {
-			return err
+		// The store then needs one window of the copied files, and must leave room for the copies of another.
+		slices.SortFunc(copied, func(a, b source.Key) int { return cmp.Compare(b.Size, a.Size) })
+		passing := setOf(copied[maxWindow:])
+		cushion := max(0, blocksOf(copied[:maxWindow])-g.keepFree.Load())
+		keys = slices.DeleteFunc(keys, func(key source.Key) bool { return passing[key] && !g.Pinned(key) })
+		if err = g.evictForCopies(ctx, keys, bytes+cushion, false, refusal); err == nil {
+			context.AfterFunc(ctx, g.cfg.Store.AddMargin(cushion))
 		}
-		peaks, err := g.peaks(keys[:1], keys[1:]) // for the quota
-		for _, p := range append(peaks, peak{keys, need}) {
-			if soon, why := g.checkRoom(files, traded, p, refusal); !soon {
-				err = cmp.Or(err, why)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need)
-		if err != nil && !errors.Is(err, errNoCoordinator) {
-			return err
-		}
-		return g.evict(ctx, chosen, need)
+		return err
 	})
+}
+
+// evictForCopies fails unless eviction can make room for some files and so many more bytes. It evicts only if now is set.
+func (g *Collector) evictForCopies(ctx context.Context, keys []source.Key, bytes int64, now bool, refusal error) error {
+	files, traded, err := g.survey()
+	if err != nil {
+		return err
+	}
+	need, err := g.shortage(keys...)
+	if err != nil {
+		return err
+	}
+	need = evict.Room{Disk: need.Disk + bytes}
+	peaks, err := g.peaks(keys[:1], keys[1:]) // for the quota
+	for _, p := range append(peaks, peak{keys, need}) {
+		if soon, why := g.checkRoom(files, traded, p, refusal); !soon {
+			err = cmp.Or(err, why)
+		}
+	}
+	if err != nil || !now {
+		return err
+	}
+	chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need)
+	if err != nil && !errors.Is(err, errNoCoordinator) {
+		return err
+	}
+	return g.evict(ctx, chosen, need)
+}
+
+func blocksOf(keys []source.Key) (bytes int64) {
+	for _, key := range keys {
+		bytes += (key.Size + blockSize - 1) / blockSize * blockSize
+	}
+	return bytes
 }

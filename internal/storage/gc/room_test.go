@@ -59,11 +59,12 @@ func TestRoomIsMadeForCopiesAtOnceOrNotAtAll(t *testing.T) {
 	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
 		m.store("a", "b", "c")
 		m.disk.SetFree(unit / 2)
-		x, y := source.Entry{Key: m.key("x")}, source.Entry{Key: m.key("y")}
-		wantProblem(t, m.MakeRoomForCopies(t.Context(), []source.Entry{x, y}, 2*unit), errcode.NoSpace, "for copies")
-		check(m.MakeRoomForCopies(t.Context(), []source.Entry{{Key: m.key("a")}}, unit))
+		a, x, y := source.Entry{Key: m.key("a")}, source.Entry{Key: m.key("x")}, source.Entry{Key: m.key("y")}
+		copyAll := func(files ...source.Entry) error { return m.MakeRoomForCopies(t.Context(), files, files) }
+		wantProblem(t, copyAll(x, y), errcode.NoSpace, "for copies")
+		check(copyAll(a))
 		m.wantFiles("a", "b", "c")
-		check(m.MakeRoomForCopies(t.Context(), []source.Entry{x}, unit))
+		check(copyAll(x))
 		m.wantFiles("c")
 	})
 }
@@ -75,5 +76,30 @@ func TestTheFilesUnderWayDoNotStandInTheWayOfLaterOnes(t *testing.T) {
 		m.use("w", gc.Use{Wanted: true})
 		m.later = []source.Key{m.key("y"), m.key("z")}
 		check(m.pull("x", "w"))
+	})
+}
+
+func TestManyCopiedFilesPassThroughTheStoreOnTheirOwnDisk(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		files := make([]source.Entry, 2000)
+		for i := range files {
+			files[i].Key = source.Key{Kind: source.SHA256, Digest: [32]byte{byte(i), byte(i >> 8), 1}, Size: unit}
+		}
+		m.disk.SetFree(2500 * unit)
+		wantProblem(t, m.MakeRoomForCopies(t.Context(), files, files), errcode.NoSpace, "for copies")
+		m.disk.SetFree(3000 * unit)
+		check(m.MakeRoomForCopies(t.Context(), files, files))
+		m.disk.SetFree(300 * unit)
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "short") // What is left is for the copies under way.
+	})
+}
+
+func TestNothingIsEvictedForAPullThatFailsMeanwhile(t *testing.T) {
+	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.later = []source.Key{m.key("y")}
+		m.asking = func() { m.pulling = nil }
+		wantProblem(t, m.pull("x"), errcode.NoSpace, "quota")
+		m.wantFiles("a")
 	})
 }
