@@ -44,8 +44,9 @@ func (n *Node) findQuestion(q wire.Question) int {
 // stamp returns the message that asks a question now.
 func (n *Node) stamp(q *question) *wire.Lookup {
 	q.sent, q.paused = n.hostNow, n.WatchPauses()
+	again := q.dropped
 	q.dropped = false
-	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun}
+	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun, Again: again}
 }
 
 // setBegun notes whether this node is putting one of its own questions to the origin.

@@ -37,6 +37,8 @@ type Lookup struct {
 	Stamp int64 `cbor:"2,keyasint,omitzero"`
 	// Begun is set by a member that was sent to the origin with this question in an earlier session, and has not failed.
 	Begun bool `cbor:"3,keyasint,omitzero"`
+	// Again is set if the coordinator has had no room for the question before.
+	Again bool `cbor:"4,keyasint,omitzero"`
 }
 
 // MaxAnswerAge is how long after the origin was asked its answer may be given to a new caller.

@@ -24,13 +24,18 @@ type asking struct {
 
 // sendAgent tells a member to put a question to the origin.
 func (b *Broker) sendAgent(now time.Time, q *query, agent wire.Addr, m *wire.Lookup) {
-	sent := b.site.WallTime(now)
-	q.errands = append(q.errands[max(len(q.errands)+1-maxErrands, 0):], sent)
 	if _, known := q.attempts[agent]; !known {
 		q.attempts[agent] = attempt{began: now}
 	}
-	m.Stamp = sent.UnixNano()
+	m.Stamp = b.newErrand(now, q)
 	b.site.Send(agent, m)
+}
+
+// newErrand returns the stamp for an order that is sent now.
+func (b *Broker) newErrand(now time.Time, q *query) int64 {
+	sent := b.site.WallTime(now)
+	q.errands = append(q.errands[max(len(q.errands)+1-maxErrands, 0):], sent)
+	return sent.UnixNano()
 }
 
 // dated returns a copy of an agent's answer with Asked set. It returns nil for an answer to another coordinator's order,

@@ -71,11 +71,12 @@ type Broker struct {
 	queries  []*query
 	recalls  []*recall
 	// served is when the hub last gave any member a listing or a refusal, and grants when it last let each token in.
-	served time.Time
-	grants map[grant]time.Time
+	served   time.Time
+	servedTo []wire.Addr // the last few such members
+	grants   map[grant]time.Time
 
 	regrouping bool
-	turn       int // of HelperFor
+	turn       int // of the members that ask for others
 	ticked     time.Time
 }
 
@@ -102,6 +103,7 @@ type query struct {
 	// began is when the present attempts began, and attempts how each agent has fared since.
 	began    time.Time
 	attempts map[wire.Addr]attempt
+	opinions opinions
 	// problem is why the origin is failing now. It is cleared when the origin sends anything, and when a new wait
 	// begins that will get an attempt of its own, since an old failure says nothing about the present.
 	problem      *errcode.Error
@@ -161,7 +163,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	question := m.Question
 	q := b.find(from, question)
 	if q == nil {
-		if !b.makeRoom(from, question) {
+		if !b.makeRoom(from, m) {
 			b.turnAway(from, question)
 			return
 		}
@@ -184,7 +186,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 		if !now.Before(q.retryAt) {
 			q.problem = nil
 			q.failingSince = time.Time{}
-			q.began, q.attempts = now, map[wire.Addr]attempt{}
+			q.began, q.attempts, q.opinions = now, map[wire.Addr]attempt{}, opinions{}
 		}
 	}
 	if !slices.Contains(q.waiting, from) {
@@ -291,6 +293,7 @@ func (b *Broker) pursue(now time.Time, q *query) {
 	if len(q.waiting) == 0 {
 		return
 	}
+	b.seekOpinions(now, q)
 	byID := q.OfMemory()
 	// Looking up a URL may mean downloading the whole file, so it gets neither a deadline nor a second agent.
 	slow := q.ofHub() && now.Sub(q.moved) > b.progressTimeout(now)
@@ -361,6 +364,11 @@ func (b *Broker) Progressed(now time.Time, from wire.Addr, question wire.Questio
 
 // Answered takes what the origin told a member.
 func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
+	if slices.ContainsFunc(b.queries, func(q *query) bool {
+		return q.Question == answer.Question && b.takeOpinion(now, q, from, answer)
+	}) {
+		return
+	}
 	q := b.find(from, answer.Question)
 	if q == nil || !q.sent(from) {
 		return
@@ -471,7 +479,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // Somebody has come who may fare better.
 		case l != nil && l.Private && !byID && !b.permit(now, q, answer):
 			return
-		case l != nil && q.needsToken != nil && !l.Private && !found.Pinned:
+		case l != nil && (q.needsToken != nil || q.opinions.hidden) && !l.Private && !found.Pinned:
 			return // The hub has just said that it is public no longer.
 		case l != nil:
 			answer.Listing = l

@@ -14,8 +14,9 @@ const maxNamed = 4
 
 // hubs is which hub each member uses. One that has yet to say has the empty address.
 type hubs struct {
-	of    map[wire.Addr]user
-	count map[string]int // of members, by address
+	of      map[wire.Addr]user
+	count   map[string]int // of members, by address
+	members []wire.Addr    // the keys of the map, in order of arrival
 	// arrivals counts the sessions that have named a hub. It numbers the members, so that a repeated Correction is sent
 	// only to those that have arrived since the last one.
 	arrivals int
@@ -34,6 +35,7 @@ func newHubs() hubs { return hubs{of: map[wire.Addr]user{}, count: map[string]in
 func (h *hubs) set(member wire.Addr, address string) {
 	if old, known := h.of[member]; known {
 		delete(h.of, member)
+		h.members = without(h.members, member)
 		h.count[old.address]--
 		if h.count[old.address] == 0 {
 			delete(h.count, old.address)
@@ -43,6 +45,7 @@ func (h *hubs) set(member wire.Addr, address string) {
 		h.arrivals++
 		h.of[member] = user{address: address, arrival: h.arrivals}
 		h.count[address]++
+		h.members = append(h.members, member)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // A failed request may be the fault of the hub, or of the machine that made it. This file tells the two apart, since
 // memory stands in only for a hub that is failing.
 //
-// The fault is the hub's if a machine that has failed gets an answer to its probe, and so has a route, or if no machine
-// of the site does. Short of that, a public listing is given only to members that have failed themselves or are cut
+// The fault is the hub's if a machine that has failed gets an answer to its probe, and so has a route, and others fare no
+// better (opinion.go); or if no machine of the site has a route. Short of that, a public listing is given only to members that have failed themselves or are cut
 // off, and a private one only for a token that the hub has just let in on another machine.
 
 // grantLife is how long the hub's yes to a token serves the machines that cannot ask with that token themselves. It is
@@ -45,8 +45,7 @@ func (b *Broker) noteAttempt(now time.Time, q *query, agent wire.Addr, why *errc
 	switch {
 	case !q.ofHub():
 	case why == nil || !why.Passing():
-		b.served = now
-		b.hub.Reached(now, agent)
+		b.noteServed(now, agent)
 	case why.Exhausted:
 		b.hub.Heard() // No request is left unanswered, for none was sent.
 	case why.Kind != errcode.Unavailable:
@@ -106,6 +105,9 @@ func (b *Broker) failsForAll(now time.Time, q *query) bool {
 	if q.problem != nil && q.problem.Exhausted {
 		return false // The request never left the agent's machine.
 	}
+	if q.opinions.awaited(now) && !b.hub.NobodyReaches() {
+		return false
+	}
 	mayFare := func(member wire.Addr) bool { return !b.failsFor(now, q, member) }
 	return !slices.ContainsFunc(q.waiting, mayFare) && !slices.ContainsFunc(q.agents, mayFare)
 }
@@ -116,7 +118,7 @@ func (b *Broker) permit(now time.Time, q *query, answer *wire.Answer) bool {
 	if !q.ofHub() {
 		return true
 	}
-	serves := b.served.After(q.began) && now.Sub(b.served) < uplink.LostAfter
+	serves := q.opinions.answered || b.served.After(q.began) && now.Sub(b.served) < uplink.LostAfter
 	if !serves && !q.throttled() && b.hubAtFault(now, q) {
 		return true
 	}

@@ -126,3 +126,20 @@ func TestMemoryThatServedACutOffMachineIsNotReusedForAHealthyOne(t *testing.T) {
 		t.Errorf("a machine that reaches the hub got %+v", got)
 	}
 }
+
+func TestOneMachinesProxyIsNotTheHub(t *testing.T) {
+	for name, saved := range map[string]*source.Listing{"private": private("one"), "once public": commit("one", 1)} {
+		s := newSite()
+		s.use("hub through proxy", "hub", "hub", "hub")
+		s.ask(withToken, 0)
+		hub := func(order *wire.Lookup) *wire.Answer {
+			if order.ForOthers {
+				return failing(errcode.New(errcode.RepoNotFound, "no"))(order)
+			}
+			return failing(down)(order)
+		}
+		if got := s.network(withToken, saved, []int{0, 1, 2, 3}, hub, nil); got.Listing != nil {
+			t.Errorf("%s: memory stood in while the hub answered the other machines", name)
+		}
+	}
+}

@@ -12,7 +12,7 @@ import (
 
 // makeRoom reports whether a member may open another question. If need be it forgets one that nobody waits on, or turns
 // away one of a token that has more.
-func (b *Broker) makeRoom(from wire.Addr, question wire.Question) bool {
+func (b *Broker) makeRoom(from wire.Addr, m *wire.Lookup) bool {
 	idle := slices.IndexFunc(b.queries, func(q *query) bool { return len(q.waiting) == 0 })
 	if len(b.queries) == maxQuestions && idle >= 0 {
 		b.queries = slices.Delete(b.queries, idle, idle+1)
@@ -33,8 +33,13 @@ func (b *Broker) makeRoom(from wire.Addr, question wire.Question) bool {
 			victim = q
 		}
 	}
-	if counts[victim.Credential] <= counts[question.Credential]+1 {
-		return false
+	if counts[victim.Credential] <= counts[m.Question.Credential]+1 {
+		// Anyone can make up tokens. One that must wait for the origin anyway gives way to a question that is new.
+		i := slices.IndexFunc(rivals, (*query).throttled)
+		if i < 0 || m.Again {
+			return false
+		}
+		victim = rivals[i]
 	}
 	for _, member := range victim.waiting {
 		b.turnAway(member, victim.Question)

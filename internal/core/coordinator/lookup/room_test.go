@@ -3,7 +3,9 @@ package lookup_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -20,6 +22,18 @@ func TestOneTokensQuestionsLeaveRoomForOthersOnItsMachine(t *testing.T) {
 		}
 	}
 	s.agents()
+	s.ask(branch, 0)
+	s.origin(branch, commit("one", 1), nil)
+	wantCommit(t, s.answer(0), "one", false)
+}
+
+func TestMadeUpTokensLeaveRoomForOthers(t *testing.T) {
+	s, spent := newSite(), withToken
+	for i := range 1000 {
+		spent.Credential[1], spent.Credential[2] = byte(i), byte(i>>8)
+		s.ask(spent, 0)
+		s.origin(spent, nil, &errcode.Error{Kind: errcode.Throttled, RetryAfter: time.Hour})
+	}
 	s.ask(branch, 0)
 	s.origin(branch, commit("one", 1), nil)
 	wantCommit(t, s.answer(0), "one", false)

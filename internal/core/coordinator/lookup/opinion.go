@@ -1,0 +1,104 @@
+package lookup
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A proxy that has lost its way to the hub answers 503, just as a failing hub does. So while a lookup fails, a few other
+// members put the same question with no token, and memory waits for what they find.
+
+const (
+	// maxOpinions is how many members are asked, of whom maxServed are those that the hub has last answered.
+	maxOpinions = 4
+	maxServed   = 2
+	// opinionPatience is how long they have.
+	opinionPatience = uplink.LostAfter - hedgeAfter
+	// opinionLife is how soon they are asked again.
+	opinionLife = 2 * uplink.LostAfter
+)
+
+// opinions are what other members have found when they put a failing question.
+type opinions struct {
+	asked   time.Time
+	stamp   int64
+	pending []wire.Addr
+	// answered is set if the hub has answered one of them, and hidden if it did not show a public listing.
+	answered, hidden bool
+}
+
+func (o *opinions) awaited(now time.Time) bool {
+	return len(o.pending) > 0 && now.Sub(o.asked) < opinionPatience
+}
+
+// noteServed records that the hub has given a member a listing or a refusal.
+func (b *Broker) noteServed(now time.Time, member wire.Addr) {
+	b.served = now
+	b.servedTo = append(without(b.servedTo, member), member)
+	b.servedTo = b.servedTo[max(len(b.servedTo)-maxServed, 0):]
+	b.hub.Reached(now, member)
+}
+
+// seekOpinions has other members put a question that is failing, unless they have lately.
+func (b *Broker) seekOpinions(now time.Time, q *query) {
+	failing := q.problem != nil && !q.problem.Exhausted || now.Sub(q.moved) > hedgeAfter
+	if q.OfMemory() || q.hub == "" || !failing || q.throttled() || now.Sub(q.opinions.asked) < opinionLife {
+		return
+	}
+	if q.opinions = (opinions{}); b.hub.Lost(now) {
+		return
+	}
+	q.opinions.asked = now
+	consider := func(member wire.Addr) {
+		if sameHub(b.hubs.of[member].address, q.hub) && !b.hub.CutOff(member) && !q.sent(member) &&
+			!slices.Contains(q.waiting, member) && !slices.Contains(q.opinions.pending, member) {
+			q.opinions.pending = append(q.opinions.pending, member)
+		}
+	}
+	for _, member := range b.servedTo {
+		consider(member)
+	}
+	for i := 0; i < len(b.hubs.members) && len(q.opinions.pending) < maxOpinions; i++ {
+		b.turn++
+		consider(b.hubs.members[b.turn%len(b.hubs.members)])
+	}
+	if len(q.opinions.pending) > 0 {
+		q.opinions.stamp = b.newErrand(now, q)
+	}
+	for _, member := range q.opinions.pending {
+		b.site.Send(member, &wire.Lookup{Question: q.Question, ForOthers: true, Stamp: q.opinions.stamp})
+	}
+}
+
+// sameHub reports whether two addresses name one hub, whatever proxies they go through.
+func sameHub(a, b string) bool {
+	a, _, _ = strings.Cut(a, " ")
+	b, _, _ = strings.Cut(b, " ")
+	return a == b
+}
+
+// takeOpinion reports whether an answer is an opinion, and if so takes it. A public listing is an answer for everyone
+// who reaches the hub in the same way, as a helper's is.
+func (b *Broker) takeOpinion(now time.Time, q *query, from wire.Addr, answer *wire.Answer) bool {
+	o := &q.opinions
+	if answer.Stamp != o.stamp || !slices.Contains(o.pending, from) {
+		return false
+	}
+	o.pending = without(o.pending, from)
+	if why := answer.Problem; why != nil && why.Passing() {
+		return true
+	}
+	b.noteServed(now, from)
+	o.answered = true
+	l, u := answer.Listing, b.hubs.of[from]
+	o.hidden = l == nil || l.Private
+	if answer = q.dated(answer); !o.hidden && u.helps && u.address == q.hub && l.Answers(q.Target) &&
+		answer != nil && !q.overtaken(answer) {
+		b.accept(now, q, from, answer)
+	}
+	return true
+}
