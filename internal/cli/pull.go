@@ -127,6 +127,9 @@ func fetch(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argument 
 		return held, result, explainEnd(ctx, err, opts.timeout, display.Close())
 	}
 	display.Succeed(result)
+	if opts.hub.quiet && !opts.json && result.Doubt != "" { // That is no progress, so it is not hidden.
+		cmd.PrintErrln(result.Doubt)
+	}
 	return held, result, nil
 }
 

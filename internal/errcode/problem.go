@@ -36,6 +36,8 @@ type Error struct {
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 	// Gated is set on a denial that accepting the repository's terms would lift.
 	Gated bool `json:"gated,omitempty"`
+	// BadToken is set on a denial of the token itself, whatever it asks for.
+	BadToken bool `json:"bad_token,omitempty"`
 	// Local is set when the cause is one machine's own settings, such as its proxy. It says nothing about the origin,
 	// so it ends only that machine's pulls.
 	Local bool `json:"local,omitempty"`

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -32,8 +32,9 @@ const (
 	// anonymousTime bounds the anonymous lookup that is tried when the hub has rate-limited a caller's token. A
 	// remembered listing is used only after that.
 	anonymousTime = pinSearchTime + 500*time.Millisecond
-	// maxSources is how many repositories are tried for one identifier.
-	maxSources = 4
+	// spareRepeats is how often a search for an identifier may name a repository that has refused already, beyond once
+	// for each of them.
+	spareRepeats = 3
 )
 
 // Resolve returns the listing of a target's files, if the token may read them. It sets remembered if the origin could
@@ -64,7 +65,10 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 		n.gate.allowed(listing, q.Credential, remembered)
 	case errcode.Is(err, errcode.FileNotFound):
 		q.Refusal = wire.RevisionRefused
-		n.reportRefusal(ctx, q)
+		if pin, pinned := n.reportRefusal(ctx, q); pinned {
+			waiting("the server no longer has the file, but an operator has pinned it")
+			return pin, true, nil
+		}
 	case errcode.Is(err, errcode.Denied) && (q.Credential != catalog.Credential{} || !target.Confined):
 		// A confined caller may have been refused by this node, which says nothing about other callers without a token.
 		q.Refusal = wire.TokenRefused
@@ -103,7 +107,7 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 		}
 	}
 	refusal := err
-	if listing, remembered, err = n.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil {
+	if listing, remembered, err = n.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
 		waiting("the hub refuses " + target.Repo + ", but an operator has pinned it")
 	}
 	return listing, remembered, err
@@ -118,8 +122,15 @@ func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, l
 		if listing, pinned = n.reportRefusal(ctx, q); !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
 		}
+		if remembered = true; token != "" && q.Refusal != wire.RevisionRefused {
+			// It may be only the token that the hub refuses. A pin stands in for nothing that it still shows to everyone.
+			if listing, remembered, err = n.resolveRepo(ctx, q.Target, "", func(string) {}); err != nil {
+				return source.Listing{}, false, err
+			}
+		}
 		n.gate.pinsUsed.add(listing.Target(), q.Credential)
-		remembered = true
+		n.gate.allowed(listing, q.Credential, true)
+		return listing, remembered, nil
 	} else if err != nil {
 		return listing, false, err
 	}
@@ -135,6 +146,8 @@ func refusalIn(err error, token string) wire.Refusal {
 		return 0
 	case why.Kind == errcode.RevisionNotFound, why.Kind == errcode.FileNotFound:
 		return wire.RevisionRefused
+	case why.BadToken && token != "":
+		return wire.TokenInvalid
 	case why.Kind == errcode.RepoNotFound, why.Kind == errcode.Denied && (why.Gated || token == ""):
 		return wire.RepoRefused
 	case why.Kind == errcode.Denied:
@@ -169,28 +182,25 @@ func withPinAdvice(err error, target source.Target) error {
 
 // resolveID turns an identifier into files, and has the hub confirm the caller's access to them. The same content may
 // be in several repositories. After a refusal, nodes briefly skip the repository that refused, so asking again finds
-// the next one.
+// the next one, however many there are.
 func (n *Node) resolveID(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
 	if files, err := n.names.Identified(ctx, target.ID, waiting); files != nil || err != nil {
 		return source.Listing{Files: files, Taken: time.Now()}, false, err
 	}
 	var refusal error
-	var refused []source.Target
-	for range maxSources {
+	refused := map[string]bool{}
+	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {
 		if listing, _, err = n.lookUp(ctx, n.question(target, token), token, waiting); err != nil {
 			break
 		}
-		commits := listing.Commits()
-		if refusal != nil && slices.Equal(commits, refused) {
-			continue // The node that answered first has not heard of the refusal.
-		}
+		commits := fmt.Sprint(listing.Commits())
 		listing, remembered, err = n.confirm(ctx, listing, token, waiting)
 		if refusalIn(err, token) == 0 {
 			return listing, remembered, err
 		}
 		refusal = err
-		refused = commits
+		refused[commits] = true
 	}
 	if refusal != nil {
 		err = refusal

@@ -15,6 +15,10 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 )
 
+// minSecret is the size from which a file that is private anywhere keeps an addition from being public. Unrelated
+// releases share smaller ones by chance.
+const minSecret = 1 << 20
+
 // Addition is a local file that a user gives to the node with `kettle add` or `kettle publish`.
 type Addition struct {
 	// Path is the file's place in its release.
@@ -56,13 +60,24 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 }
 
 // saveAdded saves the listing of added files, so that they can be pulled by identifier. If some of them belong to a
-// private repository, only the credentials that may read that repository can use the listing.
+// private repository, only the credentials that may read that repository can use the listing. If some are private
+// with no such readers, it fails.
 func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := n.awaitSaves(); err != nil {
 		return err
 	}
-	credentials, commits, restricted := n.resolver.catalog.Readers(listing.Files)
+	var secret []source.Key
+	for _, e := range listing.Files {
+		if e.Key.Size >= minSecret && len(n.gate.ledger.Owners(e.Key)) > 0 {
+			secret = append(secret, e.Key)
+		}
+	}
+	credentials, commits, restricted := n.resolver.catalog.Readers(listing.Files, secret...)
+	if restricted && len(credentials) == 0 {
+		return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
+			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
+	}
 	listing.Requires = commits
 	listing.Private = restricted
 	if !listing.Private {

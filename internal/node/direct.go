@@ -62,5 +62,5 @@ func (n *Node) checkURL(ctx context.Context, address string, waiting func(reason
 
 // Throttled reports whether the hub has recently rate-limited a token's lookup of a repository.
 func (n *Node) Throttled(repo, token string) bool {
-	return n.gate.throttles.has(source.Target{Repo: repo}, n.fingerprint(token), AccessLife)
+	return n.gate.throttles.has(source.Target{Repo: repo}, fingerprintOf(token), AccessLife)
 }

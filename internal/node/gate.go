@@ -133,7 +133,7 @@ func (g *gate) allowed(l source.Listing, credential catalog.Credential, remember
 	// in the future does not count, so that a wrong clock cannot keep a caller refused.
 	now := time.Now()
 	maps.DeleteFunc(refused, func(c access.Caller, isRefused bool) bool {
-		last := g.ledger.Verdict(c)
+		last := g.verdict(c)
 		return !isRefused && last.Refused && last.At.After(l.Allowed) && !last.At.After(now)
 	})
 	g.warn(g.ledger.Record(l.Allowed, refused))
@@ -164,10 +164,10 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	memory := &wire.Memory{Question: q}
 	if q.Refusal != 0 {
 		g.refused(q)
-	} else if listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) }); ok {
+	} else if listing, ok := g.search(q); ok {
 		memory.Listing = &listing
 	}
-	if pinned, ok := g.pinned(q.Target); ok && (memory.Listing == nil || memory.Listing.Commit == pinned.Commit) {
+	if pinned, ok := g.pinned(q.Target); ok && (memory.Listing == nil || sameVersion(*memory.Listing, pinned)) {
 		memory.Listing = &pinned
 		memory.Pinned = true
 	}
@@ -175,11 +175,42 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		repo := ledgerName(q.Target)
 		memory.Verdicts = wire.Verdicts{
 			Anyone:   g.ledger.Verdict(access.Caller{Repo: repo}),
-			Caller:   g.ledger.Verdict(access.Caller{Repo: repo, Credential: q.Credential}),
+			Caller:   g.verdict(access.Caller{Repo: repo, Credential: q.Credential}),
 			Revision: g.ledger.Verdict(anyCallerOf(q.Target)),
 		}
 	}
 	return memory
+}
+
+// search returns the best listing that may answer a question. For an identifier, those that the hub has ever refused come
+// last, since anyone can make copies of a release and delete them.
+func (g *gate) search(q wire.Question) (source.Listing, bool) {
+	wasRefused := func(item catalog.Item) bool {
+		return slices.ContainsFunc(item.Commits(), func(c source.Target) bool {
+			caller := access.Caller{Repo: ledgerName(c), Credential: q.Credential}
+			return g.verdict(caller).Refused || g.ledger.Verdict(anyCallerOf(c)).Refused
+		})
+	}
+	passedOver := false
+	listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool {
+		doubtful := !q.Target.ID.IsZero() && wasRefused(item)
+		passedOver = passedOver || doubtful
+		return !doubtful && g.offers(item, q)
+	})
+	if ok || !passedOver {
+		return listing, ok
+	}
+	return g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) })
+}
+
+// verdict returns the hub's last word on a caller. That its token is invalid counts for every repository, until the hub
+// lets it into that one again.
+func (g *gate) verdict(caller access.Caller) wire.Verdict {
+	last, invalid := g.ledger.Verdict(caller), g.ledger.Verdict(access.Caller{Credential: caller.Credential})
+	if invalid.Refused && invalid.At.After(last.At) {
+		return invalid
+	}
+	return last
 }
 
 // anyCallerOf returns the ledger's key for a verdict on a revision, which applies to every caller.
@@ -210,7 +241,7 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 // admits reports whether the hub's last word, as far as this node knows, lets a caller have a listing. If the ledger
 // may have lost a refusal, it needs a yes since then, unless the listing is public and no refusal has marked its files.
 func (g *gate) admits(item catalog.Item, credential catalog.Credential) bool {
-	last := g.ledger.Verdict(callerOf(item, credential))
+	last := g.verdict(callerOf(item, credential))
 	if last.Refused || !last.At.IsZero() || !g.ledger.Doubted() {
 		return !last.Refused
 	}
@@ -243,6 +274,11 @@ func (g *gate) refused(q wire.Question) {
 		refused[access.Caller{Repo: repo}] = true
 	}
 	var guarding []access.Caller
+	if everywhere := (access.Caller{Credential: q.Credential}); q.Refusal == wire.TokenInvalid {
+		if refused[everywhere] = true; g.ledger.HasAllowed(q.Credential) {
+			guarding = append(guarding, everywhere)
+		}
+	}
 	for item := range g.catalog.Named(q.Target) {
 		if caller := callerOf(item, q.Credential); item.Allows(q.Credential) && refused[caller] {
 			guarding = append(guarding, caller)
@@ -261,12 +297,23 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 		return source.Listing{}, false
 	}
 	listing, ok := g.catalog.Search(target, func(item catalog.Item) bool {
-		return item.Origin() == source.HubOrigin && slices.ContainsFunc(pins, func(pin inventory.Release) bool {
-			return !pin.Private && pin.Name == item.Repo && pin.Version == item.Commit
-		})
+		return slices.ContainsFunc(pins, func(pin inventory.Release) bool { return !pin.Private && isOf(item, pin) })
 	})
 	listing.Private = false
 	return listing, ok
+}
+
+// isOf reports whether a listing is that of a release from the hub, or of a public URL's file.
+func isOf(item catalog.Item, r inventory.Release) bool {
+	if item.Origin() == source.HTTPOrigin && !item.Private && len(item.Files) == 1 {
+		_, has := r.Paths[item.Files[0].Key]
+		return has && r.Name == item.URL
+	}
+	return item.Origin() == source.HubOrigin && r.Name == item.Repo && r.Version == item.Commit
+}
+
+func sameVersion(a, b source.Listing) bool {
+	return a.Commit == b.Commit && (a.Commit != "" || a.Sum() == b.Sum())
 }
 
 // recent records, for accessLimit, when each pair of a commit and a credential was last added.

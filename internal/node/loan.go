@@ -59,7 +59,7 @@ func (n *Node) Doubt(key source.Key, piece int) {
 // Public returns the files that an identifier names, if this node remembers them
 // as public. Only Resolve can say whether they still are.
 func (n *Node) Public(id manifest.Hash) (source.Listing, bool) {
-	listing, ok := n.resolver.catalog.Recall(source.Target{ID: id}, n.fingerprint(""))
+	listing, ok := n.resolver.catalog.Recall(source.Target{ID: id}, fingerprintOf(""))
 	if ok && !listing.Private {
 		return listing, true
 	}

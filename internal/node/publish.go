@@ -212,7 +212,7 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.
 func (n *Node) Expand(ctx context.Context, prefix, token string, waiting func(reason string)) (manifest.Hash, error) {
-	return n.names.Expand(ctx, prefix, n.fingerprint(token), waiting)
+	return n.names.Expand(ctx, prefix, fingerprintOf(token), waiting)
 }
 
 // namesHost implements names.Host.

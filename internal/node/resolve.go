@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -14,7 +16,17 @@ func (n *Node) question(target source.Target, token string) wire.Question {
 	if target.Origin() == source.HTTPOrigin && !source.IsPresigned(target.URL, token) {
 		token = "" // The hub's token is never sent to a bare server.
 	}
-	return wire.Question{Target: target, Credential: n.fingerprint(token)}
+	return wire.Question{Target: target, Credential: fingerprintOf(token)}
+}
+
+// fingerprintOf returns what nodes call a token, or zero for none. It does not depend on the fleet key, so that who was
+// let in and who was refused outlast a change of that key.
+func fingerprintOf(token string) catalog.Credential {
+	if token == "" {
+		return catalog.Credential{}
+	}
+	sum := sha256.Sum256([]byte("kettle token v2 " + token))
+	return catalog.Credential(sum[:])
 }
 
 // lookUp sends one question to the site's coordinator, and waits for a final answer that is recent enough. It checks no

@@ -13,10 +13,12 @@ type Refusal uint8
 const (
 	// RevisionRefused means that the caller may still read the repository, but the revision is gone.
 	RevisionRefused Refusal = 1 + iota
-	// TokenRefused means that the hub no longer accepts the token. It says nothing about other callers.
+	// TokenRefused means that the origin no longer accepts the token for this target. It says nothing about other callers.
 	TokenRefused
 	// RepoRefused means that the repository is closed to this caller, and therefore is not public.
 	RepoRefused
+	// TokenInvalid means that the hub does not know the token, so it opens no repository.
+	TokenInvalid
 )
 
 // Verdict is the hub's last answer to one question of access: allowed or refused. The zero value means that none is

@@ -11,7 +11,7 @@ import (
 // Question asks which files a target stands for, when read with one token. Equal questions share an answer.
 type Question struct {
 	Target source.Target `cbor:"1,keyasint"`
-	// Credential is a keyed fingerprint of the token, or zero for none.
+	// Credential is a fingerprint of the token, or zero for none.
 	Credential [16]byte `cbor:"2,keyasint,omitzero"`
 	// Refusal is set once the hub has refused this question. Every node takes note of that, and only a release that
 	// an operator has pinned can be the answer.

@@ -101,3 +101,88 @@ func TestAWithdrawnURLIsNotDeliveredFromMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinnedURLOutlastsItsWithdrawal(t *testing.T) {
+	c := cluster.New(t, 0)
+	var gone atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("ETag", `"1"`); gone.Load() {
+			http.NotFound(w, r)
+			return
+		}
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("weights"))
+	}))
+	t.Cleanup(server.Close)
+	n, address := c.Serve(1)[0], server.URL+"/model.bin"
+	n.Run(0, "kettle", "pull", "--data", n.Data, "--to", "first", address)
+	n.Run(0, "kettle", "pin", "--data", n.Data, address)
+	gone.Store(true)
+	if r := n.Run(0, "kettle", "pull", "--data", n.Data, "--to", "second", address); !strings.Contains(r.Stderr, "pinned") {
+		t.Errorf("the pull did not say that it used the pin:\n%s", r.Stderr)
+	}
+}
+
+func TestAFailedSecondLookPassesOffNoOldCommit(t *testing.T) {
+	s := newSite(t)
+	s.serve(2)
+	var looks atomic.Int32
+	moved := make(chan struct{})
+	s.spoil(func(w http.ResponseWriter, r *http.Request) bool {
+		if page := len(r.URL.Query().Get("page")); isTree(r) && looks.Load() == 1 && page < 16 {
+			if page == 0 {
+				s.push("second")
+			} else if page == 12 {
+				close(moved)
+			}
+			time.Sleep(500 * time.Millisecond)
+			w.Header().Set("Link", `<?recursive=true&page=`+strings.Repeat("x", page+1)+`>; rel="next"`)
+			_, _ = w.Write([]byte("[]"))
+			return true
+		}
+		failed := strings.Contains(r.URL.Path, "/revision/") && looks.Add(1) == 2
+		if failed {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return failed
+	})
+	first := s.Nodes[0].Start("kettle", "pull", "--data", s.Nodes[0].Data, "--to", "first", repo)
+	<-moved
+	got, remembered := s.pull(s.Nodes[1], repo)
+	if _, want := s.head(); got != want && !remembered {
+		t.Errorf("six seconds after a push, a pull got %.8s and not %.8s", got, want)
+	}
+	first()
+}
+
+func TestAQuietPullSaysThatItUsedMemory(t *testing.T) {
+	s := newSite(t)
+	s.serve(1)
+	n := s.Nodes[0]
+	if r := n.Run(0, "kettle", "pull", "--data", n.Data, "--quiet", repo); r.Stderr != "" {
+		t.Errorf("a quiet pull said:\n%s", r.Stderr)
+	}
+	s.fail()
+	if r := n.Run(0, "kettle", "pull", "--data", n.Data, "--quiet", repo); !strings.Contains(r.Stderr, "earlier listing") {
+		t.Errorf("a quiet pull from memory said only:\n%s", r.Stderr)
+	}
+}
+
+func TestAPinDoesNotAnswerForAnExpiredToken(t *testing.T) {
+	s := newSite(t)
+	s.serve(1)
+	n := s.Nodes[0]
+	old, _ := s.head()
+	s.pull(n, repo)
+	n.Run(0, "kettle", "pin", "--data", n.Data, repo)
+	s.push("second")
+	s.pull(n, repo)
+	s.spoil(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Authorization") != "" {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+		return r.Header.Get("Authorization") != ""
+	})
+	if r := n.With("HF_TOKEN=expired").Start("kettle", "pull", "--data", n.Data, repo)(); strings.Contains(r.Stdout, old) {
+		t.Errorf("an expired token got the pinned commit:\n%s", r.Stderr)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -17,6 +18,17 @@ func RememberedNote(commit string) string {
 	}
 	return "The hub gives no listing now. Using commit " + commit +
 		" from an earlier listing; there may be a newer one."
+}
+
+// doubtIn returns the note that says why a listing may be out of date, or nothing.
+func doubtIn(resolved local.Resolved, plan Plan) string {
+	if resolved.Remembered {
+		return RememberedNote(plan.Commit)
+	}
+	if found := resolved.Listing.Published; found != nil && len(found.Unanswered) > 0 {
+		return PublishedNote(plan.Target, found)
+	}
+	return ""
 }
 
 // NoDigestNote tells the user which files an object store has no SHA-256 for. It is empty if there are none.

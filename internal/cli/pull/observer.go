@@ -27,7 +27,9 @@ type Plan struct {
 	Commit string
 	// Remembered is set when the origin is down and the listing is an earlier one.
 	Remembered bool
-	Files      []source.Entry
+	// Doubt is as in Result.
+	Doubt string
+	Files []source.Entry
 }
 
 // File is a delivered file.
@@ -51,4 +53,6 @@ type Result struct {
 	Remembered bool          `json:"remembered,omitempty"`
 	// Verified is set unless the target is a URL that states no digest, or the store has none for some object.
 	Verified bool `json:"verified"`
+	// Doubt says why the name may now mean other files, if it may.
+	Doubt string `json:"-"`
 }

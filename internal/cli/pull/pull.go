@@ -270,6 +270,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 			return err
 		}
 	}
+	p.plan.Doubt = doubtIn(resolved, p.plan)
 	p.observer.Planned(p.plan)
 	if resolved.Remembered {
 		p.observer.Note(RememberedNote(p.plan.Commit))
@@ -387,7 +388,7 @@ func (p *Pull) finish(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Path: p.held.Folder, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered}
+	result := Result{Path: p.held.Folder, Commit: p.plan.Commit, ID: id, Remembered: p.plan.Remembered, Doubt: p.plan.Doubt}
 	result.Verified = p.request.hasDigest(p.plan.Files)
 	if p.request.Hold != nil {
 		return result, nil

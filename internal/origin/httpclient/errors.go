@@ -156,7 +156,9 @@ func (r Request) denied(host string, status int) *errcode.Error {
 	} else if r.Bare {
 		advice = "check that the link is public and has not expired"
 	}
-	return r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
+	err := r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
+	err.BadToken = status == http.StatusUnauthorized && r.Token != "" && !r.Bare
+	return err
 }
 
 // Forbidden explains that a confined target may not lead to a URL's server.

@@ -47,7 +47,8 @@ const maxOwners = 2
 // compactAfter is how many bytes are appended to the log before it is rewritten.
 const compactAfter = 1 << 20
 
-// Caller is the holder of one token, asking about one repository. The zero credential is an anonymous caller.
+// Caller is the holder of one token, asking about one repository. The zero credential is an anonymous caller,
+// and the zero repository is every one.
 type Caller struct {
 	Repo       Owner
 	Credential [16]byte

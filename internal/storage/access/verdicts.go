@@ -53,6 +53,18 @@ func (l *Ledger) Verdict(caller Caller) wire.Verdict {
 	return l.verdicts[caller].Verdict
 }
 
+// HasAllowed reports whether the hub is known to have let a credential into some repository.
+func (l *Ledger) HasAllowed(credential [16]byte) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for caller, v := range l.verdicts {
+		if caller.Credential == credential && !v.Refused {
+			return true
+		}
+	}
+	return false
+}
+
 // Doubted reports whether refusals may ever have been lost. If so, that a caller has no verdict proves nothing. Those
 // that it does have are from after the loss, or are refusals.
 func (l *Ledger) Doubted() bool {
@@ -77,11 +89,13 @@ func (l *Ledger) Record(at time.Time, refused map[Caller]bool, keep ...Caller) e
 			old := l.verdicts[caller]
 			news := verdict{Verdict: wire.Verdict{Refused: isRefused, At: at}, saved: old.saved}
 			news.kept = isRefused && (old.kept || slices.Contains(keep, caller))
-			if news.Refused != old.Refused || news.kept != old.kept || at.Sub(old.saved).Abs() >= resaveAfter {
+			// The time of a token's own refusal decides which of its permissions still count, so it is always saved.
+			dated := isRefused && caller.Repo == Owner{} && news.kept
+			if dated || news.Refused != old.Refused || news.kept != old.kept || at.Sub(old.saved).Abs() >= resaveAfter {
 				news.saved = at
 				l.unwritten = appendVerdict(l.unwritten, caller, news)
 			}
-			l.advance = l.advance || isRefused && !old.Refused
+			l.advance = l.advance || dated || isRefused && !old.Refused
 			l.setVerdict(caller, news)
 		}
 	})

@@ -22,14 +22,20 @@ type restriction struct {
 //
 // Additions have SHA256 keys, so the small files that the hub keeps in git do not count. Unrelated repositories share
 // those by chance, as they do a licence.
-func (c *Catalog) Readers(files []source.Entry) (credentials []Credential, commits []source.Target, restricted bool) {
+//
+// The files in secret are private for some other reason, unless they have been delivered under a public listing.
+func (c *Catalog) Readers(files []source.Entry, secret ...source.Key,
+) (credentials []Credential, commits []source.Target, restricted bool) {
 	known := map[source.Key]*restriction{}
 	for _, e := range files {
 		known[e.Key] = &restriction{public: e.Key.Size == 0}
 	}
+	for _, key := range secret {
+		known[key].private = true
+	}
 	for item := range c.All() {
 		for _, e := range item.Files {
-			if r := known[e.Key]; r != nil && len(item.Commits()) > 0 {
+			if r := known[e.Key]; r != nil && (len(item.Commits()) > 0 || !item.Private) {
 				r.add(item, !e.Root.IsZero())
 			}
 		}

@@ -64,6 +64,13 @@ func (q *query) grant() grant { return grant{q.hub, strings.ToLower(q.Target.Rep
 // noteAccess takes an answer of the hub that is not a temporary failure.
 func (b *Broker) noteAccess(q *query, answer *wire.Answer) {
 	switch {
+	case answer.Listing == nil && answer.Problem.BadToken: // No earlier yes to this token is passed on any more.
+		maps.DeleteFunc(b.grants, func(g grant, _ time.Time) bool { return g.hub == q.hub && g.credential == q.Credential })
+		for _, other := range b.queries {
+			if other.hub == q.hub && other.Credential == q.Credential {
+				other.fresh = 0
+			}
+		}
 	case answer.Listing == nil:
 		delete(b.grants, q.grant())
 	case answer.Listing.Private && len(b.grants) < maxQuestions:

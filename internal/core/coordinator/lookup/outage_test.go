@@ -143,3 +143,16 @@ func TestOneMachinesProxyIsNotTheHub(t *testing.T) {
 		}
 	}
 }
+
+func TestNoYesIsReusedOnceItsTokenIsInvalid(t *testing.T) {
+	s, other := newSite(), withToken
+	other.Target.Repo = "org/other"
+	s.ask(withToken, 0)
+	s.origin(withToken, private("one"), nil)
+	s.ask(other, 0)
+	s.origin(other, nil, &errcode.Error{Kind: errcode.Denied, BadToken: true})
+	s.ask(withToken, 1)
+	if got := s.answer(1); got.Listing != nil {
+		t.Errorf("got %+v", got)
+	}
+}
