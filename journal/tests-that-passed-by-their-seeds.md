@@ -16,4 +16,5 @@ So the change made nothing slower, and the tests had passed by the luck of their
 32 and 55 s before, and 50 and 67 s after, against a limit of 20.
 
 Each now runs the same scenario against the same limit on 24 consecutive runs, the old seeds among them. Every run must end right. The
-number that are late may not pass what the old rate gives once in a thousand draws, and that any are late is a known issue.
+number that are late may not pass what the old rate gives once in a thousand draws, and that any are late is a known issue. How late is bounded too. The median run must be within the limit for the weak seed, and within
+22 s for weak askers, where the old medians were 19.7 and 18.4 s. No run may be much later than the worst that was measured.

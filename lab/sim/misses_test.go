@@ -10,21 +10,31 @@ import (
 	"github.com/kettle-swarm/kettle/lab/sim"
 )
 
+// spread is how the worst waits of a scenario may fall over its schedules.
+type spread struct {
+	seeds, late int
+	// No more than late runs may pass limit. Half must end within median, and all within most.
+	limit, median, most time.Duration
+}
+
 // misses runs a scenario that keeps its time limit only in some schedules. Any change to the size of a message draws
-// them all afresh, so no single seed can be relied on. Every run must end right, and no more than allowed may be late.
-// It returns what the late ones took.
-func misses(t *testing.T, seeds, allowed int, limit time.Duration, scenario func(seed int) sim.Scenario) error {
+// them all afresh, so no single seed can be relied on. Every run must end right, and the waits must keep to a spread.
+// It returns what the late runs took.
+func misses(t *testing.T, allowed spread, scenario func(seed int) sim.Scenario) error {
 	t.Helper()
 	var late []error
-	for seed, r := range sim.RunAll(seeds, scenario) {
+	var waits []time.Duration
+	for seed, r := range sim.RunAll(allowed.seeds, scenario) {
 		if r.Err != nil || len(r.Waits) == 0 {
-			t.Errorf("seed %d: %d pulls ended; error: %v", seed, len(r.Waits), r.Err)
-		} else if worst := slices.Max(r.Waits); worst > limit {
-			late = append(late, fmt.Errorf("seed %d: the worst wait is %v, and the limit %v", seed, worst, limit))
+			t.Fatalf("seed %d: %d pulls ended; error: %v", seed, len(r.Waits), r.Err)
+		}
+		if waits = append(waits, slices.Max(r.Waits)); waits[seed] > allowed.limit {
+			late = append(late, fmt.Errorf("seed %d: the worst wait is %v, and the limit %v", seed, waits[seed], allowed.limit))
 		}
 	}
-	if len(late) > allowed {
-		t.Errorf("%d of %d runs are late, and %d may be:\n%v", len(late), seeds, allowed, errors.Join(late...))
+	slices.Sort(waits)
+	if len(late) > allowed.late || waits[(len(waits)-1)/2] > allowed.median || waits[len(waits)-1] > allowed.most {
+		t.Errorf("the worst waits are %v, want %+v", waits, allowed)
 	}
 	return errors.Join(late...)
 }

@@ -33,7 +33,8 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 // One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
 func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
-	knownissue.Expect(t, misses(t, 24, 11, scenario(0).Floor()*13/10, scenario))
+	limit := scenario(0).Floor() * 13 / 10
+	knownissue.Expect(t, misses(t, spread{seeds: 24, late: 11, limit: limit, median: limit, most: limit * 5 / 4}, scenario))
 }
 
 // The site grows slowly around its only seed, so no member ever finds the coordinator silent.

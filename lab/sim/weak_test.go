@@ -28,8 +28,8 @@ func TestPiecesAreNotTrappedBehindWeakAskers(t *testing.T) {
 	led := func(lead time.Duration) func(int) sim.Scenario {
 		return func(seed int) sim.Scenario { return weakAskers(uint64(seed), lead) }
 	}
-	during := misses(t, 12, 10, 20*time.Second, led(10*time.Second))
-	after := misses(t, 12, 7, 20*time.Second, led(40*time.Second))
+	during := misses(t, spread{12, 10, 20 * time.Second, 22 * time.Second, time.Minute}, led(10*time.Second))
+	after := misses(t, spread{12, 7, 20 * time.Second, 22 * time.Second, 75 * time.Second}, led(40*time.Second))
 	knownissue.Expect(t, errors.Join(during, after))
 }
 
