@@ -86,6 +86,7 @@ type sink struct {
 	offset   int64 // of the next chunk, in the piece
 	err      error
 	saving   swarm.Saving
+	bases    []uint64 // that its frames were decoded with
 
 	began   time.Time
 	storing time.Duration
@@ -104,7 +105,10 @@ func (s *sink) Write(chunk []byte) {
 func (s *sink) WriteCoded(room, blocks []byte) {
 	saving := swarm.Saving{Bytes: int64(len(room) - len(blocks) - wire.CodedPrefix)}
 	if s.err == nil {
-		saving.Delta, s.err = s.coded.library.Decode(room, blocks)
+		var bases []uint64
+		bases, s.err = s.coded.library.Decode(room, blocks)
+		saving.Delta = len(bases) > 0
+		s.bases = append(s.bases, bases...)
 	}
 	s.saving.Add(saving)
 	s.Write(room)
@@ -130,6 +134,10 @@ func (s *sink) Commit() {
 func (s *sink) outcome() swarm.Outcome {
 	length := s.piece.Key.Layout().Length(s.piece.Index)
 	_, wrongBase := errors.AsType[*codec.BaseError](s.err)
+	if errors.Is(s.err, storage.ErrClaim) && len(s.bases) > 0 {
+		s.coded.library.Distrust(s.bases...) // If it is wrong without them too, the sender is blamed then.
+		wrongBase = true
+	}
 	switch {
 	case s.err == nil:
 		received := status.Bytes{Remote: length}

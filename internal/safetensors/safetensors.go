@@ -5,6 +5,7 @@
 package safetensors
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -13,8 +14,11 @@ import (
 	"slices"
 )
 
-// maxHeader bounds the memory that a file can make its reader spend. It is enough for about 100,000 tensors.
-const maxHeader = 16 << 20
+// These bound the memory and time that a file can make its reader spend.
+const (
+	maxHeader  = 16 << 20
+	maxEntries = 1 << 17
+)
 
 // ErrFormat means that a file is not in the safetensors format.
 var ErrFormat = errors.New("not a safetensors file")
@@ -48,22 +52,29 @@ func Tensors(file io.ReaderAt, size int64) ([]Tensor, error) {
 	return parse(header, prefixLength+int64(length), size)
 }
 
-// parse reads a header whose offsets count from dataStart.
+// parse reads a header whose offsets count from dataStart. It takes one entry at a time, and keeps only the tensors.
 func parse(header []byte, dataStart, size int64) ([]Tensor, error) {
-	var entries map[string]json.RawMessage
-	if json.Unmarshal(header, &entries) != nil {
+	if !json.Valid(header) {
 		return nil, ErrFormat
 	}
-	delete(entries, "__metadata__")
+	entries := json.NewDecoder(bytes.NewReader(header))
+	_, _ = entries.Token() // the opening brace
 	var tensors []Tensor
-	for name, text := range entries {
+	for count := 0; entries.More(); count++ {
+		token, _ := entries.Token()
+		name, _ := token.(string)
 		var entry struct {
 			Type    string   `json:"dtype"`
 			Offsets [2]int64 `json:"data_offsets"`
 		}
-		err := json.Unmarshal(text, &entry)
+		var err error
+		if name == "__metadata__" {
+			err = entries.Decode(new(json.RawMessage))
+		} else {
+			err = entries.Decode(&entry)
+		}
 		from, to := entry.Offsets[0], entry.Offsets[1]
-		if err != nil || from < 0 || to < from || to > size-dataStart {
+		if err != nil || count == maxEntries || from < 0 || to < from || to > size-dataStart {
 			return nil, ErrFormat
 		}
 		if to > from {

@@ -66,3 +66,10 @@ func FuzzTensors(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeaderOfEndlessEntriesIsRefused(t *testing.T) {
+	p := file("{"+string(bytes.Repeat([]byte(`"":{},`), maxEntries))+`"":{}}`, 0)
+	if _, err := Tensors(bytes.NewReader(p), int64(len(p))); !errors.Is(err, ErrFormat) {
+		t.Error(err)
+	}
+}

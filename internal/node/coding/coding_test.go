@@ -271,8 +271,8 @@ func TestASenderThatHasEvictedTheBaseCodesWithoutIt(t *testing.T) {
 	clear(from.data)
 	frame := encoder.Append(nil, keyOf(successor), bytes.NewReader(successor), chunk, 0)
 	got := make([]byte, len(chunk))
-	if delta, err := newMachine(t).Decode(got, frame); err != nil || delta || !bytes.Equal(got, chunk) {
-		t.Fatalf("delta: %v, error: %v", delta, err)
+	if bases, err := newMachine(t).Decode(got, frame); err != nil || len(bases) > 0 || !bytes.Equal(got, chunk) {
+		t.Fatalf("delta: %v, error: %v", bases, err)
 	}
 }
 

@@ -18,6 +18,8 @@ type Encoder struct {
 	// layouts are the tensors of the files that are being sent, in the order in which they lie.
 	layouts map[source.Key][]tensor
 	choices map[region]match
+	// reread is when a header that has yet to arrive is next looked for.
+	reread time.Time
 }
 
 // region is the part of a tensor for which one base is chosen.
@@ -80,16 +82,19 @@ func (e *Encoder) Append(frame []byte, key source.Key, file io.ReaderAt, chunk [
 // layout returns a file's tensors, if they are known and could be of use.
 func (e *Encoder) layout(key source.Key, file io.ReaderAt) []tensor {
 	tensors, known := e.layouts[key]
-	if known || key.Size < minFileSize {
+	began := time.Now()
+	if known || key.Size < minFileSize || began.Before(e.reread) {
 		return tensors
 	}
-	tensors, err := readTensors(file, key.Size)
-	if err == nil { // Otherwise the header has yet to arrive.
-		if len(e.layouts) == maxOpenFiles {
-			clear(e.layouts)
-		}
-		e.layouts[key] = tensors
+	tensors, err := e.library.headers.tensors(key, file)
+	if err != nil { // The header has yet to arrive.
+		e.reread = time.Now().Add(min(rereadPause*time.Since(began), time.Second))
+		return nil
 	}
+	if len(e.layouts) == maxOpenFiles {
+		clear(e.layouts)
+	}
+	e.layouts[key] = tensors
 	return tensors
 }
 
@@ -128,7 +133,7 @@ func (e *Encoder) candidates(key source.Key, t tensor, deadline time.Time) (foun
 		case b.tensors.Load() == nil && time.Now().After(deadline):
 			complete = false
 		default:
-			if version, ok := b.find(t.name); ok {
+			if version, ok := b.find(e.library.headers, t.name); ok {
 				found = append(found, match{base: b, shift: version.start - t.start, end: t.start + version.end - version.start})
 			}
 		}

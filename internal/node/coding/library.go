@@ -33,8 +33,9 @@ type Store interface {
 
 // Library is the stored files that can serve as bases. It is safe for concurrent use.
 type Library struct {
-	store  Store
-	access *access.Ledger
+	store   Store
+	access  *access.Ledger
+	headers *headers
 
 	mu      sync.Mutex // guards what follows, and is never held during I/O
 	listed  time.Time
@@ -59,7 +60,7 @@ type base struct {
 
 // NewLibrary returns the library of a store.
 func NewLibrary(store Store, ledger *access.Ledger) *Library {
-	return &Library{store: store, access: ledger}
+	return &Library{store: store, access: ledger, headers: newHeaders()}
 }
 
 func idOf(key source.Key) uint64 { return binary.BigEndian.Uint64(key.Digest[:]) }
@@ -86,6 +87,9 @@ func (l *Library) bases() baseSet {
 	slices.SortFunc(records, func(a, b storage.Record) int { return cmp.Or(b.Used.Compare(a.Used), a.Key.Compare(b.Key)) })
 	next := baseSet{byID: map[uint64]*base{}}
 	for _, r := range records[:min(len(records), wire.MaxBases)] {
+		if next.byID[idOf(r.Key)] != nil {
+			continue // Two digests can be made to start alike, and a name must mean one base.
+		}
 		b := l.current.byID[idOf(r.Key)]
 		if b == nil || b.key != r.Key {
 			b = &base{key: r.Key, store: l.store}
@@ -133,21 +137,33 @@ func (l *Library) HasLikelyBase(key source.Key, reader access.Owner) bool {
 	})
 }
 
-// Decode fills chunk from a coded frame, and reports whether that took a base. Its errors are those of [codec.Decode].
+// Decode fills chunk from a coded frame, and returns the bases that it took. Its errors are those of [codec.Decode].
 // A base that has been evicted, or differs from the sender's, is left out of the offers that follow.
-func (l *Library) Decode(chunk, frame []byte) (delta bool, err error) {
+func (l *Library) Decode(chunk, frame []byte) (bases []uint64, err error) {
 	l.mu.Lock()
 	offered := l.current.byID
 	l.mu.Unlock()
 	err = codec.Decode(chunk, frame, func(p []byte, at codec.Ref) bool {
-		delta = true
+		if !slices.Contains(bases, at.File) {
+			bases = append(bases, at.File)
+		}
 		b := offered[at.File]
 		return b != nil && l.store.Peek(b.key, p, at.Offset) == nil
 	})
 	if wrong, ok := errors.AsType[*codec.BaseError](err); ok {
-		if b := offered[wrong.File]; b != nil {
+		l.Distrust(wrong.File)
+	}
+	return bases, err
+}
+
+// Distrust leaves some bases out of the offers that follow. A base's name and checksums are short enough to be forged,
+// so it is the first suspect when a piece that was decoded with it turns out wrong.
+func (l *Library) Distrust(bases ...uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range bases {
+		if b := l.current.byID[id]; b != nil {
 			b.failed.Store(new(time.Now()))
 		}
 	}
-	return delta, err
 }

@@ -41,11 +41,11 @@ func readTensors(file io.ReaderAt, size int64) ([]tensor, error) {
 }
 
 // find returns the base's version of a tensor. It reads the header if it has not yet.
-func (b *base) find(name uint64) (tensor, bool) {
+func (b *base) find(h *headers, name uint64) (tensor, bool) {
 	if b.tensors.Load() == nil {
 		// A header that cannot be read is not tried again. That only loses the file as a base.
-		tensors, _ := readTensors(b, b.key.Size)
-		slices.SortFunc(tensors, func(a, b tensor) int { return cmp.Compare(a.name, b.name) })
+		tensors, _ := h.tensors(b.key, b)
+		tensors = slices.SortedFunc(slices.Values(tensors), func(a, b tensor) int { return cmp.Compare(a.name, b.name) })
 		b.tensors.Store(&tensors)
 	}
 	tensors := *b.tensors.Load()

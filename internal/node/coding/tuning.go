@@ -20,6 +20,11 @@ const (
 const (
 	minTensorSize = 4 << 10
 	maxTensors    = 8192
+	// maxHeaders bounds the headers that all links share, and maxHeaderReads those that are being read at once.
+	maxHeaders     = 256
+	maxHeaderReads = 2
+	// rereadPause is how many times longer than a failed reading of a header took a link waits before the next.
+	rereadPause = 20
 )
 
 // How a base is chosen.
