@@ -17,8 +17,10 @@ then offers a private listing only after a new yes of the hub's. Imports mark th
 
 A flag in each file's own ledger was considered. It is one record and not two, so an older copy of it would still open the file.
 
-**The cost.** An inode for each stored file, and a sync for each new refusal. A data folder from before has no marks, so its files count
-as private: they are no bases for deltas, and a repository that has not delivered them there serves one sample of each.
+**The cost.** An inode for each stored file, and a sync for each new refusal. A data folder from before has neither marks nor checksums. Its
+files count as public only if its catalog has delivered them under a public listing, and its log names no owner. At first all of them counted as
+private, and every late joiner then cost the origin a sample of each. A file that has lost its mark is no base for deltas, and a repository that has
+not delivered it anywhere serves a sample.
 
 **The tests.** `TestNoLostOrOldRecordOpensAnything`, `TestNoDamageToTheLogOpensAnything`, `TestWhatTheLogCouldNotTakeStaysClosed`,
-`TestAPrivateAdditionOutlastsTheLog` and `TestAnOldLogDoesNotUndoARefusal`.
+`TestAPrivateAdditionOutlastsTheLog`, `TestAFolderWithoutMarksCostsTheOriginNothing` and `TestAnOldLogDoesNotUndoARefusal`.

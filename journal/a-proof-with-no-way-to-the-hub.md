@@ -10,7 +10,7 @@ wanted it could ask. A root in a remembered listing counts as proof, but the new
 another file.
 
 **The fix.** The coordinator hands a public sample to a helper, with its digest. Remembered listings of one commit pool their roots.
-A node that cannot get its sample asks for those roots, and one that has delivered the file under that repository before needs none.
+A node asks for those roots before it asks for a sample, and one that has delivered the file under that repository before needs none.
 
 Exempting small files was rejected: a private repository's configuration and code are small too.
 

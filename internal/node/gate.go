@@ -47,6 +47,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		}
 		return false
 	}}
+	cfg.Public = listings.PublicFiles
 	for _, r := range store.Inventory() {
 		cfg.Files = append(cfg.Files, r.Key)
 	}

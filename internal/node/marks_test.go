@@ -73,3 +73,38 @@ func TestAnOldLogDoesNotUndoARefusal(t *testing.T) {
 	n.restartWithLog(old)
 	n.outageKeepsOut(model, "guest")
 }
+
+func TestAFolderWithoutMarksCostsTheOriginNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(hub.File{Path: "model.bin", Size: mib}), 1)
+	n := s.nodes[0]
+	n.pull(model, 1)
+	n.StallCatalog()() // The listing is saved.
+	n.stop()
+	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "marks")); err != nil {
+		t.Fatal(err)
+	}
+	n.start()
+	late := s.add()
+	s.awaitMembers(2)
+	late.pull(model, 1)
+	s.wantOriginBytes(mib)
+}
+
+func TestAnEarlierBuildsPublicFilesStayPublic(t *testing.T) {
+	t.Parallel()
+	file := hub.File{Path: "model.bin", Size: mib, Content: "the same"}
+	content := repo(file)
+	content.Repos = append(content.Repos, hub.Repo{Name: "other/mirror", Files: []hub.File{file}})
+	s := startSite(t, content, 1)
+	n := s.nodes[0]
+	n.pull(model, 1)
+	n.StallCatalog()() // The listing is saved.
+	n.stop()
+	if err := os.RemoveAll(filepath.Join(n.cfg.Data, "marks")); err != nil {
+		t.Fatal(err)
+	}
+	n.restartWithLog(nil)
+	n.pull("other/mirror", 1)
+	s.wantOriginBytes(mib)
+}

@@ -83,20 +83,18 @@ func (p *pull) awaitProof(ctx context.Context, g grant, waiting func(string)) er
 	if loc.Origin() == source.HubOrigin && !p.listing.Private && sample.Valid() {
 		query.Sample = sample
 	}
-	var searched time.Time
 	for mismatches := 0; ; {
 		if proven, err := n.awaitTurn(ctx, query); proven || err != nil {
 			return err
 		}
-		err := n.compareSample(ctx, loc, p.token, sample)
+		var err error
+		if !p.deliveredElsewhere(ctx, loc.Key, g.record.Root) {
+			err = n.compareSample(ctx, loc, p.token, sample)
+		}
 		why := errcode.From(err)
 		if errors.Is(err, errOtherBytes) {
 			if mismatches++; mismatches < proofTries {
 				continue
-			}
-		} else if err != nil && why.Passing() && age(searched) > witnessPause {
-			if searched = time.Now(); p.deliveredElsewhere(ctx, loc.Key, g.record.Root) {
-				err = nil
 			}
 		}
 		if err == nil {

@@ -165,6 +165,8 @@ type pull struct {
 	delivered map[string]deliveredFile // by path
 	// earlier has the roots of the files that are known to have been delivered from this source, once a proof is needed.
 	earlier map[source.Key]manifest.Hash
+	// searched is when the other nodes were last asked for those.
+	searched time.Time
 	// excused is when a public file was last delivered although its permission was overdue.
 	excused time.Time
 }

@@ -16,7 +16,7 @@ import (
 // So an earlier delivery under the same repository counts, on any node, and a helper can ask for a public sample.
 
 const (
-	// witnessPause is the least time between two searches of the other nodes' listings for one file.
+	// witnessPause is the least time between two searches of the other nodes' listings by one pull.
 	witnessPause = 5 * time.Second
 	// maxSampling bounds the samples that a node fetches for others at once.
 	maxSampling = 8
@@ -44,6 +44,10 @@ func (p *pull) deliveredHere(key source.Key, root manifest.Hash) bool {
 
 // deliveredElsewhere reports whether some node remembers delivering a file under the pull's commit.
 func (p *pull) deliveredElsewhere(ctx context.Context, key source.Key, root manifest.Hash) bool {
+	if age(p.searched) < witnessPause {
+		return false
+	}
+	defer func() { p.searched = time.Now() }()
 	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
 	defer cancel()
 	q := p.node.question(p.listing.Target(), p.token)

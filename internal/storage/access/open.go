@@ -25,6 +25,9 @@ type Config struct {
 	Stored func(source.Key) bool
 	// Remembers reports whether the node has any listings, which a lost refusal could reopen.
 	Remembers func() bool
+	// Public, if set, returns the files that have been delivered under a public listing, and are in no private one. It
+	// stands in for the marks of a data folder from before there were any.
+	Public func() map[source.Key]bool
 }
 
 // Open reads the ledger of a data folder, and forgets the files that are no longer stored. It fails only if the disk does
@@ -45,8 +48,12 @@ func Open(cfg Config) (*Ledger, error) {
 	for line := range strings.Lines(string(text)) {
 		l.replay(strings.TrimSpace(line))
 	}
+	var public map[source.Key]bool
+	if len(names) == 0 && l.serial == 0 && len(cfg.Files) > 0 && cfg.Public != nil {
+		public = cfg.Public()
+	}
 	l.checkSerial(names, cfg.Remembers)
-	l.reconcile(cfg.Files, names)
+	l.reconcile(cfg.Files, names, public)
 	if len(l.encode()) < len(text)/2 {
 		l.appended = compactAfter + 1
 	}
@@ -71,8 +78,8 @@ func (l *Ledger) checkSerial(names []string, remembers func() bool) {
 }
 
 // reconcile gives each stored file the owners that the log or a mark names. One that has neither owners nor a mark is
-// private to Unknown. The marks are then made to say the same.
-func (l *Ledger) reconcile(files []source.Key, names []string) {
+// private to Unknown, unless it is in public. The marks are then made to say the same.
+func (l *Ledger) reconcile(files []source.Key, names []string, public map[source.Key]bool) {
 	marked := map[source.Key][]string{}
 	for _, name := range names {
 		key, owners, ok := parseMark(name)
@@ -85,7 +92,7 @@ func (l *Ledger) reconcile(files []source.Key, names []string) {
 	}
 	maps.DeleteFunc(l.owners, func(key source.Key, _ []Owner) bool { return !l.stored(key) })
 	for _, key := range files {
-		if len(marked[key]) == 0 && len(l.owners[key]) == 0 {
+		if len(marked[key]) == 0 && len(l.owners[key]) == 0 && !public[key] {
 			l.addOwners(key, []Owner{Unknown})
 		}
 		right := markName(key, l.owners[key])

@@ -65,3 +65,16 @@ func (r *restriction) add(item Item, delivered bool) {
 		}
 	}
 }
+
+// PublicFiles returns the files that have been delivered under a public listing, and that no private one lists.
+func (c *Catalog) PublicFiles() map[source.Key]bool {
+	public := map[source.Key]bool{}
+	for item := range c.All() {
+		for _, e := range item.Files {
+			if _, known := public[e.Key]; item.Private || !known && !e.Root.IsZero() {
+				public[e.Key] = !item.Private
+			}
+		}
+	}
+	return public
+}
