@@ -1,8 +1,10 @@
 package injector
 
 import (
+	"crypto/sha256"
 	"errors"
-	"slices"
+	"fmt"
+	"os"
 
 	"github.com/kettle-swarm/kettle/lab/history"
 	"github.com/kettle-swarm/kettle/lab/scratch"
@@ -19,18 +21,28 @@ func (h hit) whileOff(damage func() error) (lift, error) {
 func wipe(h hit) (lift, error) { return h.whileOff(h.Disk.Wipe) }
 
 func rot(h hit) (lift, error) {
-	return h.whileOff(func() error { return h.Disk.Rot(h.isContent, h.random) })
+	return h.whileOff(func() error { return h.Disk.Rot(h.contentTest(), h.random) })
 }
 
 func damageRecords(h hit) (lift, error) {
-	return h.whileOff(func() error { return h.Disk.DamageRecords(h.isContent, h.random) })
+	return h.whileOff(func() error { return h.Disk.DamageRecords(h.contentTest(), h.random) })
 }
 
-// isContent tells stored content from bookkeeping: it has the size of a file on
-// the hub or, if it is still growing, is too large to be anything else.
-func (h hit) isContent(size int64) bool {
-	const largestRecord = 1 << 20
-	return size > largestRecord || slices.ContainsFunc(h.Hub.Files(), func(f history.File) bool { return f.Size == size })
+// contentTest returns what tells stored content from bookkeeping. Content has the size of a file on the hub or, if it is
+// still growing, is too large to be anything else. A small record can have the size of a small file, so those go by digest.
+func (h hit) contentTest() func(path string, size int64) bool {
+	const largestRecord, small = 1 << 20, 64 << 10
+	sizes, digests := map[int64]bool{}, map[string]bool{}
+	for _, f := range h.Hub.Files() {
+		sizes[f.Size], digests[f.SHA256] = true, true
+	}
+	return func(path string, size int64) bool {
+		if size >= small || !sizes[size] {
+			return size > largestRecord || sizes[size]
+		}
+		content, _ := os.ReadFile(path) // One that cannot be read matches nothing.
+		return digests[fmt.Sprintf("%x", sha256.Sum256(content))]
+	}
 }
 
 // oldDisk copies the disk now, and brings the machine back on the copy when the

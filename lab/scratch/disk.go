@@ -65,11 +65,11 @@ func (d Disk) Snapshot() (restore func() error, err error) {
 
 // Rot flips a bit in each stored file that holds content. As with real rot, the
 // times of modification do not change.
-func (d Disk) Rot(isContent func(size int64) bool, random *rand.Rand) error {
+func (d Disk) Rot(isContent func(path string, size int64) bool, random *rand.Rand) error {
 	var done []fs.FileInfo // A file may have several names.
 	return d.each(func(path string, info fs.FileInfo) error {
 		same := func(other fs.FileInfo) bool { return os.SameFile(other, info) }
-		if !isContent(info.Size()) || slices.ContainsFunc(done, same) {
+		if !isContent(path, info.Size()) || slices.ContainsFunc(done, same) {
 			return nil
 		}
 		done = append(done, info)
@@ -83,9 +83,9 @@ func (d Disk) Rot(isContent func(size int64) bool, random *rand.Rand) error {
 
 // DamageRecords garbles every stored file that does not hold content: it is cut
 // short, has a bit flipped, or has every bit set.
-func (d Disk) DamageRecords(isContent func(size int64) bool, random *rand.Rand) error {
+func (d Disk) DamageRecords(isContent func(path string, size int64) bool, random *rand.Rand) error {
 	return d.each(func(path string, info fs.FileInfo) error {
-		if isContent(info.Size()) {
+		if isContent(path, info.Size()) {
 			return nil
 		}
 		switch random.IntN(3) {

@@ -35,7 +35,7 @@ func TestDamageHitsOnlyWhatItNames(t *testing.T) {
 			}
 		}
 	}
-	isContent := func(size int64) bool { return size == 9000 }
+	isContent := func(_ string, size int64) bool { return size == 9000 }
 
 	restore, err := disk.Snapshot()
 	must(t, err)

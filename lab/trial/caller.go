@@ -124,6 +124,7 @@ func (c *caller) kettle(args ...string) (stdout string, ok bool) {
 	c.code, stdout, c.said = c.exec(c.Quit != "", append([]string{c.fleet.kettle}, args...)...)
 	c.to = c.fleet.lab.Now()
 	c.remembered = strings.Contains(c.said, "from an earlier listing")
+	c.unsure = strings.Contains(c.said+stdout, "did not answer, and")
 	return stdout, c.code == 0
 }
 

@@ -338,7 +338,8 @@ func (d *dice) mix() {
 	}
 	d.hazards = append(some(d, 0.15, "overwrite", "rm", "gc", "verify"), pick(d, "commit", "access", "access"))
 	d.hazards = slices.Concat(d.hazards, some(d, 0.5, d.faults...), some(d, 0.7, "restart"))
-	d.Expect = d.chance(0.1) ||
+	// Half of the trials with amnesia go without it. The seed decides, so that no later draw moves.
+	d.Expect = d.chance(0.1) || d.Seed%2 == 0 &&
 		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })
 }
 
@@ -351,11 +352,6 @@ func (d *dice) stepAt(do, target string) Step {
 	s := Step{Do: do, After: d.seconds(d.pace), On: pick(d, d.on, d.machines())}
 	if _, ok := verbs[do]; !ok {
 		s.For = 50*time.Millisecond + d.seconds(pick(d, 1.0, 3, 6))
-		for _, shape := range d.Shapes { // The lab tells content from records by size, and these have every small size.
-			if do == "rot" && shape.Files > 100 {
-				s.Do = "reboot"
-			}
-		}
 		return s
 	}
 	s.User = pick(d, d.users...)

@@ -90,6 +90,7 @@ func (c *caller) fetch(address, byteRange string, body sink) (next string) {
 	for r := response; r != nil; r = r.Request.Response { // A redirect's headers count too.
 		c.commit = cmp.Or(c.commit, r.Header.Get("X-Repo-Commit"))
 		c.remembered = c.remembered || r.Header.Get("X-Kettle-Remembered") != ""
+		c.unsure = c.unsure || r.Header.Get("X-Kettle-Unanswered") != ""
 	}
 	next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
 	return next

@@ -47,6 +47,7 @@ var promises = []struct {
 	{"an outage does not undo a refusal", (*record).staysRefused},
 	{"only operators manage, and only publishers publish", (*record).hadRights},
 	{"a tag means what was published under it", (*record).rightTag},
+	{"a published name is not denied", (*record).notDenied},
 	{"a drained machine leaves two keepers behind", (*record).leavesKeepers},
 	{"a caller who may read is not refused", (*record).notRefused},
 	{"a caller who may not read is told so", (*record).toldNo},
@@ -343,55 +344,6 @@ func (r *record) entitled(c *call) bool {
 
 func (r *record) hadRights(c *call) bool { return !c.ok() || r.entitled(c) }
 
-// publications returns the calls, begun by some time, that may have bound a name. Without a tag, any tag will do.
-func (r *record) publications(name string, by time.Duration) []*call {
-	return slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool {
-		return c.Do != "publish" || c.from > by || !r.entitled(c) || c.Target != name && name != published
-	})
-}
-
-// unpublished reports whether anybody tried to end a name during a span.
-func (r *record) unpublished(name string, during span) bool {
-	return r.called(during, func(c *call) bool {
-		return c.Do == "unpublish" && r.entitled(c) && (c.Target == name || name == published)
-	})
-}
-
-// tagLag is how long a change of a published name may take to reach a call. Only the endpoint reuses answers.
-func (c *call) tagLag() time.Duration {
-	if c.endpoint() {
-		return branchLag / 2
-	}
-	return 0
-}
-
-// rightTag holds a name to its publications. While the fleet has had no trouble, every daemon knows them all: then a
-// tag is bound once, an unpublished one is gone, and a name without a tag means the latest.
-func (r *record) rightTag(c *call) bool {
-	if !strings.HasPrefix(c.Target, published) || !c.ok() {
-		return true
-	}
-	all, known := r.publications(c.Target, c.to), !r.troubled(span{0, c.to})
-	if c.Do == "publish" {
-		return !slices.ContainsFunc(all, func(p *call) bool {
-			since := span{p.from, c.to}
-			remembered := p.on == c.on && p.to < c.from && !r.happened(c.on, since, damage...)
-			return p.ok() && p.asked.Commit != c.asked.Commit && (known || remembered)
-		})
-	}
-	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
-		superseded := r.called(span{p.to, c.from}, func(later *call) bool {
-			if !later.ok() || later.from < p.to || later.to > c.from-c.tagLag() {
-				return false
-			}
-			return later.Do == "unpublish" && later.Target == p.Target ||
-				later.Do == "publish" && c.Target == published && len(r.publications(later.Target, c.to)) == 1 &&
-					!r.unpublished(later.Target, span{0, c.to})
-		})
-		return slices.Equal(c.wanted(p.asked).Files, c.gave.Files) && !(known && superseded)
-	})
-}
-
 func (r *record) leavesKeepers(c *call) bool {
 	before, left := span{0, c.to}, 0
 	if c.Do != "retire" || !c.ok() || r.happened(anyMachine, before, mishaps...) {
@@ -454,7 +406,8 @@ func (r *record) errand(c *call, during span) bool {
 		second := slices.ContainsFunc(r.on(r.trial.Machines[c.on].Site, during), func(i int) bool {
 			return i != c.on && !r.crowded(i, during)
 		})
-		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during)
+		return second && !contested && !drained && !r.unpublished(c.Target, c.span) && r.whole(c.on, during) &&
+			r.speaks(r.trial.Machines[c.on].Site, during)
 	}
 	return false
 }
@@ -534,9 +487,17 @@ func (r *record) succeeds(c *call) bool {
 }
 
 // mayFail reports whether a fault excuses a call for failing. A command that gets files from the hub waits faults out,
-// unless they are of its own disk or make the hub give a wrong answer. Other calls may report any trouble.
+// unless they are of its own disk or make the hub give a wrong answer. Other calls may report any trouble, but
+// may not call it "not found".
 func (r *record) mayFail(c *call) bool {
 	during := c.back(memoryLag)
+	switch {
+	case c.code != notFound:
+	case c.By == "id":
+		return r.mayBeUnknown(c)
+	case strings.HasPrefix(c.Target, published):
+		return r.troubled(during) && r.notDenied(c)
+	}
 	if !verbs[c.Do].gets || c.endpoint() || c.Do == "prefetch" || c.By == "id" || r.heads[c.Target] == nil {
 		return r.troubled(during)
 	}

@@ -55,6 +55,13 @@ func (x *story) timesOut() {
 	x.last.to += x.last.timeout
 }
 
+// oldTag has the last call give the first tag as the latest, after a second tag and a fault.
+func (x *story) oldTag() {
+	x.before(func(c *call) { c.Do, c.Target, c.got, c.asked = "publish", published+"@1", nil, release("second") })
+	x.fault("pause", 60*s, 61*s, 1)
+	x.last.Target, x.last.got[shard] = published, "first"
+}
+
 // before records an earlier call that is like the last.
 func (x *story) before(change func(*call)) {
 	earlier := *x.last
@@ -109,6 +116,25 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 		{"a user who evicts", "only operators", func(x *story) { x.last.Do, x.last.User, x.last.got = "gc", bob, nil }},
 		{"another tag's files", "a tag means", func(x *story) {
 			x.last.Target, x.last.got[shard] = published+"@0", "second"
+		}},
+		{"an old tag as the latest after a fault", "a tag means", func(x *story) { x.oldTag() }},
+		{"the same with a warning", "", func(x *story) { x.oldTag(); x.last.unsure = true }},
+		{"the same after one wipe", "a tag means", func(x *story) { x.oldTag(); x.fault("wipe", 70*s, 71*s, 1) }},
+		{"the same after the loss of every disk", "", func(x *story) { x.oldTag(); x.fault("wipe", 70*s, 71*s, 0, 1, 2) }},
+		{"a tag bound twice after a fault", "a tag means", func(x *story) {
+			x.last.Do, x.last.Target, x.last.on, x.last.got, x.last.asked = "publish", published+"@0", 1, nil, release("second")
+			x.fault("cut", 90*s, 110*s, 1)
+		}},
+		{"a tag denied during a fault", "is not denied", func(x *story) {
+			x.last.Target = published + "@0"
+			x.fails(notFound)
+			x.fault("crash", 90*s, forever, 1, 2)
+		}},
+		{"an identifier unknown while a site is cut off", "source succeeds", func(x *story) {
+			x.before(func(c *call) { c.Do, c.Target, c.got, c.asked = "add", checkpoint, nil, release("first") })
+			x.last.Target, x.last.By, x.last.asked = checkpoint, "id", release("first")
+			x.fails(notFound)
+			x.fault("cut-site", 90*s, 110*s, 1)
 		}},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"

@@ -116,6 +116,8 @@ type call struct {
 	// commit, gotID and remembered are what Kettle said of the files.
 	commit, gotID string
 	remembered    bool
+	// unsure is set if Kettle said that some site did not answer.
+	unsure bool
 	// gave is the release that the model recognised in got, cut down to the files that the call wanted.
 	gave history.Release
 }
@@ -164,6 +166,9 @@ func (c *call) String() string {
 	}
 	if c.waited != "" {
 		text += fmt.Sprintf(" (waited: %s)", c.waited)
+	}
+	if c.unsure {
+		text += " (a site did not answer)"
 	}
 	if c.quit {
 		text += ", who gave up"
