@@ -243,7 +243,9 @@ func (s *Service) follow() {
 // formed can settle them: a seed with an empty disk that asks itself learns nothing.
 func (s *Service) learnNamespaces() (err error) {
 	s.mu.Lock()
-	formed := !s.site.Isolated && len(s.line) >= s.cfg.BootstrapExpect
+	// A site may have shrunk since it first reached BootstrapExpect. A coordinator knows that, and is isolated until then.
+	formed := !s.site.Isolated &&
+		(s.site.Majority || s.site.Coordinator == s.cfg.Self || len(s.line) >= s.cfg.BootstrapExpect)
 	s.mu.Unlock()
 	if _, own, _ := s.findRegistrar(); own == nil {
 		_, err = s.refresh(s.ctx, wire.NameSync{Reach: wire.ReachNode}, 0)

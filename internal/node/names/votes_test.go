@@ -203,6 +203,22 @@ func TestASiteThatHasShrunkBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
 	})
 }
 
+func TestASiteThatHasShrunkBelowItsFirstSizeLetsPullsGoToTheHub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.config.BootstrapExpect, m.config.Namespaces = 4, nil
+		}
+		f.boot(site...)
+		for _, m := range site {
+			if !m.informed() {
+				t.Errorf("%s is still waiting to learn the namespaces", m.config.Self)
+			}
+		}
+	})
+}
+
 func TestAMinorityNeitherBindsNorAnswersHoweverItsRosterShrinks(t *testing.T) {
 	onSite(t, 5, func(f *fleet, site []*machine) {
 		most, rack := site[:3], site[3:]
