@@ -19,9 +19,10 @@ type lease struct {
 	to      *availability.Member
 	release uint64
 	granted time.Time
-	epoch   uplink.Epoch // none if its time says nothing about the link
-	ratio   float64      // the share of its bytes that was expected to cross the link
-	charged int64        // slack paid in advance
+	route   *uplink.Route // when it was granted
+	epoch   uplink.Epoch  // none if its time says nothing about the link
+	ratio   float64       // the share of its bytes that was expected to cross the link
+	charged int64         // slack paid in advance
 	// round is set while the lease is a draft, which its fetcher has not been sent.
 	round   uint64
 	revoked time.Time // zero until it is asked back

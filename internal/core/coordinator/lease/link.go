@@ -20,10 +20,12 @@ type originLink struct {
 	*uplink.Route
 	bucket uplink.Bucket
 	turns  turns
+	first  int // which route is filled first
 	// throttled is when the bucket last held a grant back.
 	throttled time.Time
 	// releases has a health for each that is wanted, since they may come from different servers.
 	releases map[uint64]*uplink.Health
+	paces    map[uint64]*pace // by release
 	pauses   pauses
 }
 
@@ -32,6 +34,7 @@ func newOriginLink(rate int64) originLink {
 	route.Spare = uplink.MinSlots
 	return originLink{
 		Route: route, bucket: uplink.Bucket{Rate: rate}, releases: map[uint64]*uplink.Health{}, pauses: pauses{},
+		paces: map[uint64]*pace{},
 	}
 }
 
@@ -78,18 +81,22 @@ func (t *Table) SetRates(originRate, wanRate int64) {
 }
 
 // route returns the way by which a lease's pieces come.
-func (t *Table) route(w wire.Lease) *uplink.Route {
-	if w.Site == "" {
-		return t.origin.Route
+func (t *Table) route(l *lease) *uplink.Route {
+	if !l.imports() {
+		return t.origin.routeOf(l.release)
 	}
-	return t.importLink(w.Site).Route
+	return t.importLink(l.Site).Route
 }
 
 // Throughput estimates what the origin link achieves, in bytes a second.
 func (t *Table) Throughput() int64 { return t.origin.Throughput() }
 
 // HasRoom reports whether the origin link has a free slot.
-func (t *Table) HasRoom() bool { return t.leases.running((*lease).fetches) < t.origin.Slots() }
+func (t *Table) HasRoom() bool { return t.hasRoom(t.origin.Route) }
+
+func (t *Table) hasRoom(route *uplink.Route) bool {
+	return t.leases.running(func(l *lease) bool { return l.fetches() && t.route(l) == route }) < route.Slots()
+}
 
 // Intake says how pieces are entering the site.
 func (t *Table) Intake(now time.Time) wire.Intake {

@@ -107,7 +107,7 @@ func (p *plan) assess(f *availability.File) *need {
 	}
 	if p.cfg.WANRate > 0 && n.budget.AffordsOptional(0) { // Each race that the origin loses is waste.
 		n.overdue = p.leased(f, func(l *lease) bool {
-			return l.brings() && l.imports() && p.route(l.Lease).Overdue(l.linkBytes(), p.now.Sub(l.granted))
+			return l.brings() && l.imports() && p.route(l).Overdue(l.linkBytes(), p.now.Sub(l.granted))
 		})
 		n.overdue.InPlaceDifference(n.tally.Once.Union(n.budget.Paid))
 		n.overdue.InPlaceDifference(p.leased(f, (*lease).fetches))

@@ -14,21 +14,42 @@ func (p *plan) grantOrigin() {
 	if len(p.needs)+len(p.lent) == 0 {
 		p.origin.Idle()
 	}
-	queues := p.queueOffers()
-	slots := float64(p.origin.Slots())
-	load, laggards := p.originLoad()
+	groups := [][]*queue{nil} // by route, the link's own first
+	for _, q := range p.queueOffers() {
+		if p.origin.routeOf(q.release) == p.origin.Route {
+			groups[0] = append(groups[0], q)
+		} else {
+			groups = append(groups, []*queue{q})
+		}
+	}
+	for i := range groups { // They take turns to be first, since the origin rate may allow only one of them a lease.
+		route, queues := p.origin.Route, groups[(p.origin.first+i)%len(groups)]
+		if len(queues) > 0 {
+			route = p.origin.routeOf(queues[0].release)
+		}
+		p.fillRoute(route, queues)
+	}
+	if p.originGrants > 0 {
+		p.origin.first = (p.origin.first + 1) % len(groups)
+	}
+}
+
+// fillRoute fills the free slots of the origin link, or of a release that is set apart from it.
+func (p *plan) fillRoute(route *uplink.Route, queues []*queue) {
+	slots := float64(route.Slots())
+	load, laggards := p.originLoad(route)
 	for p.originGrants < maxOriginGrants {
-		if load >= 2 && !p.origin.Spaced(p.now) {
+		if load >= 2 && !route.Spaced(p.now) {
 			return
 		}
 		q, o := p.bestOffer(queues, load >= slots)
 		if o == nil || load >= 2*slots || !p.throttle(o) {
 			if load < slots {
-				p.origin.Underfilled()
+				route.Underfilled()
 			}
 			return
 		}
-		room := p.HasRoom() && !o.origin.Failing()
+		room := p.hasRoom(route) && !o.origin.Failing()
 		run := o.Run(o.lease.First, o.lease.Count)
 		to := p.choose(o.need, o.fetchers, func(h *availability.Holding) bool {
 			// The site does not count the pieces of an accused member, but gains nothing if it fetches them again.
@@ -43,29 +64,31 @@ func (p *plan) grantOrigin() {
 		}
 		p.fitToHelper(o, to)
 		p.origin.bucket.Take(o.lease.Bytes())
-		p.origin.Granted(p.now, o.lease.Bytes())
-		p.origin.turns.granted(o.release, o.lease.Bytes())
+		route.Granted(p.now, o.lease.Bytes())
+		if route == p.origin.Route {
+			p.origin.turns.granted(o.release, o.lease.Bytes())
+		}
 		p.grant(o.need, o.lease, to)
 		p.originGrants++
-		load, laggards = p.originLoad()
+		load, laggards = p.originLoad(route)
 		q.testing = p.testing(q.release)
 		q.unranked = append(q.unranked, o.need)
 	}
 }
 
-// originLoad returns how many of the origin link's slots are filled, and the laggards: the members whose leases are
+// originLoad returns how many of a route's slots are filled, and the laggards: the members whose leases are
 // taking too long. A laggard fills only one slot, however many leases it holds. The first member to ask for a file gets
 // all of its leases, and only a lease to somebody else can show whether that member or the origin is slow.
-func (p *plan) originLoad() (load float64, laggards map[*availability.Member]bool) {
+func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*availability.Member]bool) {
 	const margin = 0.25 // so that a few milliseconds of latency do not add a lease
 	laggards = map[*availability.Member]bool{}
 	for _, l := range p.leases {
 		switch {
-		case l.lapsed || !l.fetches():
-		case p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)):
+		case l.lapsed || !l.fetches() || p.route(l) != route:
+		case route.Drags(l.Bytes(), p.now.Sub(l.granted)):
 			laggards[l.to] = true
 		default:
-			load += p.origin.Load(l.Bytes())
+			load += route.Load(l.Bytes())
 		}
 	}
 	return load + margin + float64(len(laggards)), laggards
@@ -75,7 +98,7 @@ func (p *plan) originLoad() (load float64, laggards map[*availability.Member]boo
 // that is taking too long does not count, since the fault may be its fetcher's own.
 func (p *plan) testing(release uint64) int {
 	return p.leases.running(func(l *lease) bool {
-		return l.fetches() && l.release == release && !p.origin.Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0
+		return l.fetches() && l.release == release && !p.route(l).Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0
 	})
 }
 

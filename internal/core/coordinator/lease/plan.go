@@ -113,6 +113,7 @@ func (p *plan) forgetReleases() {
 		return !awaited[release] && (!wanted || !p.agenda.crowded)
 	}
 	maps.DeleteFunc(p.origin.releases, func(release uint64, _ *uplink.Health) bool { return over(release) })
+	maps.DeleteFunc(p.origin.paces, func(release uint64, _ *pace) bool { return over(release) })
 	p.origin.turns.expire(over)
 	for _, link := range p.imports {
 		link.turns.expire(over)
@@ -141,9 +142,9 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 		p.round++
 	}
 	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
-	l := &lease{
-		Lease: w, to: to, release: n.release, granted: p.now, epoch: p.route(w).Epoch(), round: p.round, ratio: 1,
-	}
+	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, round: p.round, ratio: 1}
+	l.route = p.route(l)
+	l.epoch = l.route.Epoch()
 	pieces := n.Run(w.First, w.Count)
 	p.lacking -= n.Bytes(n.lacking.Intersection(pieces))
 	n.lacking.InPlaceDifference(pieces)

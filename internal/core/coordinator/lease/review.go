@@ -95,7 +95,7 @@ func (p *plan) takeBack(n *need) {
 // lateness returns how overdue a lease is. One that is longer than a usual run, as the first leases of a download can
 // be, is judged one run at a time. A fetcher that begins to crawl then gets no credit for its earlier speed.
 func (p *plan) lateness(l *lease) time.Duration {
-	route := p.route(l.Lease)
+	route := p.route(l)
 	bytes := l.linkBytes()
 	if l.imports() { // Small imports share a slot, so each may take as long as a piece.
 		bytes = max(bytes, l.onLink(manifest.MinPieceLength))

@@ -232,7 +232,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 		tooShort := ret.Bytes < l.Key.Layout().PieceLength && !l.askedBack()
 		sample := uplink.Sample{Return: ret, Epoch: l.epoch, TooShort: tooShort}
 		sample.Bytes -= ret.Saved
-		if slow := t.route(l.Lease).Observe(now, sample); slow {
+		if l.imports() && t.route(l).Observe(now, sample) || !l.imports() && t.origin.observe(now, l, sample) {
 			t.fetchers.of(l.to).deprioritise(now)
 		}
 	}

@@ -90,6 +90,9 @@ func (r *Route) Slots() int { return r.slots }
 // Epoch returns the epoch of a lease that is granted now.
 func (r *Route) Epoch() Epoch { return r.epoch.id }
 
+// Rate returns the bytes a second that one lease gets once it flows, or zero.
+func (r *Route) Rate() float64 { return r.rate }
+
 // Throughput estimates what the link achieves, in bytes a second, or returns zero.
 func (r *Route) Throughput() int64 { return int64(r.rate * float64(r.slots)) }
 
