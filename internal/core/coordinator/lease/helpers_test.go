@@ -27,8 +27,9 @@ type site struct {
 	now     time.Time
 	members []*member
 	// sent is the pieces that the origin has sent, by file; asked counts its requests.
-	sent  map[source.Key]int
-	asked int
+	sent    map[source.Key]int
+	asked   int
+	revoked int
 	// imported is the pieces that other sites have sent.
 	imported int
 	// failure is how the origin fails, if it does.
@@ -83,6 +84,8 @@ func (s *site) deliver(to wire.Addr, msg wire.Message) {
 	case *wire.Lease:
 		m.leases, m.receipt = append(m.leases, msg), max(m.receipt, msg.Spent)
 		s.asked++
+	case *wire.Revoke:
+		s.revoked++
 	case *wire.Help:
 		m.dismissed = msg.End
 	case *wire.Notice:

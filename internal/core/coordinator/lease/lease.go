@@ -32,6 +32,8 @@ type lease struct {
 	lapsed bool
 	// milestone is updated each time the fetcher has downloaded as much as a usual lease covers; see plan.lateness.
 	milestone milestone
+	// heldBefore is how many bytes of the file its fetcher had when it was granted.
+	heldBefore int64
 }
 
 // milestone is how much a lease had brought at some time.
@@ -46,6 +48,9 @@ func (l *lease) imports() bool   { return l.Site != "" }
 
 // fetches reports whether the lease takes pieces from the origin. An audit only compares them.
 func (l *lease) fetches() bool { return !l.imports() && !l.Audit }
+
+// unranged reports whether the lease is for a file of several pieces that has to come from the origin in one response.
+func (l *lease) unranged() bool { return l.fetches() && l.Whole() && l.Count > 1 }
 
 // onHub reports whether the lease reads from the hub, and not from another origin or site.
 func (l *lease) onHub() bool {

@@ -143,6 +143,9 @@ func (p *plan) grant(n *need, w wire.Lease, to *availability.Member) *lease {
 	}
 	w.ID = wire.LeaseID(p.cfg.Rand.Uint64())
 	l := &lease{Lease: w, to: to, release: n.release, granted: p.now, round: p.round, ratio: 1}
+	if h := to.Holding(w.Key); h != nil && l.unranged() {
+		l.heldBefore = n.Bytes(h.Held())
+	}
 	l.route = p.route(l)
 	l.epoch = l.route.Epoch()
 	pieces := n.Run(w.First, w.Count)

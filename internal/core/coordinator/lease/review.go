@@ -84,7 +84,7 @@ func (p *plan) takeBack(n *need) {
 			// Another member would do no better with a failing origin, and would have to restart a whole-file download.
 			helps := cutOff || (!l.Whole() && (n.origin == nil || !n.origin.Failing()))
 			risked += l.abandonCost()
-			if late > hungAfter || (helps && n.affordsAfter(late, risked)) {
+			if late > p.hungLimit(l) || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
 				p.fetchers.of(l.to).deprioritise(p.now)
 			}
@@ -100,6 +100,9 @@ func (p *plan) lateness(l *lease) time.Duration {
 	if l.imports() { // Small imports share a slot, so each may take as long as a piece.
 		bytes = max(bytes, l.onLink(manifest.MinPieceLength))
 	}
+	if l.unranged() {
+		return p.stalledFor(l)
+	}
 	late := route.Lateness(bytes, p.now.Sub(l.granted))
 	run, known := route.RunBytes()
 	run = max(run, l.onLink(l.Key.Layout().PieceLength))
@@ -113,4 +116,37 @@ func (p *plan) lateness(l *lease) time.Duration {
 		l.milestone = milestone{bytes: brought, reached: p.now}
 	}
 	return max(late, route.Lateness(run, min(p.now.Sub(l.granted), p.now.Sub(l.milestone.reached))))
+}
+
+// stalledFor is the lateness of a file that comes in one response. Beginning it again costs all that has come, so it is
+// on time however slow it is, as long as its pieces keep coming at about their own pace.
+func (p *plan) stalledFor(l *lease) time.Duration {
+	var held int64
+	if h, f := l.to.Holding(l.Key), p.cfg.Tracker.File(l.Key); h != nil && f != nil {
+		held = f.Bytes(h.Held())
+	}
+	if held > max(l.milestone.bytes, l.heldBefore) {
+		l.milestone = milestone{bytes: held, reached: p.now}
+	}
+	piece := l.Key.Layout().PieceLength
+	if !l.milestone.reached.After(l.granted) { // The response may have to pass pieces that the fetcher had already.
+		return p.route(l).Lateness(l.heldBefore+piece, p.now.Sub(l.granted))
+	}
+	waited := p.now.Sub(l.milestone.reached)
+	usual := time.Duration(float64(l.milestone.reached.Sub(l.granted)) * float64(piece) / float64(l.milestone.bytes))
+	return min(p.route(l).Lateness(piece, waited), waited-time.Second-3*usual)
+}
+
+// hungLimit returns how late a lease may be before it is revoked, whatever that costs. A response that cannot be resumed is
+// also given the time that its next piece would take from a very slow origin.
+func (p *plan) hungLimit(l *lease) time.Duration {
+	const verySlow = 16 << 10 // bytes a second
+	if !l.unranged() {
+		return hungAfter
+	}
+	bytes := l.Key.Layout().PieceLength
+	if !l.milestone.reached.After(l.granted) {
+		bytes += l.heldBefore
+	}
+	return hungAfter + time.Duration(bytes/verySlow)*time.Second
 }
