@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -80,5 +81,23 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFailedHEADDoesNotChangeAFilesKey(t *testing.T) {
+	var heads atomic.Int32
+	target := source.Target{URL: serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method != http.MethodHead:
+			answer(206, "1", "ETag", `"v1"`, "Content-Range", "bytes 0-0/9")(w, r)
+		case heads.Add(1) == 1:
+			w.WriteHeader(http.StatusBadGateway)
+		default:
+			answer(200, "", "ETag", `"v1"`, "Content-Length", "9", "Content-MD5", digitsMD5InB64)(w, r)
+		}
+	})}
+	c := newClient(t, "")
+	if first, second := lookup(t, c, target).Files[0].Key, lookup(t, c, target).Files[0].Key; first != second {
+		t.Errorf("the keys are %s and %s", first, second)
 	}
 }

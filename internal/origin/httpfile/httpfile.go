@@ -2,6 +2,7 @@
 package httpfile
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -104,6 +105,11 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 			return source.Entry{}, err
 		}
 		httpclient.Discard(resp)
+		// The answer to a HEAD may have a checksum that a range's lacks, and a hiccup must not give the file another key.
+		if stated < 0 && resp.StatusCode == http.StatusPartialContent {
+			again, _ := c.glance(ctx, r)
+			resp = cmp.Or(again, resp)
+		}
 	}
 
 	file := source.Entry{Path: fileName(r.URL)}
@@ -124,7 +130,7 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 	case size > source.MaxSize:
 		return source.Entry{}, r.Fail(errcode.Invalid, "the file is over %d TiB; split it", source.MaxSize>>40)
 	case size == httpclient.UnknownLength || etag == "" && digest.IsZero():
-		file.Key.Size = max(size, stated)
+		file.Key.Size = max(size, stated, 0)
 		return file, nil
 	}
 	file.Unranged = resp.StatusCode == http.StatusOK && size > 0
@@ -146,7 +152,7 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 // on their way before it can be stopped: more than a small file's slack. So a small
 // file is taken to be unranged unless its server says otherwise.
 //
-// It also returns the size that the server has stated, or zero.
+// It also returns the size that the server has stated, or zero, or -1 if the request failed in a way that may pass.
 func (c *Client) glance(ctx context.Context, r httpclient.Request) (_ *http.Response, stated int64) {
 	const small = 64 << 20
 	if r.Presigned {
@@ -155,9 +161,12 @@ func (c *Client) glance(ctx context.Context, r httpclient.Request) (_ *http.Resp
 	r.Method = http.MethodHead
 	resp, err := c.http.Send(ctx, r)
 	if err != nil {
-		return nil, 0
+		return nil, -1
 	}
 	httpclient.Discard(resp)
+	if resp.StatusCode >= http.StatusInternalServerError && resp.StatusCode != http.StatusNotImplemented {
+		return nil, -1
+	}
 	if httpclient.IsEncoded(resp.Header) {
 		return nil, 0
 	}
