@@ -2,24 +2,18 @@ package node
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
-
-// downloadPatience is how long an unversioned download may stall. It cannot be resumed.
-const downloadPatience = 30 * time.Second
 
 // These bound how many searches of the catalog, and probes of the hub, other nodes can have this one run at once.
 const (
@@ -116,30 +110,6 @@ func (r *resolver) Answered(answer *wire.Answer) {
 	}
 	open.cancel()
 	delete(r.questions, answer.Question)
-}
-
-// download stores a file whose key cannot be known until all of it has been read.
-func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64) (storage.Record, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(downloadPatience, cancel)
-	defer watchdog.Stop()
-	body, err := r.origin.Files.Download(ctx, target, token, size)
-	if err != nil {
-		return storage.Record{}, err
-	}
-	defer func() { _ = body.Close() }()
-	return r.openFiles.store.ImportStream(ctx, watched{body, watchdog})
-}
-
-type watched struct {
-	io.Reader
-	watchdog *time.Timer
-}
-
-func (w watched) Read(p []byte) (int, error) {
-	w.watchdog.Reset(downloadPatience)
-	return w.Reader.Read(p)
 }
 
 // Recall implements core.Host.

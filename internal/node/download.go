@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+)
+
+// downloadPatience is how long an unversioned download may stall. It cannot be resumed.
+const downloadPatience = 30 * time.Second
+
+// download stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
+// zero.
+func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64) (record storage.Record, err error) {
+	files := r.openFiles
+	if err = files.collector.WithRoomFor(ctx, size, func() error { return files.store.Spare(size) }); err == nil {
+		record, err = r.receive(ctx, target, token, size)
+	}
+	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {
+		why.Local = true // It is no answer for the other machines that wait for this lookup.
+		return record, why
+	}
+	return record, err
+}
+
+func (r *resolver) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(downloadPatience, cancel)
+	defer watchdog.Stop()
+	body, err := r.origin.Files.Download(ctx, target, token, size)
+	if err != nil {
+		return storage.Record{}, err
+	}
+	defer func() { _ = body.Close() }()
+	admit := func(key source.Key) error { return r.fitQuota(ctx, key) }
+	return r.openFiles.store.ImportStream(ctx, &watched{body: body, watchdog: watchdog, sum: sha256.New(), admit: admit})
+}
+
+// fitQuota makes room within the quota for a file, unless the store has it already.
+func (r *resolver) fitQuota(ctx context.Context, key source.Key) error {
+	store := r.openFiles.store
+	return r.openFiles.collector.WithRoomFor(ctx, key.Size, func() error {
+		over, _, err := store.Shortage(key)
+		if err == nil && over > 0 && !store.Has(key) {
+			return errcode.New(errcode.NoSpace, "the file would take the store %s over its --quota", humanize.IBytes(uint64(over)))
+		}
+		return err
+	})
+}
+
+// watched is a body that may not stall, and that ends cleanly only if admit takes the key of its content.
+type watched struct {
+	body     io.Reader
+	watchdog *time.Timer
+	sum      hash.Hash
+	size     int64
+	admit    func(source.Key) error
+}
+
+func (w *watched) Read(p []byte) (int, error) {
+	w.watchdog.Reset(downloadPatience)
+	n, err := w.body.Read(p)
+	_, _ = w.sum.Write(p[:n])
+	if w.size += int64(n); errors.Is(err, io.EOF) {
+		w.watchdog.Stop()
+		if refusal := w.admit(source.Key{Kind: source.SHA256, Digest: manifest.Hash(w.sum.Sum(nil)), Size: w.size}); refusal != nil {
+			return n, refusal
+		}
+	}
+	return n, err
+}

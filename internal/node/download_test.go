@@ -1,0 +1,40 @@
+package node_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
+)
+
+func TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL(t *testing.T) {
+	t.Parallel()
+	asked, answer := make(chan struct{}), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(asked) })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			begin()
+			<-answer
+			w.Write(make([]byte, 2*mib))
+		}
+	}))
+	defer server.Close()
+	s := startSite(t, repo(config), 1)
+	roomy, full := s.nodes[0], s.add(func(cfg *node.Config) { cfg.Quota = mib })
+	s.awaitMembers(2)
+
+	refused, _ := full.pullInBackground(server.URL + "/model.bin")
+	<-asked
+	outcome, _ := roomy.pullInBackground(server.URL + "/model.bin")
+	eventually(t, "both wait for the lookup", roomy.AwaitsAnswer)
+	close(answer)
+	if err := <-refused; !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("over its quota, a node got %v", err)
+	}
+	if err := <-outcome; err != nil {
+		t.Errorf("the node with room got %v", err)
+	}
+}

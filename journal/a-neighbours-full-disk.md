@@ -1,0 +1,13 @@
+# A neighbour's full disk
+
+**How it showed.** Two machines pulled a URL without an ETag. The one that downloaded it ran out of room, and the other's
+pull failed with that error. Such a download also ignored `quota` and `keep-free`, and evicted nothing.
+
+**Cause.** The lookup of such a URL is its download, and the coordinator passed its failure on as the origin's answer. The
+file's key is unknown beforehand, so it bypassed the store's admission.
+
+**Fix.** An error of the disk ends only that machine's pull, and the coordinator turns to the next that asked. Room on the
+disk is made before the download, if the server states a size. The quota is checked when the content is known, since the
+store may have it already.
+
+**Tests.** `TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL`.
