@@ -77,3 +77,19 @@ func TestAddingAPrivateFileAgainDoesNotOpenIt(t *testing.T) {
 		t.Error("anyone can pull it")
 	}
 }
+
+func TestAPrivateFileThatTheHubKeepsInGitCanBeAddedForItsReaders(t *testing.T) {
+	t.Parallel()
+	r := privateRepo(model)
+	r.Files = []hub.File{{Path: "tokenizer.json", Size: 2 * mib, Plain: true}}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{r}}, 1)
+	n := s.nodes[0]
+	must(n.tryPull(t.Context(), model, "guest"))
+	added := s.addition("tokenizer.json", false)
+	added.Path = "renamed.json"
+	id := must(n.Add(t.Context(), []node.Addition{added}, true)).String()
+	must(n.tryPull(t.Context(), id, "guest"))
+	if _, err := n.tryPull(t.Context(), id, ""); err == nil {
+		t.Error("anyone can pull it")
+	}
+}

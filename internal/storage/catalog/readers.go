@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -23,19 +25,26 @@ type restriction struct {
 // Additions have SHA256 keys, so the small files that the hub keeps in git do not count. Unrelated repositories share
 // those by chance, as they do a licence.
 //
-// The files in secret are private for some other reason, unless they have been delivered under a public listing.
+// The files in secret are private for some other reason, unless they have been delivered under a public listing. For
+// them a delivery under any key counts.
 func (c *Catalog) Readers(files []source.Entry, secret ...source.Key,
 ) (credentials []Credential, commits []source.Target, restricted bool) {
 	known := map[source.Key]*restriction{}
 	for _, e := range files {
 		known[e.Key] = &restriction{public: e.Key.Size == 0}
 	}
+	byRoot := map[manifest.Hash]*restriction{}
 	for _, key := range secret {
 		known[key].private = true
 	}
+	for _, e := range files {
+		if known[e.Key].private && !e.Root.IsZero() {
+			byRoot[e.Root] = known[e.Key]
+		}
+	}
 	for item := range c.All() {
 		for _, e := range item.Files {
-			if r := known[e.Key]; r != nil && (len(item.Commits()) > 0 || !item.Private) {
+			if r := cmp.Or(known[e.Key], byRoot[e.Root]); r != nil && (len(item.Commits()) > 0 || !item.Private) {
 				r.add(item, !e.Root.IsZero())
 			}
 		}
