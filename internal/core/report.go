@@ -50,8 +50,9 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Banned: n.swarm.Banned(), Uplink: n.swarm.Uplink(),
+		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(),
 	}
+	report.Banned, report.Suspects = n.swarm.Charges()
 	if term != r.term {
 		report.Term = term
 	}

@@ -191,7 +191,8 @@ func Open(cfg Config) (_ *Node, err error) {
 
 	n := &Node{cfg: cfg, loop: loop.New()}
 	n.roster = &rosterFile{loop: n.loop.Queue, cfg: cfg}
-	if err := n.roster.check(); err != nil {
+	roster, err := n.roster.read()
+	if err != nil {
 		return nil, err
 	}
 	inside := &coreLoop{Queue: n.loop.Queue}
@@ -236,7 +237,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
 	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
-	n.core = core.New(time.Now(), n.coreConfig(n.roster.read()), host{
+	n.core = core.New(time.Now(), n.coreConfig(roster), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
 	inside.core = n.core

@@ -30,25 +30,17 @@ type rosterFile struct {
 	isolated, majority, told bool
 }
 
-// check refuses a data folder that belongs to another site.
-func (r *rosterFile) check() error {
+func (r *rosterFile) read() (membership.Record, error) {
 	if r.cfg.embedded() {
-		return nil
+		return membership.Record{}, nil
 	}
-	return state.CheckSite(r.cfg.Data, r.cfg.Site)
-}
-
-func (r *rosterFile) read() membership.Record {
-	if r.cfg.embedded() {
-		return membership.Record{}
-	}
-	record := state.ReadRoster(r.cfg.Data, r.cfg.Site)
+	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	// A site of one must not wait for its own old address. In a larger site, only a quorum may replace a voter.
 	if len(record.Members) == 1 && record.Members[0] == r.cfg.MovedFrom {
 		record.Members[0] = r.cfg.Listen
 	}
 	r.members, r.listed = record.Members, record.Listed()
-	return record
+	return record, err
 }
 
 // tell passes the roster and the coordinator on, if either has changed.

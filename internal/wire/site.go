@@ -135,6 +135,8 @@ type Report struct {
 	Returns    []Return `cbor:"3,keyasint,omitempty"`
 	Neighbours int      `cbor:"4,keyasint,omitzero"`
 	Banned     []Addr   `cbor:"5,keyasint,omitempty"`
+	// Suspects are peers from which the member has long had no answer to its requests.
+	Suspects []Addr `cbor:"6,keyasint,omitempty"`
 	// Term is the latest in any Heartbeat, if the session has not reported it before.
 	Term uint64 `cbor:"7,keyasint,omitzero"`
 	// Uplink is the member's verdict on its own.

@@ -33,7 +33,7 @@ func valid(m Message) bool {
 			(m.From == Addr{} || validAddr(m.From)) && len(m.Slow) <= MaxSlow
 	case *Report:
 		return len(m.Leases) <= MaxLeases && all(m.Leases, Lease.valid) && all(m.Holdings, Holding.valid) &&
-			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) &&
+			m.Uplink.Rate >= 0 && all(m.Returns, Return.valid) && all(m.Banned, validAddr) && all(m.Suspects, validAddr) &&
 			len(m.Lent) <= MaxLent && all(m.Lent, LentPieces.valid)
 	case *Lease:
 		return m.valid()

@@ -193,6 +193,10 @@ type life struct {
 	exited       bool // its last process ended on a running machine
 	left         bool // it has said goodbye, and not been heard since
 	dead         bool
+	// A paused machine stays a known holder for as long as the coordinator that it was paused under leads a whole site.
+	// spared is set while that keeps its pieces from being written off.
+	under             *process
+	disturbed, spared bool
 }
 
 // reviewLives declares dead those who have been silent for long enough.
@@ -207,6 +211,9 @@ func (w *world) reviewLives(s *place) {
 				l.revived = w.now
 			}
 			l.heard, l.dead, l.left = w.now, false, false
+			l.under, l.disturbed, l.spared = nil, false, false
+		} else {
+			m.watchPause()
 		}
 		// A leaver that restarts behind a cut has not returned.
 		if !l.dead && (w.overdue(l.heard, l.ran) || (l.left && w.overdue(l.heard, l.heard))) {
@@ -249,10 +256,34 @@ func (m *machine) dieAgain() {
 	m.life.died = m.world.now
 }
 
+// watchPause notes whether anything but its own pause keeps a machine from its site.
+func (m *machine) watchPause() {
+	l := &m.life
+	if !l.disturbed {
+		c := m.site.coordinator()
+		if l.under == nil && c != nil {
+			l.under = c.process
+		}
+		cut := slices.ContainsFunc(m.site.rifts, func(r *rift) bool { return r.healed == 0 || r.healed > l.heard-silenceMargin })
+		l.disturbed = m.process == nil || cut || c == nil || c.process != l.under || !c.process.running() ||
+			!c.process.core.Majority() || len(m.up.throttles)+len(c.up.throttles) > 0
+	}
+	if l.disturbed && l.spared {
+		m.die()
+	}
+}
+
 func (m *machine) die() {
-	m.life.dead, m.life.died = true, m.world.now
+	m.life.dead, m.life.died, m.life.spared = true, m.world.now, !m.life.disturbed
 	for _, f := range m.disk.files {
-		m.site.lose(f.key, f.held)
+		lost := f.held.Clone()
+		// A file with no slack is fetched again, and so is what the coordinator has not been told of.
+		if m.life.spared && !f.key.Tiny() && f.trusted {
+			for piece := range f.held.EachSet() {
+				lost.SetTo(piece, f.contents[piece].written > m.life.heard-silenceMargin)
+			}
+		}
+		m.site.lose(f.key, lost)
 	}
 	if m.process != nil {
 		m.process.loseCaches()

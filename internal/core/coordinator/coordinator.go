@@ -154,6 +154,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.goodbye(from)
 	case *wire.GiveUp:
 		c.roster.GiveUp(now)
+		c.tracker.GiveUpSuspects()
 	case *wire.UsesHub:
 		c.usesHub(from.Addr, m)
 	case *wire.Source:

@@ -21,7 +21,7 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 		c.tracker.StartSession(m, r.Inventory, c.coverage.ForeignTerm())
 		c.forgetSession(m)
 	}
-	c.tracker.Accuse(m, r.Banned)
+	c.tracker.Accuse(m, r.Banned, r.Suspects)
 	if c.tracker.UpdateInventory(m, r.Inventory) {
 		c.urgent = true
 	}
@@ -89,7 +89,7 @@ func (c *Coordinator) forgetSession(m *availability.Member) {
 	c.prover.forget(m)
 }
 
-// applyRosterChanges tells each part of the coordinator which members have become present, silent or dead.
+// applyRosterChanges tells each part of the coordinator which members have become present, silent, dormant or dead.
 func (c *Coordinator) applyRosterChanges() {
 	for _, change := range c.roster.Changes() {
 		m := c.tracker.Member(change.Addr)
@@ -102,9 +102,13 @@ func (c *Coordinator) applyRosterChanges() {
 			c.lookups.Silent(m.Addr)
 			c.hub.Silent(m.Addr)
 			c.urgent = true
-		case membership.Dead:
+		case membership.Dormant, membership.Dead:
 			c.table.MarkDead(m)
-			c.tracker.MarkDead(m)
+			if change.Presence == membership.Dead {
+				c.tracker.MarkDead(m)
+			} else {
+				c.tracker.SetDormant(m)
+			}
 			c.board.Forget(m.Addr)
 			c.hub.Forget(m.Addr)
 			c.forgetSession(m)

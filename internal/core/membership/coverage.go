@@ -97,7 +97,7 @@ func (c *Coverage) ForeignTerm() uint64 { return c.foreign }
 func (c *Coverage) Awaited() int {
 	firstBoot := c.roster.phase.firstBoot()
 	return c.roster.count(func(m *Entry) bool {
-		return !c.hasReported(m) && !m.waived && !m.accounted && (m.role != presumedVoter || firstBoot)
+		return !c.hasReported(m) && !m.writtenOff() && !m.accounted && (m.role != presumedVoter || firstBoot)
 	})
 }
 
@@ -207,8 +207,11 @@ func (c *Coverage) hearTerm(now time.Time, term uint64) {
 	c.openGap(now)
 	c.roster.authority = min(c.roster.authority, majority)
 	for _, m := range c.roster.members {
-		m.heard = now
+		m.heard, m.reported = now, now
 		m.accounted = false
+		if m.presence == Dormant {
+			c.roster.changePresence(m, Silent)
+		}
 	}
 }
 

@@ -68,11 +68,15 @@ type rejection struct {
 
 // noteHandshakes counts a probe's completed handshake as a sign of life. On a congested link the answer to the probe
 // may take seconds more, and if a cut began in that time, the member would be declared dead that much too early. Only
-// the first handshake of a silence counts, so that a process that accepts links but never answers still dies.
+// the first handshake of a silence counts, so that a process that accepts links but never answers is given up.
 func (r *Roster) noteHandshakes(now time.Time) {
 	for _, p := range r.probes.open {
-		if m := r.members[p.link.Peer()]; m != nil && !m.greeted.After(m.heard) && p.link.Delivery().Established {
+		m, delivery := r.members[p.link.Peer()], p.link.Delivery()
+		if m != nil && !m.greeted.After(m.heard) && delivery.Established {
 			m.greeted = now
+		}
+		if m != nil && delivery.Accepted && now.Sub(p.began) > probeTimeout {
+			m.accepting = now
 		}
 	}
 }
@@ -81,8 +85,15 @@ func (r *Roster) noteHandshakes(now time.Time) {
 func (r *Roster) judgeSilences(now time.Time) {
 	silentAfter := silenceTimeout(r.interval())
 	var dead []wire.Addr
-	for m := range r.all {
+	for _, m := range slices.Collect(r.all) {
 		switch {
+		case r.isDormant(now, m):
+			r.hangUp(m)
+			r.setPresence(m, Dormant)
+			if m.role != voteless {
+				r.addToLine(m, voteless)
+				r.recount(now)
+			}
 		case now.Sub(m.heard) <= silentAfter && !m.exited():
 		case m.Addr == r.cfg.Self:
 			r.setPresence(m, Silent)
@@ -105,12 +116,26 @@ func (m *Entry) quietFor(now time.Time, d time.Duration) bool {
 	return now.Sub(m.heard) > d && now.Sub(m.greeted) > d
 }
 
+// isDormant reports whether a member that has long been absent is alive even so. Either its machine holds connections
+// open, as for a paused process, or it answers probes and yet never joins, as when it cannot dial.
+func (r *Roster) isDormant(now time.Time, m *Entry) bool {
+	deadAfter := r.cfg.DeadAfter
+	if m.Present() || m.exited() || m.left || m.waived || m.Addr == r.cfg.Self || m.role == presumedVoter {
+		return false
+	}
+	paused := m.quietFor(now, deadAfter) && now.Sub(m.accepting) < max(deadAfter, 3*probeTimeout)
+	stray := !m.quietFor(now, deadAfter) && now.Sub(m.reported) > strayPatience*deadAfter
+	return (paused || stray) && (m.presence == Dormant || r.hadMajorityFor(now, deadAfter))
+}
+
+// hadMajorityFor reports whether the majority has lasted so long, or long enough for the rest to have joined it.
+func (r *Roster) hadMajorityFor(now time.Time, d time.Duration) bool {
+	return r.hasMajority && now.Sub(r.lackedMajority) >= min(d, 10*replyTimeout(len(r.members)))
+}
+
 // isDead reports whether to take an absent member off the roster. Nobody is taken off for a while after a split heals
 // or a site restarts, when the first members to return have made a majority and the rest are still on their way.
 func (r *Roster) isDead(now time.Time, m *Entry) bool {
-	hadMajorityFor := func(d time.Duration) bool {
-		return r.hasMajority && now.Sub(r.lackedMajority) >= min(d, 10*replyTimeout(len(r.members)))
-	}
 	grace := r.cfg.RestartGrace
 	gone := m.stayedDown(now, grace) || (m.left && m.quietFor(now, grace))
 	switch {
@@ -121,7 +146,8 @@ func (r *Roster) isDead(now time.Time, m *Entry) bool {
 	case !m.hasVote() && m.role != presumedVoter && r.authority != minority && !r.hasMajority:
 		return gone || m.quietFor(now, r.cfg.DeadAfter)
 	default:
-		return (gone && hadMajorityFor(grace)) || (m.quietFor(now, r.cfg.DeadAfter) && hadMajorityFor(r.cfg.DeadAfter))
+		return (gone && r.hadMajorityFor(now, grace)) ||
+			(m.quietFor(now, r.cfg.DeadAfter) && r.hadMajorityFor(now, r.cfg.DeadAfter))
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	Silent Presence = iota
 	Present
 	Dead
+	// Dormant members would be dead, but their machines show them to be alive. They have no vote, and are waited for
+	// only for what they are known to hold.
+	Dormant
 )
 
 // Change is a member's new presence.
@@ -63,8 +66,10 @@ type Entry struct {
 	presence Presence
 	heard    time.Time
 	// greeted is when a probe first completed its handshake with the member after heard; see noteHandshakes.
-	greeted  time.Time
-	refusals refusals
+	greeted time.Time
+	// reported is when it was last heard in a session, and accepting when its machine last held a probe open.
+	reported, accepting time.Time
+	refusals            refusals
 	// left is set from its goodbye to this coordinator until it joins again.
 	left bool
 	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.
@@ -81,6 +86,9 @@ type Entry struct {
 
 // Present reports whether the member can be reached.
 func (m *Entry) Present() bool { return m.presence == Present }
+
+// writtenOff reports whether the coordinator goes on without a member that it still lists.
+func (m *Entry) writtenOff() bool { return m.waived || m.presence == Dormant }
 
 // Left reports whether the member has said goodbye, and may still be restarting.
 func (m *Entry) Left() bool { return m.left }
@@ -136,7 +144,7 @@ func (ms *memberSet) interval() time.Duration { return reportInterval(ms.present
 func (ms *memberSet) findOrAdd(now time.Time, addr wire.Addr) *Entry {
 	m := ms.members[addr]
 	if m == nil {
-		m = &Entry{Addr: addr, heard: now}
+		m = &Entry{Addr: addr, heard: now, reported: now}
 		ms.members[addr] = m
 		ms.nonVoters = append(ms.nonVoters, m)
 	}
@@ -165,9 +173,13 @@ func (ms *memberSet) remove(m *Entry) {
 }
 
 func (ms *memberSet) setPresence(m *Entry, presence Presence) {
-	if m.presence == presence || (m.waived && presence == Silent) {
+	if m.presence == presence || (presence == Silent && (m.waived || m.presence == Dormant)) {
 		return
 	}
+	ms.changePresence(m, presence)
+}
+
+func (ms *memberSet) changePresence(m *Entry, presence Presence) {
 	if m.presence == Present {
 		ms.present--
 	} else if presence == Present {

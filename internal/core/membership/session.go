@@ -52,7 +52,7 @@ func (r *Roster) Sender(link wire.Link) *Entry { return r.sessions[link] }
 func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first bool) {
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
-	m.heard = now
+	m.heard, m.reported = now, now
 	m.uplink.reported = report.Uplink
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)

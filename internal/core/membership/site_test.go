@@ -32,10 +32,11 @@ type network struct {
 
 type node struct {
 	*membership.Election
-	net    *network
-	cfg    membership.Config
-	disk   membership.Record
-	exited bool
+	net        *network
+	cfg        membership.Config
+	disk       membership.Record
+	exited     bool
+	cannotDial bool
 }
 
 // pipe is one direction of a link.
@@ -48,6 +49,9 @@ type pipe struct {
 func (n *node) Dial(peer wire.Addr, name string, purpose wire.Purpose) wire.Link {
 	other := n.net.nodes[slices.IndexFunc(n.net.nodes, func(o *node) bool { return o.cfg.Self == peer })]
 	near, far := wiretest.NewLink(peer, name, purpose), wiretest.NewLink(n.cfg.Self, name, purpose)
+	if n.cannotDial && other != n {
+		return near
+	}
 	n.net.pipes = append(n.net.pipes, &pipe{from: n, to: other, near: near, far: far}, &pipe{from: other, to: n, near: far, far: near})
 	return near
 }

@@ -39,6 +39,8 @@ const (
 	// maxTombstones is how many dead members are still probed. Reaching any one of them is enough to join two sides
 	// of a split that have declared each other dead.
 	maxTombstones = 16
+	// strayPatience is how many times Config.DeadAfter a member that answers probes has to join. Its link may be slow.
+	strayPatience = 3
 	// maxDoublings limits how many silent candidates a search waits for at once: 1 at first, and 64 in the end.
 	maxDoublings = 6
 

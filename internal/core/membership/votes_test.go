@@ -195,3 +195,17 @@ func TestBootstrapExpectDoesNotStopASiteThatHasShrunk(t *testing.T) {
 	net.pass(settle)
 	net.wantSite(t, "after a restart", 0, 1, 2)
 }
+
+func TestAMemberThatCannotDialIsNotAwaitedForEver(t *testing.T) {
+	net := settled(4, 0)
+	net.nodes[3].cannotDial = true
+	net.start(0, 1, 2, 3)
+	net.pass(2 * deadAfter)
+	if net.nodes[0].Roster().Coverage().Current() {
+		t.Fatal("it had too little time to join")
+	}
+	net.pass(deadAfter + settle)
+	if !net.nodes[0].Roster().Coverage().Current() {
+		t.Error("the site still waits for its report")
+	}
+}

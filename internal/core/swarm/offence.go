@@ -27,6 +27,8 @@ type offender struct {
 	last    time.Time
 	// Links to a banned peer are refused. A suspect is reported to the coordinator but still asked; see suspect.go.
 	banned, suspect bool
+	// evasive is set if the suspect answers requests, but not with the pieces that it claims to have.
+	evasive bool
 }
 
 func (s *Swarm) strike(addr wire.Addr, key source.Key) {
@@ -81,6 +83,18 @@ func (s *Swarm) Banned() []wire.Addr {
 	return slices.DeleteFunc(s.offendersInOrder(), func(addr wire.Addr) bool {
 		return !s.bans(addr) && !s.offenders[addr].suspect
 	})
+}
+
+// Charges divides Banned into the peers that have shown themselves faulty, and those that may only be out of reach.
+func (s *Swarm) Charges() (faulty, silent []wire.Addr) {
+	for _, addr := range s.Banned() {
+		if o := s.offenders[addr]; o.banned || o.evasive {
+			faulty = append(faulty, addr)
+		} else {
+			silent = append(silent, addr)
+		}
+	}
+	return faulty, silent
 }
 
 func (s *Swarm) expireOffenders() {

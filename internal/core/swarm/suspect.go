@@ -13,13 +13,23 @@ const retrySuspects = time.Second
 type noProgressTimer struct {
 	waited time.Duration
 	last   time.Time
+	// evasions counts the requests that it has refused meanwhile, or answered with another piece that was of no use.
+	evasions int
+}
+
+// noteEvasion counts an answer that did not bring a piece which the peer claims to have.
+func (f *file) noteEvasion(addr wire.Addr) {
+	if v, waiting := f.noProgress[addr]; waiting {
+		v.evasions++
+		f.noProgress[addr] = v
+	}
 }
 
 // await notes that a file is making no progress, and that the given peer is said to have what it needs.
 //
 // A peer that still reports to the coordinator but sends no pieces would stop the site for ever, because the origin is
 // not asked for what it holds. So after DeadAfter it becomes a suspect. Suspects are reported, and the coordinator then
-// ignores their pieces. A suspect may only have been cut off from this node, so it is cleared if it sends a piece. A
+// plans without them, within the origin bound. A suspect may only have been cut off from this node, so it is cleared if it sends a piece. A
 // node of another site is simply banned, since the bound on origin bytes does not depend on it.
 func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	// Longer gaps are time in which the peer was not being asked.
@@ -33,7 +43,8 @@ func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	case v.waited > s.DeadAfter:
 		delete(f.noProgress, addr)
 		if site == s.Site {
-			s.record(addr).suspect = true
+			o := s.record(addr)
+			o.suspect, o.evasive = true, v.evasions > 1
 		} else {
 			s.Ban(addr)
 		}

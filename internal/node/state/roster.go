@@ -7,8 +7,10 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -34,16 +36,19 @@ func checked(line string) string {
 }
 
 // readRoster returns the site that a data folder's roster is of, if any, and the roster.
-func readRoster(data string) (siteName string, record membership.Record) {
-	text, _ := os.ReadFile(filepath.Join(data, rosterFile))
+func readRoster(data string) (siteName string, record membership.Record, _ error) {
+	text, err := os.ReadFile(filepath.Join(data, rosterFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", record, err
+	}
 	lines := strings.Split(string(text), "\n")
 	heading, _, _ := strings.Cut(lines[0], "\t")
 	var version int
 	if _, err := fmt.Sscanf(heading, rosterHeading, &version, &siteName); err != nil {
-		return "", record
+		return "", record, nil
 	}
 	if version != 1 && lines[0] != checked(heading) {
-		return "", record
+		return "", record, nil
 	}
 	whole := true
 	for _, line := range lines[1:] {
@@ -56,7 +61,7 @@ func readRoster(data string) (siteName string, record membership.Record) {
 	if !whole { // It must not overrule another node's roster.
 		record.Edition.Number = 0
 	}
-	return siteName, record
+	return siteName, record, nil
 }
 
 func readEntry(entry string, record *membership.Record) {
@@ -74,22 +79,28 @@ func readEntry(entry string, record *membership.Record) {
 	}
 }
 
-// ReadRoster returns what the node in a data folder last knew of a site.
+// ReadRoster returns what the node in a data folder last knew of a site, as far as that can be read.
 func ReadRoster(data, siteName string) membership.Record {
-	if of, record := readRoster(data); of == siteName {
+	if of, record, _ := readRoster(data); of == siteName {
 		return record
 	}
 	return membership.Record{}
 }
 
-// CheckSite fails if a data folder belongs to another site. The name is then probably mistyped, and machines that
-// started under it would form a second site. A node that has never known another may change its name.
-func CheckSite(data, siteName string) error {
-	of, record := readRoster(data)
-	if of == siteName || max(len(record.Listed()), record.Edition.Peak) < 2 {
-		return nil
+// LoadRoster is ReadRoster for a node that is starting, which must not take a roster for an empty disk. So it fails if
+// the roster cannot be read, or is of another site. The name is then probably mistyped, and machines that started under
+// it would form a second site. A node that has never known another may change its name.
+func LoadRoster(data, siteName string) (none membership.Record, _ error) {
+	of, record, err := readRoster(data)
+	switch {
+	case err != nil:
+		return none, errcode.New(errcode.Disk, "cannot read which site this machine belongs to: %v; check the disk", err)
+	case of == siteName:
+		return record, nil
+	case max(len(record.Listed()), record.Edition.Peak) < 2:
+		return none, nil
 	}
-	return errcode.New(errcode.Invalid, "--site is %q, but this machine is a member of site %q; correct the name, or to "+
+	return none, errcode.New(errcode.Invalid, "--site is %q, but this machine is a member of site %q; correct the name, or to "+
 		"move the machine to another site, delete %s", siteName, of, filepath.Join(data, rosterFile))
 }
 

@@ -41,8 +41,20 @@ func TestARosterOfTheFirstVersionIsRead(t *testing.T) {
 	data := t.TempDir()
 	text := "kettle roster 1 \"oslo\"\n" + checked(members[0].String()) + "\n" + checked(members[1].String()) + "\n"
 	check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(text), 0o600))
-	if got := ReadRoster(data, "oslo").Members; !slices.Equal(got, members) || CheckSite(data, "olso") == nil {
-		t.Errorf("got %v, and under another name %v", got, CheckSite(data, "olso"))
+	_, mistyped := LoadRoster(data, "olso")
+	if got := ReadRoster(data, "oslo").Members; !slices.Equal(got, members) || mistyped == nil {
+		t.Errorf("got %v, and under another name %v", got, mistyped)
+	}
+}
+
+func TestARosterThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
+	data := t.TempDir()
+	if _, err := LoadRoster(data, "oslo"); err != nil {
+		t.Fatalf("with no roster: %v", err)
+	}
+	check(t, os.Mkdir(filepath.Join(data, rosterFile), 0o700)) // Even root cannot read that.
+	if _, err := LoadRoster(data, "oslo"); err == nil {
+		t.Error("the node would start")
 	}
 }
 

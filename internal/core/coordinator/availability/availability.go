@@ -3,7 +3,7 @@
 //
 // A file that is in use has a [Holding] for each member that holds or wants it (availability.go), and a [Tally] that
 // sums those up (file.go). The holdings of a member that others accuse of sending wrong data or none are left out
-// (accusation.go). The many files that are only stored are in a compact index instead (index.go). They are learned in
+// (accusation.go), or only withheld (withheld.go). The many files that are only stored are in a compact index instead (index.go). They are learned in
 // the background (inventory.go, requests.go), and become holdings when they are needed (stored.go).
 //
 // The package does no I/O and reads no clock.
@@ -73,9 +73,11 @@ type Member struct {
 	// Left is set from its goodbye until its next report. It receives no pieces meanwhile.
 	Left bool
 
-	present  bool
-	accused  []wire.Addr
-	holdings map[source.Key]*Holding
+	present bool
+	dormant bool
+	// accused and suspects are other members, by this one's word. givenUp are the suspects that count as accused.
+	accused, suspects, givenUp []wire.Addr
+	holdings                   map[source.Key]*Holding
 	// pieces and wants are sums over holdings.
 	pieces, wants int
 	stored        row
@@ -181,7 +183,7 @@ func (t *Tracker) Changed() []source.Key {
 
 // SetPresent records whether a member can be reached.
 func (t *Tracker) SetPresent(m *Member, present bool) {
-	m.present = present
+	m.present, m.dormant = present, false
 	t.touchAll(m)
 }
 

@@ -85,7 +85,7 @@ func TestAccusations(t *testing.T) {
 			for _, other := range c.accuses[n] {
 				accused = append(accused, wiretest.Addr(other))
 			}
-			site.Accuse(join(site, n, h), accused)
+			site.Accuse(join(site, n, h), accused, nil)
 		}
 		var usable []int
 		for n, h := range site.File(key).Holdings {

@@ -86,10 +86,10 @@ func (t *Tally) add(h *Holding) {
 	}
 	if !h.Member.present {
 		t.Paid.InPlaceUnion(h.Held())
-		if h.State == wire.Unproven {
+		if h.State == wire.Unproven && !h.Member.dormant {
 			t.Paid.SetAll()
 		}
-		t.SilentSealed = t.SilentSealed || h.State == wire.Sealed
+		t.SilentSealed = t.SilentSealed || (h.State == wire.Sealed && !h.Member.dormant)
 		return
 	}
 	once := t.Once.Words()

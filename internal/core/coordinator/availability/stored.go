@@ -71,6 +71,12 @@ func (t *Tracker) Need(now time.Time, f *File, by *Member) {
 	}
 	promote(wire.Sealed, false)
 	promote(wire.Unproven, false)
+	// What is left in the index counts as paid in full, and without a name. That is too much for a dormant member.
+	for i := 0; i < len(t.order) && short > 0; i++ {
+		if m := t.order[i]; m.dormant && m.stored.state(slot) != wire.Gone && t.index.holders(f.fingerprint) > 0 {
+			t.promote(m, f, m.stored.state(slot))
+		}
+	}
 }
 
 // promote makes a holding of a stored copy.

@@ -6,6 +6,8 @@
 //
 //	origin bytes ≤ size + spent,  spent ≤ size/4 + size/25 < 0.3 × size
 //
+// Only the last part of a file, whose holder has long been out of reach, may take all of the 0.3.
+//
 // A coordinator keeps the [Book], which has an account for each file, and plans its leases by each file's [Budget].
 // Its replicas keep a [Copy] of the book for the next coordinator. The package does no I/O and reads no clock.
 package budget

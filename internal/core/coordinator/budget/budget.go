@@ -62,6 +62,23 @@ func (b *Book) Budget(now time.Time, f *availability.File, knowledge Knowledge) 
 	return budget
 }
 
+// Excuse lets some pieces be fetched again for free in this round. It does nothing while the budget is unknown.
+func (b *Budget) Excuse(pieces *bitset.BitSet) {
+	if !b.unknown {
+		b.Paid = b.Paid.Difference(pieces)
+	}
+}
+
+// AllowLastPart lets the file use all that the origin bound allows in this round, if that covers the given pieces, which
+// are the last that it lacks. It reports whether it does.
+func (b *Budget) AllowLastPart(pieces *bitset.BitSet) bool {
+	fits := !b.unknown && b.Survives(b.Cost(pieces))
+	if fits {
+		b.limit = promised(b.file.Key.Size)
+	}
+	return fits
+}
+
 // Spent returns how many bytes of the slack are used up.
 func (b Budget) Spent() int64 { return b.account.spent }
 

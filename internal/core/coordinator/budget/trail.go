@@ -40,7 +40,7 @@ func (t *trail) follow(now time.Time, f *availability.File) (released bool) {
 	}
 	t.gone = gone
 	if gone.None() || slices.ContainsFunc(f.Holdings, func(h *availability.Holding) bool {
-		return h.State == wire.Partial && !h.Member.Left && h.Member.Reported.Before(t.since.Add(landingTime))
+		return h.State == wire.Partial && !h.Member.Idle() && h.Member.Reported.Before(t.since.Add(landingTime))
 	}) {
 		return false
 	}

@@ -33,6 +33,11 @@ type need struct {
 	// pause is set if the origin has throttled the token of everyone who could fetch the file.
 	pause *pause
 
+	// withheldBy are the holders that the tally leaves out, and lastPart is set if all that they hold may be fetched
+	// again; see allowForWithheld.
+	withheldBy []*availability.Member
+	lastPart   bool
+
 	// anyProven is set if one of those who may fetch it is a proven uploader.
 	anyProven bool
 	// exposed counts the bytes that are on their way from the origin, or held by no proven uploader.
@@ -68,6 +73,7 @@ func (p *plan) assess(f *availability.File) *need {
 	n := &need{File: f, tally: f.Tally(), watch: p.watch(f.Key)}
 	n.returnable = p.reviewLent(f, n.watch)
 	n.budget = p.book.Budget(p.now, f, p.knowledge())
+	p.allowForWithheld(n)
 	want := p.remaining.leadWanter(n.tally.Wanters).Want
 	n.release = want.Release
 	if want.Origin {

@@ -46,7 +46,7 @@ func (p *plan) explain(n *need) {
 		return
 	}
 	*told = notice{waiting, p.now.Add(noticePause)}
-	for _, h := range n.tally.Wanters {
+	for _, h := range n.Tally().Wanters { // That includes the suspects.
 		p.cfg.Send(h.Member.Addr, &wire.Notice{Key: n.Key, Waiting: waiting})
 	}
 }
@@ -109,6 +109,8 @@ func (p *plan) obstacle(n *need) string {
 	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n) && !n.watch.lentMissing.IsZero():
 		why = "this site once fetched them for another, which does not answer, and fetching them again would pass " +
 			"the origin bound; waiting for it to answer, or for --dead-after to pass"
+	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n) && len(n.withheldBy) > 0:
+		why = n.withheldAdvice()
 	case n.lacking.Any() && !p.underway(n) && p.tooCostly(n):
 		why = "only a silent node may have them, and fetching them again would pass the origin bound; " +
 			"waiting for it to answer, or for --dead-after to pass"

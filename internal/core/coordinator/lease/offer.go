@@ -118,7 +118,7 @@ func (p *plan) prudent(n *need, w wire.Lease) bool {
 	pieces := n.Run(w.First, w.Count)
 	cost := n.budget.Cost(pieces)
 	working := p.leasesOf[n.Key].running((*lease).fetches)
-	if working == 0 && (cost == 0 || w.Whole()) {
+	if working == 0 && (cost == 0 || w.Whole() || n.lastPart) {
 		return true // Without one fetcher, the file would never come.
 	}
 	unreplaced := p.leased(n.File, func(l *lease) bool { return l.fetches() && l.lapsed })

@@ -4,7 +4,7 @@
 // A [Table] keeps the leases that exist (table.go). Each call of [Table.Plan] is one round of decisions (plan.go):
 //
 //   - it works out what the site lacks (need.go) of each wanted file whose turn it is (agenda.go), and which pieces are
-//     stuck on a slow fetcher (unreplicated.go);
+//     stuck on a slow fetcher (unreplicated.go) or with a holder that is out of reach (withheld.go);
 //   - it revokes the leases that are late (review.go);
 //   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go), except from those that send
 //     wrong pieces (provenance.go);
@@ -95,6 +95,8 @@ type watch struct {
 	lentMissing time.Time
 	// turnBegan is when the file was last given a turn; see agenda.
 	turnBegan time.Time
+	// withheldSince is since when the file has waited for holders that are out of reach, or zero.
+	withheldSince time.Time
 	// auditedAt is when the last audit at the origin came back.
 	auditedAt    time.Time
 	unreplicated unreplicated

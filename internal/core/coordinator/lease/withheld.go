@@ -1,0 +1,52 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+)
+
+// suspectWait is how long a suspect has to deliver a file before the site plans without it. The suspicion may date from
+// an earlier file, and from a fault that is over.
+const suspectWait = 3 * time.Second
+
+// allowForWithheld plans a file without its holders that are out of reach, once nothing else is left to fetch. Their
+// pieces cost slack like those of any silent member. But they have been waited for long enough to be a tail, so a file
+// that has no slack, or a last part that fits under the origin bound, is fetched again even so.
+func (p *plan) allowForWithheld(n *need) {
+	var reach *availability.Reach
+	if n.tally.Paid.All() {
+		reach = n.Reach()
+	}
+	if reach == nil || len(reach.Tally.Wanters) == 0 {
+		n.watch.withheldSince = time.Time{}
+		return
+	}
+	if n.watch.withheldSince.IsZero() {
+		n.watch.withheldSince = p.now
+	}
+	if p.now.Sub(n.watch.withheldSince) < suspectWait {
+		return
+	}
+	free := n.tally.Paid.Difference(reach.Tally.Paid)
+	if !n.Key.Tiny() {
+		free.InPlaceDifference(reach.Withheld)
+	}
+	n.tally, n.withheldBy = reach.Tally, reach.Holders
+	n.budget.Excuse(free)
+	if !n.Key.Tiny() && reach.Withheld.Any() && reach.Tally.Once.Union(reach.Withheld).All() {
+		n.lastPart = n.budget.AllowLastPart(reach.Withheld.Difference(p.leased(n.File, (*lease).brings)))
+	}
+}
+
+// withheldAdvice names the holder that a file waits for, and the way out.
+func (n *need) withheldAdvice() string {
+	m := n.withheldBy[0]
+	why := "which sends nothing; check the firewall between the machines, and its disk"
+	if m.Dormant() {
+		why = "which seems to be paused, or unable to connect"
+	}
+	return fmt.Sprintf("they are on %s, %s. Fetching them again would pass the origin bound; "+
+		"to do that, run `kettle give-up`", m.Addr, why)
+}

@@ -1,0 +1,53 @@
+package lease_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+func TestWhatAHolderOutOfReachCostsTheOrigin(t *testing.T) {
+	const pieces = 100
+	file := wiretest.Key(1, pieces)
+	for how, lose := range map[string]func(s *site, asker, holder *member){
+		"dormant": func(s *site, _, holder *member) {
+			s.silence(holder)
+			s.Tracker.SetDormant(holder.Member)
+		},
+		"suspected": func(s *site, asker, holder *member) {
+			holder.cutOff = true
+			s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+		},
+	} {
+		for lacked, want := range map[int]int{pieces: 25, 31: 25, 29: 29} {
+			s := newSite(2)
+			asker, holder := s.members[0], s.members[1]
+			s.hold(holder, file, 0, pieces)
+			s.want(file, asker)
+			s.hold(asker, file, 0, pieces-lacked)
+			lose(s, asker, holder)
+			s.pass(time.Minute)
+			if s.sent[file] != want {
+				t.Errorf("%s, with the only copy of %d pieces: the origin sent %d, want %d", how, lacked, s.sent[file], want)
+			}
+			why := asker.notice.Waiting
+			if named := strings.Contains(why, holder.Addr.String()) && strings.Contains(why, "give-up"); named != (want < lacked) {
+				t.Errorf("%s, with the only copy of %d pieces: the asker is told %q", how, lacked, why)
+			}
+		}
+	}
+}
+
+func TestAnOldSuspicionLeavesTheHolderTimeToDeliver(t *testing.T) {
+	s, tiny := newSite(2), wiretest.Key(1, 1)
+	asker, holder := s.members[0], s.members[1]
+	s.hold(holder, tiny, 0, 1)
+	s.Tracker.Accuse(asker.Member, nil, []wire.Addr{holder.Addr})
+	s.want(tiny, asker)
+	if s.pass(time.Minute); s.asked != 0 || !asker.held[tiny].All() {
+		t.Errorf("the origin was asked %d times", s.asked)
+	}
+}
