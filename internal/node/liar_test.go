@@ -3,6 +3,8 @@ package node_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,8 +107,6 @@ func TestALiarIsBannedAndThePullCompletes(t *testing.T) {
 		"refuses what it offers": func(s seed) func(conn, wire.Message) {
 			return except(s, func(c conn, m *wire.Request) { c.send(&wire.Refuse{ID: m.ID}) })
 		},
-		"never serves": func(s seed) func(conn, wire.Message) { return except(s, func(conn, *wire.Request) {}) },
-		"never offers": func(seed) func(conn, wire.Message) { return ignore },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -124,6 +124,47 @@ func TestALiarIsBannedAndThePullCompletes(t *testing.T) {
 				for _, other := range s.nodes {
 					if n.warns(other.cfg.Listen.String() + " is shunned") {
 						t.Error("an honest node is banned for passing on the liar's pieces")
+					}
+				}
+			}
+		})
+	}
+}
+
+// A holder that does not answer may only be out of reach, so its pieces stay paid.
+func TestAPullWaitsByNameForAMuteHolderUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(seed) func(conn, wire.Message){
+		"never serves": func(s seed) func(conn, wire.Message) { return except(s, func(conn, *wire.Request) {}) },
+		"never offers": func(seed) func(conn, wire.Message) { return ignore },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, repo(weights), 2, briefly)
+			data, key := s.content(weights.Path)
+			mute := s.rogue()
+			mute.listen(lie(newSeed(key, data)))
+			mute.join(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
+
+			var pulling sync.WaitGroup
+			defer pulling.Wait()
+			pulling.Go(func() { pullTogether(s.nodes, model, 1) })
+			eventually(t, "the pull names the holder", func() bool {
+				why := s.nodes[1].status().Diagnosis
+				return strings.Contains(why, mute.addr.String()) && strings.Contains(why, "give-up")
+			})
+			if sent := s.hub.Sent(siteName); sent > weights.Size*3/10 {
+				t.Errorf("the origin sent %d bytes of a file that a live member holds", sent)
+			}
+			if !slices.ContainsFunc(s.nodes, func(n *testNode) bool { return n.bans(mute) }) {
+				t.Error("nobody shuns the holder")
+			}
+			must(s.nodes[1].GiveUp(t.Context(), func(string) {}))
+			pulling.Wait()
+			for _, n := range s.nodes {
+				for _, other := range s.nodes {
+					if n.warns(other.cfg.Listen.String() + " is shunned") {
+						t.Error("an honest node is shunned")
 					}
 				}
 			}

@@ -122,7 +122,14 @@ func TestOnlyTheFirstHandshakeOfASilenceIsASignOfLife(t *testing.T) {
 		}
 	}
 	shakeHands(o.cfg.DeadAfter - time.Second)
-	o.wantAlive("within DeadAfter of the first handshake", 2, true)
+	if o.voters() != 3 {
+		t.Fatal("it has lost its vote within DeadAfter of the first handshake")
+	}
 	shakeHands(3 * time.Second)
-	o.wantAlive("after it", 2, false)
+	if m := o.Member(everyone[2]); m == nil || m.presence != Dormant || o.voters() != 2 {
+		t.Fatal("after that it must be dormant, and have no vote")
+	}
+	o.refusing = []int{2}
+	o.pass(o.cfg.RestartGrace+time.Second, 0, 1)
+	o.wantAlive("once its machine refuses", 2, false)
 }
