@@ -266,7 +266,8 @@ func (m *machine) watchPause() {
 		}
 		cut := slices.ContainsFunc(m.site.rifts, func(r *rift) bool { return r.healed == 0 || r.healed > l.heard-silenceMargin })
 		l.disturbed = m.process == nil || cut || c == nil || c.process != l.under || !c.process.running() ||
-			!c.process.core.Majority() || len(m.up.throttles)+len(c.up.throttles) > 0
+			!c.process.core.Majority() || len(m.up.throttles)+len(c.up.throttles) > 0 ||
+			m.world.InventoryPage > 0 // It may not have listed its files yet.
 	}
 	if l.disturbed && l.spared {
 		m.die()
