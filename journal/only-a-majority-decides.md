@@ -17,6 +17,8 @@ That would strand every site that shrinks, so three things came with it.
   have brought back the votes of all that were retired after it. Now the later roster says who votes.
 - *`kettle give-up`* is the operator's word that the absent are gone.
 
+A site's only voter also saves its own address, so that after a restart under another it does not wait for itself.
+
 **The cost.** A site that loses half of its machines at once, or the coordinator of a site of two, waits for them or for the operator;
 it used to go on within seconds if their machines refused connections. A site that was stopped one machine at a time waits for the last
 of them. A daemon takes up to 4 s to stop if its coordinator is silent. The roster file is version 2; version 1 is read.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/core"
@@ -35,10 +36,8 @@ func (r *rosterFile) read() (membership.Record, error) {
 		return membership.Record{}, nil
 	}
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
-	// A site of one must not wait for its own old address. In a larger site, only a quorum may replace a voter.
-	if len(record.Members) == 1 && record.Members[0] == r.cfg.MovedFrom {
-		record.Members[0] = r.cfg.Listen
-	}
+	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
+	record = record.MovedTo(r.cfg.Listen)
 	r.members, r.listed = record.Members, record.Listed()
 	return record, err
 }

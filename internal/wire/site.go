@@ -330,6 +330,8 @@ type Account struct {
 	Paid Bits `cbor:"2,keyasint,omitempty"`
 	// Spent is the slack used up, in bytes.
 	Spent int64 `cbor:"3,keyasint,omitzero"`
+	// Audited is how many pieces from the start an audit has found equal to the origin's, while the file is doubted.
+	Audited int `cbor:"4,keyasint,omitzero"`
 }
 
 // InFlight is how many bytes of an abandoned response are assumed to be lost in socket buffers.

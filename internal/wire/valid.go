@@ -40,7 +40,7 @@ func valid(m Message) bool {
 	case *Introduce:
 		return all(m.Peers, validAddr)
 	case *ReplicateBudget:
-		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 })
+		return all(m.Accounts, func(a Account) bool { return a.Key.Valid() && a.Spent >= 0 && a.Audited >= 0 })
 	case *InventoryRequest:
 		return len(m.Keys) <= MaxInventoryKeys
 	case *Surplus:

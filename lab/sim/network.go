@@ -94,7 +94,7 @@ func (p *pipe) speed() int64 {
 func (w *world) burst(limit int64, pipes ...*pipe) (sent int64, through time.Duration) {
 	sent = limit
 	for _, p := range pipes {
-		sent = min(sent, max(minBurst, p.speed()*int64(burstTime)/int64(time.Second)))
+		sent = min(sent, max(minBurst, w.ThinWindow, p.speed()*int64(burstTime)/int64(time.Second)))
 	}
 	for _, p := range pipes {
 		through = max(through, w.now+p.enqueue(w.now, sent))

@@ -108,8 +108,15 @@ func TestCongestionDoesNotCountTowardAMembersDeath(t *testing.T) {
 // The only holder of part of a file is given up behind a cut. When that heals, its link is so full of origin data that
 // a handshake takes seconds. It must rejoin before the site has fetched all its pieces again.
 func TestACongestedNodeRejoinsItsSite(t *testing.T) {
+	s := congested()
+	if r := sim.Run(s, nil); r.Err != nil {
+		t.Errorf("%s%v", s, r.Err)
+	}
+}
+
+func congested() sim.Scenario {
 	const ms = time.Millisecond
-	s := sim.Scenario{
+	return sim.Scenario{
 		Seed: 4583, DeadAfter: 15 * time.Second, SplitWait: 40 * time.Second, RestartGrace: 5 * time.Second,
 		Sites: []sim.Site{{
 			Nodes: 5, Seeds: 2, Link: 120 * sim.MiB, Origin: 4 * sim.MiB, Connection: sim.MiB,
@@ -121,8 +128,5 @@ func TestACongestedNodeRejoinsItsSite(t *testing.T) {
 			{Kind: sim.Throttle, Victims: []int{2, 3, 4}, Progress: 0.2113, For: 44038 * ms},
 			{Kind: sim.Split, Victims: []int{2}, Progress: 0.2113, Delay: 3 * ms, For: 15163 * ms},
 		},
-	}
-	if r := sim.Run(s, nil); r.Err != nil {
-		t.Errorf("%s%v", s, r.Err)
 	}
 }

@@ -40,6 +40,8 @@ type Scenario struct {
 	MaxWait time.Duration
 	// OldFiles is how many files each machine stores besides those that it pulls. InventoryPage is as in core.Config.
 	OldFiles, InventoryPage int
+	// ThinWindow, if set, raises what a connection keeps in flight on a thin link, as behind a deep queue.
+	ThinWindow int64
 	// Encode sends every message through the wire's codec, which is slow.
 	Encode bool
 }

@@ -67,3 +67,13 @@ func TestAMemberDoesNotStartUnderAnotherSitesName(t *testing.T) {
 	n.stop()
 	s.contains(n.run(2, "serve", "--site", "typo", "--listen", n.listen, "--key-file", "key"), "--site", siteName, "roster")
 }
+
+func TestASiteOfOneGoesOnUnderAnotherAddress(t *testing.T) {
+	s := newSite(t, 1, nil, repo("org/model", 1, 1000))
+	n := s.nodes[0]
+	s.awaitRosters(n)
+	n.stop()
+	n.listen = s.addNode().listen
+	n.start()
+	n.pull("org/model")()
+}

@@ -11,6 +11,8 @@ type Record struct {
 	// Members are the voters, and Voteless the other members.
 	Members, Voteless []wire.Addr
 	Edition           wire.Edition
+	// Self is the address that the node had.
+	Self wire.Addr
 	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
 	// after a restart for seeds that may never have run.
 	Guess bool
@@ -23,6 +25,17 @@ func (r Record) Listed() []wire.Addr {
 	var all line
 	all.addAll(r.Members, r.Voteless)
 	return all.addrs()
+}
+
+// MovedTo returns the record for a node that now has some address. A site's only voter takes its vote along, or it would
+// wait for itself. In a larger site, only a majority may replace a voter.
+func (r Record) MovedTo(addr wire.Addr) Record {
+	if r.Self != addr && slices.Equal(r.Members, []wire.Addr{r.Self}) {
+		r.Members = []wire.Addr{addr}
+		r.Voteless = without(slices.Clone(r.Voteless), addr)
+		r.Edition.Number += editionsPerCoordinator
+	}
+	return r
 }
 
 // trust is how far a node's memory of its site can be relied on. It only rises while the process runs.
@@ -112,7 +125,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 		return Record{}, false
 	}
 	e.memory.saved = current
-	record = Record{Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
+	record = Record{Self: e.cfg.Self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
 	return record, true
 }

@@ -1,9 +1,10 @@
 // Package state keeps a site's members on disk across a restart, so that a node
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
-// The file has a heading, the roster's edition, and then one address on each line, with a prefix on those of members
-// that are dead or have no vote. Each line ends in a checksum, or a flipped bit could invent a member, for whom the site
-// would wait. A damaged line is skipped, and the first coordinator that the node joins supplies the missing member.
+// The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
+// on those of members that are dead or have no vote. Each line ends in a checksum, or a flipped bit could invent a
+// member, for whom the site would wait. A damaged line is skipped, and the first coordinator that the node joins supplies
+// the missing member.
 package state
 
 import (
@@ -29,6 +30,7 @@ const (
 	editionLine   = "edition %d %d"
 	dead          = "dead "
 	voteless      = "voteless "
+	self          = "self "
 )
 
 func checked(line string) string {
@@ -66,6 +68,10 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 
 func readEntry(entry string, record *membership.Record) {
 	if _, err := fmt.Sscanf(entry, editionLine, &record.Edition.Number, &record.Edition.Peak); err == nil {
+		return
+	}
+	if address, ok := strings.CutPrefix(entry, self); ok {
+		record.Self, _ = netip.ParseAddrPort(address)
 		return
 	}
 	list := &record.Members
@@ -112,6 +118,9 @@ func WriteRoster(data, siteName string, record membership.Record) error {
 		for _, addr := range addrs {
 			text = fmt.Appendln(text, checked(prefix+addr.String()))
 		}
+	}
+	if record.Self.IsValid() {
+		write(self, []wire.Addr{record.Self})
 	}
 	write("", record.Members)
 	write(voteless, record.Voteless)

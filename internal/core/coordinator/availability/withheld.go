@@ -27,6 +27,10 @@ func (t *Tracker) SetDormant(m *Member) {
 	if m.state == incomplete {
 		t.setState(m, unreported)
 	}
+	for _, h := range m.holdings { // Its next session starts with all that it wants.
+		h.countWant(-1)
+		h.Want = wire.Want{}
+	}
 	t.touchAll(m)
 }
 

@@ -50,6 +50,8 @@ type account struct {
 	// inherited are the pieces that the last coordinator counted as paid, or nil.
 	inherited *bitset.BitSet
 	trail     trail
+	// audited is as in wire.Account.
+	audited int
 }
 
 // NewBook returns an empty book. Leased returns a new set of a file's pieces that
@@ -87,6 +89,14 @@ func (b *Book) WriteOff(f *availability.File, pieces *bitset.BitSet) {
 	b.Touch(f.Key)
 }
 
+// SetAudited records how far the search for a file's wrong piece has come, so that no fault makes it start again.
+func (b *Book) SetAudited(key source.Key, before int) {
+	if a := b.open(key); a.audited != before {
+		a.audited = before
+		b.Touch(key)
+	}
+}
+
 // Inherit adds an earlier coordinator's accounts to the book.
 func (b *Book) Inherit(accounts []wire.Account) {
 	for _, inherited := range accounts {
@@ -107,6 +117,7 @@ func (b *Book) Inherit(accounts []wire.Account) {
 		a.spent = max(a.spent, spent)
 		a.certain = max(a.certain, spent)
 		a.inherited = paid
+		a.audited = max(a.audited, inherited.Audited)
 		b.Touch(inherited.Key)
 	}
 }
@@ -165,9 +176,10 @@ func (b *Book) Changed() []wire.Account {
 		a := b.accounts[key]
 		switch {
 		case f != nil:
-			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: b.open(key).spent})
+			a = b.open(key)
+			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: a.spent, Audited: a.audited})
 		case a != nil && a.inherited != nil:
-			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent})
+			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent, Audited: a.audited})
 		case a != nil && a.spent > 0 && b.tracker.MayStore(key):
 			b.stored[key] = struct{}{}
 			accounts = append(accounts, wire.Account{Key: key, Spent: a.spent})

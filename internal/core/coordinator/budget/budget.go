@@ -82,6 +82,9 @@ func (b *Budget) AllowLastPart(pieces *bitset.BitSet) bool {
 // Spent returns how many bytes of the slack are used up.
 func (b Budget) Spent() int64 { return b.account.spent }
 
+// Audited is as in wire.Account.
+func (b Budget) Audited() int { return b.account.audited }
+
 // Cost returns the slack that it takes to fetch some pieces.
 func (b Budget) Cost(pieces *bitset.BitSet) int64 { return b.file.Bytes(pieces.Intersection(b.Paid)) }
 

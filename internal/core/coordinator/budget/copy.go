@@ -94,7 +94,7 @@ func (c *Copy) Term() uint64 { return c.term }
 // Lacks reports whether an account differs from the copy's.
 func (c *Copy) Lacks(a wire.Account) bool {
 	have := c.accounts[a.Key]
-	return have.Spent != a.Spent || !slices.Equal(have.Paid, a.Paid)
+	return have.Spent != a.Spent || have.Audited != a.Audited || !slices.Equal(have.Paid, a.Paid)
 }
 
 // List returns the open accounts, in order.

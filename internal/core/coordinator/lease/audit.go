@@ -44,7 +44,9 @@ func (p *plan) arrangeAudit(n *need) {
 				p.revoke(p.now, l)
 			}
 		}
-		*a = audit{}
+		if *a = (audit{}); len(n.tally.Sealed) > 0 {
+			p.book.SetAudited(n.Key, 0)
+		}
 		return
 	}
 	if n.Layout.Pieces() == 0 {
@@ -54,6 +56,7 @@ func (p *plan) arrangeAudit(n *need) {
 	}
 	if a.since.IsZero() {
 		a.since = p.now
+		a.next = min(n.budget.Audited(), n.Layout.Pieces()-1)
 		a.asked, a.failed = map[string]time.Time{}, map[wire.Addr]time.Time{}
 	}
 	p.followAudit(n)
@@ -118,6 +121,7 @@ func (p *plan) followAudit(n *need) {
 	if a.next == before {
 		return
 	}
+	p.book.SetAudited(n.Key, a.next)
 	step := int64(a.next-before) * n.Layout.PieceLength
 	for _, l := range p.leases {
 		if !l.Audit || l.Key != n.Key || l.imports() || l.draft() || l.askedBack() {
@@ -151,7 +155,9 @@ func (p *plan) maySeal(n *need) bool {
 // mayBeRight reports whether a silent member may have a correct copy of the file: it may have finished a lease since it
 // fell silent, or it may hold the other copy of a piece that was fetched twice.
 func (p *plan) mayBeRight(n *need) bool {
-	silent := slices.ContainsFunc(n.Holdings, func(h *availability.Holding) bool { return !h.Member.Present() })
+	silent := slices.ContainsFunc(n.Holdings, func(h *availability.Holding) bool {
+		return !h.Member.Present() && !h.Member.Dormant()
+	})
 	return p.Awaiting || (silent && n.budget.Spent() > 0) ||
 		p.leased(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
 }

@@ -51,3 +51,16 @@ func TestAnOldSuspicionLeavesTheHolderTimeToDeliver(t *testing.T) {
 		t.Errorf("the origin was asked %d times", s.asked)
 	}
 }
+
+func TestADormantMemberDoesNotHoldUpARepair(t *testing.T) {
+	s, file := newSite(2), wiretest.Key(1, 100)
+	asker, paused := s.members[0], s.members[1]
+	s.want(file, asker, paused)
+	s.silence(paused)
+	s.Tracker.SetDormant(paused.Member)
+	s.Book().Settle(file, 0, wire.Return{Wasted: 1})
+	asker.wrong = true
+	if s.pass(time.Minute); asker.wrong {
+		t.Error("the file was never compared with the origin")
+	}
+}
