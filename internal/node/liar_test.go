@@ -251,10 +251,14 @@ func TestAFalseAccusationDoesNotStopAPull(t *testing.T) {
 	for _, n := range s.nodes {
 		accused = append(accused, n.cfg.Listen)
 	}
-	s.rogue().join(&wire.Report{Banned: accused}, ignore)
+	s.rogue().join(&wire.Report{Banned: accused, Suspects: accused}, ignore)
+	// On a busy machine leases run late, and the slack pays for that. So the exact cost is checked on a simulated clock,
+	// by TestAFalseAccusationCostsTheOriginNothing. Believing the accuser would cost a copy for each node.
 	pullTogether(s.nodes[:2], model, 1)
 	s.nodes[2].pull(model, 1)
-	s.wantOriginBytes(weights.Size)
+	if sent := s.hub.Sent(siteName); sent > weights.Size*13/10 {
+		t.Errorf("the origin sent %d bytes of %d", sent, weights.Size)
+	}
 }
 
 func TestASuccessorThatConfirmsNothingIsPassedOver(t *testing.T) {

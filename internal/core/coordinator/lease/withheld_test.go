@@ -64,3 +64,21 @@ func TestADormantMemberDoesNotHoldUpARepair(t *testing.T) {
 		t.Error("the file was never compared with the origin")
 	}
 }
+
+func TestAFalseAccusationCostsTheOriginNothing(t *testing.T) {
+	s, file := newSite(4), wiretest.Key(1, 17)
+	var honest []wire.Addr
+	for _, m := range s.members[:3] {
+		honest = append(honest, m.Addr)
+	}
+	s.Tracker.Accuse(s.members[3].Member, honest, honest)
+	s.want(file, s.members[:2]...)
+	s.pass(10 * time.Second)
+	s.want(file, s.members[2])
+	s.pass(10 * time.Second)
+	for _, m := range s.members[:3] {
+		if !m.held[file].All() || s.sent[file] != 17 {
+			t.Errorf("%s has %d pieces of 17, and the origin sent %d", m.Addr, m.held[file].Count(), s.sent[file])
+		}
+	}
+}
