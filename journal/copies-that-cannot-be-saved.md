@@ -1,0 +1,33 @@
+# Copies that cannot be saved
+
+Each has a test in `lab/sim/breaches_test.go` that is expected to fail.
+
+## No fix is possible
+
+**A holder that is cut off from the majority.** To the majority, a machine that drops every packet is the same as one without power, and one
+that refuses connections the same as one whose daemon has ended: the packets are identical. A site that waited for the first would wait for
+ever for the second. A witness does not help, since it is on one side or the other. Using the hub or another site as a go-between would tell
+them apart only while the cut spares that path, and not for the holder whose cable is out.
+
+**A paused holder of a file with no slack.** Any piece of such a file is over 0.3 of it, or nearly. So the site either waits for the holder, which
+is the tail that it must not have, or passes the bound. It waits `--dead-after`, and then spends under 1.75 MiB.
+
+**A wiped seed that nobody reaches.** It has [exactly what a first start has](a-seed-with-an-empty-disk.md), so it must act as a first start
+does, unless `--bootstrap-expect` tells it more. For the same reason a wiped member cannot know that it had given up its vote, and can form a
+majority with a member whose disk is as old.
+
+## Open
+
+**Every record of the slack is lost.** The obvious cure is to count the slack as spent wherever there is no record. But after any restart of a
+whole site that is true of every stored file, for good. A holder that then pauses with the last fifth of such a file would hold up every pull
+until an operator acts, where today the slack covers it within a second. That tail is likelier than this breach, which needs five machines
+to fail between two pauses of one holder. So it was not done. Holders could keep the receipts too, which would make it rarer still.
+
+**A paused holder outlives its coordinator.** The replicas know which pieces are paid, but not to whom. A successor cannot tell the paused
+member's pieces from those of members that have since died, so it drops them all once nobody is awaited. The fix is to replicate what dormant
+members hold, their stored files included.
+
+**A congested holder.** It is cut off for just over `--dead-after`, and rightly given up. Behind a deep queue it then needs 14 s to rejoin, and
+the site fetches its pieces meanwhile. The coordinator could hold back free leases while a dead member's machine accepts connections again.
+
+A schedule in which four of six ports crawl once cost 1.302 copies. It no longer does, nor do 400 variations of it, though nothing was aimed at it.
