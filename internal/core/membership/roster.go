@@ -126,7 +126,7 @@ func (r *Roster) Blocked(now time.Time) string {
 	case r.tooSmall():
 		return fmt.Sprintf("this node knows of only %d of the %d nodes that --bootstrap-expect asks for, and the "+
 			"site may be running without it; start more nodes, check the network, or lower that setting",
-			len(r.members), r.cfg.BootstrapExpect)
+			r.known(), r.cfg.BootstrapExpect)
 	case r.phase.starting() || !r.quorumHeardLately(now) || !r.coverage.confirmed():
 		return "the coordinator is waiting for the site's nodes to report"
 	default:

@@ -132,15 +132,17 @@ func (r *Roster) presumed() (seeds []wire.Addr) {
 // aloneAtFirstBoot reports whether this node's empty disk is the only sign that the site is new. The disk may have been
 // replaced instead, and the seeds that refuse connections may be restarting. A second node without a roster settles it.
 func (r *Roster) aloneAtFirstBoot() bool {
-	return r.phase.firstBoot() && r.count(func(m *Entry) bool { return m.role != presumedVoter }) == 1
+	return r.phase.firstBoot() && r.known() == 1
 }
 
 // tooSmall reports whether the coordinator is starting a site with fewer nodes than the operator expects. A site
 // that once had that many has been started, however far it has shrunk since.
 func (r *Roster) tooSmall() bool {
-	size := max(len(r.members), r.edition.Peak)
-	return (r.phase == bootstrapping || r.phase == recovering) && size < r.cfg.BootstrapExpect
+	return (r.phase == bootstrapping || r.phase == recovering) && max(r.known(), r.edition.Peak) < r.cfg.BootstrapExpect
 }
+
+// known counts the members that have joined, or that some roster lists.
+func (r *Roster) known() int { return r.count(func(m *Entry) bool { return m.role != presumedVoter }) }
 
 // startAgain has a coordinator go on as if it had restarted. The site may have declared it dead, and may be running
 // among nodes that it has never heard of.

@@ -121,3 +121,19 @@ func TestASuccessorWithTheLatestCopyWaitsOnlyForAQuorum(t *testing.T) {
 		o.wantLeasing("with three of five, and one still to come", leases)
 	}
 }
+
+func TestSeedsThatHaveNotAnsweredDoNotMeetBootstrapExpect(t *testing.T) {
+	cfg := config(0, 0, 1, 2)
+	cfg.BootstrapExpect = 3
+	o := found(t, cfg)
+	o.refusing = []int{1, 2}
+	for range 2 * cfg.RestartGrace / step {
+		if o.pass(step, 0); o.agreed() {
+			t.Fatal("one empty seed speaks for a site of three")
+		}
+		o.wantLeasing("alone", false)
+	}
+	o.join(0, 1, 2)
+	o.pass(time.Second, 0, 1, 2)
+	o.wantLeasing("with all three", true)
+}
