@@ -10,10 +10,12 @@ for both stores, since an `s3://` URL does not say which it is on. So the second
 store's roots, which count as proof.
 
 **The fix.** A listing has a *realm*: a hash of the hub's `_id` for the repository, or of the store's address. It is part of the
-owner, and of a record's place in the catalog. A public listing is never the owner of a private file.
+owner, and of a record's place in the catalog. A public listing with no realm is never the owner of a private file.
+A random trial showed that this cost a sample when a repository was gated while its public listing was still in use, so a file that was
+whole and public when the listing was taken needs none.
 
-**The cost.** A private repository that turns public serves one sample of each file that the site has. So does one whose files
+**The cost.** On a hub with no `_id`, a private repository that turns public serves one sample of each file that the site has. So does one whose files
 were asked for singly while the API's quota was spent, since the hub's resolver gives no `_id`. On a hub that gives none at all, a
 new *private* repository still inherits the name's files.
 
-**The tests.** `TestANameThatChangesHandsBringsNoFiles` and `TestSourcesOfOneNameShareNoRecord`.
+**The tests.** `TestANameThatChangesHandsBringsNoFiles`, `TestClosingARepositoryCostsNoSample` and `TestSourcesOfOneNameShareNoRecord`.

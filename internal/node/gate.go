@@ -38,6 +38,9 @@ type gate struct {
 	pinsUsed recent
 	// throttles has the lookups that the hub has recently rate-limited, by repository.
 	throttles recent
+	// closed has the whole files that were public here until lately, by digest.
+	closed recent
+	store  *storage.Store
 }
 
 func openGate(data string, store *storage.Store, listings *catalog.Catalog, log *slog.Logger) (*gate, error) {
@@ -58,6 +61,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	g := &gate{
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
+		closed: newRecent(), store: store,
 	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
@@ -94,12 +98,22 @@ func (g *gate) warn(err error) {
 
 // markPrivate fails only if a restart could make one of the files public.
 func (g *gate) markPrivate(keys []source.Key, owners ...access.Owner) error {
+	for _, key := range keys {
+		if record, _ := g.store.Record(key); record.Sealed && len(g.ledger.Owners(key)) == 0 {
+			g.closed.add(source.Target{ID: key.Digest}, catalog.Credential{})
+		}
+	}
 	err := g.ledger.MarkPrivate(keys, owners...)
 	if errors.Is(err, access.ErrExposed) {
 		return err
 	}
 	g.warn(err)
 	return nil
+}
+
+// wasPublic reports whether a file was whole and public on this node at some recent time.
+func (g *gate) wasPublic(key source.Key, at time.Time) bool {
+	return !at.IsZero() && g.closed.has(source.Target{ID: key.Digest}, catalog.Credential{}, age(at))
 }
 
 // importing returns the context for an import whose files an owner keeps private from their first byte.
@@ -276,15 +290,20 @@ func (g *gate) refused(q wire.Question) {
 	}
 	var guarding []access.Caller
 	if everywhere := (access.Caller{Credential: q.Credential}); q.Refusal == wire.TokenInvalid {
-		if refused[everywhere] = true; g.ledger.HasAllowed(q.Credential) {
+		// The permissions that are known are replaced, so that no clock has a say in it.
+		if guarding = g.ledger.Allowed(q.Credential); len(guarding) > 0 {
 			guarding = append(guarding, everywhere)
+		}
+		refused[everywhere] = true
+		for _, caller := range guarding {
+			refused[caller] = true
 		}
 	}
 	for item := range g.catalog.Named(q.Target) {
 		if caller := callerOf(item, q.Credential); item.Allows(q.Credential) && refused[caller] {
 			guarding = append(guarding, caller)
 			if item.Origin() == source.HubOrigin { // Only a repository can have been public until now.
-				g.warn(g.ledger.MarkPrivate(source.Keys(item.Files), keeperOfRepo(item.Listing)))
+				g.warn(g.markPrivate(source.Keys(item.Files), keeperOfRepo(item.Listing)))
 			}
 		}
 	}

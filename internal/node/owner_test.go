@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
@@ -39,5 +42,23 @@ func TestANameThatChangesHandsBringsNoFiles(t *testing.T) {
 				t.Errorf("the new repository's pull ended with %v", err)
 			}
 		})
+	}
+}
+
+func TestClosingARepositoryCostsNoSample(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(hub.File{Path: "model.bin", Size: mib}), 1)
+	n := s.nodes[0]
+	public := n.pull(model, 1).listing
+	s.hub.SetAccess(model, hub.Gated, "guest")
+	must(n.tryPull(t.Context(), model, "guest"))
+	n.StallCatalog()() // The private listing is saved.
+	err := n.Fetch(t.Context(), public.Target(), public, public.Files, "guest", func(status.File) {},
+		func(source.Entry, storage.Record, string) error { return nil })
+	if err != nil {
+		t.Error(err)
+	}
+	if sent := s.hub.Sent(siteName); sent > mib+1 { // The check of a gated repository may read a byte.
+		t.Errorf("the origin sent %d bytes", sent)
 	}
 }

@@ -62,8 +62,15 @@ func (n *Node) keeperOf(l source.Listing, token string) access.Owner {
 
 // needsProof reports whether a listing must have a sample of a sealed file served before it is given the file. A
 // listing gets a file's root only when some node delivers the file under it, so a matching root shows an earlier proof.
-func (n *Node) needsProof(e source.Entry, keeper access.Owner, record storage.Record) bool {
-	return e.Root != record.Root && n.gate.ledger.PrivateElsewhere(e.Key, keeper)
+//
+// A listing may still say public when its repository has just been closed. It needs no proof if its realm shows that it
+// is of that repository, or if the file was there for anyone when the hub gave the listing.
+func (n *Node) needsProof(l source.Listing, token string, e source.Entry, record storage.Record) bool {
+	if e.Root == record.Root || len(n.gate.ledger.Owners(e.Key)) == 0 {
+		return false
+	}
+	l.Private = l.Private || l.Realm != ""
+	return n.gate.ledger.PrivateElsewhere(e.Key, n.keeperOf(l, token)) && !n.gate.wasPublic(e.Key, l.Asked)
 }
 
 // awaitProof returns once it is known that the pull's source really has a sealed file. It retries temporary failures,

@@ -78,7 +78,7 @@ func (n *Node) NoteRelease(ctx context.Context, target source.Target, listing so
 	notes, whole := chosen(files), true
 	for _, e := range files {
 		_ = n.openFiles.store.Touch(ctx, e.Key) // At worst it is evicted early.
-		if record, _ := n.openFiles.store.Record(e.Key); record.Sealed && !n.needsProof(e, n.keeperOf(listing, token), record) {
+		if record, _ := n.openFiles.store.Record(e.Key); record.Sealed && !n.needsProof(listing, token, e, record) {
 			notes[e.Path] = deliveredFile{record.Root, record.ID}
 		} else {
 			whole = false
@@ -293,7 +293,7 @@ func (p *pull) checkAccess(ctx context.Context, g grant) error {
 	waiting := func(reason string) {
 		p.tell(status.File{Path: loc.Path, Key: loc.Key, Held: g.progress.Held, Waiting: reason})
 	}
-	if p.node.needsProof(loc.Entry, p.owner, g.record) {
+	if p.node.needsProof(p.listing, p.token, loc.Entry, g.record) {
 		if err := p.awaitProof(ctx, g, waiting); err != nil {
 			return err
 		}

@@ -53,16 +53,16 @@ func (l *Ledger) Verdict(caller Caller) wire.Verdict {
 	return l.verdicts[caller].Verdict
 }
 
-// HasAllowed reports whether the hub is known to have let a credential into some repository.
-func (l *Ledger) HasAllowed(credential [16]byte) bool {
+// Allowed returns the repositories that the hub has last let a credential into.
+func (l *Ledger) Allowed(credential [16]byte) (callers []Caller) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for caller, v := range l.verdicts {
 		if caller.Credential == credential && !v.Refused {
-			return true
+			callers = append(callers, caller)
 		}
 	}
-	return false
+	return callers
 }
 
 // Doubted reports whether refusals may ever have been lost. If so, that a caller has no verdict proves nothing. Those
