@@ -176,10 +176,10 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 	if r.electorate().Epoch == 0 {
 		witnessed := r.askOtherSites(sites)
 		// One machine with an empty disk sees the same at a first start as when the rest of its site is out of reach.
-		alone := len(heard) == 1 && r.cfg.BootstrapExpect == 0 && !witnessed
+		alone := len(heard) == 1 && r.cfg.BootstrapExpect != 1 && !witnessed
 		if alone && r.electorate().Epoch == 0 {
 			return "this site may be larger than it seems, and does not answer for published names yet; start another " +
-				"machine, or set --bootstrap-expect to the number that it has"
+				"machine, or set --bootstrap-expect 1 if this is the only one"
 		}
 	}
 	absent := registry.Absent(r.electorate(), heard)

@@ -349,12 +349,15 @@ func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {
 }
 
 func TestASeedWithAnEmptyDiskDoesNotAnswerAlone(t *testing.T) {
-	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.wipe(site[0])
-		f.move(1, site[0])
-		f.boot(site[0])
-		f.wantNoVoice(site[0])
-	})
+	for _, expect := range []int{0, 3} {
+		onSite(t, 3, func(f *fleet, site []*machine) {
+			f.wipe(site[0])
+			f.move(1, site[0])
+			site[0].config.BootstrapExpect = expect
+			f.boot(site[0])
+			f.wantNoVoice(site[0])
+		})
+	}
 }
 
 func TestAnotherSiteTellsWipedMachinesThatTheirSiteWasLarger(t *testing.T) {
