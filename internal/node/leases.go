@@ -40,6 +40,9 @@ func (l *leases) Fetch(lease wire.Lease) {
 	ctx, cancel := context.WithCancel(sl.ctx)
 	l.running[lease.ID] = cancel
 	hasOrigin := x != nil && x.hasOrigin()
+	if hasOrigin {
+		x.route.fetching++
+	}
 	l.loop.Work(func() {
 		ret := wire.Return{ID: lease.ID}
 		if err := l.prepare(sl, lease); err != nil {
@@ -60,6 +63,9 @@ func (l *leases) Fetch(lease wire.Lease) {
 			if why := ret.Problem; why != nil {
 				l.counters.counts.FailedLeases++
 				l.log.Info("a lease failed", "key", lease.Key, "first", lease.First, "count", lease.Count, "error", why)
+			}
+			if hasOrigin {
+				x.route.fetching--
 			}
 			if hasOrigin && !diskFailed(ret) {
 				ret.Problem = l.wants.tried(x, ret.Problem, late)

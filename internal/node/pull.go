@@ -229,7 +229,7 @@ func (p *pull) show() error {
 			files[i] = p.node.openFiles.progress(x.location.Key)
 			files[i].Received = files[i].Received.Since(x.before)
 			files[i].Waiting = x.explain(files[i].Waiting)
-			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != ""))
+			hopeless = cmp.Or(hopeless, x.giveUp(files[i].Waiting != "" && x.route.fetching == 0))
 		}
 	})
 	if err := cmp.Or(err, hopeless, p.checkOutdated(files)); err != nil {

@@ -22,6 +22,8 @@ type route struct {
 	problem *errcode.Error
 	// setBack is when a request last failed or was too slow, plus any pause that the origin asked for.
 	setBack time.Time
+	// fetching counts the leases that are under way on it.
+	fetching int
 	// brought are the pieces that came by this route, until an audit has another route read them.
 	brought []int
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -104,8 +105,12 @@ func (b *body) limit() time.Duration {
 // arrive once it is up again, unless we have hung up. That matters for a tiny file, which cannot be sent twice within
 // the origin bound. The network counts as down if the node's peers have been silent too, or if the hub had begun to
 // answer and now ignores a probe as well.
+//
+// A response to a presigned URL may have outlived its signature, and then nothing else can finish its piece.
 func (b *body) worthAwaiting(answered bool) bool {
 	switch {
+	case answered && source.IsPresigned(b.job.Location.URL, b.job.Token) && !b.canReopen():
+		return true
 	case !b.job.Key.Tiny():
 		return false
 	case b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts:
@@ -114,6 +119,17 @@ func (b *body) worthAwaiting(answered bool) bool {
 		return false
 	}
 	return !b.hubAnswers(minPatience)
+}
+
+// canReopen reports whether the origin answers a new request for the file.
+func (b *body) canReopen() bool {
+	ctx, cancel := context.WithTimeout(b.ctx, probePatience)
+	defer cancel()
+	probe, err := b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, 0, 1)
+	if err == nil {
+		_ = probe.Close()
+	}
+	return err == nil
 }
 
 // hubAnswers probes the hub, to tell a single hung response from a network that is down. That says nothing about the

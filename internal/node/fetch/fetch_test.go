@@ -385,3 +385,25 @@ func TestAudit(t *testing.T) {
 		})
 	}
 }
+
+func TestAResponseThatCannotBeAskedForAgainIsAwaited(t *testing.T) {
+	const object = "https://store/model.bin"
+	for name, c := range map[string]struct {
+		probe mishap
+		took  time.Duration
+	}{
+		"expired": {refuse(errcode.New(errcode.Denied, "expired")), 5 * time.Second},
+		"valid":   {intact, 3 * time.Second}, // It is resumed at once.
+	} {
+		test(t, name, func(r *rig) {
+			r.mishaps = []mishap{pauseAfter(piece/2, 5*time.Second), c.probe, c.probe}
+			ret := r.fetcher.Run(r.Context(), fetch.Job{
+				Lease: wire.Lease{Key: r.key, Count: pieces}, File: r.file, Fetched: func(int) {},
+				Location: source.Location{URL: object}, Token: object + "?sig=1&sv=1",
+			})
+			if ret.Problem != nil || ret.Wasted > 0 || ret.Elapsed > c.took {
+				r.Errorf("got %+v", ret)
+			}
+		})
+	}
+}
