@@ -14,6 +14,9 @@ Root and the daemon's user have no limits there.
 The endpoint asks the kernel which user has the other end of each connection, since anyone can call from any loopback
 address. It limits the connections of each user and each other machine, and the size of a request's header.
 
+A caller's large replies wait for each other beyond 256 MiB. Each user of the machine is sure of 32 connections, since one who
+hides behind the machine's other addresses could otherwise use up the total.
+
 **Cost.** One user cannot run more than 1,024 commands, or keep more than 1,024 connections to the endpoint, on one machine
 at once.
 

@@ -20,7 +20,8 @@ A node of a site that spans machines looks a loopback address up by itself, and 
 
 **Cost.** One `HEAD` after each range or download of a URL without a checksum, and a second's wait before it if a file without
 an ETag is new. Two more probes of a URL that redirects. One that picks a mirror at random is downloaded whole by each later
-pull, unless it states a digest. The same goes for machines that each reach one server through a tunnel on loopback.
+pull, unless it states a digest. If it mostly picks one mirror, a pull may first start over, and cost the site up to two copies.
+The same goes for machines that each reach one server through a tunnel on loopback.
 
 **Tests.** `TestARedirectThatMovesIsAnotherVersion`, `TestARedirectThatKeepsMovingIsDownloadedWhole`,
 `TestAFileThatIsOverwrittenOnItsWayIsRefused`, `TestAnswersToAWholePull`, `TestALoopbackURLMeansAnotherFileOnEachMachine`.

@@ -96,6 +96,16 @@ func (l Listing) Answers(t Target) bool {
 	return l.Repo == t.Repo && l.URL == "" && l.Commit != "" && (!t.NamesCommit() || l.Commit == t.Revision)
 }
 
+// ReplyBytes estimates the memory that it takes to send a caller the listing as JSON.
+func (l Listing) ReplyBytes() int64 {
+	const entrySize, copies = 200, 3
+	size := len(l.Info)
+	for _, e := range l.Files {
+		size += entrySize + len(e.Path)
+	}
+	return copies * int64(size)
+}
+
 // Sum is a digest of the files' paths and source keys. All true listings of one commit have the same sum.
 func (l Listing) Sum() manifest.Hash {
 	sum := sha256.New()

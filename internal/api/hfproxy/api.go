@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -73,6 +74,11 @@ func (x *exchange) serveAPI(p place) error {
 }
 
 func (x *exchange) serveListing(p place, listing source.Listing) error {
+	release, err := api.Reserve(x.r.Context(), listing.ReplyBytes())
+	if err != nil {
+		return err
+	}
+	defer release()
 	switch p.verb {
 	case "tree":
 		return x.serveTree(p, listing)

@@ -102,3 +102,9 @@ func (a *account) beginClosing() (end func()) {
 	_ = a.closings.Acquire(context.Background(), 1) // It fails only if its context ends.
 	return func() { a.closings.Release(1) }
 }
+
+// reserve waits until the user's other callers have read enough of their listings for one of so many bytes.
+func (a *account) reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	bytes = min(bytes, a.shares.listingBytes)
+	return func() { a.listingBytes.Release(bytes) }, a.listingBytes.Acquire(ctx, bytes)
+}

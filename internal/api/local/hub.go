@@ -77,7 +77,7 @@ func (x *exchange) endpoint(ctx context.Context) error {
 	}
 	c := &conn{UnixConn: socket.(*net.UnixConn), account: x.account}
 	dispose := sync.OnceFunc(func() { x.account.dispose(c, func() { x.account.connections.Release(1) }) })
-	if err := node.ServeEndpoint(ctx, handed{c, dispose}); err != nil {
+	if err := node.ServeEndpoint(ctx, handed{c, x.account, dispose}); err != nil {
 		return err
 	}
 	return x.send(reply{Endpoint: true}, theirs)
@@ -86,7 +86,13 @@ func (x *exchange) endpoint(ctx context.Context) error {
 // handed is a connection to the endpoint, which counts among its user's.
 type handed struct {
 	net.Conn
+	account *account
 	dispose func()
+}
+
+// Reserve is what api.Reserve calls.
+func (h handed) Reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	return h.account.reserve(ctx, bytes)
 }
 
 func (h handed) Close() error {

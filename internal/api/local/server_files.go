@@ -114,14 +114,8 @@ func (x *exchange) makeRoomForCopies(ctx context.Context, want, copies []source.
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.
 func (x *exchange) tellListing(ctx context.Context, r *Resolved) {
-	const entrySize = 200 // without its path
-	size := int64(len(r.Listing.Info))
-	for _, e := range r.Listing.Files {
-		size += entrySize + int64(len(e.Path))
-	}
-	size = min(3*size, x.account.shares.listingBytes) // Encoding copies it.
-	if x.account.listingBytes.Acquire(ctx, size) == nil {
-		defer x.account.listingBytes.Release(size)
+	if release, err := x.account.reserve(ctx, r.Listing.ReplyBytes()); err == nil {
+		defer release()
 		x.tell(reply{Resolved: r})
 	}
 }
