@@ -22,4 +22,4 @@ permission is over 45 s old, so deliveries pause if a renewal takes over 15 s; a
 
 **The tests.** `TestAPausedNodeGivesNoOldCommit`, `TestAnAnswerThatWasDelayedShowsItsAgeAndIsNotReused`,
 `TestAnAnswerIsAsOldAsItsQuestionHoweverLateItIsRead`, `TestAnAnswersAgeIsCheckedWhenItIsUsed`, `TestASilentAgentIsNotASilentHub` and
-`TestOurOwnPauseIsNotAnOutage`.
+`TestOurOwnPauseIsNotAnOutage`. `TestARequestThatTimedOutInAPauseIsNoOutage` has a real daemon paused in its own lookup.

@@ -186,3 +186,23 @@ func TestAPinDoesNotAnswerForAnExpiredToken(t *testing.T) {
 		t.Errorf("an expired token got the pinned commit:\n%s", r.Stderr)
 	}
 }
+
+func TestARequestThatTimedOutInAPauseIsNoOutage(t *testing.T) {
+	s := newSite(t)
+	s.serve(3)
+	s.pull(s.Nodes[0], repo)
+	s.push("second")
+	time.Sleep(branchLife)
+	sleeper := s.Nodes[2]
+	held, release := s.holdAnswer()
+	pull := sleeper.Start("kettle", "pull", "--data", sleeper.Data, repo)
+	<-held
+	sleeper.Signal(syscall.SIGSTOP)
+	time.Sleep(12 * time.Second) // A request times out after ten.
+	sleeper.Signal(syscall.SIGCONT)
+	r := pull()
+	release()
+	if commit, _ := s.head(); !strings.Contains(r.Stdout, commit) {
+		t.Errorf("the pull did not get the newest commit:\n%s", r.Stderr)
+	}
+}

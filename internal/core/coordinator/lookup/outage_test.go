@@ -35,6 +35,7 @@ func (s *site) network(q wire.Question, saved *source.Listing, routed []int, hub
 				s.hub.Reached(s.now, member)
 			}
 		}
+		s.remember(q, saved, saved, saved, saved) // Memory is quicker than the hub.
 		for _, member := range all {
 			for _, order := range wiretest.Take[wire.Lookup](s.links[member]) {
 				if hasRoute(member) {
@@ -44,7 +45,6 @@ func (s *site) network(q wire.Question, saved *source.Listing, routed []int, hub
 				}
 			}
 		}
-		s.remember(q, saved, saved, saved, saved)
 		got = s.answer(0)
 		return got.Listing != nil
 	})
@@ -111,9 +111,8 @@ func TestAYesOnAGatewayServesTheMachinesBehindItBriefly(t *testing.T) {
 
 func TestOtherMachinesLostRoutesAreNoOutage(t *testing.T) {
 	s := newSite()
-	s.ask(branch, 1, 2, 0) // The first two are sent to the hub first.
+	s.ask(branch, 1, 0, 2, 3) // Member 0 is the last to have its turn.
 	hub := func(*wire.Lookup) *wire.Answer { return &wire.Answer{Question: branch, Listing: commit("new", 2)} }
-	s.ask(branch, 3)
 	wantCommit(t, s.network(branch, commit("old", 1), []int{0}, hub, nil), "new", false)
 }
 
