@@ -189,7 +189,9 @@ func (s *Swarm) watch(n *neighbour) {
 	}
 	unused := len(n.views) == 0 && len(n.requests) == 0 && s.now.Sub(n.used) > linger
 	silent := s.now.Sub(n.moved) > dropAfter || (!n.heard && s.now.Sub(n.opened) > dropAfter)
-	if unused || silent {
+	// Data that the network takes no more of would make the uplink seem clogged until TCP gives up, many minutes later.
+	unreachable := n.delivery.Backlogged && s.now.Sub(n.uploadMoved) > dropAfter
+	if unused || silent || unreachable {
 		s.drop(n)
 		return
 	}

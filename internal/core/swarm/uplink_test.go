@@ -130,3 +130,14 @@ func TestALumpDoesNotAcquitASlowUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiverThatHasLostPowerDoesNotKeepAnUplinkResting(t *testing.T) {
+	r, links := sendingLittle(1, testRate, true)
+	r.pass(2*forgetRateAfter, nil)
+	other := r.meet(1, r.run(0, 0))
+	r.files[r.key].unsent.ClearAll() // A resting node still sends what nobody else has.
+	r.Receive(other, &wire.Request{ID: 1, Key: r.key, Index: 7})
+	if busy := wiretest.Take[wire.Busy](other); len(busy) > 0 || !links[0].Closed {
+		t.Errorf("a healthy neighbour is told %v, and the dead one's link is closed: %v", busy, links[0].Closed)
+	}
+}

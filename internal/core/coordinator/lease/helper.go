@@ -358,7 +358,8 @@ func (p *plan) storeOnHelper(n *need) {
 }
 
 // aheadOfAskers reports whether helpers are so far ahead of the askers that they should fetch no more of a file for
-// now. A cache dies with its process, so what only caches hold is kept to what the slack could replace.
+// now. A cache dies with its process, so what only caches hold, with what is on its way there, is kept to what the slack
+// could replace. A quarter of that is left for the next lease.
 func (p *plan) aheadOfAskers(n *need) bool {
 	if n.source == nil {
 		return false
@@ -366,7 +367,11 @@ func (p *plan) aheadOfAskers(n *need) bool {
 	if n.lent {
 		return p.undelivered() > int64(lendAhead.Seconds()*float64(p.cfg.WANRate))
 	}
-	return n.Bytes(n.tally.Once.Difference(stored(n.File))) > budget.Slack(n.Key.Size)/2
+	slack := budget.Slack(n.Key.Size)
+	cached := n.tally.Once.Difference(stored(n.File))
+	coming := p.leased(n.File, func(l *lease) bool { return l.Source != nil && l.fetches() && !l.lapsed })
+	coming.InPlaceDifference(n.tally.Once)
+	return n.Bytes(cached) > slack/2 || n.Bytes(cached.Union(coming)) > max(slack-slack/4, uplink.MinSlots*n.Layout.PieceLength)
 }
 
 // stored returns the pieces that a usable member has on its disk.

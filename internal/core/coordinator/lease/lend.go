@@ -180,11 +180,15 @@ func (p *plan) assessLoan(first *loan) *need {
 func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.BitSet) {
 	returnable = f.None()
 	record := p.lentRecords[f.Key]
-	if record == nil || p.cfg.WANRate == 0 {
+	if record == nil {
 		return returnable
 	}
 	away := record.pieces.Difference(f.Tally().Paid)
 	away.InPlaceDifference(p.leased(f, (*lease).fetches))
+	if p.cfg.WANRate == 0 { // The sites no longer pool their links, so nothing comes back.
+		p.writeOffLent(f, away)
+		return returnable
+	}
 	unsure := false
 	for _, site := range p.cfg.Sites {
 		switch theirs := site.Availability(f.Key); {
@@ -205,9 +209,16 @@ func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.Bi
 	} else if w.lentMissing.IsZero() {
 		w.lentMissing = p.now
 	}
-	if missing.Any() && (!unsure || p.now.Sub(w.lentMissing) > p.cfg.DeadAfter) {
-		record.pieces.InPlaceDifference(missing)
-		p.book.Touch(f.Key)
+	if !unsure || p.now.Sub(w.lentMissing) > p.cfg.DeadAfter {
+		p.writeOffLent(f, missing)
 	}
 	return returnable
+}
+
+// writeOffLent lets some lent pieces be fetched again, at no cost to the slack.
+func (p *plan) writeOffLent(f *availability.File, pieces *bitset.BitSet) {
+	if pieces.Any() {
+		p.lentRecords[f.Key].pieces.InPlaceDifference(pieces)
+		p.book.Touch(f.Key)
+	}
 }
