@@ -63,9 +63,12 @@ func TestTheOriginRateIsNotTakenForAStall(t *testing.T) {
 		for _, limit := range []int64{4 * sim.MiB, sim.MiB / 8} { // At the lower one, a piece is two seconds' worth.
 			s := sim.Cold(seed, 3, size, 100*sim.MiB)
 			s.OriginLimit = limit
-			r := sim.Run(s, nil)
-			if r.Err != nil || r.OriginBytes != size || r.Longest.Seconds() < 0.9*size/float64(limit) {
-				t.Errorf("at %d B/s the hub sent %d bytes in %s; error: %v", limit, r.OriginBytes, r.Longest, r.Err)
+			frozen := sim.Fault{Kind: sim.Pause, Victims: []int{0, 1, 2}, Progress: float64(seed+1) / 10, For: seconds(1.8)}
+			for _, s.Faults = range [][]sim.Fault{nil, {frozen}} {
+				r := sim.Run(s, nil)
+				if r.Err != nil || r.OriginBytes != size || r.Longest.Seconds() < 0.9*size/float64(limit) {
+					t.Errorf("at %d B/s, with %v, the hub sent %d bytes in %s; error: %v", limit, s.Faults, r.OriginBytes, r.Longest, r.Err)
+				}
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -98,8 +99,12 @@ func TestAGatewayIsKilled(t *testing.T) {
 	c := cluster.New(t, 8*mib, public)
 	inside, gateways := firewalled(c, 2, "--restart-grace", "1s")
 	check := pull(c, inside[1])
-	c.Await("a gateway has fetched some", func() bool { return statusOf(c, gateways[0]).Received.Origin > size/8 })
-	gateways[0].Kill()
+	var first int
+	c.Await("a gateway has fetched some", func() bool {
+		first = slices.IndexFunc(gateways, func(n *cluster.Node) bool { return statusOf(c, n).Received.Origin > size/8 })
+		return first >= 0
+	})
+	gateways[first].Kill()
 	check()
 	checkBound(c, cluster.Site, 1.3)
 }
