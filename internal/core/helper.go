@@ -1,14 +1,12 @@
 package core
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -18,13 +16,6 @@ import (
 // helpAbandonedAfter is how long a helper keeps a file for which it has no lease and no peer. The coordinator normally
 // ends the help much sooner, but it may have been replaced by one that knows nothing of the help.
 const helpAbandonedAfter = 10 * time.Minute
-
-// lentRecord is the pieces of one file that this node has taken from the origin for other sites. A new coordinator is
-// told of them, because they still count toward what the file has cost the site.
-type lentRecord struct {
-	pieces *bitset.BitSet
-	last   time.Time
-}
 
 // help follows the coordinator's instructions to a helper.
 func (n *Node) help(msg *wire.Help) {
@@ -139,35 +130,6 @@ func (n *Node) storeCached(h *holding) {
 	h.storing = true
 	n.touch(h, false)
 	n.host.Open(h.key, true)
-}
-
-// noteLent remembers a piece that came from the origin for another site.
-func (n *Node) noteLent(key source.Key, piece int) {
-	r := n.lentRecords[key]
-	if r == nil {
-		n.forgetLent()
-		if len(n.lentRecords) == wire.MaxLent {
-			return
-		}
-		r = &lentRecord{pieces: bitset.New(uint(key.Layout().Pieces()))}
-		n.lentRecords[key] = r
-	}
-	r.pieces.Set(uint(piece))
-	r.last = n.now
-}
-
-func (n *Node) forgetLent() {
-	maps.DeleteFunc(n.lentRecords, func(_ source.Key, r *lentRecord) bool { return n.now.Sub(r.last) > wire.LentLife })
-}
-
-// listLent returns the lent pieces for a session's first report.
-func (n *Node) listLent() []wire.LentPieces {
-	n.forgetLent()
-	var list []wire.LentPieces
-	for _, key := range slices.SortedFunc(maps.Keys(n.lentRecords), source.Key.Compare) {
-		list = append(list, wire.LentPieces{Key: key, Pieces: wire.Pack(n.lentRecords[key].pieces)})
-	}
-	return list
 }
 
 // helping returns how many files the member is fetching or holding for others.

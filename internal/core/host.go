@@ -50,6 +50,8 @@ type Host interface {
 	Remember(roster membership.Record)
 	// KeepReceipts saves the receipts for the next start. The host may keep the map.
 	KeepReceipts(receipts map[source.Key]int64)
+	// KeepLoans saves, for the next start, what the node has fetched for other sites.
+	KeepLoans(loans []Loan)
 }
 
 // JobWorker runs prefetch orders on this node, and describes the node for the live page. Its methods must not call the

@@ -156,5 +156,6 @@ func (h *strictHost) CancelUpload(wire.Link, uint32)        {}
 func (h *strictHost) Abort(wire.LeaseID)                    {}
 func (h *strictHost) Answered(a *wire.Answer)               { h.answers = append(h.answers, a) }
 func (h *strictHost) Failed(source.Key, *errcode.Error)     {}
+func (h *strictHost) KeepLoans([]core.Loan)                 {}
 func (h *strictHost) KeepReceipts(map[source.Key]int64)     {}
 func (h *strictHost) Remember(membership.Record)            {}

@@ -43,6 +43,8 @@ type Config struct {
 	Roster membership.Record
 	// Receipts are what Host.KeepReceipts last saved.
 	Receipts map[source.Key]int64
+	// Loans are what Host.KeepLoans last saved.
+	Loans []Loan
 	// Kept, if set, is given the answer to each Surplus that was sent.
 	Kept func(*wire.Keep)
 	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
@@ -98,6 +100,8 @@ type Node struct {
 	receipts  receipts
 	// lentRecords has the pieces that the node has fetched for other sites.
 	lentRecords map[source.Key]*lentRecord
+	lentUnsaved bool
+	lentSaved   time.Time
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before
@@ -106,6 +110,7 @@ func New(now time.Time, cfg Config, host Host) *Node {
 	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
 	n.lentRecords = map[source.Key]*lentRecord{}
+	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
 		Site: cfg.Site.Name, DeadAfter: cfg.Site.DeadAfter, Host: host, Rand: cfg.Rand,
 		EnsureOpen: n.EnsureOpen, Returned: n.Returned,
@@ -145,6 +150,7 @@ func (n *Node) Flush() time.Time {
 	n.report()
 	n.election.SayGoodbye()
 	n.saveReceipts()
+	n.saveLent()
 	if n.coordinator != nil {
 		n.coordinator.Flush(n.now)
 	}
@@ -318,6 +324,8 @@ func (n *Node) operations(msg wire.Message) {
 
 // Leave tells the site that this node is shutting down. Go on driving the node until it has Left, or for LeaveWait.
 func (n *Node) Leave() {
+	n.lentSaved = time.Time{}
+	n.saveLent()
 	n.election.Leave(n.now)
 	n.reconcile()
 	n.reporter.urgent = true

@@ -260,7 +260,7 @@ func (n *Node) coreConfig(roster membership.Record) core.Config {
 		MaxOpenFiles: maxOpenFiles(),
 		ProofReplied: n.proofReplies.deliver, Sample: n.sampleForOthers,
 		Operations: n.fleet.heard,
-		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data),
+		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -24,6 +25,7 @@ type disk struct {
 	files    []*file
 	roster   membership.Record
 	receipts map[source.Key]int64
+	loans    []core.Loan
 	listings map[wire.Question]*source.Listing
 }
 

@@ -1,11 +1,14 @@
 package sim_test
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // One origin link needs 40 s for the release, and five need 8 s.
@@ -66,4 +69,35 @@ func TestALenderIsNotUsedWhileAFileThatItHadAShareInIsDoubted(t *testing.T) {
 	if copies := float64(r.OriginBytes) / (8 * 32 * sim.MiB); r.Err != nil || copies > 2 {
 		t.Errorf("the two sites took %.2f copies; error: %v", copies, r.Err)
 	}
+}
+
+// Site b lends to site a, and then asks itself.
+func TestALenderTakesBackWhatItLent(t *testing.T) {
+	silent, restart := fault(sim.Pause, 97, 108, 2), fault(sim.Kill, 40, 42, 0, 1, 2)
+	restart.Site = 1
+	for name, faults := range map[string][]sim.Fault{
+		"from a holder that is silent as it asks":       {silent},
+		"and after all its own machines have restarted": {silent, restart},
+	} {
+		s := twoSites(1, faults...)
+		s.Pulls = []sim.Pull{{Node: 2, At: seconds(5)}, {Site: 1, Node: 2, At: seconds(100)}}
+		if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio > 1.3 {
+			t.Errorf("%s, it took %.2f copies; error: %v", name, r.WorstRatio, r.Err)
+		}
+	}
+}
+
+// A bit flips on its way to site a, whose pull is cancelled before the repair.
+func TestALenderTakesBackItsPiecesFromASpoiltCopy(t *testing.T) {
+	var bug error
+	for _, cancel := range []float64{4.5, 5.5, 6.5} {
+		s := twoSites(1, sim.Fault{Kind: sim.FlipBit, For: seconds(10)})
+		s.Pulls = []sim.Pull{{Node: 2, At: seconds(5), Cancel: seconds(cancel)}, {Site: 1, Node: 2, At: seconds(100)}}
+		err := sim.Run(s, nil).Err
+		if err != nil && !strings.Contains(err.Error(), "origin bound: site b") {
+			t.Fatal(err)
+		}
+		bug = cmp.Or(bug, err)
+	}
+	knownissue.Expect(t, bug)
 }

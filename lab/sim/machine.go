@@ -138,7 +138,7 @@ func (m *machine) boot() {
 			BootstrapExpect: w.BootstrapExpect,
 		},
 		Hub:     "https://hub",
-		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts,
+		Remotes: map[string][]wire.Addr{}, WANRate: w.WANRate, Receipts: m.disk.receipts, Loans: m.disk.loans,
 		HelperCache: m.site.HelperCache, NoLending: m.site.NoLending, OriginRate: w.OriginLimit,
 		Roster: m.disk.roster,
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
@@ -295,6 +295,9 @@ func (m *machine) restore(at time.Duration) {
 		}
 	}
 }
+
+// KeepLoans implements core.Host.
+func (p *process) KeepLoans(loans []core.Loan) { p.disk.loans = loans }
 
 // KeepReceipts implements core.Host.
 func (p *process) KeepReceipts(receipts map[source.Key]int64) { p.disk.receipts = receipts }

@@ -15,7 +15,7 @@ func (s *Swarm) Meet(m *wire.Introduce) {
 	}
 	for _, addr := range m.Peers[:min(len(m.Peers), enough)] {
 		if m.Rescue {
-			s.await(f, addr, s.Site)
+			s.await(f, addr)
 		}
 		s.approach(f, addr, m.Rescue)
 	}

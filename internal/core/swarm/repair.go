@@ -36,7 +36,9 @@ func (s *Swarm) pursueRepair(f *file) {
 		r.asked = s.now
 		n.owesLayer = true
 		r.guide.Send(&wire.Layer{Key: f.key})
-		s.await(f, r.guide.Peer(), r.guide.Site())
+		if !n.remote {
+			s.await(f, r.guide.Peer())
+		}
 	}
 }
 

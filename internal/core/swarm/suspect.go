@@ -29,9 +29,9 @@ func (f *file) noteEvasion(addr wire.Addr) {
 //
 // A peer that still reports to the coordinator but sends no pieces would stop the site for ever, because the origin is
 // not asked for what it holds. So after DeadAfter it becomes a suspect. Suspects are reported, and the coordinator then
-// plans without them, within the origin bound. A suspect may only have been cut off from this node, so it is cleared if it sends a piece. A
-// node of another site is simply banned, since the bound on origin bytes does not depend on it.
-func (s *Swarm) await(f *file, addr wire.Addr, site string) {
+// plans without them, within the origin bound. A suspect may only have been cut off from this node, so it is cleared if
+// it sends a piece. A node of another site is not judged, since the coordinator does not wait for it.
+func (s *Swarm) await(f *file, addr wire.Addr) {
 	// Longer gaps are time in which the peer was not being asked.
 	const maxGap = 2 * time.Second
 	v, known := f.noProgress[addr]
@@ -42,12 +42,8 @@ func (s *Swarm) await(f *file, addr wire.Addr, site string) {
 	switch {
 	case v.waited > s.DeadAfter:
 		delete(f.noProgress, addr)
-		if site == s.Site {
-			o := s.record(addr)
-			o.suspect, o.evasive = true, v.evasions > 1
-		} else {
-			s.Ban(addr)
-		}
+		o := s.record(addr)
+		o.suspect, o.evasive = true, v.evasions > 1
 	case known || len(f.noProgress) < maxOffenders:
 		f.noProgress[addr] = v
 	}

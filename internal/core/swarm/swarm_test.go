@@ -176,6 +176,22 @@ func TestALinkThatOwesALayerIsDroppedBeforeItsPeerIsSuspected(t *testing.T) {
 	}
 }
 
+func TestAGuideInAnotherSiteIsNotBannedForACut(t *testing.T) {
+	r := newRig(4, 4, 1)
+	r.Load(r.key, wire.Doubted, r.run(0, 4))
+	guide := &wiretest.Link{Closed: true}
+	r.pass(3*deadAfter, func() {
+		if guide.Closed { // Its offers arrive, and the requests for its layer do not.
+			r.Import(wire.Lease{ID: wire.LeaseID(len(r.Links) + 1), Key: r.key, Count: 4, Audit: true, From: wiretest.Addr(99), Site: "b"})
+			guide = r.Links[len(r.Links)-1]
+			r.offerOn(guide, r.run(0, 4))
+		}
+	})
+	if banned := r.Banned(); len(banned) > 0 {
+		t.Errorf("%v is banned", banned)
+	}
+}
+
 func TestSquattersCannotLockANeighbourOut(t *testing.T) {
 	r := newRig(4, 4, 1)
 	for n := range 1000 {
