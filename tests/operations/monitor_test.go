@@ -62,8 +62,10 @@ func TestTheMetricsPortIsClosedToPages(t *testing.T) {
 		host, origin string
 		want         int
 	}{
-		{"rebound.example", "", http.StatusForbidden}, {port, "http://page.example", http.StatusForbidden},
-		{port, "", http.StatusOK}, {"node.example", "", http.StatusOK},
+		{"rebound.example", "", http.StatusForbidden},
+		{port, "http://page.example", http.StatusForbidden},
+		{port, "", http.StatusOK},
+		{"node.example", "", http.StatusOK},
 	} {
 		request, err := http.NewRequest(http.MethodGet, "http://"+port+"/metrics", nil)
 		s.check(err)
