@@ -43,3 +43,19 @@ func TestAfterAPowerCutThatOneMachineDoesNotSurviveNamesWaitForGiveUp(t *testing
 	f.publish(left[1], "two", "team/policy@v2")
 	f.expect(left[0], "team/policy", "two")
 }
+
+func TestAnIdentifierIsNotUnknownJustBecauseItsHolderWasGivenUp(t *testing.T) {
+	f := start(t, 3, 0)
+	asker, holder := f.here[0], f.here[2]
+	id := f.kettle(0, holder, "add", f.write(checkpoint("one"))).Stdout
+	holder.Kill()
+	f.Await("the machine is given up", func() bool {
+		return strings.Contains(asker.Start("kettle", "nodes", "--data", asker.Data, "--json")().Stdout, `"state":"gone"`)
+	})
+	f.refused(unavailable, asker, "pull "+id[:12])
+	f.Await("a pull names the machine", func() bool {
+		return strings.Contains(f.kettle(unavailable, asker, "pull", id, "--timeout", "3s", "--to", f.Me().Home).Stderr, holder.Listen)
+	})
+	holder.Boot()
+	f.expect(asker, id, "one")
+}

@@ -32,6 +32,9 @@ func (c lookupSite) WallTime(now time.Time) time.Time {
 func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
 	everyone = present == all && c.roster.Blocked(c.now) == ""
+	if !recall.Question.Target.ID.IsZero() && len(c.board.Lately(c.now)) > 0 { // One of them may have added it.
+		everyone = false
+	}
 	for _, m := range c.roster.Present(present) {
 		m.Link.Send(recall)
 		asked++
@@ -55,6 +58,11 @@ func (c lookupSite) Unreached() (names []string) {
 	for m, present := range c.roster.All() {
 		if !present {
 			names = append(names, m.Addr.String())
+		}
+	}
+	for _, addr := range c.board.Lately(c.now) {
+		if c.roster.Member(addr) == nil {
+			names = append(names, addr.String())
 		}
 	}
 	return names

@@ -117,6 +117,8 @@ type Service struct {
 	// line is the site's line of succession, with the coordinator first. It is empty while there is no coordinator.
 	line []wire.Addr
 	site Site
+	// gone has when each machine left the roster, for those that did so lately.
+	gone map[wire.Addr]time.Time
 	// term ends when the coordinator changes.
 	term    context.Context
 	endTerm context.CancelFunc
@@ -132,7 +134,7 @@ type Service struct {
 func Open(cfg Config, host Host) (*Service, error) {
 	s := &Service{
 		cfg: cfg, host: host, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
-		listed: map[string]time.Time{}, skipped: map[wire.Addr]time.Time{},
+		listed: map[string]time.Time{}, skipped: map[wire.Addr]time.Time{}, gone: map[wire.Addr]time.Time{},
 	}
 	bindings, err := s.folder.Bindings()
 	if err != nil {
@@ -211,6 +213,7 @@ func (s *Service) Observe(site Site) {
 		clear(s.skipped)
 	}
 	s.line = line
+	s.noteGoneLocked(site.Roster)
 	s.site = site
 	signal(s.wake)
 }

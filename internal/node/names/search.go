@@ -3,9 +3,11 @@ package names
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -155,11 +157,35 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 	}
 	r.mu.Unlock()
 	askAll(members)
-	if !r.hasSiteMajority() {
+	if !r.hasSiteMajority() || r.lostLately() {
 		found.add(wire.NameReply{Unanswered: []string{r.cfg.Site}})
 	}
 	sites.Wait()
 	return found.reply
+}
+
+// noteGoneLocked takes the next roster.
+func (s *Service) noteGoneLocked(roster []wire.Addr) {
+	if slices.Equal(roster, s.site.Roster) {
+		return
+	}
+	now := time.Now()
+	for _, addr := range s.site.Roster {
+		s.gone[addr] = now
+	}
+	for _, addr := range roster {
+		delete(s.gone, addr)
+	}
+	maps.DeleteFunc(s.gone, func(_ wire.Addr, at time.Time) bool { return now.Sub(at) >= wire.ReturnTime })
+}
+
+// lostLately reports whether a machine that has left the roster may still come back, and know an identifier.
+func (s *Service) lostLately() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.gone)), func(at time.Time) bool {
+		return time.Since(at) < wire.ReturnTime
+	})
 }
 
 func (r *registrar) searchSite(ctx context.Context, p *poller, query wire.NameSearch) wire.NameReply {

@@ -406,5 +406,23 @@ func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
 		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("with one silent: %v", err)
 		}
+		f.agree(site[:2], site[:2]...)
+		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("just after it was given up for dead: %v", err)
+		}
 	})
+}
+
+func TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.move(1, site[2])
+		f.agree(site[:2], site[:2]...)
+		time.Sleep(wire.ReturnTime)
+		_, err := site[1].Expand(f.t.Context(), "0123456789", [16]byte{}, func(string) {})
+		if errcode.Is(err, errcode.FileNotFound) {
+			bug = err
+		}
+	})
+	knownissue.Expect(t, bug)
 }
