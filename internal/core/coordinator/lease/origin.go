@@ -190,13 +190,14 @@ func (p *plan) prudentOffer(n *need) *offer {
 }
 
 // bestOffer takes the file that gets the origin link's next lease out of its queue. If the link is full, only a
-// release that has had none gets one, because on a slow link a slot can take minutes to come free.
+// release whose speed is not known yet gets one, because on a slow link a slot can take minutes to come free.
 func (p *plan) bestOffer(queues []*queue, full bool) (*queue, *offer) {
 	for {
 		var best *queue
 		var bestBid bid
 		for _, q := range queues {
-			if (full && p.origin.turns.served[q.release] > 0) || !q.health.Allows(p.now, q.testing) {
+			newcomer := p.origin.turns.served[q.release] == 0 || q.testing == 0 && p.origin.unmeasured(q.release)
+			if (full && !newcomer) || !q.health.Allows(p.now, q.testing) {
 				continue
 			}
 			for _, n := range q.unranked {

@@ -64,15 +64,32 @@ func (o *originLink) setApart() {
 			shown, flowing = twoHighest(shown, p.shown), twoHighest(flowing, p.route.Rate())
 		}
 	}
+	relearn := false
 	for _, p := range o.paces {
 		switch rate := p.route.Rate(); {
 		case p.samples < minSamples || rate == 0:
 		case !p.apart:
-			p.apart = highestBut(shown, p.shown) >= apartRatio*rate
+			if p.apart = highestBut(shown, p.shown) >= apartRatio*rate; p.apart {
+				relearn = true
+			}
 		case highestBut(flowing, rate) > 0:
 			p.apart = max(highestBut(flowing, rate), highestBut(shown, p.shown)) >= rejoinRatio*rate
 		}
 	}
+	if relearn { // Small files would never correct what the link's route has learnt from the slow source.
+		var rate float64
+		for _, p := range o.paces {
+			if !p.apart {
+				rate = max(rate, p.route.Rate())
+			}
+		}
+		o.Relearn(rate)
+	}
+}
+
+// unmeasured reports whether a release needs one more lease before its speed counts.
+func (o *originLink) unmeasured(release uint64) bool {
+	return o.paces[release] != nil && o.paces[release].samples < minSamples
 }
 
 func twoHighest(of [2]float64, and float64) [2]float64 {

@@ -65,6 +65,23 @@ func TestASlowSourceDoesNotHoldUpAFastOne(t *testing.T) {
 	}
 }
 
+func TestASlowSourceDoesNotHoldUpSmallFiles(t *testing.T) {
+	const kib, files = 1 << 10, 200
+	slow := wiretest.Key(1, 400)
+	s := newSources(newSite(3), map[source.Key]float64{slow: 1024 * kib})
+	s.want(slow, s.members[2])
+	s.pass(40 * time.Second)
+	m := s.members[1]
+	for i := range files {
+		key := source.Key{Kind: source.SHA256, Digest: [32]byte{2, byte(i)}, Size: 128 * kib}
+		s.rates[key], m.wants[key] = 32<<20, wire.Want{Release: 2, Origin: true, Later: 64 << 20}
+		s.hold(m, key, 0, 0)
+	}
+	if s.pass(5 * time.Second); len(s.sent) != 1+files {
+		t.Errorf("%d of %d small files have come", len(s.sent)-1, files)
+	}
+}
+
 func TestASlowResponseThatCannotBeResumedIsNotBrokenOff(t *testing.T) {
 	const mib = 1 << 20
 	for rate, kept := range map[float64]bool{mib / 5: true, 0: false} {

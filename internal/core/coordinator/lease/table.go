@@ -162,6 +162,9 @@ func (t *Table) Dispatch(now time.Time, round uint64) {
 		}
 	}
 	t.origin.Delayed(waited)
+	for _, p := range t.origin.paces {
+		p.route.Delayed(waited)
+	}
 }
 
 // Adopt replaces a member's leases with those that it says it is working on.

@@ -233,6 +233,13 @@ func (r *Route) resize(slots int) {
 // can carry, and is discarded.
 func (r *Route) Underfilled() { r.epoch = epochSums{id: r.epoch.id + 1} }
 
+// Relearn replaces the estimate of a lease's rate, which was made from leases that say nothing about the link. Zero means
+// that it is unknown.
+func (r *Route) Relearn(rate float64) {
+	r.rate, r.before, r.spacedUntil = rate, trial{}, time.Time{}
+	r.Underfilled()
+}
+
 // Idle says that no file is wanted any more. The next download starts with MinSlots again.
 func (r *Route) Idle() {
 	r.slots = MinSlots
