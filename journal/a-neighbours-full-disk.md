@@ -6,8 +6,8 @@ pull failed with that error. Such a download also ignored `quota` and `keep-free
 **Cause.** The lookup of such a URL is its download, and the coordinator passed its failure on as the origin's answer. The
 file's key is unknown beforehand, so it bypassed the store's admission.
 
-**Fix.** An error of the disk ends only that machine's pull, and the coordinator turns to the next that asked. Room on the
-disk is made before the download, if the server states a size. The quota is checked when the content is known, since the
-store may have it already.
+**Fix.** An error of the disk ends only that machine's pull, and the coordinator turns to the next that asked. Room is made
+before the download, if the server states a size. If it states none, or the store has a file of that size already, the quota is
+checked when the content is known.
 
 **Tests.** `TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL`.

@@ -82,6 +82,7 @@ type controlled struct {
 // compile.
 var (
 	_ local.Manager    = controlled{}
+	_ local.Resumer    = controlled{}
 	_ local.Dispatcher = controlled{}
 	_ local.Holder     = controlled{}
 	_ local.Recorder   = controlled{}

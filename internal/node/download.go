@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,11 +20,31 @@ import (
 // downloadPatience is how long an unversioned download may stall. It cannot be resumed.
 const downloadPatience = 30 * time.Second
 
+// Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
+// with that version, as it would with a commit, since looking the URL up again would cost the origin another copy.
+func (n *Node) Begun(target source.Target, key source.Key) (source.Listing, bool) {
+	if target.Origin() != source.HTTPOrigin || target.Confined && !n.cfg.Origins.Allows(target.URL) {
+		return source.Listing{}, false
+	}
+	memory := n.gate.recall(n.question(target, ""))
+	l := memory.Listing
+	if l == nil || l.Private || memory.Verdicts.Revision.Refused || len(l.Files) != 1 || l.Files[0].Key != key ||
+		l.Locate(l.Files[0]).HasOrigin() {
+		return source.Listing{}, false
+	}
+	return *l, true
+}
+
 // download stores a file whose key cannot be known until all of it has been read. Size is what its server has stated, or
 // zero.
 func (r *resolver) download(ctx context.Context, target source.Target, token string, size int64) (record storage.Record, err error) {
 	files := r.openFiles
-	if err = files.collector.WithRoomFor(ctx, size, func() error { return files.store.Spare(size) }); err == nil {
+	err = files.collector.WithRoomFor(ctx, size, func() error { return files.store.Spare(size) })
+	mayHave := slices.ContainsFunc(files.store.SealedFiles(size), func(r storage.Record) bool { return r.Key.Size == size })
+	if err == nil && size > 0 && !mayHave { // Otherwise only its content can show whether it adds to the store.
+		err = r.fitQuota(ctx, source.Key{Kind: source.SHA256, Size: size})
+	}
+	if err == nil {
 		record, err = r.receive(ctx, target, token, size)
 	}
 	if why := errcode.From(err); why != nil && (why.Kind == errcode.NoSpace || why.Kind == errcode.Disk) {

@@ -38,3 +38,18 @@ func TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL(t *testing.T) {
 		t.Errorf("the node with room got %v", err)
 	}
 }
+
+func TestAURLThatCannotFitTheQuotaIsNotDownloaded(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Length", "2000000"); r.Method == http.MethodGet {
+			t.Error("the file was asked for")
+			w.Write(make([]byte, 2000000))
+		}
+	}))
+	defer server.Close()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = mib }).nodes[0]
+	if _, err := n.tryPull(t.Context(), server.URL+"/model.bin", ""); !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -22,14 +22,22 @@ import (
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-func TestAURLWithoutAnETagOutlivesTheNodeThatDownloadedIt(t *testing.T) {
-	c := cluster.New(t, 0)
-	content := make([]byte, 8<<20)
+// sharedDownload is a URL without an ETag that one node has downloaded, and that another is slowly getting from it.
+type sharedDownload struct {
+	downloader, other *cluster.Node
+	downloads         atomic.Int32
+	// finish waits for the other's pull, and checks its file.
+	finish func()
+}
+
+func shareDownload(t *testing.T, size int) *sharedDownload {
+	c, d := cluster.New(t, 0), new(sharedDownload)
+	content := make([]byte, size)
 	rand.Read(content)
-	asked, answer := make(chan struct{}, 100), make(chan struct{})
+	answer := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if w.Header().Set("Content-Length", fmt.Sprint(len(content))); r.Method == http.MethodGet {
-			asked <- struct{}{}
+			d.downloads.Add(1)
 			select {
 			case <-answer:
 				w.Write(content)
@@ -39,21 +47,39 @@ func TestAURLWithoutAnETagOutlivesTheNodeThatDownloadedIt(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	c.Me().Serve()
-	downloader, other := c.Me().Serve("--upload-rate", "256KiB"), c.Me().Serve()
+	d.downloader, d.other = c.Me().Serve("--upload-rate", "256KiB"), c.Me().Serve()
 	c.Settle()
 
-	first := downloader.Start("kettle", "pull", "--data", downloader.Data, server.URL+"/model.bin")
-	<-asked
-	second := other.Start("kettle", "pull", "--data", other.Data, server.URL+"/model.bin")
-	c.Await("the second pull shares the lookup", func() bool { return strings.Contains(other.Status(), "waiting for a listing") })
+	first := d.downloader.Start("kettle", "pull", "--data", d.downloader.Data, server.URL+"/model.bin")
+	c.Await("the download has begun", func() bool { return d.downloads.Load() > 0 })
+	second := d.other.With("KETTLE_SITE="+cluster.Site).Start("kettle", "pull", "--data", d.other.Data, server.URL+"/model.bin")
+	c.Await("the second pull shares the lookup", func() bool { return strings.Contains(d.other.Status(), "waiting for a listing") })
 	close(answer)
 	first()
-	c.Await("the second pull has its listing", func() bool { return !strings.Contains(other.Status(), "waiting for a listing") })
-	downloader.Stop()
+	c.Await("the second pull has saved its listing", func() bool {
+		return d.other.Start("kettle", "ls", "--data", d.other.Data, server.URL+"/model.bin")().Code == 0
+	})
+	d.finish = func() {
+		result := second()
+		if got, _ := os.ReadFile(result.Stdout); !bytes.Equal(got, content) {
+			t.Errorf("got %d bytes, and %+v", len(got), result)
+		}
+	}
+	return d
+}
 
-	result := second()
-	if got, _ := os.ReadFile(result.Stdout); !bytes.Equal(got, content) {
-		t.Errorf("got %d bytes, and %+v", len(got), result)
+func TestAURLWithoutAnETagOutlivesTheNodeThatDownloadedIt(t *testing.T) {
+	d := shareDownload(t, 8<<20)
+	d.downloader.Stop()
+	d.finish()
+}
+
+func TestARestartDoesNotDownloadAURLWithoutAnETagAgain(t *testing.T) {
+	d := shareDownload(t, 2<<20)
+	before := d.downloads.Load()
+	d.other.Restart()
+	if d.finish(); d.downloads.Load() != before {
+		t.Errorf("the file was downloaded %d times", d.downloads.Load())
 	}
 }
 

@@ -96,7 +96,14 @@ type Pull struct {
 
 // Resolve pins a target to a listing. The Pull lasts until ctx ends or it is closed.
 func (c Client) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string)) (*Pull, error) {
-	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token}})
+	return c.Resume(ctx, target, token, source.Key{}, waiting)
+}
+
+// Resume is Resolve for a pull that has begun with a URL's file of the given key, unless that is zero. If another lookup
+// would mean another download, the node gives the same listing again.
+func (c Client) Resume(ctx context.Context, target source.Target, token string, begun source.Key, waiting func(reason string),
+) (*Pull, error) {
+	call, err := c.start(ctx, request{Resolve: &resolveRequest{target, token, begun}})
 	for err == nil {
 		var r reply
 		if r, _, err = call.next(); r.Resolved != nil {

@@ -25,7 +25,7 @@ type jobStatus struct {
 
 // ResolveOrder resolves a target for an order. Only root and the daemon's user may.
 func (c Client) ResolveOrder(ctx context.Context, target source.Target, token string, waiting func(reason string)) (Resolved, error) {
-	call, err := c.start(ctx, request{ResolveOrder: &resolveRequest{target, token}})
+	call, err := c.start(ctx, request{ResolveOrder: &resolveRequest{Target: target, Token: token}})
 	if err != nil {
 		return Resolved{}, err
 	}

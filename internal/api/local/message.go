@@ -83,6 +83,8 @@ type request struct {
 type resolveRequest struct {
 	Target source.Target `json:"target"`
 	Token  string        `json:"token,omitempty"`
+	// Begun is as in [Client.Resume].
+	Begun source.Key `json:"begun,omitzero"`
 }
 
 type addRequest struct {

@@ -27,7 +27,27 @@ type Recorder interface {
 	NoteRelease(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string)
 }
 
-func (x *exchange) pull(ctx context.Context, target source.Target, token string) error {
+// Resumer is a Node that can go on with a pull of a URL that it has listed before.
+type Resumer interface {
+	// Begun returns the listing that gave a URL's file a key, if the pull should keep to it.
+	Begun(target source.Target, key source.Key) (source.Listing, bool)
+}
+
+func (x *exchange) resolve(ctx context.Context, target source.Target, token string, begun source.Key,
+) (_ source.Listing, remembered bool, _ error) {
+	if node, ok := x.node.(Resumer); ok && begun.Valid() {
+		if listing, known := node.Begun(target, begun); known {
+			return listing, false, nil
+		}
+	}
+	return x.node.Resolve(ctx, target, token, func(reason string) {
+		if reason != "" {
+			x.tell(reply{Waiting: reason})
+		}
+	})
+}
+
+func (x *exchange) pull(ctx context.Context, target source.Target, token string, begun source.Key) error {
 	// Parsing again leaves only the targets that a command line can express.
 	confined := target.Confined || !x.fromOperator() // An operator may be asking for someone else.
 	digest := source.StatedDigest(target.URL)
@@ -37,11 +57,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string)
 	}
 	target = target.Stating(digest)
 	target.Confined = target.Origin() != source.HubOrigin && confined
-	listing, remembered, err := x.node.Resolve(ctx, target, token, func(reason string) {
-		if reason != "" {
-			x.tell(reply{Waiting: reason})
-		}
-	})
+	listing, remembered, err := x.resolve(ctx, target, token, begun)
 	if err != nil {
 		return err
 	}

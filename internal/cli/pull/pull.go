@@ -63,6 +63,7 @@ type Pull struct {
 	observer    Observer
 	node        local.Client
 	restarts    int
+	outdated    bool // It is starting over, and needs a new listing.
 	copyNote    sync.Once
 	waitNote    sync.Once
 	held        Held
@@ -108,6 +109,7 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			p.plan, p.placed, p.destination = Plan{}, nil, nil
 		}
 		p.restarts++
+		p.outdated = true
 		p.observer.Note("Starting over: " + err.Error())
 	}
 }
@@ -127,13 +129,18 @@ func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, err
 	}
 	p.observer.Waiting(reason)
 	var trouble string
-	remote, err := node.Resolve(ctx, target, p.request.Token, func(reason string) {
+	var begun source.Key
+	if target.Origin() == source.HTTPOrigin && len(p.plan.Files) == 1 && !p.outdated {
+		begun = p.plan.Files[0].Key
+	}
+	remote, err := node.Resume(ctx, target, p.request.Token, begun, func(reason string) {
 		trouble = reason
 		p.observer.Waiting(reason)
 	})
 	if err != nil {
 		return nil, err
 	}
+	p.outdated = false
 	p.observer.Waiting("")
 	if remote.Remembered && trouble != "" {
 		p.observer.Note("The lookup failed: " + trouble)
