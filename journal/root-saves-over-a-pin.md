@@ -14,10 +14,10 @@ space of the commonest case, one pull by root on ext4.
 A job can still save over its own folder. Its endpoint therefore checks each piece before it sends it, as the daemon's does, and leaves
 a bad one to the daemon.
 
-**What is left.** Root can still write through an ordinary user's link, and so reach a pin. The cure would be to link a pinned file to
-nobody, as with a kept one. Every user's pull and hold of it would then be a copy, and `pin` would fail on a disk with room for only one.
+**What was left.** Root could still write through an ordinary user's link. [A second fix](root-writes-through-another-users-link.md) keeps that
+from pins and holds.
 
 **Cost.** Without reflinks, root's second delivery or hold of a file is a copy, and so is each of a pinned file. Pinning what root has
-pulled takes its space again. `pin` reads the whole release. Ordinary users and read-only volumes share as before.
+pulled takes its space again. `pin` reads the whole release.
 
 **Tests.** `TestRootsWritesReachNoPinnedFile`, and the others in `tests/delivery/overwrite_test.go`.

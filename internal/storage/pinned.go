@@ -10,11 +10,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// Invariant: the inode of a pinned file is linked outside the store only for users who cannot write to it.
+// Invariant: the inode of a pinned file is linked outside the store only for read-only mounts.
 // File.Unshare establishes this, and Store.Share and Store.linkTwin preserve it.
 
 // Overwritable reports whether somebody may be able to write to a key's sealed data from outside the store: through
-// an added original, a delivery to root, or a descriptor that has outlived its link.
+// an added original, a delivery, a hold, or a descriptor that has outlived its link.
 func (s *Store) Overwritable(key source.Key) bool {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
@@ -28,10 +28,10 @@ func (s *Store) Overwritable(key source.Key) bool {
 		return info.Links > len(names)
 	}
 	defer data.Close()
-	forReaders := func(private bool) bool {
+	forVolumes := func(private bool) bool {
 		return s.hasAudience(names, Recipient{Private: private, ReadOnlyMount: true}.record(info)) && vfs.HasAccess(data, private)
 	}
-	return vfs.HasWriter(data) || info.Links > len(names) && !slices.ContainsFunc([]bool{false, true}, forReaders)
+	return vfs.HasWriter(data) || info.Links > len(names) && !slices.ContainsFunc([]bool{false, true}, forVolumes)
 }
 
 // Unshare gives a sealed file an inode of its own if it is overwritable, as Isolate does. Its twins follow it there,

@@ -12,9 +12,13 @@ import (
 
 // This file decides which deliveries may be hard links to a sealed file.
 //
-// Links share both content and permissions, so all the links to an inode outside the store must belong to
-// one audience: users who cannot write to it, or else a single delivery to a user who can; and either public or private.
-// A pinned file is shared only with the first kind.
+// Links share both content and permissions, and root can write through anybody's, as from a container. So all the links
+// to an inode outside the store must belong to one audience, which is either public or private:
+//
+//   - read-only mounts, which bind root too. Only they may share a pinned file;
+//   - deliveries to users who cannot write to them;
+//   - a single hold, or a single delivery to a user who can write to it.
+//
 // The first delivery chooses the audience, and KEY.audience records it. Once the last outside link is
 // deleted, the next delivery chooses again. An audience is chosen only for an inode that nothing has touched since it
 // was verified. So for as long as a recipient's link exists, nobody outside that audience can have written to it.
@@ -23,25 +27,30 @@ import (
 // links are made to such an inode. So a record that is lost or damaged costs a copy, and is never unsafe.
 
 // ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.
-var ErrShared = errors.New("the node's copy is linked to an added file, or to a delivery with other rights")
+var ErrShared = errors.New("the node's copy is linked to an added file, to a hold, or to a delivery with other rights")
 
-// ErrTaken is ErrShared if the only outside link is an earlier delivery to the same recipient, who can write to it.
-var ErrTaken = errors.New("an earlier delivery shares the node's copy, and saving over one would change the other")
+// ErrTaken is ErrShared if the only outside link is an earlier one of the same user's, which must stay the only one.
+var ErrTaken = errors.New("an earlier delivery or hold shares the node's copy, and saving over one would change the other")
 
-// ErrPinned reports that a file may not be linked, because it is pinned and the recipient could write to it.
-var ErrPinned = errors.New("it is pinned, and this user could save over the node's copy")
+// ErrPinned reports that a file may not be linked, because it is pinned.
+var ErrPinned = errors.New("it is pinned, and saving over a link would destroy the node's copy")
 
 // Recipient is the user to whom a file is delivered.
 type Recipient struct {
 	UID int
 	// Private is set if the file is only for users whom its origin has let in.
 	Private bool
+	// Hold is set if the link is for a hold, which no write to another folder may change.
+	Hold bool
 	// ReadOnlyMount is set if the link will be reached only through a read-only mount, which binds root too.
 	ReadOnlyMount bool
 }
 
-// CanWrite reports whether r could write to a link. Root ignores a file's mode, and the node's own user can change it.
-func (r Recipient) CanWrite() bool { return !r.ReadOnlyMount && (r.UID == 0 || r.UID == os.Geteuid()) }
+// alone reports whether r's link must be the only one outside the store. Root ignores a file's mode, and the node's own
+// user can change it.
+func (r Recipient) alone() bool {
+	return !r.ReadOnlyMount && (r.Hold || r.UID == 0 || r.UID == os.Geteuid())
+}
 
 // record returns the audience record of an inode that has been delivered to r.
 func (r Recipient) record(inode vfs.Info) string {
@@ -51,7 +60,9 @@ func (r Recipient) record(inode vfs.Info) string {
 // audience names the recipients with whom r may share an inode.
 func (r Recipient) audience() string {
 	who, access := "readers", "public"
-	if r.CanWrite() {
+	if r.ReadOnlyMount {
+		who = "volumes"
+	} else if r.alone() {
 		who = fmt.Sprintf("user-%d", r.UID)
 	}
 	if r.Private {
@@ -80,7 +91,7 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	}
 	record := to.record(info)
 	switch {
-	case to.CanWrite() && slices.ContainsFunc(names, s.Pinned):
+	case !to.ReadOnlyMount && slices.ContainsFunc(names, s.Pinned):
 		err = ErrPinned
 	case info.Links <= len(names) && (!info.Touched.Equal(verified.Touched) || vfs.HasWriter(data)):
 		err = ErrShared // by a link that has been deleted
@@ -88,9 +99,9 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 		err = s.chooseAudience(names, record, data, to)
 	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):
 		err = ErrShared
-	case to.CanWrite() && info.Links == len(names)+1:
+	case to.alone() && info.Links == len(names)+1:
 		err = ErrTaken
-	case to.CanWrite():
+	case to.alone():
 		err = ErrShared
 	}
 	if err == nil && to.Private {

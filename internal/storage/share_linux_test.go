@@ -105,3 +105,22 @@ func TestAHandleOnADeletedDeliveryCannotReachAKeptFile(t *testing.T) {
 		t.Error("the write reached the kept file")
 	}
 }
+
+func TestVolumesShareOnlyWithEachOtherAndWithAPin(t *testing.T) {
+	dir := t.TempDir()
+	store := openStore(t, vfs.OS{}, dir)
+	_, err := store.ImportStream(t.Context(), bytes.NewReader(small.data))
+	check(t, err)
+	volume, hers := Recipient{Hold: true, ReadOnlyMount: true}, filepath.Join(dir, "hers")
+	check(t, share(t, store, small.key, Recipient{UID: alice}, hers))
+	wantError(t, share(t, store, small.key, volume, filepath.Join(dir, "first")), ErrShared)
+
+	check(t, os.Remove(hers))
+	check(t, share(t, store, small.key, volume, filepath.Join(dir, "first")))
+	wantError(t, share(t, store, small.key, Recipient{UID: alice}, hers), ErrShared)
+	store.Pinned = func(source.Key) bool { return true }
+	check(t, share(t, store, small.key, volume, filepath.Join(dir, "second")))
+	if store.Overwritable(small.key) {
+		t.Error("a pin would take a second copy for read-only mounts")
+	}
+}

@@ -43,8 +43,8 @@ func TestRootsWritesReachNoPinnedFile(t *testing.T) {
 	root.Run(0, "kettle", "verify")
 	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
 	m.Holds(hers, public.Name)
-	if root.Run(0, "kettle", "pin", public.Name); !m.linked(hers, shard) {
-		t.Error("a pin takes a second copy for a user who cannot write")
+	if root.Run(0, "kettle", "pin", public.Name); m.linked(hers, shard) {
+		t.Error("root could save over the pin through her link")
 	}
 }
 
@@ -125,14 +125,47 @@ func TestAPinThatFindsNoRoomForItsCopyFailsAndIsWarnedOf(t *testing.T) {
 func TestRootsWriteToAnotherUsersDeliveryReachesNoPinnedFile(t *testing.T) {
 	m := newMachine(t, 0, public)
 	root := m.user(0)
-	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
+	before := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
 	root.Run(0, "kettle", "pin", public.Name)
+	m.overwrite(before, shard)
+	root.Run(0, "kettle", "verify")
+	m.overwrite(m.pull(m.User(bobUID), "022", public.Name, "--to", "got"), shard)
+	root.Run(0, "kettle", "verify")
+	m.overwrite(m.user(bobUID).Run(0, "kettle", "path", public.Name).Stdout, shard)
+	root.Run(0, "kettle", "verify")
+}
+
+func TestRootsWriteToAnotherUsersFolderReachesNoHold(t *testing.T) {
+	pull := func(m machine) string { return m.pull(m.User(aliceUID), "022", public.Name, "--to", "got") }
+	hold := func(m machine) string { return m.user(aliceUID).Run(0, "kettle", "path", public.Name).Stdout }
+	for name, get := range map[string]func(machine) string{"a delivery": pull, "a hold": hold} {
+		for _, order := range []string{"before", "after"} {
+			t.Run(name+" "+order, func(t *testing.T) {
+				m := newMachine(t, 0, public)
+				var hers string
+				if order == "before" {
+					hers = get(m)
+				}
+				his := m.user(bobUID).Run(0, "kettle", "path", public.Name).Stdout
+				if order == "after" {
+					hers = get(m)
+				}
+				m.overwrite(hers, shard)
+				m.Holds(his, public.Name)
+			})
+		}
+	}
+}
+
+func TestRootsWriteToOneUsersDeliveryReachesNoOtherUsers(t *testing.T) {
+	m := newMachine(t, 0, public)
+	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
+	his := m.pull(m.User(bobUID), "022", public.Name, "--to", "got")
+	want := m.stat(his, shard).Size
 	m.overwrite(hers, shard)
 	var bug error
-	if r := root.Start("kettle", "verify")(); r.Code == 8 {
-		bug = errors.New(r.Stdout)
-	} else if r.Code != 0 {
-		t.Fatalf("verify ends with %+v", r)
+	if m.stat(his, shard).Size != want {
+		bug = errors.New("his weights have changed too")
 	}
 	knownissue.Expect(t, bug)
 }

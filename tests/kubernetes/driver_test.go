@@ -52,8 +52,10 @@ func TestPodsShareOneReadOnlyCopy(t *testing.T) {
 		t.Errorf("root's write gets %v", err)
 	}
 	pulled := k.User(podUID).Run(0, "kettle", "path", "--data", n.Data, public.Name)
-	if seen := list(n); strings.Contains(pulled.Stderr, "Copying") || !strings.Contains(seen, "for 2 volumes") {
-		t.Errorf("beside the volumes, a user's hold says %q, and ls\n%s", pulled.Stderr, seen)
+	k.Must(os.WriteFile(filepath.Join(pulled.Stdout, shard), []byte("root can write here"), 0))
+	k.Holds(first.TargetPath, public.Name)
+	if seen := list(n); !strings.Contains(seen, "for 2 volumes") {
+		t.Errorf("beside a user's hold, ls says\n%s", seen)
 	}
 	n.Run(0, "kettle", "unhold", "--data", n.Data, public.Name)
 

@@ -90,7 +90,7 @@ func (c Client) EndVolume(ctx context.Context, name string) error {
 }
 
 // holdsFor returns the node's holds. Volumes are for operators: they never expire, and their files are shared with
-// ordinary users on the caller's word that the mount is read-only.
+// pins and each other on the caller's word that the mount is read-only.
 func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {
 	node, ok := x.node.(Holder)
 	if !ok {

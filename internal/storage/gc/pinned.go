@@ -43,7 +43,7 @@ func (c *chore) securePins(ctx context.Context) error {
 		c.report.Damaged[0])
 }
 
-// unshare gives an inode of their own to the pinned files of some releases that a user could save over.
+// unshare gives an inode of their own to the pinned files of some releases that somebody could save over.
 func (g *Collector) unshare(ctx context.Context, releases []inventory.Release) (err error) {
 	for _, r := range releases {
 		for key, path := range r.Paths {

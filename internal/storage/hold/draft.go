@@ -80,7 +80,7 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 		return nil, err
 	}
 	// Any user of a container must be able to read a volume's files, so only the hold's subfolder keeps those private.
-	recipient := storage.Recipient{UID: uid, Private: release.Private && !mounted, ReadOnlyMount: mounted}
+	recipient := storage.Recipient{UID: uid, Private: release.Private && !mounted, Hold: true, ReadOnlyMount: mounted}
 	d := &Draft{set: s, hold: h, terms: terms, recipient: recipient, folder: filepath.Join(h.dir, folderName(listing))}
 	if err := s.withRoom(ctx, d.makeSubfolder); err != nil {
 		d.Close()
@@ -256,9 +256,9 @@ func (d *Draft) mayKeep(ctx context.Context, path string, key source.Key, data *
 	if errHave != nil || errWant != nil || have.Size() != want.Size() {
 		return false
 	}
-	if os.SameFile(have, want) { // Older builds let root's holds and deliveries share one inode.
-		return !d.recipient.CanWrite() ||
-			errors.Is(d.set.store.Share(key, data, verified, d.recipient, func() error { return nil }), storage.ErrTaken)
+	if os.SameFile(have, want) { // Older builds let holds and deliveries share one inode.
+		err := d.set.store.Share(key, data, verified, d.recipient, func() error { return nil })
+		return err == nil || errors.Is(err, storage.ErrTaken)
 	}
 	vfs.Evict(file) // The cache can hide decay.
 	return vfs.SameBytes(ctx, file, data, want.Size())
