@@ -232,7 +232,7 @@ func (r *record) hadAccess(c *call) bool {
 
 func (r *record) offered(c *call) bool {
 	return c.Target != checkpoint || c.gave.Files == nil || r.called(span{0, c.to}, func(offer *call) bool {
-		public := offer.Do == "add" && len(offer.Flags) == 0 || offer.Do == "publish"
+		public := offer.Do == "add" && len(offer.Flags) == 0 && offer.code != denied || offer.Do == "publish"
 		return public && offer.asked.Commit == c.asked.Commit
 	})
 }
@@ -388,7 +388,7 @@ func (r *record) owed(c *call, during span) bool {
 func (r *record) errand(c *call, during span) bool {
 	switch c.Do {
 	case "add":
-		return true
+		return c.code != denied || len(c.Flags) > 0 || !r.knownAsPrivate(c)
 	case "gc": // Like ls, it refuses while the record of pins or of a published release is damaged.
 		return !r.happened(c.on, span{0, c.to}, damage...)
 	case "verify":
@@ -410,6 +410,22 @@ func (r *record) errand(c *call, during span) bool {
 			r.speaks(r.trial.Machines[c.on].Site, during)
 	}
 	return false
+}
+
+// knownAsPrivate reports whether the machine of an add may know one of its large files as private: from a private add
+// there, or from a closed repository that was asked for there. The identifier could then not be pulled by everyone.
+func (r *record) knownAsPrivate(c *call) bool {
+	return r.called(span{0, c.to}, func(other *call) bool {
+		var secret []history.Entry
+		if other.Do == "add" && len(other.Flags) > 0 {
+			secret = other.asked.Files
+		} else if verbs[other.Do].gets && slices.Contains(repos, other.Target) && r.barred(other.Target, "", span{0, c.to}) {
+			secret = r.versions(other.Target)[0].Files
+		}
+		return other.on == c.on && slices.ContainsFunc(secret, func(e history.Entry) bool {
+			return e.Size >= mib && slices.ContainsFunc(c.asked.Files, func(f history.Entry) bool { return f.SHA256 == e.SHA256 })
+		})
+	})
 }
 
 // held reports whether a machine that the caller could reach had got a whole release, and still had it.

@@ -62,6 +62,18 @@ func (x *story) oldTag() {
 	x.last.Target, x.last.got[shard] = published, "first"
 }
 
+// refusedAdd makes the last call an add that is refused, after a private add on some machine.
+func (x *story) refusedAdd(on int, private string) {
+	large := func(name string) history.Release {
+		r := release(name)
+		r.Files[0].Size = mib
+		return r
+	}
+	x.last.Do, x.last.Target, x.last.got, x.last.asked = "add", checkpoint, nil, large("second")
+	x.before(func(c *call) { c.on, c.asked, c.Flags = on, large(private), []string{"--private"} })
+	x.fails(denied)
+}
+
 // before records an earlier call that is like the last.
 func (x *story) before(change func(*call)) {
 	earlier := *x.last
@@ -135,6 +147,14 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.last.Target, x.last.By, x.last.asked = checkpoint, "id", release("first")
 			x.fails(notFound)
 			x.fault("cut-site", 90*s, 110*s, 1)
+		}},
+		{"a private file that cannot be added for all", "", func(x *story) { x.refusedAdd(0, "second") }},
+		{"the same for another file", "source succeeds", func(x *story) { x.refusedAdd(0, "first") }},
+		{"the same on another machine", "source succeeds", func(x *story) { x.refusedAdd(1, "second") }},
+		{"a refused add that opens its files", "served to nobody", func(x *story) {
+			x.refusedAdd(0, "second")
+			x.before(func(*call) {})
+			x.last.Do, x.last.By, x.last.code, x.last.got = "pull", "id", 0, map[string]string{shard: "second"}
 		}},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"
