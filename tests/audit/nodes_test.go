@@ -222,16 +222,22 @@ func TestRandomFaults(t *testing.T) {
 	s.finish(pulls)
 }
 
-func TestTheSilenceAfterWhichAHolderIsDead(t *testing.T) {
+// Its machine still accepts connections, so it is alive also after --dead-after.
+func TestAPausedHolderIsWaitedForUntilItIsGivenUp(t *testing.T) {
 	s := start(t, 4)
 	holder := s.nodes[3]
 	s.finish(s.pull(holder))
 	holder.pause()
-	pulls := s.pull(s.except(holder)...)
+	pulls := s.pullWith(s.except(holder), repo, "--timeout", "110s")
 	time.Sleep(55 * time.Second)
 	s.bound(1.3)
+	time.Sleep(20 * time.Second) // The files with no slack are now fetched again, so that they cause no tail.
+	s.boundFile("big.bin", 1.3)
+	s.boundFile("small.bin", 1.3)
+	s.must(s.command("give-up", "--data", s.nodes[0].data, "--timeout", "10s").Run())
 	s.succeed(pulls)
 	s.say(pulls, "--dead-after")
+	s.say(pulls, "kettle give-up")
 	s.bound(2.05)
 	holder.resume()
 	s.await("the holder is back", func() bool { return holder.status().Members == len(s.nodes) })

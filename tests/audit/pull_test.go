@@ -122,12 +122,19 @@ func (s *site) bound(times float64) {
 func (s *site) boundFile(name string, times float64) {
 	s.Helper()
 	sent, size := s.bytes(name), len(s.files[name])
-	// The beginning of a piece dies with its fetcher, and no peer ever held it.
-	// Larger files must absorb that within the bound.
+	// A piece that is not yet saved dies with its fetcher, and no peer ever held it. A copy that reached a seal always
+	// counts. Larger files must absorb the loss within the bound.
 	if size <= 256*kib {
 		s.mu.Lock()
 		sent -= s.orphaned[name]
 		s.mu.Unlock()
+		if s.unsealed[name] > 0 {
+			sealed := 0
+			for _, bytes := range s.seals(name) {
+				sealed += bytes
+			}
+			sent = min(sent, max(sealed, s.bytes(name)-s.unsealed[name]))
+		}
 	}
 	if ratio := float64(sent) / float64(size); ratio > times {
 		s.Errorf("the origin sent %s %.2f times, over %.2f", name, ratio, times)

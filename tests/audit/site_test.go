@@ -12,7 +12,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -44,6 +46,8 @@ type site struct {
 	join           string
 	flags, env     []string
 	ids            map[string]string // the identifier that each path was first given
+	// unsealed has what the hub had sent of each file when a daemon was last ended before any had sealed it.
+	unsealed map[string]int
 }
 
 // node is one daemon.
@@ -56,7 +60,7 @@ type node struct {
 // plan lays out a site whose first three nodes are its --join, and starts nothing.
 func plan(t *testing.T, name string, nodes int, files release) *site {
 	dir, err := os.MkdirTemp("", "kettle-audit-")
-	s := &site{T: t, name: name, dir: dir, rng: rand.New(rand.NewPCG(*seed, 0)), ids: map[string]string{}}
+	s := &site{T: t, name: name, dir: dir, rng: rand.New(rand.NewPCG(*seed, 0)), ids: map[string]string{}, unsealed: map[string]int{}}
 	s.must(err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -189,7 +193,25 @@ func (n *node) end(signal syscall.Signal) {
 		_ = n.process.Wait()
 		n.site.endings.Add(1)
 		n.process = nil
+		for name := range n.site.files {
+			if sent := n.site.bytes(name); sent > 0 && len(n.site.seals(name)) == 0 {
+				n.site.unsealed[name] = sent
+			}
+		}
 	}
+}
+
+// seals returns, for each time that a daemon has sealed a file, how much of it that daemon had from the origin.
+func (s *site) seals(name string) (fromOrigin []int) {
+	line := regexp.MustCompile(fmt.Sprintf(`"sealed a file" key=\S+-%d origin=(\d+)`, len(s.files[name])))
+	for _, n := range s.nodes {
+		log, _ := os.ReadFile(n.data + ".log") // A node that has not started has none.
+		for _, match := range line.FindAllSubmatch(log, -1) {
+			bytes, _ := strconv.Atoi(string(match[1]))
+			fromOrigin = append(fromOrigin, bytes)
+		}
+	}
+	return fromOrigin
 }
 
 func (n *node) kill()   { n.end(syscall.SIGKILL) }
