@@ -89,6 +89,9 @@ func (k *Kettle) Status(n Node) []string {
 	return []string{k.Binary, "status", "--data", n.Data, "--json"}
 }
 
+// GiveUp returns the command line by which an operator declares the silent machines dead.
+func (k *Kettle) GiveUp(n Node) []string { return []string{k.Binary, "give-up", "--data", n.Data} }
+
 // Add implements [Client].
 func (k *Kettle) Add(n Node, r Request) []string {
 	return []string{k.Binary, "add", "--data", n.Data, r.To}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kettle-swarm/kettle/lab/client"
 	"github.com/kettle-swarm/kettle/lab/history"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/lab/machine"
@@ -167,6 +168,9 @@ func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.R
 				m.Abandon()
 			}
 		}
+		if f.GiveUp > 0 {
+			in.running.Go(func() { b.giveUp(ctx) })
+		}
 	default:
 		in.running.Go(func() {
 			if sleep(ctx, f.For) {
@@ -176,6 +180,22 @@ func (in *Injector) strike(ctx context.Context, f scenario.Fault, random *rand.R
 		})
 	}
 	return true
+}
+
+// giveUp is the operator's step, on the first machine of the victims' site that is left.
+func (b *blow) giveUp(ctx context.Context) {
+	kettle, ok := b.Client.(*client.Kettle)
+	i := slices.IndexFunc(b.Machines, func(m *machine.Machine) bool {
+		return m.Node.Site == b.victims[0].Node.Site && !slices.Contains(b.victims, m)
+	})
+	if !ok || i < 0 || !sleep(ctx, b.GiveUp) {
+		return
+	}
+	m := b.Machines[i]
+	b.Say("operator: give-up on %s", m.Name)
+	if _, err := m.Run(ctx, kettle.GiveUp(m.Node)); err != nil && ctx.Err() == nil {
+		b.fail(err)
+	}
 }
 
 // A blow is one strike of a fault.

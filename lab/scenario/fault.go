@@ -20,6 +20,8 @@ type Fault struct {
 	// For is how long it lasts. Zero is for good, except that a restart and what
 	// is done to a stopped node's disk then take no time.
 	For time.Duration `toml:"for"`
+	// GiveUp is how long after a fault that is for good an operator runs `kettle give-up` in the victims' site.
+	GiveUp time.Duration `toml:"give_up"`
 	// Every repeats it at about that interval, while pulls last or until Until.
 	Every time.Duration `toml:"every"`
 	Until time.Duration `toml:"until"`
@@ -175,6 +177,8 @@ func (f Fault) checkAction(a Action) error {
 		return fmt.Errorf("%s needs a rate", a)
 	case a == CutSite && f.Site == "":
 		return fmt.Errorf("%s needs a site", a)
+	case f.GiveUp > 0 && (f.For > 0 || a != Kill && a != Cut):
+		return errors.New("give_up is for a kill or a cut that is for good")
 	case a == OldDisk && f.For == 0:
 		return fmt.Errorf("%s needs for: the age of the disk", a)
 	}
