@@ -59,7 +59,6 @@ func (n *Node) setBegun(q wire.Question, begun bool) {
 // repeatQuestions asks some of the dropped questions again, those first that have waited longest.
 func (n *Node) repeatQuestions() {
 	dropped := slices.DeleteFunc(slices.Clone(n.questions), func(q *question) bool { return !q.dropped })
-	slices.SortStableFunc(dropped, func(a, b *question) int { return a.sent.Compare(b.sent) })
 	for _, q := range dropped[:min(len(dropped), maxRepeats)] {
 		n.Send(n.stamp(q))
 	}
@@ -82,7 +81,10 @@ func (n *Node) answered(answer *wire.Answer) {
 	}
 	switch q := n.questions[i]; {
 	case answer.Problem != nil && answer.Problem.Passing():
-		q.dropped = q.dropped || answer.Dropped
+		if answer.Dropped { // It goes last. If it has just had its turn, it would otherwise take the next free place too.
+			q.dropped = true
+			n.questions = append(slices.Delete(n.questions, i, i+1), q)
+		}
 		n.host.Answered(answer)
 	case answer.Stamp != q.sent.UnixNano():
 		// It answers an earlier asking, which was withdrawn. The answer to this one follows.

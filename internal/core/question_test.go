@@ -62,3 +62,21 @@ func TestAQuestionThatHadNoRoomIsAskedAgain(t *testing.T) {
 		t.Errorf("it was asked %d times more", len(again))
 	}
 }
+
+func TestAQuestionThatHasHadItsTurnIsAskedAgainLast(t *testing.T) {
+	p, session := following()
+	later := branch
+	later.Target.Repo = "org/later"
+	for _, q := range []wire.Question{branch, later} {
+		p.Ask(q)
+		p.run(100 * time.Millisecond)
+	}
+	wiretest.Take[wire.Lookup](session)
+	for _, q := range []wire.Question{later, branch} {
+		p.Receive(session, &wire.Answer{Question: q, Dropped: true, Problem: errcode.New(errcode.Unavailable, "no room")})
+	}
+	p.run(time.Second)
+	if again := wiretest.Take[wire.Lookup](session); len(again) != 2 || again[0].Question != later {
+		t.Errorf("asked again: %+v", again)
+	}
+}

@@ -3,11 +3,16 @@ package node_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
 )
 
 func TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL(t *testing.T) {
@@ -51,5 +56,27 @@ func TestAURLThatCannotFitTheQuotaIsNotDownloaded(t *testing.T) {
 	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = mib }).nodes[0]
 	if _, err := n.tryPull(t.Context(), server.URL+"/model.bin", ""); !errcode.Is(err, errcode.NoSpace) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWholeDownloadProvesAFileThatIsPrivateElsewhere(t *testing.T) {
+	t.Parallel()
+	content := repo(hub.File{Path: "model.bin", Size: mib})
+	content.Repos[0].Access, content.Repos[0].Tokens = hub.Private, []string{"owner"}
+	n := startSite(t, content, 1).nodes[0]
+	listing := must(n.tryPull(t.Context(), model, "owner")).listing
+	var data []byte
+	err := n.Fetch(t.Context(), listing.Target(), listing, listing.Files, "owner", func(status.File) {},
+		func(_ source.Entry, _ storage.Record, path string) (err error) {
+			data, err = os.ReadFile(path)
+			return err
+		})
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(data) }))
+	defer server.Close()
+	if _, err := n.tryPull(t.Context(), server.URL+"/model.bin", ""); err != nil {
+		t.Error(err)
 	}
 }

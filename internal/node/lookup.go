@@ -148,7 +148,8 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		}
 		record, err = r.download(ctx, q.Target, token, unversioned.Size)
 		if err == nil {
-			listing.Files[0].Key = record.Key
+			// The server has sent every byte, so it owes no sample of a file that is private elsewhere.
+			listing.Files[0].Key, listing.Files[0].Root = record.Key, record.Root
 			downloaded = []storage.Record{record}
 		}
 		// Whoever asks while the origin is sending the file shares it, since another look would cost another copy.

@@ -163,7 +163,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 	question := m.Question
 	q := b.find(from, question)
 	if q == nil {
-		if !b.makeRoom(from, m) {
+		if !b.makeRoom(now, from, m) {
 			b.turnAway(from, question)
 			return
 		}

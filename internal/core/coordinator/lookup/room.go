@@ -2,17 +2,22 @@ package lookup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // When there are too many questions, those of the token that has most give way. So a token that is over its quota holds
-// up only its own. A question that gets no room is not refused: its member asks it again.
+// up only its own. A question that gets no room is not refused: its member asks it again. Anyone can make up
+// tokens, or bring none, so beyond that the questions take turns: none keeps its place for good without getting further.
+
+// stuckAfter is how long a question may get no further while others wait for its place.
+const stuckAfter = 10 * time.Second
 
 // makeRoom reports whether a member may open another question. If need be it forgets one that nobody waits on, or turns
 // away one of a token that has more.
-func (b *Broker) makeRoom(from wire.Addr, m *wire.Lookup) bool {
+func (b *Broker) makeRoom(now time.Time, from wire.Addr, m *wire.Lookup) bool {
 	idle := slices.IndexFunc(b.queries, func(q *query) bool { return len(q.waiting) == 0 })
 	if len(b.queries) == maxQuestions && idle >= 0 {
 		b.queries = slices.Delete(b.queries, idle, idle+1)
@@ -34,9 +39,8 @@ func (b *Broker) makeRoom(from wire.Addr, m *wire.Lookup) bool {
 		}
 	}
 	if counts[victim.Credential] <= counts[m.Question.Credential]+1 {
-		// Anyone can make up tokens. One that must wait for the origin anyway gives way to a question that is new.
-		i := slices.IndexFunc(rivals, (*query).throttled)
-		if i < 0 || m.Again {
+		i := slices.IndexFunc(rivals, func(q *query) bool { return q.yieldsTo(now, m) })
+		if i < 0 {
 			return false
 		}
 		victim = rivals[i]
@@ -47,6 +51,18 @@ func (b *Broker) makeRoom(from wire.Addr, m *wire.Lookup) bool {
 	victim.waiting = nil
 	b.queries = slices.DeleteFunc(b.queries, func(q *query) bool { return q == victim })
 	return true
+}
+
+// yieldsTo reports whether a question gives its place to another, although their tokens have equal shares. One that must
+// wait for the origin anyway does so at once, if the other is new.
+func (q *query) yieldsTo(now time.Time, m *wire.Lookup) bool {
+	switch {
+	case q.throttled() && !m.Again:
+		return true
+	case q.throttled() && q.Credential == m.Question.Credential:
+		return false // The other would only be put off too.
+	}
+	return now.Sub(q.moved) >= stuckAfter && q.downloader == wire.Addr{}
 }
 
 func (b *Broker) turnAway(member wire.Addr, question wire.Question) {
