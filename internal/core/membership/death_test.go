@@ -133,3 +133,20 @@ func TestOnlyTheFirstHandshakeOfASilenceIsASignOfLife(t *testing.T) {
 	o.pass(o.cfg.RestartGrace+time.Second, 0, 1)
 	o.wantAlive("once its machine refuses", 2, false)
 }
+
+func TestADormantMemberIsAmongThoseThatHaveNotAnswered(t *testing.T) {
+	o := running(t, 3)
+	for range 2 * o.cfg.DeadAfter / step {
+		if link := o.dialer.To(everyone[2]); link != nil {
+			link.TCP = wire.Delivery{Accepted: true}
+		}
+		o.pass(step, 0, 1)
+	}
+	listed := false
+	for m, present := range o.All() {
+		listed = listed || (m.presence == Dormant && !present)
+	}
+	if present, all := o.Size(); !listed || present != 2 || all != 3 {
+		t.Errorf("%d of %d are present, and that it is listed is %v", present, all, listed)
+	}
+}

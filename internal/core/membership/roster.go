@@ -95,7 +95,7 @@ func (r *Roster) Present(limit int) []*Entry {
 func (r *Roster) All() iter.Seq2[*Entry, bool] {
 	return func(yield func(*Entry, bool) bool) {
 		for m := range r.all {
-			if m.role == nonVoter || (!m.writtenOff() && !yield(m, m.Present())) {
+			if m.role == nonVoter || !yield(m, m.Present()) {
 				return
 			}
 		}
@@ -103,9 +103,7 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 }
 
 // Size returns how many members are present, and how many are not dead.
-func (r *Roster) Size() (present, all int) {
-	return r.present, r.count(func(m *Entry) bool { return !m.writtenOff() })
-}
+func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }
 
 // Changes returns the changes of presence since the last call.
 func (r *Roster) Changes() []Change {
