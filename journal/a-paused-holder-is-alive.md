@@ -8,8 +8,17 @@
 it is not known to hold waits no longer than before. What it is known to hold is treated like [a suspect's](a-suspect-is-alive.md). It is
 dead once its machine refuses connections or falls silent.
 
-**What is left.** Only the coordinator knows who holds what. If that is replaced during the pause, its successor waits `--dead-after` once more
-and then fetches again. The README lists this as a known issue.
+A dormant member is still on the roster, so a search for an identifier, `prefetch` and `pin` name it among those that did not answer.
+
+The paused machine may be the coordinator, or outlast it. So the replicas' copy names one holder of each file, and the successor credits that member
+until it reports or dies. Of a file under way it names the member with most pieces. The slack goes first to the pieces of that member's unfinished leases,
+which would be fetched again in any case: the other order cost 1.36 copies.
+
+The first attempt replicated nothing new, and credited a dormant member with every file that nobody else listed. It was dropped: a file that
+had been evicted meanwhile, or wiped with another disk, would have made pulls wait for a machine that never had it.
+
+**What is left.** The copy is in memory, and goes if the coordinator and its replicas restart together. The README lists that as a known issue.
+Of several holders only one is named, so a paused holder is also forgotten if the named one dies along with the coordinator.
 
 **The cost.** Pulls of what only a paused machine holds wait for it, by name, or for `kettle give-up`.
 

@@ -23,9 +23,8 @@ whole site that is true of every stored file, for good. A holder that then pause
 until an operator acts, where today the slack covers it within a second. That tail is likelier than this breach, which needs five machines
 to fail between two pauses of one holder. So it was not done. Holders could keep the receipts too, which would make it rarer still.
 
-**A paused holder outlives its coordinator.** The replicas know which pieces are paid, but not to whom. A successor cannot tell the paused
-member's pieces from those of members that have since died, so it drops them all once nobody is awaited. The fix is to replicate what dormant
-members hold, their stored files included.
+**A paused holder outlives the coordinator and all its replicas.** Nobody who runs then knows what it holds. To wait for it would hold up every
+new release too. The fix is to keep the list of the site's files on the replicas' disks, with a way to tell that it is the latest.
 
 **A congested holder.** It is cut off for just over `--dead-after`, and rightly given up. Behind a deep queue it then needs 14 s to rejoin, and
 the site fetches its pieces meanwhile. The coordinator could hold back free leases while a dead member's machine accepts connections again.

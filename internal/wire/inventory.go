@@ -69,7 +69,10 @@ type InventoryRequest struct {
 	NextPage bool `cbor:"3,keyasint,omitzero"`
 }
 
-// StoredFiles updates a replica's copy of which files are stored in the site. It does not say who stores them.
+// Tag stands for a member's address in four bytes. Zero stands for nobody.
+type Tag uint32
+
+// StoredFiles updates a replica's copy of which files are stored in the site.
 type StoredFiles struct {
 	// Added have their flag set if some member has the whole file. Without it, a member has had a part in the file.
 	Added   Fingerprints `cbor:"1,keyasint,omitempty"`
@@ -78,4 +81,35 @@ type StoredFiles struct {
 	// may store anything, because they have not finished listing their files. Both replace the earlier lists.
 	Covered   []Addr `cbor:"3,keyasint,omitempty"`
 	Uncovered []Addr `cbor:"4,keyasint,omitempty"`
+	// Holders has a packed Tag for each of Added.
+	Holders []byte `cbor:"5,keyasint,omitempty"`
+}
+
+// StoredFile is what a replica knows of a stored file.
+type StoredFile struct {
+	Whole bool
+	// Holder, if set, is one of the members that store it.
+	Holder Tag
+}
+
+// Add appends a file to Added.
+func (s *StoredFiles) Add(f Fingerprint, file StoredFile) {
+	s.Added.Add(f, file.Whole)
+	s.Holders = binary.BigEndian.AppendUint32(s.Holders, uint32(file.Holder))
+}
+
+// All yields the files of Added.
+func (s *StoredFiles) All() iter.Seq2[Fingerprint, StoredFile] {
+	return func(yield func(Fingerprint, StoredFile) bool) {
+		holders := s.Holders
+		for f, whole := range s.Added.All() {
+			file := StoredFile{Whole: whole}
+			if len(holders) >= 4 {
+				file.Holder, holders = Tag(binary.BigEndian.Uint32(holders)), holders[4:]
+			}
+			if !yield(f, file) {
+				return
+			}
+		}
+	}
 }

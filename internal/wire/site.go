@@ -332,6 +332,9 @@ type Account struct {
 	Spent int64 `cbor:"3,keyasint,omitzero"`
 	// Audited is how many pieces from the start an audit has found equal to the origin's, while the file is doubted.
 	Audited int `cbor:"4,keyasint,omitzero"`
+	// Holder, if set, is a member that has the whole file, or else the pieces in Held.
+	Holder Tag  `cbor:"5,keyasint,omitzero"`
+	Held   Bits `cbor:"6,keyasint,omitempty"`
 }
 
 // InFlight is how many bytes of an abandoned response are assumed to be lost in socket buffers.

@@ -109,9 +109,15 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 
 // inherit takes a copy of the budget that some member kept as a replica.
 func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
-	if c.coverage.Inherit(c.now, replica, c.table.Book()) {
-		c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
+	if !c.coverage.Inherit(c.now, replica, c.table.Book()) {
+		return
 	}
+	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
+	var members []wire.Addr
+	for m := range c.roster.All() {
+		members = append(members, m.Addr)
+	}
+	c.tracker.Credit(replica, members)
 }
 
 // Reconfigure gives the other sites new seeds, and the links new rates.

@@ -5,6 +5,7 @@
 // sums those up (file.go). The holdings of a member that others accuse of sending wrong data or none are left out
 // (accusation.go), or only withheld (withheld.go). The many files that are only stored are in a compact index instead (index.go). They are learned in
 // the background (inventory.go, requests.go), and become holdings when they are needed (stored.go).
+// Until a member reports to a new coordinator, the last one's word stands for it (hearsay.go).
 //
 // The package does no I/O and reads no clock.
 package availability
@@ -53,6 +54,8 @@ type Tracker struct {
 	// earlier are the files that the site was known to have before those members' sessions began. The value says
 	// whether some member may have had the whole file.
 	earlier map[wire.Fingerprint]bool
+	// hearsayTerm is the term of the copy from which members that have yet to report are credited with files, or zero.
+	hearsayTerm uint64
 	// coverageChanged is set if the replicas have yet to be told which members are covered now.
 	coverageChanged bool
 	requests
@@ -145,6 +148,7 @@ func (t *Tracker) Member(addr wire.Addr) *Member {
 	m := t.members[addr]
 	if m == nil {
 		m = &Member{Addr: addr, Rank: membership.Rank(addr), holdings: map[source.Key]*Holding{}}
+		m.stored.tag = wire.Tag(m.Rank)
 		t.members[addr] = m
 		t.order = append(t.order, m)
 	}

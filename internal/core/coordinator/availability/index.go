@@ -19,18 +19,22 @@ type index struct {
 	slots   map[wire.Fingerprint]int32
 	entries []entry
 	free    []int32
-	// changed are the files that have gained their first holder, or lost their last, since the replicas were told.
+	// changed are the files that have come, gone or had another holder named, since the replicas were told.
 	changed map[wire.Fingerprint]struct{}
 }
 
 type entry struct {
 	fingerprint wire.Fingerprint
 	holders     int32
+	// named is the holder that the replicas are told of: the first, or else the only one, or else none. Tags is the XOR
+	// of all holders' tags, which gives the only one without a search.
+	named, tags wire.Tag
 }
 
 // row is one member's part of the index. Slots are handed out in order of arrival, so the files that only other
 // members store lie together, and their blocks stay nil.
 type row struct {
+	tag    wire.Tag // the member's
 	blocks []*block
 	count  int
 }
@@ -60,8 +64,10 @@ func (x *index) add(r *row, f wire.Fingerprint, sealed bool) bool {
 		}
 		if !known {
 			slot = x.allocate(f)
+			x.entries[slot].named = r.tag
 		}
 		x.entries[slot].holders++
+		x.entries[slot].tags ^= r.tag
 		r.count++
 	}
 	r.set(slot, true, sealed)
@@ -87,24 +93,33 @@ func (x *index) remove(r *row, f wire.Fingerprint) {
 	if slot, ok := x.slots[f]; ok && r.state(slot) != wire.Gone {
 		r.set(slot, false, false)
 		r.count--
-		x.release(slot)
+		x.release(slot, r.tag)
 	}
 }
 
 // clear empties a member's row.
 func (x *index) clear(r *row) {
 	for slot := range r.slots() {
-		x.release(slot)
+		x.release(slot, r.tag)
 	}
-	*r = row{}
+	*r = row{tag: r.tag}
 }
 
-func (x *index) release(slot int32) {
+func (x *index) release(slot int32, by wire.Tag) {
 	e := &x.entries[slot]
 	e.holders--
-	if e.holders == 0 {
+	e.tags ^= by
+	named := e.named
+	switch {
+	case e.holders == 0:
 		delete(x.slots, e.fingerprint)
 		x.free = append(x.free, slot)
+	case e.holders == 1:
+		e.named = e.tags
+	case named == by:
+		e.named = 0
+	}
+	if e.holders == 0 || e.named != named {
 		x.changed[e.fingerprint] = struct{}{}
 	}
 }

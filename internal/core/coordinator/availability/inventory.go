@@ -65,6 +65,7 @@ func (t *Tracker) covered(m *Member) bool { return m.coveredBefore > t.situation
 func (t *Tracker) setForeignTerm(term uint64) {
 	t.coverageChanged = t.coverageChanged || term != t.situation.ForeignTerm
 	t.situation.ForeignTerm = term
+	t.dropHearsayBefore(term)
 }
 
 // StartSession takes the start of a member's session, in place of all that was known of the member. The inventory is
@@ -270,8 +271,10 @@ func (t *Tracker) StoredChanges() *wire.StoredFiles {
 	changes := &wire.StoredFiles{}
 	for _, f := range slices.Sorted(maps.Keys(t.index.changed)) {
 		whole, earlier := t.earlier[f]
-		if stored := t.index.holders(f) > 0; stored || earlier {
-			changes.Added.Add(f, stored || whole)
+		if slot, stored := t.index.slots[f]; stored {
+			changes.Add(f, wire.StoredFile{Whole: true, Holder: t.index.entries[slot].named})
+		} else if earlier {
+			changes.Add(f, wire.StoredFile{Whole: whole})
 		} else {
 			changes.Removed.Add(f, false)
 		}

@@ -71,10 +71,11 @@ func (t *Tracker) Need(now time.Time, f *File, by *Member) {
 	}
 	promote(wire.Sealed, false)
 	promote(wire.Unproven, false)
-	// What is left in the index counts as paid in full, and without a name. That is too much for a dormant member.
+	// What is left in the index counts as paid in full, and without a name. That is too much for a dormant member. It
+	// cannot prove its copy, but that was whole when it was last open.
 	for i := 0; i < len(t.order) && short > 0; i++ {
 		if m := t.order[i]; m.dormant && m.stored.state(slot) != wire.Gone && t.index.holders(f.fingerprint) > 0 {
-			t.promote(m, f, m.stored.state(slot))
+			t.promote(m, f, wire.Sealed)
 		}
 	}
 }

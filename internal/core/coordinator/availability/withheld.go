@@ -30,6 +30,9 @@ func (t *Tracker) SetDormant(m *Member) {
 	for _, h := range m.holdings { // Its next session starts with all that it wants.
 		h.countWant(-1)
 		h.Want = wire.Want{}
+		if h.FromIndex { // See Need.
+			h.State = wire.Sealed
+		}
 	}
 	t.touchAll(m)
 }

@@ -177,7 +177,9 @@ func (b *Book) Changed() []wire.Account {
 		switch {
 		case f != nil:
 			a = b.open(key)
-			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: a.spent, Audited: a.audited})
+			account := wire.Account{Key: key, Paid: wire.Pack(b.paid(f)), Spent: a.spent, Audited: a.audited}
+			account.Holder, account.Held = f.ChiefHolder()
+			accounts = append(accounts, account)
 		case a != nil && a.inherited != nil:
 			accounts = append(accounts, wire.Account{Key: key, Paid: wire.Pack(a.inherited), Spent: a.spent, Audited: a.audited})
 		case a != nil && a.spent > 0 && b.tracker.MayStore(key):

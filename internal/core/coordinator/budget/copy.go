@@ -12,47 +12,49 @@ import (
 const (
 	maxAccounts  = 1 << 18
 	maxPaidWords = 1 << 21
-	maxStored    = 3 << 20 // They fit in one message.
+	maxStored    = 2 << 20 // They fit in one message.
 )
 
 // Copy is a replica's copy of the coordinator's accounts. The zero value is no copy.
 type Copy struct {
 	term     uint64
 	accounts map[source.Key]wire.Account
-	words    int // in the accounts' Paid
+	words    int // in the accounts' sets of pieces
 
 	// These are as in wire.StoredFiles.
-	stored             map[wire.Fingerprint]bool
+	stored             map[wire.Fingerprint]wire.StoredFile
 	covered, uncovered []wire.Addr
 }
 
 // Update applies the coordinator's latest changes.
 func (c *Copy) Update(m *wire.ReplicateBudget) {
 	if m.Reset || c.accounts == nil {
-		*c = Copy{accounts: map[source.Key]wire.Account{}, stored: map[wire.Fingerprint]bool{}}
+		*c = Copy{accounts: map[source.Key]wire.Account{}, stored: map[wire.Fingerprint]wire.StoredFile{}}
 	}
 	if m.Stored != nil {
 		c.updateStored(m.Stored)
 	}
 	c.term = m.Term
 	for _, a := range m.Accounts {
-		c.words -= len(c.accounts[a.Key].Paid)
+		c.words -= words(c.accounts[a.Key])
 		delete(c.accounts, a.Key)
 		open := a.Paid != nil || a.Spent != 0
-		if open && len(c.accounts) < maxAccounts && c.words+len(a.Paid) <= maxPaidWords {
+		if open && len(c.accounts) < maxAccounts && c.words+words(a) <= maxPaidWords {
 			c.accounts[a.Key] = a
-			c.words += len(a.Paid)
+			c.words += words(a)
 		}
 	}
 }
+
+func words(a wire.Account) int { return len(a.Paid) + len(a.Held) }
 
 func (c *Copy) updateStored(update *wire.StoredFiles) {
 	for f := range update.Removed.All() {
 		delete(c.stored, f)
 	}
-	for f, whole := range update.Added.All() {
+	for f, file := range update.All() {
 		if _, known := c.stored[f]; known || len(c.stored) < maxStored {
-			c.stored[f] = whole
+			c.stored[f] = file
 		}
 	}
 	c.covered = update.Covered
@@ -63,7 +65,7 @@ func (c *Copy) updateStored(update *wire.StoredFiles) {
 func (c *Copy) Stored() *wire.StoredFiles {
 	files := &wire.StoredFiles{Covered: c.covered, Uncovered: c.uncovered}
 	for _, f := range slices.Sorted(maps.Keys(c.stored)) {
-		files.Added.Add(f, c.stored[f])
+		files.Add(f, c.stored[f])
 	}
 	return files
 }
@@ -94,7 +96,8 @@ func (c *Copy) Term() uint64 { return c.term }
 // Lacks reports whether an account differs from the copy's.
 func (c *Copy) Lacks(a wire.Account) bool {
 	have := c.accounts[a.Key]
-	return have.Spent != a.Spent || have.Audited != a.Audited || !slices.Equal(have.Paid, a.Paid)
+	return have.Spent != a.Spent || have.Audited != a.Audited || !slices.Equal(have.Paid, a.Paid) ||
+		have.Holder != a.Holder || !slices.Equal(have.Held, a.Held)
 }
 
 // List returns the open accounts, in order.

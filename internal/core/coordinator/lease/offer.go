@@ -95,7 +95,13 @@ func (p *plan) wanting(n *need) *bitset.BitSet {
 	if !n.budget.Affords(n.Layout.PieceLength) || (fresh.Any() && p.now.Sub(n.watch.strandedSince) <= strandedWait) {
 		return fresh
 	}
-	return n.budget.Permitted(n.lacking.Clone())
+	// The slack goes first to the paid pieces that nobody is known to hold, such as those of a silent fetcher's leases.
+	// They will come again whatever is left of it, while the others can be waited for.
+	pieces := n.budget.Permitted(n.lacking.Clone())
+	if unheld := pieces.Difference(n.Tally().Paid); unheld.DifferenceCardinality(fresh) > 0 {
+		return unheld
+	}
+	return pieces
 }
 
 // wholeOnly reports whether the file has to come in one response, from its start.
