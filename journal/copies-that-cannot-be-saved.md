@@ -18,10 +18,7 @@ majority with a member whose disk is as old.
 
 ## Open
 
-**Every record of the slack is lost.** The obvious cure is to count the slack as spent wherever there is no record. But after any restart of a
-whole site that is true of every stored file, for good. A holder that then pauses with the last fifth of such a file would hold up every pull
-until an operator acts, where today the slack covers it within a second. That tail is likelier than this breach, which needs five machines
-to fail between two pauses of one holder. So it was not done. Holders could keep the receipts too, which would make it rarer still.
+**Every record of the slack is lost.** That now takes [the loss of four disks at once](the-slack-spent-twice.md), and the coordinator's restart.
 
 **A paused holder outlives the coordinator and all its replicas.** Nobody who runs then knows what it holds. To wait for it would hold up every
 new release too. The fix is to keep the list of the site's files on the replicas' disks, with a way to tell that it is the latest.

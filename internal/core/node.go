@@ -276,7 +276,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.ProofReply, *wire.ProofQuery:
 		n.proof(msg)
 	case *wire.ReplicateBudget:
-		n.replica.Update(msg)
+		n.replicate(msg)
 		if msg.Round != 0 {
 			n.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
 		}

@@ -2,13 +2,15 @@ package core
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// receipts record, for each file, the most slack that any of this node's leases said had been spent. (The slack is the
-// part of a file that the site may fetch twice.) They are saved on disk and reported, so that a coordinator that has
-// lost the budget does not spend the slack again. A download without faults spends none, and causes no write.
+// receipts record, for each file, the most slack that this node has seen spent, in its leases or as a replica. (The slack
+// is the part of a file that the site may fetch twice.) They are saved on disk and reported, so that a coordinator that
+// has lost the budget does not spend the slack again. A download without faults spends none, and causes no write.
 type receipts struct {
 	spent   map[source.Key]int64
 	unsaved bool
@@ -27,16 +29,50 @@ func (r *receipts) raise(key source.Key, spent int64) {
 	}
 }
 
-// drop forgets a file that has left the node, so that a later download starts afresh.
-func (r *receipts) drop(key source.Key) {
-	r.unsaved = r.unsaved || r.spent[key] > 0
-	delete(r.spent, key)
+// dropReceipt forgets a file that neither the node nor its copy of the budget has, so that a later download starts afresh.
+func (n *Node) dropReceipt(key source.Key) {
+	if r := &n.receipts; r.spent[key] > 0 && n.holdings[key] == nil && n.replica.Spent(key) == 0 {
+		delete(r.spent, key)
+		r.unsaved = true
+	}
+}
+
+// replicate applies an update to this node's copy of the budget, and keeps receipts for it.
+func (n *Node) replicate(update *wire.ReplicateBudget) {
+	outdated := update.Reset || n.replica.Term() == 0
+	n.replica.Update(update)
+	r := &n.receipts
+	for _, a := range update.Accounts {
+		if r.spent[a.Key] > 0 || len(r.spent) < len(n.holdings)+wire.MaxReceipts {
+			r.raise(a.Key, a.Spent)
+		}
+	}
+	// A copy without a term may come from a coordinator that has yet to add up the receipts.
+	switch {
+	case update.Term == 0:
+	case outdated:
+		for key := range r.spent {
+			n.dropReceipt(key)
+		}
+	default:
+		for _, a := range update.Accounts {
+			n.dropReceipt(a.Key)
+		}
+	}
+}
+
+// listReceipts returns those that no holding will report, for a session's first report.
+func (n *Node) listReceipts() (list []wire.Receipt) {
+	for _, key := range slices.SortedFunc(maps.Keys(n.receipts.spent), source.Key.Compare) {
+		if n.holdings[key] == nil && key.Valid() && len(list) < wire.MaxReceipts {
+			list = append(list, wire.Receipt{Key: key, Spent: n.receipts.spent[key]})
+		}
+	}
+	return list
 }
 
 func (n *Node) saveReceipts() {
 	if r := &n.receipts; r.unsaved {
-		// A file may have gone while the node was not running.
-		maps.DeleteFunc(r.spent, func(key source.Key, _ int64) bool { return n.holdings[key] == nil })
 		n.host.KeepReceipts(maps.Clone(r.spent))
 		r.unsaved = false
 	}

@@ -63,7 +63,7 @@ func (n *Node) report() {
 		for _, l := range n.leases {
 			report.Leases = append(report.Leases, l.Lease)
 		}
-		report.Lent = n.listLent()
+		report.Lent, report.Receipts = n.listLent(), n.listReceipts()
 	}
 	report.Inventory = n.describeInventory()
 	for _, h := range n.open {
@@ -77,7 +77,7 @@ func (n *Node) report() {
 		h.changed = false
 		if h.state == wire.Gone && !h.open {
 			delete(n.holdings, h.key)
-			n.receipts.drop(h.key)
+			n.dropReceipt(h.key)
 		}
 	}
 	r.session.Send(report)

@@ -145,6 +145,17 @@ type Report struct {
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
+	// Receipts lists, in a session's first report, the member's receipts for files that it does not have.
+	Receipts []Receipt `cbor:"8,keyasint,omitempty"`
+}
+
+// MaxReceipts bounds the receipts that a member keeps for files that it does not have.
+const MaxReceipts = 1 << 12
+
+// Receipt says that at least so many bytes of a file's slack were spent.
+type Receipt struct {
+	Key   source.Key `cbor:"1,keyasint"`
+	Spent int64      `cbor:"2,keyasint"`
 }
 
 // State is how far a member has come with a file.

@@ -43,6 +43,9 @@ func (c *Coordinator) report(from *membership.Entry, r *wire.Report) {
 	if first {
 		c.table.Adopt(c.now, m, r.Leases)
 	}
+	if !c.coverage.Current() {
+		c.table.Book().NoteReceipts(r.Receipts)
+	}
 	for _, lent := range r.Lent {
 		c.table.NoteLent(c.now, lent.Key, lent.Pieces.Unpack(lent.Key.Layout().Pieces()))
 	}

@@ -40,6 +40,8 @@ type Book struct {
 	touched []source.Key
 	// stored are the accounts that are open only because slack was spent on a file that a member may still store.
 	stored map[source.Key]struct{}
+	// receipts are the highest that members have for files that they do not hold; see Reconstruct.
+	receipts map[source.Key]int64
 }
 
 // account is what the coordinator knows of a file that its members' reports cannot tell it.
@@ -58,7 +60,10 @@ type account struct {
 // are under leases on the origin, lapsed ones included, or were lent to another site;
 // call Touch when that changes.
 func NewBook(c *availability.Tracker, leased func(*availability.File) *bitset.BitSet) *Book {
-	return &Book{tracker: c, leased: leased, accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}}
+	return &Book{
+		tracker: c, leased: leased,
+		accounts: map[source.Key]*account{}, stored: map[source.Key]struct{}{}, receipts: map[source.Key]int64{},
+	}
 }
 
 func (b *Book) open(key source.Key) *account {
@@ -134,22 +139,34 @@ func (b *Book) Disinherit() {
 	}
 }
 
+// NoteReceipts takes the receipts of a member's first report. They count only if the budget turns out to be lost.
+func (b *Book) NoteReceipts(receipts []wire.Receipt) {
+	for _, r := range receipts {
+		if b.receipts[r.Key] > 0 || len(b.receipts) < maxAccounts {
+			b.receipts[r.Key] = max(b.receipts[r.Key], r.Spent)
+		}
+	}
+}
+
 // Reconstruct estimates the slack that was spent, when every member has reported and none had the latest copy of the
-// budget. Each fetcher keeps a receipt of what had been spent when it got its lease, and a file is charged the highest
-// of them. The fetcher with the latest receipt may be dead, so an unfinished file keeps only unknownBudgetSlack.
+// budget. Each fetcher and each replica keeps a receipt of what it saw spent, and a file is charged the highest
+// of them. Those with the latest receipt may be dead, so an unfinished file keeps only unknownBudgetSlack.
 // That does not apply if the site has only the file's end, which this coordinator may itself have leased while it waited.
 func (b *Book) Reconstruct() {
+	lost := b.receipts
+	b.receipts = map[source.Key]int64{}
 	for _, key := range b.tracker.Keys() {
 		f := b.tracker.File(key)
-		var lost int64
 		if tally := f.Tally(); tally.Paid.DifferenceCardinality(endOf(f)) > 0 && len(tally.Sealed) == 0 {
-			lost = Slack(key.Size) - unknownBudgetSlack(key.Size)
+			lost[key] = max(lost[key], Slack(key.Size)-unknownBudgetSlack(key.Size))
 		}
 		for _, h := range f.Holdings {
-			lost = max(lost, min(h.Spent, key.Size))
+			lost[key] = max(lost[key], h.Spent)
 		}
-		if lost > 0 {
-			b.open(key).spent += lost
+	}
+	for key, spent := range lost {
+		if spent > 0 {
+			b.open(key).spent += min(spent, key.Size)
 			b.Touch(key)
 		}
 	}

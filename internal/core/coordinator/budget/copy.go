@@ -93,6 +93,9 @@ func (c *Copy) Handover() *wire.ReplicateBudget {
 // Term returns the latest term whose leases the copy accounts for.
 func (c *Copy) Term() uint64 { return c.term }
 
+// Spent returns how much of a file's slack the copy says is spent.
+func (c *Copy) Spent(key source.Key) int64 { return c.accounts[key].Spent }
+
 // Lacks reports whether an account differs from the copy's.
 func (c *Copy) Lacks(a wire.Account) bool {
 	have := c.accounts[a.Key]

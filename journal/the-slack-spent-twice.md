@@ -1,0 +1,18 @@
+# The slack, spent twice
+
+**How it showed.** In the simulation a file cost 1.50 copies beside a live holder. The holder paused, and a fetcher spent the slack. That fetcher
+was wiped, the coordinator and its replicas restarted, and the holder paused again.
+
+**Cause.** Only the fetcher had the figure on disk.
+
+**Fix.** Replicas keep [receipts](receipts.md) too, for every file of their copy, and list them in a session's first report. A replica drops
+one when a copy with a term no longer has it. One that is dismissed keeps what it has, up to 4,096 files.
+
+**Not done.** Counting the slack as spent wherever there is no record. After any restart of a whole site that is true of every stored file, for
+good, and a holder that then paused with a fifth of a file would hold up every pull until an operator acted.
+
+**Cost.** One more field in a report, and a small write on three machines whenever slack is spent. An old receipt can cost a file its slack, if the
+file is evicted and fetched anew, and the budget is then lost.
+
+**Tests.** `TestALiveHolderKeepsTheBound`. If all those disks are lost together the slack is still spent twice:
+`TestTheSlackIsSpentOnceThoughEveryRecordOfItIsLost` is expected to fail.
