@@ -62,6 +62,8 @@ type Join struct {
 	Behind bool `cbor:"6,keyasint,omitzero"`
 	// Edition is the number of the member's roster.
 	Edition uint64 `cbor:"7,keyasint,omitzero"`
+	// Formerly is the address under which that roster lists the member, if it has moved since.
+	Formerly Addr `cbor:"8,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }

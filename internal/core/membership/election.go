@@ -221,6 +221,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
+		Formerly: e.formerly(),
 	})
 	e.endSearch()
 }

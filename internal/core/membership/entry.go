@@ -61,6 +61,7 @@ type Entry struct {
 	Link wire.Link
 
 	role     role
+	formerly wire.Addr // as in wire.Join
 	promoted time.Time // when it became a newVoter; zero if it never was one
 
 	presence Presence

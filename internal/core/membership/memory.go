@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -11,7 +12,7 @@ type Record struct {
 	// Members are the voters, and Voteless the other members.
 	Members, Voteless []wire.Addr
 	Edition           wire.Edition
-	// Self is the address that the node had.
+	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
 	Self wire.Addr
 	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
 	// after a restart for seeds that may never have run.
@@ -57,7 +58,8 @@ type memory struct {
 	line       line        // the roster, as last heard
 	presumed   []wire.Addr // as in wire.Heartbeat
 	tombstones tombstones
-	term       uint64 // the latest that it has heard of
+	self       wire.Addr // as last saved
+	term       uint64    // the latest that it has heard of
 	edition    wire.Edition
 	saved      summary // of the record on disk
 	trust      trust
@@ -72,7 +74,7 @@ type summary struct {
 
 func (m *memory) load(record Record) {
 	m.line.addAll(record.Members, record.Voteless)
-	m.edition = record.Edition
+	m.edition, m.self = record.Edition, record.Self
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
@@ -124,8 +126,8 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	if current == e.memory.saved {
 		return Record{}, false
 	}
-	e.memory.saved = current
-	record = Record{Self: e.cfg.Self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
+	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
+	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
 	return record, true
 }

@@ -88,8 +88,8 @@ func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 	later, earlier := theirs.Edition.Number > r.edition.Number, theirs.Edition.Number < r.edition.Number
 	var votes line
-	votes.add(theirs.Roster...)
-	for _, addr := range slices.Concat(theirs.Roster, theirs.Voteless) {
+	votes.add(r.renamed(theirs.Roster)...)
+	for _, addr := range r.renamed(slices.Concat(theirs.Roster, theirs.Voteless)) {
 		m := r.findOrAdd(now, addr)
 		_, hasVote := votes.place(addr)
 		switch unlisted := m.role == nonVoter || m.role == presumedVoter; {

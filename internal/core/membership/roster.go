@@ -32,6 +32,9 @@ type Roster struct {
 	edition        edition
 	coverage       Coverage
 
+	// moved has the new address for each that followMoves has replaced.
+	moved map[wire.Addr]wire.Addr
+
 	uplinks    uplinks
 	probes     probes
 	tombstones tombstones
@@ -45,6 +48,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition}, lackedMajority: now,
+		moved: map[wire.Addr]wire.Addr{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
@@ -152,6 +156,7 @@ func (r *Roster) tick(now time.Time) {
 // review acts on a change in who is present, or alive.
 func (r *Roster) review(now time.Time) {
 	r.recount(now)
+	r.followMoves(now)
 	r.promote(now)
 	if r.phase.starting() && r.waitIsOver(now) {
 		r.phase = r.phase.afterWait()

@@ -35,7 +35,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.heard = now
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
-	m.Rack = join.Rack
+	m.Rack, m.formerly = join.Rack, join.Formerly
 	m.nextHeartbeat = time.Time{}
 	m.cursor = noCursor
 	if join.Digest == r.line.digest {
