@@ -183,8 +183,12 @@ func (n *Node) Saved(link wire.Link, request uint32, saving swarm.Saving) {
 // Arrived says what became of a piece from a peer.
 func (n *Node) Arrived(link wire.Link, piece *wire.Piece, outcome swarm.Outcome) {
 	n.swarm.Arrived(link, piece, outcome)
-	if outcome == swarm.Stored {
-		n.gained(piece.Key)
+	if outcome != swarm.Stored {
+		return
+	}
+	n.gained(piece.Key)
+	if h, held := n.holdings[piece.Key], n.swarm.Held(piece.Key); h != nil && held != nil && held.All() {
+		n.endNeedless(h, true)
 	}
 }
 

@@ -22,6 +22,7 @@ type strictHost struct {
 	files   map[source.Key]*file
 	pending []func()
 	answers []*wire.Answer
+	aborted []wire.LeaseID
 	// wrongDigest decides how each seal ends.
 	wrongDigest func() bool
 }
@@ -153,7 +154,7 @@ func (h *strictHost) SendLayer(_ wire.Link, key source.Key) { h.loaded(key) }
 func (h *strictHost) Recheck(key source.Key, _ int)         { h.loaded(key) }
 func (h *strictHost) AcceptCoded(wire.Link, source.Key)     {}
 func (h *strictHost) CancelUpload(wire.Link, uint32)        {}
-func (h *strictHost) Abort(wire.LeaseID)                    {}
+func (h *strictHost) Abort(id wire.LeaseID)                 { h.aborted = append(h.aborted, id) }
 func (h *strictHost) Answered(a *wire.Answer)               { h.answers = append(h.answers, a) }
 func (h *strictHost) Failed(source.Key, *errcode.Error)     {}
 func (h *strictHost) KeepLoans([]core.Loan)                 {}

@@ -38,6 +38,7 @@ func (n *Node) startLeases(h *holding) {
 	if n.swarm.Held(h.key) == nil {
 		return
 	}
+	n.endNeedless(h, false)
 	for _, l := range n.leases {
 		if l.Key != h.key || l.started {
 			continue
@@ -47,6 +48,20 @@ func (n *Node) startLeases(h *holding) {
 			n.host.Fetch(l.Lease)
 		} else {
 			n.swarm.Import(l.Lease)
+		}
+	}
+}
+
+// endNeedless ends a file's leases on the origin whose pieces have all come from peers, since the coordinator decided on
+// them. Those that have started are left alone unless running is set, because breaking off a response wastes bytes too.
+func (n *Node) endNeedless(h *holding, running bool) {
+	held := n.swarm.Held(h.key)
+	for _, l := range slices.Clone(n.leases) {
+		if l.Key != h.key || l.Site != "" || l.Audit || (l.started && !running) {
+			continue
+		}
+		if lacking, lacks := held.NextClear(uint(l.First)); !lacks || int(lacking) >= l.First+l.Count {
+			n.revoke(l.ID)
 		}
 	}
 }
