@@ -22,6 +22,9 @@ together, or `TestAPullOfManyFilesEvictsOnlyAFewTimes` would see one eviction fo
 
 With 320 pulls of 400 files on four machines, a small pull on one of them takes 0.3 s, and `status` 50 ms.
 
+Beside 160 such datasets, a pull of 2 MiB still waited for over half a minute. The release with the fewest bytes left went first, and a dataset
+of tiny files has few bytes but many requests. No file now counts as less than a piece (`TestASmallModelGoesBeforeManyDatasets`).
+
 **The cost.** Beyond 512 wanted files, a new pull may wait 100 ms for its turn. Beyond five large pulls on one machine, each
 has fewer files under way.
 

@@ -28,7 +28,7 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 	return n.fetchPart(ctx, target, listing, entries, 0, token, update, sealed)
 }
 
-// fetchPart is Fetch for a caller that asks for one file at a time, if expected, the bytes of them all, is not zero.
+// fetchPart is Fetch for a caller that asks for one file at a time, if expected, the effort of them all, is not zero.
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
 	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
 ) error {
@@ -51,7 +51,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 		sealed: sealed, note: n.jobWorker.Begin(target, listing, entries),
 	}
 	p.owner, p.keys = owner, source.Keys(p.queue)
-	p.later = max(expected, sizeOf(entries))
+	p.later = max(expected, effortOf(entries))
 	p.lent, p.began = expected > 0, time.Now()
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
@@ -124,9 +124,9 @@ func releaseOf(owner string, entries []source.Entry) uint64 {
 	return sum.Sum64() | 1
 }
 
-func sizeOf(entries []source.Entry) (bytes uint64) {
+func effortOf(entries []source.Entry) (bytes uint64) {
 	for _, e := range entries {
-		bytes += uint64(e.Key.Size)
+		bytes += uint64(wire.Effort(e.Key.Size))
 	}
 	return bytes
 }
@@ -185,7 +185,7 @@ func (p *pull) want() {
 		if !p.lent { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()
 		}
-		p.later -= uint64(x.location.Key.Size)
+		p.later -= uint64(wire.Effort(x.location.Key.Size))
 		x.source = p.node.ownerOf(x.location, p.token)
 		if p.listing.Origin() == source.HubOrigin { // A bucket may let a caller read some of its objects and not others.
 			x.owner = p.owner

@@ -215,7 +215,7 @@ type Want struct {
 	// Credential is the same nonzero number wherever the file would be fetched with the
 	// same token, or with none. Older members leave it zero.
 	Credential uint64 `cbor:"4,keyasint,omitzero"`
-	// Later is how many bytes of the release its caller has yet to ask for. They count toward its size, so that asking
+	// Later is the Effort of the files that its caller has yet to ask for. They count toward its size, so that asking
 	// file by file earns no priority.
 	Later uint64 `cbor:"5,keyasint,omitzero"`
 	// HasBase is set if the member stores a file that may be an earlier version of this one.
@@ -348,6 +348,15 @@ type Account struct {
 	// Holder, if set, is a member that has the whole file, or else the pieces in Held.
 	Holder Tag  `cbor:"5,keyasint,omitzero"`
 	Held   Bits `cbor:"6,keyasint,omitempty"`
+}
+
+// Effort is what some bytes of one file weigh when a link is shared out. However few they are they take a request, and
+// that keeps a slot of the link about as long as a piece does.
+func Effort(bytes int64) int64 {
+	if bytes == 0 {
+		return 0
+	}
+	return max(bytes, manifest.MinPieceLength)
 }
 
 // InFlight is how many bytes of an abandoned response are assumed to be lost in socket buffers.

@@ -68,3 +68,16 @@ func TestFilesThatCannotBeHadDoNotKeepTheirTurns(t *testing.T) {
 		t.Error("the one file that has an origin was never leased")
 	}
 }
+
+// Each dataset has fewer bytes than the model, and needs forty times as many requests.
+func TestASmallModelGoesBeforeManyDatasets(t *testing.T) {
+	s := newSite(5)
+	s.wantDatasets(32, true, s.members[1:]...)
+	s.pass(2 * tick)
+	model := wiretest.Key(7, 8)
+	s.want(model, s.members[0])
+	s.pass(time.Second)
+	if got := s.sent[model]; got < 8 {
+		t.Errorf("after a second it has %d of its 8 pieces", got)
+	}
+}

@@ -6,9 +6,10 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// remaining is how many bytes the site lacks of each release that someone waits for.
+// remaining is how much the site lacks of each release that someone waits for, as a wire.Effort.
 type remaining map[uint64]int64
 
 func remainingOf(files []*availability.File) remaining {
@@ -23,7 +24,7 @@ func remainingOf(files []*availability.File) remaining {
 				continue
 			}
 			releases = append(releases, release)
-			b[release] += f.Key.Size - f.Bytes(f.Tally().Once)
+			b[release] += wire.Effort(f.Key.Size - f.Bytes(f.Tally().Once))
 			if least, seen := later[release]; !seen || h.Want.Later < least {
 				later[release] = h.Want.Later
 			}
@@ -74,7 +75,7 @@ func (t *turns) granted(release uint64, bytes int64) {
 	if t.served == nil {
 		t.served = map[uint64]int64{}
 	}
-	if t.owed > 0 || t.served[release] == 0 {
+	if bytes = wire.Effort(bytes); t.owed > 0 || t.served[release] == 0 {
 		t.owed = max(t.owed, 0) - bytes
 	} else {
 		t.owed += bytes/9 + 1
