@@ -6,3 +6,6 @@ With `--namespace Models`, nothing could be published in any namespace. The chec
 pass namespaces on in lower case, so every message about names failed the same check at its receiver.
 
 The check now ignores case, and the daemon does not start. `TestAKindOfRepositoryIsNoNamespaceInAnySpelling` shows it.
+
+`api` and `buckets` were accepted too, though the endpoint takes paths that start with them for the hub's own, and passed such names on to it.
+They are refused now, with `v2` and `resolve-cache`. `TestAWordThatStartsTheHubsOwnPathsIsNoNamespace` shows it.

@@ -69,5 +69,8 @@ func (n jobHost) Reserve(files []source.Entry) (release func()) {
 	return func() { n.loop.Post(func() { n.wants.reserve(files, -1) }) }
 }
 
+// Has implements jobs.Host.
+func (n jobHost) Has(files []source.Entry) bool { return namesHost(n).Has(files) }
+
 // Received implements jobs.Host.
 func (n jobHost) Received() status.Bytes { return n.counters.received }

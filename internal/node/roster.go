@@ -50,7 +50,10 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.told = true
 		r.coordinator = coordinator
 		r.isolated, r.majority = isolated, majority
-		service.Observe(names.Site{Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members})
+		service.Observe(names.Site{
+			Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members,
+			Voteless: len(r.listed) - len(r.members),
+		})
 	}
 }
 

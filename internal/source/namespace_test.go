@@ -12,3 +12,11 @@ func TestAKindOfRepositoryIsNoNamespaceInAnySpelling(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWordThatStartsTheHubsOwnPathsIsNoNamespace(t *testing.T) {
+	for _, name := range []string{"api", "API", "buckets", "resolve-cache", "v2"} {
+		if CheckNamespace(name) == nil {
+			t.Errorf("%s is accepted", name)
+		}
+	}
+}

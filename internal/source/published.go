@@ -1,6 +1,7 @@
 package source
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -35,12 +36,15 @@ func Namespace(repo string) string {
 	return ""
 }
 
+// reservedNamespaces start paths that a hub client means as something other than an organisation.
+var reservedNamespaces = []string{modelKind, "api", "buckets", "resolve-cache", "v2"}
+
 // CheckNamespace returns an error unless names can be published under a namespace.
 func CheckNamespace(namespace string) error {
 	lower := strings.ToLower(namespace) // Nodes pass it on in this form, and must accept what they send.
-	if !validName(namespace) || Namespace(lower+"/name") == "" || lower == modelKind {
+	if !validName(namespace) || Namespace(lower+"/name") == "" || slices.Contains(reservedNamespaces, lower) {
 		return errcode.New(errcode.Invalid, "%q cannot be a namespace; use up to %d letters, digits, dots, dashes and "+
-			"underscores, and not a kind of repository such as datasets", namespace, maxNameLength)
+			"underscores, and not a word that starts the hub's own paths, such as datasets", namespace, maxNameLength)
 	}
 	return nil
 }

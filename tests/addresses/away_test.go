@@ -2,8 +2,10 @@ package addresses
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -21,6 +23,28 @@ func TestACommandForAllMachinesNamesOneThatIsRestarting(t *testing.T) {
 		c.Await(command+" names the machine", func() bool {
 			r := operator.Run(5, "kettle", command, "--data", operator.Data, "--all", "--patience", "1s", "org/model")
 			return strings.Contains(r.Stdout+r.Stderr, away.Listen)
+		})
+	}
+}
+
+func TestACommandForAllMachinesNamesOneThatHasLongBeenPaused(t *testing.T) {
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 1 << 20}}})
+	for range 3 {
+		c.Me().Serve("--dead-after", "4s", "--restart-grace", "2s")
+	}
+	c.Settle()
+	operator, paused := c.Nodes[1], c.Nodes[2]
+	operator.Run(0, "kettle", "prefetch", "--data", operator.Data, "--all", "--expect", "3", "org/model")
+	saved := func(voters int) func() bool {
+		return func() bool { return len(state.ReadRoster(operator.Data, cluster.Site).Members) == voters }
+	}
+	c.Await("every machine has a vote", saved(3))
+	paused.Signal(syscall.SIGSTOP)
+	c.Await("the site goes on without the machine", saved(2))
+	for _, command := range []string{"prefetch", "pin", "unpin", "rm"} {
+		c.Await(command+" names the machine", func() bool {
+			r := operator.Run(5, "kettle", command, "--data", operator.Data, "--all", "--patience", "1s", "org/model")
+			return strings.Contains(r.Stdout+r.Stderr, paused.Listen)
 		})
 	}
 }

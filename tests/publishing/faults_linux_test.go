@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -101,6 +102,15 @@ func (r *record) clients() []func(i int) {
 // awaitCopies waits until every confirmed release has at least two keepers.
 func (r *record) awaitCopies() {
 	confirmed := r.confirmed()
+	defer func() {
+		for _, c := range confirmed {
+			r.Logf("short of copies: %+v", c)
+			for _, n := range r.all() {
+				others := func(s inventory.Summary) bool { return s.Version != c.Stdout[:40] }
+				r.Logf("on %s: %+v", n.Listen, slices.DeleteFunc(r.releases(n), others))
+			}
+		}
+	}()
 	r.Await("every confirmed release has two copies", func() bool {
 		keepers := r.keepers(r.all())
 		confirmed = slices.DeleteFunc(confirmed, func(c call) bool { return len(keepers[c.Stdout[:40]]) >= 2 })

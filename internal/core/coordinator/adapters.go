@@ -32,7 +32,7 @@ func (c lookupSite) WallTime(now time.Time) time.Time {
 func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
 	everyone = present == all && c.roster.Blocked(c.now) == ""
-	if !recall.Question.Target.ID.IsZero() && len(c.board.Lately(c.now)) > 0 { // One of them may have added it.
+	if !recall.Question.Target.ID.IsZero() && len(c.away()) > 0 { // One of them may have added it.
 		everyone = false
 	}
 	for _, m := range c.roster.Present(present) {
@@ -55,17 +55,25 @@ func (c lookupSite) Unreached() (names []string) {
 			names = append(names, "site "+s.Name)
 		}
 	}
-	for m, present := range c.roster.All() {
+	for _, addr := range c.away() {
+		names = append(names, addr.String())
+	}
+	return names
+}
+
+// away returns the members that do not answer, and the machines that were members until lately.
+func (c lookupSite) away() (addrs []wire.Addr) {
+	for m, present := range c.roster.Listed() {
 		if !present {
-			names = append(names, m.Addr.String())
+			addrs = append(addrs, m.Addr)
 		}
 	}
 	for _, addr := range c.board.Lately(c.now) {
 		if c.roster.Member(addr) == nil {
-			names = append(names, addr.String())
+			addrs = append(addrs, addr)
 		}
 	}
-	return names
+	return addrs
 }
 
 // jobsSite implements [jobs.Site] for a coordinator.
@@ -82,7 +90,7 @@ func newBoard(c *Coordinator) *jobs.Board {
 }
 
 func (c jobsSite) Members() (members []jobs.Recipient) {
-	for m, present := range c.roster.All() {
+	for m, present := range c.roster.Listed() {
 		entry := jobs.Recipient{Addr: m.Addr}
 		if present {
 			entry.Link = m.Link

@@ -106,6 +106,17 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 	}
 }
 
+// Listed is All, with the members that the site goes on without although they may be alive.
+func (r *Roster) Listed() iter.Seq2[*Entry, bool] {
+	return func(yield func(*Entry, bool) bool) {
+		for m := range r.all {
+			if m.role == nonVoter || !yield(m, m.Present()) {
+				return
+			}
+		}
+	}
+}
+
 // Size returns how many members are present, and how many are not dead.
 func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }
 

@@ -17,6 +17,9 @@ import (
 // and short enough that the fleet stops soon after the command is killed.
 const jobLapse = time.Minute
 
+// lossPause spaces a finished job's looks at whether its files are still whole.
+const lossPause = 250 * time.Millisecond
+
 // maxJobs leaves room for jobs whose orders have ended but not yet lapsed, besides the current ones.
 const maxJobs = 4 * wire.MaxOrders
 
@@ -60,7 +63,7 @@ func (c *Worker) obey(order wire.Order) *jobs.Job {
 }
 
 // run carries an order out. After it succeeds it keeps the files reserved until ctx ends. Otherwise later downloads
-// could evict them while the job is still reported as done.
+// could evict them while the job is still reported as done. One that turns out damaged is fetched again.
 func (c *Worker) run(ctx context.Context, order wire.Order, job *jobs.Job) error {
 	credential := origin.CredentialFor(source.Address{Target: order.Named()})
 	if !order.Private && order.Objects == "" {
@@ -84,19 +87,35 @@ func (c *Worker) fetch(ctx context.Context, order wire.Order, token string, job 
 	release := c.host.Reserve(want)
 	defer release()
 	c.locked(func(now time.Time) { job.Want(now, want) })
-	err = c.host.Fetch(ctx, order.Named(), listing, want, token,
-		func(f status.File) {
-			from.Holds(f.Key, f.Held)
-			c.locked(func(now time.Time) { job.Update(now, f) })
-		},
-		func(e source.Entry, _ storage.Record, _ string) error {
-			c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
-			return nil
-		})
-	if err == nil {
-		<-ctx.Done()
+	for {
+		err = c.host.Fetch(ctx, order.Named(), listing, want, token,
+			func(f status.File) {
+				from.Holds(f.Key, f.Held)
+				c.locked(func(now time.Time) { job.Update(now, f) })
+			},
+			func(e source.Entry, _ storage.Record, _ string) error {
+				c.locked(func(now time.Time) { job.Sealed(now, e.Path) })
+				return nil
+			})
+		if err != nil || !c.awaitLoss(ctx, want) {
+			return err
+		}
+		c.locked(job.Lose)
 	}
-	return err
+}
+
+// awaitLoss returns true once the store no longer has all of some files, or false when ctx ends.
+func (c *Worker) awaitLoss(ctx context.Context, files []source.Entry) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(lossPause):
+		}
+		if !c.host.Has(files) {
+			return true
+		}
+	}
 }
 
 // list returns an order's listing, and the files that it chooses.

@@ -26,6 +26,8 @@ type Host interface {
 	// Fetch gets the wanted files of a listing, and calls sealed as each is proven.
 	Fetch(ctx context.Context, target source.Target, listing source.Listing, want []source.Entry, token string,
 		update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error) error
+	// Has reports whether the store has all of some files, as far as it knows.
+	Has(files []source.Entry) bool
 	// Reserve keeps files from being evicted until release is called.
 	Reserve(files []source.Entry) (release func())
 	// Received returns the bytes received so far. Only the loop calls it.

@@ -38,6 +38,7 @@ type node struct {
 	outcome  chan error
 	pulls    chan pull
 	reserved atomic.Int64 // files
+	damaged  atomic.Bool
 }
 
 type pull struct {
@@ -82,6 +83,8 @@ func (n *node) Reserve(files []source.Entry) func() {
 	n.reserved.Add(int64(len(files)))
 	return func() { n.reserved.Add(-int64(len(files))) }
 }
+
+func (n *node) Has([]source.Entry) bool { return !n.damaged.Load() }
 
 func (*node) Received() status.Bytes { return status.Bytes{} }
 
@@ -137,6 +140,24 @@ func TestAJobKeepsItsFilesForAsLongAsItsOrderStands(t *testing.T) {
 			t.Errorf("it still reports %+v", reply.Jobs)
 		}
 		n.wantReserved(0)
+	})
+}
+
+func TestAJobThatLosesAFileIsNoLongerDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := start(t)
+		n.obey(order())
+		n.outcome <- nil
+		n.damaged.Store(true)
+		time.Sleep(time.Second)
+		if p := n.obey(order()); p.Phase != wire.Working {
+			t.Fatalf("with a damaged file it reports %+v", p)
+		}
+		n.damaged.Store(false)
+		n.outcome <- nil
+		if p := n.obey(order()); p.Phase != wire.Done || len(n.pulls) != 2 {
+			t.Errorf("it reports %+v after %d pulls", p, len(n.pulls))
+		}
 	})
 }
 

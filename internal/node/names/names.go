@@ -66,6 +66,8 @@ type Site struct {
 	// the last roster that was agreed, however long it has waited for the rest.
 	Isolated, Majority bool
 	Roster             []wire.Addr
+	// Voteless counts the members that are not in Roster, such as those that have long been paused.
+	Voteless int
 }
 
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.

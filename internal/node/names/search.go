@@ -183,7 +183,7 @@ func (s *Service) noteGoneLocked(roster []wire.Addr) {
 func (s *Service) lostLately() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.gone)), func(at time.Time) bool {
+	return s.site.Voteless > 0 || slices.ContainsFunc(slices.Collect(maps.Values(s.gone)), func(at time.Time) bool {
 		return time.Since(at) < wire.ReturnTime
 	})
 }

@@ -410,6 +410,13 @@ func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
 		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("just after it was given up for dead: %v", err)
 		}
+		time.Sleep(wire.ReturnTime)
+		paused := site[0].site
+		paused.Voteless = 1
+		site[0].Observe(paused)
+		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("while it is only paused: %v", err)
+		}
 	})
 }
 

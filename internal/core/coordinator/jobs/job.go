@@ -82,6 +82,15 @@ func (j *Job) Sealed(now time.Time, path string) {
 	}
 }
 
+// Lose says that some file is no longer whole. Each must be sealed again.
+func (j *Job) Lose(now time.Time) {
+	for _, p := range j.files {
+		p.sealed = false
+	}
+	j.open = len(j.files)
+	j.Want(now, nil)
+}
+
 // Fail ends the job.
 func (j *Job) Fail(now time.Time, why string) {
 	j.failed = true
