@@ -8,7 +8,8 @@ ways to that:
 - A search by identifier skipped a site that was known to be unreachable, which a change of its coordinator is enough for.
 - A site whose seeds' names did not resolve was never polled for names, and so never counted as silent.
 - A search for a short identifier ignored members that did not answer.
-- A member stopped counting the moment that it was given up for dead, though it was back seconds later.
+- A member stopped counting the moment that it was given up for dead, though it was back seconds later. The first cure for that was
+  forgotten in a restart; the roster on the disk now names such machines. One that is only paused counts for as long as it is.
 - A tag that was unpublished was denied, though a silent site may have published it again.
 
 Each now counts as a site that did not answer. The cost is that a mistyped identifier or an unpublished tag gives exit 5, or waits, and not
@@ -17,5 +18,5 @@ coordinator has first missed it. Beyond that the "no" is given, and is a known i
 was retired, and waiting for those would mean that no identifier is ever unknown.
 
 `TestAnIdentifierIsNotUnknownWhileASiteDoesNotAnswer`, `TestAnIdentifierIsNotUnknownJustBecauseItsHolderWasGivenUp`,
-`TestASiteWhoseSeedsDoNotResolveDoesNotAnswer` and
+`TestARestartOfItsSiteDoesNotMakeAnIdentifierUnknown`, `TestASiteWhoseSeedsDoNotResolveDoesNotAnswer` and
 `TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent` show it.

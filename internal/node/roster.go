@@ -22,8 +22,8 @@ type rosterFile struct {
 	// that come faster than the disk takes them cost one write.
 	unsaved atomic.Pointer[membership.Record]
 
-	// listed are all members, with or without a vote.
-	listed []wire.Addr
+	// listed are all members, with or without a vote, and dead those that died most recently.
+	listed, dead []wire.Addr
 	// members are the voters of the latest roster. told is set once the service for names has been given the fields from
 	// here on as they are now.
 	members                  []wire.Addr
@@ -38,7 +38,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
-	r.members, r.listed = record.Members, record.Listed()
+	r.members, r.listed, r.dead = record.Members, record.Listed(), record.Dead
 	return record, err
 }
 
@@ -52,14 +52,14 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
 			Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members,
-			Voteless: len(r.listed) - len(r.members),
+			Voteless: len(r.listed) - len(r.members), Dead: r.dead,
 		})
 	}
 }
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) {
-	r.members, r.listed = record.Members, record.Listed()
+	r.members, r.listed, r.dead = record.Members, record.Listed(), record.Dead
 	r.told = false
 	if r.cfg.embedded() || record.Guess || r.unsaved.Swap(&record) != nil {
 		return

@@ -4,6 +4,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 func TestAnIdentifierIsNotUnknownWhileASiteDoesNotAnswer(t *testing.T) {
@@ -58,4 +61,28 @@ func TestAnIdentifierIsNotUnknownJustBecauseItsHolderWasGivenUp(t *testing.T) {
 	})
 	holder.Boot()
 	f.expect(asker, id, "one")
+}
+
+func TestARestartOfItsSiteDoesNotMakeAnIdentifierUnknown(t *testing.T) {
+	f := start(t, 3, 0, "--namespace", "team")
+	left, holder := f.here[:2], f.here[2]
+	id := f.kettle(0, holder, "add", f.write(checkpoint("one"))).Stdout
+	holder.Stop()
+	for _, n := range left {
+		f.Await("the machine is given up", func() bool {
+			saved := state.ReadRoster(n.Data, cluster.Site)
+			return len(saved.Dead) > 0 && len(saved.Listed()) == len(left)
+		})
+	}
+	for _, n := range left {
+		n.Kill()
+	}
+	for _, n := range left {
+		n.Boot()
+	}
+	f.publish(left[0], "two", "team/policy@v1") // The site has formed again.
+	f.refused(unavailable, left[1], "pull "+id[:12])
+	f.Await("a pull names the machine", func() bool {
+		return strings.Contains(f.kettle(unavailable, left[1], "pull", id, "--timeout", "3s", "--to", f.Me().Home).Stderr, holder.Listen)
+	})
 }

@@ -68,7 +68,12 @@ func (c lookupSite) away() (addrs []wire.Addr) {
 			addrs = append(addrs, m.Addr)
 		}
 	}
-	for _, addr := range c.board.Lately(c.now) {
+	gone := c.board.Lately(c.now)
+	if c.now.Sub(c.began) < wire.ReturnTime { // Only these outlast a restart, and nobody knows when they died.
+		gone = append(gone, c.roster.Dead()...)
+		slices.SortFunc(gone, wire.Addr.Compare)
+	}
+	for _, addr := range slices.Compact(gone) {
 		if c.roster.Member(addr) == nil {
 			addrs = append(addrs, addr)
 		}

@@ -117,6 +117,9 @@ func (r *Roster) Listed() iter.Seq2[*Entry, bool] {
 	}
 }
 
+// Dead returns the members that died most recently, under any coordinator. Some may have joined again.
+func (r *Roster) Dead() []wire.Addr { return r.tombstones }
+
 // Size returns how many members are present, and how many are not dead.
 func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }
 

@@ -68,6 +68,8 @@ type Site struct {
 	Roster             []wire.Addr
 	// Voteless counts the members that are not in Roster, such as those that have long been paused.
 	Voteless int
+	// Dead are the members that died most recently, also before this node started. Some may have joined again.
+	Dead []wire.Addr
 }
 
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.
@@ -215,7 +217,7 @@ func (s *Service) Observe(site Site) {
 		clear(s.skipped)
 	}
 	s.line = line
-	s.noteGoneLocked(site.Roster)
+	s.noteGoneLocked(site)
 	s.site = site
 	signal(s.wake)
 }

@@ -164,16 +164,21 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 	return found.reply
 }
 
-// noteGoneLocked takes the next roster.
-func (s *Service) noteGoneLocked(roster []wire.Addr) {
-	if slices.Equal(roster, s.site.Roster) {
+// noteGoneLocked compares the site with what it was. A machine counts as gone from when this node first hears of that.
+func (s *Service) noteGoneLocked(next Site) {
+	if slices.Equal(next.Roster, s.site.Roster) && slices.Equal(next.Dead, s.site.Dead) {
 		return
 	}
 	now := time.Now()
 	for _, addr := range s.site.Roster {
 		s.gone[addr] = now
 	}
-	for _, addr := range roster {
+	for _, addr := range next.Dead {
+		if !slices.Contains(s.site.Dead, addr) {
+			s.gone[addr] = now
+		}
+	}
+	for _, addr := range next.Roster {
 		delete(s.gone, addr)
 	}
 	maps.DeleteFunc(s.gone, func(_ wire.Addr, at time.Time) bool { return now.Sub(at) >= wire.ReturnTime })
