@@ -54,6 +54,27 @@ func TestProvingAFileThatWasChangedFromOutside(t *testing.T) {
 	}
 }
 
+// hiccuping is a file whose first seal meets a read error.
+type hiccuping struct {
+	*storage.File
+	failed bool
+}
+
+func (h *hiccuping) Seal(ctx context.Context) (storage.Record, error) {
+	if !h.failed {
+		h.failed = true
+		return storage.Record{}, storage.ErrUnreadable
+	}
+	return h.File.Seal(ctx)
+}
+
+func TestOneFailedReadDoesNotStopAFileFromBeingProven(t *testing.T) {
+	file := &hiccuping{File: sealedFile(t, []byte("weights"))}
+	if _, state, err := prove(t.Context(), file, slog.New(slog.DiscardHandler)); err != nil || state != wire.Sealed {
+		t.Errorf("got state %d and %v", state, err)
+	}
+}
+
 func TestAFileFailsOnlyWhileAPullWaitsForIt(t *testing.T) {
 	key, granted := source.Key{Kind: source.SHA256, Size: 1}, make(chan grant, 1)
 	w := newWants(&coreLoop{Queue: loop.New().Queue}, new(counters))

@@ -23,3 +23,15 @@ func TestDecayIsFoundBeforeEveryDelivery(t *testing.T) {
 		wantError(t, err, ErrChanged)
 	}
 }
+
+func TestTheCacheHidesNoDecayFromADelivery(t *testing.T) {
+	fake := vfstest.New()
+	store := openStore(t, fake, dataDir)
+	f := openFile(t, store, small.key)
+	small.write(t, f, 0, 1)
+	small.finish(t, f)
+	check(t, fake.RotBehindCache(store.path(small.key, sealedSuffix), 0))
+	f.Distrust(time.Now())
+	_, err := f.Seal(t.Context())
+	wantError(t, err, ErrChanged)
+}

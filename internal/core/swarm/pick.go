@@ -27,7 +27,6 @@ const maxUnhashed = 256 << 20
 //     breaks ties, so that neighbours end up with different pieces to trade;
 //   - whether the file is unchained: then mostly the earliest pieces compete, unless the neighbour has the whole file
 //     and pieces that the others lack. Its uplink is then what all wait for, and its pieces come chained;
-//   - whether somebody waits to read the file's header: then the first piece wins;
 //   - whether the neighbour is healthy: if not, it is asked only for what nobody else has;
 //   - whether the file is under repair: then only its guide will do, since
 //     the others may hold the same wrong piece.

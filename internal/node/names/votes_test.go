@@ -393,6 +393,26 @@ func TestASiteWhoseSeedsDoNotResolveDoesNotAnswer(t *testing.T) {
 	})
 }
 
+// The silent site may have published it again.
+func TestAnUnpublishedTagIsNotDeniedWhileASiteDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 2)
+		for _, m := range site {
+			m.config.Remotes = func() map[string][]wire.Addr { return map[string][]wire.Addr{"east": nil} }
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		tag := source.Target{Repo: target.Repo, Revision: "v1"}
+		if _, err := site[0].Unpublish(t.Context(), tag, func(string) {}); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := site[1].lookUp(t.Context(), tag, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		expand := func() error {

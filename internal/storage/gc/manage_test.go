@@ -70,6 +70,24 @@ func TestRequestsThatRemoveNothing(t *testing.T) {
 	})
 }
 
+func TestACommandThatIsNoLongerConfirmedChangesNothing(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("a")
+		m.list("org/model", "a")
+		var surveyed bool
+		m.asking = func() { surveyed = true }
+		late := inventory.Caller{Operator: true, Confirm: func() error {
+			if surveyed { // The wait for the store has outlasted the command.
+				return errcode.New(errcode.Unavailable, "too late")
+			}
+			return nil
+		}}
+		_, err := m.Manage(t.Context(), inventory.Request{Action: inventory.Remove, Names: []string{"org/model"}}, late)
+		wantProblem(t, err, errcode.Unavailable, "too late")
+		m.wantFiles("a")
+	})
+}
+
 func TestAPinOutlivesARestartAndItsListing(t *testing.T) {
 	onMachine(t, gc.Config{Quota: unit}, func(t *testing.T, m *machine) {
 		m.store("a")

@@ -63,7 +63,12 @@ func (m *FS) SetFree(bytes int64) {
 }
 
 // Rot flips one bit of a file, on disk and in the cache, and leaves no sign.
-func (m *FS) Rot(name string, offset int64) error {
+func (m *FS) Rot(name string, offset int64) error { return m.rot(name, offset, true) }
+
+// RotBehindCache is Rot for a file whose cache keeps the good bytes until it is evicted.
+func (m *FS) RotBehindCache(name string, offset int64) error { return m.rot(name, offset, false) }
+
+func (m *FS) rot(name string, offset int64, cacheToo bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n := m.find(name)
@@ -73,7 +78,10 @@ func (m *FS) Rot(name string, offset int64) error {
 	index := offset / vfs.SectorSize
 	rotten := n.live.sector(index)
 	rotten[offset%vfs.SectorSize] ^= 1
-	n.live.sectors[index], n.saved.sectors[index] = &rotten, &rotten
+	n.saved.sectors[index] = &rotten
+	if cacheToo {
+		n.live.sectors[index] = &rotten
+	}
 	return nil
 }
 
