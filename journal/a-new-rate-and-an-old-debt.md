@@ -9,4 +9,4 @@ the site had ever fetched. Lowering a limit did the same on a smaller scale.
 **The fix.** `Bucket.SetRate` forgives the debt when the rate changes. A reload that leaves the rate alone forgives nothing.
 It costs nothing.
 
-**Tests.** `TestANewLimitIsNotChargedForWhatCameBefore` and `TestAnUnchangedLimitKeepsItsDebt`.
+**Tests.** `TestAnOriginRateThatIsSetLaterStopsNoDownload`, `TestANewLimitIsNotChargedForWhatCameBefore` and `TestAnUnchangedLimitKeepsItsDebt`.

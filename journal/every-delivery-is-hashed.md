@@ -13,4 +13,5 @@ endpoint is exempt, since it checks each piece as it sends it.
 **Cost.** Each delivery reads the whole file from the disk once more, also straight after its download, on all cores. A copy is then
 hashed again, on one core for each of up to eight files.
 
-**Tests.** `TestDecayIsFoundBeforeEveryDelivery`, `TestAChangeThatMovesNoTimeIsFoundByTheNextPull`, `TestEveryCopyIsHashed`.
+**Tests.** `TestDecayIsFoundBeforeEveryDelivery`, `TestAChangeThatMovesNoTimeIsFoundByTheNextPull`, `TestEveryCopyIsHashed`,
+`TestTheCacheHidesNoDecayFromADelivery`.

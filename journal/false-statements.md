@@ -10,4 +10,6 @@ Each was found by following the page on real daemons. The cause was the same thr
 | `pull --json` gave no `error` event for a bad flag. | It does. | `TestAMistakeInAPullsFlagsIsAnEventToo` |
 | `run` did not pass on every signal. | It passes on all that can warn or end a job, and the page lists them. | `TestAJobKeepsItsDescriptorsAndGetsRarerSignals` |
 | `unhold` said "not held" on success. | It says "not held any more". | `TestAPathIsReadOnlyAndOutlastsEvictionAndRestarts` |
+| A site's only seed was ready under a mistyped site name. | A member [does not start](a-mistyped-site-name.md) under another site's name. | `TestAMemberDoesNotStartUnderAnotherSitesName` |
+| A release of many files could pass through a store that they did not fit in together. | The page is corrected, and says [when that works](evicting-in-vain.md). | `TestManyCopiedFilesPassThroughTheStoreOnTheirOwnDisk` |
 | Pods could pass `quota`. | The page is corrected: a hold's own copies are outside the quota, and `keep-free` limits them. | None |
