@@ -1,0 +1,27 @@
+# What correctness cost
+
+After 068da50 a wide review found ways to lose data, give wrong answers, leak private files and hang. Wherever a fix had to choose, it chose to
+hash again, to copy, to refuse or to wait. This entry has the measured price. Nothing was tuned to win it back.
+
+Each row is three runs of each build, in turn, on an idle virtual machine of 32 AMD EPYC cores. The times are the slowest machine's, in seconds.
+
+| Work | 068da50 | 5b13cb1 |
+|---|---|---|
+| 24 nodes take a cold release of 400 MB over links with little to spare | 40.9, 40.9, 40.9 | 41.4, 41.3, 41.4 |
+| 23 nodes take 400 MB from one holder | 26.1, 26.4, 26.1 | 26.9, 26.9, 27.3 |
+| A small release behind three large ones | 8.5, 8.4, 8.8 | 8.6, 8.9, 8.6 |
+| A late machine takes 4 GiB from three holders on loopback, to tmpfs | 1.03, 1.20, 1.06 | 2.03, 2.24, 2.05 |
+| Root takes 4 GiB from one holder, to ext4 | 3.29, 1.44, 1.45 | 2.86, 2.59, 2.71 |
+| Root takes the same again, into another folder | 0.15, 0.16, 0.17 | 2.99, 2.88, 3.56 |
+
+**Where a link is the limit**, the cost is the last hash of each delivery, and the origin's bytes are the same: 1.000 copies in every run.
+
+**Where the machine is the limit**, a pull takes about twice as long, since every file is read back from the disk and hashed before it is delivered.
+The late machine used 7.6 s of CPU for each GiB in place of 4.3, and up to 105 MiB of memory in place of 65.
+
+**Disk.** Root's first pull still takes the release's size once. Without reflinks its second now takes that much again, where it took nothing.
+So does each pull or hold of a pinned release, and a hold beside a pull. XFS and Btrfs share the blocks in all these cases.
+
+**Waiting.** The largest cost is not in the table. A site that loses half of its machines at once, or whose only holder of a release is paused, now
+waits for them or for `kettle give-up`. It used to go on, at the risk of a stampede or of a wrong tag. [The changelog](../CHANGELOG.md) lists each new wait, and each
+changed format and default.
