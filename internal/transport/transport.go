@@ -72,6 +72,8 @@ type Transport struct {
 	ctx      context.Context // It spans the links, which have no caller to pass one.
 	stop     context.CancelFunc
 	running  sync.WaitGroup
+	// closing keeps other goroutines than those of running from adding to it while Close waits.
+	closing sync.RWMutex
 
 	handshakes, accepted       *streamSet
 	bulk                       *semaphore.Weighted // see bulkBudget
@@ -107,11 +109,22 @@ func Listen(cfg Config) (*Transport, error) {
 
 // Close ends every link and waits for their goroutines.
 func (t *Transport) Close() {
+	t.closing.Lock()
 	t.stop()
+	t.closing.Unlock()
 	if t.listener != nil {
 		_ = t.listener.Close()
 	}
 	t.running.Wait()
+}
+
+// spawn starts a goroutine that Close waits for, unless Close has begun. Every link has ended then.
+func (t *Transport) spawn(work func()) {
+	t.closing.RLock()
+	defer t.closing.RUnlock()
+	if t.ctx.Err() == nil {
+		t.running.Go(work)
+	}
 }
 
 // Sent returns how many piece bytes, as they were before coding, and how many other bytes, have been sent.
@@ -123,13 +136,14 @@ func (t *Transport) Sent() (data, control int64) {
 func (t *Transport) Dial(peer wire.Addr, site string, purpose wire.Purpose) wire.Link {
 	l := t.newLink(wire.Hello{From: peer, Site: site, Purpose: purpose})
 	if peer == t.cfg.Self {
-		near, far := net.Pipe()
-		other := t.newLink(l.peer)
-		l.start(plain(near))
-		other.start(plain(far))
+		t.spawn(func() {
+			near, far := net.Pipe()
+			l.start(plain(near))
+			t.newLink(l.peer).start(plain(far))
+		})
 		return l
 	}
-	t.running.Go(func() {
+	t.spawn(func() {
 		stream, _, err := t.connect(l)
 		if err != nil {
 			l.cancel()

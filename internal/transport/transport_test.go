@@ -345,3 +345,17 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+// A node's workers may still be dialling as it stops.
+func TestADialAfterCloseStartsNothing(t *testing.T) {
+	closed := make(chan event, 1)
+	ended, err := Listen(Config{Handler: recorder(func(e event) { closed <- e })})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended.Close()
+	ended.Dial(freeAddr(t), "a", wire.ForSite).Send(&wire.Goodbye{})
+	if ended.Close(); len(closed) > 0 {
+		t.Error("the handler was called after Close")
+	}
+}

@@ -78,7 +78,7 @@ func (l *link) enqueue(change func(*queue)) {
 	case q.stream != nil && !q.writing && len(q.messages)+len(q.uploads) > 0:
 		q.writing = true
 		s := q.stream
-		l.transport.running.Go(func() { l.write(s) })
+		l.transport.spawn(func() { l.write(s) })
 	}
 }
 
