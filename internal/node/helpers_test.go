@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +55,8 @@ type testSite struct {
 	// laborious renews a pull's patience with each file, for a test without faults
 	// that is mostly work, and would otherwise measure the machine.
 	laborious bool
+	// heldUp is set once a pull has taken a second, which is the least that a site waits before it spends slack.
+	heldUp atomic.Bool
 }
 
 type testNode struct {
@@ -143,6 +147,16 @@ func (s *testSite) wantOriginBytes(want int64) {
 	}
 }
 
+// wantNoWaste is wantOriginBytes for files that have slack. A busy machine can hold a node up, and the site then rightly
+// spends some, so only the origin bound is left to check. TestAnUndisturbedSiteSpendsNoSlack is exact on any machine.
+func (s *testSite) wantNoWaste(want int64) {
+	s.t.Helper()
+	slack := cmp.Or(want, weights.Size) * 3 / 10
+	if got := s.hub.Sent(siteName); !s.heldUp.Load() || got < want || got > want+slack {
+		s.wantOriginBytes(want)
+	}
+}
+
 // content returns the true bytes of a file of the model, and its key if it is in LFS.
 func (s *testSite) content(path string) ([]byte, source.Key) {
 	for _, f := range slices.Backward(s.hub.Versions(model, hub.DefaultBranch)) {
@@ -167,8 +181,9 @@ type pulled struct {
 func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	deadline := time.AfterFunc(patience, cancel)
+	began, deadline := time.Now(), time.AfterFunc(patience, cancel)
 	defer func() {
+		n.site.heldUp.CompareAndSwap(false, time.Since(began) >= time.Second)
 		if !deadline.Stop() {
 			err = fmt.Errorf("no end within %s: %w", patience, context.DeadlineExceeded)
 		}

@@ -27,7 +27,8 @@ func TestANewKeyRollsThroughASite(t *testing.T) {
 		}
 	}
 	pullTogether(s.nodes, model, 1)
-	s.wantOriginBytes(weights.Size)
+	s.wantNoWaste(weights.Size)
+	paid := s.hub.Sent(siteName)
 
 	left := s.add() // It still has the old key.
 	eventually(t, "the node with the old key is told why", func() bool { return left.warns("fleet key") })
@@ -36,7 +37,7 @@ func TestANewKeyRollsThroughASite(t *testing.T) {
 	if _, err := left.tryPull(ctx, model, ""); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a node outside its site pulled with %v; it must wait, not go to the origin alone", err)
 	}
-	s.wantOriginBytes(weights.Size)
+	s.wantOriginBytes(paid)
 }
 
 func TestShutdownEndsPullsAndFreesEverything(t *testing.T) {
@@ -65,5 +66,5 @@ func TestAnEmbeddedNodeNeedsNoSite(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights, config), 0)
 	s.add(func(c *node.Config) { c.Listen, c.Join = wire.Addr{}, nil }).pull(model, 2)
-	s.wantOriginBytes(weights.Size + config.Size)
+	s.wantNoWaste(weights.Size + config.Size)
 }

@@ -73,3 +73,36 @@ func TestTheOriginRateIsNotTakenForAStall(t *testing.T) {
 		}
 	}
 }
+
+// A slow response says nothing about its fetcher's uplink. The late joiner's own port is too slow to prove that uplink.
+func TestAHiccupOfTheHubCostsALateJoinerNothing(t *testing.T) {
+	const size = 16 * sim.MiB
+	for tenths := range 10 {
+		hiccup := sim.Fault{Kind: sim.HubStalls, Progress: float64(tenths) / 10, For: seconds(1.2)}
+		s := story{nodes: 3, size: size, faults: []sim.Fault{hiccup}, pulls: map[int]float64{1: 5, 2: 15}}.scenario(0)
+		s.Sites[0].Origin, s.Sites[0].Ports = 32*sim.MiB, map[int]int64{2: 2 * sim.MiB}
+		if r := sim.Run(s, nil); r.Err != nil || r.OriginBytes != size {
+			t.Errorf("after a hiccup at %d0%%, the hub sent %.2f copies; error: %v", tenths, float64(r.OriginBytes)/size, r.Err)
+		}
+	}
+}
+
+// Tests of real nodes cannot always demand this, since a busy machine holds them up.
+func TestAnUndisturbedSiteSpendsNoSlack(t *testing.T) {
+	const size = 4*sim.MiB + 123
+	for name, st := range map[string]story{
+		"all at once, and a late joiner": {nodes: 5, pulls: map[int]float64{0: 5, 1: 5, 2: 5, 3: 5, 4: 15}},
+		"one after another":              {nodes: 3, pulls: map[int]float64{1: 5, 2: 8}},
+		"beside a deaf successor":        {nodes: 3, pulls: map[int]float64{0: 5, 2: 5}, faults: []sim.Fault{fault(sim.Deafen, 4, 30, 1)}},
+		"after a rolling restart": {nodes: 3, pulls: map[int]float64{0: 5, 1: 20, 2: 20}, faults: []sim.Fault{
+			fault(sim.Leave, 8, 9, 0), fault(sim.Leave, 11, 12, 1), fault(sim.Leave, 14, 15, 2),
+		}},
+	} {
+		st.size = size
+		for seed := range uint64(8) {
+			if r := sim.Run(st.scenario(seed), nil); r.Err != nil || r.OriginBytes != size {
+				t.Errorf("%s, with seed %d: the hub sent %d bytes; error: %v", name, seed, r.OriginBytes, r.Err)
+			}
+		}
+	}
+}

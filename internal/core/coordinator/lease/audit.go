@@ -131,7 +131,7 @@ func (p *plan) followAudit(n *need) {
 		if p.origin.Lateness(step, took) > 0 && len(n.tally.Doubted) > 1 && a.handovers < maxHandovers {
 			a.handovers++
 			p.revoke(p.now, l)
-			p.fetchers.of(l.to).deprioritise(p.now)
+			p.fetchers.of(l.to).heldUp(p.now)
 		}
 	}
 	a.advanced = p.now

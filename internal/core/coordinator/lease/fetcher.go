@@ -27,6 +27,8 @@ type fetcher struct {
 	// deprioritised is until when other members are preferred, because this one was slow to fetch or to pass pieces on.
 	deprioritised time.Time
 	backoff       time.Duration // how long it was last deprioritised for
+	// lagging is the same, but leaves out the leases that were merely slow and ended by themselves.
+	lagging time.Time
 	// resting is until when other members get a turn, after one of this member's leases has failed. It is kept apart
 	// from deprioritised because it says nothing about the member's speed: a failure of the origin leaves every fetcher
 	// resting.
@@ -54,7 +56,8 @@ func (fs *fetchers) deprioritised(now time.Time, m *availability.Member) bool {
 // lags reports whether a member cannot be expected to pass its pieces on. A late lease says little about an uplink that
 // has proved itself: the member's downlink, or the origin, may have been the cause.
 func (fs *fetchers) lags(now time.Time, m *availability.Member) bool {
-	return slow(m) || (!m.Uplink.Proven && fs.deprioritised(now, m))
+	record := fs.records[m]
+	return slow(m) || (!m.Uplink.Proven && record != nil && now.Before(record.lagging))
 }
 
 func (fs *fetchers) resting(now time.Time, m *availability.Member) bool {
@@ -69,6 +72,12 @@ func (f *fetcher) deprioritise(now time.Time) {
 		f.backoff = min(max(4*f.backoff, minDeprioritise), maxDeprioritise)
 	}
 	f.deprioritised = now.Add(f.backoff)
+}
+
+// heldUp deprioritises a member that has kept others waiting.
+func (f *fetcher) heldUp(now time.Time) {
+	f.deprioritise(now)
+	f.lagging = f.deprioritised
 }
 
 // rest gives others a turn after a failure that may be no fault of the fetcher's.

@@ -86,7 +86,7 @@ func (p *plan) takeBack(n *need) {
 			risked += l.abandonCost()
 			if late > p.hungLimit(l) || (helps && n.affordsAfter(late, risked)) {
 				p.revoke(p.now, l)
-				p.fetchers.of(l.to).deprioritise(p.now)
+				p.fetchers.of(l.to).heldUp(p.now)
 			}
 		}
 	}

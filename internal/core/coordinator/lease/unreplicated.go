@@ -13,7 +13,7 @@ import (
 // upload. The site may spend slack to fetch a second copy of those.
 type unreplicated struct {
 	lone []loneRun
-	// lingering are the pieces that have had only deprioritised or weak holders since the given time.
+	// lingering are the pieces that have had only lagging or weak holders since the given time.
 	lingering *bitset.BitSet
 	since     time.Time
 }
@@ -66,7 +66,7 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 			if !r.awaited(f) {
 				return true
 			}
-			fs.of(r.by).deprioritise(now)
+			fs.of(r.by).heldUp(now)
 			unreplicatedPieces.InPlaceUnion(lone)
 		}
 		return false
