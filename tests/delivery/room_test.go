@@ -31,3 +31,18 @@ func TestSmallFilesThatFitOnlyOnceOnTheStoresDiskEvictNothing(t *testing.T) {
 	c.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
 	me.Run(0, "kettle", "pull", old.Name, "--to", "again", "--timeout", "1m")
 }
+
+func TestAKilledDaemonStartsOnADiskWithoutFreeInodes(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	c.User(aliceUID) // skips the test without root
+	root := c.Me()
+	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=64m,nr_inodes=200"))
+	t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
+	m := machine{c, root.Serve()}
+	m.user(0).Run(0, "kettle", "pull", public.Name, "--to", "got")
+	m.node.Kill()
+	for i := 0; os.WriteFile(filepath.Join(root.Home, fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+	}
+	m.node.Boot()
+	m.user(0).Run(0, "kettle", "rm", public.Name)
+}

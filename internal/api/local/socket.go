@@ -63,7 +63,11 @@ func listen(data string, embedded bool) (*Socket, error) {
 		return nil, ErrBusy
 	}
 	sweepHandoffs(data)
-	if err := s.bind(socketMode); err != nil {
+	err := s.bind(socketMode)
+	if errors.Is(err, unix.ENOSPC) && os.Remove(s.path) == nil { // Only a running node can free space.
+		err = s.bind(socketMode)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create %s: %w", s.path, err), s.Close())
 	}
 	return s, nil
