@@ -27,7 +27,18 @@ What it costs:
 - A daemon with a namespace stops up to 2 s later, if no member answers it.
 - Each restart sends the list to every member, about 25 bytes for each machine, and each saves it in the new file `names/votes`.
 
-One wrong answer remains, and is a known issue. Two wiped machines that reach nobody else see exactly what they would at a first start.
+## Wiped machines that reach nobody else
+
+Two of them started an electorate, denied every tag and bound taken ones. They see exactly what they would at a first start, but that does not
+oblige them to say "no". Unless another site answers, or `--bootstrap-expect` is at least the number of seeds:
+
+- An empty table denies nothing. The cost is exit 5, and not 3, for an unknown name until the site's first publish.
+- The first electorate needs an answer from every seed. The cost is one `kettle give-up` for a site that publishes before all its seeds are built.
+
+`TestTwoWipedMachinesThatReachNobodyElseHideNoTag` and `TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp` show those.
+
+What remains has no fix, and is a known issue. If the wiped machines include every seed, and are asked to publish, their settings, disks and
+messages are those of a new site at its first publish, which must succeed. Only the operator's `--bootstrap-expect` tells the two apart.
 
 The tests are in `internal/node/names/votes_test.go`, such as `TestMachinesWithOldDisksDoNotSpeakForTheSite`,
 `TestAnEmptyDiskMakesNoMajorityUntilTheOperatorGivesUp` and `TestASiteRecoversByItself`.

@@ -32,6 +32,7 @@ func openNames(n *Node) (*names.Service, error) {
 	cfg := n.cfg
 	return names.Open(names.Config{
 		Data: cfg.Data, Site: cfg.Site, Rack: cfg.Rack, Self: cfg.Listen, Namespaces: cfg.Namespaces,
+		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
 		BootstrapExpect: cfg.BootstrapExpect,

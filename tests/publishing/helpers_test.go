@@ -62,7 +62,8 @@ func start(t *testing.T, here, there int, flags ...string) *fleet {
 	}
 	for _, n := range f.all() {
 		f.Await("the namespace is known", func() bool {
-			return n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none")().Code == notFound
+			r := n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none")()
+			return r.Code == notFound || strings.Contains(r.Stderr, "no name at all is known") // Either needs every site's answer.
 		})
 	}
 	t.Cleanup(func() {

@@ -174,7 +174,7 @@ func opened(path string) bool {
 }
 
 func TestAFolderThatChangesDuringAPublishBindsNothing(t *testing.T) {
-	f := start(t, 2, 0)
+	f := start(t, 2, 0, "--bootstrap-expect", "2")
 	n := f.here[0]
 	for name, change := range map[string]func(dir string){
 		"written": f.saveOver,

@@ -160,7 +160,7 @@ func TestRacingPublishersGetOneTagBetweenThem(t *testing.T) {
 }
 
 func TestMistakesSayWhatToDo(t *testing.T) {
-	f := start(t, 2, 0)
+	f := start(t, 2, 0, "--bootstrap-expect", "2")
 	n := f.here[0]
 	dir := f.write(checkpoint("one"))
 	f.refused(notFound, n, "pull team/policy", "nothing is published")

@@ -86,3 +86,26 @@ func TestARestartOfItsSiteDoesNotMakeAnIdentifierUnknown(t *testing.T) {
 		return strings.Contains(f.kettle(unavailable, left[1], "pull", id, "--timeout", "3s", "--to", f.Me().Home).Stderr, holder.Listen)
 	})
 }
+
+func TestTwoWipedMachinesDenyNoTagWhileTheRestOfTheirSiteIsPaused(t *testing.T) {
+	f := start(t, 4, 0, "--namespace", "team")
+	wiped, paused := f.here[:2], f.here[2:]
+	f.publish(paused[0], "one", "team/policy@v1")
+	for _, n := range paused {
+		n.Signal(syscall.SIGSTOP)
+	}
+	for _, n := range wiped {
+		f.wipe(n)
+	}
+	for _, n := range wiped {
+		n.Boot()
+	}
+	f.Await("the two take themselves for the site", func() bool {
+		return strings.Contains(f.kettle(unavailable, wiped[1], "pull", "team/policy@v1", "--timeout", "10s").Stderr, "--bootstrap-expect to")
+	})
+	for _, n := range paused {
+		n.Signal(syscall.SIGCONT)
+	}
+	f.Settle()
+	f.expect(wiped[1], "team/policy@v1", "one")
+}

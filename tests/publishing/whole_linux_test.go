@@ -19,7 +19,7 @@ func TestPublishNamesWhatItLeavesOut(t *testing.T) {
 }
 
 func TestAFileThatIsLongerThanItsSizeIsRefused(t *testing.T) {
-	f := start(t, 2, 0)
+	f := start(t, 2, 0, "--bootstrap-expect", "2")
 	dir := f.write(checkpoint("one"))
 	f.Must(os.Symlink("/proc/version", filepath.Join(dir, "notes.txt"))) // Its size is zero.
 	f.refused(corrupt, f.here[0], "publish "+dir+" team/policy@v1", "notes.txt", "more than the 0 bytes")

@@ -174,12 +174,8 @@ func (r *registrar) heardFrom(members []*poller) (heard []wire.Voter, everyone b
 // recover says why a site whose members have all answered may still lack something, or nothing if it cannot.
 func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string) {
 	if r.electorate().Epoch == 0 {
-		witnessed := r.askOtherSites(sites)
-		// One machine with an empty disk sees the same at a first start as when the rest of its site is out of reach.
-		alone := len(heard) == 1 && r.cfg.BootstrapExpect != 1 && !witnessed
-		if alone && r.electorate().Epoch == 0 {
-			return "this site may be larger than it seems, and does not answer for published names yet; start another " +
-				"machine, or set --bootstrap-expect 1 if this is the only one"
+		if trouble := r.doubtFirstStart(heard, sites); trouble != "" && r.electorate().Epoch == 0 {
+			return trouble
 		}
 	}
 	absent := registry.Absent(r.electorate(), heard)
@@ -188,6 +184,43 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 	}
 	return fmt.Sprintf("this site does not answer for published names, because machines that are missing may know more "+
 		"(%d, such as %s); bring them back, or run `%s` if they are lost for good", len(absent), absent[0], giveUpCommand)
+}
+
+// doubtFirstStart says why members that know of no electorate should not start one, or nothing if they may. Machines with
+// empty disks see the same at a first start as when the rest of their site is out of reach.
+func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (trouble string) {
+	const doubt = "this site may be larger than it seems, and does not answer for published names yet; "
+	if r.askOtherSites(sites) {
+		return ""
+	}
+	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
+		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
+	}
+	if len(heard) == 1 || r.sizeIsKnown() {
+		return ""
+	}
+	if seed := r.silentSeed(heard); seed.IsValid() {
+		return fmt.Sprintf(doubt+"start its seed %s, or run `%s` if that has no names to tell of", seed, giveUpCommand)
+	}
+	return ""
+}
+
+// sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.
+func (s *Service) sizeIsKnown() bool { return s.cfg.BootstrapExpect >= max(len(s.cfg.Seeds()), 1) }
+
+// silentSeed lets the seeds that are not among some members tell what they know, and returns one that does not answer.
+func (r *registrar) silentSeed(heard []wire.Voter) wire.Addr {
+	for _, seed := range r.cfg.Seeds() {
+		if slices.ContainsFunc(heard, func(v wire.Voter) bool { return v.Addr == seed }) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
+		_, err := r.exchange(ctx, peer{addr: seed, site: r.cfg.Site, anyNode: true}, wire.NameSync{}, 0)
+		if cancel(); err != nil {
+			return seed
+		}
+	}
+	return wire.Addr{}
 }
 
 // askOtherSites lets them tell of an electorate that this site has had. It reports whether any site has been heard.

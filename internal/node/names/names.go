@@ -47,7 +47,8 @@ type Config struct {
 	Data, Site, Rack string
 	// Self is unset for a node without peers.
 	Self wire.Addr
-	// Remotes returns the other sites' seeds, which may change.
+	// Seeds returns this site's seeds, and Remotes those of the other sites. Both may change.
+	Seeds   func() []wire.Addr
 	Remotes func() map[string][]wire.Addr
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string

@@ -83,8 +83,8 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 	var tagged []wire.Binding
 	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
 	if len(tagged) == 0 {
-		return Outcome{}, notFound(errcode.New(errcode.RevisionNotFound, "%s was never published; check the name and the tag",
-			target), heard.Unanswered)
+		return Outcome{}, s.unpublished(errcode.New(errcode.RevisionNotFound,
+			"%s was never published; check the name and the tag", target), heard.Unanswered)
 	}
 	// The first round does not wait for a majority, which may need the room that it frees. If the table was behind, a
 	// second ends what the majority knows besides.

@@ -28,7 +28,7 @@ func newPair(t *testing.T) *pair {
 	open := func(self wire.Addr) *Service {
 		s, err := Open(Config{
 			Data: t.TempDir(), Site: "here", Self: self, Namespaces: []string{"team"}, Log: slog.New(slog.DiscardHandler),
-			Remotes: func() map[string][]wire.Addr { return nil },
+			Seeds: func() []wire.Addr { return nil }, Remotes: func() map[string][]wire.Addr { return nil },
 		}, p)
 		if err != nil {
 			t.Fatal(err)

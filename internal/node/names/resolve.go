@@ -62,11 +62,11 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 		s.read(func(t *registry.Table) { b, err = t.Resolve(target) })
 		// Even a tag that was unpublished may have been published again.
 		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
-		if !absent || len(heard.Unanswered) == 0 {
+		if !absent {
 			return b, heard.Unanswered, err
 		}
-		if time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {
-			return b, nil, notFound(err, heard.Unanswered)
+		if len(heard.Unanswered) == 0 || time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {
+			return b, nil, s.unpublished(err, heard.Unanswered)
 		}
 	}
 }
@@ -112,6 +112,18 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 	})
 	slices.SortFunc(found, func(a, b wire.Binding) int { return cmp.Compare(registry.Key(a), registry.Key(b)) })
 	return found
+}
+
+// unpublished is notFound for a name. A site that knows of no name at all may be a few machines that have lost their disks,
+// unless its size or another site says otherwise.
+func (s *Service) unpublished(err error, unanswered []string) error {
+	var empty bool
+	s.read(func(t *registry.Table) { empty = t.Empty() })
+	if len(unanswered) > 0 || !empty || s.sizeIsKnown() || len(s.cfg.Remotes()) > 0 {
+		return notFound(err, unanswered)
+	}
+	return errcode.New(errcode.Unavailable, "%v; but no name at all is known here, so the machines that answer may have lost "+
+		"their disks; set --bootstrap-expect to rule that out", err)
 }
 
 // notFound turns the error for something absent into a temporary one, if a site that did not answer may have it.

@@ -178,14 +178,60 @@ func TestABackupThatIsRestoredAfterAPowerCutHidesNoTag(t *testing.T) {
 }
 
 func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 1)
+		f.wantLatest(site[0], "")
+		if _, err := site[1].Unpublish(f.t.Context(), target, func(string) {}); !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("an unpublish ended with %v", err)
+		}
+	})
+}
+
+// isolateTwoWiped publishes v2, and then has two machines start by themselves with empty disks. The first few are seeds.
+func (f *fleet) isolateTwoWiped(site []*machine, seeds int) {
+	f.mustPublish(site[2], "v2")
+	f.wipe(site[:2]...)
+	for _, m := range site[:2] {
+		m.config.Seeds = func() (addrs []wire.Addr) {
+			for _, seed := range site[:seeds] {
+				addrs = append(addrs, seed.config.Self)
+			}
+			return addrs
+		}
+	}
+	f.move(1, site[:2]...)
+	f.boot(site[:2]...)
+}
+
+func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 3)
+		f.wantNoVoice(site[1])
+		if said := strings.Join(site[1].Warnings(), "\n"); !strings.Contains(said, site[2].config.Self.String()) {
+			f.t.Errorf("the warnings are: %s", said)
+		}
+		site[1].GiveUp(f.t.Context())
+		f.mustPublish(site[0], "v3")
+	})
+}
+
+func TestASeedThatIsNoMemberTellsWipedMachinesOfTheirSite(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.isolateTwoWiped(site, 3)
+		f.move(0, site...)
+		time.Sleep(time.Minute)
+		f.wantLatest(site[0], "")
+		f.agree(site, site...)
+		f.wantLatest(site[0], "v2")
+	})
+}
+
+func TestWipedMachinesThatIncludeEverySeedBindNoTakenTag(t *testing.T) {
 	var bug error
 	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.mustPublish(site[2], "v2")
-		f.wipe(site[:2]...)
-		f.move(1, site[:2]...)
-		f.boot(site[:2]...)
-		if got := f.lookUp(site[0], source.DefaultRevision); got != "" && got != "v2" {
-			bug = fmt.Errorf("the latest tag is %q", got)
+		f.isolateTwoWiped(site, 1)
+		if f.publish(site[0], "v1") == nil {
+			bug = fmt.Errorf("v1 is bound again, and the latest tag is %q", f.lookUp(site[0], source.DefaultRevision))
 		}
 	})
 	knownissue.Expect(t, bug)
