@@ -47,17 +47,12 @@ func (u User) Serve(flags ...string) *Node {
 	return n
 }
 
-// freeAddresses uses an IP of the node's own, so that no other test takes its ports.
+// freeAddresses uses an IP of the node's own, and ports below those that the kernel hands out, so that nobody else takes them.
+// It does not try them: a process that another test is starting would inherit the socket for a moment.
 func (c *Cluster) freeAddresses(home string) (listen, endpoint string) {
 	random := sha256.Sum256(fmt.Append(nil, home, len(c.Nodes)))
-	var addresses [2]string
-	for i := range addresses {
-		l, err := net.Listen("tcp", net.IPv4(127, random[0]|128, random[1], random[2]%254+1).String()+":0")
-		c.Must(err)
-		defer func() { _ = l.Close() }()
-		addresses[i] = l.Addr().String()
-	}
-	return addresses[0], addresses[1]
+	ip, port := net.IPv4(127, random[0]|128, random[1], random[2]%254+1), 20000+4*int(random[3])
+	return fmt.Sprintf("%s:%d", ip, port), fmt.Sprintf("%s:%d", ip, port+2)
 }
 
 // Boot starts the daemon, again after Kill.
