@@ -23,6 +23,7 @@ What it costs:
 - After a crash of most of a site, `publish` waits and pulls warn until every machine is back. If one never returns, that takes
   `kettle give-up`. The first version went on once the missing disks were no majority. One disk from a backup then hid a tag while the only
   other machine that knew it was down for 16 s, and nothing tells that from a power cut.
+- A site most of whose members let no connection in cannot publish. `status` names one of them.
 - A site of one machine answers for names only with `--bootstrap-expect 1`, or once another site has been heard.
 - A daemon with a namespace stops up to 2 s later, if no member answers it.
 - Each restart sends the list to every member, about 25 bytes for each machine, and each saves it in the new file `names/votes`.

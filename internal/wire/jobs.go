@@ -52,6 +52,8 @@ type Order struct {
 	Objects string `cbor:"80,keyasint,omitzero" json:"objects,omitempty"`
 	// Hosts, if set, limits the order to the machines that it names.
 	Hosts Hosts `cbor:"110,keyasint,omitempty" json:"hosts,omitempty"`
+	// Sent is when the issuer's daemon sent this renewal, on a clock of its own.
+	Sent time.Duration `cbor:"111,keyasint,omitzero" json:"-"`
 }
 
 // JobStatus is how far one site's machines have come with an order.
@@ -63,6 +65,13 @@ type JobStatus struct {
 	// Unsure says why the site may have machines that are not listed.
 	Unsure   string    `cbor:"4,keyasint,omitzero" json:"unsure,omitempty"`
 	Machines []Machine `cbor:"5,keyasint,omitempty" json:"machines,omitempty"`
+	// Asked is the Sent of the last renewal that came before the machines were polled.
+	Asked time.Duration `cbor:"6,keyasint,omitzero" json:"-"`
+}
+
+// JobStatusLife is how long a job status speaks for its site. It allows for the slower rounds of large sites.
+func JobStatusLife(machines int) time.Duration {
+	return 4*time.Second + time.Duration(machines)*4*time.Millisecond
 }
 
 // Machine is one member's progress with an order or a release.

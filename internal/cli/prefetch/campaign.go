@@ -16,12 +16,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
-// staleAfter is how old a job status can be and still speak for its site. It allows
-// for the slower rounds of large sites.
-func staleAfter(machines int) time.Duration {
-	return 4*time.Second + time.Duration(machines)*4*time.Millisecond
-}
-
 // Terms are what an operator expects of an order.
 type Terms struct {
 	// Size is what each machine has to get.
@@ -154,7 +148,7 @@ func (c *Campaign) Status(now time.Time) Status {
 // status also reports whether there is nothing more to wait for in the site.
 func (s *site) status(now time.Time, name string, terms Terms) (row Site, over bool) {
 	row.Name, over = name, true
-	stale := now.Sub(s.heard) > staleAfter(len(s.machines))
+	stale := now.Sub(s.heard) > wire.JobStatusLife(len(s.machines))
 	for _, m := range slices.SortedFunc(maps.Values(s.machines), func(a, b *machine) int { return a.Addr.Compare(b.Addr) }) {
 		shown := *m
 		if shown.Size = terms.Size; stale {

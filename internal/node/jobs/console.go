@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -93,7 +94,12 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 	if !consoleOrder.Valid() {
 		return errcode.New(errcode.Invalid, "the order is malformed, or has too many or too long patterns")
 	}
-	renew := func() { c.send(&consoleOrder) }
+	began := time.Now()
+	renew := func() {
+		renewal := consoleOrder
+		renewal.Sent = time.Since(began)
+		c.send(&renewal)
+	}
 	if consoleOrder.Withdrawn {
 		return c.loop.Call(renew)
 	}
@@ -114,7 +120,22 @@ func (c *Console) Order(ctx context.Context, consoleOrder wire.Order, heard func
 		case <-ticker.C:
 			c.loop.Post(renew)
 		case t := <-statuses:
-			heard(c.home, t)
+			heard(c.home, discountIfOld(t, time.Since(began)-t.Asked))
 		}
 	}
+}
+
+// discountIfOld counts no machine as done by a status that was asked for long ago, or by an earlier run of the daemon. It may
+// have waited in a socket while this node or a coordinator was paused.
+func discountIfOld(t wire.JobStatus, age time.Duration) wire.JobStatus {
+	if age >= 0 && age <= wire.JobStatusLife(len(t.Machines)) {
+		return t
+	}
+	t.Machines = slices.Clone(t.Machines)
+	for i := range t.Machines {
+		if m := &t.Machines[i]; m.Phase == wire.Done {
+			m.Phase, m.Why = wire.Working, "it has finished, and is being asked again"
+		}
+	}
+	return t
 }

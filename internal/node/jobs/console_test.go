@@ -71,6 +71,25 @@ func TestAnOrderIsRenewedUntilItsCommandEnds(t *testing.T) {
 	})
 }
 
+func TestAStatusThatWaitedInASocketCountsNoMachineAsDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startConsole(t)
+		heard := make(chan wire.JobStatus, 1)
+		defer d.consoleOrder(t, 1, heard)()
+		time.Sleep(8 * time.Second)
+		var renewals []time.Duration
+		for len(d.sent) > 0 {
+			renewals = append(renewals, (<-d.sent).(*wire.Order).Sent)
+		}
+		for asked, want := range map[time.Duration]wire.Phase{renewals[0]: wire.Working, renewals[len(renewals)-1]: wire.Done} {
+			d.hear(&wire.JobStatus{Order: 1, Asked: asked, Machines: []wire.Machine{{Progress: wire.Progress{Phase: wire.Done}}}})
+			if got := (<-heard).Machines[0].Phase; got != want {
+				t.Errorf("a status that was asked for at %s gives phase %d", asked, got)
+			}
+		}
+	})
+}
+
 func TestAWithdrawalIsSentOnceAndAMalformedOrderNever(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := startConsole(t)

@@ -117,6 +117,9 @@ func (r *registrar) announce(notice wire.NamePoll) {
 	if trouble := r.lastCount().trouble; trouble != "" {
 		notice.Warnings = append(notice.Warnings, trouble)
 	}
+	if trouble := r.closedPorts(); trouble != "" {
+		notice.Warnings = append(notice.Warnings, trouble)
+	}
 	r.notePoll(notice.Warnings)
 	r.pollers.Lock()
 	defer r.pollers.Unlock()

@@ -136,6 +136,21 @@ func TestAMemberThatCannotBeCalledDoesNotHoldUpAFirstStart(t *testing.T) {
 	})
 }
 
+func TestStatusNamesAMemberWhenMostCannotBeCalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 5)
+		for _, m := range site[2:] {
+			m.closed = true
+		}
+		f.boot(site...)
+		time.Sleep(time.Minute)
+		if said := strings.Join(site[1].Warnings(), "\n"); !strings.Contains(said, "such as "+site[2].config.Self.String()) {
+			t.Errorf("the warnings are: %s", said)
+		}
+	})
+}
+
 // restoreOne has the first of three machines miss v2, and the second forget it, because its disk is put back.
 func (f *fleet) restoreOne(site []*machine) {
 	backup := f.t.TempDir()

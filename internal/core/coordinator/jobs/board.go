@@ -107,6 +107,8 @@ type order struct {
 	subscription
 	// unknown are the members that have not said whether the order selects them. They stay listed if they die.
 	unknown map[wire.Addr]bool
+	// asked is what Sent was when the last round began.
+	asked time.Duration
 }
 
 func (o *order) covers(site string) bool { return len(o.Sites) == 0 || slices.Contains(o.Sites, site) }
@@ -128,7 +130,7 @@ func NewBoard(cfg Config) *Board {
 func (b *Board) Receive(now time.Time, link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Order:
-		b.post(&order{*m, subscription{link, now}, map[wire.Addr]bool{}})
+		b.post(&order{Order: *m, subscription: subscription{link, now}, unknown: map[wire.Addr]bool{}})
 	case *wire.Survey:
 		b.view(&subscription{link, now})
 	case *wire.MachineQuery:
@@ -168,7 +170,7 @@ func (b *Board) post(o *order) {
 		b.orders = append(b.orders, o)
 		b.hurry = true
 	} else if !b.orders[i].Withdrawn {
-		o.unknown = b.orders[i].unknown
+		o.unknown, o.asked = b.orders[i].unknown, b.orders[i].asked
 		b.orders[i] = o
 		b.hurry = b.hurry || o.Withdrawn
 	}
@@ -241,6 +243,9 @@ func (b *Board) poll(recipients []Recipient) {
 			b.cfg.Site.Forward(site, &wire.Survey{})
 		}
 	}
+	for _, o := range b.orders {
+		o.asked = o.Sent
+	}
 	b.awaited = map[wire.Addr]bool{}
 	asked := map[uint64]bool{}
 	for _, m := range recipients {
@@ -292,7 +297,9 @@ func (b *Board) publish(recipients []Recipient) {
 }
 
 func (b *Board) jobStatus(o *order, recipients []Recipient) *wire.JobStatus {
-	t := &wire.JobStatus{Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure())}
+	t := &wire.JobStatus{
+		Order: o.ID, Site: b.cfg.Name, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure()), Asked: o.asked,
+	}
 	if !o.covers(b.cfg.Name) {
 		return t
 	}
