@@ -111,16 +111,11 @@ func setUp(env *testscript.Env) error {
 	env.Setenv("BARE", h.BareURL(site, "weights.bin"))
 	env.Setenv("HUGE", huge.URL+"/huge.bin")
 	// A script's daemons have an IP of their own. On 127.0.0.1 any other test's socket could take a port while its daemon
-	// is down, or before it has started.
+	// is down, or before it has started. The ports are not tried, or a process that is starting could inherit the socket.
 	random := sha256.Sum256([]byte(env.WorkDir))
 	ip := net.IPv4(127, random[0]|128, random[1], random[2]%254+1)
-	for _, name := range []string{"A", "B", "C", "D"} {
-		l, err := net.Listen("tcp", ip.String()+":0")
-		if err != nil {
-			return err
-		}
-		defer l.Close()
-		env.Setenv(name, l.Addr().String())
+	for i, name := range []string{"A", "B", "C", "D"} {
+		env.Setenv(name, fmt.Sprintf("%s:%d", ip, 22000+2*i))
 	}
 	return os.WriteFile(settings, nil, 0o644)
 }

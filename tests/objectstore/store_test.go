@@ -82,10 +82,8 @@ func startStore(c *cluster.Cluster) *store {
 	// An IP of the store's own keeps other tests from taking its port.
 	var ip [3]byte
 	_, _ = rand.Read(ip[:])
-	free, err := net.Listen("tcp", net.IPv4(127, ip[0]%100+2, ip[1], ip[2]%254+1).String()+":0")
-	c.Must(err)
-	s := &store{Cluster: c, direct: free.Addr().String(), limit: rate.NewLimiter(rate.Inf, mib)}
-	c.Must(free.Close())
+	direct := net.IPv4(127, ip[0]%100+2, ip[1], ip[2]%254+1).String() + ":22100"
+	s := &store{Cluster: c, direct: direct, limit: rate.NewLimiter(rate.Inf, mib)}
 
 	process := exec.Command(program, "--port", s.direct, "--access", "root", "--secret", secretOf("root"),
 		"--region", region, "--iam-dir", c.TempDir(), "--keep-alive", "--quiet",
