@@ -71,6 +71,8 @@ func (r *record) check(h *history.History) {
 	h.RestartGrace = restartGrace
 	r.waiveProofs(h.Hub.Responses)
 	r.waiveLostLoans(h.Hub.Responses)
+	// Those removals are not among the losses, and a site may still be lending to one that has only just finished.
+	waive(h.Hub.Responses, func(late history.Response) bool { return r.emptied > 0 && late.Start > r.emptied })
 	for _, c := range r.calls {
 		node := h.Nodes[c.on].Name
 		if c.Do == "add" || c.Do == "publish" {

@@ -182,6 +182,7 @@ func (f *fleet) play(ctx context.Context) {
 	f.switchOn(ctx, Step{})
 	f.calm(ctx, Step{})
 	if !f.failed() {
+		f.emptied = f.lab.Now()
 		for i := range f.Machines {
 			if lost := f.overreach(ctx, i); lost != "" {
 				f.fail("what is pinned is not evicted", "on machine %d, %s", i, lost)

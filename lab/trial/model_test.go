@@ -228,6 +228,8 @@ func TestASecondFetchIsExcusedOnlyByALossOfThatFile(t *testing.T) {
 	}{
 		{"a quota", false, func(x *story) { x.trial.Machines[0].Quota = 1 }},
 		{"an eviction of it", true, func(x *story) { x.losses = []loss{{at: 110 * s, how: evicted, file: "new"}} }},
+		{"the emptying of the caches at the end", true, func(x *story) { x.emptied = 110 * s }},
+		{"a later emptying", false, func(x *story) { x.emptied = 130 * s }},
 		{"another eviction", false, func(x *story) { x.losses = []loss{{at: 110 * s, how: evicted, file: "old"}} }},
 		{"a gc that removed nothing", false, func(x *story) {
 			x.before(func(c *call) { c.Do, c.got, c.span = "gc", nil, span{110 * s, 111 * s} })

@@ -39,6 +39,8 @@ type record struct {
 	events []*happening
 	calls  []*call
 	losses []loss
+	// emptied is when the trial began to empty every cache, after its last call. It is zero until then.
+	emptied time.Duration
 	// judged counts the calls that the model has seen.
 	judged   int
 	failures []Failure
