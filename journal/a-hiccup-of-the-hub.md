@@ -15,5 +15,6 @@ expected to pass pieces on, unless its uplink had proved itself. A machine that 
 
 **The tests of exact counts.** That was not the only way for them to fail. On starved cores a real node is silent for a second, or sits on its pieces,
 or the stand-in hub stalls, and the site then spends slack as it should: `TestASuccessorThatConfirmsNothingIsPassedOver` failed 9 of 28 runs.
-Every such rule waits for at least a second. So the tests of real nodes demand the exact count if all their pulls took less, and otherwise the origin bound.
-`TestAnUndisturbedSiteSpendsNoSlack` always demands it, on a simulated clock. Files without slack, and a joiner beside several holders, are still counted exactly.
+Every such rule waits for at least a second. So the tests of real nodes demand the exact count if all their pulls fetched for less. Otherwise
+leases for the weights may stay within the origin bound.
+`TestAnUndisturbedSiteSpendsNoSlack` always demands it, on a simulated clock. Small files, proofs, and a joiner beside several holders, are still counted exactly.

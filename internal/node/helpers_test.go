@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -55,7 +54,7 @@ type testSite struct {
 	// laborious renews a pull's patience with each file, for a test without faults
 	// that is mostly work, and would otherwise measure the machine.
 	laborious bool
-	// heldUp is set once a pull has taken a second, which is the least that a site waits before it spends slack.
+	// heldUp is set once a pull has fetched for a second, which is the least that a site waits before it spends slack.
 	heldUp atomic.Bool
 }
 
@@ -147,14 +146,21 @@ func (s *testSite) wantOriginBytes(want int64) {
 	}
 }
 
-// wantNoWaste is wantOriginBytes for files that have slack. A busy machine can hold a node up, and the site then rightly
-// spends some, so only the origin bound is left to check. TestAnUndisturbedSiteSpendsNoSlack is exact on any machine.
-func (s *testSite) wantNoWaste(want int64) {
-	s.t.Helper()
-	slack := cmp.Or(want, weights.Size) * 3 / 10
-	if got := s.hub.Sent(siteName); !s.heldUp.Load() || got < want || got > want+slack {
-		s.wantOriginBytes(want)
+// excused returns what leases have fetched of the weights beyond some whole copies, if a busy machine has held a node up
+// and the origin bound holds. The site then rightly spends slack. TestAnUndisturbedSiteSpendsNoSlack excuses nothing.
+func (s *testSite) excused(copies int64) int64 {
+	_, key := s.content(weights.Path)
+	extra := -copies * key.Size
+	for _, r := range s.hub.Log().Responses {
+		end := r.Offset + r.Length // A lease ends where a piece does, and a proof's sample does not.
+		if r.File == key.Digest.String() && (end%key.Layout().PieceLength == 0 || end == key.Size) {
+			extra += r.Sent
+		}
 	}
+	if !s.heldUp.Load() || extra < 0 || extra > key.Size*3/10 {
+		return 0
+	}
+	return extra
 }
 
 // content returns the true bytes of a file of the model, and its key if it is in LFS.
@@ -181,9 +187,8 @@ type pulled struct {
 func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, deadline := time.Now(), time.AfterFunc(patience, cancel)
+	deadline := time.AfterFunc(patience, cancel)
 	defer func() {
-		n.site.heldUp.CompareAndSwap(false, time.Since(began) >= time.Second)
 		if !deadline.Stop() {
 			err = fmt.Errorf("no end within %s: %w", patience, context.DeadlineExceeded)
 		}
@@ -192,6 +197,7 @@ func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, e
 	if p.listing, p.remembered, err = n.Resolve(ctx, target, token, func(string) {}); err != nil {
 		return p, err
 	}
+	defer time.AfterFunc(time.Second, func() { n.site.heldUp.Store(true) }).Stop()
 	p.ids, p.sums = map[string]manifest.Hash{}, map[string]string{}
 	return p, n.Fetch(ctx, target, p.listing, p.listing.Files, token, func(status.File) {},
 		func(e source.Entry, r storage.Record, path string) error {

@@ -106,9 +106,12 @@ func (b *body) limit() time.Duration {
 // the origin bound. The network counts as down if the node's peers have been silent too, or if the hub had begun to
 // answer and now ignores a probe as well.
 //
-// A response to a presigned URL may have outlived its signature, and then nothing else can finish its piece.
+// A response to a presigned URL may have outlived its signature, and then nothing else can finish its piece. One from an
+// origin that ignores Range could only be begun again.
 func (b *body) worthAwaiting(answered bool) bool {
 	switch {
+	case answered && b.job.Location.Unranged:
+		return true
 	case answered && source.IsPresigned(b.job.Location.URL, b.job.Token) && !b.canReopen():
 		return true
 	case !b.job.Key.Tiny():

@@ -407,3 +407,18 @@ func TestAResponseThatCannotBeAskedForAgainIsAwaited(t *testing.T) {
 		})
 	}
 }
+
+func TestAResponseThatCannotBeResumedOutlastsAShortSilence(t *testing.T) {
+	for silence, want := range map[time.Duration]int{20 * time.Second: pieces, time.Hour: pieces / 2} {
+		test(t, silence.String(), func(r *rig) {
+			r.unranged, r.mishaps = true, []mishap{pauseAfter(pieces/2*piece, silence)}
+			ret := r.fetcher.Run(r.Context(), fetch.Job{
+				Lease: wire.Lease{Key: r.key, Count: pieces}, Location: source.Location{Entry: source.Entry{Unranged: true}},
+				File: r.file, Fetched: func(p int) { r.fetched = append(r.fetched, p) },
+			})
+			if len(r.fetched) != want || ret.Elapsed > time.Minute {
+				r.Errorf("returned %+v with pieces %v", ret, r.fetched)
+			}
+		})
+	}
+}
