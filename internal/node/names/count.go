@@ -213,7 +213,7 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
 		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
 	}
-	if len(heard) == 1 || r.sizeIsKnown() {
+	if len(heard) == 1 || r.sizeIsKnown() || r.knowsNames() { // Names without an electorate are an older build's.
 		return ""
 	}
 	if seed := r.silentSeed(heard); seed.IsValid() {
@@ -225,7 +225,8 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 // sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.
 func (s *Service) sizeIsKnown() bool { return s.cfg.BootstrapExpect >= max(len(s.cfg.Seeds()), 1) }
 
-// silentSeed lets the seeds that are not among some members tell what they know, and returns one that does not answer.
+// silentSeed lets the seeds that are not among some members tell what they know, and returns one that is silent.
+// One that refuses connections counts as not started yet, as it does for the membership.
 func (r *registrar) silentSeed(heard []wire.Voter) wire.Addr {
 	for _, seed := range r.cfg.Seeds() {
 		if slices.ContainsFunc(heard, func(v wire.Voter) bool { return v.Addr == seed }) {
@@ -233,7 +234,7 @@ func (r *registrar) silentSeed(heard []wire.Voter) wire.Addr {
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
 		_, err := r.exchange(ctx, peer{addr: seed, site: r.cfg.Site, anyNode: true}, wire.NameSync{}, 0)
-		if cancel(); err != nil {
+		if cancel(); err != nil && !errors.Is(err, errEnded) {
 			return seed
 		}
 	}

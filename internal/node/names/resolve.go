@@ -117,13 +117,16 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 // unpublished is notFound for a name. A site that knows of no name at all may be a few machines that have lost their disks,
 // unless its size or another site says otherwise.
 func (s *Service) unpublished(err error, unanswered []string) error {
-	var empty bool
-	s.read(func(t *registry.Table) { empty = t.Empty() })
-	if len(unanswered) > 0 || !empty || s.sizeIsKnown() || len(s.cfg.Remotes()) > 0 {
+	if len(unanswered) > 0 || s.knowsNames() || s.sizeIsKnown() || len(s.cfg.Remotes()) > 0 {
 		return notFound(err, unanswered)
 	}
 	return errcode.New(errcode.Unavailable, "%v; but no name at all is known here, so the machines that answer may have lost "+
 		"their disks; set --bootstrap-expect to rule that out", err)
+}
+
+func (s *Service) knowsNames() (some bool) {
+	s.read(func(t *registry.Table) { some = !t.Empty() })
+	return some
 }
 
 // notFound turns the error for something absent into a temporary one, if a site that did not answer may have it.

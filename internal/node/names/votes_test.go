@@ -206,16 +206,44 @@ func TestTwoWipedMachinesThatReachNobodyElseHideNoTag(t *testing.T) {
 func (f *fleet) isolateTwoWiped(site []*machine, seeds int) {
 	f.mustPublish(site[2], "v2")
 	f.wipe(site[:2]...)
-	for _, m := range site[:2] {
-		m.config.Seeds = func() (addrs []wire.Addr) {
-			for _, seed := range site[:seeds] {
-				addrs = append(addrs, seed.config.Self)
-			}
-			return addrs
-		}
-	}
+	giveSeeds(site[:2], site[:seeds])
 	f.move(1, site[:2]...)
 	f.boot(site[:2]...)
+}
+
+func giveSeeds(machines, seeds []*machine) {
+	var addrs []wire.Addr
+	for _, seed := range seeds {
+		addrs = append(addrs, seed.config.Self)
+	}
+	for _, m := range machines {
+		m.config.Seeds = func() []wire.Addr { return addrs }
+	}
+}
+
+func TestAFirstPublishDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		giveSeeds(site, site)
+		f.boot(site[:2]...)
+		f.mustPublish(site[0], "v1")
+	})
+}
+
+func TestAnUpgradeDoesNotWaitForASeedThatWasRetired(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.kill(site...)
+		f.move(1, site[2])
+		giveSeeds(site, site)
+		for _, m := range site {
+			if err := os.Remove(m.config.Data + "/names/votes"); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		f.boot(site[:2]...)
+		f.wantLatest(site[1], "v1")
+	})
 }
 
 func TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp(t *testing.T) {
