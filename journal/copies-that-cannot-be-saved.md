@@ -23,7 +23,4 @@ majority with a member whose disk is as old.
 **A paused holder outlives the coordinator and all its replicas.** Nobody who runs then knows what it holds. To wait for it would hold up every
 new release too. The fix is to keep the list of the site's files on the replicas' disks, with a way to tell that it is the latest.
 
-**A congested holder.** It is cut off for just over `--dead-after`, and rightly given up. Behind a deep queue it then needs 14 s to rejoin, and
-the site fetches its pieces meanwhile. The coordinator could hold back free leases while a dead member's machine accepts connections again.
-
 A schedule in which four of six ports crawl once cost 1.302 copies. It no longer does, nor do 400 variations of it, though nothing was aimed at it.

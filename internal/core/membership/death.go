@@ -75,6 +75,9 @@ func (r *Roster) noteHandshakes(now time.Time) {
 		if m != nil && !m.greeted.After(m.heard) && delivery.Established {
 			m.greeted = now
 		}
+		if since, vanished := r.vanished[p.link.Peer()]; vanished && since.IsZero() && delivery.Accepted {
+			r.vanished[p.link.Peer()] = now
+		}
 		if m != nil && delivery.Accepted && now.Sub(p.began) > probeTimeout {
 			m.accepting = now
 		}
@@ -108,8 +111,25 @@ func (r *Roster) judgeSilences(now time.Time) {
 		}
 	}
 	for _, addr := range dead {
+		if m := r.members[addr]; m != nil && !m.exited() && !m.left {
+			r.vanished[addr] = time.Time{}
+		}
 		r.markDead(now, addr)
 	}
+}
+
+// Returning reports whether a member that died in silence seems to be on its way back. Its machine accepts connections
+// again, but on a congested link it can take many seconds to join. It has Config.DeadAfter for that.
+func (r *Roster) Returning(now time.Time) (returning bool) {
+	for addr, since := range r.vanished {
+		switch {
+		case r.isPresent(addr) || !slices.Contains(r.tombstones, addr):
+			delete(r.vanished, addr)
+		case !since.IsZero() && now.Sub(since) < r.cfg.DeadAfter:
+			returning = true
+		}
+	}
+	return returning
 }
 
 func (m *Entry) quietFor(now time.Time, d time.Duration) bool {

@@ -112,6 +112,7 @@ func (r *Roster) GiveUp(now time.Time) {
 	for _, addr := range gone {
 		r.markDead(now, addr)
 	}
+	clear(r.vanished)
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }

@@ -38,8 +38,10 @@ type Roster struct {
 	uplinks    uplinks
 	probes     probes
 	tombstones tombstones
-	rival      rival
-	rejection  rejection
+	// vanished are the tombstones that died in silence, with when their machines first accepted a probe since, if ever.
+	vanished  map[wire.Addr]time.Time
+	rival     rival
+	rejection rejection
 }
 
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
@@ -48,7 +50,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition}, lackedMajority: now,
-		moved: map[wire.Addr]wire.Addr{},
+		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))

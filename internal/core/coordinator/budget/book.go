@@ -42,6 +42,8 @@ type Book struct {
 	stored map[source.Key]struct{}
 	// receipts are the highest that members have for files that they do not hold; see Reconstruct.
 	receipts map[source.Key]int64
+	// returning is as in SetReturning.
+	returning bool
 }
 
 // account is what the coordinator knows of a file that its members' reports cannot tell it.
@@ -75,6 +77,10 @@ func (b *Book) open(key source.Key) *account {
 
 // Touch has a file's account listed by the next call of Changed.
 func (b *Book) Touch(key source.Key) { b.touched = append(b.touched, key) }
+
+// SetReturning says whether a member that was dead seems to be on its way back. Meanwhile the pieces that the site has
+// lost count as paid again.
+func (b *Book) SetReturning(returning bool) { b.returning = returning }
 
 // Settle takes the end of a lease. It refunds what was charged for bytes that never came, and charges for waste.
 func (b *Book) Settle(key source.Key, charged int64, ret wire.Return) {

@@ -50,6 +50,9 @@ func (b *Book) Budget(now time.Time, f *availability.File, knowledge Knowledge) 
 		b.Touch(f.Key)
 	}
 	budget := Budget{Paid: b.paid(f), file: f, account: a, limit: Slack(f.Key.Size)}
+	if b.returning {
+		budget.Paid.InPlaceUnion(a.trail.lost)
+	}
 	switch knowledge {
 	case Known:
 		a.certain = a.spent

@@ -21,12 +21,15 @@ type trail struct {
 	// gone are the pieces of seen that no member is known to hold, and since is when the latest of them went.
 	gone  *bitset.BitSet
 	since time.Time
+	// lost are the pieces that have ever stopped being paid.
+	lost *bitset.BitSet
 }
 
 func (t *trail) add(pieces *bitset.BitSet) {
 	if t.seen == nil {
 		t.seen = bitset.New(pieces.Len())
 		t.gone = bitset.New(pieces.Len())
+		t.lost = bitset.New(pieces.Len())
 	}
 	t.seen.InPlaceUnion(pieces)
 }
@@ -45,6 +48,7 @@ func (t *trail) follow(now time.Time, f *availability.File) (released bool) {
 		return false
 	}
 	t.seen.InPlaceDifference(gone)
+	t.lost.InPlaceUnion(gone)
 	t.gone.ClearAll()
 	return true
 }
