@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"sync/atomic"
 
 	"github.com/kettle-swarm/kettle/internal/core"
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -17,10 +16,7 @@ import (
 type rosterFile struct {
 	loop  *loop.Queue
 	cfg   Config
-	turns loop.Turns
-	// unsaved is the latest roster, while a write waits for its turn. So changes
-	// that come faster than the disk takes them cost one write.
-	unsaved atomic.Pointer[membership.Record]
+	saver loop.Saver[membership.Record]
 
 	// listed are all members, with or without a vote, and dead those that died most recently.
 	listed, dead []wire.Addr
@@ -61,12 +57,12 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 func (r *rosterFile) Remember(record membership.Record) {
 	r.members, r.listed, r.dead = record.Members, record.Listed(), record.Dead
 	r.told = false
-	if r.cfg.embedded() || record.Guess || r.unsaved.Swap(&record) != nil {
+	if r.cfg.embedded() || record.Guess {
 		return
 	}
-	r.turns.Take(r.loop, func() {
-		if err := state.WriteRoster(r.cfg.Data, r.cfg.Site, *r.unsaved.Swap(nil)); err != nil {
-			r.cfg.Log.Warn("cannot save the roster; after a restart this node will need its seeds", "error", err)
-		}
-	})
+	r.saver.Save(r.loop, record,
+		func(latest membership.Record) error { return state.WriteRoster(r.cfg.Data, r.cfg.Site, latest) },
+		func(err error) {
+			r.cfg.Log.Warn("cannot save the roster, and will keep trying; mend the disk before this node restarts", "error", err)
+		})
 }
