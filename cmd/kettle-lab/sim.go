@@ -39,6 +39,7 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
 	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size")
 	operator := cmd.Flags().Bool("operator", false, "give the nodes no --split-wait, and have an operator give up a lost majority")
+	deep := cmd.Flags().Bool("deep-queues", false, "keep 64 KiB in flight on a thin link, as behind a deep queue")
 	draw := func(seed uint64) sim.Scenario {
 		switch {
 		case *amnesia:
@@ -58,6 +59,9 @@ func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
 	return func(seed uint64) sim.Scenario {
 		s := draw(seed)
 		s.Operator = s.Operator || *operator
+		if *deep {
+			s.ThinWindow = 64 << 10
+		}
 		return s
 	}
 }

@@ -114,12 +114,48 @@ func (f *fetch) charge(piece int, bytes int64) {
 		b.excused += bytes
 		return
 	}
+	if f.atHand.Test(uint(piece)) {
+		return
+	}
 	for _, r := range f.site.rifts {
 		if r.long && (r.healed == 0 || f.began < r.healed+silenceMargin) && r.excused[f.Key] < f.Key.Size {
 			r.excused[f.Key] += bytes
 			b.excused += bytes
 			return
 		}
+	}
+}
+
+// ownSide returns the pieces that have long been with the running machines that follow the fetcher's coordinator, and
+// that nothing has parted from either. No cut excuses those.
+func (f *fetch) ownSide() *bitset.BitSet {
+	w, pieces := f.world, bitset.New(f.file.held.Len())
+	leader := w.network.machines[f.core.View().Coordinator]
+	if len(f.site.rifts) == 0 || leader == nil {
+		return pieces
+	}
+	for _, m := range f.site.machines {
+		own, l := m.disk.file(f.Key), &m.life
+		if own == nil || !own.trusted || l.follows != leader || w.now-l.followed < silenceMargin || w.network.parts(m, f.machine) {
+			continue
+		}
+		for piece := range own.held.EachSet() {
+			if c := own.contents[piece]; c.sound() && w.now-c.written > silenceMargin {
+				pieces.Set(piece)
+			}
+		}
+	}
+	return pieces
+}
+
+// noteFollowing notes since when a machine has been running and in touch with one coordinator.
+func (m *machine) noteFollowing() {
+	var leader *machine
+	if p := m.process; p != nil && p.running() && p.core.WhyNoCoordinator() == "" {
+		leader = m.world.network.machines[p.core.View().Coordinator]
+	}
+	if l := &m.life; leader == nil || leader != l.follows || m.world.network.parts(m, leader) {
+		l.follows, l.followed = leader, m.world.now
 	}
 }
 
@@ -193,16 +229,25 @@ type life struct {
 	exited       bool // its last process ended on a running machine
 	left         bool // it has said goodbye, and not been heard since
 	dead         bool
-	// A paused machine stays a known holder for as long as the coordinator that it was paused under leads a whole site.
+	// A paused machine stays a known holder for as long as the coordinator that it was paused under leads a whole site,
+	// or is sure to have handed that on.
 	// spared is set while that keeps its pieces from being written off.
 	under             *process
 	disturbed, spared bool
+	hadFiles          bool
+	// follows is its coordinator, if it has one, and followed is since when.
+	follows  *machine
+	followed time.Duration
 }
 
 // reviewLives declares dead those who have been silent for long enough.
 func (w *world) reviewLives(s *place) {
 	for _, m := range s.machines {
 		l, p := &m.life, m.process
+		l.hadFiles = l.hadFiles || len(m.disk.files) > 0
+		if len(s.rifts) > 0 {
+			m.noteFollowing()
+		}
 		if p != nil || (m.off && !l.exited) {
 			l.ran = w.now
 		}
@@ -265,13 +310,29 @@ func (m *machine) watchPause() {
 			l.under = c.process
 		}
 		cut := slices.ContainsFunc(m.site.rifts, func(r *rift) bool { return r.healed == 0 || r.healed > l.heard-silenceMargin })
-		l.disturbed = m.process == nil || cut || c == nil || c.process != l.under || !c.process.running() ||
-			!c.process.core.Majority() || len(m.up.throttles)+len(c.up.throttles) > 0 ||
+		led := c != nil && c.process == l.under && c.process.running() && c.process.core.Majority() && len(c.up.throttles) == 0
+		l.disturbed = m.process == nil || cut || len(m.up.throttles) > 0 || (!led && !m.namedToSuccessor()) ||
 			m.world.InventoryPage > 0 // It may not have listed its files yet.
 	}
 	if l.disturbed && l.spared {
 		m.die()
 	}
+}
+
+// namedToSuccessor reports whether any next coordinator must know what a paused machine holds. The replicas are told
+// of one holder of each file, so no other holder may have failed, and too little else to lose the replicas or the majority.
+func (m *machine) namedToSuccessor() bool {
+	struck := 0
+	for _, other := range m.site.machines {
+		if other == m || !other.struck {
+			continue
+		}
+		struck++
+		if other.life.hadFiles {
+			return false
+		}
+	}
+	return m.life.heard > m.world.BootSpread+silenceMargin && struck <= 1 && 2*(1+struck) < len(m.site.machines)
 }
 
 func (m *machine) die() {

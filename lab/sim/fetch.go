@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -21,13 +23,15 @@ type fetch struct {
 	sent, received, kept int64
 	abandoned            int64
 	streaming, returned  bool
-	excused              bool // it cannot help reading what the site holds
+	excused              bool           // it cannot help reading what the site holds
+	atHand               *bitset.BitSet // see ownSide
 }
 
 // Fetch implements core.Host.
 func (p *process) Fetch(lease wire.Lease) {
 	f := &fetch{process: p, Lease: lease, file: p.slots[lease.Key].file, began: p.world.now}
 	p.fetches, f.excused = append(p.fetches, f), f.unavoidable()
+	f.atHand = f.ownSide()
 	if lease.Audit {
 		f.audit()
 		return
