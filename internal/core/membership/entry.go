@@ -101,7 +101,7 @@ type memberSet struct {
 	nonVoters []*Entry
 	newVoters []*Entry // oldest first
 	present   int
-	// stretch is added to the report interval on thin links; see fitInterval.
+	// stretch is added to the report interval on thin links, or under starvation; see fitInterval.
 	stretch time.Duration
 
 	log     changelog // of the line, for the members

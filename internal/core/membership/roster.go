@@ -35,6 +35,7 @@ type Roster struct {
 	// moved has the new address for each that followMoves has replaced.
 	moved map[wire.Addr]wire.Addr
 
+	strain     strain
 	uplinks    uplinks
 	probes     probes
 	tombstones tombstones
@@ -183,6 +184,7 @@ func (r *Roster) review(now time.Time) {
 // woke takes a pause of the coordinator's, during which its members may have turned to another.
 func (r *Roster) woke(now time.Time, pause time.Duration) {
 	r.coverage.woke(now, pause)
+	r.notePause(now, pause)
 	if pause > r.cfg.DeadAfter {
 		r.startAgain(now)
 	}

@@ -77,7 +77,7 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	}
 	congested := u.current.congested() && u.previous.congested()
 	*u = uplinks{reviewed: now, previous: u.current, median: r.medianUplink()}
-	r.fitInterval(u.median)
+	r.fitInterval(now, u.median)
 	steppedDown := 0
 	fast := 0
 	for m := range r.all {
@@ -103,12 +103,13 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 
 // fitInterval has the members report less often where links are so thin that their reports would slow the coordinator's
 // own download. It takes small steps, because the members' timeouts follow only with their next heartbeats.
-func (r *Roster) fitInterval(linkRate int64) {
+func (r *Roster) fitInterval(now time.Time, linkRate int64) {
 	var target time.Duration
 	if usual := reportInterval(r.present); linkRate > 0 {
 		affordable := time.Duration(r.present) * reportBytes * time.Second / time.Duration(max(1, linkRate/reportShare))
 		target = min(max(0, affordable-usual), maxStretch*usual)
 	}
+	target = max(target, r.strainedInterval(now)-reportInterval(r.present))
 	step := r.interval() / 5
 	r.stretch = min(max(target, r.stretch-step), r.stretch+step)
 }
