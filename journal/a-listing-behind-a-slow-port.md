@@ -10,5 +10,8 @@ The coordinator does the same for a member that is sending a listing, and goes o
 Nothing else changes: only a heartbeat says who may grant leases. The cost is that a member notices a frozen coordinator only after what
 that had already sent.
 
+At 4 Mbit/s the listing still never arrived, because the transport gave a message 10 s and a second for each MiB, however well it moved. Each
+256 KiB now earns it another 10 s (`TestALargeMessageMayBeSlowButMayNotTrickle`). A slow sender therefore keeps its share of the memory for large messages longer.
+
 `TestACoordinatorIsNotSilentWhileALargeMessageIsArriving`, `TestAMemberStaysPresentAndAnsweredWhileItsLargeMessageIsArriving` and
 `TestALargeMessageInASessionCountsAsProgress` show it.

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -12,9 +13,9 @@ const (
 	// bulkBudget is the memory that all links together may spend on large messages,
 	// from their headers until they have been acted on. Small ones never wait for it.
 	bulkBudget = 8 * wire.MaxMessage
-	// A large message has bulkGrace to arrive, and a second more for each bulkRate bytes.
+	// A large message must bring bulkStep bytes in each bulkGrace.
 	bulkGrace = 10 * time.Second
-	bulkRate  = 1 << 20
+	bulkStep  = 256 << 10
 )
 
 // reader follows a link's frames. Messages may come between the data frames of
@@ -41,7 +42,7 @@ func (r *reader) readFrame() error {
 	case length > wire.SmallMessage && wire.Known(frame):
 		return r.readBulk(frame, length)
 	default:
-		return r.readMessage(frame, length)
+		return r.readMessage(r.stream, frame, length)
 	}
 }
 
@@ -51,16 +52,31 @@ func (r *reader) readBulk(frame byte, length int) error {
 		return err
 	}
 	defer t.bulk.Release(cost)
-	_ = r.stream.socket.SetReadDeadline(time.Now().Add(bulkGrace + time.Duration(length/bulkRate)*time.Second))
-	if err := r.readMessage(frame, length); err != nil {
+	if err := r.readMessage(&paced{Reader: r.stream, socket: r.stream.socket}, frame, length); err != nil {
 		return err
 	}
 	t.cfg.Handler.Drain()
 	return r.stream.socket.SetReadDeadline(time.Time{})
 }
 
-func (r *reader) readMessage(frame byte, length int) error {
-	var from io.Reader = r.stream
+// paced reads a large message, and renews its socket's deadline for as long as that keeps coming.
+type paced struct {
+	io.Reader
+	socket net.Conn
+	due    int // the bytes that have yet to come before the deadline
+}
+
+func (p *paced) Read(b []byte) (int, error) {
+	if p.due <= 0 {
+		p.due = bulkStep
+		_ = p.socket.SetReadDeadline(time.Now().Add(bulkGrace))
+	}
+	n, err := p.Reader.Read(b)
+	p.due -= n
+	return n, err
+}
+
+func (r *reader) readMessage(from io.Reader, frame byte, length int) error {
 	if length > wire.SmallMessage && r.link.Purpose() == wire.ForSite { // Heartbeats wait behind it.
 		from = counted{from, &r.link.progress}
 	}
