@@ -12,16 +12,31 @@ import (
 // lists it, and says so when it joins. Once the members that are present would be a majority under their old addresses,
 // the coordinator gives the old votes to the new addresses, all in one step.
 //
-// No node counts twice. One whose new address has a vote already casts that vote, and hands over none.
+// No node counts twice. One whose new address has a vote already casts that vote. Its own passes to the node that has left
+// that address, if that one is present too.
 
-// formerly returns this node's old address, for as long as the roster lists that and gives the new one no vote.
+// formerly returns this node's old address, for as long as the roster lists that and no majority has given it a vote.
 func (e *Election) formerly() wire.Addr {
 	known := e.knownLine()
 	_, listed := known.place(e.memory.self)
-	if _, at, found := known.find(e.cfg.Self); !listed || e.memory.self == e.cfg.Self || (found && !known.order[at].voteless) {
+	_, at, found := known.find(e.cfg.Self)
+	if !listed || e.memory.self == e.cfg.Self || (found && !known.order[at].voteless && e.Majority()) {
 		return wire.Addr{}
 	}
 	return e.memory.self
+}
+
+// vacated returns the address whose place a member can take: its old one, or that of whoever has moved there. It may be nil.
+func (r *Roster) vacated(m *Entry) *Entry {
+	for range r.present {
+		if m = r.members[m.formerly]; m == nil || m.Link == nil {
+			return m
+		}
+		if !m.Present() || !m.hasVote() { // It may yet take that place itself.
+			return nil
+		}
+	}
+	return nil
 }
 
 // followMoves replaces the old addresses of the members that have moved, if that gives the coordinator a majority.
@@ -29,14 +44,17 @@ func (r *Roster) followMoves(now time.Time) {
 	if r.hasMajority || r.phase.firstBoot() {
 		return
 	}
-	var movers []*Entry
+	var moves [][2]*Entry
 	claimed, votes := map[*Entry]bool{}, 0
 	for m := range r.all {
-		old := r.members[m.formerly]
-		if !m.Present() || m.hasVote() || old == nil || old.Link != nil || claimed[old] {
+		if !m.Present() || m.hasVote() {
 			continue
 		}
-		movers, claimed[old] = append(movers, m), true
+		old := r.vacated(m)
+		if old == nil || claimed[old] {
+			continue
+		}
+		moves, claimed[old] = append(moves, [2]*Entry{old, m}), true
 		if old.hasVote() {
 			votes++
 		}
@@ -44,8 +62,8 @@ func (r *Roster) followMoves(now time.Time) {
 	if votes == 0 || 2*(r.presentVoters()-len(r.newVoters)+votes) <= r.count((*Entry).hasVote) {
 		return
 	}
-	for _, m := range movers {
-		old := r.members[m.formerly]
+	for _, move := range moves {
+		old, m := move[0], move[1]
 		if old.hasVote() {
 			r.addToLine(m, voter)
 		}

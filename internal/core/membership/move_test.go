@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
@@ -71,5 +72,18 @@ func TestAMinorityThatMovesStaysAMinority(t *testing.T) {
 	net.start(last)
 	if net.pass(3 * settle); len(net.leaders()) != 1 {
 		t.Error("three disks of five may not use the origin")
+	}
+}
+
+func TestAMachineMayMoveToAnothersOldAddress(t *testing.T) {
+	net := settled(2, 0, 1)
+	net.kill(0, 1)
+	moved := net.move(1)[0]
+	net.nodes[1].disk = net.nodes[0].disk
+	net.nodes[1].cfg.Seeds = append([]wire.Addr{net.nodes[1].cfg.Self}, net.nodes[moved].cfg.Seeds...)
+	net.nodes[moved].cfg.Seeds = net.nodes[1].cfg.Seeds
+	net.start(1, moved)
+	if net.pass(3 * settle); len(net.leaders()) != 1 {
+		t.Error("both disks are present, and may not use the origin")
 	}
 }
