@@ -10,7 +10,7 @@
 //
 //   - what the node has and wants of each file (holding.go), and which files stay open (openfiles.go);
 //   - what it tells the coordinator (report.go, and inventory.go for files that are only stored);
-//   - the lookups that it waits for (question.go);
+//   - the lookups that it waits for (question.go), and whether the hub answers it (route.go);
 //   - the leases that it accepts (lease.go), and what it remembers of their cost (receipt.go);
 //   - fetching files that only other nodes want (helper.go);
 //   - the clock that stops while the process is paused (clock.go).
@@ -96,6 +96,7 @@ type Node struct {
 	wanted    int        // how many holdings are wanted
 	leases    []*lease
 	questions []*question
+	probes    unanswered
 	reporter  reporter
 	receipts  receipts
 	// lentRecords has the pieces that the node has fetched for other sites.
@@ -173,12 +174,13 @@ func (n *Node) tick() {
 	n.swarm.SetSlowBelow(n.election.SlowBelow())
 	n.swarm.Tick()
 	n.repeatQuestions()
+	n.reviewWithheld()
 	n.expireAgreements()
 	n.closeIdle()
 }
 
 func (n *Node) busy() bool {
-	return n.coordinator != nil || n.election.Seeking() || n.election.Probing() || n.swarm.Busy()
+	return n.coordinator != nil || n.election.Seeking() || n.election.Probing() || n.swarm.Busy() || len(n.withheld()) > 0
 }
 
 // Receive takes a message from any link.
@@ -290,7 +292,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 			n.cfg.Correct(msg)
 		}
 	case *wire.Probe:
-		n.host.Probe()
+		n.probeHub()
 	case *wire.Answer:
 		n.answered(msg)
 	case *wire.JobPoll:

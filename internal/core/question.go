@@ -25,6 +25,8 @@ type question struct {
 	begun bool
 	// dropped is set while the coordinator has no room for it.
 	dropped bool
+	// withheld is a remembered answer that waits for a probe of the hub.
+	withheld *wire.Answer
 }
 
 // Ask asks the coordinator which files a name stands for. Host.Answered follows, perhaps several times with a temporary
@@ -45,7 +47,7 @@ func (n *Node) findQuestion(q wire.Question) int {
 func (n *Node) stamp(q *question) *wire.Lookup {
 	q.sent, q.paused = n.hostNow, n.WatchPauses()
 	again := q.dropped
-	q.dropped = false
+	q.dropped, q.withheld = false, nil
 	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun, Again: again}
 }
 
@@ -90,6 +92,8 @@ func (n *Node) answered(answer *wire.Answer) {
 		// It answers an earlier asking, which was withdrawn. The answer to this one follows.
 	case answer.Remembered && q.paused():
 		n.Send(n.stamp(q))
+	case answer.NoRoute && !n.routeLost():
+		n.withhold(q, answer)
 	default:
 		n.questions = slices.Delete(n.questions, i, i+1)
 		dated := *answer

@@ -80,3 +80,21 @@ func TestAQuestionThatHasHadItsTurnIsAskedAgainLast(t *testing.T) {
 		t.Errorf("asked again: %+v", again)
 	}
 }
+
+func TestAMemberSeesForItselfThatItHasNoRoute(t *testing.T) {
+	for _, hubAnswers := range []bool{true, false} {
+		p, session := following()
+		p.Ask(branch)
+		stamp := wiretest.Take[wire.Lookup](session)[0].Stamp
+		p.Receive(session, &wire.Answer{Question: branch, Listing: &source.Listing{}, Stamp: stamp, Remembered: true, NoRoute: true})
+		p.run(500 * time.Millisecond)
+		if hubAnswers {
+			p.Send(&wire.Probe{})
+		}
+		p.run(time.Second)
+		taken, askedAgain := len(p.host.answers) > 0, len(wiretest.Take[wire.Lookup](session)) > 0
+		if taken == hubAnswers || askedAgain != hubAnswers {
+			t.Errorf("the hub answers: %v, memory was taken: %v, the question was asked again: %v", hubAnswers, taken, askedAgain)
+		}
+	}
+}

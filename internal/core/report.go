@@ -159,4 +159,7 @@ func (n *Node) Send(msg wire.Message) {
 		n.report() // An answer may name a file that this node has just stored.
 		r.session.Send(msg)
 	}
+	if _, ok := msg.(*wire.Probe); ok {
+		n.hubAnswered()
+	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -30,6 +31,14 @@ type hub struct {
 // hubSilent reports whether nothing from the hub reaches the machine.
 func (m *machine) hubSilent() bool {
 	return m.site.hub.faults[HubStalls] > 0 || m.hubCuts > 0 || m.firewalled
+}
+
+// hubAlwaysWell reports whether nothing in the scenario can come between the machine and the hub.
+func (m *machine) hubAlwaysWell() bool {
+	troubles := []Kind{HubErrors, HubThrottles, HubStalls, HubDown, CutFromHub}
+	return !m.firewalled && !slices.ContainsFunc(m.world.Faults, func(f Fault) bool {
+		return f.Site == m.site.index && slices.Contains(troubles, f.Kind)
+	})
 }
 
 // refusal returns the hub's answer to a request, if that is an error.

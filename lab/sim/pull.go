@@ -107,6 +107,9 @@ func (p *process) Answered(answer *wire.Answer) {
 		}
 		return
 	}
+	if answer.Remembered && p.hubAlwaysWell() {
+		p.world.fail("%s was given a remembered listing, though the hub has never failed it", p.name)
+	}
 	p.disk.listings[answer.Question] = answer.Listing
 	p.post(func() {
 		for _, pull := range p.pulls {

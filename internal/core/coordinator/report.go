@@ -99,6 +99,7 @@ func (c *Coordinator) applyRosterChanges() {
 		switch change.Presence {
 		case membership.Present:
 			c.tracker.SetPresent(m, true)
+			c.lookups.Returned(c.now, m.Addr)
 		case membership.Silent:
 			c.tracker.SetPresent(m, false)
 			c.table.Lapse(c.now, m)

@@ -68,10 +68,11 @@ func (b *Broker) reusable(now time.Time, q *query, member wire.Addr) bool {
 }
 
 // tell sends a member the last answer.
-func (b *Broker) tell(q *query, member wire.Addr) {
+func (b *Broker) tell(now time.Time, q *query, member wire.Addr) {
 	asked, answer := q.askings[member], *q.answer
 	answer.Stamp, answer.Age = asked.stamp, source.Elapsed(answer.Asked, asked.arrived)
 	answer.Asked = time.Time{}
+	answer.NoRoute = answer.Remembered && !b.seenToFail(now, q, member)
 	delete(q.askings, member)
 	q.told[member] = true
 	b.site.Send(member, &answer)

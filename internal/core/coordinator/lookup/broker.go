@@ -177,7 +177,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 			// Tell the member why a saved listing is used.
 			b.site.Send(from, &wire.Answer{Question: question, Problem: q.problem})
 		}
-		b.tell(q, from)
+		b.tell(now, q, from)
 		return
 	}
 	if len(q.waiting) == 0 {
@@ -233,6 +233,15 @@ func (b *Broker) Silent(addr wire.Addr) {
 		if q.downloader != addr {
 			q.dismiss(addr)
 			delete(q.attempts, addr)
+		}
+	}
+}
+
+// Returned says that a member is heard from again. What it was sent meanwhile may only now be reaching it.
+func (b *Broker) Returned(now time.Time, addr wire.Addr) {
+	for _, q := range b.queries {
+		if _, sent := q.attempts[addr]; sent {
+			q.attempts[addr] = attempt{began: now}
 		}
 	}
 }
@@ -510,7 +519,7 @@ func (b *Broker) conclude(now time.Time, q *query, answer *wire.Answer) {
 	q.answered = now
 	q.told = map[wire.Addr]bool{}
 	for _, addr := range q.waiting {
-		b.tell(q, addr)
+		b.tell(now, q, addr)
 	}
 	q.makeLate(q.agents...)
 	q.waiting = nil

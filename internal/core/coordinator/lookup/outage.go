@@ -107,6 +107,12 @@ func (b *Broker) failsFor(now time.Time, q *query, member wire.Addr) bool {
 		b.hubAtFault(now, q)
 }
 
+// seenToFail reports whether there is more than silence to show that a member would get no answer from the origin.
+func (b *Broker) seenToFail(now time.Time, q *query, member wire.Addr) bool {
+	return !q.ofHub() || q.attempts[member].failed || q.throttled() ||
+		q.tried(now, func(agent wire.Addr, a attempt) bool { return b.hub.AnsweredSince(agent, a.began) })
+}
+
 // failsForAll reports whether nobody who waits, and no helper who is asking for them, can expect an answer.
 func (b *Broker) failsForAll(now time.Time, q *query) bool {
 	if q.problem != nil && q.problem.Exhausted {

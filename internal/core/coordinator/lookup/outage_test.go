@@ -155,3 +155,19 @@ func TestNoYesIsReusedOnceItsTokenIsInvalid(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnOrderThatWaitedInACutIsNoStalledLookup(t *testing.T) {
+	s, member := newSite(), wiretest.Addr(0)
+	s.ask(withToken, 0)
+	s.Silent(member)
+	s.passUntil(10*time.Second, func() bool { return false })
+	s.Returned(s.now, member)
+	s.hub.Reached(s.now, member) // A probe is quicker than a listing.
+	s.passUntil(3*time.Second, func() bool {
+		s.remember(withToken, private("one"), nil, nil, nil)
+		return false
+	})
+	if got := s.answer(0); got.Listing != nil {
+		t.Errorf("got %+v", got)
+	}
+}
