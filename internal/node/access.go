@@ -138,6 +138,19 @@ func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, l
 	return listing, remembered, nil
 }
 
+// noteUnheard records a permission or a refusal that no caller waits for any more. A hub that is slower than memory gives
+// no others.
+func (n *Node) noteUnheard(answer *wire.Answer, token string) {
+	q := answer.Question
+	if answer.Problem == nil {
+		listing := *answer.Listing
+		listing.Allowed = answer.Asked.Add(answer.Lasted)
+		n.gate.allowed(listing, q.Credential, false)
+	} else if q.Refusal = refusalIn(answer.Problem, token); q.Refusal != 0 && !answer.Problem.Local {
+		n.reportRefusal(n.loop.Context(), q)
+	}
+}
+
 // refusalIn returns how much access an error from the hub takes away, or zero.
 func refusalIn(err error, token string) wire.Refusal {
 	why, ok := errors.AsType[*errcode.Error](err)

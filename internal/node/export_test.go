@@ -1,5 +1,10 @@
 package node
 
+import (
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/access"
+)
+
 // AwaitsAnswer reports whether the node has sent the coordinator a lookup that is still open.
 func (n *Node) AwaitsAnswer() (open bool) {
 	return n.loop.Call(func() { open = len(n.resolver.questions) > 0 }) == nil && open
@@ -17,3 +22,8 @@ func (n *Node) StallCatalog() (resume func()) {
 
 // WaitingSaves returns how many saves of listings wait for the catalog.
 func (n *Node) WaitingSaves() int { return len(n.saves.slots) }
+
+// Refuses reports whether the hub's last known word on a token and a repository is a refusal.
+func (n *Node) Refuses(target source.Target, token string) bool {
+	return n.gate.verdict(access.Caller{Repo: ledgerName(target), Credential: fingerprintOf(token)}).Refused
+}

@@ -105,6 +105,13 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 					r.save(q, *answer.Listing)
 				}
 			}
+			if open.ctx.Err() != nil && ctx.Err() == nil {
+				r.lookups++
+				r.loop.Work(func() {
+					r.unheard(answer, open.token)
+					r.loop.Post(func() { r.lookups-- })
+				})
+			}
 			// A request that has outlived its askers may have hung since an outage that is now over. The coordinator
 			// would take its failure for the present state of the hub, and give new askers a remembered listing.
 			// One that timed out while this node was paused says nothing about the hub either.

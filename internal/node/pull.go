@@ -259,6 +259,7 @@ func (p *pull) tell(f status.File) {
 func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
 	if g.problem != nil {
+		p.noteRefusal(ctx, g.want)
 		return fmt.Errorf("%s: %w", entry.Path, g.problem)
 	}
 	if err := p.checkIdentifier(entry, g.record); err != nil {

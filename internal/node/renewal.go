@@ -73,8 +73,7 @@ func (n *Node) awaitRenewal(ctx context.Context, listing source.Listing, token s
 	}
 }
 
-// renew asks the origin again for each of a listing's permissions that is older than maxAge. A commit that no longer
-// exists, as after a forced push, is no error: the origin says so only to those who may read the repository.
+// renew asks the origin again for each of a listing's permissions that is older than maxAge.
 func (n *Node) renew(ctx context.Context, listing source.Listing, token string, maxAge time.Duration, waiting func(string),
 ) error {
 	for _, commit := range listing.Permissions() {
@@ -84,16 +83,34 @@ func (n *Node) renew(ctx context.Context, listing source.Listing, token string, 
 		}
 		began := time.Now()
 		current, err := n.resolveAgain(ctx, listing, commit, token, waiting)
+		gone, other := refusalIn(err, token) == wire.RevisionRefused, false
+		if gone && commit.Origin() == source.HubOrigin {
+			// A forced push takes no access away. But a gated repository tells anyone that it has no such commit, and so
+			// does one that has only inherited the name.
+			branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
+			current, _, err = n.resolveRepo(ctx, branch, token, waiting)
+			gone = refusalIn(err, token) == wire.RevisionRefused
+			other = err == nil && listing.Private && !current.Private && listing.Realm == ""
+		}
 		switch {
+		case err == nil && commit.Repo == listing.Repo && (other || otherRealms(listing, current)):
+			return errcode.New(errcode.Denied, "%s is now the name of another repository; pull it again", commit.Repo)
 		case err == nil:
 			n.gate.asked(q, current.Allowed)
-		case refusalIn(err, token) == wire.RevisionRefused:
+		case gone && listing.Private && commit.Origin() == source.HubOrigin:
+			return errcode.New(errcode.Denied, "%s has neither this commit nor a branch %s, so the hub cannot confirm "+
+				"access to it; pull another revision", commit.Repo, source.DefaultRevision)
+		case gone:
 			n.gate.asked(q, began)
 		default:
 			return err
 		}
 	}
 	return nil
+}
+
+func otherRealms(a, b source.Listing) bool {
+	return a.Realm != "" && b.Realm != "" && a.Realm != b.Realm
 }
 
 // resolveAgain asks for one of a listing's permissions in the way that the listing was got.
@@ -135,4 +152,16 @@ func (p *pull) confirmAccess(ctx context.Context, waiting func(reason string)) e
 		return nil
 	}
 	return err
+}
+
+// noteRefusal reports it if the hub has refused the pull's own token a private file, just as if it had refused a lookup.
+func (p *pull) noteRefusal(ctx context.Context, x *want) {
+	var own *errcode.Error
+	if !p.listing.Private || p.listing.Origin() != source.HubOrigin ||
+		p.node.loop.Call(func() { own = x.route.problem }) != nil || own == nil || own.Local || !revokes(own, p.token) {
+		return
+	}
+	q := p.node.question(p.listing.Target(), p.token)
+	q.Refusal = refusalIn(own, p.token)
+	p.node.reportRefusal(ctx, q)
 }

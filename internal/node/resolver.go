@@ -31,6 +31,8 @@ type resolver struct {
 	openFiles *openFiles
 	counters  *counters
 	log       *slog.Logger
+	// unheard takes an answer of the hub's that came after its askers had left. It may wait.
+	unheard func(answer *wire.Answer, token string)
 
 	questions map[wire.Question]*question
 	// turns runs the catalog's operations in order, so that a search sees every listing saved before it.

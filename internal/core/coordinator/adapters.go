@@ -49,6 +49,11 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 	return asked, everyone
 }
 
+func (c lookupSite) Attendance() (quorum, all bool) {
+	present, members := c.roster.Size()
+	return c.roster.Blocked(c.now) == "", present == members
+}
+
 func (c lookupSite) Unreached() (names []string) {
 	for _, s := range c.sites {
 		if !s.Reachable() {

@@ -22,31 +22,48 @@ type asking struct {
 	arrived time.Time
 }
 
+// errand is an order to put a question to the origin. No two of a question's are sent at the same time.
+type errand struct {
+	sent      time.Time
+	anonymous bool // it is put without the askers' token
+}
+
 // sendAgent tells a member to put a question to the origin.
 func (b *Broker) sendAgent(now time.Time, q *query, agent wire.Addr, m *wire.Lookup) {
 	if _, known := q.attempts[agent]; !known {
 		q.attempts[agent] = attempt{began: now}
 	}
-	m.Stamp = b.newErrand(now, q)
+	m.Stamp = b.newErrand(now, q, m.ForOthers)
 	b.site.Send(agent, m)
 }
 
 // newErrand returns the stamp for an order that is sent now.
-func (b *Broker) newErrand(now time.Time, q *query) int64 {
+func (b *Broker) newErrand(now time.Time, q *query, anonymous bool) int64 {
 	sent := b.site.WallTime(now)
-	q.errands = append(q.errands[max(len(q.errands)+1-maxErrands, 0):], sent)
+	for q.errand(sent.UnixNano()) != nil {
+		sent = sent.Add(-1)
+	}
+	q.errands = append(q.errands[max(len(q.errands)+1-maxErrands, 0):], errand{sent, anonymous})
 	return sent.UnixNano()
+}
+
+// errand returns the order that has a stamp, or nil.
+func (q *query) errand(stamp int64) *errand {
+	if i := slices.IndexFunc(q.errands, func(e errand) bool { return e.sent.UnixNano() == stamp }); i >= 0 {
+		return &q.errands[i]
+	}
+	return nil
 }
 
 // dated returns a copy of an agent's answer with Asked set. It returns nil for an answer to another coordinator's order,
 // whose age cannot be known.
 func (q *query) dated(answer *wire.Answer) *wire.Answer {
-	i := slices.IndexFunc(q.errands, func(sent time.Time) bool { return sent.UnixNano() == answer.Stamp })
-	if i < 0 {
+	order := q.errand(answer.Stamp)
+	if order == nil {
 		return nil
 	}
 	dated := *answer
-	dated.Asked = q.errands[i].Add(-answer.Age)
+	dated.Asked = order.sent.Add(-answer.Age)
 	return &dated
 }
 

@@ -55,6 +55,8 @@ type Site interface {
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
 	// Unreached names the sites and members that a recall cannot reach.
 	Unreached() []string
+	// Attendance reports whether the members that are present may act for the site, and whether they are all of it.
+	Attendance() (quorum, all bool)
 	// SendToSites sends a message to the other sites that can be reached.
 	SendToSites(m wire.Message)
 	// WallTime converts the broker's time, which stops while the process is paused, to the time of day.
@@ -93,15 +95,14 @@ type query struct {
 	agents  []wire.Addr // those who are asking the origin for the members that wait
 	late    []wire.Addr // those who are still asking it, although the askers have had an answer
 	helpers []wire.Addr // those agents, late or not, who are asking only for others
-	errands []time.Time // when agents were sent
+	errands []errand
 	turn    int
 	hedgeAt time.Time // when another agent joins those that are asking
 
 	// downloader is the agent that is known to be reading a URL's file.
 	downloader wire.Addr
 
-	// began is when the present attempts began, and attempts how each agent has fared since.
-	began    time.Time
+	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
 	opinions opinions
 	// problem is why the origin is failing now. It is cleared when the origin sends anything, and when a new wait
@@ -129,7 +130,9 @@ type query struct {
 
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
-	return &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, grants: map[grant]time.Time{}}
+	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, grants: map[grant]time.Time{}}
+	hub.Foreign = b.hubs.foreign
+	return b
 }
 
 // UsesHub takes the address of a member's hub.
@@ -186,7 +189,7 @@ func (b *Broker) Ask(now time.Time, from wire.Addr, m *wire.Lookup) {
 		if !now.Before(q.retryAt) {
 			q.problem = nil
 			q.failingSince = time.Time{}
-			q.began, q.attempts, q.opinions = now, map[wire.Addr]attempt{}, opinions{}
+			q.attempts, q.opinions = map[wire.Addr]attempt{}, opinions{}
 		}
 	}
 	if !slices.Contains(q.waiting, from) {
@@ -384,6 +387,9 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	}
 	if answer = q.dated(answer); answer == nil {
 		return
+	}
+	if q.errand(answer.Stamp).anonymous && !slices.Contains(q.helpers, from) {
+		return // The member has since been sent with the token, to which the hub may say something else.
 	}
 	if slices.Contains(q.agents, from) {
 		q.dismiss(from)

@@ -30,6 +30,9 @@ type site struct {
 	stamps   map[wire.Addr]int64 // of the last Lookup that each member was sent
 	recalls  int
 	everyone bool
+
+	minority bool
+	away     int // of the last members
 }
 
 func newSite() *site {
@@ -56,6 +59,8 @@ func (s *site) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 }
 
 func (s *site) Unreached() []string { return nil }
+
+func (s *site) Attendance() (quorum, all bool) { return !s.minority, s.away == 0 }
 
 func (s *site) SendToSites(wire.Message) {}
 

@@ -59,6 +59,12 @@ func (h *hubs) usual() string {
 	return ""
 }
 
+// foreign reports whether a member's hub is not the usual one, by whatever proxy.
+func (h *hubs) foreign(member wire.Addr) bool {
+	own, usual := h.of[member].address, h.usual()
+	return own != "" && usual != "" && !sameHub(own, usual)
+}
+
 // users returns the members that use a hub, in order, leaving out the first so many arrivals.
 func (h *hubs) users(address string, skip int) []wire.Addr {
 	var users []wire.Addr

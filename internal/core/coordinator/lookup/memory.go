@@ -51,6 +51,8 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 
 	if last := b.history.last(r.hub, target); last != nil {
 		switch {
+		case last.Private && !m.Listing.Private && !m.Pinned && !offered.taken.After(last.Taken):
+			return memory{}, false // The repository has been closed since.
 		case m.Listing.Commit != last.Commit && !offered.remote && offered.taken.After(last.Taken):
 			offered.taken = last.Taken.Add(-1) // This member has missed the correction.
 		case m.Listing.Commit == last.Commit && m.Listing.Sum() != last.Sum:

@@ -37,10 +37,12 @@ func (o *opinions) awaited(now time.Time) bool {
 
 // noteServed records that the hub has given a member a listing or a refusal.
 func (b *Broker) noteServed(now time.Time, member wire.Addr) {
+	if b.hub.Reached(now, member); b.hubs.foreign(member) {
+		return
+	}
 	b.served = now
 	b.servedTo = append(without(b.servedTo, member), member)
 	b.servedTo = b.servedTo[max(len(b.servedTo)-maxServed, 0):]
-	b.hub.Reached(now, member)
 }
 
 // seekOpinions has other members put a question that is failing, unless they have lately.
@@ -66,8 +68,11 @@ func (b *Broker) seekOpinions(now time.Time, q *query) {
 		b.turn++
 		consider(b.hubs.members[b.turn%len(b.hubs.members)])
 	}
+	if len(q.opinions.pending) == 0 && q.Credential != [16]byte{} && b.hub.Reaches(q.waiting[0]) {
+		q.opinions.pending = []wire.Addr{q.waiting[0]} // It may be only this token that the hub fails.
+	}
 	if len(q.opinions.pending) > 0 {
-		q.opinions.stamp = b.newErrand(now, q)
+		q.opinions.stamp = b.newErrand(now, q, true)
 	}
 	for _, member := range q.opinions.pending {
 		b.site.Send(member, &wire.Lookup{Question: q.Question, ForOthers: true, Stamp: q.opinions.stamp})

@@ -92,11 +92,24 @@ func (q *query) tried(now time.Time, match func(agent wire.Addr, a attempt) bool
 	return false
 }
 
-// hubAtFault reports whether an attempt has failed, and the agent's route to the hub is not to blame.
+// failedWithRoute reports whether an attempt has failed although the hub answers the agent's probes.
+func (b *Broker) failedWithRoute(now time.Time, q *query) bool {
+	return q.tried(now, func(agent wire.Addr, a attempt) bool { return b.hub.AnsweredSince(agent, a.began) })
+}
+
+// siteHasNoRoute reports whether the hub answers no machine of the site. Those who are present cannot say so if they are
+// a minority, or if they depend on a gateway that may only be out of touch with them.
+func (b *Broker) siteHasNoRoute() bool {
+	if !b.hub.NobodyReaches() {
+		return false
+	}
+	quorum, all := b.site.Attendance()
+	return quorum && (all || !b.hub.NobodyReached())
+}
+
+// hubAtFault reports whether an attempt has failed, and the agent's own route to the hub is not to blame.
 func (b *Broker) hubAtFault(now time.Time, q *query) bool {
-	return q.tried(now, func(agent wire.Addr, a attempt) bool {
-		return b.hub.NobodyReaches() || b.hub.AnsweredSince(agent, a.began)
-	})
+	return b.failedWithRoute(now, q) || b.siteHasNoRoute() && q.tried(now, func(wire.Addr, attempt) bool { return true })
 }
 
 func (q *query) throttled() bool { return q.problem != nil && q.problem.Kind == errcode.Throttled }
@@ -109,8 +122,7 @@ func (b *Broker) failsFor(now time.Time, q *query, member wire.Addr) bool {
 
 // seenToFail reports whether there is more than silence to show that a member would get no answer from the origin.
 func (b *Broker) seenToFail(now time.Time, q *query, member wire.Addr) bool {
-	return !q.ofHub() || q.attempts[member].failed || q.throttled() ||
-		q.tried(now, func(agent wire.Addr, a attempt) bool { return b.hub.AnsweredSince(agent, a.began) })
+	return !q.ofHub() || q.attempts[member].failed || q.throttled() || b.failedWithRoute(now, q)
 }
 
 // failsForAll reports whether nobody who waits, and no helper who is asking for them, can expect an answer.
@@ -131,7 +143,7 @@ func (b *Broker) permit(now time.Time, q *query, answer *wire.Answer) bool {
 	if !q.ofHub() {
 		return true
 	}
-	serves := q.opinions.answered || b.served.After(q.began) && now.Sub(b.served) < uplink.LostAfter
+	serves := q.opinions.answered || now.Sub(b.served) < uplink.LostAfter
 	if !serves && !q.throttled() && b.hubAtFault(now, q) {
 		return true
 	}

@@ -25,7 +25,7 @@ func (s *site) network(q wire.Question, saved *source.Listing, routed []int, hub
 	unrouted *errcode.Error,
 ) (got *wire.Answer) {
 	var all []wire.Addr
-	for n := range members {
+	for n := range members - s.away {
 		all = append(all, wiretest.Addr(n))
 	}
 	hasRoute := func(member wire.Addr) bool { return slices.Contains(routed, slices.Index(all, member)) }
@@ -39,6 +39,7 @@ func (s *site) network(q wire.Question, saved *source.Listing, routed []int, hub
 		for _, member := range all {
 			for _, order := range wiretest.Take[wire.Lookup](s.links[member]) {
 				if hasRoute(member) {
+					s.stamps[member] = order.Stamp
 					s.Answered(s.now, member, hub(order))
 				} else if unrouted != nil {
 					s.Answered(s.now, member, &wire.Answer{Question: q, Problem: unrouted})
@@ -169,5 +170,75 @@ func TestAnOrderThatWaitedInACutIsNoStalledLookup(t *testing.T) {
 	})
 	if got := s.answer(0); got.Listing != nil {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestPartOfASiteCannotDeclareAnOutage(t *testing.T) {
+	for name, c := range map[string]struct{ minority, behindGateway, standsIn bool }{
+		"a minority":                      {minority: true},
+		"those whose gateway is away":     {behindGateway: true},
+		"a majority that has had its hub": {standsIn: true},
+	} {
+		s := newSite()
+		s.ask(withToken, 0)
+		if c.behindGateway {
+			s.network(withToken, nil, []int{3}, failing(down), down)
+			s.hub.Silent(wiretest.Addr(3))
+			s.Withdraw(wiretest.Addr(0), withToken)
+			s.passUntil(2*time.Minute, func() bool { return false })
+			s.ask(withToken, 0)
+		}
+		s.minority, s.away = c.minority, 1
+		if got := s.network(withToken, private("one"), nil, nil, down); (got.Listing != nil) != c.standsIn {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestAMemberWithAnotherHubHidesNoOutage(t *testing.T) {
+	s := newSite()
+	s.use("hub", "hub", "hub", "other")
+	s.ask(withToken, 0)
+	wantCommit(t, s.network(withToken, private("one"), []int{3}, failing(down), down), "one", true)
+}
+
+func TestAHubThatFailsOneTokenIsNotFailing(t *testing.T) {
+	s := newSite()
+	s.use("hub")
+	s.ask(withToken, 0)
+	hub := func(order *wire.Lookup) *wire.Answer {
+		if order.ForOthers {
+			return failing(errcode.New(errcode.RepoNotFound, "no"))(order)
+		}
+		return failing(down)(order)
+	}
+	if got := s.network(withToken, private("one"), []int{0}, hub, nil); got.Listing != nil {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALateAnswerToNoTokenIsNotTheAnswerToOne(t *testing.T) {
+	s, member := newSite(), wiretest.Addr(1)
+	s.use("hub", "hub")
+	s.ask(withToken, 0)
+	s.passUntil(3*time.Second, func() bool { return false })
+	opinion := wiretest.Take[wire.Lookup](s.links[member])[0]
+	s.Withdraw(wiretest.Addr(0), withToken)
+	s.ask(withToken, 1)
+	refusal := &wire.Answer{Question: withToken, Stamp: opinion.Stamp, Problem: errcode.New(errcode.RepoNotFound, "no")}
+	if s.Broker.Answered(s.now, member, refusal); s.answer(1).Problem != nil {
+		t.Error("the token was refused, and the hub had not seen it")
+	}
+}
+
+func TestAPrivateListingDoesNotRefreshAPublicOne(t *testing.T) {
+	s, closed := newSite(), private("one")
+	s.use("hub", "hub", "hub", "hub")
+	closed.Taken = time.Unix(2, 0)
+	s.ask(withToken, 1)
+	s.origin(withToken, closed, nil)
+	s.ask(branch, 0)
+	if got := s.network(branch, commit("one", 1), []int{0, 1, 2, 3}, failing(down), nil); got.Listing != nil {
+		t.Errorf("a caller with no token got %+v", got)
 	}
 }

@@ -34,6 +34,10 @@ type reach struct {
 	round time.Time // when the last round was
 	// searched is set once every member has ignored a probe, until the hub answers one.
 	searched bool
+	// allCutOff is set if every member was known to be cut off, as of the last probes.
+	allCutOff bool
+	// Foreign, if set, reports whether a member uses another hub than the site's. Its answers say nothing of that one.
+	Foreign func(member wire.Addr) bool
 }
 
 // hubPath is what is known of one member's route to the hub.
@@ -61,6 +65,10 @@ func (r *reach) path(member wire.Addr) *hubPath {
 
 // Reached says that the hub has answered a member, whatever it said.
 func (c *Contact) Reached(now time.Time, member wire.Addr) {
+	*c.path(member) = hubPath{answered: true, heard: now}
+	if c.foreign(member) {
+		return
+	}
 	if !c.missed.IsZero() && now.Sub(c.missed) > probePause {
 		// This may be the end of an outage, so the probes that were ignored say little. All are due again.
 		for _, w := range c.paths {
@@ -71,8 +79,9 @@ func (c *Contact) Reached(now time.Time, member wire.Addr) {
 	}
 	c.Heard()
 	c.heard = now
-	*c.path(member) = hubPath{answered: true, heard: now}
 }
+
+func (r *reach) foreign(member wire.Addr) bool { return r.Foreign != nil && r.Foreign(member) }
 
 // Doubt says that a member has asked the hub something, and has had no answer. It is probed unless one comes soon.
 func (c *Contact) Doubt(now time.Time, member wire.Addr) {
@@ -123,6 +132,9 @@ func (c *Contact) CutOff(member wire.Addr) bool {
 
 // NobodyReaches reports whether every member has tried the hub in vain.
 func (c *Contact) NobodyReaches() bool { return c.searched }
+
+// NobodyReached reports whether every member had no route even while the hub answered others.
+func (c *Contact) NobodyReached() bool { return c.allCutOff }
 
 // Divided reports whether some members reach the hub and others do not.
 func (c *Contact) Divided() bool { return c.cutOff > 0 && c.reaching > 0 }
@@ -184,8 +196,9 @@ func (c *Contact) choose(now time.Time, members []wire.Addr, searching bool) (pr
 	}
 	c.searched = !c.missed.IsZero() && !slices.ContainsFunc(members, func(member wire.Addr) bool {
 		w := c.path(member)
-		return w.probed.IsZero() || now.Sub(w.probed) < probePause
+		return !c.foreign(member) && (w.probed.IsZero() || now.Sub(w.probed) < probePause)
 	})
+	c.allCutOff = !slices.ContainsFunc(members, func(member wire.Addr) bool { return !c.path(member).cutOff })
 	var longest wire.Addr
 	for _, member := range members {
 		w := c.path(member)

@@ -1,0 +1,114 @@
+package node_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// detour is a server before a node's hub.
+type detour struct {
+	handler atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+}
+
+// set has a handler see each request first. It reports whether it has answered.
+func (d *detour) set(handler func(http.ResponseWriter, *http.Request) bool) {
+	d.handler.Store(&handler)
+}
+
+func (d *detour) option(t *testing.T) func(*node.Config) {
+	return func(cfg *node.Config) {
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(cfg.Hub)))
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if handler := d.handler.Load(); handler == nil || !(*handler)(w, r) {
+				proxy.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		cfg.Hub = server.URL
+	}
+}
+
+func (n *testNode) fetchAll(l source.Listing, token string) error {
+	return n.Fetch(n.site.t.Context(), l.Target(), l, l.Files, token, func(status.File) {},
+		func(source.Entry, storage.Record, string) error { return nil })
+}
+
+func TestARefusalThatNobodyWaitsForIsRemembered(t *testing.T) {
+	t.Parallel()
+	var d detour
+	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, d.option(t)).nodes[0]
+	target := must(n.tryPull(t.Context(), model, "guest")).listing.Target()
+	ctx, giveUp := context.WithCancel(t.Context())
+	left := make(chan struct{})
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Authorization") == "" {
+			return false
+		}
+		giveUp()
+		<-left
+		w.WriteHeader(http.StatusUnauthorized)
+		return true
+	})
+	_, _, _ = n.Resolve(ctx, target, "guest", func(string) {})
+	close(left)
+	eventually(t, "the refusal is recorded", func() bool { return n.Refuses(target, "guest") })
+}
+
+func TestARefusedDownloadIsRemembered(t *testing.T) {
+	t.Parallel()
+	var d detour
+	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, d.option(t)).nodes[0]
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		refused := strings.Contains(r.URL.Path, "/resolve/")
+		if refused {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+		return refused
+	})
+	p, err := n.tryPull(t.Context(), model, "guest")
+	if !errcode.Is(err, errcode.Denied) {
+		t.Fatalf("the pull ended with %v", err)
+	}
+	eventually(t, "the refusal is recorded", func() bool { return n.Refuses(p.listing.Target(), "guest") })
+}
+
+// A caller whose permission has run out is in the same place as one who never had any.
+func TestACommitThatIsGoneRenewsOnlyAReadersAccess(t *testing.T) {
+	t.Parallel()
+	var d detour
+	gated := privateRepo(model)
+	gated.Access, gated.Tokens, gated.Info = hub.Gated, []string{"guest", "reader", "heir"}, map[string]any{"_id": "1"}
+	n := startSite(t, hub.Config{Repos: []hub.Repo{gated}}, 1, d.option(t)).nodes[0]
+	listing := must(n.tryPull(t.Context(), model, "guest")).listing
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		gone := strings.HasSuffix(r.URL.Path, "/revision/"+listing.Commit)
+		if gone {
+			w.Header().Set("X-Error-Code", "RevisionNotFound")
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return gone
+	})
+	if err := n.fetchAll(listing, "reader"); err != nil {
+		t.Errorf("a forced push ended a reader's pull: %v", err)
+	}
+	if err := n.fetchAll(listing, "stranger"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("a stranger's pull ended with %v", err)
+	}
+	listing.Realm = source.RealmOf("an earlier repository of that name")
+	if err := n.fetchAll(listing, "heir"); !errcode.Is(err, errcode.Denied) {
+		t.Errorf("the pull of the name's next owner ended with %v", err)
+	}
+}
