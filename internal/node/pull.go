@@ -32,7 +32,11 @@ func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.L
 func (n *Node) fetchPart(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry,
 	expected uint64, token string, update func(status.File), sealed func(source.Entry, storage.Record, string) error,
 ) error {
-	allowed, stop := n.keepAccess(ctx, listing, token)
+	allowed, stop := n.keepAccess(ctx, listing, token, forRenewal(func(reason string) {
+		for _, e := range entries[:min(len(entries), 1)] {
+			update(status.File{Path: e.Path, Key: e.Key, Waiting: reason})
+		}
+	}))
 	defer stop()
 	if allowed.Err() != nil {
 		return context.Cause(allowed)

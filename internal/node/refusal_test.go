@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -110,5 +111,29 @@ func TestACommitThatIsGoneRenewsOnlyAReadersAccess(t *testing.T) {
 	listing.Realm = source.RealmOf("an earlier repository of that name")
 	if err := n.fetchAll(listing, "heir"); !errcode.Is(err, errcode.Denied) {
 		t.Errorf("the pull of the name's next owner ended with %v", err)
+	}
+}
+
+// A pull that waits to deliver a file joins the lookup that has been renewing its access in the background.
+func TestEveryCallerIsToldWhyItsAccessIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	var failure atomic.Int32
+	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, front(t, &failure)).nodes[0]
+	l := must(n.tryPull(t.Context(), model, "guest")).listing
+	failure.Store(http.StatusServiceUnavailable)
+	ctx, cancel := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	for _, caller := range []string{"first", "second"} {
+		var told atomic.Bool
+		callers.Go(func() {
+			_ = n.Fetch(ctx, l.Target(), l, l.Files, "unconfirmed", func(f status.File) {
+				if strings.Contains(f.Waiting, "503") {
+					told.Store(true)
+				}
+			}, func(source.Entry, storage.Record, string) error { return nil })
+		})
+		eventually(t, "the "+caller+" caller is told", told.Load)
 	}
 }

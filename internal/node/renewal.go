@@ -24,9 +24,10 @@ const (
 // keepAccess returns a context that is cancelled, with the refusal as its cause, if the origin revokes the token's
 // access to a listing. It checks in the background, so a hub that is slow or failing does not hold up a fetch that is
 // under way. The caller must call stop.
-func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token string) (_ context.Context, stop func()) {
+func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token string, waiting func(reason string),
+) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	if err := n.awaitRenewal(ctx, listing, token, func(string) {}); err != nil {
+	if err := n.awaitRenewal(ctx, listing, token, waiting); err != nil {
 		cancel(err)
 	}
 	done := make(chan struct{})
@@ -45,6 +46,11 @@ func (n *Node) keepAccess(ctx context.Context, listing source.Listing, token str
 		cancel(nil)
 		<-done
 	}
+}
+
+// forRenewal explains the reasons that it passes on.
+func forRenewal(waiting func(reason string)) func(reason string) {
+	return func(reason string) { waiting("the origin has to confirm this caller's access again: " + reason) }
 }
 
 // revokes reports whether an error is the origin's word that the token may no longer read a repository.
@@ -144,9 +150,7 @@ func (p *pull) confirmAccess(ctx context.Context, waiting func(reason string)) e
 		patient, cancel = context.WithTimeout(ctx, publicPatience)
 		defer cancel()
 	}
-	err := p.node.awaitRenewal(patient, p.listing, p.token, func(reason string) {
-		waiting("the origin has to confirm this caller's access again: " + reason)
-	})
+	err := p.node.awaitRenewal(patient, p.listing, p.token, forRenewal(waiting))
 	if !p.listing.Private && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		p.excused = time.Now()
 		return nil

@@ -52,6 +52,8 @@ type question struct {
 	token  string
 	askers []*asker
 	busy   bool // this node is asking the origin
+	// waiting is the last reason that the coordinator has given. It does not repeat that for a caller who joins later.
+	waiting string
 	// downloaded is the answer for which this node has read a whole file. The coordinator may have gone without hearing it.
 	downloaded *wire.Answer
 	order      order           // the latest that this node has had to do so
@@ -76,6 +78,7 @@ func (r *resolver) ask(q wire.Question, token string, a *asker) {
 		ctx, cancel := context.WithCancel(r.loop.Context())
 		r.questions[q] = &question{token: token, ctx: ctx, cancel: cancel}
 	}
+	a.waiting = r.questions[q].waiting
 	r.questions[q].askers = append(r.questions[q].askers, a)
 	r.loop.core.Ask(q)
 }
@@ -102,8 +105,9 @@ func (r *resolver) Answered(answer *wire.Answer) {
 		if q := answer.Question; answer.Problem.Kind == errcode.Throttled {
 			r.gate.throttles.add(source.Target{Repo: q.Target.Repo}, q.Credential)
 		}
+		open.waiting = answer.Problem.Message
 		for _, a := range open.askers {
-			a.waiting = answer.Problem.Message
+			a.waiting = open.waiting
 		}
 		return
 	}

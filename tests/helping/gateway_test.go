@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
@@ -147,6 +148,21 @@ func TestAPrivateRepositoryBehindAGatewaySaysWhatIsNeeded(t *testing.T) {
 	}
 
 	pull(c, gateway)()
+	// The hub's yes lasts 45 s. A pull that a busy machine holds up for longer needs another.
+	done := make(chan struct{})
+	var again sync.WaitGroup
+	again.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(30 * time.Second):
+				gateway.With("HF_TOKEN="+token).Start("kettle", "pull", "--data", gateway.Data, "--to", "model", repo)()
+			}
+		}
+	})
+	defer again.Wait()
+	defer close(done)
 	pull(c, n)()
 	stranger := inside[2].With("HF_TOKEN=hf_another")
 	if r := stranger.Start("kettle", "pull", "--data", inside[2].Data, "--timeout", "10s", repo)(); r.Code == 0 {

@@ -242,3 +242,19 @@ func TestAPrivateListingDoesNotRefreshAPublicOne(t *testing.T) {
 		t.Errorf("a caller with no token got %+v", got)
 	}
 }
+
+func TestAHealthyAskerGetsItsTurnBeforeMemoryAnswers(t *testing.T) {
+	s, lost := newSite(), wiretest.Addr(1)
+	s.ask(branch, 1)
+	s.passUntil(5*time.Second, func() bool {
+		if len(wiretest.Take[wire.Lookup](s.links[lost])) > 0 {
+			s.Answered(s.now, lost, &wire.Answer{Question: branch, Problem: down})
+		}
+		return false
+	})
+	s.ask(branch, 0) // A search of memory is under way.
+	old := commit("old", 1)
+	if s.remember(branch, old, old, old, old); s.recalls == 0 || s.answer(0).Listing != nil {
+		t.Errorf("after %d searches, memory has answered a machine that had not tried the hub", s.recalls)
+	}
+}
