@@ -10,7 +10,6 @@ private. The public listing was then as new as the record that the repository is
 time that messages took, so a few milliseconds decided.
 
 **The fix.** The coordinator notes whether the latest answer was private, and if so takes no older public listing unless it is pinned.
-
-**The cost.** `Correction` has a new field.
+It costs nothing.
 
 **The test.** `TestAPrivateListingDoesNotRefreshAPublicOne`.

@@ -18,3 +18,7 @@ So the change made nothing slower, and the tests had passed by the luck of their
 Each now runs the same scenario against the same limit on 24 consecutive runs, the old seeds among them. Every run must end right. The
 number that are late may not pass what the old rate gives once in a thousand draws, and that any are late is a known issue. How late is bounded too. The median run must be within the limit for the weak seed, and within
 22 s for weak askers, where the old medians were 19.7 and 18.4 s. No run may be much later than the worst that was measured.
+
+`TestOneFaultCostsTheOthersSeconds` rests on its seeds too, and is unchanged. With a field added to `Correction`, a throttled successor
+cost the others 5.2 s where five are allowed. That fault passed the limit in 4 of 150 schedules without the field and in 6 with it, by up to
+4.3 s. In the one that was traced, the search for more slots had leased most of the file at once. The field was not needed, and went.

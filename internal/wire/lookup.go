@@ -120,11 +120,9 @@ type Correction struct {
 	// Sum is the listing's source.Listing.Sum.
 	Sum   manifest.Hash `cbor:"3,keyasint"`
 	Taken time.Time     `cbor:"4,keyasint"`
-	// Private is set if the hub showed the listing only to some.
-	Private bool `cbor:"5,keyasint,omitzero"`
 }
 
 // NewCorrection describes the hub's listing of a target.
 func NewCorrection(target source.Target, l *source.Listing) *Correction {
-	return &Correction{Target: target, Commit: l.Commit, Sum: l.Sum(), Taken: l.Taken, Private: l.Private}
+	return &Correction{Target: target, Commit: l.Commit, Sum: l.Sum(), Taken: l.Taken}
 }

@@ -28,6 +28,7 @@ type history struct {
 // observation is one hub's answer about one revision, without the file list.
 type observation struct {
 	wire.Correction
+	private   bool
 	hub       string
 	agent     wire.Addr
 	announced time.Time
@@ -61,8 +62,9 @@ func (h *history) heardFrom(hub string) bool {
 
 // record notes what a hub told an agent. Arrivals is the present value of hubs.arrivals. It returns the number up to
 // which members have been told of this answer already, and assumes that the caller tells the later ones.
-func (h *history) record(now time.Time, hub string, agent wire.Addr, said *wire.Correction, arrivals int) int {
-	news := &observation{Correction: *said, hub: hub, agent: agent, announced: now, informed: arrivals}
+func (h *history) record(now time.Time, hub string, agent wire.Addr, said *wire.Correction, private bool, arrivals int,
+) int {
+	news := &observation{Correction: *said, private: private, hub: hub, agent: agent, announced: now, informed: arrivals}
 	old := h.last(hub, said.Target)
 	if old == nil {
 		h.observations = append(h.observations[max(len(h.observations)+1-maxQuestions, 0):], news)

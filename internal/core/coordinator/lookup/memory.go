@@ -51,7 +51,7 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 
 	if last := b.history.last(r.hub, target); last != nil {
 		switch {
-		case last.Private && !m.Listing.Private && !m.Pinned && !offered.taken.After(last.Taken):
+		case last.private && !m.Listing.Private && !m.Pinned && !offered.taken.After(last.Taken):
 			return memory{}, false // The repository has been closed since.
 		case m.Listing.Commit != last.Commit && !offered.remote && offered.taken.After(last.Taken):
 			offered.taken = last.Taken.Add(-1) // This member has missed the correction.
