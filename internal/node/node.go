@@ -208,8 +208,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.wants = newWants(inside, &n.counters)
 	n.openFiles = newOpenFiles(inside, files, n.wants, cfg.Log)
 	n.resolver = newResolver(inside, client, listings, n.openFiles, &n.counters, cfg.Log)
-	n.resolver.unheard = n.noteUnheard
-	n.saves = newSaveQueue(n.resolver)
+	n.resolver.unheard, n.saves = n.noteUnheard, newSaveQueue(n.resolver)
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
