@@ -68,7 +68,7 @@ func (c lookupSite) Unreached() (names []string) {
 
 // away returns the members that do not answer, and the machines that were members until lately.
 func (c lookupSite) away() (addrs []wire.Addr) {
-	for m, present := range c.roster.Listed() {
+	for m, present := range c.roster.All() {
 		if !present {
 			addrs = append(addrs, m.Addr)
 		}
@@ -100,7 +100,7 @@ func newBoard(c *Coordinator) *jobs.Board {
 }
 
 func (c jobsSite) Members() (members []jobs.Recipient) {
-	for m, present := range c.roster.Listed() {
+	for m, present := range c.roster.All() {
 		entry := jobs.Recipient{Addr: m.Addr}
 		if present {
 			entry.Link = m.Link

@@ -109,17 +109,6 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 	}
 }
 
-// Listed is All, with the members that the site goes on without although they may be alive.
-func (r *Roster) Listed() iter.Seq2[*Entry, bool] {
-	return func(yield func(*Entry, bool) bool) {
-		for m := range r.all {
-			if m.role == nonVoter || !yield(m, m.Present()) {
-				return
-			}
-		}
-	}
-}
-
 // Dead returns the members that died most recently, under any coordinator. Some may have joined again.
 func (r *Roster) Dead() []wire.Addr { return r.tombstones }
 
