@@ -7,12 +7,12 @@ the borrower's holder was silent. And a guide in another site that was cut off f
 
 - What was lent was only in memory. Helpers now save it in `loans`, four times a second at most and when they stop.
 - A coordinator told other sites that it was sure to have nothing, although a silent member stored the file. It now says that it is unsure.
+- A borrower whose only copy was doubted offered none of it, so the lender waited for `--dead-after` and took 1.49 copies. It now names that
+  copy's holder, and a lender takes its own pieces from there if no site has them otherwise: 1.00 copies, in 4 s.
 - A silent guide in another site was banned like a liar. It is no longer judged, since an audit goes to the origin after 30 seconds anyway.
 
 **Cost.** A new file in the data folder, which is synced while a node lends. A lender waits up to `--dead-after` for a silent holder.
+If the wrong piece is among those that it takes back, it pays for an audit instead of its share: 1.02 and 1.62 copies in two runs.
 
-**Tests.** `TestALenderTakesBackWhatItLent`, `TestLoansSurviveARestart`, `TestAGuideInAnotherSiteIsNotBannedForACut`.
-
-**Still open.** If the borrower's only copy is doubted, it offers none of its pieces, and the lender fetches them again. Offering them was not
-tried: the wrong piece may be among them, and finding it costs the lender up to a whole copy, which is more than it lent.
-`TestALenderTakesBackItsPiecesFromASpoiltCopy` is expected to fail.
+**Tests.** `TestALenderTakesBackWhatItLent`, `TestALenderTakesBackItsPiecesFromASpoiltCopy`, `TestALenderRepairsAWrongPieceThatItTakesBack`,
+`TestLoansSurviveARestart`, `TestAGuideInAnotherSiteIsNotBannedForACut`.

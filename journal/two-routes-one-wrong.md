@@ -31,3 +31,7 @@ failed never got the audit, however long ago that was. Copies, in three runs bef
 By arithmetic, an even split costs 2.5 copies and one batch. Stopping an audit after one pass is simpler, but would cost 3, so I
 did not build it. The price is paid for a flipped bit: two right routes may read half a copy in vain, and a route that is still
 failing gets one turn at the audit, which it gives back after about 10 s.
+
+If the callers are on different machines, the coordinator cannot tell the routes apart, and the machines audit in turn. With two or four machines that cost
+1.9 to 4.9 copies: a wrong route takes two passes to give up. The right callers always got their file. No peer has a right copy
+meanwhile, so the origin bound does not apply, and it was left so.

@@ -36,6 +36,8 @@ type Availability struct {
 	Waiting bool `cbor:"120,keyasint,omitzero"`
 	// Imports are the pieces that are on their way from other sites, or have come from them.
 	Imports Bits `cbor:"121,keyasint,omitempty"`
+	// Doubted is a member that has every piece, one of them wrong. It is set only if no member has sealed the file.
+	Doubted Addr `cbor:"20,keyasint,omitzero"`
 }
 
 // Supplier is a member that another site may take pieces from.

@@ -124,7 +124,7 @@ func (r Return) valid() bool {
 
 func (s Availability) valid() bool {
 	const maxSuppliers = 32
-	return s.Key.Valid() && len(s.Suppliers) <= maxSuppliers &&
+	return s.Key.Valid() && len(s.Suppliers) <= maxSuppliers && (!s.Doubted.IsValid() || validAddr(s.Doubted)) &&
 		all(s.Suppliers, func(s Supplier) bool { return validAddr(s.Addr) })
 }
 

@@ -1,14 +1,11 @@
 package sim_test
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // One origin link needs 40 s for the release, and five need 8 s.
@@ -89,15 +86,20 @@ func TestALenderTakesBackWhatItLent(t *testing.T) {
 
 // A bit flips on its way to site a, whose pull is cancelled before the repair.
 func TestALenderTakesBackItsPiecesFromASpoiltCopy(t *testing.T) {
-	var bug error
 	for _, cancel := range []float64{4.5, 5.5, 6.5} {
 		s := twoSites(1, sim.Fault{Kind: sim.FlipBit, For: seconds(10)})
 		s.Pulls = []sim.Pull{{Node: 2, At: seconds(5), Cancel: seconds(cancel)}, {Site: 1, Node: 2, At: seconds(100)}}
-		err := sim.Run(s, nil).Err
-		if err != nil && !strings.Contains(err.Error(), "origin bound: site b") {
-			t.Fatal(err)
+		if r := sim.Run(s, nil); r.Err != nil || r.WorstRatio > 1.3 {
+			t.Errorf("cancelled after %.1f s, it took %.2f copies; error: %v", cancel, r.WorstRatio, r.Err)
 		}
-		bug = cmp.Or(bug, err)
 	}
-	knownissue.Expect(t, bug)
+}
+
+// The bit flips on its way to the lender, so the wrong piece comes back to it.
+func TestALenderRepairsAWrongPieceThatItTakesBack(t *testing.T) {
+	for _, progress := range []float64{0, 0.3} {
+		s := twoSites(1, sim.Fault{Kind: sim.FlipBit, Site: 1, Progress: progress, For: seconds(10)})
+		s.Pulls = []sim.Pull{{Node: 2, At: seconds(5), Cancel: seconds(5.5)}, {Site: 1, Node: 2, At: seconds(100)}}
+		wantWithin(t, s, 20*time.Second)
+	}
 }

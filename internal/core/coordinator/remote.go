@@ -79,6 +79,7 @@ func (c *Coordinator) siteStatus(poll *wire.Poll) *wire.SiteStatus {
 			Unsure: unsure || len(f.Tally().Doubted) > 0 || !f.Tally().Once.IsSuperSet(f.Tally().Paid) ||
 				f.MayBeStored() && !f.Tally().Once.All(),
 			Waiting: len(f.Tally().Wanters) > 0 && !f.Tally().Once.All(), Imports: wire.Pack(c.table.Imports(f)),
+			Doubted: federation.DoubtedSupplier(f),
 		})
 	}
 	return b

@@ -61,6 +61,18 @@ type Availability struct {
 	Unsure         bool
 	Waiting        bool
 	Imports        *bitset.BitSet
+	doubted        wire.Addr
+}
+
+// AcceptDoubted makes a supplier of some pieces out of the site's doubted copy, until the next poll. It reports whether
+// there is such a copy. It may be called on nil.
+func (a *Availability) AcceptDoubted(pieces *bitset.BitSet) bool {
+	if a == nil || !a.doubted.IsValid() {
+		return false
+	}
+	a.Held.InPlaceUnion(pieces)
+	a.Suppliers = append(a.Suppliers, Supplier{Addr: a.doubted, Held: pieces.Clone()})
+	return true
 }
 
 // Sealed reports whether some node of the site has verified the whole file. It may be called on nil.
@@ -225,7 +237,7 @@ func readAvailability(w wire.Availability) *Availability {
 	pieces := w.Key.Layout().Pieces()
 	file := &Availability{
 		Held: bitset.New(uint(pieces)), Fetching: w.Fetching.Unpack(pieces), Pooling: w.Pooling, Proving: w.Proving,
-		Unsure: w.Unsure, Waiting: w.Waiting, Imports: w.Imports.Unpack(pieces),
+		Unsure: w.Unsure, Waiting: w.Waiting, Imports: w.Imports.Unpack(pieces), doubted: w.Doubted,
 	}
 	for _, supplier := range w.Suppliers {
 		held := supplier.Held.Unpack(pieces)

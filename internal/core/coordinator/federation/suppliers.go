@@ -37,3 +37,11 @@ func Suppliers(f *availability.File) []wire.Supplier {
 	}
 	return suppliers
 }
+
+// DoubtedSupplier returns a member with a doubted copy of a file, if the site has no sealed one.
+func DoubtedSupplier(f *availability.File) wire.Addr {
+	if tally := f.Tally(); len(tally.Doubted) > 0 && len(tally.Sealed) == 0 {
+		return tally.Doubted[0].Member.Addr
+	}
+	return wire.Addr{}
+}

@@ -204,6 +204,14 @@ func (p *plan) reviewLent(f *availability.File, w *watch) (returnable *bitset.Bi
 		}
 	}
 	missing := away.Difference(returnable)
+	// A doubted copy is the last resort. Its wrong piece is probably not among these, and if it is, an audit finds it.
+	for _, site := range p.cfg.Sites {
+		if missing.Any() && !w.provenance.doubted && !p.importLink(site.Name).health.Down(p.now) &&
+			site.Availability(f.Key).AcceptDoubted(missing) {
+			returnable.InPlaceUnion(missing)
+			missing.ClearAll()
+		}
+	}
 	if away.None() || (missing.None() && !unsure) {
 		w.lentMissing = time.Time{}
 	} else if w.lentMissing.IsZero() {
