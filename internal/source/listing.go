@@ -98,12 +98,17 @@ func (l Listing) Answers(t Target) bool {
 
 // ReplyBytes estimates the memory that it takes to send a caller the listing as JSON.
 func (l Listing) ReplyBytes() int64 {
-	const entrySize, copies = 200, 3
-	size := len(l.Info)
+	const copies = 3
+	return copies * (int64(len(l.Info)) + l.FilesBytes())
+}
+
+// FilesBytes estimates the memory that the list of files takes.
+func (l Listing) FilesBytes() (size int64) {
+	const entrySize = 200
 	for _, e := range l.Files {
-		size += entrySize + len(e.Path)
+		size += entrySize + int64(len(e.Path))
 	}
-	return copies * int64(size)
+	return size
 }
 
 // Sum is a digest of the files' paths and source keys. All true listings of one commit have the same sum.

@@ -18,6 +18,10 @@ const (
 	// unlistableMemory is how long no listing is tried for a repository whose last one was too long.
 	unlistableMemory = 5 * time.Minute
 
+	// hangUpPause is how long a connection stays counted if its caller hangs up on a lookup. Each lookup is work for the
+	// coordinator, and this bounds how fast one caller can begin them.
+	hangUpPause = time.Second
+
 	// rememberedHeader marks a response that rests on a remembered listing, because the hub is failing.
 	rememberedHeader = "X-Kettle-Remembered"
 	// unansweredHeader lists the sites that could not be asked about a published name.
@@ -147,6 +151,13 @@ func (x *exchange) share(q question, came time.Time, poll func() bool) (_ *share
 		sh, release := x.listings.join(q, x.resolve(q))
 		leave = func() { release(node.AccessLife) } // The work ends by itself.
 		err := x.await(sh.ready, poll, nil)
+		if errors.Is(err, context.Canceled) {
+			select {
+			case <-sh.ready:
+			case <-x.traffic.stopping:
+			case <-time.After(hangUpPause):
+			}
+		}
 		if err != nil || !sh.isReady() || sh.err != nil || sh.value.serves(came) {
 			return sh, leave, err
 		}

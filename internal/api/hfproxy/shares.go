@@ -3,9 +3,14 @@ package hfproxy
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 )
+
+// maxAbandoned bounds the unfinished work that goes on after its requests have left. A caller's share of connections does
+// not bound that, since the caller can hang up and ask for something else.
+const maxAbandoned = 64
 
 // shares lets requests for one thing share the work of getting it, and keeps that
 // work alive for a while after the last of them, since another usually follows.
@@ -13,8 +18,10 @@ type shares[K comparable, V any] struct {
 	ctx     context.Context // It is the workers' lifetime.
 	workers *sync.WaitGroup
 
-	mu   sync.Mutex // guards open, and the last group of each share's fields
+	mu   sync.Mutex // guards what follows, and the last group of each share's fields
 	open map[K]*share[V]
+	// abandoned has the shares that were not ready when their last user left. Some may have changed since.
+	abandoned []*share[V]
 }
 
 // share is one piece of work.
@@ -61,10 +68,28 @@ func (s *shares[K, V]) join(key K, do work[V]) (sh *share[V], leave func(linger 
 	return sh, func(linger time.Duration) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if sh.users--; sh.users == 0 {
+		if sh.users--; sh.users > 0 {
+			return
+		}
+		if sh.isReady() || s.abandon(sh) {
 			sh.idle = time.AfterFunc(linger, func() { s.endIfIdle(key, sh) })
+		} else {
+			s.remove(key, sh)
+			sh.cancel()
 		}
 	}
+}
+
+// abandon reports whether there is room for a share to go on with nobody waiting for it, and if so counts it.
+func (s *shares[K, V]) abandon(sh *share[V]) bool {
+	s.abandoned = slices.DeleteFunc(s.abandoned, func(other *share[V]) bool {
+		return other == sh || other.users > 0 || other.isReady()
+	})
+	if len(s.abandoned) == maxAbandoned {
+		return false
+	}
+	s.abandoned = append(s.abandoned, sh)
+	return true
 }
 
 func (s *shares[K, V]) start(key K, do work[V]) *share[V] {

@@ -21,6 +21,8 @@ type shares struct {
 	connections, files int64
 	// requestBytes bounds the requests of the calls under way, and listingBytes the listings that are being sent.
 	requestBytes, listingBytes int64
+	// keptBytes bounds the lists of files that the pulls under way rest on.
+	keptBytes int64
 	// Further additions wait their turn, as do further connections that are being closed.
 	additions, closings int64
 }
@@ -31,7 +33,7 @@ func usualShares() shares {
 	descriptors := int64(min(limit.Cur, math.MaxInt32))
 	return shares{
 		connections: min(max(descriptors/16, 64), 1024), files: min(descriptors/4, 2*MaxAdditions),
-		requestBytes: 64 << 20, listingBytes: 256 << 20, additions: 32, closings: 4,
+		requestBytes: 64 << 20, listingBytes: 256 << 20, keptBytes: 512 << 20, additions: 32, closings: 4,
 	}
 }
 
@@ -41,12 +43,14 @@ const unlimited = math.MaxInt64
 type account struct {
 	shares                                                              shares
 	connections, files, requestBytes, listingBytes, additions, closings *semaphore.Weighted
+	kept                                                                *keptLists
 }
 
 func newAccount(s shares) *account {
 	share := semaphore.NewWeighted
 	return &account{
 		s, share(s.connections), share(s.files), share(s.requestBytes), share(s.listingBytes), share(s.additions), share(s.closings),
+		&keptLists{limit: s.keptBytes},
 	}
 }
 
@@ -74,7 +78,7 @@ func (a *accounts) of(c *conn) *account {
 		s := a.shares
 		for _, operator := range a.operators {
 			if uid == operator {
-				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
+				s = shares{unlimited, unlimited, unlimited, unlimited, unlimited, unlimited, unlimited}
 			}
 		}
 		a.byUser[uid] = newAccount(s)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
+	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 const patience = time.Minute
@@ -121,4 +122,45 @@ func TestASocketThatLingersHoldsUpNobody(t *testing.T) {
 	stuck.SetLinger(0)
 	file.Close()
 	stuck.Close()
+}
+
+// perRepo lists one file, which is named after the repository.
+type perRepo struct{ localtest.Node }
+
+func (*perRepo) Resolve(_ context.Context, target source.Target, _ string, _ func(string)) (source.Listing, bool, error) {
+	file := source.Entry{Path: target.Repo, Key: source.Key{Kind: source.SHA256, Digest: [32]byte{1}, Size: 1}}
+	return source.Listing{Repo: target.Repo, Files: []source.Entry{file}}, false, nil
+}
+
+func TestAUsersIdlePullsHaveAShareOfMemory(t *testing.T) {
+	t.Parallel()
+	client := local.Client{Data: t.TempDir()}
+	socket := must(local.Listen(client.Data))
+	socket.LimitEveryone(100, 100)
+	socket.LimitKeptLists(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- socket.Serve(ctx, new(perRepo)) }()
+	defer func() { cancel(); <-done; socket.Close() }()
+	resolve := func(ctx context.Context, repo string) error {
+		_, err := client.Resolve(ctx, source.Target{Repo: repo, Revision: "main"}, "", func(string) {})
+		return err
+	}
+
+	first, leave := context.WithCancel(ctx)
+	defer leave()
+	for range 3 {
+		if err := resolve(first, "org/one"); err != nil {
+			t.Fatalf("a pull of the same files got %v", err)
+		}
+	}
+	if err := resolve(ctx, "org/two"); err == nil || !strings.Contains(err.Error(), "too many pulls") {
+		t.Errorf("beyond its share, the user got %v", err)
+	}
+	leave()
+	for deadline := time.Now().Add(patience); resolve(ctx, "org/two") != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the share did not come back")
+		}
+	}
 }

@@ -61,6 +61,11 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if err != nil {
 		return err
 	}
+	var release func()
+	if listing.Files, release, err = x.account.kept.keep(listing); err != nil {
+		return err
+	}
+	defer release()
 	x.tellListing(ctx, &Resolved{listing, remembered})
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
