@@ -8,4 +8,4 @@ pull going for ever.
 **Fix.** The limit is on renewals in a row that bring no bytes. Time would not do as the measure, since a refusal can be
 slow.
 
-**Tests.** `TestCredentialsAreRenewedAsLongAsEachBringsBytes`.
+**Tests.** `TestCredentialsAreRenewedAsLongAsEachBringsBytes`, and with real daemons `TestADownloadOutlastsAnyNumberOfCredentials`.

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,4 +130,57 @@ func TestAPullGoesOnWithRenewedCredentials(t *testing.T) {
 	s.limit.SetLimit(rate.Inf)
 	p.ends(0, want)
 	s.costs(want.size())
+}
+
+func TestADownloadOutlastsAnyNumberOfCredentials(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"pull", "prefetch"} {
+		t.Run(command, func(t *testing.T) {
+			s := startStore(cluster.New(t, 0))
+			s.put("model.bin", 96*mib, plain)
+			users, patterns := []string{"first", "second", "third", "fourth", "fifth", "sixth"}, map[string]string{}
+			for _, user := range users {
+				patterns[user] = "*"
+			}
+			s.addUsers(users...)
+			s.allow(patterns)
+			path := filepath.Join(t.TempDir(), "credentials")
+			logIn := func(user string) (used *atomic.Bool) {
+				profile := fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", user, secretOf(user))
+				s.Must(os.WriteFile(path+".new", []byte(profile), 0o600))
+				s.Must(os.Rename(path+".new", path))
+				used = new(atomic.Bool)
+				s.inject(func(w http.ResponseWriter, r *http.Request) bool {
+					if !strings.Contains(r.Header.Get("Authorization"), "Credential="+user+"/") {
+						return refuse(w, http.StatusBadRequest, "ExpiredToken")
+					}
+					if isRead(r) {
+						used.Store(true)
+					}
+					return false
+				})
+				return used
+			}
+			used := logIn(users[0])
+			s.limit.SetLimit(2 * mib)
+			n := s.as(s.Me(), "").With("AWS_SHARED_CREDENTIALS_FILE=" + path).Serve()
+			s.Settle()
+			args := []string{command, "--data", n.Data, "s3://" + bucket + "/model.bin"}
+			if command == "prefetch" {
+				args = append(args, "--all")
+			}
+			wait := n.Start("kettle", args...)
+			for _, next := range users[1:] {
+				s.Await("the credentials before "+next+" are used", used.Load)
+				before := s.sent.Load()
+				s.Await("they have brought bytes", func() bool { return s.sent.Load() > before+3*mib })
+				used = logIn(next)
+			}
+			s.Await("the last credentials are used", used.Load)
+			s.limit.SetLimit(rate.Inf)
+			if result := wait(); result.Code != 0 {
+				t.Errorf("it ended with %+v", result)
+			}
+		})
+	}
 }
