@@ -13,7 +13,7 @@ import (
 func (s *site) loseHub() {
 	s.end(0, s.pullWith(s.nodes[:1], repo, "--include", "config.json"))
 	s.spoil(func(r *response) { r.hang = true })
-	time.Sleep(time.Second) // until the answer is no longer fresh
+	time.Sleep(5 * time.Second) // A site may reuse an answer for that long.
 	pulls := s.pullWith(s.nodes[1:2], repo, "--include", "config.json")
 	s.end(0, pulls)
 	if waited := pulls[0].ended.Sub(pulls[0].began); waited < 5*time.Second {
