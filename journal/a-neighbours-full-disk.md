@@ -10,4 +10,8 @@ file's key is unknown beforehand, so it bypassed the store's admission.
 before the download, if the server states a size. If it states none, or the store has a file of that size already, the quota is
 checked when the content is known.
 
-**Tests.** `TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL`.
+A tester then filled a real daemon's disk to the last byte, from a server that stated no size and never stopped. Such a download now
+makes room a mebibyte at a time, and ends when it alone is larger than the quota.
+
+**Tests.** `TestOneMachinesLackOfRoomFailsNoOthersPullOfAURL`, `TestAURLThatCannotFitTheQuotaIsNotDownloaded`,
+`TestADownloadOfUnknownSizeEndsAtTheQuota`.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,8 +18,12 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
-// downloadPatience is how long an unversioned download may stall. It cannot be resumed.
-const downloadPatience = 30 * time.Second
+const (
+	// downloadPatience is how long an unversioned download may stall. It cannot be resumed.
+	downloadPatience = 30 * time.Second
+	// roomStep is how far ahead room is made for a download whose size is not known.
+	roomStep = 1 << 20
+)
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
 // with that version, as it would with a commit, since looking the URL up again would cost the origin another copy.
@@ -64,8 +69,20 @@ func (r *resolver) receive(ctx context.Context, target source.Target, token stri
 		return storage.Record{}, err
 	}
 	defer func() { _ = body.Close() }()
-	admit := func(key source.Key) error { return r.fitQuota(ctx, key) }
-	return r.openFiles.store.ImportStream(ctx, &watched{body: body, watchdog: watchdog, sum: sha256.New(), admit: admit})
+	return r.openFiles.store.ImportStream(ctx, &watched{
+		body: body, watchdog: watchdog, sum: sha256.New(), room: max(size, roomStep),
+		grow:  func(size int64) error { return r.roomForMore(ctx, size) },
+		admit: func(key source.Key) error { return r.fitQuota(ctx, key) },
+	})
+}
+
+// roomForMore makes room on the disk for the next step of a download that has reached some size, and may never end.
+func (r *resolver) roomForMore(ctx context.Context, size int64) error {
+	store := r.openFiles.store
+	if quota := store.Quota(); quota > 0 && size > quota {
+		return errcode.New(errcode.NoSpace, "the file is larger than the --quota of %s", humanize.IBytes(uint64(quota)))
+	}
+	return r.openFiles.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
 }
 
 // fitQuota makes room within the quota for a file, unless the store has it already.
@@ -80,12 +97,15 @@ func (r *resolver) fitQuota(ctx context.Context, key source.Key) error {
 	})
 }
 
-// watched is a body that may not stall, and that ends cleanly only if admit takes the key of its content.
+// watched is a body that may not stall, and that ends cleanly only if admit takes the key of its content. Whenever its size
+// passes room, grow has to allow a further step.
 type watched struct {
 	body     io.Reader
 	watchdog *time.Timer
 	sum      hash.Hash
 	size     int64
+	room     int64
+	grow     func(size int64) error
 	admit    func(source.Key) error
 }
 
@@ -98,6 +118,10 @@ func (w *watched) Read(p []byte) (int, error) {
 		if refusal := w.admit(source.Key{Kind: source.SHA256, Digest: manifest.Hash(w.sum.Sum(nil)), Size: w.size}); refusal != nil {
 			return n, refusal
 		}
+	} else if w.size > w.room {
+		w.watchdog.Stop()
+		w.room = w.size + roomStep
+		return n, cmp.Or(err, w.grow(w.size))
 	}
 	return n, err
 }

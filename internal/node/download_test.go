@@ -80,3 +80,20 @@ func TestAWholeDownloadProvesAFileThatIsPrivateElsewhere(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestADownloadOfUnknownSizeEndsAtTheQuota(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for range 256 { // That is more than the sockets take.
+			if _, err := w.Write(make([]byte, mib)); err != nil || r.Method == http.MethodHead {
+				return
+			}
+		}
+		t.Error("the whole file was read")
+	}))
+	defer server.Close()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 2 * mib }).nodes[0]
+	if _, err := n.tryPull(t.Context(), server.URL+"/model.bin", ""); !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -11,6 +11,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
+// Quota returns what SetQuota was last given.
+func (s *Store) Quota() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.quota
+}
+
 // SetQuota makes Open refuse a new file that would take the full sizes of all
 // files beyond quota. Zero means no limit. Imports are not held to it.
 func (s *Store) SetQuota(quota int64) {
