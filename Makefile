@@ -71,7 +71,7 @@ audit: build ## Hold real nodes to docs/reference/promises.md on fresh seeds; ne
 	go test -tags audit -count 1 -parallel 24 ./tests/audit ./tests/security; outside=$$?; scenarios/audit/run && exit $$outside
 
 # These leave wide margins of time and bytes, and kill no node in the middle of a download, so a busy machine does not decide them.
-AUDIT_PART := TestAHubThatAlwaysFlipsABit TestTheOnlyCopyIsDamaged \
+AUDIT_PART := TestAHubThatAlwaysFlipsABit \
 	TestAHubThatNeverHonoursRanges TestAHubThatCutsEveryLongBody TestTheOnlyHolderDies \
 	TestAPausedHolderIsWaitedForUntilItIsGivenUp TestAMinorityLeavesTheOriginAlone \
 	TestAnIdentifierOutlivesTheHubAndARestart TestADeadHubWhenAPeerHasEverything TestOnlyAnotherSiteHasIt TestTwoHalvesMakeAWhole
