@@ -272,5 +272,5 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 		}
 	}
 	s.nodes[1].pull(s.nodes[1].pull(model, 2).ids[weights.Path].String(), 1)
-	s.wantOriginBytes(weights.Size + config.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + config.Size + s.excused(weights.Path, 1))
 }

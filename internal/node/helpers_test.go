@@ -146,10 +146,10 @@ func (s *testSite) wantOriginBytes(want int64) {
 	}
 }
 
-// excused returns what leases have fetched of the weights beyond some whole copies, if a busy machine has held a node up
+// excused returns what leases have fetched of a file beyond some whole copies, if a busy machine has held a node up
 // and the origin bound holds. The site then rightly spends slack. TestAnUndisturbedSiteSpendsNoSlack excuses nothing.
-func (s *testSite) excused(copies int64) int64 {
-	_, key := s.content(weights.Path)
+func (s *testSite) excused(path string, copies int64) int64 {
+	_, key := s.content(path)
 	extra := -copies * key.Size
 	for _, r := range s.hub.Log().Responses {
 		end := r.Offset + r.Length // A lease ends where a piece does, and a proof's sample does not.

@@ -42,7 +42,7 @@ func TestAddedFilesServeTheSameSwarm(t *testing.T) {
 	if got := pullTogether(s.nodes, url, 1).ids[bare.Path]; got != id {
 		t.Errorf("added as %s, pulled as %s", id, got)
 	}
-	if sent := s.hub.Sent(siteName) - probed; sent > 16+s.excused(0) { // A lookup tries one byte of a range.
+	if sent := s.hub.Sent(siteName) - probed; sent > 16+s.excused(weights.Path, 0) { // A lookup tries one byte of a range.
 		t.Errorf("the origin sent %d bytes of files that the site had", sent)
 	}
 }

@@ -183,7 +183,7 @@ func TestAHandWrittenSeedIsBelieved(t *testing.T) {
 	honest.listen(newSeed(key, data).react)
 	honest.join(&wire.Report{Holdings: []wire.Holding{{Key: key, State: wire.Sealed}}}, ignore)
 	pullTogether(s.nodes, model, 1)
-	s.wantOriginBytes(s.excused(0))
+	s.wantOriginBytes(s.excused(weights.Path, 0))
 }
 
 // Under a URL key no digest would expose the piece later.
@@ -268,5 +268,5 @@ func TestASuccessorThatConfirmsNothingIsPassedOver(t *testing.T) {
 	successor.deaf = true
 	successor.join(&wire.Report{}, ignore)
 	pullTogether(s.nodes, model, 1)
-	s.wantOriginBytes(weights.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + s.excused(weights.Path, 1))
 }

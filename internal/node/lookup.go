@@ -133,10 +133,11 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 ) (answer *wire.Answer, downloaded []storage.Record) {
 	began := time.Now()
 	var reported atomic.Int64 // as a time since began
+	report := func() { r.loop.Post(func() { r.loop.core.Send(&wire.LookupProgress{Question: q}) }) }
 	ctx = httpclient.WithProgress(ctx, func() {
 		if now := time.Since(began); now-time.Duration(reported.Load()) >= lookupProgressPause {
 			reported.Store(int64(now))
-			r.loop.Post(func() { r.loop.core.Send(&wire.LookupProgress{Question: q}) })
+			report()
 		}
 	})
 	var lastRequest atomic.Int64 // likewise
@@ -153,6 +154,7 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		if listing.Private {
 			ctx = r.gate.importing(ctx, access.OwnerOf(r.origin.Owner(q.Target, token)))
 		}
+		report() // Even before its first byte, a download keeps the question through this node's silence.
 		record, err = r.download(ctx, q.Target, token, unversioned.Size)
 		if err == nil {
 			// The server has sent every byte, so it owes no sample of a file that is private elsewhere.

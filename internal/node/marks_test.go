@@ -88,7 +88,7 @@ func TestAFolderWithoutMarksCostsTheOriginNothing(t *testing.T) {
 	late := s.add()
 	s.awaitMembers(2)
 	late.pull(model, 1)
-	s.wantOriginBytes(mib)
+	s.wantOriginBytes(mib + s.excused("model.bin", 1))
 }
 
 func TestAnEarlierBuildsPublicFilesStayPublic(t *testing.T) {

@@ -28,7 +28,7 @@ func TestASitePaysOnceAndALateJoinerNothing(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights, config), 4)
 	pullTogether(s.nodes, model, 2)
-	s.wantOriginBytes(weights.Size + config.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + config.Size + s.excused(weights.Path, 1))
 	paid := s.hub.Sent(siteName)
 	s.add().pull(model, 2)
 	s.wantOriginBytes(paid)
@@ -68,7 +68,7 @@ func TestAnUnchangedFileIsNotFetchedAgain(t *testing.T) {
 		t.Errorf("received %+v, then %+v", before, after)
 	}
 	s.nodes[2].pull(model+"@"+second.listing.Commit, 2)
-	s.wantOriginBytes(weights.Size + 2*config.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + 2*config.Size + s.excused(weights.Path, 1))
 }
 
 func TestBareOrigins(t *testing.T) {
@@ -132,7 +132,7 @@ func TestEmptyAndEqualFiles(t *testing.T) {
 		hub.File{Path: "one.bin", Size: mib, Content: "twin"}, hub.File{Path: "two.bin", Size: mib, Content: "twin"},
 	), 3)
 	pullTogether(s.nodes, model, 5)
-	s.wantOriginBytes(mib)
+	s.wantOriginBytes(mib + s.excused("one.bin", 1))
 }
 
 func TestTwoThousandSmallFiles(t *testing.T) {
@@ -241,7 +241,7 @@ func TestAPrivateRepositoryNeedsAProvenToken(t *testing.T) {
 	if err := errors.Join(try(s.nodes[1], model, "hf_one"), try(s.nodes[2], model, "hf_two")); err != nil {
 		t.Error(err)
 	}
-	s.wantOriginBytes(weights.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + s.excused(weights.Path, 1))
 }
 
 func TestADeadHubDoesNotStopAPull(t *testing.T) {

@@ -27,7 +27,7 @@ func TestANewKeyRollsThroughASite(t *testing.T) {
 		}
 	}
 	pullTogether(s.nodes, model, 1)
-	s.wantOriginBytes(weights.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + s.excused(weights.Path, 1))
 	paid := s.hub.Sent(siteName)
 
 	left := s.add() // It still has the old key.
@@ -66,5 +66,5 @@ func TestAnEmbeddedNodeNeedsNoSite(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, repo(weights, config), 0)
 	s.add(func(c *node.Config) { c.Listen, c.Join = wire.Addr{}, nil }).pull(model, 2)
-	s.wantOriginBytes(weights.Size + config.Size + s.excused(1))
+	s.wantOriginBytes(weights.Size + config.Size + s.excused(weights.Path, 1))
 }

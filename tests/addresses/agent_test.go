@@ -1,0 +1,108 @@
+//go:build linux
+
+package addresses
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
+)
+
+// stalledURL is a site of three, and a URL without an ETag whose server sends only headers.
+type stalledURL struct {
+	*cluster.Cluster
+	url      string
+	agent    *cluster.Node // It does not coordinate.
+	others   []*cluster.Node
+	underWay atomic.Int32 // downloads
+}
+
+// newStalledURL calls asked before it answers each request.
+func newStalledURL(t *testing.T, asked func(*stalledURL), flags ...string) *stalledURL {
+	u := &stalledURL{Cluster: cluster.New(t, 0, hub.Repo{Name: "org/model", Files: files[:1]})}
+	for range 3 {
+		u.Me().Serve(flags...)
+	}
+	u.Settle()
+	nodes := slices.Clone(u.Nodes)
+	if strings.Contains(nodes[1].Status(), `"coordinator":"`+nodes[0].Listen) {
+		slices.Reverse(nodes)
+	}
+	u.agent, u.others = nodes[0], nodes[1:]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked(u)
+		w.Header().Set("Content-Length", "7")
+		if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
+			u.underWay.Add(1)
+			defer u.underWay.Add(-1)
+			w.(http.Flusher).Flush()
+			select {
+			case <-r.Context().Done():
+			case <-t.Context().Done():
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	u.url = server.URL + "/model.bin"
+	return u
+}
+
+func (u *stalledURL) pull(nodes ...*cluster.Node) {
+	for _, n := range nodes {
+		cmd := n.Command("kettle", "pull", "--data", n.Data, "--to", "url", u.url)
+		u.Must(cmd.Start())
+		u.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	}
+}
+
+func (u *stalledURL) awaitDownload() {
+	u.Await("a download has begun", func() bool { return u.underWay.Load() > 0 })
+}
+
+func TestADownloaderThatPausesBeforeItsFirstByteIsNotReplaced(t *testing.T) {
+	u := newStalledURL(t, func(*stalledURL) {})
+	u.pull(u.agent)
+	u.awaitDownload()
+	u.pull(u.others...)
+	// The coordinator hears a member in order, so after this it has heard of the download.
+	u.agent.Run(0, "kettle", "pull", "--data", u.agent.Data, "org/model")
+	u.agent.Signal(syscall.SIGSTOP)
+	time.Sleep(7 * time.Second) // A young coordinator waits five for a missing member.
+	if got := u.underWay.Load(); got > 1 {
+		t.Errorf("the file is being downloaded %d times", got)
+	}
+}
+
+func TestAnAgentThatPausesBeforeItsDownloadCostsNoCopy(t *testing.T) {
+	var once sync.Once
+	paused := make(chan struct{})
+	u := newStalledURL(t, func(u *stalledURL) {
+		once.Do(func() {
+			u.agent.Signal(syscall.SIGSTOP)
+			close(paused)
+		})
+	}, "--dead-after", "10s")
+	u.pull(u.agent)
+	<-paused
+	u.pull(u.others...)
+	u.awaitDownload()
+	u.agent.Signal(syscall.SIGCONT)
+	var bug error
+	for end := time.Now().Add(25 * time.Second); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if u.underWay.Load() > 1 {
+			bug = errors.New("the agent has woken, and downloads the file beside its replacement")
+		}
+	}
+	knownissue.Expect(t, bug)
+}
