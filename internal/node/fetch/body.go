@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -165,6 +166,7 @@ func (b *body) readOnce(p []byte) (n int, err error) {
 		ctx, cancel := context.WithCancel(b.ctx)
 		r := &response{cancel: cancel, limit: b.limit()}
 		r.watchdog = watchdog{bark: cancel, excuse: func() bool { return b.worthAwaiting(r.answered.Load()) }}
+		ctx = httpclient.WithProgress(ctx, func() { r.watchdog.start(r.limit) }) // It is called only during a Read.
 		b.response = r
 		r.watchdog.start(r.limit)
 		r.ReadCloser, err = b.fetcher.origin.Open(ctx, b.job.Location, b.job.Token, b.offset, b.left)

@@ -52,6 +52,9 @@ func Checksum(resp *http.Response, s3 bool) (sum source.Checksum, parts int) {
 		if sum = c.decode(text); sum.Algorithm == 0 || c.ofBody && resp.StatusCode != http.StatusOK {
 			continue
 		}
+		if c.ofBody && resp.Request != nil && resp.Request.Method == http.MethodHead && resp.ContentLength != 0 && sum.Checker().Matches() {
+			continue // It is of the HEAD's own body, which is empty.
+		}
 		kind := h.Get("X-Amz-Checksum-Type")
 		composite := suffix != "" || kind == "COMPOSITE" || kind == "" && count != "" && c.algorithm != source.SumCRC64NVME
 		if !strings.HasPrefix(c.name, "X-Amz-") || !composite {

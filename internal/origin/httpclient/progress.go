@@ -7,8 +7,8 @@ import (
 
 type progressKey struct{}
 
-// WithProgress returns a context under which Lookup calls progress whenever the origin sends more of a listing. The
-// calls may come from several goroutines.
+// WithProgress returns a context under which Lookup calls progress whenever the origin sends more of a listing, and a
+// body does while it waits for the origin to confirm its version. The calls may come from several goroutines.
 func WithProgress(ctx context.Context, progress func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, progress)
 }

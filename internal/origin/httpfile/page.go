@@ -2,6 +2,8 @@ package httpfile
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"path"
@@ -18,7 +20,10 @@ import (
 
 var (
 	pageExtensions = []string{".html", ".htm", ".xhtml", ".shtml", ".php", ".asp", ".aspx", ".jsp"}
-	textExtensions = []string{"", ".txt", ".md", ".xml", ".jinja", ".tmpl"}
+	textExtensions = []string{
+		"", ".txt", ".md", ".mdx", ".rst", ".xml", ".jinja", ".jinja2", ".j2", ".tmpl", ".tpl", ".template",
+		".vue", ".svelte", ".astro", ".hbs", ".mustache", ".ejs", ".erb", ".liquid", ".njk", ".twig", ".cshtml", ".razor",
+	}
 
 	pageStart = sync.OnceValue(func() *regexp.Regexp {
 		return regexp.MustCompile(`(?is)^\x{feff}?\s*(<\?xml.*?\?>\s*)?(<!--.*?-->\s*)*<(!doctype\s+html|html|head|body|meta|title|script)[\s>]`)
@@ -42,6 +47,12 @@ func checkPage(r httpclient.Request, resp *http.Response) error {
 	return httpclient.CheckContent(r, resp, name)
 }
 
+// isMessage reports whether a short body is what an API says in place of weights or an archive.
+func isMessage(r httpclient.Request, resp *http.Response, body []byte) bool {
+	return source.IsDataFile(fileName(r.URL)) && extension(r) != ".json" &&
+		strings.Contains(resp.Header.Get("Content-Type"), "json") && bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) && json.Valid(body)
+}
+
 // sniff refuses a file that starts as a web page does, whatever its headers say, unless its name allows for that. It
 // returns the body, which must be from the file's start, or else closes it.
 func sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser) (io.ReadCloser, error) {
@@ -50,7 +61,7 @@ func sniff(r httpclient.Request, resp *http.Response, body io.ReadCloser) (io.Re
 	}
 	const enough = 1 << 10
 	buffered := bufio.NewReaderSize(body, enough)
-	if start, _ := buffered.Peek(enough); pageStart().Match(start) { // The body gives any error again.
+	if start, _ := buffered.Peek(enough); pageStart().Match(start) || isMessage(r, resp, start) { // The body gives any error again.
 		_ = body.Close()
 		return nil, r.Garbled(httpclient.ErrorPage)
 	}

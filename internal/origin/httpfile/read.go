@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -14,6 +15,12 @@ import (
 
 // A server reads a file as it sends it, so a response's headers do not show a write that came after them. Unless a digest
 // will, the server is asked again once the body has arrived.
+
+const (
+	// confirmPause is the longest that a confirmation goes without a request, which is less than a node takes for a stall.
+	confirmPause = time.Second
+	maxConfirms  = 16
+)
 
 // Open implements origin.Origin.
 func (c *Client) Open(ctx context.Context, loc source.Location, token string, offset, length int64,
@@ -43,30 +50,59 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 	if err != nil || r.Presigned || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
 		return body, err
 	}
-	return &confirmed{ReadCloser: body, left: length, confirm: func() error { return c.confirmVersion(ctx, r, loc.ETag) }}, nil
+	confirm := func() error { return c.confirmVersion(ctx, r, loc.ETag, resp.StatusCode == http.StatusPartialContent) }
+	return &confirmed{ReadCloser: body, left: length, confirm: confirm}, nil
 }
 
-// confirmVersion fails unless a file still has an ETag.
-func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, etag string) (err error) {
+// confirmVersion fails unless a file still has an ETag. Failing throws bytes away, so it waits for a server that is busy.
+func (c *Client) confirmVersion(ctx context.Context, r httpclient.Request, etag string, ranged bool) error {
 	r.IfMatch, r.IfNoneMatch, r.Range = "", etag, httpclient.FirstByte
+	head := ctx
+	if ranged { // Then a GET costs little more.
+		var cancel context.CancelFunc
+		head, cancel = context.WithTimeout(ctx, confirmPause)
+		defer cancel()
+	}
 	// Not every server answers a HEAD, or answers it as it does a GET. A second GET saves the body from one hiccup.
-	for _, r.Method = range []string{http.MethodHead, http.MethodGet, http.MethodGet} {
-		var resp *http.Response
-		if resp, err = c.http.Send(ctx, r); err != nil {
-			continue
+	if _, err := c.askVersion(head, r, http.MethodHead, etag); err == nil {
+		return nil
+	}
+	for tries := 1; ; tries++ {
+		httpclient.Progress(ctx)
+		busy, err := c.askVersion(ctx, r, http.MethodGet, etag)
+		if err == nil || tries == maxConfirms || tries > 1 && !busy {
+			return err
 		}
-		httpclient.Discard(resp)
-		found := resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent
-		switch now := httpclient.StrongETag(resp.Header); {
-		case resp.StatusCode == http.StatusNotModified, found && now == etag:
-			return nil
-		case found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-			err = r.Changed()
-		default:
-			err = r.Refused(resp)
+		if busy {
+			httpclient.Progress(ctx)
+			pause(ctx, confirmPause/2+rand.N(confirmPause/2))
 		}
 	}
-	return err
+}
+
+// askVersion is one try of confirmVersion. Busy is set if the server is limiting its requests.
+func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method, etag string) (busy bool, _ error) {
+	r.Method = method
+	resp, err := c.http.Send(ctx, r)
+	if err != nil {
+		return false, err
+	}
+	httpclient.Discard(resp)
+	found := resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent
+	switch now := httpclient.StrongETag(resp.Header); {
+	case resp.StatusCode == http.StatusNotModified, found && now == etag:
+		return false, nil
+	case found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return false, r.Changed()
+	}
+	return resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable, r.Refused(resp)
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
 }
 
 // confirmed is a body that withholds its last bytes unless confirm passes.
@@ -164,33 +200,49 @@ func (d *download) judge() error {
 }
 
 // overwritten reports whether the server now describes another file than it sent: a longer one, or one of another time or
-// ETag. A server that makes up a time or an ETag for each response says nothing by those.
+// ETag. Those two say nothing if the server makes them up for each response, or is several machines that disagree.
 func (d *download) overwritten() bool {
 	if d.request.Presigned {
 		return false
 	}
 	sent := d.resp.Header
-	modified, err := http.ParseTime(sent.Get("Last-Modified"))
-	dated := err == nil
-	fresh := dated && httpclient.ServerTime(sent).Sub(modified) <= time.Second
+	fresh := modifiedSince(sent, sent)
 	if fresh { // It may be being written, so give the writer time to show.
-		select {
-		case <-d.ctx.Done():
-		case <-time.After(time.Second):
-		}
+		pause(d.ctx, time.Second)
 	}
 	now, size := d.describe()
-	differs := func(a, b http.Header, name string) bool {
-		return a.Get(name) != "" && b.Get(name) != "" && a.Get(name) != b.Get(name)
-	}
-	if size > d.got || dated && !fresh && differs(sent, now, "Last-Modified") {
+	switch {
+	case size > d.got, differs(sent, now, "ETag") && d.keepsSaying(now, "ETag"):
+		return true
+	case !differs(sent, now, "Last-Modified"):
+		return false
+	case fresh: // A time that is made up will have moved on by then.
+		pause(d.ctx, time.Second)
+	case modifiedSince(now, sent):
 		return true
 	}
-	if !differs(sent, now, "ETag") {
-		return false
+	return d.keepsSaying(now, "Last-Modified")
+}
+
+// modifiedSince reports whether a response says that its file was written at about the time of another, or later.
+func modifiedSince(h, other http.Header) bool {
+	modified, err := http.ParseTime(h.Get("Last-Modified"))
+	return err == nil && httpclient.ServerTime(other).Sub(modified) <= time.Second
+}
+
+func differs(a, b http.Header, name string) bool {
+	return a.Get(name) != "" && b.Get(name) != "" && a.Get(name) != b.Get(name)
+}
+
+// keepsSaying reports whether a few more answers of the server agree with one on a header.
+func (d *download) keepsSaying(said http.Header, name string) bool {
+	for range 3 {
+		again, _ := d.describe()
+		if again == nil || differs(said, again, name) {
+			return again == nil
+		}
 	}
-	again, _ := d.describe()
-	return dated && !fresh || !differs(now, again, "ETag")
+	return true
 }
 
 // describe returns the headers and the size that a HEAD gives for the file, or nothing.
@@ -200,6 +252,9 @@ func (d *download) describe() (_ http.Header, size int64) {
 	defer cancel()
 	r := d.request
 	r.Method = http.MethodHead
+	if final := d.resp.Request.URL; final.String() != r.URL.String() { // The redirect may pick another mirror each time.
+		r.URL, r.Token = final, ""
+	}
 	resp, err := d.client.http.Send(ctx, r)
 	if err != nil {
 		return nil, 0

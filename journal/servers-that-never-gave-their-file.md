@@ -1,0 +1,18 @@
+# Servers that never gave their file
+
+**How it showed.** A tester attacked [the checks of a URL's version](versions-of-a-url.md) on real daemons, and found servers that had
+worked before them. One that allows two requests a second refused each confirmation, so the body was thrown away: 19 copies, and no
+end. Mirrors, or machines behind one address, with different times for one file looked like an overwrite. A checksum of a `HEAD`'s own
+empty body was taken for the file's. A `HEAD` that is never answered stalled each range. `App.vue` was taken for a sign-in page.
+
+Two wrong files were older than those checks: one that a writer finished in place during its download, and a JSON error with status 200.
+
+**Cause.** Each check took one answer for proof. A time of the last second was ignored, since some servers make theirs up.
+
+**Fix.** A confirmation waits about twelve seconds for a busy server, and one second for a `HEAD` where ranges work. A download asks the
+place that it came from, and believes another time or ETag only if the time is of the download or the server keeps giving it. That
+also tells a new file's real time from a made-up one. Templates may look like pages, and weights may not be a short JSON message.
+
+**Cost.** A download from a server that makes up its times takes a second longer.
+
+**Tests.** `TestAwkwardServersGiveTheirFile`, `TestANewFileThatIsFinishedOnItsWayIsRefused`, `TestANameSaysWhatAFileMayLookLike`.
