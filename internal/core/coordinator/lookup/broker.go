@@ -101,6 +101,8 @@ type query struct {
 
 	// downloader is the agent that is known to be reading a URL's file.
 	downloader wire.Addr
+	// silent has the askers of a URL that have fallen silent. None is made its agent, since it would be the only one.
+	silent []wire.Addr
 
 	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
@@ -233,6 +235,9 @@ func (b *Broker) Forget(addr wire.Addr) {
 // Silent stops counting on a member to put questions to the origin.
 func (b *Broker) Silent(addr wire.Addr) {
 	for _, q := range b.queries {
+		if q.ofURL() && slices.Contains(q.waiting, addr) {
+			q.silent = append(without(q.silent, addr), addr)
+		}
 		if q.downloader != addr {
 			q.dismiss(addr)
 			delete(q.attempts, addr)
@@ -243,6 +248,7 @@ func (b *Broker) Silent(addr wire.Addr) {
 // Returned says that a member is heard from again. What it was sent meanwhile may only now be reaching it.
 func (b *Broker) Returned(now time.Time, addr wire.Addr) {
 	for _, q := range b.queries {
+		q.silent = without(q.silent, addr)
 		if _, sent := q.attempts[addr]; sent {
 			q.attempts[addr] = attempt{began: now}
 		}
@@ -251,7 +257,7 @@ func (b *Broker) Returned(now time.Time, addr wire.Addr) {
 
 // drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
 func (q *query) drop(addr wire.Addr) {
-	q.waiting = without(q.waiting, addr)
+	q.waiting, q.silent = without(q.waiting, addr), without(q.silent, addr)
 	delete(q.askings, addr)
 	if slices.Contains(q.agents, addr) {
 		q.dismiss(addr)
@@ -324,7 +330,7 @@ func (b *Broker) pursue(now time.Time, q *query) {
 		return
 	}
 	agent := b.nextAgent(q)
-	if slices.Contains(q.agents, agent) {
+	if slices.Contains(q.agents, agent) || slices.Contains(q.silent, agent) {
 		return
 	}
 	q.agents = append(q.agents, agent)

@@ -28,3 +28,22 @@ func TestANewCoordinatorWaitsForADownloadThatIsUnderWay(t *testing.T) {
 		t.Error("nobody took over from a dead agent")
 	}
 }
+
+func TestASilentAskerIsNotSentToDownload(t *testing.T) {
+	s := newSite()
+	s.ask(download, 0)
+	s.agents()
+	s.Silent(wiretest.Addr(0))
+	s.passUntil(time.Second, func() bool { return false })
+	s.ask(download, 1)
+	s.passUntil(time.Second, func() bool { return false })
+	if agents := s.agents(); !slices.Equal(agents, []wire.Addr{wiretest.Addr(1)}) {
+		t.Errorf("%v were sent to download it", agents)
+	}
+
+	s.Withdraw(wiretest.Addr(1), download)
+	s.Returned(s.now, wiretest.Addr(0))
+	if !s.passUntil(time.Second, func() bool { return len(s.agents()) > 0 }) {
+		t.Error("it was not sent when it came back")
+	}
+}
