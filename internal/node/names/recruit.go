@@ -110,7 +110,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 				errors.Is(last.err, errSilent) && time.Since(last.at) > unpolledTime
 		})
 		if i < 0 {
-			return r.explain(candidates)
+			return r.explain(candidates, slices.Contains(heard.Unanswered, r.cfg.Site))
 		}
 		r.chosen = append(r.chosen, candidates[i])
 		r.waiting(fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr))
@@ -119,9 +119,12 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 }
 
 // explain says why none of the candidates will do, as an error if waiting cannot help.
-func (r *recruiter) explain(candidates []wire.Keeper) error {
+func (r *recruiter) explain(candidates []wire.Keeper, minority bool) error {
 	full := 0
 	reason := fmt.Sprintf("no other machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
+	if minority { // Members without a vote are not asked, so some may be running.
+		reason += "; " + noMajority(r.cfg.Site).Error()
+	}
 	for _, node := range candidates {
 		err := r.failed[node.Addr].err
 		reason = fmt.Sprintf("no other machine can keep a second copy of %s; on %s: %v", r.binding, node.Addr, err)

@@ -149,7 +149,7 @@ func (s *Service) catchUp(ctx context.Context, ask wire.NameSync, waiting func(r
 		if err == nil {
 			return reply, nil
 		}
-		if !said {
+		if !said && ctx.Err() == nil {
 			waiting(errNoRegistrar.Message)
 		}
 		if !pause(ctx, retryPause, nil) {

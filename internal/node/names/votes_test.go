@@ -320,6 +320,21 @@ func TestAMinorityNeitherBindsNorAnswersHoweverItsRosterShrinks(t *testing.T) {
 	})
 }
 
+func TestAPublishThatFindsNoKeeperInAMinorityNamesTheWayOut(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.move(1, site[0])
+		time.Sleep(callTimeout)
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		var said string
+		v2 := source.Target{Repo: target.Repo, Revision: "v2"}
+		_, _ = site[0].Publish(ctx, v2, release.ID, files, func(reason string) { said = reason })
+		if !strings.Contains(said, giveUpCommand) {
+			f.t.Errorf("it waits because %s", said)
+		}
+	})
+}
+
 func TestATieGoesToTheSittingCoordinator(t *testing.T) {
 	onSite(t, 4, func(f *fleet, site []*machine) {
 		f.move(1, site[2:]...)
