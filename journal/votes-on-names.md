@@ -34,12 +34,12 @@ Two of them started an electorate, denied every tag and bound taken ones. They s
 oblige them to say "no". Unless another site answers, or `--bootstrap-expect` is at least the number of seeds:
 
 - An empty table denies nothing. The cost is exit 5, and not 3, for an unknown name until the site's first publish.
-- The first electorate waits for a seed that is silent. The cost is one `kettle give-up` for a site that first publishes while a seed's machine is off.
+- The first electorate waits for most seeds, and for any that is silent. The cost is one `kettle give-up` for a site that first publishes while a seed's machine is off.
   The first version also waited for a seed that refused connections, and after an upgrade, which stopped sites that had worked.
 
 `TestTwoWipedMachinesThatReachNobodyElseHideNoTag` and `TestTwoWipedSeedsOfThreeBindNoTagUntilTheOperatorGivesUp` show those.
 
-What remains has no fix, and is a known issue. If the wiped machines include every seed that does not refuse, and are asked to publish, their settings, disks and
+What remains has no fix, and is a known issue. If the wiped machines include most seeds, the rest refuse, and they are asked to publish, their settings, disks and
 messages are those of a new site at its first publish, which must succeed. Only the operator's `--bootstrap-expect` tells the two apart.
 
 The tests are in `internal/node/names/votes_test.go`, such as `TestMachinesWithOldDisksDoNotSpeakForTheSite`,

@@ -216,7 +216,7 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 	if len(heard) == 1 || r.sizeIsKnown() || r.knowsNames() { // Names without an electorate are an older build's.
 		return ""
 	}
-	if seed := r.silentSeed(heard); seed.IsValid() {
+	if seed := r.awaitedSeed(heard); seed.IsValid() {
 		return fmt.Sprintf(doubt+"start its seed %s, or run `%s` if that has no names to tell of", seed, giveUpCommand)
 	}
 	return ""
@@ -225,18 +225,25 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 // sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.
 func (s *Service) sizeIsKnown() bool { return s.cfg.BootstrapExpect >= max(len(s.cfg.Seeds()), 1) }
 
-// silentSeed lets the seeds that are not among some members tell what they know, and returns one that is silent.
-// One that refuses connections counts as not started yet, as it does for the membership.
-func (r *registrar) silentSeed(heard []wire.Voter) wire.Addr {
-	for _, seed := range r.cfg.Seeds() {
+// awaitedSeed lets the seeds that are not among some members tell what they know, and returns one that must still answer. One that
+// refuses connections counts as not started yet, if most seeds do answer.
+func (r *registrar) awaitedSeed(heard []wire.Voter) wire.Addr {
+	seeds := r.cfg.Seeds()
+	var refusing []wire.Addr
+	for _, seed := range seeds {
 		if slices.ContainsFunc(heard, func(v wire.Voter) bool { return v.Addr == seed }) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
 		_, err := r.exchange(ctx, peer{addr: seed, site: r.cfg.Site, anyNode: true}, wire.NameSync{}, 0)
-		if cancel(); err != nil && !errors.Is(err, errEnded) {
+		if cancel(); errors.Is(err, errEnded) {
+			refusing = append(refusing, seed)
+		} else if err != nil {
 			return seed
 		}
+	}
+	if len(refusing) > 0 && 2*len(refusing) >= len(seeds) {
+		return refusing[0]
 	}
 	return wire.Addr{}
 }

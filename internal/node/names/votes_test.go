@@ -231,6 +231,17 @@ func TestAFirstPublishDoesNotWaitForASeedThatIsNotStarted(t *testing.T) {
 	})
 }
 
+func TestWipedMachinesThatAreFirstBackAfterAPowerCutWaitForMostSeeds(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.kill(site...)
+		first := site[2:4]
+		f.wipe(first...)
+		giveSeeds(site, site[:3])
+		f.boot(first...)
+		f.wantNoVoice(first[1])
+	})
+}
+
 func TestAnUpgradeDoesNotWaitForASeedThatWasRetired(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.kill(site...)
