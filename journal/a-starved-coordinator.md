@@ -14,3 +14,16 @@ the interval, at both ends, so those pauses stop being gaps. The same test then 
 The interval is at most 3 s, and an eighth of `--dead-after`, so constant pauses of over 3.3 s still stop a site for as long as they last.
 
 **Test.** `TestASiteThatIsStarvedOfProcessorTimeGoesOn`.
+
+## An election on too few cores
+
+With 840 starved daemons that were killed in batches, the coordinator once changed 19,000 times. That can be had with 150 daemons on one core, of
+which idling takes two fifths. A sixth of them were killed four times, under 300 pulls. On three cores every pull ended before the faults did.
+
+On one, all members ask the same successor, which gets a 150th of the core for 150 handshakes. They time out and ask others, and up to 32 become
+coordinators and probe the rest. The site opens 200 connections a second at 4 ms each, which is the whole core. It does converge, as the larger
+coordinators absorb the smaller: 80 s after the last fault in one run, and not within 90 s in another. No byte was fetched twice.
+
+Three brakes were tried on a node that finds itself starved: waiting for handshakes that have been accepted, giving its coordinator 5 s, and
+two probes at a time. Together they kept the coordinators to six, but agreement still took 61 and 70 s. That did not seem worth slower takeovers, and
+they were dropped. Cheaper handshakes would help more.

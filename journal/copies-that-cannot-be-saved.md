@@ -23,4 +23,10 @@ majority with a member whose disk is as old.
 **A paused holder outlives the coordinator and all its replicas.** Nobody who runs then knows what it holds. To wait for it would hold up every
 new release too. The fix is to keep the list of the site's files on the replicas' disks, with a way to tell that it is the latest.
 
+**A pause that outlasts the kernel's queue.** The sign that a paused daemon is alive is that its kernel accepts connections. Each probe stays in the
+queue, even once it is closed, and a full queue drops new ones as a machine without power does. With `somaxconn` at 8 a holder was dead after 86 s.
+Probing less often only defers that, since a sign is needed in every `--dead-after`. The fix is to keep one connection open and watch TCP's keepalives,
+which the transport cannot do yet. Even so, a coordinator that took over after the queue had filled would get no connection.
+`TestAPausedMemberOutlivesItsQueueOfConnections`, in `membership`, shows it.
+
 A schedule in which four of six ports crawl once cost 1.302 copies. It no longer does, nor do 400 variations of it, though nothing was aimed at it.

@@ -1,12 +1,14 @@
 package membership
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAMemberThatRefusesIsAwaitedForTheGrace(t *testing.T) {
@@ -149,4 +151,22 @@ func TestADormantMemberIsAmongThoseThatHaveNotAnswered(t *testing.T) {
 	if present, all := o.Size(); !listed || present != 2 || all != 3 {
 		t.Errorf("%d of %d are present, and that it is listed is %v", present, all, listed)
 	}
+}
+
+// A kernel queues only so many connections for a paused process, and then answers no more.
+func TestAPausedMemberOutlivesItsQueueOfConnections(t *testing.T) {
+	const queue = 16
+	o := running(t, 3)
+	queued := map[*wiretest.Link]bool{}
+	for range 2 * (queue*acceptedProbeTimeout + o.cfg.DeadAfter) / step {
+		if link := o.dialer.To(everyone[2]); link != nil && len(queued) < queue {
+			link.TCP, queued[link] = wire.Delivery{Accepted: true}, true
+		}
+		o.pass(step, 0, 1)
+	}
+	var bug error
+	if o.Member(everyone[2]) == nil {
+		bug = errors.New("the coordinator's own probes have filled the queue, and the member is dead")
+	}
+	knownissue.Expect(t, bug)
 }
