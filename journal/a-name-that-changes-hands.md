@@ -16,6 +16,6 @@ whole and public when the listing was taken needs none.
 
 **The cost.** On a hub with no `_id`, a private repository that turns public serves one sample of each file that the site has. So does one whose files
 were asked for singly while the API's quota was spent, since the hub's resolver gives no `_id`. On a hub that gives none at all, a
-new *private* repository still inherits the name's files.
+*private* repository is [known by its history](known-by-its-history.md).
 
 **The tests.** `TestANameThatChangesHandsBringsNoFiles`, `TestClosingARepositoryCostsNoSample` and `TestSourcesOfOneNameShareNoRecord`.

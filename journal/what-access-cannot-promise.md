@@ -20,6 +20,9 @@ These ways round it were considered.
 
 `TestAFileThatIsAlmostKnownDoesNotPassTheProof` shows it.
 
-**A name that changes hands on a hub with no `_id`.** The new private repository looks like the old one with a new reader and a new commit.
-Only a sample for each new token tells them apart, and a team of seven would then break the bound on every file.
+**A name that changes hands on a hub with no `_id`.** One with another history [is now told apart](known-by-its-history.md). But somebody
+who has a copy of the git history, as any former reader may, can push the same commits. Every answer of the API is then the one that
+the old repository would give a new reader, and only the files' bytes differ. A check must therefore take some bytes of every file for
+each new token. Nothing limits the number of tokens, so any such check breaks the bound: the present sample does so for a team of seven.
+A `HEAD` of each file takes no bytes, but a repository that serves other bytes of the same length passes it.
 `TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles` shows it.

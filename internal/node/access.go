@@ -106,6 +106,11 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 			listing, remembered, err = n.lookUp(ctx, q, token, waiting) // The nodes no longer offer it.
 		}
 	}
+	if err == nil && !remembered {
+		if listing, err = n.withRealm(ctx, listing, token, waiting); err != nil {
+			return listing, false, err
+		}
+	}
 	refusal := err
 	if listing, remembered, err = n.applyAnswer(ctx, q, token, listing, remembered, err); err == nil && refusal != nil && remembered {
 		waiting("the hub refuses " + target.Repo + ", but an operator has pinned it")
@@ -145,7 +150,14 @@ func (n *Node) noteUnheard(answer *wire.Answer, token string) {
 	if answer.Problem == nil {
 		listing := *answer.Listing
 		listing.Allowed = answer.Asked.Add(answer.Lasted)
-		n.gate.allowed(listing, q.Credential, false)
+		if n.gate.allowed(listing, q.Credential, false); !lacksRealm(listing) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(n.loop.Context(), AccessLife)
+		defer cancel()
+		if listing, err := n.withRealm(ctx, listing, token, func(string) {}); err == nil {
+			n.loop.Post(func() { n.resolver.save(q, listing) })
+		}
 	} else if q.Refusal = refusalIn(answer.Problem, token); q.Refusal != 0 && !answer.Problem.Local {
 		n.reportRefusal(n.loop.Context(), q)
 	}

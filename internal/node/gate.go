@@ -40,6 +40,7 @@ type gate struct {
 	throttles recent
 	// closed has the whole files that were public here until lately, by digest.
 	closed recent
+	realms *realms
 	store  *storage.Store
 }
 
@@ -61,7 +62,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	g := &gate{
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
-		closed: newRecent(), store: store,
+		closed: newRecent(), realms: newRealms(), store: store,
 	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
@@ -177,6 +178,10 @@ func (g *gate) askedWithin(q wire.Question, age time.Duration) bool {
 // knows of the caller's access.
 func (g *gate) recall(q wire.Question) *wire.Memory {
 	memory := &wire.Memory{Question: q}
+	if q.Saved && q.Target.Revision == lastSeen {
+		memory.Listing = g.lastSeen(q.Target.Repo)
+		return memory
+	}
 	if q.Refusal != 0 {
 		g.refused(q)
 	} else if listing, ok := g.search(q); ok {

@@ -101,7 +101,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 				if known == nil || known.Commit != correction.Commit {
 					r.keepRead(q, answer.Listing, correction.Sum)
 				}
-				if open.ctx.Err() != nil { // No pull will save it.
+				if open.ctx.Err() != nil && !lacksRealm(*answer.Listing) { // No pull will save it.
 					r.save(q, *answer.Listing)
 				}
 			}

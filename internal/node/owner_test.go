@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -60,5 +62,33 @@ func TestClosingARepositoryCostsNoSample(t *testing.T) {
 	}
 	if sent := s.hub.Sent(siteName); sent > mib+1 { // The check of a gated repository may read a byte.
 		t.Errorf("the origin sent %d bytes", sent)
+	}
+}
+
+func TestWithoutIdentifiersARepositoryIsKnownByItsHistory(t *testing.T) {
+	t.Parallel()
+	weights := hub.File{Path: "model.bin", Size: mib, Content: "secret"}
+	owned := hub.Repo{Name: model, Files: []hub.File{weights}, Access: hub.Private, Tokens: []string{"owner", "colleague"}}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 3)
+	must(s.nodes[0].tryPull(t.Context(), model, "owner"))
+	must(s.hub.Commit(model, hub.DefaultBranch, []hub.File{weights, {Path: "README.md"}}))
+	must(s.nodes[1].tryPull(t.Context(), model, "colleague"))
+	s.wantOriginBytes(mib)
+	s.nodes[1].StallCatalog()()
+
+	heir := hub.Repo{Name: strings.ToUpper(model), Files: []hub.File{weights, {Path: "other"}}, Access: hub.Private, Tokens: []string{"heir"}}
+	other := must(hub.Start(hub.Config{Sites: []hub.Site{{Name: siteName}}, Repos: []hub.Repo{heir}}))
+	t.Cleanup(other.Close)
+	must(other.Inject(hub.Fault{Kind: hub.RemoveFile, Path: weights.Path}))
+	for _, n := range s.nodes {
+		n.stop()
+		n.cfg.Hub = other.URL(siteName)
+		n.start()
+	}
+	s.awaitMembers(3)
+	for _, n := range slices.Backward(s.nodes) { // The last has never heard of the name.
+		if _, err := n.tryPull(t.Context(), heir.Name, "heir"); !errcode.Is(err, errcode.Denied) {
+			t.Errorf("the new repository's pull ended with %v", err)
+		}
 	}
 }

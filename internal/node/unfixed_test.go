@@ -69,7 +69,7 @@ func TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles(t *testing.T
 	t.Parallel()
 	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1).nodes[0]
 	must(n.tryPull(t.Context(), model, "guest"))
-	heir := privateRepo(model)
+	heir := privateRepo(model) // It has the same commit.
 	heir.Tokens = []string{"heir"}
 	n.moveTo(heir)
 	_, err := n.tryPull(t.Context(), model, "heir")

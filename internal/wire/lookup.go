@@ -41,6 +41,9 @@ type Lookup struct {
 	Again bool `cbor:"4,keyasint,omitzero"`
 }
 
+// NobodyKnows begins the temporary problem of a search of memory that has found nothing, while some nodes were away.
+const NobodyKnows = "no node that answers knows"
+
 // MaxAnswerAge is how long after the origin was asked its answer may be given to a new caller.
 const MaxAnswerAge = 5 * time.Second
 

@@ -56,6 +56,7 @@ func (r record) address() address {
 // summary is the part of a record that stays in memory: enough to choose which
 // records to read, at four bytes a file.
 type summary struct {
+	private   string // the repository, if the listing is private
 	commit    string
 	sum       manifest.Hash // of the file list
 	taken     time.Time
@@ -65,6 +66,9 @@ type summary struct {
 
 func summarise(r record) summary {
 	s := summary{commit: r.Listing.Commit, sum: r.Listing.Sum(), taken: r.Listing.Taken, revisions: r.Revisions}
+	if r.Listing.Private {
+		s.private = r.Listing.Repo
+	}
 	for id := range r.identified() {
 		s.prefixes = append(s.prefixes, prefix(id))
 	}

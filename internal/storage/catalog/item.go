@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -62,7 +63,19 @@ func (c *Catalog) Named(target source.Target) iter.Seq[Item] {
 	}
 }
 
-func (c *Catalog) everything() []match {
+// LastPrivate returns the newest private listing of a repository, however its name was spelt.
+func (c *Catalog) LastPrivate(repo string) (Item, bool) {
+	for _, found := range c.matching(func(s summary) bool { return s.private != "" && strings.EqualFold(s.private, repo) }) {
+		if item, ok := c.item(found.at); ok {
+			return item, true
+		}
+	}
+	return Item{}, false
+}
+
+func (c *Catalog) everything() []match { return c.matching(func(summary) bool { return true }) }
+
+func (c *Catalog) matching(accept func(summary) bool) []match {
 	c.readGroups()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -70,7 +83,7 @@ func (c *Catalog) everything() []match {
 	for _, group := range c.groups {
 		maps.Copy(all, group)
 	}
-	return rank(all, func(s summary) (time.Time, bool) { return s.taken, true })
+	return rank(all, func(s summary) (time.Time, bool) { return s.taken, accept(s) })
 }
 
 func (c *Catalog) item(at address) (Item, bool) {
