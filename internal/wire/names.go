@@ -154,6 +154,9 @@ type KeepCopy struct {
 	Binding Binding `cbor:"1,keyasint"`
 	// Files may be left out, and the receiver then searches for them.
 	Files []source.Entry `cbor:"2,keyasint,omitempty"`
+	// HashedWithin, if set, makes a copy whole only by a hash that is no older. It is how long the asker has been at a task that
+	// relies on the copy, so each task costs one hash.
+	HashedWithin time.Duration `cbor:"3,keyasint,omitzero"`
 }
 
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.

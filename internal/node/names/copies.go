@@ -50,10 +50,13 @@ type keptCopy struct {
 	// these files.
 	inherited, relied bool
 	renewed           time.Time
+	// spare is since when the node has been trying to give the copy up.
+	spare time.Time
 
 	cancel  context.CancelFunc // is set while the files are being fetched or checked
 	intact  func() bool        // is set while they are whole
 	checked time.Time
+	hashed  time.Time // Decay changes nothing that intact sees.
 	moved   time.Time // when it last got further, or was asked to
 	problem error
 }
@@ -139,7 +142,22 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 	if k.problem != nil && k.cancel == nil {
 		return wire.CopyStalled, k.problem
 	}
+	if k.intact != nil && request.HashedWithin > 0 && time.Since(k.hashed) > request.HashedWithin {
+		return c.hashAgain(key, k), nil
+	}
 	return c.state(k), nil
+}
+
+// hashAgain checks a copy that seems whole, and returns its state for whoever awaits that. To others it stays whole
+// unless damage is found. The caller holds mu.
+func (c *copies) hashAgain(key uint64, k *keptCopy) wire.CopyState {
+	if k.cancel == nil {
+		c.fill(key, k)
+	}
+	if !k.moved.IsZero() && time.Since(k.moved) > queueTime {
+		return wire.CopyStalled
+	}
+	return wire.CopyFilling
 }
 
 // withdraw ends a copy that is still a proposal's, once nobody is renewing it.
@@ -178,7 +196,7 @@ func (c *copies) fill(key uint64, k *keptCopy) {
 		k.cancel = nil
 		k.intact = intact
 		k.problem = err
-		k.checked = time.Now()
+		k.checked, k.hashed = time.Now(), time.Now()
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -273,7 +291,7 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 	b, bound := c.service.binding(key)
 	c.mu.Lock()
 	k := c.byKey[key]
-	if k == nil || k.cancel != nil || time.Since(k.checked) < maxAge {
+	if k == nil || k.cancel != nil && k.intact == nil || time.Since(k.checked) < maxAge {
 		c.mu.Unlock()
 		return
 	}
@@ -290,8 +308,10 @@ func (c *copies) inspect(key uint64, maxAge time.Duration) {
 	}
 	if sound {
 		k.checked = time.Now()
-	} else if k.cancel == nil && k.binding.Name != "" && c.byKey[key] == k {
-		k.intact = nil
+		return
+	}
+	k.intact = nil
+	if k.cancel == nil && k.binding.Name != "" && c.byKey[key] == k {
 		c.fill(key, k)
 	}
 }
@@ -354,9 +374,10 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 		return nil
 	}
 	began := time.Now()
+	since := c.spareSince(order.Key)
 	confirmed := map[wire.Addr]wire.Keeper{}
 	for _, other := range order.Others {
-		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}, memberTimeout)
+		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: relyOn(b, since)}, memberTimeout)
 		if err != nil {
 			return err
 		}
@@ -372,6 +393,25 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 			(spare || c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout)
 	})
 	return nil
+}
+
+// spareSince returns when the present series of orders to trim a copy began. The others' hashes may outlast one order.
+func (c *copies) spareSince(key uint64) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.byKey[key]
+	if k == nil {
+		return time.Time{}
+	}
+	if time.Since(k.spare) > trimLife {
+		k.spare = time.Now()
+	}
+	return k.spare
+}
+
+// relyOn returns the request to keep a copy, for a task that began at some time and counts on it.
+func relyOn(b wire.Binding, began time.Time) *wire.KeepCopy {
+	return &wire.KeepCopy{Binding: b, HashedWithin: max(time.Since(began), 1)}
 }
 
 // giveUp ends a copy if spare, which is called with mu held, says so.

@@ -137,7 +137,9 @@ func (p *publication) secure(ctx context.Context) error {
 		if err := p.check(); err != nil {
 			return false, err
 		}
-		own, err := p.copies.keep(wire.KeepCopy{Binding: p.binding, Files: p.files})
+		request := relyOn(p.binding, p.began)
+		request.Files = p.files
+		own, err := p.copies.keep(*request)
 		return own == wire.CopyWhole, err
 	})
 }

@@ -19,6 +19,7 @@ type recruiter struct {
 	binding wire.Binding
 	files   []source.Entry
 	waiting func(reason string)
+	began   time.Time
 	// chosen are the nodes that are being asked, and told is set for those that have the list of files.
 	chosen []wire.Keeper
 	told   map[wire.Addr]bool
@@ -33,7 +34,8 @@ type failure struct {
 
 func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting func(reason string)) *recruiter {
 	return &recruiter{
-		Service: s, binding: b, files: files, waiting: waiting, told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{},
+		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
+		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{},
 	}
 }
 
@@ -69,11 +71,11 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 
 // renew repeats the request to a node. It fails if that refuses, falls silent or stalls.
 func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ error) {
-	request := wire.KeepCopy{Binding: r.binding}
+	request := relyOn(r.binding, r.began)
 	if !r.told[node.Addr] {
 		request.Files = r.files
 	}
-	reply, err := r.ask(ctx, peerOf(node), wire.NameRequest{Keep: &request}, callTimeout)
+	reply, err := r.ask(ctx, peerOf(node), wire.NameRequest{Keep: request}, callTimeout)
 	if err == nil && reply.Copy == wire.CopyStalled {
 		err = errcode.New(errcode.Unavailable, "its copy is making no progress")
 	}

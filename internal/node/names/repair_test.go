@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -129,6 +132,72 @@ func TestOneCopysProgressDoesNotHideAnothersStall(t *testing.T) {
 		time.Sleep(20 * stallTime)
 		if moving, stuck := keep("moving"), keep("stuck"); moving != wire.CopyFilling || stuck != wire.CopyStalled {
 			t.Errorf("the copy that moves is in state %d, and the one that does not in %d", moving, stuck)
+		}
+	})
+}
+
+// decay damages the copies of some machines unseen. The result says how many a hash has yet to find and repair.
+func decay(machines ...*machine) (damaged func() int) {
+	var left atomic.Int64
+	for _, m := range machines {
+		left.Add(1)
+		repair := sync.OnceFunc(func() { left.Add(-1) })
+		m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+			pause(ctx, time.Minute/2+time.Second, nil)
+			repair()
+			return nil
+		}
+	}
+	return func() int { return int(left.Load()) }
+}
+
+func TestNobodyReliesOnACopyWithoutAFreshHash(t *testing.T) {
+	key := registry.Key(release)
+	for name, c := range map[string]struct {
+		rely      func(f *fleet, keepers []*machine)
+		unchecked int
+	}{
+		"a drain": {func(f *fleet, keepers []*machine) {
+			if _, err := keepers[0].Drain(f.t.Context(), false, func(string) {}); err != nil {
+				f.t.Fatal(err)
+			}
+		}, 1},
+		"a second publish": {func(f *fleet, keepers []*machine) { f.mustPublish(keepers[0], "v1") }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, 3, func(f *fleet, site []*machine) {
+				time.Sleep(time.Minute)
+				keepers := slices.DeleteFunc(slices.Clone(site), func(m *machine) bool { return !m.copies.has(key) })
+				damaged := decay(keepers...)
+				if c.rely(f, keepers); damaged() != c.unchecked {
+					t.Errorf("%d damaged copies are left", damaged())
+				}
+			})
+		})
+	}
+}
+
+func TestASpareCopyIsKeptUntilTheOthersHaveBeenHashed(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		key := registry.Key(release)
+		keeps := func(m *machine) bool { return m.copies.has(key) }
+		time.Sleep(time.Minute)
+		third := site[slices.IndexFunc(site, func(m *machine) bool { return !keeps(m) })]
+		damaged := decay(site...)
+		if _, err := third.copies.keep(wire.KeepCopy{Binding: release, Files: files}); err != nil {
+			t.Fatal(err)
+		}
+		for began := time.Now(); !slices.ContainsFunc(site, func(m *machine) bool { return !keeps(m) }); time.Sleep(time.Second) {
+			if time.Since(began) > queueTime {
+				t.Fatal("no copy is trimmed")
+			}
+		}
+		unchecked := 0
+		if keeps(third) { // The copy that was given up needed no hash.
+			unchecked = 1
+		}
+		if damaged() != unchecked {
+			t.Errorf("%d damaged copies are left", damaged())
 		}
 	})
 }

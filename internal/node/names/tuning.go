@@ -45,6 +45,8 @@ const (
 	queueTime = 10 * stallTime
 	// refusalTime is how long a node that failed to get a release is left alone.
 	refusalTime = 30 * time.Second
+	// trimLife is how long the hashes that were made for trimming a copy count.
+	trimLife = time.Hour
 	// checkPause spaces a keeper's looks at its files.
 	checkPause = 5 * time.Second
 
