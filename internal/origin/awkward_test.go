@@ -58,7 +58,11 @@ func TestAwkwardServersGiveTheirFile(t *testing.T) {
 				w.Header().Set("Content-Length", "1000")
 			}
 		},
-		"makes up its times": func(w http.ResponseWriter, r *http.Request, _, _ int64) { serveDated(w, r, time.Now()) },
+		"makes up its times": func(w http.ResponseWriter, r *http.Request, _, _ int64) {
+			now := time.Now()
+			w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+			serveDated(w, r, now)
+		},
 		"gives the checksum of a HEAD's empty body": func(w http.ResponseWriter, r *http.Request, _, _ int64) {
 			if sum := md5.Sum(nil); r.Method == http.MethodHead {
 				w.Header().Set("Content-MD5", base64.StdEncoding.EncodeToString(sum[:]))
