@@ -61,7 +61,7 @@ func (l *limited) Accept() (net.Conn, error) {
 		}
 		who := callerOf(tcp)
 		if s := l.enter(who); s != nil {
-			return counted{tcp, s, sync.OnceFunc(func() { l.leave(who) })}, nil
+			return counted{tcp, who, s, sync.OnceFunc(func() { l.leave(who) })}, nil
 		}
 		_ = conn.Close()
 	}
@@ -113,6 +113,7 @@ func callerOf(conn *net.TCPConn) caller {
 
 type counted struct {
 	*net.TCPConn
+	who     caller
 	share   *share
 	release func()
 }
@@ -142,4 +143,13 @@ func Reserve(request context.Context, bytes int64) (release func(), err error) {
 		return conn.Reserve(request, bytes)
 	}
 	return func() {}, nil
+}
+
+// Caller returns a value that is the same for all the requests of one caller. It is nil for those that come by the
+// control socket.
+func Caller(request context.Context) any {
+	if conn, ok := request.Value(connKey{}).(counted); ok {
+		return conn.who
+	}
+	return nil
 }

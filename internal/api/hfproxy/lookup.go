@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -148,7 +149,7 @@ func (x *exchange) askSince(q question, came time.Time) (source.Listing, error) 
 // waiting if poll, which may be nil, reports true. The caller must call leave.
 func (x *exchange) share(q question, came time.Time, poll func() bool) (_ *share[answer], leave func(), _ error) {
 	for {
-		sh, release := x.listings.join(q, x.resolve(q))
+		sh, release := x.listings.joinAs(api.Caller(x.r.Context()), q, x.resolve(q))
 		leave = func() { release(node.AccessLife) } // The work ends by itself.
 		err := x.await(sh.ready, poll, nil)
 		if errors.Is(err, context.Canceled) {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// maxAbandoned bounds the unfinished work that goes on after its requests have left. A caller's share of connections does
+// maxAbandoned bounds the unfinished work that goes on after one caller's requests have left. Its share of connections does
 // not bound that, since the caller can hang up and ask for something else.
 const maxAbandoned = 64
 
@@ -21,7 +21,13 @@ type shares[K comparable, V any] struct {
 	mu   sync.Mutex // guards what follows, and the last group of each share's fields
 	open map[K]*share[V]
 	// abandoned has the shares that were not ready when their last user left. Some may have changed since.
-	abandoned []*share[V]
+	abandoned []abandonment[K, V]
+}
+
+type abandonment[K comparable, V any] struct {
+	caller any
+	key    K
+	*share[V]
 }
 
 // share is one piece of work.
@@ -57,6 +63,11 @@ func newShares[K comparable, V any](ctx context.Context, workers *sync.WaitGroup
 // join returns the share of a key, starting do if there is none. The caller must
 // call leave, which says how long the share should outlive it.
 func (s *shares[K, V]) join(key K, do work[V]) (sh *share[V], leave func(linger time.Duration)) {
+	return s.joinAs(nil, key, do)
+}
+
+// joinAs is join for a request. Equal values stand for one caller.
+func (s *shares[K, V]) joinAs(caller any, key K, do work[V]) (sh *share[V], leave func(linger time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if sh = s.open[key]; sh == nil {
@@ -71,25 +82,30 @@ func (s *shares[K, V]) join(key K, do work[V]) (sh *share[V], leave func(linger 
 		if sh.users--; sh.users > 0 {
 			return
 		}
-		if sh.isReady() || s.abandon(sh) {
-			sh.idle = time.AfterFunc(linger, func() { s.endIfIdle(key, sh) })
-		} else {
-			s.remove(key, sh)
-			sh.cancel()
+		sh.idle = time.AfterFunc(linger, func() { s.endIfIdle(key, sh) })
+		if !sh.isReady() {
+			s.abandon(abandonment[K, V]{caller, key, sh})
 		}
 	}
 }
 
-// abandon reports whether there is room for a share to go on with nobody waiting for it, and if so counts it.
-func (s *shares[K, V]) abandon(sh *share[V]) bool {
-	s.abandoned = slices.DeleteFunc(s.abandoned, func(other *share[V]) bool {
-		return other == sh || other.users > 0 || other.isReady()
-	})
-	if len(s.abandoned) == maxAbandoned {
-		return false
+// abandon lets a share go on with nobody waiting for it. If its last caller has left too many, the oldest of those ends.
+func (s *shares[K, V]) abandon(latest abandonment[K, V]) {
+	s.abandoned = append(slices.DeleteFunc(s.abandoned, func(a abandonment[K, V]) bool {
+		return a.share == latest.share || a.users > 0 || a.isReady()
+	}), latest)
+	count := 0
+	for i, a := range slices.Backward(s.abandoned) {
+		if a.caller != latest.caller {
+			continue
+		}
+		if count++; count > maxAbandoned {
+			s.abandoned = slices.Delete(s.abandoned, i, i+1)
+			s.remove(a.key, a.share)
+			a.cancel()
+			return
+		}
 	}
-	s.abandoned = append(s.abandoned, sh)
-	return true
 }
 
 func (s *shares[K, V]) start(key K, do work[V]) *share[V] {

@@ -38,3 +38,26 @@ func TestLookupsThatNobodyWaitsForAreBounded(t *testing.T) {
 		t.Errorf("%d lookups go on", left)
 	}
 }
+
+func TestAbandonedWorkGivesWayOnlyToItsCallersNewerWork(t *testing.T) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	s := newShares[int, int](ctx, &workers)
+	abandon := func(caller string, key int) {
+		_, leave := s.joinAs(caller, key, func(ctx context.Context, _ func(int)) error { <-ctx.Done(); return ctx.Err() })
+		leave(time.Hour)
+	}
+	abandon("patient", -1)
+	for key := range 100 {
+		abandon("hasty", key)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, want := range map[int]bool{-1: true, 0: false, 99: true} {
+		if goesOn := s.open[key] != nil; goesOn != want {
+			t.Errorf("work %d goes on: %t", key, goesOn)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
@@ -67,7 +68,7 @@ func (t *transfer) run() error {
 // attempt sends the rest of the response. It fails with storage.ErrChanged if the file has gone bad on disk, and
 // fetching it again will repair it.
 func (t *transfer) attempt(deadline <-chan time.Time) error {
-	loan, leave := t.loans.join(loanName{t.listing.Locate(t.entry), t.token()}, t.borrow())
+	loan, leave := t.loans.joinAs(api.Caller(t.r.Context()), loanName{t.listing.Locate(t.entry), t.token()}, t.borrow())
 	defer leave(linger)
 	// Nothing is sent before the file is sealed, not even its header. Until then a piece rests on the word of whichever
 	// repository supplied it, and anyone can list a digest.
