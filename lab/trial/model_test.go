@@ -62,6 +62,14 @@ func (x *story) oldTag() {
 	x.last.Target, x.last.got[shard] = published, "first"
 }
 
+// publishWithout has the last call be a publish that times out, while a third machine has never been on.
+func (x *story) publishWithout(seed bool) {
+	x.trial.Machines[2].Seed, x.trial.Absent = seed, []int{2}
+	x.fault("unplug", 0, forever, 2)
+	x.last.Do, x.last.Target, x.last.asked = "publish", published+"@1", release("second")
+	x.timesOut()
+}
+
 // refusedAdd makes the last call an add that is refused, after a private add on some machine.
 func (x *story) refusedAdd(on int, private string) {
 	large := func(name string) history.Release {
@@ -156,6 +164,8 @@ func TestTheModelObjectsToEachFlawAndToNothingElse(t *testing.T) {
 			x.before(func(*call) {})
 			x.last.Do, x.last.By, x.last.code, x.last.got = "pull", "id", 0, map[string]string{shard: "second"}
 		}},
+		{"a publish that waits for a seed", "", func(x *story) { x.publishWithout(true) }},
+		{"one that waits for another machine", "its floor", func(x *story) { x.publishWithout(false) }},
 		{"a release lost with one machine", "its floor", func(x *story) {
 			x.last.Target = published + "@0"
 			x.timesOut()

@@ -114,7 +114,7 @@ func (r *record) forgotten(change *call, by time.Duration) bool {
 func (r *record) speaks(site int, during span) bool {
 	members := r.trial.site(site)
 	inSite := func(i int) bool { return slices.Contains(members, i) }
-	return !slices.ContainsFunc(r.events, func(off *happening) bool {
+	return !r.awaitsSeed(site, during) && !slices.ContainsFunc(r.events, func(off *happening) bool {
 		if !slices.Contains(power, off.Do) || !off.overlaps(during) || !slices.ContainsFunc(off.On, inSite) {
 			return false
 		}
@@ -126,6 +126,23 @@ func (r *record) speaks(site int, during span) bool {
 				(e.Do == overload || e.Do == "split" || slices.ContainsFunc(e.On, inSite))
 		})
 	})
+}
+
+// awaitsSeed reports whether a site may still be waiting for a seed that has never been on: if most seeds are needed and not
+// there, or if no other site can tell it that it is new.
+func (r *record) awaitsSeed(site int, during span) bool {
+	seeds, absent := 0, 0
+	for _, i := range r.trial.site(site) {
+		if !r.trial.Machines[i].Seed {
+			continue
+		}
+		seeds++
+		first := slices.IndexFunc(r.events, func(e *happening) bool { return e.Do == "unplug" && slices.Contains(e.On, i) })
+		if slices.Contains(r.trial.Absent, i) && first >= 0 && r.events[first].overlaps(during) {
+			absent++
+		}
+	}
+	return absent > 0 && (2*absent >= seeds || len(r.trial.site(site)) == len(r.trial.Machines))
 }
 
 // mayBeUnknown reports whether a fault can have made an identifier unknown. That takes a machine that has lost its disk,
