@@ -205,6 +205,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 // search returns the best listing that may answer a question. For an identifier, those that the hub has ever refused come
 // last, since anyone can make copies of a release and delete them.
 func (g *gate) search(q wire.Question) (source.Listing, bool) {
+	if listing, ok := g.pinnedAddition(q); ok {
+		return listing, true
+	}
 	wasRefused := func(item catalog.Item) bool {
 		return slices.ContainsFunc(item.Commits(), func(c source.Target) bool {
 			caller := access.Caller{Repo: ledgerName(c), Credential: q.Credential}
@@ -221,6 +224,21 @@ func (g *gate) search(q wire.Question) (source.Listing, bool) {
 		return listing, ok
 	}
 	return g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) })
+}
+
+// pinnedAddition returns the listing of an identifier whose files are pinned and whole here, and have no origin. An origin's
+// listing of the same content would not do in an outage, since it may know the files by keys that no node has.
+func (g *gate) pinnedAddition(q wire.Question) (source.Listing, bool) {
+	if q.Target.ID.IsZero() || q.Refusal != 0 {
+		return source.Listing{}, false
+	}
+	lacking := func(e source.Entry) bool {
+		record, _ := g.store.Record(e.Key)
+		return !g.store.Pinned(e.Key) || !record.Sealed
+	}
+	return g.catalog.Search(q.Target, func(item catalog.Item) bool {
+		return item.Origin() == source.NoOrigin && !item.Private && g.offers(item, q) && !slices.ContainsFunc(item.Files, lacking)
+	})
 }
 
 // verdict returns the hub's last word on a caller. That its token is invalid counts for every repository, until the hub

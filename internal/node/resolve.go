@@ -47,6 +47,11 @@ func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, 
 	if !q.Valid() {
 		return listing, false, errcode.New(errcode.Invalid, "the target is too long to be a real URL or revision; check it")
 	}
+	if own, ok := n.gate.pinnedAddition(q); ok {
+		own.Asked = time.Now()
+		own.Allowed = own.Asked
+		return own, false, nil
+	}
 	ask := n.awaitAnswer
 	if q.Refusal == 0 && target.URL != "" && n.isOwnServer(n.resolver.origin.Owner(target, token)) {
 		ask = n.answerHere

@@ -1,0 +1,14 @@
+# A pin behind the hub's listing
+
+**How it showed.** A tester added and pinned a folder that a hub repository also had, let the repository's small files be evicted, and took the hub down.
+A pull of the identifier waited for the hub, even on the machine with the pin.
+
+**Cause.** The first listing that proves an identifier is taken, and a node prefers one with an origin. The hub's knows small files by their names in git,
+and only their twins under SHA-256 were left.
+
+**Fix.** A node that has all of an addition pinned uses that listing without asking its site, and offers it to others first.
+
+**What is left.** Another machine may still hear the hub's listing first, and then waits until the hub is back. Waiting for every reply would let any silent
+member delay each pull by identifier. `TestAnotherMachinesPinnedAdditionNeedsNoHub` shows it.
+
+**Test.** `TestAPinnedAdditionNeedsNoHub`.
