@@ -11,3 +11,6 @@ that earlier pulls recorded. A fixed name for each file would have missed files 
 **Cost.** One listing of each folder. Where locks are not shared, as on NFS, litter is removed only once it is an hour old.
 
 **Test.** `TestAPullRemovesWhatKilledPullsLeftAndNothingElse`.
+
+**In the cache.** A tester then found that a killed pull could also leave the draft of a link or a ref in the repository's own folder. The next pull
+removes those that are an hour old. `TestAPullRemovesOldDraftsOfLinksFromTheCache` shows it.

@@ -60,6 +60,22 @@ func (f parent) removeLitter(spare func(name string) bool) {
 	}
 }
 
+// sweep removes the links and refs that killed pulls had yet to rename. Those have no lock, so only their age tells.
+func (c *cache) sweep() {
+	repo, err := openExisting(c.snapshot.RepoDir(), ".")
+	if err != nil {
+		return
+	}
+	defer repo.close()
+	entries, _ := fs.ReadDir(repo.root.FS(), ".")
+	for _, e := range entries {
+		info, err := repo.root.Lstat(e.Name())
+		if err == nil && !info.IsDir() && scratchName.MatchString(e.Name()) && time.Since(info.ModTime()) > litterAge {
+			_ = repo.root.Remove(e.Name())
+		}
+	}
+}
+
 // checkNoClaims refuses a release that has the claim of one of its own files, as one may that was made from a folder in
 // which a pull had been killed. Delivering the one would remove the other.
 func checkNoClaims(files []source.Entry) error {

@@ -3,14 +3,17 @@ package pull_test
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -43,6 +46,20 @@ func TestAPullRemovesWhatKilledPullsLeftAndNothingElse(t *testing.T) {
 		}
 	}
 	wantFiles(t, to, want)
+}
+
+func TestAPullRemovesOldDraftsOfLinksFromTheCache(t *testing.T) {
+	request := pull.Request{Target: repo, Cache: t.TempDir()}
+	dir := hfcache.Repository(request.Cache, repo.Repo).RepoDir()
+	old, fresh := filepath.Join(dir, ".kettle-"+rand.Text()), filepath.Join(dir, ".kettle-"+rand.Text())
+	then := unix.NsecToTimeval(time.Now().Add(-2 * time.Hour).UnixNano())
+	err := errors.Join(os.Mkdir(dir, 0o755), os.Symlink("x", old), os.Symlink("x", fresh), unix.Lutimes(old, []unix.Timeval{then, then}))
+	if err == nil {
+		_, err = run(t, pull.New(request, new(notes)), &localtest.Node{Commit: commit, Files: files})
+	}
+	if left, _ := filepath.Glob(filepath.Join(dir, ".kettle-*")); err != nil || len(left) != 1 || left[0] != fresh {
+		t.Errorf("%q are left; error: %v", left, err)
+	}
 }
 
 func TestAReleaseWithTheClaimOfItsOwnFileIsRefused(t *testing.T) {

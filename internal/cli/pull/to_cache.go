@@ -46,6 +46,7 @@ func (c *cache) open(ctx context.Context, listing source.Listing, files []source
 	if err := c.await(ctx, c.lock, unix.LOCK_SH, "another pull is pruning this repository's cache"); err != nil {
 		return err
 	}
+	c.sweep()
 	return c.snapshot.WriteTree(listing.Files)
 }
 
