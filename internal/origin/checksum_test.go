@@ -84,6 +84,16 @@ func TestAFileIsHeldToWhateverChecksumItsServerGives(t *testing.T) {
 	}
 }
 
+func TestAnETagThatIsNoMD5NeedNotMatch(t *testing.T) {
+	for settings, class := range map[string]string{`{"endpoint":%q,"opaque_etags":true}`: "STANDARD", `{"endpoint":%q}`: "EXPRESS_ONEZONE"} {
+		server := digitsServer(t, true, "ETag", `"`+anotherStoresID+`"`, "X-Amz-Storage-Class", class)
+		listing, err := newClient(t, "").Lookup(t.Context(), source.Target{URL: "s3://bucket/a.bin"}, fmt.Sprintf(settings, server), nil)
+		if must(t, err); listing.Files[0].Key.Kind == source.Checked {
+			t.Errorf("%s, %s: the file is held to its ETag", settings, class)
+		}
+	}
+}
+
 func TestAFailedHEADDoesNotChangeAFilesKey(t *testing.T) {
 	var heads atomic.Int32
 	target := source.Target{URL: serve(t, func(w http.ResponseWriter, r *http.Request) {

@@ -33,12 +33,17 @@ func (m *machine) hubSilent() bool {
 	return m.site.hub.faults[HubStalls] > 0 || m.hubCuts > 0 || m.firewalled
 }
 
+// hubFailures are the faults that can keep a listing from a whole site.
+var hubFailures = []Kind{HubErrors, HubThrottles, HubStalls, HubDown}
+
+// hasFault reports whether the scenario has a fault of some kinds for a site.
+func (w *world) hasFault(s *place, kinds ...Kind) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Site == s.index && slices.Contains(kinds, f.Kind) })
+}
+
 // hubAlwaysWell reports whether nothing in the scenario can come between the machine and the hub.
 func (m *machine) hubAlwaysWell() bool {
-	troubles := []Kind{HubErrors, HubThrottles, HubStalls, HubDown, CutFromHub}
-	return !m.firewalled && !slices.ContainsFunc(m.world.Faults, func(f Fault) bool {
-		return f.Site == m.site.index && slices.Contains(troubles, f.Kind)
-	})
+	return !m.firewalled && !m.world.hasFault(m.site, hubFailures...) && !m.world.hasFault(m.site, CutFromHub)
 }
 
 // refusal returns the hub's answer to a request, if that is an error.

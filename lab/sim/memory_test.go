@@ -40,3 +40,16 @@ func TestACutInTheSiteIsNoOutageOfTheHub(t *testing.T) {
 		}
 	}
 }
+
+// The machine asks again after its split wait, when it may use the origin by itself.
+func TestAMachineThatReachesNothingGivesNoPrivateRelease(t *testing.T) {
+	s := story{
+		nodes: 5, size: tiny, pulls: map[int]float64{4: 2},
+		faults: []sim.Fault{fault(sim.Split, 5, 90, 4), fault(sim.CutFromHub, 5, 90, 4)},
+	}.scenario(0)
+	s.Operator = false
+	s.Private, s.Pulls = true, append(s.Pulls, sim.Pull{Node: 4, At: seconds(60)})
+	if r := sim.Run(s, nil); r.Err != nil {
+		t.Error(r.Err)
+	}
+}

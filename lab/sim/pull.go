@@ -110,6 +110,9 @@ func (p *process) Answered(answer *wire.Answer) {
 	if answer.Remembered && p.hubAlwaysWell() {
 		p.world.fail("%s was given a remembered listing, though the hub has never failed it", p.name)
 	}
+	if answer.Remembered && answer.Listing.Private && answer.Lasted == 0 && !p.world.hasFault(p.site, hubFailures...) {
+		p.world.fail("%s was given a private listing with no yes from a hub that answers its site", p.name)
+	}
 	p.disk.listings[answer.Question] = answer.Listing
 	p.post(func() {
 		for _, pull := range p.pulls {

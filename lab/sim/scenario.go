@@ -30,6 +30,8 @@ type Scenario struct {
 	// Operator gives the nodes the default --split-wait, which is for ever. If a site is still in trouble SplitWait after
 	// the last fault, an operator runs `kettle give-up` there.
 	Operator bool
+	// Private makes every release private.
+	Private bool
 	// Tokens is how many tokens the machines of a site use, in turn. Zero means one.
 	Tokens int
 	// BootstrapExpect is as in membership.Config.

@@ -82,6 +82,7 @@ func (w *world) build() {
 	w.network = newNetwork()
 	for i, sizes := range w.Releases {
 		w.releases = append(w.releases, newRelease(i, sizes))
+		w.releases[i].listing.Private = w.Private
 	}
 	for i, s := range w.Sites {
 		w.sites = append(w.sites, w.newPlace(i, s))

@@ -51,7 +51,7 @@ func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, ever
 
 func (c lookupSite) Attendance() (quorum, all bool) {
 	present, members := c.roster.Size()
-	return c.roster.Blocked(c.now) == "", present == members
+	return c.roster.Majority(), present == members
 }
 
 func (c lookupSite) Unreached() (names []string) {

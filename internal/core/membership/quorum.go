@@ -66,6 +66,9 @@ func (r *Roster) majorityPresent() bool {
 // agreed reports whether the coordinator speaks for its site: it has a majority, and has waited to be found.
 func (r *Roster) agreed() bool { return r.hasMajority && !r.phase.starting() }
 
+// Majority is as [Election.Majority].
+func (r *Roster) Majority() bool { return r.agreed() }
+
 // quorumPresent reports whether the present members are a quorum.
 func (r *Roster) quorumPresent() bool { return r.isQuorum(r.presentVoters(), (*Entry).Present) }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -78,9 +79,13 @@ func (a *audit) run(ctx context.Context) error {
 			break
 		}
 	}
+	advice := ""
+	if key := a.job.Location.Key; key.Kind == source.Checked && key.Checksum().Algorithm == source.SumMD5 {
+		advice = "; if it is an S3 store whose ETags are not MD5s, set KETTLE_S3_ETAGS=opaque, or add #sha256=DIGEST to its URL"
+	}
 	return errcode.New(errcode.Corrupt,
 		"the origin's bytes for %s do not match the digest that it lists, however often they are read; "+
-			"tell whoever runs it, or the proxy in front of it", a.job.Location.Path)
+			"tell whoever runs it, or the proxy in front of it%s", a.job.Location.Path, advice)
 }
 
 // replaceSuspects reads the suspects again. It leaves sealing to the caller: if that fails, another audit follows.

@@ -68,6 +68,7 @@ func Checksum(resp *http.Response, s3 bool) (sum source.Checksum, parts int) {
 	// no MD5 by calling it that of one part.
 	encryption := h.Get("X-Amz-Server-Side-Encryption") + h.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm")
 	plain := encryption == "" || encryption == "AES256" && h.Get("X-Amz-Server-Side-Encryption") != ""
+	plain = plain && h.Get("X-Amz-Storage-Class") != "EXPRESS_ONEZONE" // Those buckets make their ETags up.
 	if (s3 || h.Get("X-Amz-Request-Id") != "") && plain && (count == "" || uploadedIn > 1) {
 		if sum = (checksumHeader{algorithm: source.SumMD5, hex: true}).decode(etag); sum.Algorithm != 0 {
 			return sum, uploadedIn

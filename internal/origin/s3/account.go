@@ -13,6 +13,8 @@ type account struct {
 	Endpoint     string `json:"endpoint,omitempty"`
 	VirtualHosts bool   `json:"virtual_hosts,omitempty"`
 	Region       string `json:"region,omitempty"`
+	// OpaqueETags is set for a store whose ETags look like MD5s, and are not.
+	OpaqueETags bool `json:"opaque_etags,omitempty"`
 	// The keys are empty for a caller who has none, whose requests are not signed.
 	AccessKey    string `json:"access_key,omitempty"`
 	SecretKey    string `json:"secret_key,omitempty"`

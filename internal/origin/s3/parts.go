@@ -13,7 +13,9 @@ import (
 // parts is of use only if the store says how long they are, and all but the last are alike, as every common tool makes them.
 func (b bucket) checksum(ctx context.Context, key string, head *http.Response) (source.Checksum, error) {
 	sum, parts := httpclient.Checksum(head, true)
-	if parts == 0 {
+	if b.OpaqueETags && sum.Algorithm == source.SumMD5 {
+		return source.Checksum{}, nil
+	} else if parts == 0 {
 		return sum, nil
 	}
 	first, last := head.ContentLength, head.ContentLength

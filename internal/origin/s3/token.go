@@ -58,6 +58,7 @@ func Token(ctx context.Context) (string, error) {
 			shared.Services.ServiceValues["s3"]["endpoint_url"], shared.BaseEndpoint),
 		Region:       cmp.Or(env.Region, shared.Region),
 		VirtualHosts: addressingStyle(sections) == "virtual",
+		OpaqueETags:  os.Getenv("KETTLE_S3_ETAGS") == "opaque",
 	}
 	if err := a.check(); err != nil {
 		return "", err

@@ -55,7 +55,7 @@ type Site interface {
 	Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool)
 	// Unreached names the sites and members that a recall cannot reach.
 	Unreached() []string
-	// Attendance reports whether the members that are present may act for the site, and whether they are all of it.
+	// Attendance reports whether the members that are present are a majority of the site, and whether they are all of it.
 	Attendance() (quorum, all bool)
 	// SendToSites sends a message to the other sites that can be reached.
 	SendToSites(m wire.Message)
