@@ -33,7 +33,7 @@ type Change struct {
 //	nonVoter      → newVoter  when the coordinator has a majority
 //	nonVoter      → voter     when another node's roster gives it a vote
 //	nonVoter      → voteless  when the coordinator goes on without a majority
-//	newVoter      → voter     when the rest of the site must have heard of it
+//	newVoter      → voter     when the rest of the site has heard of it, or must have
 //	presumedVoter → voter     when another node's roster gives it a vote, or it joins at a first boot
 //	presumedVoter → voteless  when it joins later
 //	any voter     → voteless  when it says goodbye, or a later roster gives it no vote
@@ -63,6 +63,8 @@ type Entry struct {
 	role     role
 	formerly wire.Addr // as in wire.Join
 	promoted time.Time // when it became a newVoter; zero if it never was one
+	// announced is set if a term has been opened since. Whoever acknowledges that term has it in their roster.
+	announced bool
 
 	presence Presence
 	heard    time.Time
