@@ -13,6 +13,10 @@ Two wrong files were older than those checks: one that a writer finished in plac
 place that it came from, and believes another time or ETag only if the time is of the download or the server keeps giving it. That
 also tells a new file's real time from a made-up one. Templates may look like pages, and weights may not be a short JSON message.
 
+A second tester found that this passed a mix of two versions if that place was signed for `GET` alone, and that one 429 had always
+done so. The URL itself is then asked, and a busy server is given ten seconds.
+
 **Cost.** A download from a server that makes up its times takes a second longer.
 
-**Tests.** `TestAwkwardServersGiveTheirFile`, `TestANewFileThatIsFinishedOnItsWayIsRefused`, `TestANameSaysWhatAFileMayLookLike`.
+**Tests.** `TestAwkwardServersGiveTheirFile`, `TestANewFileThatIsFinishedOnItsWayIsRefused`, `TestANameSaysWhatAFileMayLookLike`,
+`TestAnOverwriteShowsThoughTheFirstHEADIsRefused`.

@@ -125,3 +125,24 @@ func TestANameSaysWhatAFileMayLookLike(t *testing.T) {
 		wantKind(t, err, c.want)
 	}
 }
+
+func TestAnOverwriteShowsThoughTheFirstHEADIsRefused(t *testing.T) {
+	for _, refusal := range []int{http.StatusForbidden, http.StatusTooManyRequests} {
+		var saved, refused atomic.Bool
+		url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/model.bin" && refusal == http.StatusForbidden: // Each link is signed for one method.
+				http.Redirect(w, r, "/"+r.Method+"/model.bin", http.StatusFound)
+			case r.Method == http.MethodHead && saved.Load() && !refused.Swap(true) && r.URL.Path != "/HEAD/model.bin":
+				w.WriteHeader(refusal)
+			case saved.Load():
+				serveDated(w, r, time.Now())
+			default:
+				saved.Store(isDownload(r))
+				serveDated(w, r, time.Now().Add(-time.Hour))
+			}
+		})
+		_, err := fetchURL(t, newClient(t, ""), url+"/model.bin")
+		wantKind(t, err, errcode.Unavailable)
+	}
+}

@@ -1,6 +1,7 @@
 package httpfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -95,7 +96,11 @@ func (c *Client) askVersion(ctx context.Context, r httpclient.Request, method, e
 	case found && now != "" && !httpclient.IsHTML(resp.Header), resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return false, r.Changed()
 	}
-	return resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable, r.Refused(resp)
+	return isBusy(resp), r.Refused(resp)
+}
+
+func isBusy(resp *http.Response) bool {
+	return resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable
 }
 
 func pause(ctx context.Context, d time.Duration) {
@@ -196,7 +201,7 @@ func (d *download) judge() error {
 	case d.checker == nil && d.overwritten():
 		return d.request.Garbled("a file that changed on its way")
 	}
-	return io.EOF
+	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
 }
 
 // overwritten reports whether the server now describes another file than it sent: a longer one, or one of another time or
@@ -245,23 +250,39 @@ func (d *download) keepsSaying(said http.Header, name string) bool {
 	return true
 }
 
-// describe returns the headers and the size that a HEAD gives for the file, or nothing.
+// describe returns the headers and the size that a HEAD gives for the file, or nothing. It first asks the place that the
+// file came from, since a redirect may pick another mirror each time. That link may be signed for GET alone.
 func (d *download) describe() (_ http.Header, size int64) {
+	r := d.request
+	r.Method = http.MethodHead
+	if final := d.resp.Request.URL; final.String() != r.URL.String() {
+		direct := r
+		direct.URL, direct.Token = final, ""
+		if header, size := d.head(direct); header != nil {
+			return header, size
+		}
+	}
+	return d.head(r)
+}
+
+// head is one request of describe. It waits for a server that is busy.
+func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
 	const patience = 10 * time.Second
 	ctx, cancel := context.WithTimeout(d.ctx, patience)
 	defer cancel()
-	r := d.request
-	r.Method = http.MethodHead
-	if final := d.resp.Request.URL; final.String() != r.URL.String() { // The redirect may pick another mirror each time.
-		r.URL, r.Token = final, ""
+	for {
+		resp, err := d.client.http.Send(ctx, r)
+		if err != nil {
+			return nil, 0
+		}
+		httpclient.Discard(resp)
+		switch {
+		case isBusy(resp):
+			pause(ctx, confirmPause)
+		case resp.StatusCode != http.StatusOK || checkPage(r, resp) != nil:
+			return nil, 0
+		default:
+			return resp.Header, resp.ContentLength
+		}
 	}
-	resp, err := d.client.http.Send(ctx, r)
-	if err != nil {
-		return nil, 0
-	}
-	httpclient.Discard(resp)
-	if resp.StatusCode != http.StatusOK || checkPage(r, resp) != nil {
-		return nil, 0
-	}
-	return resp.Header, resp.ContentLength
 }
