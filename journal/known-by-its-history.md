@@ -8,8 +8,8 @@ listed its digests, and got its files. This was listed as having no fix, since t
 **The cause.** Only the name was left to know a repository by. But the two do differ: the old one still has its earlier commits.
 
 **The fix.** When such a hub gives a private commit that a node has not seen, the node asks the fleet for the last one seen under that name,
-in any spelling, and asks the hub for that one with the caller's token. If the hub has it, the new commit is in the same realm. If not, it
-begins a new realm, and has to serve a sample of each file that the fleet has.
+in any spelling, and asks the hub for that one with the caller's token. If the hub has it, the new commit is in the same realm. If not, or if it
+fails to say so for ten seconds, the commit begins a new realm, and has to serve a sample of each file that the fleet has.
 
 A search that some nodes do not answer, and that finds nothing, leaves the realm empty as before. To wait would let one machine that is off stop
 every first private pull. To begin a new realm would have nodes that pull together disagree, and cost two samples of each file.
@@ -17,4 +17,5 @@ every first private pull. To begin a new realm would have nodes that pull togeth
 **The cost,** only on such a hub. The first pull of each private commit on a node makes one search, which takes up to three seconds while a
 node is silent, and one more lookup. A forced push costs the site one sample of each file that it keeps.
 
-**The test.** `TestWithoutIdentifiersARepositoryIsKnownByItsHistory`. [What remains](what-access-cannot-promise.md) has its own.
+**The tests.** `TestWithoutIdentifiersARepositoryIsKnownByItsHistory` and `TestAnEarlierCommitThatFailsHoldsUpNoPull`.
+ [What remains](what-access-cannot-promise.md) has its own.

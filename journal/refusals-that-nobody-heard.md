@@ -8,8 +8,8 @@ that was refused a download, or whose pull had timed out before the refusal came
 **The cause.** A refusal was recorded by the caller of the lookup, so one with no caller was recorded nowhere.
 
 **The fix.** The node that asked the hub records and reports an answer whose askers have left. A pull that ends because its own token was
-refused a private file reports that too.
+refused a private file reports that too. A lookup that memory has answered always goes on, however many others its caller has crowded the node with.
 
 **The cost.** A token that a download server refuses by mistake gets no remembered listing of that repository until the hub lets it in again.
 
-**The tests.** `TestARefusalThatNobodyWaitsForIsRemembered` and `TestARefusedDownloadIsRemembered`.
+**The tests.** `TestARefusalThatNobodyWaitsForIsRemembered`, `TestARefusalThatComesAfterMemoryIsHeardInACrowd` and `TestARefusedDownloadIsRemembered`.

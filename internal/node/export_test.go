@@ -27,3 +27,6 @@ func (n *Node) WaitingSaves() int { return len(n.saves.slots) }
 func (n *Node) Refuses(target source.Target, token string) bool {
 	return n.gate.verdict(access.Caller{Repo: ledgerName(target), Credential: fingerprintOf(token)}).Refused
 }
+
+// CrowdWithLookups has the node count as many lookups under way as it lets outlast their callers.
+func (n *Node) CrowdWithLookups() { _ = n.loop.Call(func() { n.resolver.lookups += maxDetached }) }

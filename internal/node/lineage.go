@@ -18,6 +18,9 @@ import (
 // lastSeen is the revision by which nodes are asked for that commit. Git allows no such name.
 const lastSeen = "^"
 
+// lineagePatience is how long the hub has to show that it has that commit. A mirror may fail for one that it has lost.
+const lineagePatience = 10 * time.Second
+
 // realms has the realms that this node has lately worked out, by commit.
 type realms = ttlcache.Cache[source.Target, string]
 
@@ -69,7 +72,9 @@ func (n *Node) findRealm(ctx context.Context, l source.Listing, token string, wa
 	} else if last.Commit == l.Commit {
 		return last.Realm, nil
 	}
-	_, _, err = n.lookUp(ctx, n.question(last.Target(), token), token, waiting)
+	patient, cancel := context.WithTimeout(ctx, lineagePatience)
+	defer cancel()
+	_, _, err = n.lookUp(patient, n.question(last.Target(), token), token, waiting)
 	if err != nil && ctx.Err() == nil {
 		return source.RealmOf(l.Commit), nil
 	}

@@ -21,6 +21,9 @@ import (
 const (
 	// maxDetached bounds the lookups that may go on after their callers have left.
 	maxDetached = 64
+	// maxOvertaken does so for those whose callers were given a remembered public listing. After a private one a lookup
+	// always goes on, since its refusal may be the only one that is ever heard.
+	maxOvertaken = 1 << 10
 	// maxCorrections bounds the corrections that wait for the disk. The coordinator repeats one that is dropped.
 	maxCorrections = 1 << 10
 	// lookupProgressPause is the least time between two reports to the coordinator that a lookup is making progress.
@@ -75,10 +78,12 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		return
 	}
 	open.busy = true
-	ctx := open.ctx
+	ctx, cancel := context.WithCancel(r.loop.Context())
+	open.detach = context.AfterFunc(open.ctx, cancel)
 	if q.Target.Origin() == source.HubOrigin && r.lookups < maxDetached {
-		ctx = r.loop.Context()
+		open.detach()
 	}
+	detach := open.detach
 	r.lookups++
 	known, paused := cmp.Or(r.known(q), m.Confirmed), r.loop.core.WatchPauses()
 	r.loop.Work(func() {
@@ -89,6 +94,8 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 			answer.Handed = known != nil && known == m.Confirmed && known.Commit == correction.Commit
 		}
 		r.loop.Post(func() {
+			defer cancel()
+			detach()
 			open.busy = false
 			r.lookups--
 			if r.downloaded(downloaded); len(downloaded) > 0 {
@@ -105,7 +112,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 					r.save(q, *answer.Listing)
 				}
 			}
-			if open.ctx.Err() != nil && ctx.Err() == nil {
+			if open.ctx.Err() != nil && ctx.Err() == nil && q.Target.Origin() == source.HubOrigin {
 				r.lookups++
 				r.loop.Work(func() {
 					r.unheard(answer, open.token)

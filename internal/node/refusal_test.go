@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
@@ -135,5 +136,48 @@ func TestEveryCallerIsToldWhyItsAccessIsNotConfirmed(t *testing.T) {
 			}, func(source.Entry, storage.Record, string) error { return nil })
 		})
 		eventually(t, "the "+caller+" caller is told", told.Load)
+	}
+}
+
+func TestARefusalThatComesAfterMemoryIsHeardInACrowd(t *testing.T) {
+	t.Parallel()
+	var d detour
+	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, d.option(t)).nodes[0]
+	target := must(n.tryPull(t.Context(), model, "guest")).listing.Target()
+	n.CrowdWithLookups()
+	// The hub refuses each request once memory has answered. On a slow machine one may time out first.
+	eventually(t, "a refusal is recorded", func() bool {
+		late := make(chan struct{})
+		d.set(func(w http.ResponseWriter, _ *http.Request) bool {
+			<-late
+			w.WriteHeader(http.StatusUnauthorized)
+			return true
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, _, _ = n.Resolve(ctx, target, "guest", func(string) {})
+		close(late)
+		time.Sleep(time.Second)
+		return n.Refuses(target, "guest")
+	})
+}
+
+func TestAnEarlierCommitThatFailsHoldsUpNoPull(t *testing.T) {
+	t.Parallel()
+	var d detour
+	shared := privateRepo(model)
+	shared.Tokens = []string{"guest", "colleague"}
+	s := startSite(t, hub.Config{Repos: []hub.Repo{shared}}, 1, d.option(t))
+	earlier := must(s.nodes[0].tryPull(t.Context(), model, "guest")).listing.Commit
+	must(s.hub.Commit(model, hub.DefaultBranch, append(shared.Files, hub.File{Path: "README.md"})))
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		lost := strings.Contains(r.URL.Path, earlier)
+		if lost {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		return lost
+	})
+	if _, err := s.nodes[0].tryPull(t.Context(), model, "colleague"); err != nil {
+		t.Error(err)
 	}
 }

@@ -59,6 +59,8 @@ type question struct {
 	order      order           // the latest that this node has had to do so
 	ctx        context.Context // It ends when nobody waits any more.
 	cancel     context.CancelFunc
+	// detach lets the lookup that is under way outlast ctx.
+	detach func() bool
 }
 
 type asker struct {
@@ -113,6 +115,10 @@ func (r *resolver) Answered(answer *wire.Answer) {
 	}
 	for _, a := range open.askers {
 		a.answer <- answer
+	}
+	if open.busy && answer.Remembered && answer.Listing != nil && answer.Question.Target.Origin() == source.HubOrigin &&
+		(answer.Listing.Private || r.lookups < maxOvertaken) {
+		open.detach()
 	}
 	open.cancel()
 	delete(r.questions, answer.Question)
