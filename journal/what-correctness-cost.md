@@ -14,7 +14,25 @@ Each row is three runs of each build, in turn, on an idle virtual machine of 32 
 | Root takes 4 GiB from one holder, to ext4 | 3.29, 1.44, 1.45 | 2.86, 2.59, 2.71 |
 | Root takes the same again, into another folder | 0.15, 0.16, 0.17 | 2.99, 2.88, 3.56 |
 
-**Where a link is the limit**, the cost is the last hash of each delivery, and the origin's bytes are the same: 1.000 copies in every run.
+The rows of [the benchmarks](../docs/design/benchmarks.md) ran once on each build, on fresh seeds. Their data is on tmpfs, where a pull hashes
+its large files once more at its end. These are the worst wait over its floor:
+
+| Row | 068da50 | a7509c6 |
+|---|---|---|
+| `cold-60` | 1.014 | 1.117 |
+| `cold-60-freeze-fetchers` | 1.043 | 1.148 |
+| `cold-60-random-faults` | 1.054 | 1.169 |
+| `fleet-900` | 1.021 | 1.103 |
+| `line-rate-far-hub` | 1.025 | 1.386 |
+| `pool-5-sites` | 0.212 | 0.229 |
+| `warm-200` | 1.212 | 1.286 |
+| `slow-nodes` | 1.045 | 1.272 |
+| `site-1000` | 1.149 | 1.355 |
+| `site-1000-faults` | 1.166 | 1.366 |
+| `busy-week` | 3.824 (61 s) | 1.823 (76 s) |
+
+**Where a link is the limit**, the cost comes after the last piece: under a second in the first table, and 1 to 9 s more in most rows of the second, so that
+most now miss their targets. The origin's bytes are the same as before, to within half a percent.
 
 **Where the machine is the limit**, a pull takes about twice as long, since every file is read back from the disk and hashed before it is delivered.
 The late machine used 7.6 s of CPU for each GiB in place of 4.3, and up to 105 MiB of memory in place of 65.
