@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -85,19 +84,25 @@ func TestADownloaderThatPausesBeforeItsFirstByteIsNotReplaced(t *testing.T) {
 }
 
 func TestAnAgentThatPausesBeforeItsDownloadCostsNoCopy(t *testing.T) {
-	var once sync.Once
-	paused := make(chan struct{})
+	var asked atomic.Bool
+	paused, woken := make(chan struct{}), make(chan struct{})
 	u := newStalledURL(t, func(u *stalledURL) {
-		once.Do(func() {
-			u.agent.Signal(syscall.SIGSTOP)
-			close(paused)
-		})
+		if asked.Swap(true) {
+			return
+		}
+		u.agent.Signal(syscall.SIGSTOP)
+		close(paused)
+		select { // A signal takes a while, in which the agent could read its answer and go on.
+		case <-woken:
+		case <-t.Context().Done():
+		}
 	}, "--dead-after", "10s")
 	u.pull(u.agent)
 	<-paused
 	u.pull(u.others...)
 	u.awaitDownload()
 	u.agent.Signal(syscall.SIGCONT)
+	close(woken)
 	var bug error
 	for end := time.Now().Add(25 * time.Second); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if u.underWay.Load() > 1 {
