@@ -16,7 +16,8 @@ also tells a new file's real time from a made-up one. Templates may look like pa
 A second tester found that this passed a mix of two versions if that place was signed for `GET` alone, and that one 429 had always
 done so. The URL itself is then asked, and a busy server is given ten seconds.
 
-**Cost.** A download from a server that makes up its times takes a second longer.
+**Cost.** A download from a server that makes up its times takes a second longer. Confirmations still count toward a server's limit on
+requests. At one request a second, half of 24 MiB had come after 120 s, where all of it took 68 s without them. A `#sha256=` avoids them.
 
 **Tests.** `TestAwkwardServersGiveTheirFile`, `TestANewFileThatIsFinishedOnItsWayIsRefused`, `TestANameSaysWhatAFileMayLookLike`,
 `TestAnOverwriteShowsThoughTheFirstHEADIsRefused`.
