@@ -26,8 +26,8 @@ type link struct {
 	established atomic.Bool
 	// queued counts the piece bytes in the queue.
 	queued atomic.Int64
-	// throttled is set while a frame waits for Config.UploadRate.
-	throttled atomic.Bool
+	// throttled is set while a frame is sent at Config.UploadRate, and writing while a slice of it waits for the socket instead.
+	throttled, writing atomic.Bool
 
 	mu    sync.Mutex // guards what follows
 	queue queue
@@ -56,6 +56,7 @@ func (l *link) Delivery() wire.Delivery {
 	d.Accepted = true
 	d.Established = l.established.Load()
 	d.Backlogged = d.Backlogged || l.throttled.Load()
+	d.Capped = l.throttled.Load() && !l.writing.Load()
 	return d
 }
 

@@ -3,7 +3,9 @@ package transport
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -208,10 +210,22 @@ func (l *link) writeData(s *stream, out *bytes.Buffer, kind byte, frames []byte)
 	if throttle := l.transport.uploadLimit.Load(); throttle != nil {
 		l.throttled.Store(true)
 		defer l.throttled.Store(false)
-		return throttle.write(l.ctx, s, frames[start:])
+		return throttle.write(l.ctx, flagged{s, &l.writing}, frames[start:])
 	}
 	_, err := s.Write(frames[start:])
 	return err
+}
+
+// flagged is a writer that shows when it is being written to.
+type flagged struct {
+	io.Writer
+	busy *atomic.Bool
+}
+
+func (f flagged) Write(p []byte) (int, error) {
+	f.busy.Store(true)
+	defer f.busy.Store(false)
+	return f.Writer.Write(p)
 }
 
 // encode appends messages to out, which it empties into s whenever it is large.

@@ -68,6 +68,8 @@ type Delivery struct {
 	Sent, Acknowledged int64
 	// Backlogged is set while data waits for the network, and not for the process at either end.
 	Backlogged bool
+	// Capped is set while it waits for this node's own limit on uploads.
+	Capped bool
 	// RoundTrip is the shortest that the connection has seen.
 	RoundTrip time.Duration
 }

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -14,7 +15,8 @@ import (
 //
 // A sample is limited if all through it, on the links to two neighbours, the kernel had data waiting for the network,
 // and each of those neighbours usually gets twice as much from one supplier as this whole uplink was sending. One
-// neighbour is not enough, since its own link may just have failed.
+// neighbour is not enough, since its own link may just have failed. If the node's own limit on uploads is what holds
+// the data back, it does not matter what the neighbours usually get.
 
 // uplink measures what the node sends to its site.
 type uplink struct {
@@ -125,9 +127,10 @@ func (s *Swarm) reviewBacklog() {
 	u := &s.up
 	u.backlog.began = cmp.Or(u.backlog.began, s.now)
 	rate := u.backlog.rate(s.now)
+	capped := slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.delivery.Backlogged && n.delivery.Capped })
 	waiting, taking := 0, 0
 	for _, n := range s.neighbours {
-		if n.delivery.Backlogged && n.usual > 2*rate {
+		if n.delivery.Backlogged && (capped || n.usual > 2*rate) {
 			waiting++
 			if n.delivered.Sub(u.backlog.began) > limitedTime/2 {
 				taking++

@@ -141,3 +141,13 @@ func TestAReceiverThatHasLostPowerDoesNotKeepAnUplinkResting(t *testing.T) {
 		t.Errorf("a healthy neighbour is told %v, and the dead one's link is closed: %v", busy, links[0].Closed)
 	}
 }
+
+func TestAnUplinkThatItsOwnLimitHoldsBackIsSlowWhateverItsNeighboursGet(t *testing.T) {
+	r, links := sendingLittle(2, testRate/12, true)
+	for _, link := range links {
+		link.TCP.Capped = true
+	}
+	if r.deliver(2*time.Second, testRate/4, links); !r.Uplink().Slow {
+		t.Errorf("the verdict is %+v", r.Uplink())
+	}
+}
