@@ -14,10 +14,10 @@ place that it came from, and believes another time or ETag only if the time is o
 also tells a new file's real time from a made-up one. Templates may look like pages, and weights may not be a short JSON message.
 
 A second tester found that this passed a mix of two versions if that place was signed for `GET` alone, and that one 429 had always
-done so. The URL itself is then asked, and a busy server is given ten seconds.
+done so. The URL itself is then asked, and a busy server is given ten seconds. If it then puts off a `GET` too, the download is begun again.
 
 **Cost.** A download from a server that makes up its times takes a second longer. Confirmations still count toward a server's limit on
 requests. At one request a second, half of 24 MiB had come after 120 s, where all of it took 68 s without them. A `#sha256=` avoids them.
 
 **Tests.** `TestAwkwardServersGiveTheirFile`, `TestANewFileThatIsFinishedOnItsWayIsRefused`, `TestANameSaysWhatAFileMayLookLike`,
-`TestAnOverwriteShowsThoughTheFirstHEADIsRefused`.
+`TestAnOverwriteShowsThoughTheFirstHEADIsRefused`, `TestAServerThatStaysBusyHasNotVouchedForADownload`.

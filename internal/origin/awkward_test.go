@@ -146,3 +146,23 @@ func TestAnOverwriteShowsThoughTheFirstHEADIsRefused(t *testing.T) {
 		wantKind(t, err, errcode.Unavailable)
 	}
 }
+
+func TestAServerThatStaysBusyHasNotVouchedForADownload(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]errcode.Kind{"every request": errcode.Unavailable, "only HEAD": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var sent atomic.Bool
+			url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if sent.Load() && (want != "" || r.Method == http.MethodHead) {
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				sent.CompareAndSwap(false, isDownload(r))
+				serveDated(w, r, time.Unix(1.7e9, 0))
+			})
+			_, err := fetchURL(t, newClient(t, ""), url+"/model.bin")
+			wantKind(t, err, want)
+		})
+	}
+}

@@ -173,6 +173,7 @@ type download struct {
 	body        io.Reader
 	checker     *source.Checker // or nil
 	stated, got int64
+	putOff      bool // the server was too busy to say whether the file had changed
 	end         error
 }
 
@@ -200,6 +201,8 @@ func (d *download) judge() error {
 			"this lasts, check the origin and any proxy before it")
 	case d.checker == nil && d.overwritten():
 		return d.request.Garbled("a file that changed on its way")
+	case d.putOff:
+		return d.request.Garbled("a file, and was then too busy to say whether it changed on its way")
 	}
 	return cmp.Or(d.ctx.Err(), io.EOF) // A check that was cut short has shown nothing.
 }
@@ -270,9 +273,11 @@ func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
 	const patience = 10 * time.Second
 	ctx, cancel := context.WithTimeout(d.ctx, patience)
 	defer cancel()
-	for {
+	for waited := false; ; waited = true {
 		resp, err := d.client.http.Send(ctx, r)
-		if err != nil {
+		if err != nil && waited {
+			return d.glimpse(r)
+		} else if err != nil {
 			return nil, 0
 		}
 		httpclient.Discard(resp)
@@ -285,4 +290,18 @@ func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
 			return resp.Header, resp.ContentLength
 		}
 	}
+}
+
+// glimpse is head by a GET, for a server that has put off every HEAD. That may be how it refuses the method.
+func (d *download) glimpse(r httpclient.Request) (_ http.Header, size int64) {
+	r.Method, r.Range = http.MethodGet, httpclient.FirstByte
+	resp, err := d.client.http.Send(d.ctx, r)
+	if err == nil {
+		httpclient.Discard(resp)
+		if size, err = probedSize(r, resp); err == nil {
+			return resp.Header, size
+		}
+	}
+	d.putOff = d.putOff || errcode.From(err).Passing()
+	return nil, 0
 }
