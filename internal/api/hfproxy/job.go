@@ -149,7 +149,8 @@ func (held Release) hideCommit(resp *http.Response) error {
 
 func (held Release) isCalled(p place) bool {
 	revision, _ := p.revision()
-	return revision == held.Listing.Commit || slices.Contains(held.Revisions, revision)
+	short := strings.TrimPrefix(strings.TrimPrefix(revision, "refs/heads/"), "refs/tags/")
+	return slices.Contains(held.Revisions, short) || revision == held.Listing.Commit || slices.Contains(held.Revisions, revision)
 }
 
 // pathOf returns the path of a request, with the held commit for its revision.

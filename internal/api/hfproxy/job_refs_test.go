@@ -28,6 +28,7 @@ func TestAJobsRefsNameTheCommitThatItHolds(t *testing.T) {
 		{"refs", "llama-cpp/1", "other", true, 200, []string{held}},
 		{"refs", "llama-cpp/1", "", true, 401, nil},
 		{"commits/main", "python", "", false, 200, []string{"commits/" + held}},
+		{"commits/refs%2Fheads%2Fmain", "python", "", false, 200, []string{"commits/" + held}},
 	} {
 		hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if w.WriteHeader(c.hubStatus); !strings.HasSuffix(r.URL.Path, "/refs") {
