@@ -27,3 +27,6 @@ coordinators absorb the smaller: 80 s after the last fault in one run, and not w
 Three brakes were tried on a node that finds itself starved: waiting for handshakes that have been accepted, giving its coordinator 5 s, and
 two probes at a time. Together they kept the coordinators to six, but agreement still took 61 and 70 s. That did not seem worth slower takeovers, and
 they were dropped. Cheaper handshakes would help more.
+
+`TestASiteThatIsBadlyStarvedGoesOn` is expected to fail: with pauses of 4 s, a pull ends only when they do, in each of twelve schedules tried. The storm
+of handshakes itself has no test. The simulation charges no processor time, and real daemons show it only by racing the machine for minutes.

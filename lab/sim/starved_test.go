@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // For 100 s, every machine runs for only a fiftieth of a second at a time.
@@ -21,4 +23,24 @@ func TestASiteThatIsStarvedOfProcessorTimeGoesOn(t *testing.T) {
 			t.Errorf("with pauses of %.1f s, the pull took %s; error: %v", pause, r.Longest, r.Err)
 		}
 	}
+}
+
+// For five minutes, every machine runs for 0.3 s after each pause of 4 s. The pull needs half a second of the origin.
+func TestASiteThatIsBadlyStarvedGoesOn(t *testing.T) {
+	const run, pause, starved = 0.3, 4, 300
+	st := story{nodes: 5, size: 4 * sim.MiB, pulls: map[int]float64{1: 3}}
+	for node := range st.nodes {
+		for at := 2 + 0.37*float64(node); at < starved; at += pause + run {
+			st.faults = append(st.faults, fault(sim.Pause, at, at+pause, node))
+		}
+	}
+	r := sim.Run(st.scenario(0), nil)
+	if r.Err != nil {
+		t.Fatal(r.Err)
+	}
+	var bug error
+	if r.Longest > seconds(starved-10) {
+		bug = fmt.Errorf("the pull took %s, which is as long as the machines were starved", r.Longest)
+	}
+	knownissue.Expect(t, bug)
 }
