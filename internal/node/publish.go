@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -110,10 +112,17 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 // through a mapping need not move a file's times.
 func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
 	for i, e := range stored {
-		now, _ := vfs.Describe(files[i].File) // One that cannot be read differs.
-		if now.Size != e.Key.Size || !vfs.SameBytes(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size) {
-			return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", e.Path)
+		now, err := vfs.Describe(files[i].File)
+		if err == nil && now.Size == e.Key.Size {
+			var same bool
+			if same, err = vfs.Compare(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size); same {
+				continue
+			}
 		}
+		if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
+			return vfs.Problem(fmt.Errorf("checking %s: %w", e.Path, err))
+		}
+		return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", e.Path)
 	}
 	return nil
 }

@@ -46,4 +46,11 @@ func TestAWriteToAStoredOriginalIsNoticedAndANewLinkIsNot(t *testing.T) {
 	if err := unchanged(); !errcode.Is(err, errcode.Changed) {
 		t.Errorf("got %v", err)
 	}
+
+	succeed(file.Close())
+	file, err = os.OpenFile(path, os.O_WRONLY, 0) // Its reads fail.
+	succeed(err)
+	if err := unchanged(); !errcode.Is(err, errcode.Disk) {
+		t.Errorf("after a failed read, got %v", err)
+	}
 }

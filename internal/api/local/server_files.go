@@ -200,7 +200,9 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 			// A URL has no digest to check the file against, so the whole fleet would have to trust this caller.
 			return errcode.New(errcode.Denied, "only root and the daemon's own user may say what a URL holds; leave out --url")
 		}
-		if !readable(next.file) {
+		if ok, err := readable(next.file); err != nil {
+			return errcode.New(errcode.Disk, "cannot look at %q: %v; check the health of its disk", next.File.Path, err)
+		} else if !ok {
 			return errcode.New(errcode.Invalid, "%q is not a regular file that is open for reading", next.File.Path)
 		}
 	}
@@ -213,14 +215,14 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 // readable reports whether a descriptor proves that its sender may read the
 // file. One opened with O_PATH or for writing does not, yet the node could link
 // or reopen it with its own rights.
-func readable(file *os.File) bool {
+func readable(file *os.File) (bool, error) {
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	if err != nil || flags&pathOnly != 0 {
-		return false
+		return false, err
 	}
 	if mode := flags & unix.O_ACCMODE; mode != unix.O_RDONLY && mode != unix.O_RDWR {
-		return false
+		return false, nil
 	}
 	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
+	return err == nil && info.Mode().IsRegular(), err
 }

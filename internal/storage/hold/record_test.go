@@ -2,12 +2,15 @@ package hold
 
 import (
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // kept makes a hold, and returns the paths of its record and its file.
@@ -89,4 +92,16 @@ func TestARecordThatCannotBeReadIsReadAgain(t *testing.T) {
 	if holds := s.List(); len(holds) != 1 || !holds[0].Until.Equal(d.hold.Until) || !s.Has(entry.Key) {
 		t.Errorf("the holds are %+v", holds)
 	}
+}
+
+func TestAPathOutlastsItsDeletedRecord(t *testing.T) {
+	data := t.TempDir()
+	_, path, file := kept(t, data, Terms{For: time.Hour})
+	check(t, os.Remove(path))
+	open(data, slog.DiscardHandler).List()
+	var bug error
+	if !exists(file) {
+		bug = errors.New("the folder has been removed")
+	}
+	knownissue.Expect(t, bug)
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -11,6 +12,12 @@ import (
 
 // SameBytes reports whether two files start with the same size bytes. One that cannot be read differs.
 func SameBytes(ctx context.Context, a, b io.ReaderAt, size int64) bool {
+	same, _ := Compare(ctx, a, b, size)
+	return same
+}
+
+// Compare is SameBytes, and also returns what stopped the comparison, if that was no difference.
+func Compare(ctx context.Context, a, b io.ReaderAt, size int64) (same bool, _ error) {
 	chunk := min(size, 1<<20)
 	ours := make([]byte, chunk)
 	theirs := make([]byte, chunk)
@@ -18,11 +25,11 @@ func SameBytes(ctx context.Context, a, b io.ReaderAt, size int64) bool {
 		n := min(chunk, size-offset)
 		_, errA := a.ReadAt(ours[:n], offset)
 		_, errB := b.ReadAt(theirs[:n], offset)
-		if errA != nil || errB != nil || ctx.Err() != nil || !bytes.Equal(ours[:n], theirs[:n]) {
-			return false
+		if err := cmp.Or(errA, errB, ctx.Err()); err != nil || !bytes.Equal(ours[:n], theirs[:n]) {
+			return false, err
 		}
 	}
-	return true
+	return true, nil
 }
 
 // ChangeTime returns when a file's content, names or permissions last changed. No program can set it.
