@@ -18,7 +18,7 @@ The first attempt replicated nothing new, and credited a dormant member with eve
 had been evicted meanwhile, or wiped with another disk, would have made pulls wait for a machine that never had it.
 
 **What is left.** The copy is in memory, and goes if the coordinator and its replicas restart together. The README lists that as a known issue.
-Of several holders only one is named, so a paused holder is also forgotten if the named one dies along with the coordinator.
+Of several holders only one is named, so a paused holder is also forgotten if the named one dies along with the coordinator. That is listed too.
 
 **The cost.** Pulls of what only a paused machine holds wait for it, by name, or for `kettle give-up`.
 

@@ -11,6 +11,7 @@ counts. A site opens its first term after 0.6 s, and that confirms all who have 
 
 **What is left.** A machine that joins later still takes 2.5 s, unless a term happens to be opened. If most of the earlier voters die in that time,
 the site waits loudly for `kettle give-up`. For all that the coordinator knows, they are behind a firewall with a majority of their own roster.
+The README lists that as a known issue.
 
 **Also tried.** Having every report name the member's roster cuts those 2.5 s to half a second. It needs a new field, which draws every simulated schedule
 afresh, and two tests of speed that [pass by their seeds](tests-that-passed-by-their-seeds.md) then failed: `TestOneFaultCostsTheOthersSeconds` with 16.7 s

@@ -1,11 +1,14 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // settled returns a running site with the default SplitWait.
@@ -125,6 +128,30 @@ func TestASiteThatLosesMachinesOneAtATimeGoesOn(t *testing.T) {
 		net.pass(3 * settle)
 		net.wantSite(t, fmt.Sprint("without node ", left[0]), left[1:]...)
 	}
+}
+
+func TestASiteThatHasJustGrownOutlivesItsFirstMembers(t *testing.T) {
+	goesOn := func(grownFor time.Duration) bool {
+		net := settled(7, 0)
+		late := []int{3, 4, 5, 6}
+		net.stop(t, 0, late...)
+		net.pass(deadAfter + settle)
+		net.wantSite(t, "before it grows", 0, 1, 2)
+		net.start(late...)
+		net.pass(grownFor)
+		net.wantSite(t, "once it has grown", 0, 1, 2, 3, 4, 5, 6)
+		net.kill(1, 2)
+		net.pass(deadAfter + settle)
+		return net.nodes[0].Majority()
+	}
+	if !goesOn(settle) {
+		t.Error("five machines of seven have no majority, long after they joined")
+	}
+	var bug error
+	if !goesOn(time.Second) {
+		bug = errors.New("five machines of seven have no majority")
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestASiteThatWasShutDownRestartsInAnyOrder(t *testing.T) {
