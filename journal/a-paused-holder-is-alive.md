@@ -19,6 +19,8 @@ had been evicted meanwhile, or wiped with another disk, would have made pulls wa
 
 **What is left.** The copy is in memory, and goes if the coordinator and its replicas restart together. The README lists that as a known issue.
 Of several holders only one is named, so a paused holder is also forgotten if the named one dies along with the coordinator. That is listed too.
+A coordinator that is paused between removing a file and telling its replicas stays credited with it, and is waited for in vain
+(`TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved`). The cure would be to remove a last copy only once they know.
 
 **The cost.** Pulls of what only a paused machine holds wait for it, by name, or for `kettle give-up`.
 
