@@ -35,6 +35,8 @@ type machine struct {
 	zone int
 	// closed is set if it cannot be called, and can only call.
 	closed bool
+	// mute is set if it cannot call, and can only be called.
+	mute bool
 	// forwarded has where its connections to some addresses really lead.
 	forwarded map[wire.Addr]*machine
 	links     []*wireEnd
@@ -186,7 +188,7 @@ func (m *machine) Dial(to wire.Addr, _ string, _ wire.Purpose) wire.Link {
 	other = cmp.Or(m.forwarded[to], other)
 	near, far := &wireEnd{at: m, service: m.Service}, &wireEnd{at: other, service: other.Service}
 	near.other, far.other = far, near
-	if other.closed {
+	if other.closed || m.mute {
 		far.service = nil
 	}
 	m.links, other.links = append(m.links, near), append(other.links, far)
@@ -210,7 +212,7 @@ func (e *wireEnd) Send(m wire.Message) {
 		go e.other.service.Received(e.other, m)
 	case connected && e.service != nil:
 		cause := wire.Refused
-		if e.other.at.closed {
+		if e.other.at.closed || e.at.mute {
 			cause = wire.Broken
 		}
 		go e.service.Closed(e, cause)

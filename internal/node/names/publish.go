@@ -63,7 +63,10 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err := p.bind(ctx); err != nil {
 		return Outcome{}, err
 	}
-	if err := p.secure(ctx); err != nil {
+	if err := p.secure(ctx); errcode.Is(err, errcode.Invalid) { // That code would say that nothing has happened.
+		return Outcome{}, errcode.New(errcode.Unavailable,
+			"%s is bound, but may lack a copy, so publish it again or unpublish it: %v", p.binding, err)
+	} else if err != nil {
 		return Outcome{}, err
 	}
 	heard, err := s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)

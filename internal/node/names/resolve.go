@@ -39,6 +39,9 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 		return source.Listing{}, err
 	}
 	files, err := s.filesOf(ctx, b, waiting)
+	if errcode.Is(err, errcode.RevisionNotFound) && source.MeansLatest(target.Revision) { // Another tag is the latest now.
+		return s.Resolve(ctx, target, waiting)
+	}
 	if err != nil {
 		return source.Listing{}, err
 	}
