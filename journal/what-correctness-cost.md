@@ -5,14 +5,14 @@ hash again, to copy, to refuse or to wait. This entry has the measured price. No
 
 Each row is three runs of each build, in turn, on an idle virtual machine of 32 AMD EPYC cores. The times are the slowest machine's, in seconds.
 
-| Work | 068da50 | 5b13cb1 |
+| Work | 068da50 | 2a69c4e |
 |---|---|---|
-| 24 nodes take a cold release of 400 MB over links with little to spare | 40.9, 40.9, 40.9 | 41.4, 41.3, 41.4 |
-| 23 nodes take 400 MB from one holder | 26.1, 26.4, 26.1 | 26.9, 26.9, 27.3 |
-| A small release behind three large ones | 8.5, 8.4, 8.8 | 8.6, 8.9, 8.6 |
-| A late machine takes 4 GiB from three holders on loopback, to tmpfs | 1.03, 1.20, 1.06 | 2.03, 2.24, 2.05 |
-| Root takes 4 GiB from one holder, to ext4 | 3.29, 1.44, 1.45 | 2.86, 2.59, 2.71 |
-| Root takes the same again, into another folder | 0.15, 0.16, 0.17 | 2.99, 2.88, 3.56 |
+| 24 nodes take a cold release of 400 MB over links with little to spare | 40.8, 40.9, 40.8 | 41.4, 41.3, 41.3 |
+| 23 nodes take 400 MB from one holder | 27.6, 26.1, 26.3 | 26.6, 26.5, 27.1 |
+| A small release behind three large ones | 8.3, 8.9, 8.8 | 8.5, 8.7, 8.9 |
+| A late machine takes 4 GiB from three holders on loopback, to tmpfs | 1.11, 1.08, 1.02 | 2.08, 2.19, 1.96 |
+| Root takes 4 GiB from one holder, to ext4 | 3.52, 1.45, 1.50 | 2.70, 2.71, 2.71 |
+| Root takes the same again, into another folder | 0.18, 0.18, 0.18 | 4.94, 3.17, 2.88 |
 
 The rows of [the benchmarks](../docs/design/benchmarks.md) ran once on each build, on fresh seeds. Their data is on tmpfs, where a pull hashes
 its large files once more at its end. These are the worst wait over its floor:
@@ -35,7 +35,7 @@ its large files once more at its end. These are the worst wait over its floor:
 most now miss their targets. The origin's bytes are the same as before, to within half a percent.
 
 **Where the machine is the limit**, a pull takes about twice as long, since every file is read back from the disk and hashed before it is delivered.
-The late machine used 7.6 s of CPU for each GiB in place of 4.3, and up to 105 MiB of memory in place of 65.
+The late machine used 7.8 s of CPU for each GiB in place of 4.3, and up to 92 MiB of memory in place of 62.
 
 **Disk.** Root's first pull still takes the release's size once. Without reflinks its second now takes that much again, where it took nothing.
 So does each pull or hold of a pinned release, and a hold beside a pull. XFS and Btrfs share the blocks in all these cases.
