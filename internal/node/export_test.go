@@ -30,3 +30,8 @@ func (n *Node) Refuses(target source.Target, token string) bool {
 
 // CrowdWithLookups has the node count as many lookups under way as it lets outlast their callers.
 func (n *Node) CrowdWithLookups() { _ = n.loop.Call(func() { n.resolver.lookups += maxDetached }) }
+
+// Recalls reports whether the node would offer a token a remembered listing if the hub were failing.
+func (n *Node) Recalls(target source.Target, token string) bool {
+	return n.gate.recall(n.question(target, token)).Listing != nil
+}
