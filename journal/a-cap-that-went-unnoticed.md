@@ -12,3 +12,7 @@ had been dropped because the site's threshold was still near zero.
 **What is left.** A port that is really that slow, and at least half as fast as one origin connection, can still go unnoticed. That costs only time.
 
 **Tests.** That one, and `TestAnUplinkThatItsOwnLimitHoldsBackIsSlowWhateverItsNeighboursGet`.
+
+**A second step.** At first the cap counted at once. A holder with `--upload-rate` was then called slow during a transfer of three seconds, and the site fetched
+a piece again: `TestUploadRateSlowsAHolderWithoutLosingIt` failed 27 of 96 runs under load, and none of 96 without the change. So the cap now
+counts only after ten seconds. In a longer transfer, the site may still spend its slack around a capped holder.

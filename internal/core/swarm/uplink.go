@@ -15,8 +15,11 @@ import (
 //
 // A sample is limited if all through it, on the links to two neighbours, the kernel had data waiting for the network,
 // and each of those neighbours usually gets twice as much from one supplier as this whole uplink was sending. One
-// neighbour is not enough, since its own link may just have failed. If the node's own limit on uploads is what holds
-// the data back, it does not matter what the neighbours usually get.
+// neighbour is not enough, since its own link may just have failed. If the node's own limit on uploads has been holding
+// the data back for cappedTime, it does not matter what the neighbours usually get.
+
+// cappedTime lets a short burst end at the node's own limit. A verdict would have the site fetch those pieces again.
+const cappedTime = 10 * time.Second
 
 // uplink measures what the node sends to its site.
 type uplink struct {
@@ -34,6 +37,8 @@ type uplink struct {
 	// clear is the last tick at which no data was waiting for the network, and blocked the last at which some had
 	// been waiting for a whole sample.
 	clear, blocked time.Time
+	// capped is the last tick at which the node's own limit held data back, and cappedSince when that began to happen.
+	capped, cappedSince time.Time
 }
 
 // sample counts bytes since some time.
@@ -47,6 +52,18 @@ func (s sample) rate(now time.Time) float64 {
 }
 
 func (u *uplink) slow() bool { return !u.limited.IsZero() && !u.acquitted && u.rate < u.slowBelow }
+
+// noteCap takes whether the node's own limit is holding data back, and reports whether it has long been doing so.
+func (u *uplink) noteCap(now time.Time, capped bool) bool {
+	if !capped {
+		return false
+	}
+	if now.Sub(u.capped) > cappedTime/2 {
+		u.cappedSince = now
+	}
+	u.capped = now
+	return now.Sub(u.cappedSince) >= cappedTime
+}
 
 // count takes the bytes that have been delivered since the last tick.
 func (u *uplink) count(now time.Time, bytes int64) {
@@ -127,7 +144,9 @@ func (s *Swarm) reviewBacklog() {
 	u := &s.up
 	u.backlog.began = cmp.Or(u.backlog.began, s.now)
 	rate := u.backlog.rate(s.now)
-	capped := slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.delivery.Backlogged && n.delivery.Capped })
+	capped := u.noteCap(s.now, slices.ContainsFunc(s.neighbours, func(n *neighbour) bool {
+		return n.delivery.Backlogged && n.delivery.Capped
+	}))
 	waiting, taking := 0, 0
 	for _, n := range s.neighbours {
 		if n.delivery.Backlogged && (capped || n.usual > 2*rate) {

@@ -147,7 +147,10 @@ func TestAnUplinkThatItsOwnLimitHoldsBackIsSlowWhateverItsNeighboursGet(t *testi
 	for _, link := range links {
 		link.TCP.Capped = true
 	}
-	if r.deliver(2*time.Second, testRate/4, links); !r.Uplink().Slow {
+	if r.deliver(cappedTime-time.Second, testRate/4, links); r.Uplink().Slow {
+		t.Errorf("after a short burst, the verdict is %+v", r.Uplink())
+	}
+	if r.deliver(3*time.Second, testRate/4, links); !r.Uplink().Slow {
 		t.Errorf("the verdict is %+v", r.Uplink())
 	}
 }
