@@ -40,6 +40,7 @@ It needs no root, and leaves nothing behind.`,
 	}
 	cmd.Flags().StringVar(&kettle, "kettle", "", "the kettle `BINARY` (default: build ./cmd/kettle)")
 	cmd.Flags().StringArrayVar(&overrides, "set", nil, "override `KEY=VALUE` in the demo's scenario, as for run")
+	// For showing the demo to somebody; off so that it ends by itself. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&pause, "pause", false, "wait for Enter before and after the release, to leave time for the page")
 	return cmd
 }

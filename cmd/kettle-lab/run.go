@@ -58,8 +58,11 @@ Exit codes:
 	f.StringVar(&o.kettle, "kettle", "", "the kettle `BINARY` (default: build ./cmd/kettle)")
 	f.StringVar(&o.client, "client", "kettle", "`NAME` of what the nodes run: kettle, http or libtorrent")
 	f.StringVar(&o.out, "out", "", "`DIR` for the report and the history (default out/SCENARIO)")
+	// For studying a run that passed; off because the logs are large. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&o.keepLogs, "keep-logs", false, "keep the daemons' logs even if all goes well")
 	f.StringVar(&o.dir, "dir", "", "`DIR` for the nodes' disks (default /dev/shm, if it has room)")
+	// For when you know that the scenario fits; off because it can exhaust the machine. Nothing was measured, and it has no
+	// journal entry.
 	f.BoolVar(&o.force, "force", false, "run even if the scenario seems too large for this machine")
 	return cmd
 }

@@ -32,13 +32,22 @@ func newSimCommand() *cobra.Command {
 
 // drawFlag adds the flag that chooses what a seed stands for, and returns the choice.
 func drawFlag(cmd *cobra.Command) func(seed uint64) sim.Scenario {
+	// Each of these five aims the search at one kind of schedule, which the general draw reaches seldom or never; how much sooner
+	// that finds a bug was not measured. They are off because each leaves the other kinds out. Use the one that covers what you
+	// have changed. See, in their order, journal/finding-a-forgetful-seed.md, journal/pairs-of-faults.md,
+	// journal/first-independent-checks.md, journal/four-ways-back-to-the-origin.md and journal/the-real-range.md.
 	amnesia := cmd.Flags().Bool("amnesia", false, "draw only schedules in which --join nodes return to a site that is cut or frozen")
 	pairs := cmd.Flags().Bool("pairs", false, "draw every pair of faults in turn, the second striking during the first")
 	stored := cmd.Flags().Bool("stored", false, "draw only schedules in which a release that the site stores is pulled under faults")
 	helpers := cmd.Flags().Bool("helpers", false, "draw members that fetch for others: gateways, and sites that lend their links")
 	realSize := cmd.Flags().Bool("real-size", false, "draw shards of 5 GB, an origin link of 2 Gbit/s and the default timers")
 	cmd.MarkFlagsMutuallyExclusive("amnesia", "stored", "pairs", "helpers", "real-size")
+	// Tries the step by which a site goes on without its majority; its yield was not measured. Off because the general draw covers
+	// a finite --split-wait. Use it after a change to votes. See journal/only-a-majority-decides.md.
 	operator := cmd.Flags().Bool("operator", false, "give the nodes no --split-wait, and have an operator give up a lost majority")
+	// Found a breach of 1.47 copies that shallow queues hid. Off because about one schedule in 2,000 then fails, when the queue
+	// keeps a holder silent until it is dead. Use it after a change to who counts as alive. See
+	// journal/a-holder-on-its-way-back.md.
 	deep := cmd.Flags().Bool("deep-queues", false, "keep 64 KiB in flight on a thin link, as behind a deep queue")
 	draw := func(seed uint64) sim.Scenario {
 		switch {

@@ -49,8 +49,12 @@ exits 1 if any misses its target. docs/design/simulation.md explains the columns
 	f.StringVar(&o.skip, "skip", "", "leave out the workloads that match this `PATTERN`")
 	f.Uint64Var(&o.first, "first", 1, "the first seed")
 	f.Uint64Var(&o.seeds, "seeds", 1, "how many seeds to run each workload with")
+	// The next two cover more sizes and links than the usual table; what that finds was not counted. Off because they take
+	// minutes. Use them after a change to flow control. See journal/the-real-range.md.
 	f.BoolVar(&o.large, "large", false, "include the workloads that take minutes each: hundreds of askers, or 60 GB")
 	f.BoolVar(&o.sweep, "sweep", false, "take the draws of the sweep, which are called draw-01 and so on")
+	// The next three are for choosing a workload or explaining a slow one; off because they replace or bury the table. Nothing was
+	// measured, and they have no journal entry.
 	f.BoolVar(&o.list, "list", false, "describe the workloads, and run nothing")
 	f.BoolVar(&o.why, "why", false, "also show how busy the links were, and who waited longest or sent least")
 	f.BoolVar(&o.trace, "trace", false, "print each fault, election and lease of a single run")

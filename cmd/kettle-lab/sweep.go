@@ -61,6 +61,8 @@ those of run.`, sweep.Count, sweep.Healthy),
 	f.SortFlags = false
 	f.StringVar(&o.kettle, "kettle", "", "the kettle `BINARY` (default: build ./cmd/kettle)")
 	f.StringVar(&o.only, "only", "", "the `DRAWS` to take, such as 7,41-60 (default all)")
+	// The next two are for choosing a draw or running it by hand; off because they run nothing, and there is no gain to measure.
+	// The sweep is in journal/the-real-range.md.
 	f.BoolVar(&o.list, "list", false, "list the draws, and run nothing")
 	f.BoolVar(&o.print, "print", false, "print one draw as a scenario file, and run nothing")
 	f.StringVar(&o.out, "out", filepath.Join("out", "sweep"), "`DIR` for results.csv and each draw's report")

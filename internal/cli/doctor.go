@@ -28,6 +28,7 @@ daemon last ran with in the data folder. Exit 1 if a check fails; warnings exit 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runDoctor(cmd, asJSON) },
 	}
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	config.AddDaemonFlags(cmd.Flags())
 	return cmd

@@ -30,6 +30,7 @@ func (o *hubOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.revision, "revision", "", "the same as @`REV` after the repository's name")
 	f.StringVar(&o.repoType, "repo-type", "", "the repository's `TYPE`: model (the default), dataset or space")
 	f.StringVar(&o.token, "token", "", "the hub's `TOKEN`; prefer HF_TOKEN, since other users can see a command line")
+	// Keeps logs short; off because a person wants to see why a pull waits. Nothing was measured, and it has no journal entry.
 	f.BoolVarP(&o.quiet, "quiet", "q", false, "show no progress")
 }
 

@@ -42,6 +42,8 @@ unsafe name or a special file, or changed while it was being read.`,
 			return runHash(cmd.Context(), opts, args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
+	// For checking a torrent from elsewhere; off because PATH is usually the content. Nothing was measured, and it has no journal
+	// entry.
 	cmd.Flags().BoolVar(&opts.torrent, "torrent", false, "check PATH as a .torrent file, and print the identifier it describes")
 	return cmd
 }

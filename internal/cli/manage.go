@@ -68,6 +68,7 @@ Exit 8 if any had. A pull with --force-download fetches just those pieces.`+name
 Files that are pinned, held or in use stay.`+operatorHelp)
 
 	gc.Flags().Var((*config.Age)(&gcOpts.request.UnusedFor), "unused-for", "also remove files not pulled for this long, such as 36h or 30d, last copies included")
+	// Both are for looking before you remove; off because they free nothing. Nothing was measured, and they have no journal entry.
 	gc.Flags().BoolVar(&gcOpts.request.DryRun, "dry-run", false, "only say how much would be removed")
 	rm.Flags().BoolVar(&rmOpts.request.DryRun, "dry-run", false, "only say how much would be removed")
 	return []*cobra.Command{ls, rm, pin, unpin, unhold, verify, gc}
@@ -88,6 +89,7 @@ func newManageCommand(action inventory.Action, arguments, short, more string) (*
 	case "NAME...":
 		cmd.Args = cobra.MinimumNArgs(1)
 	}
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&opts.json, "json", false, "print JSON")
 	switch action {
 	case inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin:

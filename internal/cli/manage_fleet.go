@@ -30,6 +30,8 @@ that every one of them has done it; the others are named.`
 func addFleetFlags(cmd *cobra.Command, opts *manageOptions) {
 	cmd.Long += fleetHelp
 	addSelectionFlags(cmd.Flags(), &opts.selection)
+	// Reaches the whole fleet in one command; there is no gain to measure. Off so that no slip acts on every machine. Use it for
+	// what must hold everywhere. See journal/commands-to-the-fleet.md.
 	cmd.Flags().BoolVar(&opts.all, "all", false, "every machine of every site")
 	cmd.Flags().DurationVar(&opts.patience, "patience", 15*time.Second,
 		"how long to wait for a machine or site that does not answer")

@@ -52,6 +52,7 @@ Exit 0 if every site has listed its machines, whatever their health, and else 5.
 	f.SortFlags = false
 	addSelectionFlags(f, &request.Selection)
 	f.DurationVar(&request.Patience, "patience", 3*time.Second, "how long to wait for a machine or site that does not answer")
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	config.AddClientFlags(f)
 	return cmd

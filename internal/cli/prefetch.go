@@ -66,16 +66,21 @@ daemon uses its own AWS settings and credentials, and yours are not used.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	addSelectionFlags(f, &opts.selection)
+	// Reaches the whole fleet in one command; there is no gain to measure. Off so that no slip acts on every machine. Use it for a
+	// release that every site needs. See journal/commands-to-the-fleet.md.
 	f.BoolVar(&opts.all, "all", false, "every machine of every site")
 	f.StringArrayVar(&opts.filter.Include, "include", nil, "only paths that match `GLOB`, in which * also matches /; repeatable")
 	f.StringArrayVar(&opts.filter.Exclude, "exclude", nil, "leave out paths that match `GLOB`; repeatable")
 	f.IntVar(&opts.expect, "expect", 0, "fail unless at least `N` machines are selected")
 	f.DurationVar(&opts.patience, "patience", time.Minute, "how long to wait for a machine or site that does not answer")
 	f.DurationVar(&opts.timeout, "timeout", 0, "give up on a commit after this long (default never)")
+	// Has each new commit on the machines before anybody asks; the time that this saves was not measured. Off because the command
+	// then never ends. Use it as a service, for repositories that you always need. See journal/commands-to-the-fleet.md.
 	f.BoolVar(&opts.follow, "follow", false, "keep running, and prefetch each new commit or repository")
 	f.DurationVar(&opts.interval, "interval", time.Minute, "how often --follow looks at the hub")
 	f.Var(&opts.since, "since",
 		"when following an organisation, also take the repositories created within this long, such as 2d")
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&opts.json, "json", false, "print one JSON event a line")
 	config.AddClientFlags(f)
 	return cmd

@@ -32,6 +32,7 @@ type publishOptions struct {
 
 func (o *publishOptions) addFlags(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&o.timeout, "timeout", 0, "give up after this long (default never)")
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&o.json, "json", false, "print the outcome as JSON")
 	config.AddClientFlags(cmd.Flags())
 }
@@ -100,6 +101,8 @@ daemon's own user may run this.
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runDrain(cmd, opts, undo) },
 	}
+	// Takes a drained machine back into service; off because it is the opposite of a drain, and there is no gain to measure. Use
+	// it when a retirement is called off. Draining is in journal/never-losing-a-release.md.
 	cmd.Flags().BoolVar(&undo, "undo", false, "let this machine keep published releases again")
 	opts.addFlags(cmd)
 	return cmd

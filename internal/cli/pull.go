@@ -85,10 +85,18 @@ from HF_TOKEN or from "hf auth login".
 	opts.addFlags(f)
 	f.StringVar(&opts.request.To, "to", "", "put the files directly under `DIR`")
 	f.StringVar(&opts.request.Cache, "cache-dir", "", "use the Hugging Face cache in `DIR`")
+	// Gives files that nobody else's write can reach. Off because a copy of 140 GB takes a minute or more, and the space again.
+	// Use it for weights that you or root will change in place. See journal/who-shares-an-inode.md.
 	f.BoolVar(&opts.request.Copy, "copy", false, "make every file your own and writable, weights included")
+	// Keeps a loader from taking an earlier revision's file; the space that it frees was not measured. Off because a pull deletes
+	// nothing unasked. Use it for a folder that follows a branch. See journal/what-a-folder-remembers.md.
 	f.BoolVar(&opts.request.Prune, "prune", false, "remove the unmodified files that earlier revisions left")
+	// Finds decay in files that look unchanged. Off because comparing 2 GiB took 465 ms in place of 26 ms, from the page cache.
+	// Use it for old copies, or on a doubtful disk. See journal/leaving-files-alone.md.
 	f.BoolVar(&opts.request.Force, "force-download", false, "check every byte of the files that are there already")
+	// For seeing what a pull would cost; off because it delivers nothing. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&dryRun, "dry-run", false, "only list the files, and say which are there already")
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&opts.json, "json", false, "print one JSON event a line instead of progress and the path")
 	addDownloadFlags(f, &opts)
 	return cmd

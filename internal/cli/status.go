@@ -34,6 +34,7 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return runStatus(cmd, opts) },
 	}
+	// For scripts, which can parse it; off because people read the default. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&opts.json, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&opts.timeout, "timeout", 3*time.Second, "how long to wait for the answer")
 	config.AddClientFlags(cmd.Flags())

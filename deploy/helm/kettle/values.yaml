@@ -32,6 +32,8 @@ ports:
   metrics: 7490
 
 # Set this if the machines' own addresses are IPv6.
+# It only puts them in brackets, so there is no gain to measure. Off because that spoils an IPv4 address. It has no journal
+# entry.
 ipv6: false
 clusterDomain: cluster.local
 

@@ -86,38 +86,82 @@ func (s *Settings) flags() *pflag.FlagSet {
 	f.StringVar(&s.Listen, "listen", "",
 		"`ADDRESS` at which other nodes reach this one: IP:PORT, INTERFACE:PORT, CIDR:PORT, HOST:PORT or just PORT")
 	f.StringSliceVar(&s.Join, "join", nil, "a few nodes of the site, as `HOST:PORT,...`; may include this one")
+	// Keeps wiped seeds from starting a second site: of 10,000 simulated schedules, 4 broke the origin bound with it and 134
+	// without. Off because a lone node must start on its first day. Set it in every site that has more machines than seeds. See
+	// journal/a-seed-with-an-empty-disk.md.
 	f.IntVar(&s.BootstrapExpect, "bootstrap-expect", 0,
 		"fewest `NODES` with which the site may start, so that a seed that has lost its disk cannot start a second one")
 	f.StringVar(&s.KeyFile, "key-file", "", "`FILE` with the fleet key; further lines are old keys, still accepted")
 	f.StringVar(&s.Hub, "hub", "", "`URL` of the hub (default $HF_ENDPOINT, else "+DefaultHub+")")
 	f.StringVar(&s.Endpoint, "endpoint", "", "`IP:PORT` for hub clients on this machine (default "+DefaultEndpoint+")")
+	// Lets clients call the endpoint by a host name; there is no gain to measure. Off because a web page can reach the endpoint
+	// under any name that it accepts. Set it for a Service or a scraper that uses a name. See
+	// journal/pages-and-the-metrics-port.md.
 	f.StringSliceVar(&s.EndpointNames, "endpoint-name", nil, "host `NAME` that clients may use for the endpoint, besides localhost and IP addresses; repeatable")
+	// Lets other hosts, such as pods, upload through the endpoint; there is no gain to measure. Off because the endpoint has no
+	// key or encryption. Set it for a network that you trust. The relay is in journal/an-endpoint-for-the-whole-machine.md.
 	f.Var(&s.WritesFrom, "allow-writes-from", "relay uploads and other changes to the hub for callers in `NETWORK`, such as 10.42.0.0/16, besides loopback; repeatable")
+	// Lets ordinary users pull bare URLs and S3; there is no gain to measure. Off because they could read whatever the daemon can
+	// reach. List the servers that every user may read. See journal/other-users.md.
 	f.StringSliceVar(&s.Origins, "allow-origin", nil, "let every user pull URLs from `ORIGIN`: https://HOST, https://*.DOMAIN or *; repeatable")
+	// Turns publishing on. Off because it hides the hub's names in that namespace, and costs the coordinator of 60 idle nodes 4.2%
+	// of a core in place of 3.4%. Set it to share your own checkpoints by name. See journal/published-names.md.
 	f.StringSliceVar(&s.Namespaces, "namespace", nil,
 		"let the fleet publish as `NAMESPACE`/NAME, and never ask the hub about such names; repeatable")
+	// Lets an ordinary user publish; there is no gain to measure. Off because a tag is bound for good, and every user of the fleet
+	// can read it. Set it for the account of a training job. Publishing is in journal/published-names.md.
 	f.StringSliceVar(&s.Publishers, "publisher", nil,
 		"let `USER`, a name or a number, publish and unpublish on this machine; repeatable")
+	// Lets sites supply each other when the origin cannot; that gain was not measured by itself. Off because a node cannot guess
+	// the other sites' addresses. Set it in any fleet with several sites. See journal/pooling-without-agreement.md.
 	f.StringArrayVar(&s.Remotes, "remote", nil, "another site, as `SITE=HOST:PORT,...`; repeatable")
+	// Pools the origin links: five sites each took 0.22 of a file from the origin, in 0.22 of the time that one link needs. Off
+	// because it loads the links between sites, which may be thin or paid for. Set it where they have room. See
+	// journal/pooling-without-agreement.md.
 	f.Var(&s.WANRate, "wan-rate", "bytes a second to and from each other site, such as 100MiB, or bits, such as 1Gbit; pools the origin links")
+	// Keeps the site's origin link for its own pulls; what that gains was not measured. Off because lending uses only what those
+	// leave, and cut another site's wait from 64 s to 13.9 s. Turn it on where origin bytes are paid for. See
+	// journal/fetchers-that-did-not-ask.md.
 	f.BoolVar(&s.NoLending, "no-lending", false, "do not fetch for other sites what this site has not asked for; give every node the same")
 	s.HelperCache = DefaultHelperCache
 	f.Var(&s.HelperCache, "helper-cache", "most memory for pieces that this node fetches only for others; 0 keeps it from doing so")
 	f.Lookup("helper-cache").DefValue = humanize.IBytes(DefaultHelperCache)
+	// The next two leave disk space to others; there is no gain to measure. Off because they evict files and fail pulls, and the
+	// right size depends on the machine. Set one on any disk that Kettle shares, as the packages and the chart do. See
+	// journal/a-file-with-no-room.md.
 	f.Var(&s.Quota, "quota", "most that the store may hold, such as 2TB; the least recently used files are evicted")
 	f.Var(&s.KeepFree, "keep-free", "disk space to leave free, such as 200GiB or 15%; pulls evict files to keep it, or else fail")
+	// Leaves the uplink to a job; what the job gains was not measured. Off because a swarm downloads only as fast as it uploads.
+	// Set it where a job needs the network. See journal/rate-limits.md.
 	f.Var(&s.UploadRate, "upload-rate", "most bytes a second that this node sends to peers")
+	// At 500 MB/s, a job that writes to the disk kept 0.69 to 0.79 of its speed, and 0.26 to 0.29 without. Off because that pull
+	// took 4.4 s in place of 1.2 s. Set it where a job shares the disk. See journal/a-late-machine-at-full-speed.md.
 	f.Var(&s.DownloadRate, "download-rate", "most bytes a second that this node takes from peers and the origin")
+	// Leaves part of the origin link to others; what they gain was not measured. Off because that link sets the time of every new
+	// release. Set it where the link is shared. See journal/rate-limits.md.
 	f.Var(&s.OriginRate, "origin-rate", "most bytes a second that the whole site takes from the origin, or bits, such as 2Gbit; give every node the same")
+	// Yields the processor to jobs, but no gain was shown: a busy job kept 0.82 to 1.02 of its speed with it, and 0.98 to 1.00
+	// without. Off because the pull then took 3.7 to 5.1 s in place of 1.9 to 2.9 s. Turn it on where jobs must come first, as the
+	// chart does. See journal/a-late-machine-at-full-speed.md.
 	f.BoolVar(&s.Background, "background", false, "run at a low CPU and disk priority")
+	// Lets another host scrape the node without reaching the endpoint; there is no gain to measure. Off because it opens a port
+	// without a key. Set it for Prometheus or a kubelet. See journal/pages-and-the-metrics-port.md.
 	f.StringVar(&s.Metrics, "metrics", "", "`IP:PORT` at which to serve /metrics, /healthz and /readyz besides the endpoint, and nothing else")
+	// Keeps traffic inside racks, and a published release in two of them; the gain was not measured. Off because a node cannot
+	// know its rack. Set it where links between racks are scarce, or racks fail whole. See journal/both-copies-in-one-rack.md.
 	f.StringVar(&s.Rack, "rack", "", "`NAME` of the rack; nodes prefer neighbours in their own")
 	f.StringSliceVar(&s.Labels, "label", nil, "`KEY=VALUE` by which prefetch can select this machine; repeatable")
 	f.DurationVar(&s.DeadAfter, "dead-after", 0, "silence after which a node counts as dead (default 1m)")
+	// A finite wait lets a minority use the origin: in a simulated split of 15 minutes it finished in 127 s with a wait of a
+	// minute, and in 667 s with one of ten. Off because it breaks the origin bound: 1.75 copies there, and one for each machine
+	// behind a wrong firewall. Set it only where that is cheaper than waiting. See journal/waiting-in-a-split.md and
+	// journal/only-a-majority-decides.md.
 	f.Var(&s.SplitWait, "split-wait", `how long the minority of a split site keeps off the origin, or "forever", which is the default`)
 	f.DurationVar(&s.RestartGrace, "restart-grace", 0, "how long a node that went away is given to come back (default 10s)")
 	f.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL` of the log: debug, info, warn or error")
 	f.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT` of the log: text or json")
+	// Shows where the daemon's time and memory go; there is no gain to measure. Off because anybody who reaches the port can read
+	// that. Set it to a loopback address while you profile. It has no journal entry.
 	f.StringVar(&s.Pprof, "pprof", "", "`IP:PORT` on which to serve Go's profiles")
 	f.Lookup("pprof").Hidden = true
 	return f
