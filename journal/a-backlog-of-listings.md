@@ -1,5 +1,7 @@
 # A backlog of listings
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A client downloaded 3,000 small files through the endpoint. The daemon grew to 1.9 GB, and `ls`, eviction
 and SIGTERM waited for minutes.
 

@@ -1,5 +1,7 @@
 # A cache that went back
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A slow pull of a branch ended after a quicker pull of its next commit, and pointed `refs/main` back at the earlier
 one. With `--prune` it then deleted the later snapshot. A pull that used a remembered commit while the hub was down did the same.
 

@@ -1,5 +1,7 @@
 # A cap that went unnoticed
 
+Found by: a test that failed in CI or on starved cores.
+
 **How it showed.** `TestIdleNodesFetchForAskersThatUploadBadly` failed 4 times in 64. Its three askers, each with `--upload-rate 256KiB`, never found their uplinks
 slow, so no helper was called.
 

@@ -1,5 +1,7 @@
 # A command from the past
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 A fleet `rm` and an `unpin` ended well across a change of coordinator. A minute later the frozen coordinator woke, delivered its copies

@@ -1,5 +1,7 @@
 # A costly header
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A model file whose header had 1.75 million empty entries took the node that held it to 27 GB, and stopped its uploads.

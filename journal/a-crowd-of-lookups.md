@@ -1,5 +1,7 @@
 # A crowd of lookups
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A script with a token that was over its quota asked an endpoint about 600 models. Every other user's pull on

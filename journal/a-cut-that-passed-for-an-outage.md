@@ -1,5 +1,7 @@
 # A cut that passed for an outage
 
+Found by: the recorded check of the promises.
+
 2027-01-06
 
 **How it showed.** In a recorded run, a machine that had been cut off from its site was given a remembered listing, although the hub

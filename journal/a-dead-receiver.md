@@ -1,5 +1,7 @@
 # A dead receiver
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A machine lost power in mid-transfer. A minute later its suppliers answered every request with `Busy`, until TCP gave up.
 
 **Cause.** The unsent data counted as a backlog for as long as the socket lived. Once the node had forgotten its rate, a backlog with no

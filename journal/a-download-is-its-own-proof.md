@@ -1,5 +1,7 @@
 # A download is its own proof
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester found it on real daemons. A URL without an ETag was downloaded whole, and the pull then ended with exit 4,
 because a private repository listed the same digest. Any user could so block such a URL for the others.
 

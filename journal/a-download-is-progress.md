@@ -1,5 +1,7 @@
 # A download is progress
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A server without ETags failed one request, and then sent the new version. After three seconds the pull
 exited 0 with the old one, from memory.
 

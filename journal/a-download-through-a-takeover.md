@@ -1,5 +1,7 @@
 # A download through a takeover
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** When a coordinator that held nothing was killed, a site took two copies of a URL that has no ETag.

@@ -1,5 +1,7 @@
 # A drain that ignored pins
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 `drain` exited 0, "you may wipe this machine", on the only machine with a pinned release that the hub had deleted, or that had been

@@ -1,5 +1,7 @@
 # A flipped bit without a checksum
 
+Found by: the independent review of 068da50.
+
 This bug is open, and we know of no fix.
 
 **How it shows.** A server gives no digest and no checksum for a file, and a bit flips between it and the node that fetches

@@ -1,5 +1,7 @@
 # A gated repository's card
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A caller with no token got the gated files of a small repository from a node that had them.
 
 **Cause.** Access to a gated repository is proven by resolving its largest file, on the assumption that this is not the card,

@@ -1,5 +1,7 @@
 # A goodbye is not a death
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A holder that was stopped with SIGTERM and back in two seconds cost the site a whole copy. One that was killed did
 not. So did a restart of a whole site whose holders came back a little after the rest.
 

@@ -1,5 +1,7 @@
 # A header from a stranger
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A stranger's repository listed the digest of a popular model, and served other bytes. While somebody
 pulled it, the endpoint answered a range of the true repository's file with those bytes. Afterwards it refused the true
 file's last bytes with 409 for a week.

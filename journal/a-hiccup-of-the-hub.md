@@ -1,5 +1,7 @@
 # A hiccup of the hub made its fetcher a weak uploader
 
+Found by: a test that failed in CI or on starved cores.
+
 **How it showed.** `TestAnUnchangedFileIsNotFetchedAgain` failed in CI, and then in 2 of 215 runs on starved cores. One machine had the whole file and was
 sending it to a late joiner, and the coordinator had the last pieces fetched from the hub again. In the simulation, a stall of the hub for 1.2 s
 cost a joiner with a slow port 0.12 copies, ten seconds later.

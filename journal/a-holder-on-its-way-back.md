@@ -1,5 +1,7 @@
 # A holder on its way back
 
+Found by: the independent review of 068da50, and again by a search of the simulation.
+
 **How it showed.** In the simulation, with deep queues on thin links, a file cost up to 1.47 copies. Its holder was cut off for just over
 `--dead-after`, and rightly given up. When the cut healed, its port was so congested that it needed 14 s to rejoin, and the site fetched its pieces meanwhile.
 

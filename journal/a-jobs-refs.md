@@ -1,5 +1,7 @@
 # A job's list of branches
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A job held an old commit. Its client, like llama.cpp, asked for the repository's `refs`, took the commit
 of `main` from the answer, and read that commit's files.
 

@@ -1,5 +1,7 @@
 # A lease for what had come
 
+Found by: the recorded check of the promises.
+
 **How it showed.** On starved machines, a node asked the origin for a piece of a file that it had already sealed. That stayed within the slack.
 
 **Cause.** The coordinator leases a piece again when it does not seem to spread. If it spread after all while the lease was on its way, the fetcher

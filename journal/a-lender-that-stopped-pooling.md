@@ -1,5 +1,7 @@
 # A lender that stopped pooling
 
+Found by: the independent review of 068da50.
+
 **How it showed.** After `wan-rate` was removed, a site could not pull a file that it had once fetched for another.
 
 **Cause.** Lent pieces count as paid until they are taken back or written off, and both happened only while the sites pooled their links.

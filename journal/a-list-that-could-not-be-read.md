@@ -1,5 +1,7 @@
 # A list that could not be read
 
+Found by: somebody who worked on the fixes; who it was is not recorded.
+
 2027-01-05
 
 If a keeper could not read its list of a kept release's files as it started, it took the list for damaged, and looked for it only on other

@@ -1,5 +1,7 @@
 # A listing behind a slow port
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 A listing of 99,000 files never reached a machine whose port had fallen to 100 Mbit/s. It takes over a second there, and heartbeats wait

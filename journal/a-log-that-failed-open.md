@@ -1,5 +1,7 @@
 # A log that failed open
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** With one bit of the log of access flipped, or the log emptied, put back to an earlier state, deleted or never

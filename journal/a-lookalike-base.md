@@ -1,5 +1,7 @@
 # A lookalike base
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A stranger uploaded two files, which two machines pulled. Every delta that one then sent the other was wrong, the sender

@@ -1,5 +1,7 @@
 # A member that cannot dial
 
+Found by: the independent review of 068da50.
+
 **How it showed.** One machine could be dialled but could not dial. After the rest of its site had restarted, no new release could be pulled.
 
 **The cause.** A coordinator with no copy of the budget waits for every member to report or die. This one answered every probe, so it never

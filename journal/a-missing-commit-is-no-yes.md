@@ -1,5 +1,7 @@
 # A missing commit is no yes
 
+Found by: a developer who attacked another's fix on real daemons.
+
 2027-01-06
 
 **How it showed.** A caller kept a listing, lost its access, and got the weights 70 s later. The repository had been gated and squashed, or

@@ -1,5 +1,7 @@
 # A mistyped site name
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A rollout with a wrong `site` passed `/readyz` on the first two seeds, went on, and split the site.
 
 **The cause.** A roster under another name was taken for an empty disk, so those seeds founded a site.

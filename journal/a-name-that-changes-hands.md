@@ -1,5 +1,7 @@
 # A name that changes hands
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** Somebody registered the name of a deleted private repository, listed its digests, and got its files. In the

@@ -1,5 +1,7 @@
 # A name that the identifier does not bind
 
+Found by: the independent review of 068da50.
+
 **How it showed.** One user added another's weights again as `train.py`. When the first pulled them by their identifier, her
 own `train.py` was replaced.
 

@@ -1,5 +1,7 @@
 # A namespace that peers refused
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 With `--namespace Models`, nothing could be published in any namespace. The check at start refused only the spelling `models`. Nodes

@@ -1,5 +1,7 @@
 # A neighbour's full disk
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Two machines pulled a URL without an ETag. The one that downloaded it ran out of room, and the other's
 pull failed with that error. Such a download also ignored `quota` and `keep-free`, and evicted nothing.
 

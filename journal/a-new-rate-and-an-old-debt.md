@@ -1,5 +1,7 @@
 # A new rate and an old debt
 
+Found by: the independent review of 068da50.
+
 **How it showed.** After `origin-rate` was set by a reload, nothing was downloaded, for hours if the coordinator was old.
 `wan-rate` has the same code.
 

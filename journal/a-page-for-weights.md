@@ -1,5 +1,7 @@
 # A sign-in page for weights
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A URL of `model.safetensors` redirected to a static sign-in page, and the pull delivered the page with
 exit 0.
 

@@ -1,5 +1,7 @@
 # A paused holder is alive
 
+Found by: the independent review of 068da50.
+
 **How it showed.** The only holder of a release was stopped with SIGSTOP for longer than `--dead-after`, and the site fetched it again.
 
 **The cause.** Silence was death, although the holder's kernel went on accepting the coordinator's connections.

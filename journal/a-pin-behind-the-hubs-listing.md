@@ -1,5 +1,7 @@
 # A pin behind the hub's listing
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester added and pinned a folder that a hub repository also had, let the repository's small files be evicted, and took the hub down.
 A pull of the identifier waited for the hub, even on the machine with the pin.
 

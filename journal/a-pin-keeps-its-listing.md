@@ -1,5 +1,7 @@
 # A pin keeps its listing
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A pinned release's bytes stayed, and `ls` showed it as whole, but nobody could pull it. A flipped bit in
 the catalog was enough. So was unpublishing a tag with the same files, or changing `hub` to another address.
 

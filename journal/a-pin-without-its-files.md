@@ -1,5 +1,7 @@
 # A pin without its files
 
+Found by: the independent review of 068da50.
+
 **How it showed.** After an eviction, a repeated `pull` found the files in its folder and fetched nothing. `pin` then exited
 0 with only `config.json` in the store.
 

@@ -1,5 +1,7 @@
 # A prefetch that missed a machine
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 `prefetch` and `pin` for many machines exited 0 without covering them all, in seven ways.

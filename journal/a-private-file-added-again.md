@@ -1,5 +1,7 @@
 # A private file added again
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A user ran `add` on a folder that held a file from `add --private`, or from a presigned URL. Every other user could

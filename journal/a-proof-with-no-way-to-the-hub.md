@@ -1,5 +1,7 @@
 # A proof with no way to the hub
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** Nearly all repositories have the same `.gitattributes`. Once a private one had been pulled, every public pull waited

@@ -1,5 +1,7 @@
 # A public listing with a new date
 
+Found by: a test that failed in CI or on starved cores.
+
 2027-01-06
 
 **How it showed.** `TestAnOutageUndoesNothingThatTheHubHasSaid` failed once on a busy machine: in an outage, a caller with no token got a

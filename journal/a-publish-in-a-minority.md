@@ -1,5 +1,7 @@
 # A publish in a minority
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 `publish` exited 0 on two machines of five, with a note that its own site had not answered. The other three then denied the tag, with no

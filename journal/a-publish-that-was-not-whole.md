@@ -1,5 +1,7 @@
 # A publish that was not whole
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 `publish` exited 0 with less than the folder held, and the guide then lets the user delete the folder. There were two causes.

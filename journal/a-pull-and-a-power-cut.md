@@ -1,5 +1,7 @@
 # A pull and a power cut
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A pull exited 0 although every sync of the folder above its own had failed. And after a power cut, a file that had
 been edited in place passed on its stamp.
 

@@ -1,5 +1,7 @@
 # A read-only keeper
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A keeper's filesystem turned read-only, as ext4 does after an error. It served nothing, and still counted as whole.
 
 **Cause.** Opening a file removed a stale `.part`, opened the ledger for writing and synced.

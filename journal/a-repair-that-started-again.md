@@ -1,5 +1,7 @@
 # A repair that started again
 
+Found by: somebody who worked on the fixes; who it was is not recorded.
+
 **How it showed.** Under repeated faults, one flipped bit in piece 9 of 18 cost 1.44 extra copies: the file was compared with the origin
 from its start three times.
 

@@ -1,5 +1,7 @@
 # A repair that went in circles
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 A lost copy was never replaced while about 18 larger machines, full of held files, refused it, though an empty one stood by. The

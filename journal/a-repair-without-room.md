@@ -1,5 +1,7 @@
 # A repair without room
 
+Found by: the independent review of 068da50.
+
 **How it showed.** On a disk that was full of files which could have been evicted, a file with one bad piece could not be pulled. A holder
 in that state also withdrew its good pieces, so the site fetched the whole file again.
 

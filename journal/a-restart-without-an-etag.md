@@ -1,5 +1,7 @@
 # A restart during a URL without an ETag
 
+Found by: a developer, while fixing a related bug.
+
 **How it showed.** The scenario `bare-unversioned` took two copies. A daemon was restarted just after the download, while its
 pull was still running.
 

@@ -1,5 +1,7 @@
 # A revoked token behind a gateway
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** On a machine with no route to the hub, a token that had been revoked minutes before got private weights,

@@ -1,5 +1,7 @@
 # A roster that was not saved
 
+Found by: a tester who attacked an earlier fix on real daemons.
+
 **How it showed.** A site of three shrank to one in good order, while the survivor's disk was full. The disk was freed, and the survivor later
 restarted. It then waited for ever for the other two.
 

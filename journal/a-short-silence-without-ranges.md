@@ -1,5 +1,7 @@
 # A short silence without ranges
 
+Found by: a test that failed in CI or on starved cores.
+
 **How it showed.** On starved cores, `TestBareOrigins/unranged` failed 2 of 55 runs, at up to 1.6 copies.
 
 **Cause.** A fetcher hangs up after 1.5 s of silence and asks for the rest, which costs nothing where ranges work. From an origin that ignores `Range`

@@ -1,5 +1,7 @@
 # A shrunk site that never asked the hub
 
+Found by: somebody who worked on the fixes; who it was is not recorded.
+
 2027-01-05
 
 A site that had shrunk below `--bootstrap-expect` worked until all its daemons restarted. Then every pull from the hub waited for ever, even

@@ -1,5 +1,7 @@
 # A silent asker as agent
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester saw it while tracing another bug. A machine asked for a URL and was paused before it had begun. Every other
 machine's pull of that URL then waited for `--dead-after`.
 

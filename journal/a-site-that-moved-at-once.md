@@ -1,5 +1,7 @@
 # A site that moved at once
 
+Found by: a tester who attacked an earlier fix on real daemons.
+
 **How it showed.** Three healthy machines were given new addresses together. The site never used the origin or published again, until
 `kettle give-up`.
 

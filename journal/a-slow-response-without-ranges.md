@@ -1,5 +1,7 @@
 # A slow response without ranges
 
+Found by: the independent review of 068da50.
+
 **How it showed.** An origin ignored `Range`, and took 80 seconds over a file. The site took 4.9 copies, and no pull ended.
 
 **Cause.** A lease that is a minute late is revoked whatever that costs, and lateness was judged by the speed of earlier

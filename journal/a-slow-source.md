@@ -1,5 +1,7 @@
 # A slow source
 
+Found by: the independent review of 068da50.
+
 **How it showed.** While one machine read a URL at 1 MiB/s, a pull from a hub that could give 32 MiB/s hardly moved.
 
 **Cause.** The release with the least left gets nine tenths of the origin link's bytes, and all of its slots. That assumes

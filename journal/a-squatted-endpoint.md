@@ -1,5 +1,7 @@
 # A squatted endpoint
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Any user could listen on the endpoint's port while the daemon restarted. They then got other users' tokens, and could
 answer with any weights. The daemon came back, logged one warning, and said that it was ready.
 

@@ -1,5 +1,7 @@
 # A stall after a signature expired
 
+Found by: the independent review of 068da50.
+
 **How it showed.** `TestANewSignatureGoesOnFromAnExpiredOne` failed once, with over 1 MiB fetched twice. Pausing the store
 for 2.5 seconds around the signature's expiry repeated that in three runs of six.
 

@@ -1,5 +1,7 @@
 # A starved coordinator
 
+Found by: a test that failed in CI or on starved cores.
+
 **How it showed.** On a machine with twenty runnable threads for each core, `TestTwoThousandSmallFiles` got no file in a minute. The log said only that the
 coordinator was waiting for the site's nodes to report. Under the race detector on a thirteenth of a core, it does that every time.
 

@@ -1,5 +1,7 @@
 # A suspect is alive
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Six members whose firewalls let nobody in reached their coordinator, and took a copy each. And half a minute after
 a cut between two machines had healed, one fetched from the hub what the other held.
 

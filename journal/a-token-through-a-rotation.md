@@ -1,5 +1,7 @@
 # A token through a rotation
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** From the second step of a change of the fleet key, a private release could not be pulled by its identifier. A

@@ -1,5 +1,7 @@
 # A unit that assumed too much
 
+Found by: the independent review of 068da50.
+
 **How it showed.** On a minimal Debian under systemd, `systemctl reload kettle` failed. `Documentation=` named a file that was not there. A data
 folder under `/home` could not be used, even with `ReadWritePaths=`. The Slurm guide's settings repeated `keep-free`, which TOML refuses, and
 left the daemon no right to write to its folder.

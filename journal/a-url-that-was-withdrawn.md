@@ -1,5 +1,7 @@
 # A URL that was withdrawn
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A server answered 404 or 410 for a file that the site had pulled before, and pulls went on delivering it.
 
 **Cause.** The coordinator took a plain server's "no such file" as a reason to search the remembered listings, as it does in an outage,

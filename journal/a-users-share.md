@@ -1,5 +1,7 @@
 # A user's share of the daemon
 
+Found by: the independent review of 068da50.
+
 **How it showed.** An ordinary user passed thousands of sockets over the control socket, each set to linger for a minute. The
 daemon ran out of threads and died. Requests that were announced and never finished took 2 MiB each.
 

@@ -1,5 +1,7 @@
 # A volume without its record
 
+Found by: the independent review of 068da50.
+
 **How it showed.** One bit of a hold's record flipped while the daemon was down. A week later, or at the next `unhold`, a running
 pod's volume was emptied. An intact record from the build before checksums had the same effect.
 

@@ -1,5 +1,7 @@
 # A wait with no reason
 
+Found by: a test that failed in CI or on starved cores.
+
 2027-01-06
 
 **How it showed.** On an overloaded machine, a private pull behind a gateway reached 100% and then printed only that, for good.

@@ -1,5 +1,7 @@
 # Adding a folder that changes
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A job saved its shards while `add` was reading them. The identifier named the old first shard and the new
 last one.
 

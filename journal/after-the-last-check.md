@@ -1,5 +1,7 @@
 # After the last check
 
+Found by: the independent review of 068da50.
+
 **How it shows.** Root writes to a delivered file, or its disk decays, between a delivery's last check and its exit. The command
 succeeds, and the file is wrong.
 

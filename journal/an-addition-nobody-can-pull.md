@@ -1,5 +1,7 @@
 # An addition that nobody can pull
 
+Found by: the independent review of 068da50.
+
 **How it showed.** On a nearly full disk `add` printed an identifier and exited 0, and no machine could pull that identifier.
 
 **Cause.** `add` saved its listing as a pull does, which only logs a failure. A pull does not need its listing, but an

@@ -1,5 +1,7 @@
 # An answer to no token
 
+Found by: a developer who read the code, and then the recorded check of the promises.
+
 2027-01-06
 
 **How it showed.** Found by reading. A member that had been asked to put a question with no token could be sent to put it with one, before

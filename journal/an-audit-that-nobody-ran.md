@@ -1,5 +1,7 @@
 # An audit that nobody ran
 
+Found by: the independent review of 068da50.
+
 **How it showed.** `make audit` was red, and CI did not run it.
 
 **The causes,** and what was done about each.

@@ -1,5 +1,7 @@
 # An exact count on a busy machine
 
+Found by: the independent review of 068da50.
+
 **How it showed.** `TestAFalseAccusationDoesNotStopAPull` demanded exactly one copy from the origin, and on a starved core saw up to 1.19.
 
 **The cause** was not the accusation. With 25 runs sharing one core it failed 9 times, and the same pulls with no accuser failed 10 times. A lease

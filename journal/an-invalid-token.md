@@ -1,5 +1,7 @@
 # An invalid token
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** The hub rejected a token with 401. In a later outage that token was refused the same repository, and was given

@@ -1,5 +1,7 @@
 # An old commit in silence
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed,** and why.

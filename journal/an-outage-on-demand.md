@@ -1,5 +1,7 @@
 # An outage on demand
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A user with a revoked token used up the daemon's descriptors, and got private weights while the hub was well.

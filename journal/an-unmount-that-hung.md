@@ -1,5 +1,7 @@
 # An unmount that hung
 
+Found by: the independent review of 068da50.
+
 **How it showed.** The test of a file server without locks hung while unmounting, in one run of six.
 
 **Cause.** A new mount namespace gets a copy of every mount, and other tests make such namespaces. Unmounting then succeeded, but the

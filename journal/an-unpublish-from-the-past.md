@@ -1,5 +1,7 @@
 # An unpublish from the past
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 Two sites were split. One published a tag again and then unpublished it. Later the other published the same files, and exited 0. When

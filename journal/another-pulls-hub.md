@@ -1,5 +1,7 @@
 # Another pull's hub
 
+Found by: the independent review of 068da50.
+
 **How it showed.** With no daemon, a pull that began while another was running used that pull's hub. It delivered a mirror's files, and
 sent its token there.
 

@@ -1,5 +1,7 @@
 # Both copies in one rack
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 After one keeper's reboot, up to 10 of 24 releases had both copies in one rack. The keeper was replaced while it was away, and when

@@ -1,5 +1,7 @@
 # The origin's checksums
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A bit flipped between S3 and the fetcher. The pull exited 0, the wrong file spread through the site, and
 `--force-download` brought the same bytes from a peer.
 

@@ -1,5 +1,7 @@
 # Copies that cannot be saved
 
+Found by: the independent review of 068da50, and later attacks on its fixes.
+
 Each has a test in `lab/sim/breaches_test.go` that is expected to fail.
 
 ## No fix is possible

@@ -1,5 +1,7 @@
 # Copies that hide an identifier
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A user uploaded four copies of another's added release, pulled them and deleted them. A pull by the identifier

@@ -1,5 +1,7 @@
 # Damaged pins
 
+Found by: the independent review of 068da50.
+
 **How it showed.** With a damaged or older record of pins every command said to delete it and pin again. A pull between the
 two steps evicted the only copy of a release.
 

@@ -1,5 +1,7 @@
 # ETags that are no MD5
 
+Found by: a developer who attacked another's fix on real daemons.
+
 2027-01-06
 
 **How it showed.** Since [a file is held to its server's checksum](checksums-of-the-origin.md), nothing could be pulled from an S3 store whose

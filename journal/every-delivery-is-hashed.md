@@ -1,5 +1,7 @@
 # Every delivery is hashed
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A bit flipped on the disk during a download, or while a file was in steady use, and `pull`, `path` and even
 `--force-download` said that it was verified. Root's edit through a mapping reached another user in the same way.
 

@@ -1,5 +1,7 @@
 # Evicting in vain
 
+Found by: the independent review of 068da50.
+
 **How it showed.** `kettle path` of 1,000 files that exceeded the quota evicted every other release, and then exited 6.
 
 **Cause.** A pull works on 384 files at a time, and room was judged for those alone.

@@ -1,5 +1,7 @@
 # False statements in the guides
 
+Found by: the independent review of 068da50.
+
 Each was found by following the page on real daemons. The cause was the same throughout: the sentence had no test.
 
 | How it showed | Fix | Test |

@@ -1,5 +1,7 @@
 # Fetching again what was lent
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A site that had lent its origin link took up to 1.6 copies when it later wanted the file itself: after restarts, or while
 the borrower's holder was silent. And a guide in another site that was cut off for a minute stayed banned for five.
 

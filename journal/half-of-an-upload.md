@@ -1,5 +1,7 @@
 # Half of an upload
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** A pull that began after the last of four shards had been uploaded to S3 exited 0 with two of them.

@@ -1,5 +1,7 @@
 # Hanging up on lookups
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester found it on real daemons. One user sent the endpoint a thousand requests a second for repositories that do
 not exist, and hung up on each. After 25 seconds the node's loop was so far behind that it lost its site, and nobody's pull went on.
 

@@ -1,5 +1,7 @@
 # Holds on a full disk
 
+Found by: the independent review of 068da50.
+
 **How it showed.** On a full disk a stored release could not be held, although other releases could have been evicted. A deleted pod's
 hold never ended, so the next pod found no room. After a reboot, a pod whose branch had moved was kept from starting by its own hold.
 

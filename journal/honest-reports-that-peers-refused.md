@@ -1,5 +1,7 @@
 # Honest reports that peers refused
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 A refused pull of a 78 TiB dataset got its machine banned while anybody had the live page open, so what it held was fetched again. A

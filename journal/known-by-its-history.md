@@ -1,5 +1,7 @@
 # Known by its history
 
+Found by: a developer, while fixing a related bug.
+
 2027-01-06
 
 **How it showed.** On a hub that gives repositories no `_id`, somebody registered the name of a deleted private repository as a private one,

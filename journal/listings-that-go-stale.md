@@ -1,5 +1,7 @@
 # Listings that go stale
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A pull never ended, although a new one succeeded at once. It happened when the only holder of a URL
 without an ETag left, when a URL with a digest was listed while it was still being copied to its server, and when a branch
 was squashed. A server that shortens ranges, or always compresses, also kept a pull waiting.

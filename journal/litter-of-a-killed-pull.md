@@ -1,5 +1,7 @@
 # Litter of a killed pull
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A pull that was killed between linking a copy and renaming it left a `.kettle-*` file of full size. It changed the
 folder's identifier, and nothing ever removed it.
 

@@ -1,5 +1,7 @@
 # Lookups that never end
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester found it, on real daemons, while attacking [an earlier fix](a-crowd-of-lookups.md). One user asked for 700
 unknown identifiers, each with a made-up token, while another site was down. No other user's pull on that machine got a listing any
 more. A repository for which the hub gives 500 did the same.

@@ -1,5 +1,7 @@
 # Many small releases stopped a site
 
+Found by: the independent review of 068da50.
+
 **How it showed.** With no fault, a dozen pulls of 400 small files each stopped every download in a site. On busy cores one
 such pull was enough to fail `TestTwoThousandSmallFiles`.
 

@@ -1,5 +1,7 @@
 # Measuring an uplink while things close
 
+Found by: the independent review of 068da50.
+
 **How it showed.** In review, and then in unit tests. A daemon panicked if its uplink turned out slow while a file with a
 queued upload was being opened again. And a node could report a negative rate, which the coordinator takes for a garbled
 message and bans.

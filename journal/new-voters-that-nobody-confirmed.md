@@ -1,5 +1,7 @@
 # New voters that nobody confirmed
 
+Found by: a search of the simulation.
+
 **How it showed.** In about one simulated schedule of 3,000 with the default `--split-wait`, a site waited for `kettle give-up` although most of its machines were running.
 Some seeds had died for good in its first two seconds.
 

@@ -1,5 +1,7 @@
 # No inode for the socket
 
+Found by: a tester who attacked an earlier fix on real daemons.
+
 **How it showed.** A tester used up a disk's inodes and killed the daemon. It did not start again, and only a running daemon can remove files.
 
 **Cause.** The socket is made under another name and renamed over the old one, which needs a second inode.

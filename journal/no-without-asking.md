@@ -1,5 +1,7 @@
 # "No" without asking
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 An identifier or a tag was said not to exist, and an old tag passed for the latest, while another site had not been asked. There were five

@@ -1,5 +1,7 @@
 # One commit for two names
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 One file was published as `step-900.pt` under one tag and as `best.pt` under another. The endpoint listed the first name at a commit,

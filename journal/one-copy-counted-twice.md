@@ -1,5 +1,7 @@
 # One copy counted twice
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 Someone on the network, with no key, forwarded a publisher's connections to its second keeper back to the publisher. It asked

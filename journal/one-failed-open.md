@@ -1,5 +1,7 @@
 # One failed open
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A node was short of descriptors for a moment. From then on the site was told that nobody had the file, while the
 node, as a keeper, still said that its copy was whole.
 

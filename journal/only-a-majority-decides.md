@@ -1,5 +1,7 @@
 # Only a majority decides
 
+Found by: the independent review of 068da50.
+
 **How it showed.** With a firewall rule that rejected Kettle's port, seven of eight machines each took a copy of a release within
 nine seconds. With one that dropped packets, all did after `--split-wait`.
 

@@ -1,5 +1,7 @@
 # Overtaken by a drain or an unpublish
 
+Found by: the recorded check of the promises.
+
 2027-01-06
 
 Two false failures showed in recorded runs.

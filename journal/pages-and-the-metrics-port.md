@@ -1,5 +1,7 @@
 # Web pages and the metrics port
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Found by reading, and confirmed: the `--metrics` port answered any `Host` and `Origin`, so a web page
 could read it by DNS rebinding. The documents said that it could not.
 

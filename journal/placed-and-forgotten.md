@@ -1,5 +1,7 @@
 # Placed and forgotten
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Two pulls of different commits into one folder both said "Verified", and the folder had shards of both. So did a pull
 whose earlier file had been changed or deleted meanwhile, merged with another by a disk that ignores case, or removed as an old claim
 because the release had been made from a folder in which a pull was killed.

@@ -1,5 +1,7 @@
 # Pulls that only keep a listing
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester found it on a real daemon. One user resolved a repository of 20,000 files on connection after connection,
 read each answer and asked for nothing. The daemon grew past 1.2 GB, far below that user's limit of connections.
 

@@ -1,5 +1,7 @@
 # Ranges of a file that grew
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A client read the first half of a file by its branch. The branch moved to a longer version, and the client
 got the second half from that, with 206.
 

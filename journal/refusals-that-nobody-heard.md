@@ -1,5 +1,7 @@
 # Refusals that nobody heard
 
+Found by: a developer who attacked another's fix on real daemons.
+
 2027-01-06
 
 **How it showed.** A hub that took nine seconds to answer 401 never ended a revoked token's access, since memory answered at six. A token

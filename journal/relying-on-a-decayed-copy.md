@@ -1,5 +1,7 @@
 # Relying on a decayed copy
 
+Found by: a developer who attacked another's fix on real daemons.
+
 2027-01-06
 
 **How it showed.** One bit of a keeper's copy decayed. `drain` on the other keeper exited 0, and left one right copy. Publishing the same

@@ -1,5 +1,7 @@
 # Root saves over a pin
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A training job, running as root, saved over the weights that it had pulled or added. That destroyed the pinned
 release, whose hub no longer had it. It also changed the read-only folder of another of root's jobs, whose endpoint served the new bytes.
 

@@ -1,5 +1,7 @@
 # Root writes through another user's link
 
+Found by: a developer, while fixing a related bug.
+
 **How it showed.** An ordinary user pulled a release, and the operator pinned it. Root then saved over the user's weights, as a container does
 that has the user's cache mounted. `verify` found the pinned file destroyed. Other users' holds, and pods' volumes, changed with it. The developer
 of [the first fix](root-saves-over-a-pin.md) found this, and listed it as a known issue.

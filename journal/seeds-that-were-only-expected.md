@@ -1,5 +1,7 @@
 # Seeds that were only expected
 
+Found by: somebody who worked on the fixes; who it was is not recorded.
+
 **How it showed.** After a power cut, one of three seeds came back first with an empty disk. Although `--bootstrap-expect` was 3, it used the
 origin alone and said that a published name did not exist.
 

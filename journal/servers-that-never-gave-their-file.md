@@ -1,5 +1,7 @@
 # Servers that never gave their file
 
+Found by: a developer who attacked another's fix on real daemons.
+
 **How it showed.** A tester attacked [the checks of a URL's version](versions-of-a-url.md) on real daemons, and found servers that had
 worked before them. One that allows two requests a second refused each confirmation, so the body was thrown away: 19 copies, and no
 end. Mirrors, or machines behind one address, with different times for one file looked like an overwrite. A checksum of a `HEAD`'s own

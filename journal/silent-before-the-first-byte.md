@@ -1,5 +1,7 @@
 # Silent before the first byte
 
+Found by: a test that failed in CI or on starved cores.
+
 **How it showed.** On starved cores, `TestPullsThatOverlapShareOneDownloadOfAnUnversionedFile` cost two copies in 6 of 66 runs.
 
 **Cause.** An agent that is downloading a URL [keeps the question through its own silence](a-download-through-a-takeover.md). But the coordinator learnt of

@@ -1,5 +1,7 @@
 # Small sites that stopped
 
+Found by: the independent review of 068da50.
+
 **How it showed.** A site that had shrunk stopped using the origin for good in three ways.
 
 | When | The cause | The fix |

@@ -1,5 +1,7 @@
 # Tests that passed by their seeds
 
+Found by: the independent review of 068da50, and a developer whose new field failed the tests.
+
 2027-01-05
 
 Adding a stamp to `Lookup` failed `TestAWeakSeedGetsIntoItsSite` and `TestPiecesAreNotTrappedBehindWeakAskers`, although neither has

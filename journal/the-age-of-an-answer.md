@@ -1,5 +1,7 @@
 # The age of an answer
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 **How it showed.** After a pause, a coordinator, a member or an endpoint gave a commit that the branch had left a minute

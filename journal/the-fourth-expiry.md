@@ -1,5 +1,7 @@
 # The fourth expiry
 
+Found by: the independent review of 068da50.
+
 **How it showed.** With short-lived credentials that could always be renewed, a pull ended with exit 4 at the fourth expiry.
 
 **Cause.** Renewals were limited to three in all, so that a source which gives a new useless token each time cannot keep a

@@ -1,5 +1,7 @@
 # The slack, spent twice
 
+Found by: the independent review of 068da50.
+
 **How it showed.** In the simulation a file cost 1.50 copies beside a live holder. The holder paused, and a fetcher spent the slack. That fetcher
 was wiped, the coordinator and its replicas restarted, and the holder paused again.
 

@@ -1,5 +1,7 @@
 # Two tests that raced the machine
 
+Found by: the independent review of 068da50.
+
 **`TestOriginRateHoldsForTheWholeSite`** demanded exactly one copy of a file that three machines pull, and failed at up to 1.08. With a
 pause of 1.8 s it failed in 0 of 40 runs when all daemons paused, 0 of 40 when the coordinator did, and 2 of 40 when one member did. That
 member had a lease, and the site spent slack on it, as it should. Giving each machine its own file did not help: on

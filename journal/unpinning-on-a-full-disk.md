@@ -1,5 +1,7 @@
 # Unpinning on a full disk
 
+Found by: the independent review of 068da50.
+
 **How it showed.** On a full disk `unpin` failed, and `rm` refused the pinned release.
 
 **Cause.** The record of pins was replaced by way of a new file.

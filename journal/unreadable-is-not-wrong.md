@@ -1,5 +1,7 @@
 # Unreadable is not wrong
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Reads gave `EIO` for three seconds, or a daemon started with one file under the wrong owner. The bytes were
 intact, and the node deleted them, also as the last keeper of a published release or the only holder of a pin.
 

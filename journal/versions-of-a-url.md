@@ -1,5 +1,7 @@
 # Versions of a URL
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Pulls exited 0 with a wrong file in five ways. `latest/model.bin` redirected to a new file that had the
 old one's ETag. A file was overwritten in place during its last range. A body without a length was cut short of the size that
 `HEAD` had stated. A proxy answered the first byte with status 200, and that byte passed for the file. Two machines pulled

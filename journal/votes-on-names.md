@@ -1,5 +1,7 @@
 # Votes on names
 
+Found by: the independent review of 068da50.
+
 2027-01-05
 
 Machines with old or empty disks gave an old or unpublished tag as the latest with no warning, denied a tag, and bound a taken tag again,

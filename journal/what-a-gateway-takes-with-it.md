@@ -1,5 +1,7 @@
 # What a gateway takes with it
 
+Found by: the independent review of 068da50.
+
 **How it showed.** `TestAGatewayIsKilled` failed now and then at 1.4 copies: in 9 of 96 runs on starved cores.
 
 **Cause.** Helpers stop once their caches alone hold half the slack. But their running leases can bring another whole slack, and do

@@ -1,5 +1,7 @@
 # What access cannot promise
 
+Found by: the independent review of 068da50, and later attacks on its fixes.
+
 2027-01-05
 
 **Access that is taken away during an outage** lasts until the hub answers. Only the hub knows of the change, so a site in which it

@@ -1,5 +1,7 @@
 # What `verify` says
 
+Found by: the independent review of 068da50.
+
 **How it showed.** Once a neighbour's pull had met a bad piece of a pinned release, `verify` said "0 damaged". It also raised a few
 alarms about sound files while `rm`, `gc` and restarts ran beside it.
 

@@ -1,5 +1,7 @@
 # Who may declare an outage
 
+Found by: several people who attacked an earlier fix on real daemons.
+
 2027-01-06
 
 **How it showed,** and why.

@@ -1,5 +1,7 @@
 # Workers of a killed job
 
+Found by: the independent review of 068da50.
+
 **How it showed.** After SIGKILL of `kettle run`, a launcher's workers ran on while their folder was deleted. So did a command that had
 changed its user.
 

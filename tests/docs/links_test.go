@@ -53,6 +53,20 @@ func TestEveryPageIsInAnIndex(t *testing.T) {
 	}
 }
 
+func TestEveryBugsEntrySaysWhoFoundIt(t *testing.T) {
+	for section := range strings.SplitSeq(withoutCodeBlocks(t, "journal/README.md"), "\n## ") {
+		if !strings.HasPrefix(section, "Bugs") {
+			continue
+		}
+		for _, match := range link.FindAllStringSubmatch(section, -1) {
+			name, _, _ := strings.Cut(match[1], "#")
+			if page := path.Join("journal", name); !strings.Contains(withoutCodeBlocks(t, page), "\nFound by: ") {
+				t.Errorf(`%s needs a line that begins "Found by: "`, page)
+			}
+		}
+	}
+}
+
 // pages returns the Markdown files at the repository's root, and those in the folders that hold documents.
 func pages(t *testing.T) []string {
 	t.Helper()
