@@ -19,5 +19,4 @@ for it. The daemon cannot look for itself, since in a container it does not see 
 `TestARecordOfAnEarlierBuildKeepsItsVolumes`, `TestAVolumeWithoutItsRecordLastsUntilTheDriverHasSpoken` and
 `TestARecordThatCannotBeReadIsReadAgain`.
 
-**What is left.** A tester showed that a hold of `kettle path` whose record is deleted, and not just damaged, ends at the next start. A crash before a
-hold is finished leaves the same. A mark on unfinished holds would tell them apart, and has not been tried. `TestAPathOutlastsItsDeletedRecord` shows it.
+A hold of `kettle path` still ended if its record was deleted. [A second fix](a-path-without-its-record.md) cures that.

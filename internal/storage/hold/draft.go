@@ -135,9 +135,23 @@ func folderName(listing source.Listing) string {
 	return "files"
 }
 
+// recordFirst gives a new hold a record before it has any file. That one has no terms, so it ends the hold after a crash,
+// and a folder without a record is known to have lost it.
+func (d *Draft) recordFirst() error {
+	d.set.changing.Lock()
+	defer d.set.changing.Unlock()
+	if !d.hold.isEmpty() {
+		return nil
+	}
+	return d.hold.save(d.hold.record)
+}
+
 // makeSubfolder makes the hold's subfolder, and closes it to other users if the release is private.
 func (d *Draft) makeSubfolder() error {
 	if err := os.MkdirAll(d.hold.dir, 0o700); err != nil {
+		return err
+	}
+	if err := d.recordFirst(); err != nil {
 		return err
 	}
 	if err := os.Chmod(d.set.dir, 0o711); err != nil {

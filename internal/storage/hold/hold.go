@@ -72,7 +72,7 @@ type Set struct {
 	keys map[source.Key]int
 }
 
-// Open reads the holds in a data folder. One that has no record lasts only while a job has its lock.
+// Open reads the holds in a data folder.
 func Open(data string, store *storage.Store, makeRoom func(context.Context, int64) error, log *slog.Logger) *Set {
 	s := &Set{
 		dir: filepath.Join(data, Folder), store: store, makeRoom: makeRoom, log: log,
@@ -127,7 +127,7 @@ func (s *Set) List() (holds []inventory.Held) {
 			continue
 		}
 		holds = append(holds, inventory.Held{Hold: state, ID: id, Release: h.Release})
-		if h.stale {
+		if h.stale = h.stale || h.saved && h.hasLostRecord(); h.stale {
 			_ = h.save(h.record) // likewise
 		}
 	}
@@ -181,7 +181,17 @@ func (s *Set) remove(id string) {
 		}
 		return nil
 	})
-	if err := os.RemoveAll(h.dir); err != nil {
+	// The record goes last, or what a crash leaves would pass for a hold that has lost it.
+	entries, err := os.ReadDir(h.dir)
+	for _, e := range entries {
+		if e.Name() != recordName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(h.dir, e.Name())))
+		}
+	}
+	if err == nil {
+		err = os.RemoveAll(h.dir)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.log.Warn("cannot remove the folder of a hold that has ended", "error", err)
 	}
 	delete(s.holds, id)

@@ -16,7 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// damagedLife is how long a hold whose record is beyond repair lasts from the node's start. A job may be using its folder.
+// damagedLife is how long a hold whose record is missing or beyond repair lasts from the node's start. A job may be using its folder.
 const damagedLife = 7 * 24 * time.Hour
 
 // record is what the disk says about a hold. Its file has it twice, so that a flipped bit loses nothing.
@@ -62,11 +62,10 @@ func (s *Set) load(h *hold) error {
 	}
 	r, found, intact := decode(text)
 	switch {
-	case missing: // The hold was never finished, unless somebody has deleted the record.
-		r.VolumesLost = h.forVolumes()
+	case missing && h.isEmpty(): // A crash came before its first record, which comes before its first file.
 	case !found:
 		r = record{Until: time.Now().Add(damagedLife).Round(0), VolumesLost: true}
-		s.log.Error("a hold's record is damaged; hold its release again, or its folder will be removed unless it is mounted",
+		s.log.Error("a hold's record is damaged or missing; hold its release again, or its folder will be removed unless it is mounted",
 			"folder", h.dir, "at", r.Until)
 	case !intact:
 		s.log.Warn("a hold's record is damaged or of an earlier build; nothing is lost, and it is written again", "folder", h.dir)
@@ -74,6 +73,17 @@ func (s *Set) load(h *hold) error {
 	h.record, h.unread, h.saved, h.stale = r, false, intact, found && !intact
 	s.count(r.Release, 1)
 	return nil
+}
+
+func (h *hold) hasLostRecord() bool {
+	_, err := os.Lstat(filepath.Join(h.dir, recordName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// isEmpty reports whether a hold's subfolder is known to have no folder of a release.
+func (h *hold) isEmpty() bool {
+	entries, err := os.ReadDir(h.dir)
+	return err == nil && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name()[0] != '.' })
 }
 
 // forVolumes reports whether a hold was made for volumes. Its folder's name says so, and outlasts its record.

@@ -2,15 +2,12 @@ package hold
 
 import (
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // kept makes a hold, and returns the paths of its record and its file.
@@ -99,9 +96,27 @@ func TestAPathOutlastsItsDeletedRecord(t *testing.T) {
 	_, path, file := kept(t, data, Terms{For: time.Hour})
 	check(t, os.Remove(path))
 	open(data, slog.DiscardHandler).List()
-	var bug error
 	if !exists(file) {
-		bug = errors.New("the folder has been removed")
+		t.Error("the folder has been removed")
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestARecordThatIsDeletedUnderARunningNodeIsWrittenAgain(t *testing.T) {
+	data := t.TempDir()
+	d, path, _ := kept(t, data, Terms{For: 30 * 24 * time.Hour})
+	check(t, os.Remove(path))
+	d.set.List()
+	if holds := open(data, slog.DiscardHandler).List(); len(holds) != 1 || !holds[0].Until.Equal(d.hold.Until) {
+		t.Errorf("the holds are %+v", holds)
+	}
+}
+
+func TestAHoldThatWasNeverFinishedEndsAtTheNextStart(t *testing.T) {
+	data := t.TempDir()
+	d, _, put := begin(t, data, Terms{For: time.Hour})
+	check(t, put())
+	check(t, os.Mkdir(filepath.Join(data, Folder, "just-made"), 0o700))
+	if holds := open(data, slog.DiscardHandler).List(); len(holds) != 0 || exists(d.hold.dir) {
+		t.Errorf("the holds are %+v", holds)
+	}
 }
