@@ -13,8 +13,7 @@ starts a guard, which has the locks, starts the command, and adopts its orphans.
 process of the job, and keeps the locks until all have ended. When the command ends by itself, `run` returns its status, and whatever
 it left running keeps the hold. The command inherits the locks as well, which helps if both are killed at once.
 
-**What is left.** If both are killed at once, and a worker has closed the locks, nothing remembers the job. The daemon could look for it
-in `/proc`, but its sandbox and its container hide other users' processes, and only root can give a job a control group of its own.
+**What was left.** If both were killed at once, and a worker had closed the locks, nothing remembered the job. [A second fix](run-and-its-guard-killed-together.md) does.
 
 **Cost.** One more small process for each job. A job that leaves something running for ever, such as an agent, keeps its hold until that
 is ended, and `run` returns a second later.

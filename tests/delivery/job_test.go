@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kettle-swarm/kettle/tests/knownissue"
+	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 // startWorker starts a process as a launcher such as torchrun does: in a session of its own, and with no other descriptors
@@ -81,12 +82,11 @@ func TestAJobKeepsItsDescriptorsAndGetsRarerSignals(t *testing.T) {
 	}
 }
 
-func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T) {
-	m := newSmallMachine(t, public, other)
-	alice := m.user(aliceUID)
-	job, dir, _ := m.startJob(alice, public.Name, startWorker+"echo $PPID >guard; ")
-	worker := m.worker(alice.Home)
-	guard, err := os.FindProcess(m.pidIn(alice.Home, "guard"))
+// orphan starts a job with a worker, and kills run and its guard so that neither can act on the other's death.
+func (m machine) orphan(u cluster.User) (dir string, worker *os.Process) {
+	job, dir, pid := m.startJob(u, public.Name, startWorker+"echo $PPID >guard; ")
+	worker = m.worker(u.Home)
+	guard, err := os.FindProcess(m.pidIn(u.Home, "guard"))
 	m.Must(err)
 	m.Must(guard.Signal(syscall.SIGSTOP))
 	m.Await("the guard has stopped", func() bool {
@@ -96,12 +96,38 @@ func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T)
 	m.Must(job.Process.Kill())
 	_ = job.Wait()
 	m.Must(guard.Kill())
-	var bug error
-	m.Await("the worker or its folder has gone", func() bool {
-		if _, err := os.Stat(dir); os.IsNotExist(err) && runs(worker) {
-			bug = errors.New("a worker runs on, and its folder is gone")
-		}
-		return bug != nil || !runs(worker)
-	})
-	knownissue.Expect(t, bug)
+	m.Await("the guard and the command have ended", func() bool { return !runs(guard) && !runs(&os.Process{Pid: pid}) })
+	locks, _ := filepath.Glob(filepath.Join(dir, "..", ".lock*"))
+	for _, lock := range locks {
+		m.Me().Run(0, "flock", lock, "true") // The command's last child may still have it.
+	}
+	return dir, worker
+}
+
+func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	alice := m.user(aliceUID)
+	dir, worker := m.orphan(alice)
+	for range 2 {
+		alice.Run(6, "kettle", "path", other.Name)
+		m.Holds(dir, public.Name)
+		m.restart()
+	}
+	m.Must(worker.Kill())
+	if _, err := unix.KeyctlGetKeyringID(unix.KEY_SPEC_SESSION_KEYRING, false); err != nil {
+		alice.Run(0, "kettle", "unhold", public.Name) // Without keyrings, the node cannot know.
+	}
+	m.awaitGone(dir)
+}
+
+func TestAJobKeepsItsFilesThoughItsLockIsDeleted(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	alice := m.user(aliceUID)
+	job, dir, _ := m.startJob(alice, public.Name, "")
+	defer func() { _, _ = job.Process.Signal(syscall.SIGTERM), job.Wait() }()
+	m.node.Kill()
+	m.Me().Run(0, "sh", "-c", `rm "$0"/../.lock*`, dir)
+	m.node.Boot()
+	alice.Run(6, "kettle", "path", other.Name)
+	m.Holds(dir, public.Name)
 }

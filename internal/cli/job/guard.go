@@ -7,17 +7,20 @@ import (
 	"os/signal"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
 
-// Invariant: no process of a job outlives the locks of its holds.
+// Invariant: no process of a job outlives its holds.
 //
 // The guard is a small process between `kettle run` and the command. It has the locks, adopts the command's orphans, and
 // ends only after the last of them. If either it or `kettle run` is killed, the other kills the job, and waits for
 // whatever it may not kill. The command inherits the locks too, but that alone would not do: Python and sudo close the
-// descriptors that they do not know.
+// descriptors that they do not know. So if both are killed, the node goes by the note that the guard has left in the locks.
 
 // GuardCommand is the first argument with which Run starts the program again, to have it call [Guard].
 const GuardCommand = "guard-job"
@@ -28,25 +31,34 @@ type outcome struct {
 	NotStarted syscall.Errno
 }
 
-// Guard is the body of the guard. Its arguments are the descriptor of its line to Run, the command's path, and the command.
+// Guard is the body of the guard. Its arguments are its descriptors, the command's path, and the command. The descriptors are
+// its line to Run and then the locks, with commas between them.
 func Guard(args []string) error {
 	if len(args) < 3 {
 		return errors.New("this is started by `kettle run`")
 	}
-	fd, err := strconv.Atoi(args[0])
-	if err != nil {
-		return err
+	var files []*os.File
+	for number := range strings.SplitSeq(args[0], ",") {
+		fd, err := strconv.Atoi(number)
+		if err != nil {
+			return err
+		}
+		files = append(files, os.NewFile(uintptr(fd), number))
 	}
-	unix.CloseOnExec(fd)
-	line := os.NewFile(uintptr(fd), "run")
+	line, locks := files[0], files[1:]
+	unix.CloseOnExec(int(line.Fd()))
 	report := func(o outcome) { _ = json.NewEncoder(line).Encode(o) } // Run may have been killed.
 	catchRelayed()                                                    // Whoever signals every process reaches the command anyway.
 	ended := make(chan os.Signal, 1)
 	signal.Notify(ended, syscall.SIGCHLD)
 	adoptOrphans()
 	runtime.LockOSThread() // The kernel kills the command when the thread that started it ends.
-	pid, err := syscall.ForkExec(args[1], args[2:], &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: dieWithParent()})
+	pid, err := 0, hold.BeginJob(locks)
+	if err == nil {
+		pid, err = syscall.ForkExec(args[1], args[2:], &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: dieWithParent()})
+	}
 	if err != nil {
+		hold.EndJob(locks)
 		errno, _ := errors.AsType[syscall.Errno](err)
 		report(outcome{NotStarted: max(errno, syscall.EPERM)})
 		return nil
@@ -62,6 +74,7 @@ func Guard(args []string) error {
 		_ = syscall.Kill(pid, syscall.SIGKILL) // Finding the others takes longer.
 		killDescendants()
 	}
+	hold.EndJob(locks)
 	return nil
 }
 

@@ -9,10 +9,13 @@ import (
 	"os/exec"
 	"os/signal"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kettle-swarm/kettle/internal/storage/hold"
 )
 
 // stragglerPatience is how long Run waits for what a command has left running, so that the holds have usually ended when it
@@ -51,6 +54,7 @@ func Run(ctx context.Context, command *exec.Cmd, locks []*os.File) (status int, 
 			if err != nil { // The guard was killed, and the job is now this process's.
 				<-gone
 				killDescendants()
+				hold.EndJob(locks)
 				return shellStatus(command.ProcessState.Sys().(syscall.WaitStatus)), nil
 			}
 			select {
@@ -75,11 +79,13 @@ func startGuard(command *exec.Cmd, locks []*os.File) (line *os.File, err error) 
 	defer func() { _ = unix.Close(ends[1]) }()
 	unix.CloseOnExec(ends[0])
 	line = os.NewFile(uintptr(ends[0]), "guard")
+	inherited := []string{strconv.Itoa(ends[1])}
 	for _, lock := range locks {
+		inherited = append(inherited, strconv.Itoa(int(lock.Fd())))
 		_, inherit := unix.FcntlInt(lock.Fd(), unix.F_SETFD, 0)
 		err = errors.Join(err, inherit)
 	}
-	command.Args = append([]string{os.Args[0], GuardCommand, strconv.Itoa(ends[1]), command.Path}, command.Args...)
+	command.Args = append([]string{os.Args[0], GuardCommand, strings.Join(inherited, ","), command.Path}, command.Args...)
 	if err == nil {
 		command.Path, err = ownProgram()
 	}

@@ -15,8 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -39,7 +37,7 @@ const (
 // Terms say how long a caller wants a hold. They can make it last longer, and never shorter.
 type Terms struct {
 	For time.Duration `json:"for,omitempty"`
-	// Job asks for a lock, which keeps the hold until the caller closes it or dies.
+	// Job asks for a lock, which keeps the hold until the caller closes it or dies. See also [BeginJob].
 	Job bool `json:"job,omitempty"`
 	// Volume names a read-only mount of the folder. The hold lasts until [Set.EndVolume].
 	Volume string `json:"volume,omitempty"`
@@ -342,18 +340,25 @@ func (d *Draft) keep() (folder string, lock *os.File, err error) {
 	if d.terms.Volume != "" && !slices.Contains(r.Volumes, d.terms.Volume) {
 		r.Volumes = append(slices.Clone(r.Volumes), d.terms.Volume)
 	}
-	if err := d.hold.save(r); err != nil {
-		return "", nil, err
-	}
-	if d.terms.Volume != "" { // After a reboot, it may still hold an earlier commit.
-		if err := s.endVolume(d.terms.Volume, d.hold); err != nil {
+	save := d.hold.save
+	if d.terms.Job {
+		if lock, err = d.hold.newLock(); err != nil {
 			return "", nil, err
 		}
+		r.Jobs = append(slices.Clone(r.Jobs), filepath.Base(lock.Name()))
+		if d.terms == (Terms{Job: true}) { // The lock file alone keeps the hold, also on a full disk.
+			save = d.hold.amend
+		}
 	}
-	if d.terms.Job {
-		lock, err = d.hold.lock(unix.LOCK_SH)
+	err = save(r)
+	if err == nil && d.terms.Volume != "" { // After a reboot, it may still hold an earlier commit.
+		err = s.endVolume(d.terms.Volume, d.hold)
 	}
-	return filepath.Join(Folder, filepath.Base(d.hold.dir), filepath.Base(d.folder)), lock, vfs.Problem(err)
+	if err != nil {
+		_ = lock.Close() // It may be nil.
+		return "", nil, err
+	}
+	return filepath.Join(Folder, filepath.Base(d.hold.dir), filepath.Base(d.folder)), lock, nil
 }
 
 // Close ends the draft. A hold that nobody has kept ends with its last draft.

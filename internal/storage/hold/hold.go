@@ -5,7 +5,7 @@
 // while the hold lasts. It lasts while any of these is true:
 //
 //   - its time has not run out;
-//   - a process has a shared lock on its lock file. The kernel ends that when the process dies;
+//   - a process of one of its jobs lives;
 //   - it is mounted as a volume, by a driver that will say when it is not.
 //
 // None of them needs a running node, so holds outlive restarts.
@@ -23,8 +23,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -34,11 +32,8 @@ import (
 // Folder is the folder in the data folder that has a subfolder for each hold.
 const Folder = "holds"
 
-// A hold's subfolder has these two files beside the folder of the release. No repository's name starts with a dot.
-const (
-	recordName = ".record"
-	lockName   = ".lock"
-)
+// recordName is a file beside the folder of the release, as are the jobs' locks. No repository's name starts with a dot.
+const recordName = ".record"
 
 // expiryPause is how often the folders of holds that have ended are looked for.
 const expiryPause = 2 * time.Second
@@ -49,6 +44,8 @@ type hold struct {
 	// unread is set while the record cannot be read, saved while the disk is known to have one for good, and stale while
 	// that one should be written again.
 	unread, saved, stale bool
+	// spentLocks are the lock files of jobs that are no longer counted.
+	spentLocks []string
 	// drafts counts the callers who are filling the folder.
 	drafts int
 	// placing lets one of them at a time change the folder. It is a channel so that a caller can give up.
@@ -117,7 +114,7 @@ func (s *Set) List() (holds []inventory.Held) {
 		if h.unread {
 			_ = s.load(h) // likewise
 		}
-		state := inventory.Hold{UID: h.UID, Running: h.drafts > 0 || h.locked(), Volumes: len(h.Volumes)}
+		state := inventory.Hold{UID: h.UID, Running: s.surveyJobs(h) || h.drafts > 0, Volumes: len(h.Volumes)}
 		if h.Until.After(time.Now()) {
 			state.Until = h.Until
 		}
@@ -129,6 +126,9 @@ func (s *Set) List() (holds []inventory.Held) {
 		holds = append(holds, inventory.Held{Hold: state, ID: id, Release: h.Release})
 		if h.stale = h.stale || h.saved && h.hasLostRecord(); h.stale {
 			_ = h.save(h.record) // likewise
+		}
+		if !h.stale {
+			h.removeSpentLocks()
 		}
 	}
 	return holds
@@ -207,30 +207,4 @@ func (s *Set) count(r inventory.Release, change int) {
 			delete(s.keys, key)
 		}
 	}
-}
-
-// lock returns the open lock file with a lock of the given kind. Only the node can open it.
-func (h *hold) lock(how int) (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(h.dir, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(file.Fd()), how|unix.LOCK_NB); err != nil {
-		_ = file.Close()
-		return nil, &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
-	}
-	return file, nil
-}
-
-// locked reports whether a job may have the lock. A failure to find out, such as a shortage of descriptors, must
-// not take the files from under it.
-func (h *hold) locked() bool {
-	if _, err := os.Lstat(filepath.Join(h.dir, lockName)); errors.Is(err, fs.ErrNotExist) {
-		return false
-	}
-	file, err := h.lock(unix.LOCK_EX)
-	if err == nil {
-		_ = file.Close()
-	}
-	return err != nil
 }

@@ -16,8 +16,9 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
-// damagedLife is how long a hold whose record is missing or beyond repair lasts from the node's start. A job may be using its folder.
-const damagedLife = 7 * 24 * time.Hour
+// doubtLife is how long a hold whose record is missing or beyond repair lasts from the node's start, and one whose job
+// may have left processes behind.
+const doubtLife = 7 * 24 * time.Hour
 
 // record is what the disk says about a hold. Its file has it twice, so that a flipped bit loses nothing.
 type record struct {
@@ -26,6 +27,8 @@ type record struct {
 	Release inventory.Release `json:"release"`
 	Until   time.Time         `json:"until,omitzero"`
 	Volumes []string          `json:"volumes,omitempty"`
+	// Jobs are the names of lock files, so that one which is deleted is missed.
+	Jobs []string `json:"jobs,omitempty"`
 	// VolumesLost is set from the loss of a record until the driver has said where the folder is mounted.
 	VolumesLost bool `json:"volumes_lost,omitempty"`
 }
@@ -64,7 +67,7 @@ func (s *Set) load(h *hold) error {
 	switch {
 	case missing && h.isEmpty(): // A crash came before its first record, which comes before its first file.
 	case !found:
-		r = record{Until: time.Now().Add(damagedLife).Round(0), VolumesLost: true}
+		r = record{Until: time.Now().Add(doubtLife).Round(0), VolumesLost: true}
 		s.log.Error("a hold's record is damaged or missing; hold its release again, or its folder will be removed unless it is mounted",
 			"folder", h.dir, "at", r.Until)
 	case !intact:
@@ -94,7 +97,7 @@ func (h *hold) save(r record) error {
 	path, text := filepath.Join(h.dir, recordName), encode(r)
 	if h.saved {
 		if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
-			h.Until, h.Volumes, h.VolumesLost, h.stale = r.Until, r.Volumes, r.VolumesLost, false
+			h.adopt(r, false)
 			return nil
 		}
 	}
@@ -106,8 +109,13 @@ func (h *hold) save(r record) error {
 	if err != nil {
 		return vfs.Problem(err)
 	}
-	h.Until, h.Volumes, h.VolumesLost, h.stale = r.Until, r.Volumes, r.VolumesLost, false
+	h.adopt(r, false)
 	return nil
+}
+
+// adopt takes the terms of r. The rest of a record is read by drafts without a lock.
+func (h *hold) adopt(r record, stale bool) {
+	h.Until, h.Volumes, h.VolumesLost, h.Jobs, h.stale = r.Until, r.Volumes, r.VolumesLost, r.Jobs, stale
 }
 
 // amend is save for a change that must also work on a full disk, since ending holds is how that is relieved. The change
@@ -115,7 +123,7 @@ func (h *hold) save(r record) error {
 func (h *hold) amend(r record) error {
 	err := h.save(r)
 	if errcode.Is(err, errcode.NoSpace) {
-		h.Until, h.Volumes, h.VolumesLost, h.stale = r.Until, r.Volumes, r.VolumesLost, true
+		h.adopt(r, true)
 		return nil
 	}
 	return err

@@ -46,7 +46,10 @@ func Reserve(File, int64) {}
 func TimesShowWrites(*os.File) bool { return false }
 
 // TimesEpoch names the period in which a filesystem cannot have kept a write and lost its times: the present boot.
-func TimesEpoch(*os.File) (epoch string, known bool) {
+func TimesEpoch(*os.File) (epoch string, known bool) { return Boot() }
+
+// Boot names the time since the machine last started.
+func Boot() (id string, known bool) {
 	boot, err := syscall.Sysctl("kern.bootsessionuuid")
 	return boot, err == nil
 }

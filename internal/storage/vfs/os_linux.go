@@ -80,6 +80,11 @@ func TimesEpoch(file *os.File) (epoch string, known bool) {
 	if unix.Fstatfs(int(file.Fd()), &info) == nil && uint32(info.Type) == unix.NFS_SUPER_MAGIC {
 		return "nfs", true
 	}
+	return Boot()
+}
+
+// Boot names the time since the machine last started.
+func Boot() (id string, known bool) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(boot), err == nil && len(boot) > 0
 }

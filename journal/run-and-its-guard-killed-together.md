@@ -1,0 +1,33 @@
+# `run` and its guard, killed together
+
+Found by: the author of the fix for [the workers of a killed job](workers-of-a-killed-job.md)
+
+**How it showed.** After a SIGKILL of both `kettle run` and its guard, as from `pkill -9 -f kettle`, a worker ran on and its folder was deleted.
+A job that was simply running lost its folder too if its lock file was deleted.
+
+**Cause.** A free or missing lock was taken as proof that the job had ended. But launchers close the descriptors that they do not know.
+
+**Fix.** The end of a job is now stated, and not inferred. Each job has its own lock file, named in the hold's record. The guard writes a note into
+it before the first process, and clears it after the last. A free lock with a note means that nobody saw the end.
+
+That is also how every job ends whose control group is killed, as at Slurm's time limit, so the node needs to know whether anything survived:
+
+| Evidence | Verdict |
+|---|---|
+| A variable or a resource limit, looked for in `/proc` | The daemon's sandbox, its container and `hidepid` all hide other users' processes. |
+| The process group or session | Launchers start their own. |
+| A control group or a PID namespace | Only root can make one. |
+| A seccomp listener, which hangs up with the last process | It forbids `sudo`, and is lost when the daemon restarts. |
+| **A session keyring of the job's own** | Chosen. Every descendant inherits it, the kernel destroys it with the last, and any user in any namespace can ask whether its number exists. |
+
+Where there is no keyring, or the lock file has gone, the hold gets a week, which its user can end.
+
+**What is left.** A worker that starts a login of its own, as `su -` does, leaves the keyring. If it has also closed the lock, and all the rest of its job is
+killed at once, it looks like a job that is gone. Giving every such job the week would cover it, but then each job that hits its time limit would block its
+files' space for a week. `TestAWorkerWithALoginOfItsOwnKeepsItsFilesThoughTheRestOfItsJobIsKilled` shows it.
+
+**Cost.** A job in a container that is killed whole keeps its hold for a week, or until `kettle unhold` or a reboot. Each job needs an inode, a save of
+the record as it starts and ends, and two of its user's keys. Keys that it adds to its session keyring end with it.
+
+**Tests.** `TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether`, `TestAJobKeepsItsFilesThoughItsLockIsDeleted`, and those in
+`internal/storage/hold/job_linux_test.go`.
