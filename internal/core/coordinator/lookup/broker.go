@@ -6,8 +6,8 @@
 // Different hubs may give different listings, so only members that use the same hub share an answer (hubs.go,
 // sites.go). While that hub is failing, the broker searches the listings that nodes have saved (recall.go), and answers
 // with the best (memory.go) that the hub has not refused since (verdicts.go). The real lookup goes on meanwhile, and
-// its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go), and every
-// answer says how old it is (age.go).
+// its answer corrects the saved listings (history.go). One machine's failure is not the hub's (outage.go, turn.go), and
+// every answer says how old it is (age.go).
 //
 // The package does no I/O and reads no clock.
 package lookup
@@ -72,6 +72,7 @@ type Broker struct {
 	disputes disputes
 	queries  []*query
 	recalls  []*recall
+	silent   map[wire.Addr]bool // the members that are not heard from
 	// served is when the hub last gave any member a listing or a refusal, and grants when it last let each token in.
 	served   time.Time
 	servedTo []wire.Addr // the last few such members
@@ -101,8 +102,6 @@ type query struct {
 
 	// downloader is the agent that is known to be reading a URL's file.
 	downloader wire.Addr
-	// silent has the askers of a URL that have fallen silent. None is made its agent, since it would be the only one.
-	silent []wire.Addr
 
 	// attempts are how each agent has fared since the askers began to wait.
 	attempts map[wire.Addr]attempt
@@ -133,6 +132,7 @@ type query struct {
 // New returns an empty broker. It records in hub which members the hub answers.
 func New(site Site, hub *uplink.Contact) *Broker {
 	b := &Broker{site: site, hub: hub, hubs: newHubs(), disputes: disputes{}, grants: map[grant]time.Time{}}
+	b.silent = map[wire.Addr]bool{}
 	hub.Foreign = b.hubs.foreign
 	return b
 }
@@ -230,14 +230,13 @@ func (b *Broker) Forget(addr wire.Addr) {
 		}
 	}
 	b.hubs.set(addr, "")
+	delete(b.silent, addr)
 }
 
 // Silent stops counting on a member to put questions to the origin.
 func (b *Broker) Silent(addr wire.Addr) {
+	b.silent[addr] = true
 	for _, q := range b.queries {
-		if q.ofURL() && slices.Contains(q.waiting, addr) {
-			q.silent = append(without(q.silent, addr), addr)
-		}
 		if q.downloader != addr {
 			q.dismiss(addr)
 			delete(q.attempts, addr)
@@ -247,8 +246,8 @@ func (b *Broker) Silent(addr wire.Addr) {
 
 // Returned says that a member is heard from again. What it was sent meanwhile may only now be reaching it.
 func (b *Broker) Returned(now time.Time, addr wire.Addr) {
+	delete(b.silent, addr)
 	for _, q := range b.queries {
-		q.silent = without(q.silent, addr)
 		if _, sent := q.attempts[addr]; sent {
 			q.attempts[addr] = attempt{began: now}
 		}
@@ -257,7 +256,7 @@ func (b *Broker) Returned(now time.Time, addr wire.Addr) {
 
 // drop takes a member off the question. If it is an agent its lookup goes on, and the answer is still welcome.
 func (q *query) drop(addr wire.Addr) {
-	q.waiting, q.silent = without(q.waiting, addr), without(q.silent, addr)
+	q.waiting = without(q.waiting, addr)
 	delete(q.askings, addr)
 	if slices.Contains(q.agents, addr) {
 		q.dismiss(addr)
@@ -325,21 +324,15 @@ func (b *Broker) pursue(now time.Time, q *query) {
 		(byID || (slow || failed) && b.failsForAll(now, q)) {
 		b.recallFor(now, q)
 	}
-	if byID || len(q.waiting) == 0 || b.askHelper(now, q) || now.Before(q.retryAt) || now.Before(q.hedgeAt) ||
-		b.awaitsDownload(q) {
+	if byID || len(q.waiting) == 0 || b.askHelper(now, q) {
 		return
 	}
-	agent := b.nextAgent(q)
-	if slices.Contains(q.agents, agent) || slices.Contains(q.silent, agent) {
+	b.hurryTurns(now, q)
+	if now.Before(q.retryAt) || now.Before(q.hedgeAt) || b.awaitsDownload(q) {
 		return
 	}
-	q.agents = append(q.agents, agent)
-	q.helpers = without(q.helpers, agent)
-	q.hedgeAt = now.Add(hedgeAfter << min(len(q.agents)-1, 5))
-	b.sendAgent(now, q, agent, &wire.Lookup{Question: q.Question, Confirmed: q.confirmed(now)})
-	if q.ofHub() {
-		b.hub.Expect(now)
-		b.hub.Doubt(now, agent)
+	if agent, found := b.nextAgent(q); found && !slices.Contains(q.agents, agent) {
+		b.giveTurn(now, q, agent)
 	}
 }
 

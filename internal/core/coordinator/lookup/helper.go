@@ -38,18 +38,6 @@ func (b *Broker) helpersAt(hub string, except []wire.Addr) []wire.Addr {
 	})
 }
 
-// nextAgent returns the asker whose turn it is to put a question, passing over those that cannot reach the hub
-// unless that is all of them.
-func (b *Broker) nextAgent(q *query) wire.Addr {
-	q.turn++
-	for i := range q.waiting {
-		if agent := q.waiting[(q.turn+i)%len(q.waiting)]; !q.ofHub() || b.hub.Reaches(agent) {
-			return agent
-		}
-	}
-	return q.waiting[q.turn%len(q.waiting)]
-}
-
 // awaitsHelper reports whether the askers' failures say nothing about the hub: it answers others, and no helper has yet
 // put the question.
 func (b *Broker) awaitsHelper(q *query) bool {

@@ -47,8 +47,7 @@ func (b *Broker) noteServed(now time.Time, member wire.Addr) {
 
 // seekOpinions has other members put a question that is failing, unless they have lately.
 func (b *Broker) seekOpinions(now time.Time, q *query) {
-	failing := q.problem != nil && !q.problem.Exhausted || now.Sub(q.moved) > hedgeAfter
-	if q.OfMemory() || q.hub == "" || !failing || q.throttled() || now.Sub(q.opinions.asked) < opinionLife {
+	if q.OfMemory() || q.hub == "" || !q.troubled(now) || now.Sub(q.opinions.asked) < opinionLife {
 		return
 	}
 	if q.opinions = (opinions{}); b.hub.Lost(now) {
@@ -56,7 +55,7 @@ func (b *Broker) seekOpinions(now time.Time, q *query) {
 	}
 	q.opinions.asked = now
 	consider := func(member wire.Addr) {
-		if sameHub(b.hubs.of[member].address, q.hub) && !b.hub.CutOff(member) && !q.sent(member) &&
+		if sameHub(b.hubs.of[member].address, q.hub) && !b.hub.CutOff(member) && !b.silent[member] && !q.sent(member) &&
 			!slices.Contains(q.waiting, member) && !slices.Contains(q.opinions.pending, member) {
 			q.opinions.pending = append(q.opinions.pending, member)
 		}

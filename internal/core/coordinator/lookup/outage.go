@@ -17,8 +17,9 @@ import (
 // memory stands in only for a hub that is failing.
 //
 // The fault is the hub's if a machine that has failed gets an answer to its probe, and so has a route, and others fare no
-// better (opinion.go); or if no machine of the site has a route. Short of that, a public listing is given only to members that have failed themselves or are cut
-// off, and a private one only for a token that the hub has just let in on another machine.
+// better (opinion.go, turn.go); or if no machine of the site has a route. Short of that, a public listing is given only to
+// members that have failed themselves or are cut off, and a private one only for a token that the hub has just let in on
+// another machine.
 
 // grantLife is how long the hub's yes to a token serves the machines that cannot ask with that token themselves. It is
 // less than the age at which they stop using a permission.
@@ -116,13 +117,15 @@ func (q *query) throttled() bool { return q.problem != nil && q.problem.Kind == 
 
 // failsFor reports whether a member would get no answer from the origin if it asked now.
 func (b *Broker) failsFor(now time.Time, q *query, member wire.Addr) bool {
-	return !q.ofHub() || q.attempts[member].over(now) || b.hub.CutOff(member) || q.throttled() || b.hub.Lost(now) ||
-		b.hubAtFault(now, q)
+	if !q.ofHub() || q.attempts[member].over(now) || b.hub.CutOff(member) || q.throttled() || b.hub.Lost(now) {
+		return true
+	}
+	return b.hubAtFault(now, q) && (b.siteHasNoRoute() || !b.able(member) || b.spokenFor(now, q, member))
 }
 
 // seenToFail reports whether there is more than silence to show that a member would get no answer from the origin.
 func (b *Broker) seenToFail(now time.Time, q *query, member wire.Addr) bool {
-	return !q.ofHub() || q.attempts[member].failed || q.throttled() || b.failedWithRoute(now, q)
+	return !q.ofHub() || q.attempts[member].failed || q.throttled() || b.spokenFor(now, q, member)
 }
 
 // failsForAll reports whether nobody who waits, and no helper who is asking for them, can expect an answer.

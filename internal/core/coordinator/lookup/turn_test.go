@@ -1,14 +1,13 @@
 package lookup_test
 
 import (
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // The first turn goes to a member that has lost its route, and the second to a deaf one. The two members that are asked
@@ -72,13 +71,100 @@ func TestHealthyAskersGetATurnAfterARoutelessAndADeafOne(t *testing.T) {
 		t.Fatalf("no listing came; the turns went to %v", turns)
 	}
 
-	var bug error
 	if got.Remembered {
-		if want := []int{routeless, deaf}; !slices.Equal(turns, want) {
-			t.Errorf("the turns went to %v, want %v", turns, want)
-		}
-		wantCommit(t, s.answer(healthy[1]), "old", true)
-		bug = errors.New("two healthy askers had no turn, and got a remembered listing while the hub was well")
+		t.Errorf("two healthy askers got a remembered listing while the hub was well; the turns went to %v", turns)
 	}
-	knownissue.Expect(t, bug)
+}
+
+// fault is a time, from the start, for which a member is deaf, or has no route to the hub.
+type fault struct {
+	until   time.Duration
+	deaf    bool
+	rejects bool // a lookup with no route fails at once, and does not hang
+}
+
+func (f fault) at(t time.Duration) bool { return t < f.until }
+
+// play has some members ask, each at its time, until the last has a listing. The hub answers probes, and lookups if it is
+// well. It returns that member's answer, when it came, and how many members were sent to the hub with a token.
+func play(faults []fault, asks []time.Duration, well bool) (got *wire.Answer, took time.Duration, agents int) {
+	s, old := newSite(), commit("old", 1)
+	var all []wire.Addr
+	for n := range faults {
+		all = append(all, wiretest.Addr(n))
+		s.links[all[n]] = new(wiretest.Link)
+		s.UsesHub(all[n], "hub")
+		s.hub.Reached(s.now, all[n])
+	}
+	s.now = s.now.Add(time.Minute)
+	began, recalls, sent := s.now, 0, map[int]bool{}
+	s.passUntil(time.Minute, func() bool {
+		took = s.now.Sub(began)
+		probes := s.hub.Review(s.now, true, func() []wire.Addr { return all })
+		for n, f := range faults {
+			switch {
+			case n < len(asks) && took == asks[n]:
+				s.ask(branch, n)
+			case f.deaf && took == 2*time.Second && f.at(took):
+				s.Silent(all[n])
+				s.hub.Silent(all[n])
+			}
+			if f.deaf && took == f.until {
+				s.Returned(s.now, all[n])
+			}
+			if !f.at(took) && slices.Contains(probes, all[n]) || took == f.until && f.until > 0 {
+				s.hub.Reached(s.now, all[n])
+			}
+			if f.deaf && f.at(took) {
+				continue
+			}
+			for _, order := range wiretest.Take[wire.Lookup](s.links[all[n]]) {
+				if !order.ForOthers {
+					sent[n] = true
+				}
+				if f.at(took) && f.rejects {
+					s.Answered(s.now, all[n], &wire.Answer{Question: branch, Problem: down})
+				} else if !f.at(took) && well {
+					s.Answered(s.now, all[n], &wire.Answer{Question: branch, Listing: commit("new", 2)})
+				}
+			}
+			if recalls < s.recalls {
+				s.Remembered(s.now, all[n], &wire.Memory{Question: branch, Listing: old})
+			}
+		}
+		recalls = s.recalls
+		got = s.answer(len(asks) - 1)
+		return got.Listing != nil
+	})
+	return got, took, len(sent)
+}
+
+func TestNoFaultsOfOthersGiveAHealthyAskerMemory(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		within := func(d time.Duration) time.Duration {
+			return time.Duration(random.Int64N(int64(d))).Truncate(50 * time.Millisecond)
+		}
+		faults := make([]fault, 2+random.IntN(15))
+		asks := make([]time.Duration, 2+random.IntN(len(faults)-1))
+		healthy := len(asks) - 1
+		asks[healthy] = within(7 * time.Second)
+		for n := range faults {
+			if n != healthy {
+				faults[n] = fault{until: within(9 * time.Second), deaf: random.IntN(2) == 0, rejects: random.IntN(2) == 0}
+			}
+		}
+		// An answer with NoRoute is not taken by a member that reaches the hub.
+		if got, took, _ := play(faults, asks, true); got.Listing == nil || got.Remembered && !got.NoRoute {
+			t.Errorf("seed %d: after %v a healthy asker has %+v; the faults are %+v", seed, took, got, faults)
+		}
+	}
+}
+
+func TestAFewStalledLookupsSpeakForACrowd(t *testing.T) {
+	const crowd = 50
+	got, took, agents := play(make([]fault, crowd), make([]time.Duration, crowd), false)
+	if !got.Remembered || got.NoRoute || took > 9*time.Second || agents > 9 {
+		t.Errorf("after %v and the lookups of %d members, the last has %+v", took, agents, got)
+	}
 }
