@@ -14,13 +14,11 @@ exposed pinned files when it starts.
 
 Protecting only pins that have no origin would cost less. But a pin is for the day on which the origin has gone, and nobody knows that day before.
 
-**What is left.** Ordinary users' pulls still share an inode with each other, so root's write to one changes the rest. The only cure without
-reflinks is a copy for each user, which is what `--copy` gives, and the design asks that weights share the node's blocks. The immutable flag is no
-cure: it needs a privilege that the daemon lacks, and users could no longer delete or rename their files. The next pull finds the change and repairs it.
+**What was left.** Ordinary users' pulls still shared an inode with each other. [A third fix](one-link-for-each-inode.md) ends that.
 
 **Cost.** None with reflinks. Without them, each pull, `path` or `run` of a pinned release copies its weights, and `pin` needs their size again if
 anybody has a link. It exits 6 if there is no room, and `status` warns until there is. A hold beside a delivery or another hold of the same file is
 a copy too, as is a volume beside either. A first pull or hold of an unpinned file is still a link, and any number of volumes share one inode.
 
 **Tests.** `TestRootsWriteToAnotherUsersDeliveryReachesNoPinnedFile`, `TestRootsWriteToAnotherUsersFolderReachesNoHold` and
-`TestVolumesShareOnlyWithEachOtherAndWithAPin`. `TestRootsWriteToOneUsersDeliveryReachesNoOtherUsers` shows what is left.
+`TestVolumesShareOnlyWithEachOtherAndWithAPin`.

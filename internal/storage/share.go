@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,7 +17,7 @@ import (
 // to an inode outside the store must belong to one audience, which is either public or private:
 //
 //   - read-only mounts, which bind root too. Only they may share a pinned file;
-//   - deliveries to users who cannot write to them;
+//   - a single delivery, which any users who cannot write to it may have in common, as in a team's folder;
 //   - a single hold, or a single delivery to a user who can write to it.
 //
 // The first delivery chooses the audience, and KEY.audience records it. Once the last outside link is
@@ -27,9 +28,9 @@ import (
 // links are made to such an inode. So a record that is lost or damaged costs a copy, and is never unsafe.
 
 // ErrShared reports that a file's inode is already linked somewhere that the recipient must not share.
-var ErrShared = errors.New("the node's copy is linked to an added file, to a hold, or to a delivery with other rights")
+var ErrShared = errors.New("the node's copy is linked to an added file, a hold or another delivery, and saving over one would change the other")
 
-// ErrTaken is ErrShared if the only outside link is an earlier one of the same user's, which must stay the only one.
+// ErrTaken is ErrShared if the only outside link is an earlier one of the same audience, which must stay the only one.
 var ErrTaken = errors.New("an earlier delivery or hold shares the node's copy, and saving over one would change the other")
 
 // ErrPinned reports that a file may not be linked, because it is pinned.
@@ -46,8 +47,7 @@ type Recipient struct {
 	ReadOnlyMount bool
 }
 
-// alone reports whether r's link must be the only one outside the store. Root ignores a file's mode, and the node's own
-// user can change it.
+// alone reports whether r is an audience by itself. Root ignores a file's mode, and the node's own user can change it.
 func (r Recipient) alone() bool {
 	return !r.ReadOnlyMount && (r.Hold || r.UID == 0 || r.UID == os.Geteuid())
 }
@@ -99,13 +99,13 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 		err = s.chooseAudience(names, record, data, to)
 	case !s.hasAudience(names, record) || !vfs.HasAccess(data, to.Private):
 		err = ErrShared
-	case to.alone() && info.Links == len(names)+1:
+	case !to.ReadOnlyMount && info.Links == len(names)+1:
 		err = ErrTaken
-	case to.alone():
+	case !to.ReadOnlyMount:
 		err = ErrShared
 	}
-	if err == nil && to.Private {
-		err = vfs.AddReader(data, to.UID)
+	if to.Private && (err == nil || errors.Is(err, ErrTaken)) { // The one link may be at the recipient's own path.
+		err = cmp.Or(vfs.AddReader(data, to.UID), err)
 	}
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ func TestKeysWithOneInodeHaveOneAudience(t *testing.T) {
 
 	check(t, os.Remove(filepath.Join(dir, "own")))
 	check(t, share(t, store, small.gitKey(), Recipient{UID: alice}, filepath.Join(dir, "hers")))
-	check(t, share(t, store, small.key, Recipient{UID: bob}, filepath.Join(dir, "his")))
+	wantError(t, share(t, store, small.key, Recipient{UID: bob}, filepath.Join(dir, "his")), ErrTaken)
 	wantError(t, share(t, store, small.key, owner, filepath.Join(dir, "own")), ErrShared)
 }
 

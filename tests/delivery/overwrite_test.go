@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestRootsWritesReachNoOtherDeliveryOrHoldOfItsOwn(t *testing.T) {
@@ -161,11 +159,8 @@ func TestRootsWriteToOneUsersDeliveryReachesNoOtherUsers(t *testing.T) {
 	m := newMachine(t, 0, public)
 	hers := m.pull(m.User(aliceUID), "022", public.Name, "--to", "got")
 	his := m.pull(m.User(bobUID), "022", public.Name, "--to", "got")
-	want := m.stat(his, shard).Size
+	again := m.pull(m.User(aliceUID), "022", public.Name)
 	m.overwrite(hers, shard)
-	var bug error
-	if m.stat(his, shard).Size != want {
-		bug = errors.New("his weights have changed too")
-	}
-	knownissue.Expect(t, bug)
+	m.Holds(his, public.Name)
+	m.Holds(again, public.Name)
 }

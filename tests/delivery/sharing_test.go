@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -96,12 +97,11 @@ func TestWhoeverCanWriteToAnInodeSharesItWithNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, daemonUID, public)
-			ordinary := func(uid int) bool { return uid == aliceUID || uid == bobUID }
 			var dirs []string
 			for i, uid := range order {
 				args := []string{public.Name, "--to", "got"}
 				dir := m.pull(m.User(uid), "022", args[:1+2*(i%2)]...) // every other one into the hub's cache
-				if want := i == 0 || ordinary(uid) && ordinary(order[0]); m.linked(dir, shard) != want {
+				if want := i == 0; m.linked(dir, shard) != want {
 					t.Errorf("pull %d, by user %d: linked is %v", i, uid, !want)
 				}
 				dirs = append(dirs, dir)
@@ -213,7 +213,7 @@ func TestTextAndSmallFilesBelongToTheUser(t *testing.T) {
 	}}
 	m := newMachine(t, daemonUID, repo)
 	alice := m.User(aliceUID)
-	for _, args := range [][]string{{}, {"--to", "got"}, {"--copy"}, {"--to", "got", "--copy"}} {
+	for _, args := range [][]string{{}, {"--copy"}, {"--to", "got"}, {"--to", "got", "--copy"}} {
 		dir := m.pull(alice, "027", append(args, repo.Name)...)
 		m.Holds(dir, repo.Name)
 		for _, f := range repo.Files {
@@ -237,8 +237,8 @@ func TestPrivateWeightsAreReadableOnlyByThoseLetIn(t *testing.T) {
 			}
 			m.restart()
 			his := m.pull(bob, "022", gated.Name)
-			if !m.linked(hers, shard) || !m.linked(his, shard) || !reads(alice, hers, shard) || !reads(bob, his, shard) {
-				t.Error("two users who were let in do not share one readable inode")
+			if !m.linked(hers, shard) || m.linked(his, shard) || !reads(alice, hers, shard) || !reads(bob, his, shard) {
+				t.Error("two users who were let in do not each have a readable inode")
 			}
 			roots := m.pull(m.Me(), "000", gated.Name)
 			for _, dir := range []string{hers, his, roots, m.pull(bob, "000", gated.Name, "--copy")} {
@@ -265,5 +265,46 @@ func TestAPublicMirrorOpensNoPrivateDelivery(t *testing.T) {
 				t.Error("one delivery has the other's permissions")
 			}
 		})
+	}
+}
+
+// teamFolder returns a folder in which every user may replace files.
+func (m machine) teamFolder() string {
+	dir := m.User(carolUID).Home
+	m.Must(os.Chmod(dir, 0o777))
+	return dir
+}
+
+func TestUsersWhoPullIntoOneFolderAllKeepItsPrivateLink(t *testing.T) {
+	m := newMachine(t, daemonUID, gated)
+	alice, bob, team := m.User(aliceUID), m.User(bobUID), m.teamFolder()
+	for range 2 {
+		for _, u := range []cluster.User{alice, bob, m.Me()} {
+			m.pull(u, "000", gated.Name, "--to", team)
+		}
+		if !reads(alice, team, shard) || !reads(bob, team, shard) || reads(m.User(carolUID), team, shard) {
+			t.Error("the wrong users can read the weights")
+		}
+		m.user(0).Run(0, "kettle", "rm", gated.Name) // The link is then to an inode that the node no longer has.
+	}
+}
+
+func TestAPullTakesNoPrivateCopyAwayFromAnotherUser(t *testing.T) {
+	m := newMachine(t, daemonUID, gated)
+	alice, bob, team := m.User(aliceUID), m.User(bobUID), m.teamFolder()
+	m.pull(alice, "000", gated.Name, "--to", team, "--copy")
+	m.contains(m.user(bobUID).With("HF_TOKEN="+token).Run(7, "kettle", "pull", gated.Name, "--to", team).Stderr, "setfacl")
+	if m.pull(m.Me(), "000", gated.Name, "--to", team); !reads(alice, team, shard) || reads(bob, team, shard) {
+		t.Fatal("the wrong users can read the weights")
+	}
+
+	file, err := os.Open(filepath.Join(team, shard))
+	m.Must(err)
+	defer file.Close()
+	m.Must(vfs.AddReader(file, bobUID))
+	for _, u := range []cluster.User{bob, alice} {
+		if m.pull(u, "000", gated.Name, "--to", team); !reads(alice, team, shard) || !reads(bob, team, shard) {
+			t.Errorf("the pull of user %d took them away from the other", u.UID)
+		}
 	}
 }

@@ -130,7 +130,7 @@ func TestTheDaemonLendsNobodyItsRights(t *testing.T) {
 	}
 }
 
-func TestUsersShareTheDaemonsCopy(t *testing.T) {
+func TestTheFirstUserSharesTheDaemonsCopy(t *testing.T) {
 	c := cluster.New(t, 0, public)
 	daemon, alice, bob := c.User(daemonUID), c.User(aliceUID), c.User(bobUID)
 	n := daemon.Serve()
@@ -143,13 +143,13 @@ func TestUsersShareTheDaemonsCopy(t *testing.T) {
 	stored, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*"+digestOf(c, public)+"*.sealed"))
 	one, err := os.Stat(stored[0])
 	c.Must(err)
-	for _, path := range []string{filepath.Join(alice.Home, "got", shard), filepath.Join(snapshot, shard)} {
-		if other, err := os.Stat(path); err != nil || !os.SameFile(one, other) {
-			t.Errorf("%s is a second copy (%v)", path, err)
+	for path, first := range map[string]bool{filepath.Join(alice.Home, "got", shard): true, filepath.Join(snapshot, shard): false} {
+		if other, err := os.Stat(path); err != nil || os.SameFile(one, other) != first {
+			t.Errorf("%s is a link: %v (%v)", path, !first, err)
 		}
 	}
 	if r := alice.Start("sh", "-c", "chmod u+w got/* || echo x >> got/"+shard)(); r.Code == 0 {
-		t.Error("one user can change everybody's copy")
+		t.Error("one user can change the daemon's copy")
 	}
 	alice.Run(0, "rm", "-rf", "got")
 	c.Await("the handoffs are gone", func() bool {

@@ -136,7 +136,7 @@ type Sealed struct {
 	Handoff string `json:"handoff,omitempty"`
 	// Layer has the hashes of its pieces, if it is held for a job.
 	Layer []manifest.Hash `json:"layer,omitempty"`
-	// Taken is set if there is no Handoff because the caller has the file's only link already.
+	// Taken is set if there is no Handoff because the caller, or a user with the same rights, has the file's only link already.
 	Taken bool `json:"taken,omitempty"`
 	// NoHandoff says why weights that could have had a Handoff have none.
 	NoHandoff string `json:"no_handoff,omitempty"`

@@ -56,7 +56,7 @@ type Source struct {
 	storage.Version
 	// Handoff, if set, is a hard link to the file that Place may use up. Place makes no other.
 	Handoff string
-	// Taken is set if the file's only link outside the store is an earlier delivery to this user.
+	// Taken is set if the file's only link outside the store is an earlier delivery with the same rights.
 	Taken bool
 	// Linkable allows the delivery to be a hard link. Otherwise it gets an inode of its own.
 	Linkable bool
@@ -83,12 +83,16 @@ func (s Source) mayLink(info fs.FileInfo) bool {
 }
 
 // mayKeepLink reports whether a path that already is a hard link to the file may stay one: if the node has made that
-// link for this user or would make it again, or if the user cannot write to it and the node's own is the only other.
+// link for this user or would make it again, or if the node's own is the only other, and the user cannot write to it or
+// would take it away from those whom its ACL names.
 func (s Source) mayKeepLink(info fs.FileInfo) bool {
 	stat := info.Sys().(*syscall.Stat_t)
 	canWrite := os.Geteuid() == 0 || int(stat.Uid) == os.Geteuid()
-	return s.mayLink(info) && (s.Handoff != "" || s.Taken || !canWrite && stat.Nlink == 2)
+	return s.mayLink(info) && (s.Handoff != "" || s.Taken || stat.Nlink == 2 && (!canWrite || s.Private && hasOtherReaders(info)))
 }
+
+// hasOtherReaders reports whether a private file is another user's, or has been opened to some.
+func hasOtherReaders(info fs.FileInfo) bool { return !vfs.Ours(info) || info.Mode()&0o077 != 0 }
 
 // check fails unless the file still fits its description.
 func (s Source) check() (fs.FileInfo, error) {
@@ -178,12 +182,16 @@ func (f parent) keepLink(ctx context.Context, src Source, name string) error {
 }
 
 // put gives src's content a name. A large file that is right but has blocks of its own is replaced if they can be
-// shared, which gives their space back.
+// shared, which gives their space back, unless other users would then lose it.
 func (f parent) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
-	if src.Size < minStamped && f.keep(ctx, src, name) {
+	old, err := f.root.Lstat(name)
+	if err == nil && (src.Size < minStamped || src.Private && hasOtherReaders(old)) && f.keep(ctx, src, name) {
 		return Present, nil
 	}
-	err := f.write(ctx, src, name, func(draft *os.File) error {
+	if err := f.checkNotAnothers(src, name); err != nil {
+		return "", err
+	}
+	err = f.write(ctx, src, name, func(draft *os.File) error {
 		if vfs.Reflink(draft, src.File) != nil {
 			return errNoReflink
 		}
@@ -206,6 +214,24 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	return f.copyOnce(ctx, src, name)
 }
 
+// checkNotAnothers refuses to replace what may be another user's delivery of the same private file. That user could not read the
+// new one, and cannot be let in: the old one is unreadable, so it may be anybody's bait.
+func (f parent) checkNotAnothers(src Source, name string) error {
+	info, err := f.root.Lstat(name)
+	if !src.Private || err != nil || !info.Mode().IsRegular() || info.Size() != src.Size || !hasOtherReaders(info) {
+		return nil
+	}
+	file, _, err := f.openRegular(name)
+	if err == nil {
+		_ = file.Close()
+	}
+	if !errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return errcode.New(errcode.Disk, "another user has private weights there, and would lose them; choose a folder of your own, "+
+		"or ask user %d to run `setfacl -m u:%d:r` on them", info.Sys().(*syscall.Stat_t).Uid, os.Geteuid())
+}
+
 var errNoReflink = errors.New("no reflink can be made")
 
 func device(info fs.FileInfo) any { return info.Sys().(*syscall.Stat_t).Dev }
@@ -216,6 +242,9 @@ func (f parent) copyOnce(ctx context.Context, src Source, name string) (Method, 
 		before, _ := f.root.Lstat(name)
 		if f.keep(ctx, src, name) {
 			return Present, nil
+		}
+		if err := f.checkNotAnothers(src, name); err != nil {
+			return "", err
 		}
 		turn, err := f.claim(ctx, name, src.Waiting)
 		if err != nil {
@@ -249,7 +278,7 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 	}
 	settled := time.Since(before.ModTime()) >= clockTick
 	// The sync comes first, because a page that is already dirty can be written through a mapping unseen.
-	if before.Size() != src.Size || !f.mayKeepCopy(src, before) || file.Sync() != nil {
+	if before.Size() != src.Size || !f.mayKeepCopy(src, file, before) || file.Sync() != nil {
 		return false
 	}
 	vfs.Evict(file) // The cache can hide decay.
@@ -267,9 +296,9 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 }
 
 // mayKeepCopy reports whether a file's owner and mode would do for a copy of src.
-func (f parent) mayKeepCopy(src Source, info fs.FileInfo) bool {
+func (f parent) mayKeepCopy(src Source, open *os.File, info fs.FileInfo) bool {
 	file := info.Sys().(*syscall.Stat_t)
-	if file.Nlink != 1 || info.Mode()&^fs.ModePerm != 0 || src.Private && info.Mode()&0o077 != 0 {
+	if file.Nlink != 1 || info.Mode()&^fs.ModePerm != 0 || src.Private && !vfs.OnlyNamedReaders(open, info) {
 		return false
 	}
 	if int(file.Uid) == os.Geteuid() {
@@ -277,7 +306,7 @@ func (f parent) mayKeepCopy(src Source, info fs.FileInfo) bool {
 	}
 	// Weights may be another user's where that user could replace ours anyway, as in a team's folder.
 	var dir unix.Stat_t
-	return src.Linkable && !src.Private && unix.Fstat(int(f.file.Fd()), &dir) == nil &&
+	return src.Linkable && unix.Fstat(int(f.file.Fd()), &dir) == nil &&
 		(dir.Uid == file.Uid || dir.Mode&0o022 != 0 && dir.Mode&unix.S_ISVTX == 0)
 }
 

@@ -49,6 +49,11 @@ func HasAccess(f *os.File, private bool) bool {
 	}
 }
 
+// OnlyNamedReaders reports whether a file is closed to all but its owner and any users whom its ACL names one by one.
+func OnlyNamedReaders(f *os.File, info fs.FileInfo) bool {
+	return info.Mode()&0o077 == 0 || info.Mode()&0o077 == maskBit && aclAdmitsNoGroup(f)
+}
+
 // AddReader lets one more user read a private file, by a POSIX ACL. The owner and root need none.
 func AddReader(f *os.File, uid int) error {
 	if uid == os.Geteuid() {

@@ -18,11 +18,12 @@ const (
 	aclVersion   = 2
 	aclMaxSize   = 64 << 10
 
-	aclOwner     = 0x01
-	aclNamedUser = 0x02
-	aclGroup     = 0x04
-	aclMask      = 0x10
-	aclOthers    = 0x20
+	aclOwner      = 0x01
+	aclNamedUser  = 0x02
+	aclGroup      = 0x04
+	aclNamedGroup = 0x08
+	aclMask       = 0x10
+	aclOthers     = 0x20
 
 	aclRead   = 4
 	aclWrite  = 2
@@ -88,6 +89,23 @@ func setACL(f *os.File, entries []aclEntry) error {
 
 // aclReaders returns the users whom a file's ACL lets read it.
 func aclReaders(f *os.File) (uids []uint32) {
+	for _, e := range readACL(f) {
+		if e.Tag == aclNamedUser && e.Permissions&aclRead != 0 {
+			uids = append(uids, e.ID)
+		}
+	}
+	return uids
+}
+
+// aclAdmitsNoGroup reports whether a file has an ACL, and that gives no group anything.
+func aclAdmitsNoGroup(f *os.File) bool {
+	entries := readACL(f)
+	return entries != nil && !slices.ContainsFunc(entries, func(e aclEntry) bool {
+		return (e.Tag == aclGroup || e.Tag == aclNamedGroup) && e.Permissions != 0
+	})
+}
+
+func readACL(f *os.File) []aclEntry {
 	const header = 4
 	value := make([]byte, aclMaxSize)
 	size, err := unix.Fgetxattr(int(f.Fd()), aclAttribute, value)
@@ -96,10 +114,5 @@ func aclReaders(f *os.File) (uids []uint32) {
 	}
 	entries := make([]aclEntry, (size-header)/binary.Size(aclEntry{}))
 	_, _ = binary.Decode(value[header:size], binary.LittleEndian, entries) // entries was sized to fit
-	for _, e := range entries {
-		if e.Tag == aclNamedUser && e.Permissions&aclRead != 0 {
-			uids = append(uids, e.ID)
-		}
-	}
-	return uids
+	return entries
 }

@@ -33,6 +33,8 @@ func changeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespe
 // Cloned implements FS. Nothing here makes clones.
 func (OS) Cloned(string) bool { return false }
 
+func aclAdmitsNoGroup(*os.File) bool { return false }
+
 func removeACL(*os.File) error { return nil }
 
 func addToACL(*os.File, ...int) error { return errors.ErrUnsupported }
