@@ -66,6 +66,9 @@ type Uplink struct {
 	// Limiting says that the uplink has just been the limit for neighbours that could take much more, whether or not it
 	// is slow. It only serves to explain a wait.
 	Limiting bool `cbor:"4,keyasint,omitzero"`
+	// Choked says that all the node's suppliers crawl at once, so that its own link has probably failed. Messages to it
+	// wait behind their data.
+	Choked bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.

@@ -80,6 +80,8 @@ type Coordinator struct {
 	proofs   possession.Table
 	board    *jobs.Board
 	alarms   []string // warnings about files whose copies have different identifiers
+	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
+	slowBelow int64
 
 	now    time.Time // of the input being handled
 	urgent bool      // something has happened that should not wait for a tick
@@ -89,7 +91,7 @@ type Coordinator struct {
 func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.Copy) *Coordinator {
 	c := &Coordinator{
 		cfg: cfg, began: now, now: now, roster: roster, tracker: availability.New(),
-		sites: federation.New(cfg.Dialer, cfg.Remotes), coverage: roster.Coverage(),
+		sites: federation.New(cfg.Dialer, cfg.Remotes), coverage: roster.Coverage(), slowBelow: roster.SlowBelow,
 	}
 	c.replicas = replicas{self: cfg.Self, roster: roster, tracker: c.tracker}
 	c.table = lease.New(lease.Config{
@@ -263,6 +265,9 @@ func (c *Coordinator) plan(now time.Time) {
 	c.sites.Poll(now, c.table.Plan(now, situation))
 	c.roster.Intake = c.table.Intake(now)
 	c.roster.SlowBelow = c.table.SlowBelow(c.roster.MedianUplink())
+	if c.table.Throughput() == 0 { // Weak uploaders would pass for good ones until the origin had been measured again.
+		c.roster.SlowBelow = max(c.roster.SlowBelow, c.slowBelow)
+	}
 
 	_, round := c.table.Drafts()
 	update := &wire.ReplicateBudget{

@@ -55,6 +55,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
+	r.SlowBelow = last.heartbeat.SlowBelow
 	r.coverage = Coverage{roster: r, reported: map[wire.Addr]uint64{}}
 	for _, entry := range known.line.order {
 		switch m := r.addVoter(now, entry.addr); {

@@ -56,6 +56,8 @@ const (
 	uplinkReviewPause = 750 * time.Millisecond
 	// minSessionBytes is the least that a session must be able to carry for each heartbeat. It is about three of them.
 	minSessionBytes = 256
+	// ordinaryRate, in bytes a second, is a median uplink at which a member whose suppliers all crawl is itself to blame.
+	ordinaryRate = 1 << 20
 	// stepDownFor is how long a node that has stepped down stays at the end of the line. Its link may have recovered.
 	stepDownFor = 10 * time.Minute
 	// maxSteppedDown ends the search for a better coordinator in a site whose links are all too slow.

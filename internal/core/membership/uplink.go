@@ -81,7 +81,7 @@ func (r *Roster) reviewUplinks(now time.Time) (stepDown bool) {
 	steppedDown := 0
 	fast := 0
 	for m := range r.all {
-		m.uplink.slow = m.uplink.reported.Slow
+		m.uplink.slow = m.uplink.reported.Slow || (m.uplink.reported.Choked && u.median >= ordinaryRate)
 		if now.Sub(m.uplink.steppedDown) < stepDownFor {
 			m.uplink.slow = true
 			steppedDown++

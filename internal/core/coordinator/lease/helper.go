@@ -115,11 +115,7 @@ func (t *Table) Helps(now time.Time, m *availability.Member, f *availability.Fil
 	t.helpers.tried[m] = true
 	// Each helper meets the same askers for every file of a release, so that they can share a connection.
 	askers := f.Tally().Wanters
-	count := introducedAskers
-	if !team.weak.since.IsZero() {
-		count = directAskers
-	}
-	for i := range min(count, len(askers)) {
+	for i := range min(introducedAskers, len(askers)) {
 		asker := askers[(m.Rank%uint64(len(askers))+uint64(i))%uint64(len(askers))]
 		t.cfg.Send(asker.Member.Addr, &wire.Introduce{Key: f.Key, Peers: []wire.Addr{m.Addr}, Rescue: true})
 	}

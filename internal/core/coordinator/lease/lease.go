@@ -23,6 +23,8 @@ type lease struct {
 	epoch   uplink.Epoch  // none if its time says nothing about the link
 	ratio   float64       // the share of its bytes that was expected to cross the link
 	charged int64         // slack paid in advance
+	// crowding is as in Table.crowding.
+	crowding int64
 	// round is set while the lease is a draft, which its fetcher has not been sent.
 	round   uint64
 	revoked time.Time // zero until it is asked back

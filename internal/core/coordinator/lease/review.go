@@ -103,7 +103,8 @@ func (p *plan) lateness(l *lease) time.Duration {
 	if l.unranged() {
 		return p.stalledFor(l)
 	}
-	late := route.Lateness(bytes, p.now.Sub(l.granted))
+	crowding := max(1, l.crowding)
+	late := route.Lateness(crowding*bytes, p.now.Sub(l.granted))
 	run, known := route.RunBytes()
 	run = max(run, l.onLink(l.Key.Layout().PieceLength))
 	h := l.to.Holding(l.Key)
@@ -115,7 +116,7 @@ func (p *plan) lateness(l *lease) time.Duration {
 	if brought >= l.milestone.bytes+run {
 		l.milestone = milestone{bytes: brought, reached: p.now}
 	}
-	return max(late, route.Lateness(run, min(p.now.Sub(l.granted), p.now.Sub(l.milestone.reached))))
+	return max(late, route.Lateness(crowding*run, min(p.now.Sub(l.granted), p.now.Sub(l.milestone.reached))))
 }
 
 // stalledFor is the lateness of a file that comes in one response. Beginning it again costs all that has come, so it is

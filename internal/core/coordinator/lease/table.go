@@ -155,6 +155,7 @@ func (t *Table) Dispatch(now time.Time, round uint64) {
 	var waited time.Duration
 	for _, l := range t.leases {
 		if l.draft() && l.round <= round {
+			l.crowding = t.crowding(l)
 			waited = max(waited, now.Sub(l.granted))
 			l.round = 0
 			l.granted = now
@@ -165,6 +166,14 @@ func (t *Table) Dispatch(now time.Time, round uint64) {
 	for _, p := range t.origin.paces {
 		p.route.Delayed(waited)
 	}
+}
+
+// crowding returns how many times as long as usual a lease may take that is sent now. Drafts pile up while a replica is slow
+// to confirm them, and then start together. Each gets that much less of the link, through no fault of its fetcher.
+func (t *Table) crowding(l *lease) int64 {
+	route := t.route(l)
+	large := t.leases.running(func(other *lease) bool { return other.Bytes() >= wire.MaxData && t.route(other) == route })
+	return int64(large / route.Slots())
 }
 
 // Adopt replaces a member's leases with those that it says it is working on.

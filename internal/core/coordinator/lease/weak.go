@@ -8,6 +8,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/uplink"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // If every member that asks for a file has a slow uplink, each piece that one of them fetches reaches the others only
@@ -20,6 +21,9 @@ const (
 	// takeTime is how long weak askers have, at least, to take a piece that one of them has, before a cache that is
 	// short of room drops it. It keeps one asker that has fallen behind from stopping the rest.
 	takeTime = 5 * time.Second
+	// reliefWait is how long weak askers get no leases while helpers are being found. The askers that have yet to be
+	// found slow would get them all, and those pieces could be more than the slack can replace.
+	reliefWait = replyWait
 )
 
 // weakAskers is what a team knows of the uplinks of those that it fetches for.
@@ -29,6 +33,8 @@ type weakAskers struct {
 	// settled are the pieces that some asker has had on disk for takeTime. Latest are those on disk as of sampled.
 	settled, latest *bitset.BitSet
 	sampled         time.Time
+	// metAskers have been introduced to metHelpers.
+	metAskers, metHelpers []*availability.Holding
 }
 
 // relieveWeakAskers makes helpers the fetchers of a file if some of its askers have slow uplinks, and none is proven.
@@ -37,7 +43,9 @@ func (p *plan) relieveWeakAskers(n *need) {
 	isSlow := func(h *availability.Holding) bool { return slow(h.Member) }
 	mayBeFast := func(h *availability.Holding) bool { return !isSlow(h) }
 	begun := p.helpers.teams[n.Key] != nil && !p.helpers.teams[n.Key].weak.since.IsZero()
-	if !(begun || slices.ContainsFunc(n.tally.Wanters, isSlow)) || slices.ContainsFunc(n.tally.Wanters, proven) ||
+	// Weak askers are the last to reach a new coordinator, but their helpers show that they exist.
+	inherited := p.Awaiting && !p.borrowed(n.Key) && len(helpersOf(n.File)) > 0
+	if !(begun || inherited || slices.ContainsFunc(n.tally.Wanters, isSlow)) || slices.ContainsFunc(n.tally.Wanters, proven) ||
 		slices.ContainsFunc(n.tally.Sealed, mayBeFast) {
 		return
 	}
@@ -46,18 +54,41 @@ func (p *plan) relieveWeakAskers(n *need) {
 		team.weak.since = p.now
 	}
 	s := p.locate(n, team)
-	if s == nil || p.now.Before(p.helpers.pausedUntil) {
+	if p.now.Before(p.helpers.pausedUntil) {
+		return
+	}
+	early := p.now.Sub(team.weak.since) < reliefWait
+	if s == nil {
+		if early && team.source == nil {
+			n.fetchers = nil
+		}
 		return
 	}
 	trials := p.trialsLeft()
 	helpers := p.recruit(n.Key, team, min(uplink.MinSlots, n.Layout.Pieces()), func(m *availability.Member) bool {
 		return !slow(m) && (m.Uplink.Proven || trials || m.Holding(n.Key) != nil) && p.sharesHub(m, team)
 	})
-	if len(helpers) > 0 {
+	if len(helpers) > 0 || (early && len(team.invited) > 0) {
 		n.fetchers = helpers
 		n.source = s
 		n.relieved = team.weak.since
 	}
+	p.introduceWeakAskers(n, &team.weak, helpers)
+}
+
+// introduceWeakAskers sees to it that each asker has met each helper, whichever of the two came to this coordinator first.
+// One that had not would have to get that helper's pieces from the other askers.
+func (p *plan) introduceWeakAskers(n *need, w *weakAskers, helpers []*availability.Holding) {
+	askers := n.tally.Wanters[:min(len(n.tally.Wanters), directAskers)]
+	for _, asker := range askers {
+		known := slices.Contains(w.metAskers, asker)
+		for _, helper := range helpers {
+			if !known || !slices.Contains(w.metHelpers, helper) {
+				p.cfg.Send(asker.Member.Addr, &wire.Introduce{Key: n.Key, Peers: []wire.Addr{helper.Member.Addr}, Rescue: true})
+			}
+		}
+	}
+	w.metHelpers, w.metAskers = helpers, askers
 }
 
 // trialsLeft reports whether it is still worth trying members whose uplinks are unknown. If many idle ones have proved
