@@ -24,3 +24,6 @@ number that are late may not pass what the old rate gives once in a thousand dra
 `TestOneFaultCostsTheOthersSeconds` rests on its seeds too, and is unchanged. With a field added to `Correction`, a throttled successor
 cost the others 5.2 s where five are allowed. That fault passed the limit in 4 of 150 schedules without the field and in 6 with it, by up to
 4.3 s. In the one that was traced, the search for more slots had leased most of the file at once. The field was not needed, and went.
+
+The causes were found later: [a coordinator whose port crawls](a-coordinator-whose-port-crawls.md) and
+[weak askers that lost their helpers](weak-askers-that-lost-their-helpers.md).

@@ -17,6 +17,7 @@ type reporter struct {
 	urgent  bool
 	sent    time.Time // by the host's time, because the coordinator goes on counting while this node is paused
 	term    uint64    // as last reported
+	stamp   uint64    // likewise
 	changed []*holding
 	returns []wire.Return
 
@@ -56,6 +57,10 @@ func (n *Node) report() {
 	if term != r.term {
 		report.Term = term
 	}
+	stamp := n.election.Stamp()
+	if stamp != r.stamp {
+		report.Roster = stamp
+	}
 	if r.first || (r.inventory.used && !n.election.CoordinatorIndexes()) {
 		n.reportEverything()
 	}
@@ -90,7 +95,7 @@ func (n *Node) report() {
 	if r.first && n.cfg.JobWorker != nil { // The coordinator needs the labels even if this node falls silent.
 		r.session.Send(n.cfg.JobWorker.Status(&wire.JobPoll{}))
 	}
-	*r = reporter{session: r.session, sent: now, term: term, inventory: r.inventory}
+	*r = reporter{session: r.session, sent: now, term: term, stamp: stamp, inventory: r.inventory}
 }
 
 // reportEverything puts every holding in the next report, except those that can be left to the inventory. It is called

@@ -147,6 +147,8 @@ type Report struct {
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
+	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.
+	Roster uint64 `cbor:"9,keyasint,omitzero"`
 	// Receipts lists, in a session's first report, the member's receipts for files that it does not have.
 	Receipts []Receipt `cbor:"8,keyasint,omitempty"`
 }

@@ -165,9 +165,6 @@ func (c *Coverage) TermAcknowledged() bool {
 
 func (c *Coverage) openTerm() {
 	c.stage = termOpened
-	for _, m := range c.roster.newVoters {
-		m.announced = true
-	}
 	if c.latest == c.foreign {
 		c.latest |= termsPerCoordinator - 1
 	} else if c.covered == c.latest {

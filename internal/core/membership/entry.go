@@ -63,8 +63,6 @@ type Entry struct {
 	role     role
 	formerly wire.Addr // as in wire.Join
 	promoted time.Time // when it became a newVoter; zero if it never was one
-	// announced is set if a term has been opened since. Whoever acknowledges that term has it in their roster.
-	announced bool
 
 	presence Presence
 	heard    time.Time
@@ -84,6 +82,7 @@ type Entry struct {
 	progress      int64        // its link's, at the last tick
 	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
 	edition       wire.Edition // as it was last sent
+	stamp         uint64       // of the roster that it has, as it last reported
 	cursor        int          // how much of the changelog it has been sent
 }
 

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -112,6 +113,13 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 
 // Term returns the latest term that this node has heard of.
 func (e *Election) Term() uint64 { return e.memory.term }
+
+// Stamp returns the value for wire.Report's Roster.
+func (e *Election) Stamp() uint64 { return stamp(&e.memory.line, e.memory.edition, e.memory.term) }
+
+func stamp(l *line, edition wire.Edition, term uint64) uint64 {
+	return l.digest ^ edition.Number ^ bits.RotateLeft64(term, 32)
+}
 
 // Unsaved returns the record if the roster has changed since the last call. Save it at once, and pass it to NewElection
 // after a restart: a node does not wait for a member that its disk does not list.

@@ -17,8 +17,8 @@ import (
 // seeds, and every other node is new.
 //
 // A coordinator may also be cut off and not have noticed yet, and then the other side never hears of the voters that
-// it adds. So for as long as it takes to notice, a quorum must hold both in the roster with those new voters and in
-// the roster without them. That ends sooner if such a quorum acknowledges a later term, as at a first boot.
+// it adds. So a quorum must hold both in the roster with those new voters and in the roster without them, until such a
+// quorum has reported that it has the new roster, or for as long as it takes to notice a cut.
 
 // authority is how a coordinator stands with its voters. It changes only as follows:
 //
@@ -160,8 +160,10 @@ func (r *Roster) promote(now time.Time) {
 	}
 	// A member that gets no heartbeats stops reporting after one timeout, and is missed after another.
 	noticeCut := 2*silenceTimeout(r.interval()) + r.interval()
-	known := func(m *Entry) bool { return m.announced && r.coverage.stage == termAcknowledged }
-	for len(r.newVoters) > 0 && (known(r.newVoters[0]) || now.Sub(r.newVoters[0].promoted) > noticeCut) {
+	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
+	known := len(r.newVoters) > 0 && r.agreed() && r.coverage.latest != 0 &&
+		r.hasQuorum(func(m *Entry) bool { return m.stamp == current })
+	for len(r.newVoters) > 0 && (known || now.Sub(r.newVoters[0].promoted) > noticeCut) {
 		r.newVoters[0].role = voter
 		r.newVoters = r.newVoters[1:]
 	}
@@ -174,7 +176,7 @@ func (r *Roster) promote(now time.Time) {
 	}
 	r.newVoters = append(r.newVoters, joined...)
 	for _, m := range joined {
-		m.promoted, m.announced = now, false
+		m.promoted = now
 		r.addToLine(m, newVoter)
 	}
 }

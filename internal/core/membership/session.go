@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -37,7 +38,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly = join.Rack, join.Formerly
 	m.nextHeartbeat = time.Time{}
-	m.cursor = noCursor
+	m.cursor, m.stamp = noCursor, 0
 	if join.Digest == r.line.digest {
 		m.cursor = r.log.end()
 	}
@@ -53,7 +54,7 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
 	m.heard, m.reported = now, now
-	m.uplink.reported = report.Uplink
+	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
 	if first {

@@ -91,7 +91,7 @@ func (net *network) pass(d time.Duration) {
 				continue
 			}
 			if n.Tick(net.now); n.Session() != nil && net.now.UnixMilli()%200 == 0 {
-				n.Session().Send(&wire.Report{Term: n.Term()})
+				n.Session().Send(&wire.Report{Term: n.Term(), Roster: n.Stamp()})
 			}
 			n.SayGoodbye()
 			if r := n.Roster(); r != nil {

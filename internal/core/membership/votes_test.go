@@ -1,14 +1,12 @@
 package membership_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // settled returns a running site with the default SplitWait.
@@ -147,11 +145,9 @@ func TestASiteThatHasJustGrownOutlivesItsFirstMembers(t *testing.T) {
 	if !goesOn(settle) {
 		t.Error("five machines of seven have no majority, long after they joined")
 	}
-	var bug error
 	if !goesOn(time.Second) {
-		bug = errors.New("five machines of seven have no majority")
+		t.Error("five machines of seven have no majority")
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestASiteThatWasShutDownRestartsInAnyOrder(t *testing.T) {
