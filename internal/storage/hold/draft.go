@@ -333,10 +333,7 @@ func (d *Draft) keep() (folder string, lock *os.File, err error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	r := d.hold.record
-	// Round drops the monotonic reading, so that the hold ends at the same time with or without a restart.
-	if until := time.Now().Add(d.terms.For).Round(0); d.terms.For > 0 && until.After(r.Until) {
-		r.Until = until
-	}
+	r.term = r.atLeast(d.terms.For)
 	if d.terms.Volume != "" && !slices.Contains(r.Volumes, d.terms.Volume) {
 		r.Volumes = append(slices.Clone(r.Volumes), d.terms.Volume)
 	}

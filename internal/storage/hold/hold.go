@@ -115,7 +115,10 @@ func (s *Set) List() (holds []inventory.Held) {
 			_ = s.load(h) // likewise
 		}
 		state := inventory.Hold{UID: h.UID, Running: s.surveyJobs(h) || h.drafts > 0, Volumes: len(h.Volumes)}
-		if h.Until.After(time.Now()) {
+		if term, changed := h.remeasured(); changed {
+			h.term, h.stale = term, true
+		}
+		if h.left() > 0 {
 			state.Until = h.Until
 		}
 		inDoubt := h.unread || h.VolumesLost && h.forVolumes()
@@ -158,7 +161,7 @@ func (s *Set) EndTime(id string) error {
 		return nil
 	}
 	r := h.record
-	r.Until = time.Time{}
+	r.term = term{}
 	return h.amend(r)
 }
 

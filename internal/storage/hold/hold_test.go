@@ -33,3 +33,23 @@ func TestADamagedRecordIsReportedAndKeepsItsFolder(t *testing.T) {
 		t.Errorf("the log is %q", &log)
 	}
 }
+
+func TestAStepOfTheWallClockDoesNotEndAHold(t *testing.T) {
+	data := t.TempDir()
+	d, _, file := kept(t, data, Terms{For: time.Hour})
+	d.hold.Until = d.hold.Until.Add(-2 * time.Hour) // That is how the record looks once the clock has gone forward.
+	check(t, d.hold.save(d.hold.record))
+	holds := open(data, slog.DiscardHandler).List()
+	if !exists(file) || len(holds) != 1 || time.Until(holds[0].Until) < 30*time.Minute {
+		t.Errorf("the holds are %+v", holds)
+	}
+}
+
+func TestTheWallClockCarriesAHoldOverARestartOfItsMachine(t *testing.T) {
+	for wall, want := range map[time.Duration]time.Duration{-time.Hour: 0, 5 * time.Hour: 5 * time.Hour, 9999 * time.Hour: 24 * time.Hour} {
+		got, _ := term{Until: time.Now().Add(wall), Boot: "earlier", Uptime: 1, Most: 24 * time.Hour}.remeasured()
+		if left := max(0, got.left()).Round(time.Hour); left != want {
+			t.Errorf("with %v to go by the wall clock, %v are left", wall, left)
+		}
+	}
+}

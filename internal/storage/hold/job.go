@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -67,10 +67,11 @@ func (h *hold) newLock() (*os.File, error) {
 	return h.lock(lockPrefix+"_"+rand.Text()+"_"+thisBoot(), os.O_RDWR|os.O_CREATE|os.O_EXCL, unix.LOCK_SH)
 }
 
-func thisBoot() string {
+// thisBoot is empty if the system does not say.
+var thisBoot = sync.OnceValue(func() string {
 	id, _ := vfs.Boot()
 	return strings.TrimSpace(id)
-}
+})
 
 func (h *hold) lock(name string, flag, how int) (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(h.dir, name), flag, 0o600)
@@ -137,10 +138,10 @@ func (s *Set) surveyJobs(h *hold) (running bool) {
 		} else if h.unread { // The record cannot be changed yet.
 			continue
 		}
-		if until := time.Now().Add(doubtLife).Round(0); state == jobUnknown && until.After(h.Until) {
-			h.Until = until
+		if state == jobUnknown {
+			h.term = h.atLeast(doubtLife)
 			s.log.Warn("cannot tell whether a job has left processes behind; keeping its folder for a while, or until `kettle unhold`",
-				"folder", h.dir, "until", until)
+				"folder", h.dir, "until", h.Until)
 		}
 		h.Jobs = slices.DeleteFunc(slices.Clone(h.Jobs), func(job string) bool { return job == name })
 		h.spentLocks, h.stale = append(h.spentLocks, name), true

@@ -25,8 +25,8 @@ type record struct {
 	UID int `json:"uid"`
 	// Release has only the files that are held.
 	Release inventory.Release `json:"release"`
-	Until   time.Time         `json:"until,omitzero"`
-	Volumes []string          `json:"volumes,omitempty"`
+	term
+	Volumes []string `json:"volumes,omitempty"`
 	// Jobs are the names of lock files, so that one which is deleted is missed.
 	Jobs []string `json:"jobs,omitempty"`
 	// VolumesLost is set from the loss of a record until the driver has said where the folder is mounted.
@@ -67,7 +67,7 @@ func (s *Set) load(h *hold) error {
 	switch {
 	case missing && h.isEmpty(): // A crash came before its first record, which comes before its first file.
 	case !found:
-		r = record{Until: time.Now().Add(doubtLife).Round(0), VolumesLost: true}
+		r = record{term: newTerm(doubtLife), VolumesLost: true}
 		s.log.Error("a hold's record is damaged or missing; hold its release again, or its folder will be removed unless it is mounted",
 			"folder", h.dir, "at", r.Until)
 	case !intact:
@@ -115,7 +115,7 @@ func (h *hold) save(r record) error {
 
 // adopt takes the terms of r. The rest of a record is read by drafts without a lock.
 func (h *hold) adopt(r record, stale bool) {
-	h.Until, h.Volumes, h.VolumesLost, h.Jobs, h.stale = r.Until, r.Volumes, r.VolumesLost, r.Jobs, stale
+	h.term, h.Volumes, h.VolumesLost, h.Jobs, h.stale = r.term, r.Volumes, r.VolumesLost, r.Jobs, stale
 }
 
 // amend is save for a change that must also work on a full disk, since ending holds is how that is relieved. The change

@@ -184,3 +184,10 @@ func describe(info fs.FileInfo, err error) (Info, error) {
 		Touched:   changeTime(stat),
 	}, nil
 }
+
+// Uptime returns the time since the [Boot], which nobody can set.
+func Uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(sinceBoot, &now) // Every kernel that Go runs on has it.
+	return time.Duration(now.Nano())
+}

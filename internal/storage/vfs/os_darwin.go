@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const searchOnly = os.O_RDONLY
@@ -55,3 +57,6 @@ func Boot() (id string, known bool) {
 	boot, err := syscall.Sysctl("kern.bootsessionuuid")
 	return boot, err == nil
 }
+
+// sinceBoot is the clock that runs from the machine's start, also while it sleeps.
+const sinceBoot = unix.CLOCK_MONOTONIC

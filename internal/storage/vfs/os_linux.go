@@ -88,3 +88,6 @@ func Boot() (id string, known bool) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(boot), err == nil && len(boot) > 0
 }
+
+// sinceBoot is the clock that runs from the machine's start, also while it sleeps.
+const sinceBoot = unix.CLOCK_BOOTTIME

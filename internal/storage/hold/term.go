@@ -1,0 +1,57 @@
+package hold
+
+import (
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// term is the time for which a hold lasts. It is measured by the machine's uptime, so that no step of the wall clock ends it.
+// The wall clock only carries it over a restart of the machine.
+type term struct {
+	Until time.Time `json:"until,omitzero"`
+	// It ends at this Uptime of this Boot.
+	Boot   string        `json:"boot,omitempty"`
+	Uptime time.Duration `json:"uptime,omitempty"`
+	// Most is what was left when it was last measured afresh. It bounds the harm of a clock that starts in the past.
+	Most time.Duration `json:"most,omitempty"`
+}
+
+func newTerm(length time.Duration) term {
+	if length <= 0 {
+		return term{}
+	}
+	length = min(length, 100*365*24*time.Hour) // so that no sum overflows
+	return term{Until: time.Now().Add(length).Round(0), Boot: thisBoot(), Uptime: vfs.Uptime() + length, Most: length}
+}
+
+func (t term) isOfThisBoot() bool { return t.Boot != "" && t.Boot == thisBoot() }
+
+// left is not positive once the term is over.
+func (t term) left() time.Duration {
+	switch {
+	case t.isOfThisBoot():
+		return t.Uptime - vfs.Uptime()
+	case t.Most > 0:
+		return min(time.Until(t.Until), t.Most)
+	default: // It is empty, or of an earlier build.
+		return time.Until(t.Until)
+	}
+}
+
+// atLeast returns a term that has some time left, or more.
+func (t term) atLeast(length time.Duration) term {
+	if length > 0 && length > t.left() {
+		return newTerm(length)
+	}
+	return t
+}
+
+// remeasured returns the same term by the present clocks, and reports whether the machine has restarted or its clock been set.
+func (t term) remeasured() (_ term, changed bool) {
+	left := t.left()
+	if left <= 0 || (time.Until(t.Until)-left).Abs() < time.Minute && t.Boot == thisBoot() {
+		return t, false
+	}
+	return newTerm(left), true
+}

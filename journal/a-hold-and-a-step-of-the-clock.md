@@ -1,0 +1,16 @@
+# A hold and a step of the clock
+
+Found by: the recorded check of the promises
+
+**How it showed.** `kettle path --hold 1h`, and then the machine's clock was set two hours forward, as NTP does after a start in local time. The folder
+was deleted within two seconds.
+
+**Cause.** A hold's end was a time of day, so that it would outlast the daemon.
+
+**Fix.** The record also has the boot's identifier, and the uptime at which the hold ends. Within that boot, only those count, and the time of day is
+corrected from them. After a reboot the time of day is all there is: a machine that starts two hours fast looks just like one that was off for two hours.
+One that starts in the past gives a hold no more than it had.
+
+**Cost.** Three more fields in the record, and one save after each reboot or step.
+
+**Tests.** `TestAStepOfTheWallClockDoesNotEndAHold` and `TestTheWallClockCarriesAHoldOverARestartOfItsMachine`.
