@@ -244,3 +244,15 @@ func TestTheSlurmScriptRunsEveryTaskOnItsMachinesCopy(t *testing.T) {
 		c.Holds(dir, public.Name)
 	}
 }
+
+func TestAHoldIsNotGivenOutWithAFileThatRootHasAdded(t *testing.T) {
+	m := newMachine(t, 0, other)
+	root := m.user(0)
+	dir := root.Run(0, "kettle", "path", other.Name).Stdout
+	added := filepath.Join(dir, "sub", "adapter_config.json")
+	m.Must(os.WriteFile(added, nil, 0o644))
+	m.contains(root.Run(7, "kettle", "path", other.Name).Stderr, added)
+	root.Run(7, "kettle", "run", other.Name, "--", "true")
+	m.Must(os.Remove(added))
+	m.Holds(root.Run(0, "kettle", "path", other.Name).Stdout, other.Name)
+}

@@ -50,8 +50,8 @@ type Draft struct {
 	terms     Terms
 	recipient storage.Recipient
 	folder    string
-	// dirs are the folder and all that are under it.
-	dirs map[string]bool
+	// dirs are the folder and all that are under it, and files are the rest of what it should have.
+	dirs, files map[string]bool
 }
 
 // Begin starts a user's hold of some files of a listing, or joins the same hold if it exists. The caller has checked
@@ -84,13 +84,35 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 		d.Close()
 		return nil, err
 	}
-	d.dirs = map[string]bool{d.folder: true}
+	d.dirs, d.files = map[string]bool{d.folder: true}, map[string]bool{}
 	for _, e := range files {
+		d.files[filepath.Join(d.folder, e.Path)] = true
 		for dir := path.Dir(e.Path); dir != "."; dir = path.Dir(dir) {
 			d.dirs[filepath.Join(d.folder, dir)] = true
 		}
 	}
+	if err := d.checkNothingAdded(); err != nil {
+		d.Close()
+		return nil, err
+	}
 	return d, nil
+}
+
+// checkNothingAdded fails if root has put anything else in the folder, which a loader could take for part of the release.
+// That may be a job's only output, so it is not deleted.
+func (d *Draft) checkNothingAdded() error {
+	return filepath.WalkDir(d.folder, func(path string, e fs.DirEntry, err error) error {
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err != nil:
+			return vfs.Problem(err)
+		case e.IsDir() && d.dirs[path], e.Type().IsRegular() && d.files[path]:
+			return nil
+		}
+		return errcode.New(errcode.Disk, "somebody has put %q in the held folder, and it is no part of the release; "+
+			"move it away as root, since it would also be deleted when the hold ends", path)
+	})
 }
 
 // join counts one more draft of a hold, which it adds if need be. A record that could not be read must not be replaced.
@@ -323,6 +345,9 @@ func (d *Draft) Keep(ctx context.Context) (folder string, lock *os.File, err err
 
 func (d *Draft) keep() (folder string, lock *os.File, err error) {
 	s := d.set
+	if err := d.checkNothingAdded(); err != nil {
+		return "", nil, err
+	}
 	for dir := range d.dirs {
 		err = errors.Join(err, vfs.OS{}.SyncDir(dir))
 	}
