@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -325,4 +327,24 @@ func TestAStoreThatWorksIsNotTakenForTheHub(t *testing.T) {
 	if strings.Contains(output, "little or nothing") {
 		t.Errorf("the hub's outage was blamed on the store:\n%s", output)
 	}
+}
+
+func TestPruneRemovesLeftoversThatHaveNoDigest(t *testing.T) {
+	s := startStore(cluster.New(t, 0))
+	s.put("latest/old", 2*mib, plain)
+	s.put("latest/edited", 100, plain)
+	want := files{"same": s.put("latest/same", 100, plain), "edited": make([]byte, 100)}
+	n := s.Serve(1)[0]
+	root := s.as(n.User, "root")
+	pull := func(flags ...string) cluster.Result {
+		return root.Run(0, "kettle", append([]string{"pull", "--data", n.Data, "s3://" + bucket + "/latest", "--to", "got"}, flags...)...)
+	}
+	pull()
+	s.Must(os.WriteFile(filepath.Join(root.Home, "got", "edited"), want["edited"], 0))
+	// New versions that are not chosen make leftovers of the old ones.
+	s.put("latest/old", 10, plain)
+	s.put("latest/edited", 10, plain)
+	result := pull("--prune", "--include", "same")
+	s.says(result.Stderr, `have been modified: "edited".`)
+	s.holds(result.Stdout, want)
 }

@@ -18,7 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -33,6 +35,31 @@ type leftover struct {
 	path string
 	// keys are the contents that it may have been given. Interrupted pulls leave more than one.
 	keys []source.Key
+	// ids stand in for those keys that have no digest.
+	ids []manifest.Hash
+}
+
+// or adds one more content that the file may have been given.
+func (l leftover) or(f recordedFile) leftover {
+	l.path, l.keys = f.Path, append(l.keys, f.Key)
+	if !f.ID.IsZero() && !slices.Contains(l.ids, f.ID) {
+		l.ids = append(l.ids, f.ID)
+	}
+	return l
+}
+
+// isKnown reports whether there is anything to compare the file with.
+func (l leftover) isKnown() bool {
+	return len(l.ids) > 0 || slices.ContainsFunc(l.keys, func(k source.Key) bool { return !k.ByAddress() })
+}
+
+func (l leftover) isIn(ctx context.Context, file *os.File, size int64) (bool, error) {
+	for _, id := range l.ids {
+		if same, err := storage.Matches(ctx, file, size, id); same || err != nil {
+			return same, err
+		}
+	}
+	return hasContent(ctx, file, size, l.keys)
 }
 
 // prune removes the leftovers under dir that are unmodified, and the folders that this empties.
@@ -79,7 +106,7 @@ func (l leftover) removeIfUnmodified(ctx context.Context, dir string) (removed b
 		return false, err
 	}
 	defer func() { _ = file.Close() }()
-	if same, err := hasContent(ctx, file, before.Size(), l.keys); err != nil || !same {
+	if same, err := l.isIn(ctx, file, before.Size()); err != nil || !same {
 		return false, err
 	}
 	after, err := parent.root.Lstat(name)

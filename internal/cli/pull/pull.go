@@ -164,6 +164,9 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	if p.request.Hold != nil {
 		return p.hold(remote)
 	}
+	if f, ok := p.destination.(*folder); ok {
+		defer f.remember(p.placed)
+	}
 	want, err := p.skipPlaced(ctx, remote)
 	if err != nil {
 		return err

@@ -50,15 +50,31 @@ type record struct {
 type recordedFile struct {
 	Path string     `json:"path"`
 	Key  source.Key `json:"key"`
+	// ID is set once a file has been placed whose key has no digest of its content.
+	ID manifest.Hash `json:"id,omitzero"`
 }
 
 func newRecord(repo string, files []source.Entry) record {
 	r := record{Repo: shortHash([]byte(repo))}
 	for _, e := range files {
-		r.Files = append(r.Files, recordedFile{e.Path, e.Key})
+		r.Files = append(r.Files, recordedFile{Path: e.Path, Key: e.Key})
 	}
 	r.name = shortHash(r.encode())
 	return r
+}
+
+// learn takes the IDs of those files that are in the record and have no digest. It reports whether any was new.
+func (r record) learn(files []recordedFile) (news bool) {
+	byPath := map[string]recordedFile{}
+	for _, f := range files {
+		byPath[f.Path] = f
+	}
+	for i, own := range r.Files {
+		if f := byPath[own.Path]; own.Key.ByAddress() && own.ID.IsZero() && f.Key == own.Key && !f.ID.IsZero() {
+			r.Files[i].ID, news = f.ID, true
+		}
+	}
+	return news
 }
 
 func shortHash(data []byte) string {

@@ -118,7 +118,7 @@ func (c *cache) finish(ctx context.Context) error {
 	removed, modified, err := c.snapshot.Remove(detached, func(blobs map[string]source.Key) ([]string, error) {
 		var leftovers []leftover
 		for name, key := range blobs {
-			leftovers = append(leftovers, leftover{name, []source.Key{key}})
+			leftovers = append(leftovers, leftover{path: name, keys: []source.Key{key}})
 		}
 		_, modified, err := prune(ctx, c.contentDir(), leftovers)
 		return modified, err

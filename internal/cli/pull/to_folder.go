@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -138,10 +139,26 @@ func (f *folder) saveRecord() error {
 		return vfs.Problem(err)
 	}
 	defer dir.close()
+	for _, r := range dir.records() { // An earlier pull of the same files must not be forgotten.
+		if r.name == f.own.name {
+			f.own.learn(r.Files)
+		}
+	}
 	if err := f.own.saveIn(dir); err != nil {
 		f.observer.Note("Cannot record this pull, so a later --prune will not know its files: " + err.Error() + ".")
 	}
 	return nil
+}
+
+// remember adds to the record what the placed files have turned out to be, where their keys do not say.
+func (f *folder) remember(placed map[string]local.Sealed) {
+	var files []recordedFile
+	for _, s := range placed {
+		files = append(files, recordedFile{s.Entry.Path, s.Entry.Key, s.ID})
+	}
+	if !f.single && f.own.learn(files) {
+		_ = f.saveRecord() // The pull's last check looks at the folder.
+	}
 }
 
 // finish names the files that are no part of this revision, and prunes them if that was asked for.
@@ -156,6 +173,14 @@ func (f *folder) finish(ctx context.Context) error {
 	defer dir.close()
 	records := dir.records()
 	earlier, foreign := f.leftovers(records)
+	var unknown []string
+	earlier = slices.DeleteFunc(earlier, func(l leftover) bool {
+		if !l.isKnown() {
+			unknown = append(unknown, l.path)
+		}
+		return !l.isKnown()
+	})
+	noteAbout(f.observer, unknown, "An earlier revision left files in this folder. No pull recorded their content, so --prune leaves them")
 	if f.prune {
 		removed, modified, err := prune(ctx, f.path, earlier)
 		if err != nil {
@@ -180,22 +205,22 @@ func (f *folder) finish(ctx context.Context) error {
 // leftovers returns the recorded files that are still there, and that this revision lacks or has with other
 // content. Those that were pulled from another repository are foreign: people put those together on purpose.
 func (f *folder) leftovers(records []record) (earlier []leftover, foreign []string) {
-	ours := map[string][]source.Key{}
+	ours := map[string]leftover{}
 	others := map[string]bool{}
 	for _, r := range records {
 		for _, file := range r.Files {
 			switch {
 			case f.chosen[file.Path] || f.listed[file.Path] == file.Key || !f.has(file.Path):
 			case r.Repo == f.own.Repo:
-				ours[file.Path] = append(ours[file.Path], file.Key)
+				ours[file.Path] = ours[file.Path].or(file)
 			default:
 				others[file.Path] = true
 			}
 		}
 	}
-	for p, keys := range ours {
+	for p, l := range ours {
 		if !others[p] {
-			earlier = append(earlier, leftover{p, keys})
+			earlier = append(earlier, l)
 		}
 	}
 	return earlier, slices.Collect(maps.Keys(others))
