@@ -12,6 +12,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/api/local"
 	"github.com/kettle-swarm/kettle/internal/cli/config"
+	"github.com/kettle-swarm/kettle/internal/cli/job"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -24,6 +25,8 @@ import (
 type fetchOptions struct {
 	// request lacks what comes from the target.
 	request pull.Request
+	// names, if set, replace those of the job that this command is part of.
+	names   job.Names
 	hub     hubOptions
 	timeout time.Duration
 	json    bool
@@ -163,6 +166,11 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 	if err != nil {
 		return err
 	}
+	if opts.names == nil {
+		if opts.names, err = job.InheritedNames(); err != nil {
+			return err
+		}
+	}
 	var p *pull.Pull
 	var noted bool
 	var credential *origin.Credential
@@ -179,6 +187,7 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 			}
 			request := opts.request
 			request.Target = address.Target
+			request.Commit = opts.names.Commit(address.Target)
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
 			credential = origin.CredentialFor(address)

@@ -85,6 +85,9 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 	}
 	defer cancel()
 	opts.request.Hold = &hold.Terms{Job: true}
+	if opts.names, err = job.InheritedNames(); err != nil {
+		return err
+	}
 	var holds []pull.Held
 	var locks []*os.File
 	defer func() {
@@ -98,12 +101,13 @@ func runJob(cmd *cobra.Command, opts fetchOptions, targets, command []string) er
 			return err
 		}
 		holds, locks = append(holds, held), append(locks, held.Lock)
+		opts.names.Add(held.Target.Repo, held.Target.Revision, held.Listing.Commit) // It may move before the next target.
 	}
 	hubs, err := jobHubs(ctx, cmd)
 	if err != nil {
 		return err
 	}
-	variables, cleanUp, err := job.Prepare(holds, hubs)
+	variables, cleanUp, err := job.Prepare(holds, opts.names, hubs)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,4 +133,37 @@ func TestABitThatFlipsWithoutAChecksumIsNoticed(t *testing.T) {
 		bug = errors.New("the pull delivered " + string(got))
 	}
 	knownissue.Expect(t, bug)
+}
+
+// frontOf serves the cluster's hub, except for the requests that intercept says it has answered.
+func frontOf(c *cluster.Cluster, intercept func(http.ResponseWriter, *http.Request) bool) string {
+	behind, err := url.Parse(c.Hub.URL(cluster.Site))
+	c.Must(err)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !intercept(w, r) {
+			httputil.NewSingleHostReverseProxy(behind).ServeHTTP(w, r)
+		}
+	}))
+	c.Cleanup(front.Close)
+	return front.URL
+}
+
+func TestTwoTargetsOfAJobWithOneNameHaveOneCommit(t *testing.T) {
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "a", Size: 9}, {Path: "b", Size: 9}}})
+	var push sync.Once
+	n := c.Me().Serve("--hub", frontOf(c, func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, "/resolve/") {
+			push.Do(func() {
+				if _, err := c.Hub.Commit("org/model", hub.DefaultBranch, []hub.File{{Path: "a", Size: 8}, {Path: "b", Size: 8}}); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(6 * time.Second) // The node may reuse an answer for five.
+			})
+		}
+		return false
+	}))
+	const script = `cat $KETTLE_PATH_1/a $KETTLE_PATH_2/b | wc -c`
+	if got := n.Run(0, "kettle", "run", "--data", n.Data, "hf://org/model/a", "hf://org/model/b", "--", "sh", "-c", script).Stdout; got != "18" {
+		t.Errorf("the files have %s bytes", got)
+	}
 }

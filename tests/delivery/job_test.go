@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -130,4 +131,17 @@ func TestAJobKeepsItsFilesThoughItsLockIsDeleted(t *testing.T) {
 	m.node.Boot()
 	alice.Run(6, "kettle", "path", other.Name)
 	m.Holds(dir, public.Name)
+}
+
+func TestAPullInAJobGetsTheCommitThatTheJobHolds(t *testing.T) {
+	m := newMachine(t, daemonUID, public)
+	held := m.Hub.Versions(public.Name, hub.DefaultBranch)[0].Commit
+	_, err := m.Hub.Commit(public.Name, hub.DefaultBranch, other.Files)
+	m.Must(err)
+	alice := m.user(aliceUID)
+	const script = `basename $($0 download org/public); cat $HF_HUB_CACHE/*/refs/main; echo; $0 run org/public -- sh -c 'cat $HF_HUB_CACHE/*/refs/main'`
+	got := alice.Run(0, "kettle", "run", public.Name+"@"+held, "--", "sh", "-ec", script, alice.Command("kettle").Path).Stdout
+	if got != held+"\n"+held+"\n"+held {
+		t.Errorf("the job holds %s, and its main means:\n%s", held, got)
+	}
 }

@@ -21,11 +21,12 @@ import (
 // because the libraries warn about them.
 var legacyCaches = []string{"HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE", "DIFFUSERS_CACHE"}
 
-// Prepare returns the variables by which a command finds the holds. The caller must call cleanUp after the command.
+// Prepare returns the variables by which a command finds the holds. It adds theirs to names. The caller must call cleanUp
+// after the command.
 //
 // Hub clients get an endpoint and a cache of the job's own, which agree on what each name means. Links in the user's
 // cache would break when the hold ends, and at once on the other machines that share the user's home.
-func Prepare(holds []pull.Held, hubs Hubs) (variables []string, cleanUp func(), err error) {
+func Prepare(holds []pull.Held, names Names, hubs Hubs) (variables []string, cleanUp func(), err error) {
 	variables = []string{"KETTLE_PATH=" + holds[0].Folder}
 	for i, held := range holds {
 		variables = append(variables, fmt.Sprintf("KETTLE_PATH_%d=%s", i+1, held.Folder))
@@ -45,23 +46,30 @@ func Prepare(holds []pull.Held, hubs Hubs) (variables []string, cleanUp func(), 
 			Layers: held.Layers,
 		}
 		releases = append(releases, release)
+		for _, revision := range release.Revisions {
+			names.Add(held.Target.Repo, revision, held.Listing.Commit)
+		}
 		err = cmp.Or(err, addSnapshot(cache, release))
 	}
-	var address string
+	var address, namesPath string
 	var stop func()
+	remove := func() { _, _ = os.RemoveAll(cache), os.Remove(namesPath) }
+	if err == nil {
+		namesPath, err = names.save()
+	}
 	if err == nil {
 		address, stop, err = serve(releases, hubs)
 	}
 	if err != nil {
-		_ = os.RemoveAll(cache)
+		remove()
 		return nil, nil, err
 	}
 	cleanUp = func() {
 		stop()
-		_ = os.RemoveAll(cache)
+		remove()
 	}
 	addUsersRepos(cache)
-	variables = append(variables, "HF_HUB_CACHE="+cache)
+	variables = append(variables, "HF_HUB_CACHE="+cache, namesVariable+"="+namesPath)
 	variables = append(variables, endpointVariables(address, hubs)...)
 	for _, name := range legacyCaches {
 		if os.Getenv(name) != "" {

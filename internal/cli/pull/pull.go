@@ -37,6 +37,8 @@ type Request struct {
 	// Path and SHA256 are as in [source.Address].
 	Path   string
 	SHA256 manifest.Hash
+	// Commit, if set, is what the target's revision is to mean, since the caller's job holds that.
+	Commit string
 	Token  string
 	Filter source.Filter
 	// To is the folder for the files. If it is empty, a repository goes to the
@@ -62,7 +64,8 @@ type Pull struct {
 	request     Request
 	observer    Observer
 	node        local.Client
-	restarts    int
+	restarts    int  // of this commit
+	drops       int  // of commits by the hub
 	outdated    bool // It is starting over, and needs a new listing.
 	copyNote    sync.Once
 	waitNote    sync.Once
@@ -98,17 +101,23 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 			return p.finish(ctx)
 		}
 		// The hub may drop a commit, as when a branch is squashed. The branch still means something.
-		dropped := errcode.Is(err, errcode.RevisionNotFound) && p.plan.Commit != "" && !p.request.Target.NamesCommit() && !p.published
-		if !dropped && !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts {
-			return Result{}, p.request.explainMismatch(err)
-		}
-		if dropped {
+		dropped := errcode.Is(err, errcode.RevisionNotFound) && cmp.Or(p.plan.Commit, p.request.Commit) != "" &&
+			!p.request.Target.NamesCommit() && !p.published
+		switch {
+		case dropped && (p.drops == maxRestarts || p.request.Commit != ""):
+			return Result{}, errcode.New(errcode.Changed, "%s meant commit %s, which its origin has since dropped; try again",
+				p.request.Target, cmp.Or(p.plan.Commit, p.request.Commit))
+		case dropped:
 			if c, ok := p.destination.(*cache); ok {
 				c.lock.close() // It would keep the next attempt from pruning.
 			}
 			p.plan, p.placed, p.destination = Plan{}, nil, nil
+			p.restarts, p.drops = 0, p.drops+1
+		case !errcode.Is(err, errcode.Changed) || p.restarts == maxRestarts:
+			return Result{}, p.request.explainMismatch(err)
+		default:
+			p.restarts++
 		}
-		p.restarts++
 		p.outdated = true
 		p.observer.Note("Starting over: " + err.Error())
 	}
@@ -121,6 +130,7 @@ func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, err
 	if p.plan.Commit != "" {
 		target.Revision = p.plan.Commit
 	} else {
+		target.Revision = cmp.Or(p.request.Commit, target.Revision)
 		p.cacheBefore = p.request.lookAtCache()
 	}
 	reason := "the node has not listed the files yet"
@@ -270,7 +280,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
 		if c, ok := p.destination.(*cache); ok {
-			c.before, c.current = p.cacheBefore, isCurrent(resolved)
+			c.before, c.current = p.cacheBefore, isCurrent(resolved) && p.request.Commit == ""
 			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
 		}
 		if err == nil {
@@ -282,6 +292,9 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	}
 	p.plan.Doubt = doubtIn(resolved, p.plan)
 	p.observer.Planned(p.plan)
+	if p.request.Commit != "" {
+		p.observer.Note("Using commit " + p.request.Commit + ", which this job holds.")
+	}
 	if resolved.Remembered {
 		p.observer.Note(RememberedNote(p.plan.Commit))
 	}

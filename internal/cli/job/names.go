@@ -1,0 +1,60 @@
+package job
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+)
+
+// Invariant: within a job, a name that it holds means one commit, also to a kettle command.
+
+// namesVariable has the path of a file with the job's Names. That ends with the job, while the variable may be inherited.
+const namesVariable = "KETTLE_JOB_NAMES"
+
+// Names has the commit that each held branch or tag means.
+type Names map[string]string
+
+// InheritedNames returns the names of the job that this process is part of, if any.
+func InheritedNames() (Names, error) {
+	names := Names{}
+	file, err := os.Open(os.Getenv(namesVariable))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // Another user cannot use its cache either.
+		return names, nil
+	} else if err != nil {
+		return nil, vfs.Problem(err)
+	}
+	defer func() { _ = file.Close() }()
+	return names, vfs.Problem(json.NewDecoder(file).Decode(&names))
+}
+
+func nameOf(repo, revision string) string {
+	if revision == "HEAD" {
+		revision = source.DefaultRevision
+	}
+	return strings.ToLower(repo) + "@" + revision
+}
+
+// Commit returns what a target means, or nothing if that is for its origin to say.
+func (n Names) Commit(t source.Target) string {
+	if t.Origin() != source.HubOrigin || t.NamesCommit() {
+		return ""
+	}
+	return n[nameOf(t.Repo, t.Revision)]
+}
+
+// Add records that a revision of a repository means a commit.
+func (n Names) Add(repo, revision, commit string) { n[nameOf(repo, revision)] = commit }
+
+// save writes the names to a new file, and returns its path.
+func (n Names) save() (string, error) {
+	file, err := os.CreateTemp("", "kettle-names-")
+	if err != nil {
+		return "", vfs.Problem(err)
+	}
+	return file.Name(), vfs.Problem(errors.Join(json.NewEncoder(file).Encode(n), file.Close()))
+}

@@ -1,0 +1,34 @@
+package pull_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/source"
+)
+
+func TestABranchIsNotDeniedHoweverOftenItIsSquashed(t *testing.T) {
+	for _, squashes := range []int{2, 99} {
+		left := squashes
+		node := &localtest.Node{Commit: commit, Files: map[string]string{"a": "1"}}
+		node.OnSealed = func(context.Context, source.Entry, string) error {
+			if left--; left < 0 {
+				return nil
+			}
+			return errcode.New(errcode.Changed, "the file has gone")
+		}
+		node.OnResolve = func(_ context.Context, target source.Target, _ string, _ func(string)) error {
+			if target.NamesCommit() {
+				return errcode.New(errcode.RevisionNotFound, "no such revision")
+			}
+			return nil
+		}
+		_, err := run(t, pull.New(pull.Request{Target: repo, To: t.TempDir()}, new(notes)), node)
+		if squashes == 2 && err != nil || squashes == 99 && !errcode.Is(err, errcode.Changed) {
+			t.Errorf("after %d squashes: %v", squashes, err)
+		}
+	}
+}
