@@ -46,3 +46,16 @@ func TestAKilledDaemonStartsOnADiskWithoutFreeInodes(t *testing.T) {
 	m.node.Boot()
 	m.user(0).Run(0, "kettle", "rm", public.Name)
 }
+
+func TestAPullIsNotRefusedRoomThatIsThere(t *testing.T) {
+	twice := hub.Repo{Name: "org/twice", Files: []hub.File{
+		{Path: shard, Size: 4 << 20, Content: "the same"}, {Path: "copy/" + shard, Size: 4 << 20, Content: "the same"},
+	}}
+	m := newMachine(t, 0, twice)
+	for _, size := range []string{"size=0", "size=6m"} {
+		root := m.user(0)
+		m.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, size))
+		t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
+		m.Holds(root.Run(0, "kettle", "pull", twice.Name).Stdout, twice.Name)
+	}
+}

@@ -77,9 +77,11 @@ func checkFolder(d destination, files []source.Entry, data string) error {
 		return nil
 	}
 	var need int64
+	counted := map[string]bool{} // In the cache, equal files have one blob.
 	for _, e := range files {
-		if _, err := os.Lstat(filepath.Join(dir, d.contentPath(e))); err != nil {
-			need += e.Key.Size
+		path := filepath.Join(dir, d.contentPath(e))
+		if _, err := os.Lstat(path); err != nil && !counted[path] {
+			need, counted[path] = need+e.Key.Size, true
 		}
 	}
 	if free, err := (vfs.OS{}).Free(nearestExisting(dir)); err == nil && free < need {

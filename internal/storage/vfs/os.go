@@ -108,8 +108,14 @@ func (OS) Free(dir string) (int64, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
+	if stat.Blocks == 0 { // It states no size, as ramfs and some of FUSE's, so only a write can tell.
+		return unlimited, nil
+	}
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // its type varies by system
 }
+
+// unlimited is more space than any disk has, and far from overflowing.
+const unlimited = 1 << 60
 
 // Capacity returns the size of the filesystem on which dir is, or would be made. It is zero if that is unknown.
 func Capacity(dir string) int64 {
