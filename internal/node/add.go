@@ -1,8 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -13,6 +17,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
 // minSecret is the size from which a file that is private anywhere keeps an addition from being public. Unrelated
@@ -33,6 +38,10 @@ type Addition struct {
 // Add offers a file, or the files of a folder, to the swarm, and returns the identifier. It fails if one has changed
 // meanwhile, since the identifier would then name a mix of two states.
 func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manifest.Hash, err error) {
+	meetQuota, err := n.admitAdditions(ctx, files)
+	if err != nil {
+		return id, err
+	}
 	listing := source.Listing{Taken: time.Now()}
 	ids := map[string]manifest.Hash{}
 	for _, f := range files {
@@ -53,10 +62,51 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 			return id, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}
+	if err := meetQuota(listing.Files); err != nil {
+		return id, err
+	}
 	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
 		return id, nil
 	}
 	return id, n.saveAdded(listing, ids)
+}
+
+// admitAdditions fails if files cannot fit in the quota, before storing them has pushed anything out. Otherwise it returns
+// what makes their room, once they are stored and reserved.
+func (n *Node) admitAdditions(ctx context.Context, files []Addition) (meetQuota func([]source.Entry) error, err error) {
+	meetQuota = func(stored []source.Entry) error { return n.collector.MeetQuota(ctx, source.Keys(stored)) }
+	keys := make([]source.Key, len(files))
+	for i, f := range files {
+		info, err := f.File.Stat()
+		if err != nil {
+			return nil, vfs.Problem(err)
+		}
+		keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path)), Size: info.Size()} // as if it were new
+	}
+	if err := n.collector.CheckQuota(ctx, keys); !errcode.Is(err, errcode.NoSpace) {
+		return meetQuota, err
+	}
+	// Files that are stored already need no room, and only a hash can tell.
+	for i, f := range files {
+		if keys[i].Digest, err = sha256Of(ctx, io.NewSectionReader(f.File, 0, keys[i].Size)); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.Path, err)
+		}
+	}
+	if !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
+		return func([]source.Entry) error { return nil }, nil
+	}
+	return meetQuota, n.collector.CheckQuota(ctx, keys)
+}
+
+func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {
+	h := sha256.New()
+	for err == nil && ctx.Err() == nil {
+		_, err = io.CopyN(h, r, 16<<20)
+	}
+	if !errors.Is(err, io.EOF) {
+		return sum, cmp.Or(ctx.Err(), vfs.Problem(err))
+	}
+	return manifest.Hash(h.Sum(nil)), nil
 }
 
 // saveAdded saves the listing of added files, so that they can be pulled by identifier. If some of them belong to a

@@ -82,6 +82,10 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	waiting("the node is storing and hashing the files")
+	meetQuota, err := n.admitAdditions(ctx, files)
+	if err != nil {
+		return names.Outcome{}, err
+	}
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
@@ -103,6 +107,9 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		}
 	}
 	if err := n.checkQuota(listing.Files); err != nil {
+		return names.Outcome{}, err
+	}
+	if err := meetQuota(listing.Files); err != nil {
 		return names.Outcome{}, err
 	}
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)

@@ -19,7 +19,7 @@ func (s *Store) Quota() int64 {
 }
 
 // SetQuota makes Open refuse a new file that would take the full sizes of all
-// files beyond quota. Zero means no limit. Imports are not held to it.
+// files beyond quota. Zero means no limit. Whoever imports must check it.
 func (s *Store) SetQuota(quota int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,4 +59,39 @@ func TestAPullIsNotRefusedRoomThatIsThere(t *testing.T) {
 		t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
 		m.Holds(root.Run(0, "kettle", "pull", twice.Name).Stdout, twice.Name)
 	}
+}
+
+func TestAnAdditionIsHeldToTheQuota(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	me := c.Me()
+	n := me.Serve("--quota", "8MiB", "--namespace", "team", "--bootstrap-expect", "1")
+	me = me.With("KETTLE_DATA=" + n.Data)
+	write := func(name string, mebibytes int) string {
+		path := filepath.Join(me.Home, name)
+		c.Must(os.WriteFile(path, bytes.Repeat([]byte(name[:1]), mebibytes<<20), 0o644))
+		return path
+	}
+	stored := func() (bytes int64) {
+		paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "sha256-*.sealed"))
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return bytes >> 20
+	}
+	me.Run(0, "kettle", "pull", public.Name, "--to", "got")
+	me.Run(0, "kettle", "pin", public.Name)
+	me.Run(0, "kettle", "add", write("earlier", 3))
+	me.Run(6, "kettle", "add", write("huge", 7))
+	me.Run(6, "kettle", "publish", write("huge", 7), "team/huge@1", "--timeout", "10s")
+	if got := stored(); got != 2+3 {
+		t.Errorf("after the refusals, the store has %d MiB", got)
+	}
+	id := me.Run(0, "kettle", "add", write("later", 5)).Stdout
+	if got := stored(); got != 2+5 {
+		t.Errorf("the store has %d MiB", got)
+	}
+	me.Run(0, "kettle", "pin", id)
+	me.Run(0, "kettle", "add", write("later", 5))
 }
