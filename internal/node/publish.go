@@ -206,12 +206,17 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 		return outcome, err
 	}
 	pins, err := n.collector.Pins()
+	if err != nil || len(pins) == 0 {
+		return outcome, err
+	}
+	kept, err := n.names.KeptElsewhere(ctx, outcome, waiting)
 	if err != nil {
 		return outcome, err
 	}
 	var pinned []string
 	for _, pin := range pins {
-		if !n.names.Published(pin.ID) { // The drain has seen to its keepers.
+		// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
+		if !kept[pin.ID] || !n.names.Owns(pin.Name) && pin.Version != pin.ID.String() {
 			pinned = append(pinned, fmt.Sprintf("%s (%.12s)", pin.Name, pin.Version))
 		}
 	}
@@ -251,6 +256,7 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 		key      source.Key
 		modified time.Time
 	}
+	defer n.watchWork(files, moved)()
 	var sealed []sealedFile
 	held := map[string]int64{}
 	err := n.Fetch(ctx, source.Target{}, source.Listing{Files: files, Taken: time.Now()}, files, "",
@@ -284,6 +290,30 @@ func (n namesHost) Secure(ctx context.Context, files []source.Entry, moved func(
 				n.openFiles.store.Exposed(f.key)
 		})
 	}, nil
+}
+
+// watchWork calls moved now and then while the store is hashing or copying any of some files, until stop is called.
+func (n *Node) watchWork(files []source.Entry, moved func()) (stop func()) {
+	keys := make([]source.Key, len(files))
+	for i, e := range files {
+		keys[i] = e.Key
+	}
+	worked, unwatch := n.openFiles.store.Watch(keys)
+	done := make(chan struct{})
+	go func() {
+		defer unwatch()
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Second):
+			}
+			if worked() {
+				moved()
+			}
+		}
+	}()
+	return func() { close(done) }
 }
 
 // Has implements names.Host.

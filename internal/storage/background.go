@@ -39,7 +39,7 @@ func (f *File) relink() error {
 		return nil
 	}
 	l := linker{state: start}
-	err := streamPiece(f.ctx, &l, regrown{f}, f.layout, piece)
+	err := streamPiece(f.ctx, &l, watched{f, regrown{f}}, f.layout, piece)
 
 	f.writing.Lock()
 	defer f.writing.Unlock()

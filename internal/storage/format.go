@@ -10,15 +10,18 @@ import (
 )
 
 const (
-	formatVersion = "1"
+	// The version covers the whole data folder. Builds that read only formatBefore would drop parts of its pins, holds,
+	// marks and names in silence.
+	formatVersion = "2"
+	formatBefore  = "1"
 	formatLabel   = "kettle store format "
 	// formatCopies is how many times the format file repeats its line. The majority decides, so damage to one copy
 	// cannot change the version.
 	formatCopies = 3
 )
 
-// checkFormat refuses a store of another version. A missing or damaged format file is written again. That is safe even
-// without a sync, because data in another format would fail verification.
+// checkFormat refuses a store of another version than this or the one before. A format file that is missing, damaged or
+// of the version before is written again. A disk that fails that may still serve.
 func (s *Store) checkFormat(dir string) error {
 	marker, err := s.fs.Open(filepath.Join(dir, "format"), vfs.Update)
 	if err != nil {
@@ -28,7 +31,7 @@ func (s *Store) checkFormat(dir string) error {
 	buffer := make([]byte, 512)
 	n, _ := marker.ReadAt(buffer, 0)
 	text := string(buffer[:n])
-	if version := agreedVersion(text); version != "" && version != formatVersion {
+	if version := agreedVersion(text); version != "" && version != formatVersion && version != formatBefore {
 		return errcode.New(errcode.Disk,
 			"%s has store format %s, and this kettle reads format %s; run the version that wrote it, or choose another --data",
 			dir, version, formatVersion)
@@ -36,6 +39,7 @@ func (s *Store) checkFormat(dir string) error {
 	if right := strings.Repeat(formatLabel+formatVersion+"\n", formatCopies); text != right {
 		_, _ = marker.WriteAt([]byte(right), 0)
 		_ = marker.Truncate(int64(len(right)))
+		_ = marker.Sync()
 	}
 	return nil
 }

@@ -81,6 +81,10 @@ func (s *Store) duplicate(ctx context.Context, path string, src io.ReaderAt, siz
 	if s.fs.Share(src, path, mayLink) == nil {
 		return nil
 	}
+	return s.copyBytes(ctx, path, src, size)
+}
+
+func (s *Store) copyBytes(ctx context.Context, path string, src io.ReaderAt, size int64) error {
 	_ = s.unlink(path)
 	if err := s.Spare(size); err != nil {
 		return err

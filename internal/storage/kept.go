@@ -47,7 +47,7 @@ func (f *File) replaceInode(ctx context.Context, needed func() bool) error {
 		}
 		temp := s.tempPath()
 		defer func() { _ = s.unlink(temp) }()
-		if err := s.duplicate(ctx, temp, f.data, f.key.Size, false); err != nil {
+		if err := f.copyTo(ctx, temp); err != nil {
 			return err
 		}
 		if err := f.checkCopy(ctx, temp); err != nil {
@@ -108,4 +108,12 @@ func (f *File) reclaim() (bool, error) {
 	}
 	err = s.fs.Rename(f.Path(), s.path(f.key, partSuffix))
 	return err == nil, err
+}
+
+// copyTo makes a reflink of the data, or else a copy.
+func (f *File) copyTo(ctx context.Context, path string) error {
+	if f.store.fs.Share(f.data, path, false) == nil {
+		return nil
+	}
+	return f.store.copyBytes(ctx, path, watched{f, f.data}, f.key.Size)
 }

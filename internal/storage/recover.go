@@ -71,7 +71,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	} else if f.table != nil {
 		return h, f.ledger.putClaims(f.table.claims())
 	}
-	t, failed, err := prove(ctx, f.data, f.layout, claims)
+	t, failed, err := prove(ctx, watched{f, f.data}, f.layout, claims)
 	for piece, claim := range claims {
 		if claim.Hash.IsZero() && claimsErr != nil {
 			failed[piece] = claimsErr
@@ -90,10 +90,10 @@ func (f *File) salvage(ctx context.Context, h header) (*table, error) {
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil, nil
 	}
-	t, err := survey(ctx, f.data, f.layout)
+	t, err := survey(ctx, watched{f, f.data}, f.layout)
 	sum, _ := t.sum()
 	if err == nil {
-		err = checkDigest(ctx, f.key, f.data, sum)
+		err = checkDigest(ctx, f.key, watched{f, f.data}, sum)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, ErrDigest) || err == nil && f.key.Kind == source.URL && sum != h.sum {
 		return nil, nil

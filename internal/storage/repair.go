@@ -117,7 +117,7 @@ func (f *File) findFaultsIn(ctx context.Context, data io.ReaderAt) (faults, erro
 	for piece, hash := range layer {
 		claims[piece].Hash = hash
 	}
-	_, failed, err := prove(ctx, data, f.layout, claims)
+	_, failed, err := prove(ctx, watched{f, data}, f.layout, claims)
 	return failed, err
 }
 

@@ -97,7 +97,7 @@ func (f *File) seal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := checkDigest(ctx, f.key, f.data, sum); err != nil {
+	if err := checkDigest(ctx, f.key, watched{f, f.data}, sum); err != nil {
 		return err
 	}
 	var twin string

@@ -102,6 +102,8 @@ type Store struct {
 	reserved map[source.Key]int64
 	// needsCopy has the damaged files that found no room for the copy that their repair takes.
 	needsCopy map[source.Key]bool
+	// watches has a flag for each call of Watch that is under way.
+	watches map[source.Key][]*atomic.Bool
 }
 
 // Open locks the store in dir, creating it if necessary. It hashes nothing, and

@@ -128,7 +128,7 @@ func (f *File) fillPart(ctx context.Context, inPlace bool) (fresh vfs.File, t *t
 		unread, err = f.copyHeld(ctx, fresh)
 	}
 	if err == nil { // The original may be changing even now.
-		t, lost, err = prove(ctx, fresh, f.layout, f.table.claims())
+		t, lost, err = prove(ctx, watched{f, fresh}, f.layout, f.table.claims())
 	}
 	if err != nil {
 		_ = fresh.Close()
@@ -147,7 +147,7 @@ func (f *File) copyHeld(ctx context.Context, fresh vfs.File) (faults, error) {
 	unread := faults{}
 	for piece := range f.table.held.EachSet() {
 		dst := io.NewOffsetWriter(fresh, f.layout.Offset(int(piece)))
-		if err := streamPiece(ctx, dst, f.data, f.layout, int(piece)); unreadable(err) {
+		if err := streamPiece(ctx, dst, watched{f, f.data}, f.layout, int(piece)); unreadable(err) {
 			unread[int(piece)] = err
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err

@@ -2,6 +2,8 @@ package publishing
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -122,4 +124,30 @@ func TestADrainFailsWhileAnythingButAPublishedReleaseIsPinned(t *testing.T) {
 	f.refused(invalid, leaving, "drain", added[:12])
 	f.kettle(0, leaving, "unpin", added)
 	f.kettle(0, leaving, "drain")
+}
+
+func TestADrainFailsForAPinnedRepositoryThatIsAlsoPublished(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	leaving := f.here[2]
+	mirror := f.kettle(0, f.here[0], "pull", "org/model", "--copy", "--to", f.Me().Home+"/mirror").Stdout
+	f.kettle(0, f.here[0], "publish", mirror, "team/mirror@v1")
+	f.kettle(0, leaving, "pull", "org/model", "--to", f.Me().Home)
+	f.kettle(0, leaving, "pin", "org/model")
+	f.refused(invalid, leaving, "drain", "org/model")
+}
+
+func TestADrainFailsForAPinnedPartOfAReleaseWhoseKeepersAreLost(t *testing.T) {
+	f := start(t, 5, 0, patient...)
+	id := f.publish(f.here[4], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	leaving := without(f.here, keepers...)[0]
+	f.kettle(0, leaving, "pull", "team/policy", "--to", f.Me().Home)
+	f.kettle(0, leaving, "pin", "team/policy")
+	for _, n := range append(keepers, leaving) {
+		n.Stop()
+	}
+	config, _ := filepath.Glob(filepath.Join(leaving.Data, "store", "content", "*-3.sealed"))
+	f.Must(os.Remove(config[0]))
+	leaving.Boot()
+	f.refused(invalid, leaving, "drain", "team/policy")
 }

@@ -115,4 +115,6 @@ type reply struct {
 	Stamp *stamp `json:"stamp,omitempty"`
 	// Running says that the command has been taken, so the stamp need not come back at once.
 	Running bool `json:"running,omitempty"`
+	// Acting is set once the action has begun. A pin then hashes the release, which can take many minutes.
+	Acting bool `json:"acting,omitempty"`
 }

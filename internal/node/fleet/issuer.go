@@ -251,7 +251,8 @@ func (x *exchange) repeat(now time.Time, pending recipients) (acting time.Time) 
 	return acting
 }
 
-// take reads a machine's reply, and reports whether that was progress: its answer, or its first stamp.
+// take reads a machine's reply, and reports whether that was progress: its answer, its first stamp, or word that
+// it is carrying the command out.
 func (pending recipients) take(result *wire.CommandResult) (progress bool) {
 	r := pending[result.Site][result.From]
 	if r == nil {
@@ -267,7 +268,7 @@ func (pending recipients) take(result *wire.CommandResult) (progress bool) {
 		if !said.Running {
 			r.asked = time.Time{}
 		}
-		return first
+		return first || said.Acting
 	}
 	r.State, r.Answer = Up, said.Answer
 	delete(pending[result.Site], result.From)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -45,6 +46,8 @@ type Responder struct {
 
 // result is a command's answer. It has no body while the command runs.
 type result struct {
+	// acting is set once the command has had its turn in the store.
+	acting atomic.Bool
 	permit permit
 	body   []byte
 	expiry *time.Timer
@@ -73,7 +76,7 @@ func (r *Responder) Obey(m *wire.Command) {
 		res.expiry.Reset(resultLife)
 		answer(res.body)
 	case c.changesStore() && (known || res.permit.check() != nil):
-		answer(encode(reply{Stamp: r.stamper.now(), Running: known}))
+		answer(encode(reply{Stamp: r.stamper.now(), Running: known, Acting: res.acting.Load()}))
 	case !known && len(r.results) < maxResults:
 		r.results[m.ID] = res
 		r.loop.Work(func() { r.carryOut(m.ID, c, res) })
@@ -82,7 +85,11 @@ func (r *Responder) Obey(m *wire.Command) {
 
 // carryOut runs on a worker.
 func (r *Responder) carryOut(id uint64, c command, res *result) {
-	answer, err := r.answer(r.loop.Context(), c, res.permit.check)
+	answer, err := r.answer(r.loop.Context(), c, func() error {
+		err := res.permit.check()
+		res.acting.Store(err == nil)
+		return err
+	})
 	body := encode(reply{Answer: answer})
 	if err != nil {
 		body = encode(failure(err))

@@ -25,8 +25,10 @@ type relay struct {
 	// busy is how long an action waits for its turn in the store, and deliver how many commands get through.
 	busy    time.Duration
 	deliver int
-	acted   atomic.Int64
-	sent    []*wire.Command
+	// takes is how long the action then lasts.
+	takes time.Duration
+	acted atomic.Int64
+	sent  []*wire.Command
 }
 
 type idle struct{}
@@ -72,6 +74,7 @@ func (r *relay) Manage(_ context.Context, request inventory.Request, caller inve
 	}
 	if err == nil {
 		r.acted.Add(1)
+		time.Sleep(r.takes)
 	}
 	return report, err
 }
@@ -134,4 +137,17 @@ func TestABusyMachineObeysAnIssuerThatIsStillWaiting(t *testing.T) {
 			t.Errorf("answered is %v, and it was carried out %d times", answered, r.acted.Load())
 		}
 	})
+}
+
+func TestAMachineThatIsCarryingOutACommandIsWaitedFor(t *testing.T) {
+	for deliver, want := range map[int]bool{1 << 30: true, 100: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRelay(t)
+			r.takes, r.deliver = 10*time.Minute, deliver
+			if answered := r.remove(15 * time.Second); answered != want {
+				t.Errorf("with %d messages getting through, answered is %v", deliver, answered)
+			}
+			time.Sleep(r.takes)
+		})
+	}
 }

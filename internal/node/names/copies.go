@@ -510,7 +510,7 @@ func (c *copies) releases() (releases []inventory.Release, _ error) {
 		}
 		r := inventory.NewRelease(source.Listing{Repo: k.binding.Name, Commit: k.binding.Commit(), Files: k.files},
 			[]string{k.binding.Tag}, k.binding.ID)
-		r.Published = true
+		r.Published, r.Promised = true, k.relied
 		releases = append(releases, r)
 	}
 	return releases, nil

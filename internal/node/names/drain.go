@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -39,6 +40,25 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 		}
 	}
 	return outcome, nil
+}
+
+// KeptElsewhere returns the identifiers of the releases that two other nodes keep, given the outcome of a drain.
+func (s *Service) KeptElsewhere(ctx context.Context, drained Outcome, waiting func(reason string)) (map[manifest.Hash]bool, error) {
+	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, waiting)
+	if err != nil {
+		return nil, err
+	}
+	index := registry.NewCopyIndex(slices.DeleteFunc(heard.Keepers, func(node wire.Keeper) bool { return node.Addr == s.cfg.Self }))
+	kept := map[manifest.Hash]bool{}
+	for _, b := range drained.Bindings {
+		kept[b.ID] = true
+	}
+	s.read(func(t *registry.Table) {
+		for key, b := range t.All() {
+			kept[b.ID] = kept[b.ID] || b.Live() && len(index.Having(key, wire.CopyWhole)) >= registry.Copies
+		}
+	})
+	return kept, nil
 }
 
 // dependants returns the releases that this node keeps, and those that it has pulled and no other node keeps.

@@ -13,6 +13,11 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
+// maxSlow is how many stalled nodes are still asked beside the chosen ones. Each holds room for the release meanwhile.
+const maxSlow = registry.Copies
+
+var errStalled = errcode.New(errcode.Unavailable, "its copy is making no progress")
+
 // recruiter gets other nodes to keep one release, for a command that is waiting.
 type recruiter struct {
 	*Service
@@ -24,6 +29,9 @@ type recruiter struct {
 	chosen []wire.Keeper
 	told   map[wire.Addr]bool
 	failed map[wire.Addr]failure
+	// slow are the first that have stalled. They may only be in a step that shows no progress, such as a long sync, and
+	// then every other node would stall too.
+	slow []wire.Keeper
 }
 
 // failure is why a node did not become a keeper.
@@ -44,6 +52,7 @@ func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting fun
 func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, error)) error {
 	for wait := time.Millisecond; ; wait = min(2*wait, retryPause) {
 		done, err := ready()
+		r.recall(ctx, count)
 		if err == nil && len(r.chosen) < count {
 			err = r.choose(ctx, count)
 		}
@@ -58,6 +67,9 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 			if done = done && whole; err != nil {
 				r.failed[node.Addr] = failure{time.Now(), err}
 			}
+			if errors.Is(err, errStalled) && len(r.slow) < maxSlow && !hasNode(r.slow, node) {
+				r.slow = append(r.slow, node)
+			}
 			return err != nil
 		})
 		if done {
@@ -69,6 +81,25 @@ func (r *recruiter) recruit(ctx context.Context, count int, ready func() (bool, 
 	}
 }
 
+// recall renews the slow nodes' copies. One that has become whole takes the place of the node that was chosen last.
+func (r *recruiter) recall(ctx context.Context, count int) {
+	r.slow = slices.DeleteFunc(r.slow, func(node wire.Keeper) bool {
+		if hasNode(r.chosen, node) {
+			return true
+		}
+		whole, err := r.renew(ctx, node)
+		if whole {
+			r.chosen = slices.Insert(r.chosen, 0, node)
+			r.chosen = r.chosen[:min(count, len(r.chosen))]
+		}
+		return whole || err != nil && !errors.Is(err, errStalled)
+	})
+}
+
+func hasNode(nodes []wire.Keeper, node wire.Keeper) bool {
+	return slices.ContainsFunc(nodes, func(other wire.Keeper) bool { return other.Addr == node.Addr })
+}
+
 // renew repeats the request to a node. It fails if that refuses, falls silent or stalls.
 func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ error) {
 	request := relyOn(r.binding, r.began)
@@ -77,7 +108,7 @@ func (r *recruiter) renew(ctx context.Context, node wire.Keeper) (whole bool, _ 
 	}
 	reply, err := r.ask(ctx, peerOf(node), wire.NameRequest{Keep: request}, callTimeout)
 	if err == nil && reply.Copy == wire.CopyStalled {
-		err = errcode.New(errcode.Unavailable, "its copy is making no progress")
+		err = errStalled
 	}
 	r.told[node.Addr] = err == nil && reply.Copy != wire.CopyNone
 	return err == nil && reply.Copy == wire.CopyWhole, err
@@ -100,7 +131,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 			beside = r.chosen[0]
 		}
 		candidates := slices.DeleteFunc(index.Candidates(registry.Key(r.binding), beside), func(node wire.Keeper) bool {
-			return node.Addr == r.cfg.Self
+			return node.Addr == r.cfg.Self || hasNode(r.chosen, node)
 		})
 		// Those that have never failed come first, and the rest take turns.
 		slices.SortStableFunc(candidates, func(a, b wire.Keeper) int {

@@ -32,6 +32,16 @@ func (i Item) Allows(credential Credential) bool {
 // Credentials returns who may see the item, if it is private.
 func (i Item) Credentials() []Credential { return i.credentials }
 
+// Parts returns the identifiers of the selections from the listing that were pulled alone.
+func (i Item) Parts() (ids []manifest.Hash) {
+	for _, part := range i.record.releases()[1:] {
+		if id, ok := releaseID(part.Files); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // All yields every listing, private ones included, newest first. It reads them
 // one at a time, and the loop may call the catalog's other methods.
 func (c *Catalog) All() iter.Seq[Item] {

@@ -66,9 +66,10 @@ func (g *Collector) published() ([]inventory.Release, error) {
 // releasesOf returns the release that a remembered listing is of, once for each name that it is published under.
 func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release) {
 	r := inventory.NewRelease(item.Listing, item.Revisions, item.ID)
+	r.Parts = item.Parts()
 	if g.cfg.Published != nil && item.Origin() == source.NoOrigin {
 		for _, title := range g.cfg.Published.Titles(item.Sum()) {
-			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths})
+			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Parts: r.Parts})
 		}
 	}
 	if len(releases) == 0 {

@@ -191,6 +191,9 @@ func (c *chore) removeChosen(ctx context.Context) error {
 			return errcode.New(errcode.Invalid, "%s@%s is published, and this machine keeps one of its two copies; "+
 				"only `kettle unpublish` removes it", r.Name, strings.Join(r.Revisions, ","))
 		}
+		if !slices.ContainsFunc(c.request.Names, func(name string) bool { return c.snapshot.Names(r, name) }) {
+			return errcode.New(errcode.Invalid, "that identifier is of only some files of %s@%.12s; name that to remove them all", r.Name, r.Version)
+		}
 		if r.Pinned {
 			return errcode.New(errcode.Invalid, "%s@%.12s is pinned; `kettle unpin` it first", r.Name, r.Version)
 		}

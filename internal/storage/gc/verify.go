@@ -16,6 +16,7 @@ func (c *chore) verify(ctx context.Context) error {
 	for _, p := range c.pinned {
 		maps.Copy(needed, c.needs(p))
 	}
+	maps.Copy(needed, inventory.Keys(slices.DeleteFunc(slices.Clone(c.chosen), func(r inventory.Release) bool { return !r.Promised })))
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {
 		f, stored := c.snapshot.Files[key]
 		if !f.Sealed && !f.Published && !needed[key] {

@@ -30,6 +30,10 @@ type Release struct {
 	Pinned bool `json:"pinned,omitempty"`
 	// Published is as in Summary.
 	Published bool `json:"-"`
+	// Promised is set once the node's copy of a published release has been whole, so that others may count on it.
+	Promised bool `json:"-"`
+	// Parts are the identifiers of the choices of its files that were pulled alone.
+	Parts []manifest.Hash `json:"-"`
 }
 
 // NewRelease names a listing, given its identifier or zero.
@@ -77,7 +81,8 @@ func (s *Snapshot) Add(r Release) {
 	}
 	known := &s.Releases[i]
 	known.ID, known.Pinned, known.Private = cmp.Or(known.ID, r.ID), known.Pinned || r.Pinned, known.Private || r.Private
-	known.Published = known.Published || r.Published
+	known.Published, known.Promised = known.Published || r.Published, known.Promised || r.Promised
+	known.Parts = append(known.Parts, r.Parts...)
 	if len(known.Revisions) == 0 && !r.Pinned { // A pin's branch may have moved since.
 		known.Revisions = r.Revisions
 	}
@@ -115,7 +120,7 @@ func (s *Snapshot) Has(r Release) bool {
 //
 //	NAME            every version of a repository or URL
 //	NAME@REVISION   a branch, a tag or the start of a commit
-//	HASH            the start of a version or an identifier
+//	HASH            the start of a version or an identifier, also that of a part which was pulled alone
 //
 // No names choose everything, files that no release lists included. Unless
 // private is set, private releases that the caller does not hold have no name and show only as one sum.
@@ -148,9 +153,16 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 }
 
 func (s *Snapshot) matches(r Release, name string) bool {
-	starts := func(hash, prefix string) bool {
-		return len(prefix) >= source.MinShortID && strings.HasPrefix(hash, prefix)
-	}
+	return s.Names(r, name) || slices.ContainsFunc(r.Parts, func(id manifest.Hash) bool { return starts(id.String(), name) })
+}
+
+func starts(hash, prefix string) bool {
+	return len(prefix) >= source.MinShortID && strings.HasPrefix(hash, prefix)
+}
+
+// Names reports whether a name means the whole of a release.
+func (s *Snapshot) Names(r Release, name string) bool {
+	name = strings.TrimPrefix(name, "hf://")
 	if revision, ok := strings.CutPrefix(name, r.Name+"@"); ok {
 		return slices.Contains(r.Revisions, revision) || starts(r.Version, revision)
 	}

@@ -1,0 +1,15 @@
+# The identifier of a part
+
+Found by: a tester of the operator's tools, on real daemons.
+
+**How it showed.** After a pull with `--exclude`, `pin`, `ls` and `verify` said that the node had nothing of the identifier that the pull
+had printed. They said the same of `hf://ORG/NAME`.
+
+**Cause.** They knew only the identifier of a whole listing.
+
+**Fix.** A part's identifier chooses its release. `rm` would then remove more than was named, so it refuses, and says which release to name.
+The `hf://` is ignored.
+
+**Cost.** None.
+
+**Tests.** `TestTheIdentifierOfAPartChoosesItsRelease`.
