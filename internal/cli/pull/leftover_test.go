@@ -134,3 +134,12 @@ func TestTheCacheIsNotPrunedUnderAnotherPull(t *testing.T) {
 	must(t, err)
 	wantFiles(t, r.Path, files)
 }
+
+func TestPruneLeavesAFileThatAnotherRepositoryHasDeliveredToo(t *testing.T) {
+	r := pull.Request{Target: source.Target{Repo: "org/base", Revision: "main"}, To: t.TempDir(), Prune: true}
+	pullNotes(t, r, commit, map[string]string{"tokenizer": "same", "card": "base"})
+	r.Target = repo
+	pullNotes(t, r, commit, map[string]string{"tokenizer": "same", "card": "mine", "adapter": "1"})
+	pullNotes(t, r, nextCommit, map[string]string{"adapter": "2"}, `earlier revision: "card"`, `which --prune leaves: "tokenizer"`)
+	wantFiles(t, r.To, map[string]string{"tokenizer": "same", "adapter": "2"})
+}

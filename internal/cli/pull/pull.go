@@ -265,11 +265,13 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		if slices.EqualFunc(files, p.plan.Files, func(a, b source.Entry) bool { return a.Path == b.Path && a.Key == b.Key }) {
 			return nil
 		}
-		// Files of two listings must never be mixed in one folder.
-		if p.request.Target.URL == "" {
+		switch {
+		case !p.request.Target.ID.IsZero(): // Listings of one identifier differ only in their keys, or in a lone file's name.
+		case p.request.Target.URL != "":
+			p.observer.Note("The origin has a new version; pulling that.")
+		default: // Files of two listings must never be mixed in one folder.
 			return errcode.New(errcode.Corrupt, "%s was listed twice with different files; check that --hub is the hub you mean", p.request.Target)
 		}
-		p.observer.Note("The origin has a new version; pulling that.")
 	}
 	p.plan = Plan{Target: p.request.Target, Remembered: resolved.Remembered, Files: files}
 	if resolved.Listing.Origin() == source.HubOrigin {

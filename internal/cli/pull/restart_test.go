@@ -7,6 +7,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -31,4 +32,15 @@ func TestABranchIsNotDeniedHoweverOftenItIsSquashed(t *testing.T) {
 			t.Errorf("after %d squashes: %v", squashes, err)
 		}
 	}
+}
+
+func TestAPullByIdentifierGoesOnWithAnotherListingOfIt(t *testing.T) {
+	hasher := manifest.NewHasher()
+	hasher.Write([]byte("weights"))
+	to := t.TempDir()
+	p := pull.New(pull.Request{Target: source.Target{ID: hasher.File().ID()}, To: to}, new(notes))
+	runUntil(t, p, &localtest.Node{Files: map[string]string{"first": "weights"}}, "first")
+	_, err := run(t, p, &localtest.Node{Files: map[string]string{"second": "weights"}})
+	must(t, err)
+	wantFiles(t, to, map[string]string{"second": "weights"})
 }

@@ -198,7 +198,7 @@ func (f *folder) finish(ctx context.Context) error {
 	noteAbout(f.observer, foreign, "This folder also has files from another repository, which --prune leaves")
 	noteAbout(f.observer, f.unrecorded(),
 		"This folder also has files that are not in this revision. No pull recorded them, so --prune leaves them")
-	f.tidy(records)
+	f.tidy(ctx, records)
 	return nil
 }
 
@@ -255,16 +255,36 @@ func (f *folder) unrecorded() (paths []string) {
 
 // tidy drops from other records the paths that this pull has replaced, and the leftovers that are gone. Any
 // other missing file may belong to a pull that is still running.
-func (f *folder) tidy(records []record) {
+func (f *folder) tidy(ctx context.Context, records []record) {
 	for _, r := range records {
 		if r.name == f.own.name {
 			continue
 		}
 		r.shrink(func(file recordedFile) bool {
 			if f.chosen[file.Path] {
-				return true
+				return r.Repo == f.own.Repo || !f.isAlso(ctx, file)
 			}
 			return r.Repo == f.own.Repo && f.listed[file.Path] != file.Key && !f.has(file.Path)
 		})
 	}
+}
+
+// isAlso reports whether a file that this pull has placed may also be the one that another record names. It then belongs to both.
+func (f *folder) isAlso(ctx context.Context, other recordedFile) bool {
+	key, l := f.listed[other.Path], leftover{}.or(other)
+	if key.Size != other.Key.Size || key == other.Key || key.Kind == other.Key.Kind && !key.ByAddress() {
+		return key == other.Key
+	}
+	parent, err := openExisting(f.path, path.Dir(other.Path))
+	if err != nil {
+		return true
+	}
+	defer parent.close()
+	file, info, err := parent.openRegular(path.Base(other.Path))
+	if err != nil {
+		return true
+	}
+	defer func() { _ = file.Close() }()
+	same, err := l.isIn(ctx, file, info.Size())
+	return same || err != nil || !l.isKnown()
 }
