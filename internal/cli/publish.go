@@ -217,6 +217,9 @@ func (o publishOptions) report(cmd *cobra.Command, outcome local.Publication, le
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s did not answer, and will hear of this later.\n",
 			progress.Printable(pull.NameSites(outcome.Unanswered)))
 	}
+	if outcome.Caveat != "" {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Note that %s.\n", progress.Printable(outcome.Caveat))
+	}
 	if o.json {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
 			local.Publication

@@ -18,6 +18,8 @@ type Publication struct {
 	Tag string `json:"tag"`
 	// Unanswered are the sites that could not be asked. They may know of a later tag, or of a conflict.
 	Unanswered []string `json:"unanswered,omitempty"`
+	// Caveat is set if machines that have lost their disks may have split a site in two. It says how to rule that out.
+	Caveat string `json:"caveat,omitempty"`
 }
 
 // IsShortID reports whether text could be the start of an identifier, and is not a whole one.

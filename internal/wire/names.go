@@ -121,6 +121,8 @@ type Electorate struct {
 	Voters []Voter `cbor:"3,keyasint,omitempty" json:"voters"`
 	// Chair is the site's coordinator at the time. Half of the voters are a majority if it is among them.
 	Chair Addr `cbor:"4,keyasint,omitzero" json:"chair,omitzero"`
+	// Lost are the seeds that the operator has given up, in order of address.
+	Lost []Addr `cbor:"5,keyasint,omitempty" json:"lost,omitempty"`
 }
 
 // Voter is one run of a node's daemon.
@@ -181,6 +183,14 @@ type NameReply struct {
 	Copy     CopyState       `cbor:"10,keyasint,omitzero"`
 	// Informed is set if the sender has already learnt the fleet's namespaces.
 	Informed bool `cbor:"11,keyasint,omitzero"`
+	// MissingSeeds has one seed of each site within reach that answers, and lacks enough machines to make a second site.
+	MissingSeeds []Seed `cbor:"12,keyasint,omitempty"`
+}
+
+// Seed is one of the addresses by which nodes join a site.
+type Seed struct {
+	Site string `cbor:"1,keyasint"`
+	Addr Addr   `cbor:"2,keyasint"`
 }
 
 // Keeper is what a node says of its copies of published releases.
@@ -221,7 +231,8 @@ const (
 const maxNameCount = 1 << 62
 
 func (e Electorate) valid() bool {
-	return short(e.Site) && e.Epoch < maxNameCount && all(e.Voters, func(v Voter) bool { return validAddr(v.Addr) })
+	return short(e.Site) && e.Epoch < maxNameCount && all(e.Lost, validAddr) &&
+		all(e.Voters, func(v Voter) bool { return validAddr(v.Addr) })
 }
 
 func (b Binding) valid() bool {
@@ -246,5 +257,6 @@ func (r *NameRequest) valid() bool {
 func (r *NameReply) valid() bool {
 	return validProblem(r.Problem) && r.State.valid() && upTo(maxSites, r.Unanswered, short) &&
 		all(r.Keepers, Keeper.valid) && upTo(maxSites, r.Contacts, validAddr) &&
+		upTo(maxSites, r.MissingSeeds, func(s Seed) bool { return short(s.Site) && validAddr(s.Addr) }) &&
 		validListing(&source.Listing{Files: r.Files}) && (r.Bound == nil || r.Bound.valid())
 }

@@ -61,10 +61,7 @@ func start(t *testing.T, here, there int, flags ...string) *fleet {
 		f.Settle()
 	}
 	for _, n := range f.all() {
-		f.Await("the namespace is known", func() bool {
-			r := n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none")()
-			return r.Code == notFound || strings.Contains(r.Stderr, "no name at all is known") // Either needs every site's answer.
-		})
+		f.Await("the namespace is known", func() bool { return answersForNames(n) })
 	}
 	t.Cleanup(func() {
 		for _, r := range f.Hub.Log().Responses {
@@ -74,6 +71,13 @@ func start(t *testing.T, here, there int, flags ...string) *fleet {
 		}
 	})
 	return f
+}
+
+// answersForNames reports whether a node hears from every site. One that was started without --bootstrap-expect denies no
+// name even then, and says so only then.
+func answersForNames(n *cluster.Node) bool {
+	r := n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none")()
+	return r.Code == notFound || r.Code == unavailable && strings.Contains(r.Stderr, "set --bootstrap-expect")
 }
 
 func remote(site string, nodes []*cluster.Node) string {

@@ -18,9 +18,7 @@ func (f *fleet) awaitVoters(nodes []*cluster.Node) {
 			saved := state.ReadRoster(n.Data, cluster.Site)
 			return len(saved.Members) == len(nodes) && saved.Edition.Number != 0
 		})
-		f.Await("the site answers for names", func() bool {
-			return n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none")().Code == notFound
-		})
+		f.Await("the site answers for names", func() bool { return answersForNames(n) })
 	}
 }
 

@@ -68,7 +68,7 @@ func (j job) cached(repo string) string {
 }
 
 func TestAJobGetsTheTagThatRunHoldsWithNoHubAndNoDaemon(t *testing.T) {
-	f := start(t, 2, 0)
+	f := start(t, 2, 0, "--bootstrap-expect", "2")
 	n := f.here[0]
 	id := f.publish(n, "one", "team/policy@1")
 	f.publish(n, "two", "team/policy@2")

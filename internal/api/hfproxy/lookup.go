@@ -27,6 +27,8 @@ const (
 	rememberedHeader = "X-Kettle-Remembered"
 	// unansweredHeader lists the sites that could not be asked about a published name.
 	unansweredHeader = "X-Kettle-Unanswered"
+	// caveatHeader says why a site that did answer for a published name may not be the whole site.
+	caveatHeader = "X-Kettle-Caveat"
 	// rememberedParameter carries that mark over the redirect from a branch to its commit.
 	rememberedParameter = "remembered"
 )
@@ -173,8 +175,13 @@ func (x *exchange) take(sh *share[answer]) (source.Listing, error) {
 		x.set(rememberedHeader, "true")
 	}
 	x.asked = sh.value.asked
-	if found := sh.value.listing.Published; found != nil && len(found.Unanswered) > 0 {
-		x.set(unansweredHeader, strings.Join(found.Unanswered, ", "))
+	if found := sh.value.listing.Published; found != nil {
+		if len(found.Unanswered) > 0 {
+			x.set(unansweredHeader, strings.Join(found.Unanswered, ", "))
+		}
+		if found.Caveat != "" {
+			x.set(caveatHeader, found.Caveat)
+		}
 	}
 	return sh.value.listing, errors.Join(sh.err, sh.value.err)
 }

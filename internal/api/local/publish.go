@@ -33,6 +33,8 @@ type Publication struct {
 	Keepers []wire.Addr `json:"keepers,omitempty"`
 	// Unanswered are the sites that will hear of the change only when they are back.
 	Unanswered []string `json:"unanswered,omitempty"`
+	// Caveat is as in [source.Publication].
+	Caveat string `json:"caveat,omitempty"`
 }
 
 type publishRequest struct {

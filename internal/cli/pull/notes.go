@@ -25,7 +25,7 @@ func doubtIn(resolved local.Resolved, plan Plan) string {
 	if resolved.Remembered {
 		return RememberedNote(plan.Commit)
 	}
-	if found := resolved.Listing.Published; found != nil && len(found.Unanswered) > 0 {
+	if found := resolved.Listing.Published; found != nil && (len(found.Unanswered) > 0 || found.Caveat != "") {
 		return PublishedNote(plan.Target, found)
 	}
 	return ""
@@ -69,6 +69,9 @@ func PublishedNote(target source.Target, found *source.Publication) string {
 	}
 	if len(found.Unanswered) > 0 {
 		sentences = append(sentences, NameSites(found.Unanswered)+" did not answer, and may know of "+risk+".")
+	}
+	if found.Caveat != "" {
+		sentences = append(sentences, "Note that "+found.Caveat+".")
 	}
 	return strings.Join(sentences, " ")
 }

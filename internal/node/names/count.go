@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
@@ -21,6 +19,8 @@ type headCount struct {
 	current bool
 	// trouble is set if it did not, and only a missing machine or the operator can help.
 	trouble string
+	// missingSeed is set if it did, but the machines that did not answer may have started a second site.
+	missingSeed wire.Addr
 }
 
 // refresh is Service.refresh on the registrar. It speaks for the site only after a head count: while this node was
@@ -36,6 +36,9 @@ func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameRep
 	if !r.isCurrent(ctx, oldest) && !slices.Contains(reply.Unanswered, r.cfg.Site) {
 		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
 		slices.Sort(reply.Unanswered)
+	}
+	if seed := r.lastCount().missingSeed; seed.IsValid() {
+		reply.MissingSeeds = append(reply.MissingSeeds, wire.Seed{Site: r.cfg.Site, Addr: seed})
 	}
 	return reply
 }
@@ -90,7 +93,8 @@ func (r *registrar) countHeads() (count headCount, again bool) {
 	count.began = time.Now()
 	members, sites := r.enlist(true)
 	before := r.answers(members)
-	if !r.pollForMajority(members) {
+	call := r.callRoll(members)
+	if !call.until(call.hasMajority) {
 		heard, everyone := r.heardFrom(members)
 		if !everyone || !r.hasSiteMajority() || r.ctx.Err() != nil {
 			return count, false
@@ -99,41 +103,56 @@ func (r *registrar) countHeads() (count headCount, again bool) {
 			return count, false
 		}
 		if !slices.Equal(before, r.answers(members)) {
-			count.current = true
+			count.current, count.missingSeed = true, call.missingSeed()
 			return count, true
 		}
 	}
 	if count.current = r.hasSiteMajority() && r.ctx.Err() == nil; count.current {
 		r.admit(before, members)
+		count.missingSeed = call.missingSeed()
 	}
 	return count, false
 }
 
-// pollForMajority returns true as soon as most voters have answered, so a silent member delays nobody.
-func (r *registrar) pollForMajority(members []*poller) bool {
-	ended := make(chan *poller, len(members))
+// rollCall is one poll of each member, whose answers are taken as they come.
+type rollCall struct {
+	*registrar
+	ended   chan *poller
+	pending int
+	heard   []wire.Voter // The registrar's own run is the first.
+}
+
+func (r *registrar) callRoll(members []*poller) *rollCall {
+	c := &rollCall{registrar: r, ended: make(chan *poller, len(members)), pending: len(members), heard: r.answers(nil)}
 	for _, p := range members {
 		r.spawn(func() {
 			r.await(r.ctx, []*poller{p}, false)
-			ended <- p
+			c.ended <- p
 		})
 	}
-	answers := r.answers(nil)
-	for left := len(members); ; left-- {
-		// Any reply may bring a later electorate. To save time, it is read only when there may be a majority.
-		if e := r.electorate(); (2*len(answers) >= len(e.Voters) || left == 0) && registry.Majority(e, answers) {
-			return true
-		}
-		if left == 0 {
+	return c
+}
+
+// until returns true as soon as enough does, so a silent member delays nobody that can do without it.
+func (c *rollCall) until(enough func() bool) bool {
+	for ; !enough(); c.pending-- {
+		if c.pending == 0 {
 			return false
 		}
 		select {
-		case p := <-ended:
-			answers = append(answers, r.answers([]*poller{p})[1:]...)
-		case <-r.ctx.Done():
+		case p := <-c.ended:
+			c.heard = append(c.heard, c.answers([]*poller{p})[1:]...)
+		case <-c.ctx.Done():
 			return false
 		}
 	}
+	return true
+}
+
+// hasMajority reports whether most voters have answered. Any reply may bring a later electorate.
+func (c *rollCall) hasMajority() bool {
+	e := c.electorate()
+	return (2*len(c.heard) >= len(e.Voters) || c.pending == 0) && registry.Majority(e, c.heard) // The first test saves time.
 }
 
 // answers returns this node's run, and then those of the members that answered their last polls.
@@ -201,74 +220,6 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 	}
 	return fmt.Sprintf("this site does not answer for published names, because machines that are missing may know more "+
 		"(%d, such as %s); bring them back, or run `%s` if they are lost for good", len(absent), absent[0], giveUpCommand)
-}
-
-// doubtFirstStart says why members that know of no electorate should not start one, or nothing if they may. Machines with
-// empty disks see the same at a first start as when the rest of their site is out of reach.
-func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (trouble string) {
-	const doubt = "this site may be larger than it seems, and does not answer for published names yet; "
-	if r.askOtherSites(sites) {
-		return ""
-	}
-	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
-		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
-	}
-	if len(heard) == 1 || r.sizeIsKnown() || r.knowsNames() { // Names without an electorate are an older build's.
-		return ""
-	}
-	if seed := r.awaitedSeed(heard); seed.IsValid() {
-		return fmt.Sprintf(doubt+"start its seed %s, or run `%s` if that has no names to tell of", seed, giveUpCommand)
-	}
-	return ""
-}
-
-// sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.
-func (s *Service) sizeIsKnown() bool { return s.cfg.BootstrapExpect >= max(len(s.cfg.Seeds()), 1) }
-
-// awaitedSeed lets the seeds that are not among some members tell what they know, and returns one that must still answer. One that
-// refuses connections counts as not started yet, if most seeds do answer.
-func (r *registrar) awaitedSeed(heard []wire.Voter) wire.Addr {
-	seeds := r.cfg.Seeds()
-	var refusing []wire.Addr
-	for _, seed := range seeds {
-		if slices.ContainsFunc(heard, func(v wire.Voter) bool { return v.Addr == seed }) {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
-		_, err := r.exchange(ctx, peer{addr: seed, site: r.cfg.Site, anyNode: true}, wire.NameSync{}, 0)
-		if cancel(); errors.Is(err, errEnded) {
-			refusing = append(refusing, seed)
-		} else if err != nil {
-			return seed
-		}
-	}
-	if len(refusing) > 0 && 2*len(refusing) >= len(seeds) {
-		return refusing[0]
-	}
-	return wire.Addr{}
-}
-
-// askOtherSites lets them tell of an electorate that this site has had. It reports whether any site has been heard.
-func (r *registrar) askOtherSites(sites []*poller) bool {
-	ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
-	defer cancel()
-	var heard atomic.Bool
-	var calls sync.WaitGroup
-	for _, p := range sites {
-		calls.Go(func() {
-			var err error
-			for range 2 { // The first reply names the site's coordinator, which is the one that deals with other sites.
-				_, err = r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
-					return r.exchange(ctx, to, wire.NameSync{}, 0)
-				})
-			}
-			heard.CompareAndSwap(false, err == nil)
-		})
-	}
-	calls.Wait()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return heard.Load() || len(r.votes.electorates) > 0
 }
 
 // admit brings the electorate into line with the roster and some runs, and has the members told.

@@ -104,9 +104,15 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 		addrs = append(addrs, m.config.Self)
 	}
 	for _, m := range side {
-		m.Observe(Site{Coordinator: side[0].config.Self, Majority: true, Roster: addrs})
+		m.Observe(Site{Coordinator: side[0].config.Self, Majority: true, Roster: addrs, Peak: f.size(m.config.Site)})
 	}
 	time.Sleep(callTimeout)
+}
+
+func (f *fleet) size(site string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return m.config.Site != site }))
 }
 
 func (f *fleet) kill(machines ...*machine) {

@@ -10,6 +10,7 @@
 //	sync.go       making two tables equal, and finding the registrar
 //	registrar.go  polling members and sites
 //	count.go      deciding whether the registrar may speak for its site
+//	seeds.go      keeping machines with empty disks from passing for the site
 //	votes.go      who may vote, and leaving
 //	repair.go     replacing lost copies, and trimming spare ones
 //	search.go     finding a list of files, or the rest of a short identifier
@@ -69,6 +70,8 @@ type Site struct {
 	Roster             []wire.Addr
 	// Voteless counts the members that are not in Roster, such as those that have long been paused.
 	Voteless int
+	// Peak is the most members that the site has had.
+	Peak int
 	// Dead are the members that died most recently, also before this node started. Some may have joined again.
 	Dead []wire.Addr
 }

@@ -22,6 +22,8 @@ type Outcome struct {
 	Keepers []wire.Addr
 	// Unanswered are the sites that will hear of the change only when they are back.
 	Unanswered []string
+	// Caveat is as in [source.Publication].
+	Caveat string
 }
 
 // Admit returns an error unless a name is in one of the fleet's namespaces.
@@ -73,7 +75,8 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err == nil {
 		err = p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
 	}
-	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.chosen[0].Addr}, heard.Unanswered}, err
+	d := s.doubtAfter(heard)
+	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.chosen[0].Addr}, d.unanswered, d.caveat}, err
 }
 
 // Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once a majority of the site has
@@ -86,8 +89,8 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 	var tagged []wire.Binding
 	s.read(func(t *registry.Table) { tagged = t.Tagged(target.Repo, target.Revision) })
 	if len(tagged) == 0 {
-		return Outcome{}, s.unpublished(errcode.New(errcode.RevisionNotFound,
-			"%s was never published; check the name and the tag", target), heard.Unanswered)
+		return Outcome{}, s.doubtAfter(heard).notFound(errcode.New(errcode.RevisionNotFound,
+			"%s was never published; check the name and the tag", target))
 	}
 	// The first round does not wait for a majority, which may need the room that it frees. If the table was behind, a
 	// second ends what the majority knows besides.
@@ -99,7 +102,8 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		heard, err = s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 	}
 	s.copies.review(ctx) // On a full disk, this makes the room for the save.
-	return Outcome{Bindings: tagged, Unanswered: heard.Unanswered}, cmp.Or(s.save(), err)
+	d := s.doubtAfter(heard)
+	return Outcome{Bindings: tagged, Unanswered: d.unanswered, Caveat: d.caveat}, cmp.Or(s.save(), err)
 }
 
 // withMajority is catchUp for a change. It waits until this node's own site is among those that answer.

@@ -53,6 +53,7 @@ type poller struct {
 	tried   bool
 	err     error
 	keepers []wire.Keeper
+	missing []wire.Seed
 	// run is the member's, as last heard.
 	run wire.Voter
 	// shown is the challenge that it repeated when it last called with a table equal to this node's.
@@ -175,9 +176,9 @@ func (r *registrar) poll(ctx context.Context, p *poller) {
 	before, ended := wholeCopies(p.keepers), errors.Is(p.err, errEnded)
 	p.tried = true
 	p.err = err
-	p.keepers = nil
+	p.keepers, p.missing = nil, nil
 	if err == nil {
-		p.keepers = reply.Keepers
+		p.keepers, p.missing = reply.Keepers, reply.MissingSeeds
 		if p.site == r.cfg.Site {
 			r.noteRun(p, reply.State.Sender)
 		}
@@ -276,6 +277,8 @@ func (r *registrar) gather(ctx context.Context, ask wire.NameSync) (reply wire.N
 	for _, p := range sites {
 		if !p.tried || p.err != nil {
 			reply.Unanswered = append(reply.Unanswered, p.site)
+		} else if len(p.missing) > 0 {
+			reply.MissingSeeds = append(reply.MissingSeeds, wire.Seed{Site: p.site, Addr: p.missing[0].Addr})
 		}
 	}
 	r.pollers.Unlock()

@@ -34,7 +34,7 @@ func (s *Service) Owns(repo string) bool {
 // Resolve returns the files of a published name, after asking every site what it knows.
 func (s *Service) Resolve(ctx context.Context, target source.Target, waiting func(reason string),
 ) (source.Listing, error) {
-	b, unanswered, err := s.lookUp(ctx, target, waiting)
+	b, d, err := s.lookUp(ctx, target, waiting)
 	if err != nil {
 		return source.Listing{}, err
 	}
@@ -49,27 +49,36 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	info, _ := json.Marshal(map[string]any{"id": name, "tags": []string{}}) // It is plain data.
 	return source.Listing{
 		Repo: target.Repo, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info,
-		Published: &source.Publication{Tag: b.Tag, Unanswered: unanswered},
+		Published: &source.Publication{Tag: b.Tag, Unanswered: d.unanswered, Caveat: d.caveat},
 	}, nil
 }
 
-// lookUp returns the binding that a target means, and the sites that did not answer. If only those could know the name,
+// lookUp returns the binding that a target means, and why that may be behind. If only silent sites could know the name,
 // it gives them a moment, which outlasts a change of coordinator.
 func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func(reason string),
-) (b wire.Binding, unanswered []string, _ error) {
+) (b wire.Binding, d doubt, _ error) {
 	for deadline := time.Now().Add(siteTimeout); ; {
 		heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting)
 		if err != nil {
-			return b, nil, err
+			return b, d, err
 		}
-		s.read(func(t *registry.Table) { b, err = t.Resolve(target) })
+		d = s.doubtAfter(heard)
+		var known bool
+		s.read(func(t *registry.Table) {
+			b, err = t.Resolve(target)
+			known = slices.ContainsFunc(t.Named(target.Repo), func(b wire.Binding) bool {
+				return b.Tag == target.Revision || b.Commit() == target.Revision
+			})
+		})
+		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
+			return b, doubt{}, err
+		}
 		// Even a tag that was unpublished may have been published again.
-		absent := errcode.Is(err, errcode.RepoNotFound) || errcode.Is(err, errcode.RevisionNotFound)
-		if !absent {
-			return b, heard.Unanswered, err
+		if !errcode.Is(err, errcode.RepoNotFound) && !errcode.Is(err, errcode.RevisionNotFound) {
+			return b, d, err
 		}
-		if len(heard.Unanswered) == 0 || time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {
-			return b, nil, s.unpublished(err, heard.Unanswered)
+		if len(d.unanswered) == 0 || time.Now().After(deadline) || !pause(ctx, retryPatience, nil) {
+			return b, d, d.notFound(err)
 		}
 	}
 }
@@ -114,28 +123,21 @@ func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 	return found
 }
 
-// unpublished is notFound for a name. A site that knows of no name at all may be a few machines that have lost their disks,
-// unless its size or another site says otherwise.
-func (s *Service) unpublished(err error, unanswered []string) error {
-	if len(unanswered) > 0 || s.knowsNames() || s.sizeIsKnown() || len(s.cfg.Remotes()) > 0 {
-		return notFound(err, unanswered)
-	}
-	return errcode.New(errcode.Unavailable, "%v; but no name at all is known here, so the machines that answer may have lost "+
-		"their disks; set --bootstrap-expect to rule that out", err)
-}
-
 func (s *Service) knowsNames() (some bool) {
 	s.read(func(t *registry.Table) { some = !t.Empty() })
 	return some
 }
 
-// notFound turns the error for something absent into a temporary one, if a site that did not answer may have it.
-func notFound(err error, unanswered []string) error {
-	if len(unanswered) == 0 {
-		return err
+// notFound turns the error for something absent into a temporary one, if a machine that did not answer may have it.
+func (d doubt) notFound(err error) error {
+	switch {
+	case d.caveat != "":
+		return errcode.New(errcode.Unavailable, "%v; but %s", err, d.caveat)
+	case len(d.unanswered) > 0:
+		return errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",
+			err, english.PluralWord(len(d.unanswered), "site", ""), english.WordSeries(d.unanswered, "and"))
 	}
-	return errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",
-		err, english.PluralWord(len(unanswered), "site", ""), english.WordSeries(unanswered, "and"))
+	return err
 }
 
 // catchUp is refresh for a command. It waits for as long as the node is not in touch with its site.

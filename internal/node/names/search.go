@@ -37,9 +37,9 @@ func (s *Service) Expand(ctx context.Context, prefix string, credential [16]byte
 	case ctx.Err() != nil:
 		return manifest.Hash{}, ctx.Err()
 	case len(found.IDs) == 0:
-		return manifest.Hash{}, notFound(errcode.New(errcode.FileNotFound,
+		return manifest.Hash{}, doubt{unanswered: found.Unanswered}.notFound(errcode.New(errcode.FileNotFound,
 			"no node knows an identifier that starts with %s; `kettle ls` shows what a machine has, and a commit is "+
-				"named as ORG/NAME@COMMIT", prefix), found.Unanswered)
+				"named as ORG/NAME@COMMIT", prefix))
 	case len(found.IDs) > 1:
 		return manifest.Hash{}, errcode.New(errcode.Invalid,
 			"both %s and %s start with %s; give more digits", found.IDs[0], found.IDs[1], prefix)

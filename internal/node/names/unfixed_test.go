@@ -11,24 +11,6 @@ import (
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
-func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T) {
-	var bug error
-	onSite(t, 5, func(f *fleet, site []*machine) {
-		f.isolateTwoWiped(site, 2)
-		most := site[2:]
-		f.agree(site, most...)
-		f.wantLatest(most[1], "v2")
-		if f.publish(site[0], "v3") != nil {
-			return
-		}
-		tag, latest := f.lookUp(most[1], "v3"), f.lookUp(most[1], source.DefaultRevision)
-		if tag == "none" || latest == "v2" {
-			bug = fmt.Errorf("v3 was confirmed, but for the majority it is %q, and the latest tag is %q", tag, latest)
-		}
-	})
-	knownissue.Expect(t, bug)
-}
-
 // A download that is waiting for a file asks Withdrawn about its listing, and ends with that error.
 func TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T) {
 	var bug error

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/storage/published"
@@ -148,18 +149,30 @@ func (s *Service) setLeft(left bool) {
 }
 
 // GiveUp is the operator's word that the site's missing machines are lost. If names have been waiting for them, the
-// members that remain start a new electorate.
+// members that remain start a new electorate. Seeds among them are no longer taken for the start of a second site.
 func (s *Service) GiveUp(ctx context.Context) {
 	if !s.inUse() {
 		return
 	}
-	heard, err := s.refresh(ctx, wire.NameSync{Reach: wire.ReachSite}, 0)
-	if err == nil && !slices.Contains(heard.Unanswered, s.cfg.Site) {
-		return
+	ask := wire.NameSync{Reach: wire.ReachSite}
+	heard, err := s.refresh(ctx, ask, 0)
+	if err != nil || slices.Contains(heard.Unanswered, s.cfg.Site) {
+		s.changeElectorate(registry.Dissolve)
+		heard, _ = s.refresh(ctx, ask, 0) // The next poll does as well.
 	}
+	// An electorate that the registrar makes meanwhile may undo this, or may be the first without those seeds.
+	for deadline := time.Now().Add(callTimeout); len(heard.MissingSeeds) > 0 && time.Now().Before(deadline); {
+		s.changeElectorate(func(e wire.Electorate) wire.Electorate { return registry.Lose(e, s.cfg.Seeds()) })
+		if !pause(ctx, headCountLife, nil) {
+			return
+		}
+		heard, _ = s.refresh(ctx, ask, 0)
+	}
+}
+
+func (s *Service) changeElectorate(change func(wire.Electorate) wire.Electorate) {
 	s.mu.Lock()
-	s.learnElectorateLocked(registry.Dissolve(s.votes.of(s.cfg.Site)))
+	s.learnElectorateLocked(change(s.votes.of(s.cfg.Site)))
 	s.mu.Unlock()
 	s.saveOrWarn()
-	_, _ = s.refresh(ctx, wire.NameSync{Reach: wire.ReachSite}, 0) // The next poll does as well.
 }

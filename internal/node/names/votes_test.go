@@ -33,9 +33,9 @@ func onSite(t *testing.T, size int, test func(f *fleet, site []*machine)) {
 // lookUp returns the tag that a revision means on a machine, or nothing if the machine says that it may be behind.
 func (f *fleet) lookUp(m *machine, revision string) string {
 	f.t.Helper()
-	b, unanswered, err := m.lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: revision}, func(string) {})
+	b, doubt, err := m.lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: revision}, func(string) {})
 	switch {
-	case len(unanswered) > 0 || errcode.Is(err, errcode.Unavailable):
+	case len(doubt.unanswered) > 0 || errcode.Is(err, errcode.Unavailable):
 		return ""
 	case err != nil:
 		return "none"
@@ -501,9 +501,9 @@ func TestASiteWhoseSeedsDoNotResolveDoesNotAnswer(t *testing.T) {
 		}
 		f.boot(site...)
 		f.mustPublish(site[0], "v1")
-		_, unanswered, _ := site[1].lookUp(t.Context(), source.Target{Repo: target.Repo, Revision: "latest"}, func(string) {})
-		if !slices.Equal(unanswered, []string{"east"}) || f.lookUp(site[1], "v2") != "" {
-			t.Errorf("the silent sites are %v, and v2 is %q", unanswered, f.lookUp(site[1], "v2"))
+		_, doubt, _ := site[1].lookUp(t.Context(), source.Target{Repo: target.Repo, Revision: "latest"}, func(string) {})
+		if !slices.Equal(doubt.unanswered, []string{"east"}) || f.lookUp(site[1], "v2") != "" {
+			t.Errorf("the silent sites are %v, and v2 is %q", doubt.unanswered, f.lookUp(site[1], "v2"))
 		}
 	})
 }

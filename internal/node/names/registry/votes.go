@@ -49,17 +49,29 @@ func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next
 		}
 	}
 	next = wire.Electorate{Site: e.Site, Epoch: e.Epoch + 1, Chair: roster[0]}
-	for _, addr := range slices.Compact(slices.SortedFunc(slices.Values(roster), wire.Addr.Compare)) {
+	for _, addr := range sorted(roster) {
 		if v, ok := known[addr]; ok {
 			next.Voters = append(next.Voters, v)
 		}
 	}
+	next = Lose(next, e.Lost)
 	return next, next.Chair != e.Chair || !slices.Equal(next.Voters, e.Voters)
 }
 
 // Dissolve returns an electorate that outranks another, and waits for none of its voters.
 func Dissolve(e wire.Electorate) wire.Electorate {
-	return wire.Electorate{Site: e.Site, Epoch: e.Epoch + reset}
+	return wire.Electorate{Site: e.Site, Epoch: e.Epoch + reset, Lost: e.Lost}
+}
+
+// Lose returns an electorate that no longer waits for those of some seeds that are not among its voters.
+func Lose(e wire.Electorate, seeds []wire.Addr) wire.Electorate {
+	voters := byAddr(e.Voters)
+	e.Lost = slices.DeleteFunc(sorted(e.Lost, seeds), func(seed wire.Addr) bool { return voters[seed].Addr == seed })
+	return e
+}
+
+func sorted(lists ...[]wire.Addr) []wire.Addr {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lists...)), wire.Addr.Compare))
 }
 
 // SetLeft returns an electorate in which a run, if it is a voter, has or has not left.
@@ -84,6 +96,7 @@ func MergeElectorates(a, b wire.Electorate) wire.Electorate {
 		}
 		if e.Epoch == merged.Epoch {
 			merged.Voters = append(merged.Voters, e.Voters...)
+			merged.Lost = sorted(merged.Lost, e.Lost)
 			merged.Chair = slices.MaxFunc([]wire.Addr{merged.Chair, e.Chair}, wire.Addr.Compare)
 		}
 	}
@@ -102,7 +115,7 @@ func DigestElectorate(e wire.Electorate) uint64 {
 	if e.Epoch == 0 {
 		return 0
 	}
-	return hash(e.Site, e.Epoch, e.Chair, e.Voters)
+	return hash(e.Site, e.Epoch, e.Chair, e.Voters, e.Lost)
 }
 
 // serving returns the voters that have not left. One that has left gave its table to whoever knows of that.

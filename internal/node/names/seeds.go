@@ -1,0 +1,159 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// Machines with empty disks see the same at a first start as when the rest of their site is out of reach. So they may start
+// a second site, and confirm a publish there. Three rules keep either site from denying what the other knows:
+//
+//   - An electorate starts only with most of the seeds.
+//   - A site that lacks most of its seeds does not take its table for complete.
+//   - Nor does one that has only its own word for being the whole site.
+
+// doubtFirstStart says why members that know of no electorate should not start one, or nothing if they may.
+func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (trouble string) {
+	const doubt = "this site may be larger than it seems, and does not answer for published names yet; "
+	if r.askOtherSites(sites) {
+		return ""
+	}
+	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
+		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
+	}
+	if r.knowsNames() { // Names without an electorate are an older build's.
+		return ""
+	}
+	if seed := r.awaitedSeed(heard); seed.IsValid() {
+		return fmt.Sprintf(doubt+"start its seed %s, or run `%s` if that has no names to tell of", seed, giveUpCommand)
+	}
+	return ""
+}
+
+// sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.
+func (s *Service) sizeIsKnown() bool { return s.cfg.BootstrapExpect >= max(len(s.cfg.Seeds()), 1) }
+
+// awaitedSeed returns a seed that must answer before an electorate starts. Most must, and so must any that is silent,
+// unless the site's size is known. One that refuses connections counts as not started yet.
+func (r *registrar) awaitedSeed(heard []wire.Voter) wire.Addr {
+	seeds := r.cfg.Seeds()
+	silent, refusing := r.askSeeds(without(seeds, heard), memberTimeout)
+	missing := slices.Concat(silent, refusing)
+	if len(missing) > 0 && 2*len(missing) >= len(seeds) || len(silent) > 0 && !r.sizeIsKnown() {
+		return missing[0]
+	}
+	return wire.Addr{}
+}
+
+// missingSeed returns a seed that does not answer, if enough machines are missing to have started a second site.
+func (c *rollCall) missingSeed() wire.Addr {
+	all, lost := c.cfg.Seeds(), c.electorate().Lost
+	seeds := slices.DeleteFunc(slices.Clone(all), func(seed wire.Addr) bool { return slices.Contains(lost, seed) })
+	c.mu.Lock()
+	line, peak := c.line, max(c.site.Peak, len(c.line))
+	c.mu.Unlock()
+	tooFew := func(missing []wire.Addr) bool {
+		return 2*len(missing) <= len(all) || peak-len(c.heard) < c.cfg.BootstrapExpect
+	}
+	if c.until(func() bool { return tooFew(without(seeds, c.heard)) }) {
+		return wire.Addr{}
+	}
+	var members, strangers []wire.Addr // A stranger may be another address of a member.
+	for _, seed := range without(seeds, c.heard) {
+		if slices.Contains(line, seed) {
+			members = append(members, seed)
+		} else {
+			strangers = append(strangers, seed)
+		}
+	}
+	silent, refusing := c.askSeeds(strangers, retryPatience)
+	if missing := slices.Concat(members, silent, refusing); !tooFew(missing) {
+		return missing[0]
+	}
+	return wire.Addr{}
+}
+
+func without(seeds []wire.Addr, heard []wire.Voter) []wire.Addr {
+	return slices.DeleteFunc(slices.Clone(seeds), func(seed wire.Addr) bool {
+		return slices.ContainsFunc(heard, func(v wire.Voter) bool { return v.Addr == seed })
+	})
+}
+
+// askSeeds lets some seeds tell what they know, and returns those that do not.
+func (r *registrar) askSeeds(seeds []wire.Addr, patience time.Duration) (silent, refusing []wire.Addr) {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	errs := make([]error, len(seeds))
+	var calls sync.WaitGroup
+	for i, seed := range seeds {
+		calls.Go(func() {
+			_, errs[i] = r.exchange(ctx, peer{addr: seed, site: r.cfg.Site, anyNode: true}, wire.NameSync{}, 0)
+		})
+	}
+	calls.Wait()
+	for i, err := range errs {
+		if errors.Is(err, errEnded) {
+			refusing = append(refusing, seeds[i])
+		} else if err != nil {
+			silent = append(silent, seeds[i])
+		}
+	}
+	return silent, refusing
+}
+
+// askOtherSites lets them tell of an electorate that this site has had. It reports whether any site has been heard.
+func (r *registrar) askOtherSites(sites []*poller) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, memberTimeout)
+	defer cancel()
+	var heard atomic.Bool
+	var calls sync.WaitGroup
+	for _, p := range sites {
+		calls.Go(func() {
+			var err error
+			for range 2 { // The first reply names the site's coordinator, which is the one that deals with other sites.
+				_, err = r.callSite(ctx, p, func(ctx context.Context, to peer) (*wire.NameReply, error) {
+					return r.exchange(ctx, to, wire.NameSync{}, 0)
+				})
+			}
+			heard.CompareAndSwap(false, err == nil)
+		})
+	}
+	calls.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return heard.Load() || len(r.votes.electorates) > 0
+}
+
+// doubt is why a table that has just been refreshed may still lack something.
+type doubt struct {
+	// unanswered are the sites that did not answer, or whose seeds did not.
+	unanswered []string
+	// caveat is set if there may be a second site under one name, and says how to rule that out.
+	caveat string
+}
+
+func (s *Service) doubtAfter(heard wire.NameReply) doubt {
+	d := doubt{unanswered: slices.Clone(heard.Unanswered)}
+	for _, seed := range heard.MissingSeeds {
+		if !slices.Contains(d.unanswered, seed.Site) {
+			d.unanswered = append(d.unanswered, seed.Site)
+			d.caveat = fmt.Sprintf("most seeds of site %s are missing, and may have started it anew with empty disks; "+
+				"bring back %s, or run `%s` in that site if they are lost for good", seed.Site, seed.Addr, giveUpCommand)
+		}
+	}
+	slices.Sort(d.unanswered)
+	// Another site would remember the rest of this one.
+	vouched := len(s.cfg.Remotes()) > 0 || s.sizeIsKnown() || s.cfg.BootstrapExpect > 0 && s.knowsNames()
+	if len(d.unanswered) == 0 && !vouched {
+		d.caveat = "these machines may have lost their disks, and be cut off from others that know more; " +
+			"set --bootstrap-expect to rule that out"
+	}
+	return d
+}
