@@ -16,6 +16,8 @@ const LatestTag = "latest"
 // Publication says how a published name was resolved.
 type Publication struct {
 	Tag string `json:"tag"`
+	// Latest is set if the name was asked for without a tag.
+	Latest bool `json:"latest,omitempty"`
 	// Unanswered are the sites that could not be asked. They may know of a later tag, or of a conflict.
 	Unanswered []string `json:"unanswered,omitempty"`
 	// Caveat is set if machines that have lost their disks may have split a site in two. It says how to rule that out.

@@ -227,7 +227,7 @@ func TestUnpublishWaitsForTheDisksOfAMajority(t *testing.T) {
 }
 
 func TestAPullThatAnUnpublishLeavesWithoutASourceFails(t *testing.T) {
-	f := start(t, 3, 0)
+	f := start(t, 3, 0, "--bootstrap-expect", "2")
 	keepers := f.awaitTwo(f.publish(f.here[0], "one", "team/policy@v1"), f.here)
 	slow := without(f.here, keepers...)[0]
 	slow.Restart("--download-rate", "256KiB")
@@ -236,6 +236,42 @@ func TestAPullThatAnUnpublishLeavesWithoutASourceFails(t *testing.T) {
 	f.kettle(0, keepers[0], "unpublish", "team/policy@v1")
 	if r := pulling(); r.Code != notFound || !strings.Contains(r.Stderr, "was unpublished") {
 		t.Errorf("%+v", r)
+	}
+}
+
+func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
+	for name, restart := range map[string]bool{"while it waits": false, "while its daemon restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 2, 0)
+			f.publish(f.here[0], "one", "team/policy@v1")
+			slow := f.Me().Serve()
+			f.Settle()
+			f.expect(slow, "team/policy", "one")
+			slow.Stop()
+			f.publish(f.here[0], "two", "team/policy@v2")
+			slow.Restart("--download-rate", "256KiB")
+			dir := f.Me().Home
+			pulling := slow.Start("kettle", "pull", "--data", slow.Data, "team/policy", "--to", dir, "--timeout", "1m")
+			f.Await("the pull has placed a file", func() bool {
+				word, _ := os.ReadFile(filepath.Join(dir, "config.json"))
+				return string(word) == "two"
+			})
+			if restart {
+				slow.Kill()
+			}
+			f.kettle(0, f.here[0], "unpublish", "team/policy@v2")
+			if restart {
+				slow.Boot()
+			}
+			// On a busy machine, the download may have been faster than the unpublish.
+			r, want := pulling(), "two"
+			if strings.Contains(r.Stderr, "Starting over") {
+				want = "one"
+			}
+			if r.Code != 0 || wordIn(dir) != want {
+				t.Errorf("the pull gave %q: %+v", wordIn(dir), r)
+			}
+		})
 	}
 }
 

@@ -100,11 +100,9 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 		if err == nil {
 			return p.finish(ctx)
 		}
-		// The hub may drop a commit, as when a branch is squashed. The branch still means something.
-		dropped := errcode.Is(err, errcode.RevisionNotFound) && cmp.Or(p.plan.Commit, p.request.Commit) != "" &&
-			!p.request.Target.NamesCommit() && !p.published
+		dropped := p.isDropped(err)
 		switch {
-		case dropped && (p.drops == maxRestarts || p.request.Commit != ""):
+		case dropped && (p.drops == maxRestarts && !p.published || p.request.Commit != ""):
 			return Result{}, errcode.New(errcode.Changed, "%s meant commit %s, which its origin has since dropped; try again",
 				p.request.Target, cmp.Or(p.plan.Commit, p.request.Commit))
 		case dropped:
@@ -118,9 +116,20 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 		default:
 			p.restarts++
 		}
+		if !p.outdated {
+			p.observer.Note("Starting over: " + err.Error())
+		}
 		p.outdated = true
-		p.observer.Note("Starting over: " + err.Error())
 	}
+}
+
+// isDropped reports whether an error says that the planned commit is gone, while the target may still mean another. The hub
+// drops a commit when a branch is squashed, and the fleet when its tag is unpublished.
+func (p *Pull) isDropped(err error) bool {
+	gone := errcode.Is(err, errcode.RevisionNotFound) || p.published && errcode.Is(err, errcode.RepoNotFound)
+	target := p.request.Target
+	return gone && cmp.Or(p.plan.Commit, p.request.Commit) != "" && !target.NamesCommit() &&
+		(!p.published || source.MeansLatest(target.Revision))
 }
 
 // resolve asks the node for the listing. The caller must close the result.

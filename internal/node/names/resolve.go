@@ -49,7 +49,9 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	info, _ := json.Marshal(map[string]any{"id": name, "tags": []string{}}) // It is plain data.
 	return source.Listing{
 		Repo: target.Repo, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info,
-		Published: &source.Publication{Tag: b.Tag, Unanswered: d.unanswered, Caveat: d.caveat},
+		Published: &source.Publication{
+			Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
+		},
 	}, nil
 }
 
@@ -94,6 +96,9 @@ func (s *Service) Withdrawn(listing source.Listing) error {
 	named = slices.DeleteFunc(named, func(b wire.Binding) bool { return b.Commit() != listing.Commit })
 	if len(named) == 0 || slices.ContainsFunc(named, wire.Binding.Live) {
 		return nil
+	}
+	if listing.Published.Latest { // The name may mean something else now.
+		return errcode.New(errcode.Changed, "%s was unpublished meanwhile, and is no longer the latest", named[0])
 	}
 	return errcode.New(errcode.RevisionNotFound, "%s was unpublished meanwhile; ask for another tag", named[0])
 }

@@ -152,8 +152,7 @@ func (s *Service) doubtAfter(heard wire.NameReply) doubt {
 	// Another site would remember the rest of this one.
 	vouched := len(s.cfg.Remotes()) > 0 || s.sizeIsKnown() || s.cfg.BootstrapExpect > 0 && s.knowsNames()
 	if len(d.unanswered) == 0 && !vouched {
-		d.caveat = "these machines may have lost their disks, and be cut off from others that know more; " +
-			"set --bootstrap-expect to rule that out"
+		d.caveat = "until you set --bootstrap-expect, this site cannot rule out that it is a part of a larger one that knows more"
 	}
 	return d
 }
