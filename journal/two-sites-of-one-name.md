@@ -17,8 +17,8 @@ that its tag did not exist, and gave an older one as the latest with no warning.
 - A site with no `--bootstrap-expect` and no other site may itself be the rival, at any time in its life. It never denies a name that it has not
   seen, and a pull without a tag says so. A tag that it has unpublished itself still gives exit 3.
 
-**The cost.** Exit 5 and a note, in those cases. While most seeds are missing, a pull into the Hugging Face cache does not move an existing ref, as while
-another site is silent, and a lookup waits up to half a second for a silent seed. A first publish with most seeds not started waits for `kettle give-up`.
+**The cost.** Exit 5 and a note, in those cases. A site that retires most of its seeds has them until `--join` is changed or `kettle give-up` is run, though
+its pulls still move a cache's refs. A lookup waits up to half a second for a silent seed. A first publish with most seeds not started waits for `kettle give-up`.
 `NameReply` and the electorate each have a new field.
 
 **Tests.** In `internal/node/names/seeds_test.go`: `TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies`,

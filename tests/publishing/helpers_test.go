@@ -73,11 +73,12 @@ func start(t *testing.T, here, there int, flags ...string) *fleet {
 	return f
 }
 
-// answersForNames reports whether a node hears from every site. One that was started without --bootstrap-expect denies no
-// name even then, and says so only then.
+// answersForNames reports whether a node hears from every site. If it has no --bootstrap-expect, or has lost its seed, it
+// denies no name even then, and gives that as the reason only then.
 func answersForNames(n *cluster.Node) bool {
 	r := n.Start("kettle", "unpublish", "--data", n.Data, "team/probe@none")()
-	return r.Code == notFound || r.Code == unavailable && strings.Contains(r.Stderr, "set --bootstrap-expect")
+	return r.Code == notFound || r.Code == unavailable &&
+		(strings.Contains(r.Stderr, "set --bootstrap-expect") || strings.Contains(r.Stderr, "most seeds of site"))
 }
 
 func remote(site string, nodes []*cluster.Node) string {

@@ -44,6 +44,24 @@ func reversed(nodes []*cluster.Node) []*cluster.Node {
 	return nodes
 }
 
+func TestASiteThatHasLostItsSeedDeniesNoTagUntilGiveUp(t *testing.T) {
+	f := start(t, 4, 0, "--bootstrap-expect", "2")
+	f.publish(f.here[2], "one", "team/policy@v1")
+	n := f.here[3]
+	f.kettle(0, n, "pull", "team/policy")
+	each(f.here[:2], (*cluster.Node).Stop)
+	f.awaitVoters(f.here[2:])
+	f.refused(unavailable, n, "pull team/policy@v2", f.here[0].Listen, "kettle give-up")
+
+	f.publish(f.here[2], "two", "team/policy@v2")
+	said := f.kettle(0, n, "pull", "team/policy").Stderr
+	if !strings.Contains(said, "Site here did not answer") || strings.Contains(said, "still means another commit") {
+		t.Errorf("the pull must warn, and move the cache's ref:\n%s", said)
+	}
+	f.kettle(0, n, "give-up")
+	f.refused(notFound, n, "pull team/policy@v3")
+}
+
 // The need for a majority must not stop a site that is run in an ordinary way. The first node is the only seed.
 func TestPullsTagsAndPublishingOutlastTheEventsOfASitesLife(t *testing.T) {
 	t.Parallel()

@@ -44,7 +44,7 @@ func (r Request) lookAtCache() (before cacheBefore) {
 // isCurrent reports whether an answer is known to be what the name means now.
 func isCurrent(r local.Resolved) bool {
 	published := r.Listing.Published
-	return !r.Remembered && (published == nil || len(published.Unanswered) == 0)
+	return !r.Remembered && (published == nil || len(published.Unanswered) == 0 || published.Quorate)
 }
 
 // moveRef points the revision at the snapshot, unless the cache may know a later commit. It reports whether the revision

@@ -50,7 +50,7 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	return source.Listing{
 		Repo: target.Repo, Commit: b.Commit(), Files: files, Taken: time.Now(), Info: info,
 		Published: &source.Publication{
-			Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Caveat: d.caveat,
+			Tag: b.Tag, Latest: source.MeansLatest(target.Revision), Unanswered: d.unanswered, Quorate: d.quorate, Caveat: d.caveat,
 		},
 	}, nil
 }
@@ -73,7 +73,7 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 			})
 		})
 		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
-			return b, doubt{}, err
+			return b, doubt{quorate: true}, err
 		}
 		// Even a tag that was unpublished may have been published again.
 		if !errcode.Is(err, errcode.RepoNotFound) && !errcode.Is(err, errcode.RevisionNotFound) {
@@ -136,7 +136,7 @@ func (s *Service) knowsNames() (some bool) {
 // notFound turns the error for something absent into a temporary one, if a machine that did not answer may have it.
 func (d doubt) notFound(err error) error {
 	switch {
-	case d.caveat != "":
+	case d.quorate && d.caveat != "":
 		return errcode.New(errcode.Unavailable, "%v; but %s", err, d.caveat)
 	case len(d.unanswered) > 0:
 		return errcode.New(errcode.Unavailable, "%v; but %s %s did not answer and may know more, so try again when that is back",

@@ -135,12 +135,13 @@ func (r *registrar) askOtherSites(sites []*poller) bool {
 type doubt struct {
 	// unanswered are the sites that did not answer, or whose seeds did not.
 	unanswered []string
+	quorate    bool // Only seeds did not.
 	// caveat is set if there may be a second site under one name, and says how to rule that out.
 	caveat string
 }
 
 func (s *Service) doubtAfter(heard wire.NameReply) doubt {
-	d := doubt{unanswered: slices.Clone(heard.Unanswered)}
+	d := doubt{unanswered: slices.Clone(heard.Unanswered), quorate: len(heard.Unanswered) == 0}
 	for _, seed := range heard.MissingSeeds {
 		if !slices.Contains(d.unanswered, seed.Site) {
 			d.unanswered = append(d.unanswered, seed.Site)
