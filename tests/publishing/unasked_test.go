@@ -101,7 +101,7 @@ func TestTwoWipedMachinesDenyNoTagWhileTheRestOfTheirSiteIsPaused(t *testing.T) 
 		n.Boot()
 	}
 	f.Await("the two take themselves for the site", func() bool {
-		return strings.Contains(f.kettle(unavailable, wiped[1], "pull", "team/policy@v1", "--timeout", "10s").Stderr, "--bootstrap-expect to")
+		return strings.Contains(f.kettle(unavailable, wiped[1], "pull", "team/policy@v1", "--timeout", "10s").Stderr, "set --bootstrap-expect")
 	})
 	for _, n := range paused {
 		n.Signal(syscall.SIGCONT)
