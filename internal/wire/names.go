@@ -33,6 +33,8 @@ type Binding struct {
 	// Folder is set if ID is that of one file, and so says nothing of its name. It is the identifier of a folder that has
 	// only this file.
 	Folder manifest.Hash `cbor:"8,keyasint,omitzero" json:"folder,omitzero"`
+	// Tentative is set until a majority of some site has been seen to have the binding, and no other of its tag.
+	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
 }
 
 // Live reports whether the binding is published at present.

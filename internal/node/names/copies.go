@@ -133,6 +133,7 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		c.fill(key, k)
 	}
 	k.renewed = time.Now()
+	k.binding.Tentative = k.binding.Tentative && (b.Tentative || b.Sequence == 0) // That change alone needs no new promise.
 	if b.Sequence > 0 && b != k.binding {
 		c.moved, k.moved = time.Now(), time.Now()
 		k.binding = b

@@ -37,6 +37,8 @@ type machine struct {
 	closed bool
 	// mute is set if it cannot call, and can only be called.
 	mute bool
+	// beforeSend, if set, is called before it sends anything.
+	beforeSend func()
 	// forwarded has where its connections to some addresses really lead.
 	forwarded map[wire.Addr]*machine
 	links     []*wireEnd
@@ -213,6 +215,9 @@ func (e *wireEnd) Peer() wire.Addr { return e.other.at.config.Self }
 func (e *wireEnd) Site() string    { return e.other.at.config.Site }
 
 func (e *wireEnd) Send(m wire.Message) {
+	if e.at.beforeSend != nil {
+		e.at.beforeSend()
+	}
 	switch connected, running := e.state(); {
 	case connected && running:
 		go e.other.service.Received(e.other, m)

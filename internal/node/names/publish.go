@@ -65,18 +65,12 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	if err := p.bind(ctx); err != nil {
 		return Outcome{}, err
 	}
-	if err := p.secure(ctx); errcode.Is(err, errcode.Invalid) { // That code would say that nothing has happened.
-		return Outcome{}, errcode.New(errcode.Unavailable,
-			"%s is bound, but may lack a copy, so publish it again or unpublish it: %v", p.binding, err)
-	} else if err != nil {
-		return Outcome{}, err
-	}
-	heard, err := s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
-	if err == nil {
-		err = p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
+	heard, err := p.confirm(ctx)
+	if err != nil {
+		return Outcome{}, p.explainFailure(err)
 	}
 	d := s.doubtAfter(heard)
-	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.chosen[0].Addr}, d.unanswered, d.caveat}, err
+	return Outcome{[]wire.Binding{p.binding}, []wire.Addr{s.cfg.Self, p.chosen[0].Addr}, d.unanswered, d.caveat}, nil
 }
 
 // Unpublish ends the bindings of a tag. Their keepers then remove the files. It returns once a majority of the site has
@@ -149,6 +143,51 @@ func (p *publication) secure(ctx context.Context) error {
 		own, err := p.copies.keep(*request)
 		return own == wire.CopyWhole, err
 	})
+}
+
+// confirm makes a binding safe. A registrar that was paused or cut off may have bound the tag as well, and nobody may have
+// heard of that yet. So the binding is tentative until a majority has saved it and shown no rival, and then a majority saves
+// that too. A rival that turns up later loses.
+func (p *publication) confirm(ctx context.Context) (heard wire.NameReply, err error) {
+	if err := p.secure(ctx); err != nil {
+		return heard, err
+	}
+	for {
+		tentative := p.binding.Tentative
+		if heard, err = p.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, p.waiting); err == nil {
+			err = p.check() // A site that was cut off a moment ago may have bound the tag as well, or unpublished it.
+		}
+		if err != nil || !tentative {
+			return heard, err
+		}
+		p.binding.Tentative = !p.Service.confirm(p.binding)
+	}
+}
+
+// confirm is [registry.Table.Confirm], and merges the result.
+func (s *Service) confirm(b wire.Binding) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	confirmed, ok := s.table.Confirm(b)
+	if ok {
+		s.learnLocked(confirmed)
+	}
+	return ok
+}
+
+// explainFailure returns the error for a publish that has failed after its tag was bound.
+func (p *publication) explainFailure(err error) error {
+	var beaten bool
+	p.read(func(t *registry.Table) { beaten = t.Beaten(p.binding) })
+	switch {
+	case beaten:
+		p.learn(registry.Unpublished(p.binding)) // Its keepers are free again.
+		return cmp.Or(p.check(), err)
+	case errcode.Is(err, errcode.Invalid): // That code would say that nothing has happened.
+		return errcode.New(errcode.Unavailable,
+			"%s is bound, but may lack a copy, so publish it again or unpublish it: %v", p.binding, err)
+	}
+	return err
 }
 
 // bind has the tag bound by the registrar of the first site, in order of name, that answers. Publishers anywhere in the
@@ -242,7 +281,7 @@ func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameR
 	if r.ctx.Err() != nil || ctx.Err() != nil { // The refresh was cut short, so the table may be old.
 		return wire.NameReply{}, errNoRegistrar
 	}
-	bound, err := r.table.Bind(proposal)
+	bound, err := r.table.Offer(proposal)
 	if err != nil {
 		return wire.NameReply{}, err
 	}

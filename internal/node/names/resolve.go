@@ -59,12 +59,17 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 // it gives them a moment, which outlasts a change of coordinator.
 func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func(reason string),
 ) (b wire.Binding, d doubt, _ error) {
+	var spreading wire.Binding // It is one that was still tentative in the round before.
 	for deadline := time.Now().Add(siteTimeout); ; {
-		heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting)
+		heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: spreading.Tentative}, waiting)
 		if err != nil {
 			return b, d, err
 		}
 		d = s.doubtAfter(heard)
+		majority := !slices.Contains(heard.Unanswered, s.cfg.Site)
+		if spreading.Tentative && majority {
+			s.confirm(spreading)
+		}
 		var known bool
 		s.read(func(t *registry.Table) {
 			b, err = t.Resolve(target)
@@ -72,6 +77,9 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 				return b.Tag == target.Revision || b.Commit() == target.Revision
 			})
 		})
+		if spreading = b; b.Tentative && majority { // Its publisher may have died, so finish its work.
+			continue
+		}
 		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.
 			return b, doubt{quorate: true}, err
 		}
@@ -92,7 +100,7 @@ func (s *Service) Withdrawn(listing source.Listing) error {
 		return nil
 	}
 	var named []wire.Binding
-	s.read(func(t *registry.Table) { named = t.Named(listing.Repo) })
+	s.read(func(t *registry.Table) { named = t.Entered(listing.Repo) })
 	named = slices.DeleteFunc(named, func(b wire.Binding) bool { return b.Commit() != listing.Commit })
 	if len(named) == 0 || slices.ContainsFunc(named, wire.Binding.Live) {
 		return nil

@@ -59,6 +59,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 		b.Name = min(b.Name, old.Name) // They differ at most in case.
 		b.Sequence = max(b.Sequence, old.Sequence)
 		b.Generation = max(b.Generation, old.Generation)
+		b.Tentative = b.Tentative && old.Tentative
 		in.digest ^= hashPublish(key, old)
 		in.publishes[key][i] = b
 	} else {
@@ -69,7 +70,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 }
 
 func hashPublish(key uint64, b wire.Binding) uint64 {
-	return hash(key, b.Name, b.Sequence, b.Generation, b.Nonce)
+	return hash(key, b.Name, b.Sequence, b.Generation, b.Nonce, b.Tentative)
 }
 
 func (t *Table) publishes(key uint64) []wire.Binding {
@@ -108,6 +109,7 @@ func (t *Table) Get(key uint64) (wire.Binding, bool) {
 	})
 	for _, other := range publishes {
 		b.Sequence = max(b.Sequence, other.Sequence)
+		b.Tentative = b.Tentative && other.Tentative
 	}
 	return b, true
 }
@@ -131,8 +133,18 @@ func (t *Table) Empty() bool { return len(t.byName) == 0 }
 // Uses reports whether anything was ever published in a namespace.
 func (t *Table) Uses(namespace string) bool { return t.namespaces[namespace] }
 
-// Named returns the bindings of a name, the latest first.
-func (t *Table) Named(name string) []wire.Binding { return t.sorted(t.byName[strings.ToLower(name)]) }
+// Entered returns the bindings of a name, the latest first.
+func (t *Table) Entered(name string) []wire.Binding { return t.sorted(t.byName[strings.ToLower(name)]) }
+
+// Named is Entered without the tentative bindings that have lost their tag to a confirmed one.
+func (t *Table) Named(name string) []wire.Binding {
+	entered := t.Entered(name)
+	confirmed := map[string]bool{}
+	for _, b := range entered {
+		confirmed[b.Tag] = confirmed[b.Tag] || !b.Tentative
+	}
+	return slices.DeleteFunc(entered, func(b wire.Binding) bool { return b.Tentative && confirmed[b.Tag] })
+}
 
 // Listing returns the bindings whose files have a sum, the latest first.
 func (t *Table) Listing(sum manifest.Hash) []wire.Binding { return t.sorted(t.bySum[sum]) }

@@ -20,7 +20,8 @@ func (t *Table) Resolve(target source.Target) (wire.Binding, error) {
 	live := slices.DeleteFunc(t.Named(target.Repo), func(b wire.Binding) bool { return !b.Live() })
 	tag := target.Revision
 	if source.MeansLatest(tag) && len(live) > 0 {
-		tag = live[0].Tag
+		i := slices.IndexFunc(live, func(b wire.Binding) bool { return !b.Tentative }) // No other publish has succeeded yet.
+		tag = live[max(i, 0)].Tag
 	}
 	switch tagged := t.Tagged(target.Repo, tag); {
 	case len(tagged) > 0 && !slices.ContainsFunc(tagged, wire.Binding.Live):
@@ -106,14 +107,39 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 	return proposal, nil
 }
 
+// Offer is Bind for a registrar. A tag's first binding is tentative.
+func (t *Table) Offer(proposal wire.Binding) (wire.Binding, error) {
+	bound, err := t.Bind(proposal)
+	if err == nil && len(t.Tagged(proposal.Name, proposal.Tag)) == 0 {
+		bound.Tentative = true
+	}
+	return bound, err
+}
+
 // Unpublish returns what to merge in order to end a tag: each of its publishes that the table has, unpublished.
 func (t *Table) Unpublish(name, tag string) (ended []wire.Binding) {
-	for _, b := range t.Tagged(name, tag) {
+	for _, b := range t.Entered(name) {
 		for _, publish := range t.publishes(Key(b)) {
-			ended = append(ended, Unpublished(publish))
+			if b.Tag == tag {
+				ended = append(ended, Unpublished(publish))
+			}
 		}
 	}
 	return ended
+}
+
+// Confirm returns what to merge in order to confirm a binding, unless its tag has another. Call it only after a majority has
+// saved the binding and then told its own news. Of two rivals that both get so far, at least one has heard of the other.
+func (t *Table) Confirm(b wire.Binding) (confirmed wire.Binding, ok bool) {
+	tagged := t.Tagged(b.Name, b.Tag)
+	b.Tentative = false
+	return b, len(tagged) == 1 && Key(tagged[0]) == Key(b)
+}
+
+// Beaten reports whether a binding has lost its tag to a confirmed one.
+func (t *Table) Beaten(b wire.Binding) bool {
+	tagged := t.Tagged(b.Name, b.Tag)
+	return len(tagged) > 0 && !slices.ContainsFunc(tagged, func(other wire.Binding) bool { return Key(other) == Key(b) })
 }
 
 // Unpublished returns a publish as it is after an unpublish.
