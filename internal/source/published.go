@@ -22,7 +22,7 @@ type Publication struct {
 	Unanswered []string `json:"unanswered,omitempty"`
 	// Quorate is set if a majority of every site answered, so that Unanswered has only sites whose seeds did not.
 	Quorate bool `json:"quorate,omitempty"`
-	// Caveat is set if machines that have lost their disks may have split a site in two. It says how to rule that out.
+	// Caveat is any other reason why the answer may be behind, with how to rule that out.
 	Caveat string `json:"caveat,omitempty"`
 }
 

@@ -23,7 +23,8 @@ type Binding struct {
 	ID   manifest.Hash `cbor:"3,keyasint" json:"id"`
 	// Sum is the source.Listing.Sum of the files, so that their list can be taken from any node.
 	Sum manifest.Hash `cbor:"4,keyasint" json:"sum"`
-	// Sequence orders the tags of a name. It is zero in a proposal, which is not bound yet.
+	// Sequence orders the tags of a name. It is above that of every tag that was known when this one was bound, and otherwise
+	// the time in milliseconds. It is zero in a proposal, which is not bound yet.
 	Sequence uint64 `cbor:"5,keyasint,omitzero" json:"sequence"`
 	// Generation is even until an unpublish ends this publish, and then odd. It is above that of every publish of the same
 	// tag and content that the publisher knew of.
@@ -35,6 +36,8 @@ type Binding struct {
 	Folder manifest.Hash `cbor:"8,keyasint,omitzero" json:"folder,omitzero"`
 	// Tentative is set until a majority of some site has been seen to have the binding, and no other of its tag.
 	Tentative bool `cbor:"9,keyasint,omitzero" json:"tentative,omitzero"`
+	// Place counts this binding and those of its name that were known when it was made.
+	Place int `cbor:"10,keyasint,omitzero" json:"place,omitzero"`
 }
 
 // Live reports whether the binding is published at present.

@@ -27,7 +27,7 @@ const (
 	rememberedHeader = "X-Kettle-Remembered"
 	// unansweredHeader lists the sites that could not be asked about a published name.
 	unansweredHeader = "X-Kettle-Unanswered"
-	// caveatHeader says why a site that did answer for a published name may not be the whole site.
+	// caveatHeader gives any other reason why the answer for a published name may be behind.
 	caveatHeader = "X-Kettle-Caveat"
 	// rememberedParameter carries that mark over the redirect from a branch to its commit.
 	rememberedParameter = "remembered"

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -281,7 +282,7 @@ func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameR
 	if r.ctx.Err() != nil || ctx.Err() != nil { // The refresh was cut short, so the table may be old.
 		return wire.NameReply{}, errNoRegistrar
 	}
-	bound, err := r.table.Offer(proposal)
+	bound, err := r.table.Offer(proposal, time.Now())
 	if err != nil {
 		return wire.NameReply{}, err
 	}

@@ -45,6 +45,12 @@ func (s *Service) Resolve(ctx context.Context, target source.Target, waiting fun
 	if err != nil {
 		return source.Listing{}, err
 	}
+	s.read(func(t *registry.Table) {
+		if d.caveat == "" && source.MeansLatest(target.Revision) && t.OrderedByClocks(b) {
+			d.caveat = "it was published during a split, without knowing of another tag, and only the sites' clocks say that it " +
+				"is the later one; the next publish settles that"
+		}
+	})
 	_, name := source.SplitRepo(target.Repo)
 	info, _ := json.Marshal(map[string]any{"id": name, "tags": []string{}}) // It is plain data.
 	return source.Listing{

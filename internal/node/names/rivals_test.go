@@ -98,6 +98,41 @@ func TestABindingThatNobodyHeardOfIsConfirmedIfItHasNoRival(t *testing.T) {
 	})
 }
 
+func TestTheTagThatWasPublishedLastInASplitIsTheLatest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		east, west := f.addSite("east", 2), f.addSite("west", 2)
+		f.start(west...)
+		f.boot(east...)
+		f.agree(west, west...)
+		caveat := func() string {
+			listing, err := east[1].Resolve(t.Context(), source.Target{Repo: target.Repo, Revision: "latest"}, func(string) {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return listing.Published.Caveat
+		}
+		f.mustPublish(east[0], "step-100")
+		f.move(1, west...)
+		f.mustPublish(east[0], "step-200")
+		f.mustPublish(east[0], "step-300")
+		f.mustPublish(west[0], "step-400")
+		f.move(0, west...)
+		time.Sleep(time.Minute)
+		if f.wantLatest(east[1], "step-400"); caveat() == "" {
+			t.Error("nothing says that the order rests on clocks")
+		}
+
+		ahead := release // It was bound by a machine whose clock is a year ahead.
+		ahead.Tag, ahead.Sequence = "step-500", uint64(time.Now().AddDate(1, 0, 0).UnixMilli())
+		east[0].learn(ahead)
+		f.mustPublish(west[0], "step-600")
+		if f.wantLatest(east[1], "step-600"); caveat() != "" {
+			t.Errorf("a later publish has the caveat that %s", caveat())
+		}
+	})
+}
+
 func TestALookupConfirmsATagWhosePublisherHasDied(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		orphan := release

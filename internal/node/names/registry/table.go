@@ -59,6 +59,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 		b.Name = min(b.Name, old.Name) // They differ at most in case.
 		b.Sequence = max(b.Sequence, old.Sequence)
 		b.Generation = max(b.Generation, old.Generation)
+		b.Place = max(b.Place, old.Place)
 		b.Tentative = b.Tentative && old.Tentative
 		in.digest ^= hashPublish(key, old)
 		in.publishes[key][i] = b
@@ -70,7 +71,7 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 }
 
 func hashPublish(key uint64, b wire.Binding) uint64 {
-	return hash(key, b.Name, b.Sequence, b.Generation, b.Nonce, b.Tentative)
+	return hash(key, b.Name, b.Sequence, b.Generation, b.Nonce, b.Tentative, b.Place)
 }
 
 func (t *Table) publishes(key uint64) []wire.Binding {
@@ -109,6 +110,7 @@ func (t *Table) Get(key uint64) (wire.Binding, bool) {
 	})
 	for _, other := range publishes {
 		b.Sequence = max(b.Sequence, other.Sequence)
+		b.Place = max(b.Place, other.Place)
 		b.Tentative = b.Tentative && other.Tentative
 	}
 	return b, true

@@ -3,6 +3,7 @@ package registry
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -107,13 +108,23 @@ func (t *Table) Bind(proposal wire.Binding) (wire.Binding, error) {
 	return proposal, nil
 }
 
-// Offer is Bind for a registrar. A tag's first binding is tentative.
-func (t *Table) Offer(proposal wire.Binding) (wire.Binding, error) {
+// Offer is Bind for a registrar. A tag's first binding is tentative. The time orders it only against tags that this table
+// lacks, as those of the other side of a split, so no clock can keep a later tag from being the latest.
+func (t *Table) Offer(proposal wire.Binding, now time.Time) (wire.Binding, error) {
 	bound, err := t.Bind(proposal)
 	if err == nil && len(t.Tagged(proposal.Name, proposal.Tag)) == 0 {
-		bound.Tentative = true
+		bound.Tentative, bound.Place = true, len(t.Entered(proposal.Name))+1
+		bound.Sequence = max(bound.Sequence, uint64(max(now.UnixMilli(), 0)))
 	}
 	return bound, err
+}
+
+// OrderedByClocks reports whether a binding was made without knowing of all those that come before it.
+func (t *Table) OrderedByClocks(b wire.Binding) bool {
+	earlier := slices.DeleteFunc(t.Named(b.Name), func(other wire.Binding) bool {
+		return other.Sequence > b.Sequence || other.Tentative || Key(other) == Key(b)
+	})
+	return b.Place > 0 && len(earlier) >= b.Place && slices.ContainsFunc(earlier, wire.Binding.Live)
 }
 
 // Unpublish returns what to merge in order to end a tag: each of its publishes that the table has, unpublished.
