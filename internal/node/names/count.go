@@ -209,8 +209,8 @@ func (r *registrar) closedPorts() (trouble string) {
 
 // recover says why a site whose members have all answered may still lack something, or nothing if it cannot.
 func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string) {
-	if r.electorate().Epoch == 0 {
-		if trouble := r.doubtFirstStart(heard, sites); trouble != "" && r.electorate().Epoch == 0 {
+	if !registry.Founded(r.electorate()) {
+		if trouble := r.doubtFirstStart(heard, sites); trouble != "" && !registry.Founded(r.electorate()) {
 			return trouble
 		}
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	// Seeds returns this site's seeds, and Remotes those of the other sites. Both may change.
 	Seeds   func() []wire.Addr
 	Remotes func() map[string][]wire.Addr
+	// Roster has the members that the disk listed as the node started.
+	Roster []wire.Addr
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
 	// BootstrapExpect is the fewest nodes with which the site may start.
@@ -173,6 +175,9 @@ func Open(cfg Config, host Host) (*Service, error) {
 		if p.Files != nil {
 			s.learn(p.Binding)
 		}
+	}
+	if s.inUse() && len(cfg.Roster) > 1 && s.votes.of(cfg.Site).Epoch == 0 {
+		s.votes.set(registry.Presume(cfg.Site, cfg.Roster))
 	}
 	if !cfg.Self.IsValid() {
 		s.greet()

@@ -128,7 +128,10 @@ func (r *registrar) askOtherSites(sites []*poller) bool {
 	calls.Wait()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return heard.Load() || len(r.votes.electorates) > 0
+	for site := range r.votes.electorates {
+		heard.CompareAndSwap(false, site != r.cfg.Site)
+	}
+	return heard.Load()
 }
 
 // doubt is why a table that has just been refreshed may still lack something.

@@ -17,6 +17,22 @@ import (
 // reset is how far an operator's decision moves the epoch, so that it outranks what the lost machines may have counted.
 const reset = 1 << 24
 
+// presumed is the epoch of an electorate that no registrar has made.
+const presumed = 1
+
+// Presume returns what stands for a site's electorate on a disk that has its roster and no electorate, as one from before an
+// upgrade. Any of those members may have voted since. None has a run, so all must answer.
+func Presume(site string, roster []wire.Addr) wire.Electorate {
+	e := wire.Electorate{Site: site, Epoch: presumed}
+	for _, addr := range sorted(roster) {
+		e.Voters = append(e.Voters, wire.Voter{Addr: addr})
+	}
+	return e
+}
+
+// Founded reports whether a site is known to have had an electorate.
+func Founded(e wire.Electorate) bool { return e.Epoch > presumed }
+
 // Majority reports whether some answers include those of most of an electorate's runs, or of half with the chair.
 func Majority(e wire.Electorate, answers []wire.Voter) bool {
 	with, without := match(e, answers, identity)
@@ -48,7 +64,7 @@ func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next
 			known[v.Addr] = v
 		}
 	}
-	next = wire.Electorate{Site: e.Site, Epoch: e.Epoch + 1, Chair: roster[0]}
+	next = wire.Electorate{Site: e.Site, Epoch: max(e.Epoch, presumed) + 1, Chair: roster[0]}
 	for _, addr := range sorted(roster) {
 		if v, ok := known[addr]; ok {
 			next.Voters = append(next.Voters, v)

@@ -1,0 +1,18 @@
+# A disk from before the votes
+
+Found by: a tester of operations, on real daemons.
+
+2027-01-06
+
+**How it showed.** Two machines of three were restored from backups that were older than the upgrade, while the third was off. They gave an old tag as the
+latest, denied a newer one, and bound it again.
+
+**The cause.** Such a disk has no electorate. Once the roster had dropped the third machine, the two started one, as at a first start. A lost or damaged
+`names/votes` did the same.
+
+**The fix.** A node that uses names, and has a roster but no electorate, saves that roster as a presumed one. None of its voters has a run, so every one must answer,
+as after a power cut. Any real electorate outranks it, and the checks of a first start still apply.
+
+**The cost.** If a machine does not return from the upgrade, or from the restart that sets the first namespace, names wait for `kettle give-up`.
+
+**Test.** `TestDisksFromBeforeThereWereVotesWaitForTheirRoster`.
