@@ -133,7 +133,7 @@ type Electorate struct {
 // Voter is one run of a node's daemon.
 type Voter struct {
 	Addr Addr `cbor:"1,keyasint,omitzero" json:"addr"`
-	// Run is drawn each time that the daemon starts, and Disk when it starts without a record of its votes.
+	// Run is drawn each time that the daemon starts, and Disk is the last run that voted with its disk, or else random.
 	Run  uint32 `cbor:"2,keyasint,omitzero" json:"run"`
 	Disk uint32 `cbor:"3,keyasint,omitzero" json:"disk"`
 	// Left is set once the run is ending in good order, and has given up its vote.

@@ -40,3 +40,22 @@ func TestDisksFromBeforeThereWereVotesWaitForTheirRoster(t *testing.T) {
 		f.wantLatest(back[1], "v2")
 	})
 }
+
+func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.kill(site...)
+		image := &machine{config: Config{Data: f.copyDisk(site[0])}}
+		for _, m := range site {
+			m.config.Data = f.copyDisk(image)
+		}
+		f.boot(site...)
+		f.missOne(site)
+		f.kill(site...)
+
+		others := append(f.addSite("here", 2), site[0])
+		others[0].config.Data, others[1].config.Data = f.copyDisk(image), f.copyDisk(image)
+		f.move(0, site[0])
+		f.boot(others...)
+		f.wantNoVoice(site[0])
+	})
+}

@@ -86,7 +86,12 @@ func (s *Service) takeVotesLocked() *published.Votes {
 	if !s.votes.unsaved {
 		return nil
 	}
-	return &published.Votes{Disk: s.votes.self.Disk, Electorates: slices.Collect(maps.Values(s.votes.electorates))}
+	// A disk stands only for the last run that has voted with it. So its copies go their own ways once they are in use.
+	disk, self := s.votes.self.Disk, s.votes.self
+	if slices.ContainsFunc(s.votes.of(s.cfg.Site).Voters, func(v wire.Voter) bool { return v.Addr == self.Addr && v.Run == self.Run }) {
+		disk = self.Run
+	}
+	return &published.Votes{Disk: disk, Electorates: slices.Collect(maps.Values(s.votes.electorates))}
 }
 
 // saveVotes writes what takeVotesLocked returned. A failure only leaves an older electorate on the disk, or none, and a

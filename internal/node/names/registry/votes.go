@@ -44,7 +44,11 @@ func Majority(e wire.Electorate, answers []wire.Voter) bool {
 // majority, a site has caught up only once none is: any one of them may be the last that remembers a change.
 func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 	present := byAddr(answers)
-	_, missing := match(e, answers, func(v wire.Voter) uint32 { return v.Disk })
+	former := make([]wire.Voter, len(answers))
+	for i, v := range answers {
+		former[i].Run = v.Disk
+	}
+	_, missing := match(e, former, func(v wire.Voter) uint32 { return v.Run })
 	for _, v := range missing {
 		if _, ok := present[v.Addr]; !ok {
 			absent = append(absent, v.Addr)
