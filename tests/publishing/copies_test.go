@@ -130,9 +130,13 @@ func TestDamagedCopiesAreRepaired(t *testing.T) {
 	for _, n := range f.here {
 		n.Kill()
 	}
-	for _, path := range append(find(f.here[0], "names/kept/*"), find(f.here[0], "names/bindings")...) {
+	for _, path := range find(f.here[0], "names/kept/*") {
 		overwrite(path)
 	}
+	log := filepath.Join(f.here[0].Data, "names/bindings") // Each of its lines would be enough to mend the promise.
+	lines, err := os.ReadFile(log)
+	f.Must(err)
+	f.Must(os.WriteFile(log, []byte(strings.ReplaceAll(string(lines), "team/p", "damage")), 0o600))
 	f.here[0].Boot()
 	f.refused(7, f.here[0], "gc --unused-for 1ms", "nothing is removed")
 	f.here[1].Boot()
