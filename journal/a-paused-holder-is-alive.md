@@ -19,10 +19,8 @@ which would be fetched again in any case: the other order cost 1.36 copies.
 The first attempt replicated nothing new, and credited a dormant member with every file that nobody else listed. It was dropped: a file that
 had been evicted meanwhile, or wiped with another disk, would have made pulls wait for a machine that never had it.
 
-**What is left.** The copy is in memory, and goes if the coordinator and its replicas restart together. The README lists that as a known issue.
-Of several holders only one is named, so a paused holder is also forgotten if the named one dies along with the coordinator. That is listed too.
-A coordinator that is paused between removing a file and telling its replicas stays credited with it, and is waited for in vain
-(`TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved`). The cure would be to remove a last copy only once they know.
+**What was left** is in [a holder of what it had removed](a-holder-of-what-it-had-removed.md), [a paused holder that was forgotten](a-paused-holder-that-was-forgotten.md)
+and [probes that filled a queue](probes-that-filled-a-queue.md).
 
 **The cost.** Pulls of what only a paused machine holds wait for it, by name, or for `kettle give-up`.
 

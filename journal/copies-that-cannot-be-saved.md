@@ -18,17 +18,14 @@ is the tail that it must not have, or passes the bound. It waits `--dead-after`,
 does, unless `--bootstrap-expect` tells it more. For the same reason a wiped member cannot know that it had given up its vote, and can form a
 majority with a member whose disk is as old.
 
+**A paused daemon whose queue of connections is full, once the probe that it held is lost.** Its machine drops new connections as one without power
+does. That test is in `membership`; see [probes that filled a queue](probes-that-filled-a-queue.md).
+
 ## Open
 
 **Every record of the slack is lost.** That now takes [the loss of four disks at once](the-slack-spent-twice.md), and the coordinator's restart.
 
-**A paused holder outlives the coordinator and all its replicas.** Nobody who runs then knows what it holds. To wait for it would hold up every
-new release too. The fix is to keep the list of the site's files on the replicas' disks, with a way to tell that it is the latest.
-
-**A pause that outlasts the kernel's queue.** The sign that a paused daemon is alive is that its kernel accepts connections. Each probe stays in the
-queue, even once it is closed, and a full queue drops new ones as a machine without power does. With `somaxconn` at 8 a holder was dead after 86 s.
-Probing less often only defers that, since a sign is needed in every `--dead-after`. The fix is to keep one connection open and watch TCP's keepalives,
-which the transport cannot do yet. Even so, a coordinator that took over after the queue had filled would get no connection.
-`TestAPausedMemberOutlivesItsQueueOfConnections`, in `membership`, shows it.
+**A holder that is paused just before the coordinator and all its replicas end.** They [save what a paused member holds](a-paused-holder-that-was-forgotten.md),
+but it takes two seconds to find that it is paused.
 
 A schedule in which four of six ports crawl once cost 1.302 copies. It no longer does, nor do 400 variations of it, though nothing was aimed at it.

@@ -12,6 +12,7 @@
 //   - what it tells the coordinator (report.go, and inventory.go for files that are only stored);
 //   - the lookups that it waits for (question.go), and whether the hub answers it (route.go);
 //   - the leases that it accepts (lease.go), and what it remembers of their cost (receipt.go);
+//   - what it remembers of the files of paused members (paused.go);
 //   - fetching files that only other nodes want (helper.go);
 //   - the clock that stops while the process is paused (clock.go).
 //
@@ -45,8 +46,13 @@ type Config struct {
 	Receipts map[source.Key]int64
 	// Loans are what Host.KeepLoans last saved.
 	Loans []Loan
+	// KeepPaused, if set, saves for the next start what paused members hold, which may be nil. Paused is what it last saved.
+	KeepPaused func(*wire.ReplicateBudget)
+	Paused     *wire.ReplicateBudget
 	// Kept, if set, is given the answer to each Surplus that was sent.
 	Kept func(*wire.Keep)
+	// Checkpointed, if set, is given the ID of each call of Node.Checkpoint that the coordinator has answered.
+	Checkpointed func(id uint64)
 	// ProofReplied, if set, is given the answer to each ProofQuery that was sent.
 	ProofReplied func(*wire.ProofReply)
 	// Sample, if set, is given each ProofQuery that this node is to answer for another. It must not call back.
@@ -99,6 +105,7 @@ type Node struct {
 	probes    unanswered
 	reporter  reporter
 	receipts  receipts
+	paused    pausedFiles
 	// lentRecords has the pieces that the node has fetched for other sites.
 	lentRecords map[source.Key]*lentRecord
 	lentUnsaved bool
@@ -110,6 +117,7 @@ type Node struct {
 func New(now time.Time, cfg Config, host Host) *Node {
 	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
+	n.paused = pausedFiles{record: cfg.Paused, unsure: now}
 	n.lentRecords = map[source.Key]*lentRecord{}
 	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
@@ -155,6 +163,7 @@ func (n *Node) Flush() time.Time {
 	if n.coordinator != nil {
 		n.coordinator.Flush(n.now)
 	}
+	n.savePaused()
 	if soon := n.now.Add(busyTick); n.nextTick.After(soon) && n.busy() {
 		n.nextTick = soon
 	}
@@ -234,7 +243,7 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names,
+			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names, Paused: n.paused.record,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}
@@ -246,6 +255,9 @@ func (n *Node) reconcile() {
 					handover = n.replica.ForEarlierRelease(handover)
 				}
 				session.Send(handover)
+			}
+			if n.paused.record != nil && n.coordinator == nil {
+				session.Send(n.paused.record)
 			}
 			n.replica = budget.Copy{}
 		}
@@ -274,6 +286,10 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.Keep:
 		if n.cfg.Kept != nil {
 			n.cfg.Kept(msg)
+		}
+	case *wire.Checkpoint:
+		if n.cfg.Checkpointed != nil {
+			n.cfg.Checkpointed(msg.ID)
 		}
 	case *wire.ProofReply, *wire.ProofQuery:
 		n.proof(msg)

@@ -146,6 +146,15 @@ func (n *Node) describe(h *holding) wire.Holding {
 	return d
 }
 
+// Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.
+// The answer may never come, so call it again from time to time.
+func (n *Node) Checkpoint(id uint64) {
+	if !n.election.Seeking() { // Or else no report would go first.
+		n.reporter.urgent = true
+		n.Send(&wire.Checkpoint{ID: id})
+	}
+}
+
 // Send sends the coordinator a message. Without a session the message is dropped, which is safe because a new
 // coordinator asks again for whatever it needs.
 //

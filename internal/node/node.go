@@ -131,6 +131,7 @@ type Node struct {
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
 	proofReplies proofReplies
+	checkpoints  checkpoints
 	sampling     int // how many samples are being fetched for others
 }
 
@@ -237,7 +238,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	fetcher := fetch.New(client)
 	fetcher.Pace = n.transport.AwaitDownload
 	n.leases = newLeases(inside, fetcher, n.openFiles, n.wants, &n.counters, cfg.Log)
-	n.core = core.New(time.Now(), n.coreConfig(roster), host{
+	n.core = core.New(time.Now(), n.coreConfig(roster, receipts), host{
 		n.transport, n.openFiles, uploads{n.openFiles, n.coded}, n.coded, n.wants, n.leases, n.resolver, n.roster, receipts,
 	})
 	inside.core = n.core
@@ -245,7 +246,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-func (n *Node) coreConfig(roster membership.Record) core.Config {
+func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {
 	cfg := n.cfg
 	return core.Config{
 		Site: membership.Config{
@@ -258,7 +259,8 @@ func (n *Node) coreConfig(roster membership.Record) core.Config {
 		Hub: n.resolver.origin.Hub.Address(), Correct: n.resolver.correct,
 		HelperCache: cfg.HelperCache, NoLending: cfg.NoLending,
 		MaxOpenFiles: maxOpenFiles(),
-		ProofReplied: n.proofReplies.deliver, Sample: n.sampleForOthers,
+		ProofReplied: n.proofReplies.deliver, Sample: n.sampleForOthers, Checkpointed: n.checkpoints.deliver,
+		KeepPaused: receipts.keepPaused, Paused: state.ReadPaused(cfg.Data),
 		Operations: n.fleet.heard,
 		JobWorker:  jobEndpoints{n.jobWorker, n.console}, Receipts: state.ReadReceipts(cfg.Data), Loans: state.ReadLoans(cfg.Data),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // It breaks ties.

@@ -12,9 +12,13 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// Manage is [gc.Collector.Manage].
+// Manage is [gc.Collector.Manage]. If that may have removed files, it returns once the site has recorded it.
 func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error) {
-	return n.collector.Manage(ctx, r, caller)
+	report, err := n.collector.Manage(ctx, r, caller)
+	if (r.Action == inventory.Remove || r.Action == inventory.Collect) && !r.DryRun && report.Done != (inventory.Count{}) {
+		n.awaitCheckpoint(ctx)
+	}
+	return report, err
 }
 
 // Holds returns the folders that the node keeps for its users.

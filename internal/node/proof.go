@@ -91,7 +91,7 @@ func (p *pull) awaitProof(ctx context.Context, g grant, waiting func(string)) er
 		query.Sample = sample
 	}
 	for mismatches := 0; ; {
-		if proven, err := n.awaitTurn(ctx, query); proven || err != nil {
+		if proven, err := n.awaitTurn(ctx, query, waiting); proven || err != nil {
 			return err
 		}
 		var err error
@@ -126,13 +126,20 @@ func unproven(cause error) error {
 
 // awaitTurn waits until the site has the proof, or until it is this node's turn to get it. A machine that
 // cannot reach its site does not go to the origin alone.
-func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery) (proven bool, _ error) {
+func (n *Node) awaitTurn(ctx context.Context, query wire.ProofQuery, waiting func(string)) (proven bool, _ error) {
 	replies := make(chan *wire.ProofReply, 1)
 	n.proofReplies.Store(query.ID, replies)
 	defer n.proofReplies.Delete(query.ID)
 	for {
-		if err := n.loop.Call(func() { n.core.Send(&query) }); err != nil {
+		var isolated string
+		if err := n.loop.Call(func() {
+			n.core.Send(&query)
+			isolated = n.core.View().Isolated
+		}); err != nil {
 			return false, err
+		}
+		if isolated != "" {
+			waiting("the file is private elsewhere, so this source has to serve a sample of it, but " + isolated)
 		}
 		select {
 		case <-ctx.Done():

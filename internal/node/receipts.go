@@ -5,6 +5,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node/loop"
 	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // receiptFile saves the core's receipts, which record how much of each file's slack this node has seen spent. They keep
@@ -14,6 +15,7 @@ type receiptFile struct {
 	cfg      Config
 	receipts loop.Saver[map[source.Key]int64]
 	loans    loop.Saver[[]core.Loan]
+	paused   loop.Saver[*wire.ReplicateBudget]
 }
 
 // KeepReceipts implements core.Host.
@@ -31,5 +33,14 @@ func (r *receiptFile) KeepLoans(loans []core.Loan) {
 		func(latest []core.Loan) error { return state.WriteLoans(r.cfg.Data, latest) },
 		func(err error) {
 			r.cfg.Log.Warn("cannot save what was fetched for other sites; a restart may cost origin bytes", "error", err)
+		})
+}
+
+// keepPaused is core.Config's KeepPaused.
+func (r *receiptFile) keepPaused(record *wire.ReplicateBudget) {
+	r.paused.Save(r.loop, record,
+		func(latest *wire.ReplicateBudget) error { return state.WritePaused(r.cfg.Data, latest) },
+		func(err error) {
+			r.cfg.Log.Warn("cannot save what paused members hold; a restart of the whole site may cost origin bytes", "error", err)
 		})
 }

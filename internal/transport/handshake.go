@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -18,11 +19,15 @@ var (
 	errOtherSite = errors.New("the peer is in another site")
 )
 
+// handshakeKeepAlive finds out within handshakeTimeout that a machine which has accepted a connection has fallen silent.
+var handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 2 * time.Second, Count: 3}
+
 // connect dials a link's peer from the node's own address, so that firewalls
 // and shapers see one address per node.
 func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
+	t.spawn(func() { l.limitHandshake(ctx, cancel) })
 	dialer := net.Dialer{Control: prepareToDial}
 	if self := t.cfg.Self.Addr(); self.Is4() == l.Peer().Addr().Is4() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(self, 0))
@@ -32,6 +37,10 @@ func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 		return nil, wire.Hello{}, err
 	}
 	l.socket.Store(&conn)
+	if tcp, ok := conn.(*net.TCPConn); ok && l.Purpose() == wire.ForSite {
+		_ = tcp.SetKeepAliveConfig(handshakeKeepAlive)
+		defer func() { _ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) }()
+	}
 	s := secure(conn, tls.Client, t.credentials.current())
 	hello, err := t.greet(ctx, s, l.Purpose())
 	if err == nil && hello.Site != l.Site() {
@@ -41,10 +50,24 @@ func (t *Transport) connect(l *link) (*stream, wire.Hello, error) {
 	return s, hello, err
 }
 
-// greet runs TLS and trades hellos. It closes the stream if either fails.
+// limitHandshake ends an outgoing handshake that takes too long. A ForSite link may wait for as long as the peer's machine
+// has taken all that was sent, and answers keepalives. That shows a paused daemon to be alive, with one connection: new ones
+// would fill its kernel's queue, and it would then look like a machine that is off.
+func (l *link) limitHandshake(ctx context.Context, end context.CancelFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(handshakeTimeout):
+		}
+		if d := l.Delivery(); l.Purpose() != wire.ForSite || d.Acknowledged == 0 || d.Sent > d.Acknowledged {
+			end()
+		}
+	}
+}
+
+// greet runs TLS and trades hellos. It closes the stream if either fails, or ctx ends first.
 func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) (hello wire.Hello, err error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
 	defer context.AfterFunc(ctx, s.close)()
 	defer func() {
 		if err != nil {

@@ -172,7 +172,9 @@ func (t *Transport) accept() {
 }
 
 func (t *Transport) serve(s *stream) {
-	hello, err := t.greet(t.ctx, s, 0)
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	hello, err := t.greet(ctx, s, 0)
+	cancel()
 	t.handshakes.leave(s)
 	if err != nil {
 		return

@@ -49,7 +49,7 @@ var frames = [...]Message{
 
 	70: Order{}, 71: JobStatus{}, 72: JobPoll{}, 73: NodeStatus{}, 74: Survey{}, 75: Summary{},
 
-	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{},
+	80: Surplus{}, 81: Keep{}, 82: InventoryRequest{}, 83: Checkpoint{},
 
 	90: ProofQuery{}, 91: ProofReply{},
 

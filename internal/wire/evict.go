@@ -16,3 +16,8 @@ type Keep struct {
 	ID   uint64       `cbor:"1,keyasint"`
 	Keys []source.Key `cbor:"2,keyasint,omitempty"`
 }
+
+// Checkpoint asks the coordinator to send it back once its replicas know of all that the member has reported.
+type Checkpoint struct {
+	ID uint64 `cbor:"1,keyasint"`
+}

@@ -83,6 +83,8 @@ type StoredFiles struct {
 	Uncovered []Addr `cbor:"4,keyasint,omitempty"`
 	// Holders has a packed Tag for each of Added.
 	Holders []byte `cbor:"5,keyasint,omitempty"`
+	// Paused are the members that seem to be paused. It replaces the earlier list.
+	Paused []Tag `cbor:"6,keyasint,omitempty"`
 }
 
 // StoredFile is what a replica knows of a stored file.

@@ -22,7 +22,7 @@ func limit(frame byte) int {
 	case Hello, CoordinatorInfo, Relay, Join, Goodbye, GiveUp, Lease, Revoke, Prove, Introduce, Notice,
 		ReplicateAck, Withdraw, Recall, Probe,
 		Bitfield, Decline, Request, Cancel, Refuse, Piece, Complaint, Busy, Ready, Pass, Uplink,
-		Survey, Surplus, Keep:
+		Survey, Surplus, Keep, Checkpoint:
 		return SmallMessage
 	case ProofQuery, ProofReply, UsesHub, LookupProgress, Correction, InventoryRequest:
 		return SmallMessage

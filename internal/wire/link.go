@@ -24,7 +24,8 @@ type Purpose uint8
 
 // The purposes of a link.
 const (
-	// ForSite links find the site's coordinator and report to it.
+	// ForSite links find the site's coordinator and report to it. Their handshake has no deadline while the peer's machine
+	// holds the connection open, so whoever dials one must close it.
 	ForSite Purpose = 1 + iota
 	// ForPieces links join two neighbours.
 	ForPieces

@@ -26,6 +26,7 @@ type disk struct {
 	roster   membership.Record
 	receipts map[source.Key]int64
 	loans    []core.Loan
+	paused   *wire.ReplicateBudget
 	listings map[wire.Question]*source.Listing
 }
 

@@ -93,6 +93,9 @@ func (l *link) connect(deadline, retry time.Duration) {
 		l.end(wire.Refused)
 	case !host.running() || !l.owner.running():
 		l.delivery.Accepted = true
+		if l.purpose == wire.ForSite { // The machine answers keepalives.
+			deadline = w.now + handshakeTimeout
+		}
 		again(pollPause, retry)
 	default:
 		l.delivery.Accepted = true

@@ -144,6 +144,7 @@ func (m *machine) boot() {
 		Rand:   rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}
 	cfg.InventoryPage = w.InventoryPage
+	cfg.Paused, cfg.KeepPaused = m.disk.paused, func(record *wire.ReplicateBudget) { m.disk.paused = record }
 	for _, other := range w.sites {
 		if other != m.site {
 			cfg.Remotes[other.name] = other.seeds

@@ -55,6 +55,9 @@ type Config struct {
 	// Directory is what earlier coordinators told this node of the machines' names.
 	Directory jobs.Directory
 
+	// Paused is what this node has saved of the paused members' files, or nil.
+	Paused *wire.ReplicateBudget
+
 	Dialer wire.Dialer
 	Rand   *rand.Rand
 	// WallTime, if set, converts the coordinator's time to the time of day.
@@ -80,6 +83,8 @@ type Coordinator struct {
 	proofs   possession.Table
 	board    *jobs.Board
 	alarms   []string // warnings about files whose copies have different identifiers
+	// checkpoints are waiting for the replicas, oldest first.
+	checkpoints []checkpoint
 	// slowBelow is the last coordinator's threshold for a slow uplink, or zero.
 	slowBelow int64
 
@@ -101,6 +106,9 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	if handover := inherited.Handover(); handover != nil {
 		c.inherit(handover)
 	}
+	if cfg.Paused != nil {
+		c.tracker.CreditSaved(cfg.Paused, c.members())
+	}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
@@ -115,12 +123,18 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 		return
 	}
 	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
-	var members []wire.Addr
-	for m := range c.roster.All() {
-		members = append(members, m.Addr)
-	}
-	c.tracker.Credit(replica, members)
+	c.tracker.Credit(replica, c.members())
 }
+
+func (c *Coordinator) members() (addrs []wire.Addr) {
+	for m := range c.roster.All() {
+		addrs = append(addrs, m.Addr)
+	}
+	return addrs
+}
+
+// Copy returns the budget as the replicas have been sent it.
+func (c *Coordinator) Copy() *budget.Copy { return &c.replicas.sent }
 
 // Reconfigure gives the other sites new seeds, and the links new rates.
 func (c *Coordinator) Reconfigure(remotes map[string][]wire.Addr, originRate, wanRate int64) {
@@ -155,7 +169,11 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.Report:
 		c.report(from, m)
 	case *wire.ReplicateBudget:
-		c.inherit(m)
+		if !m.Saved {
+			c.inherit(m)
+		} else if !from.Outdated() { // A member that has been away may have missed the end of a pause.
+			c.tracker.CreditSaved(m, c.members())
+		}
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
 	case *wire.Goodbye:
@@ -174,6 +192,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.lookups.Ask(now, from.Addr, m)
 	case *wire.Surplus:
 		c.keep(from.Addr, m)
+	case *wire.Checkpoint:
+		c.startCheckpoint(link, m)
 	case *wire.ProofQuery:
 		if reply := c.proofs.Query(now, m, c.routeOf(now, from.Addr, m)); reply != nil {
 			link.Send(reply)
@@ -199,6 +219,11 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 func (c *Coordinator) Tick(now time.Time) {
 	c.now = now
 	c.urgent = true
+	for m := range c.roster.All() {
+		if m.Paused() {
+			c.tracker.SetPaused(c.tracker.Member(m.Addr))
+		}
+	}
 	c.probe(now)
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.lookups.Tick(now)
@@ -208,8 +233,7 @@ func (c *Coordinator) Tick(now time.Time) {
 		c.prover.expire(now)
 		c.table.Book().ReviewStored()
 	}
-	first, _ := c.table.Drafts()
-	c.replicas.skipUnresponsive(now, first != 0)
+	c.replicas.skipUnresponsive(now, c.awaitedRound() != 0)
 	c.roster.Warnings = slices.Concat(c.sites.Warnings(), c.table.Warnings(now), c.lookups.Warnings(now), c.alarms)
 	if blocked := c.roster.Blocked(now); blocked != "" && now.Sub(c.began) > warnBlockedAfter {
 		c.roster.Warnings = append(c.roster.Warnings, blocked)
@@ -229,6 +253,7 @@ func (c *Coordinator) Flush(now time.Time) {
 	}
 	c.tracker.SendRequests(c.send)
 	c.dispatch(now)
+	c.answerCheckpoints()
 }
 
 // dispatch sends the leases that the next coordinator is sure to allow for, even if this one has been cut off and does
@@ -269,9 +294,8 @@ func (c *Coordinator) plan(now time.Time) {
 		c.roster.SlowBelow = max(c.roster.SlowBelow, c.slowBelow)
 	}
 
-	_, round := c.table.Drafts()
 	update := &wire.ReplicateBudget{
-		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.tracker.StoredChanges(), Round: round,
+		Term: c.coverage.Covered(), Accounts: c.table.Changed(), Stored: c.tracker.StoredChanges(), Round: c.awaitedRound(),
 	}
 	c.replicas.update(now, successors, update)
 }

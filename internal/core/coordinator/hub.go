@@ -60,7 +60,7 @@ func (c *Coordinator) regrouping(now time.Time) bool {
 
 // routeOf returns how a member that needs a proof can be helped to the hub.
 func (c *Coordinator) routeOf(now time.Time, member wire.Addr, query *wire.ProofQuery) possession.Route {
-	return possession.Route{CutOff: !c.hub.Reaches(member), Help: func() bool {
+	return possession.Route{Blocked: c.roster.Blocked(now) != "", CutOff: !c.hub.Reaches(member), Help: func() bool {
 		helper, found := c.lookups.HelperFor(member)
 		if found {
 			c.send(helper, query)

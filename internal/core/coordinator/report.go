@@ -62,6 +62,7 @@ func (c *Coordinator) record(m *availability.Member, h wire.Holding) *availabili
 	old := m.Holding(h.Key)
 	newWant := h.Want.Any() && (old == nil || !old.Want.Any() || old.State == wire.Unproven || old.Opening)
 	f := c.tracker.Update(m, h)
+	c.urgent = c.urgent || h.State == wire.Gone // The replicas may name the member as a holder.
 	// A member that has the file needs no other copy, except to compare identifiers.
 	if f != nil && newWant && (h.State != wire.Sealed || h.Key.Kind == source.URL) {
 		c.tracker.Need(c.now, f, m)

@@ -164,9 +164,24 @@ func TestAPausedMemberOutlivesItsQueueOfConnections(t *testing.T) {
 		}
 		o.pass(step, 0, 1)
 	}
+	if o.Member(everyone[2]) == nil {
+		t.Error("the coordinator's own probes have filled the queue, and the member is dead")
+	}
+}
+
+// Other callers have filled the paused member's queue, and the one connection that showed it to be alive is lost.
+func TestAPausedMemberWithAFullQueueOutlivesTheLossOfItsProbe(t *testing.T) {
+	o := running(t, 3)
+	o.pass(3*time.Second, 0, 1)
+	held := o.dialer.To(everyone[2])
+	held.TCP = wire.Delivery{Accepted: true}
+	o.pass(2*o.cfg.DeadAfter, 0, 1)
+	o.wantAlive("while its machine holds a probe open", 2, true)
+	held.TCP = wire.Delivery{}
+	o.pass(2*o.cfg.DeadAfter, 0, 1)
 	var bug error
 	if o.Member(everyone[2]) == nil {
-		bug = errors.New("the coordinator's own probes have filled the queue, and the member is dead")
+		bug = errors.New("a paused member is dead")
 	}
 	knownissue.Expect(t, bug)
 }

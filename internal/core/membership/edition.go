@@ -18,6 +18,8 @@ type edition struct {
 	digest uint64
 	// heard is the highest number that a member has joined with.
 	heard uint64
+	// first is the number that the coordinator began with.
+	first uint64
 }
 
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.

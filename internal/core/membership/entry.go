@@ -82,15 +82,25 @@ type Entry struct {
 	progress      int64        // its link's, at the last tick
 	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
 	edition       wire.Edition // as it was last sent
-	stamp         uint64       // of the roster that it has, as it last reported
-	cursor        int          // how much of the changelog it has been sent
+	// outdated is set if it joined with an older roster than the coordinator began with.
+	outdated bool
+	stamp    uint64 // of the roster that it has, as it last reported
+	cursor   int    // how much of the changelog it has been sent
 }
 
 // Present reports whether the member can be reached.
 func (m *Entry) Present() bool { return m.presence == Present }
 
+// Paused reports whether the member is silent although its machine has held a connection open since it last reported.
+func (m *Entry) Paused() bool {
+	return !m.Present() && !m.exited() && !m.waived && m.accepting.After(m.reported)
+}
+
 // writtenOff reports whether the coordinator goes on without a member that it still lists.
 func (m *Entry) writtenOff() bool { return m.waived || m.presence == Dormant }
+
+// Outdated reports whether the member had missed a change of the roster before this coordinator began.
+func (m *Entry) Outdated() bool { return m.outdated }
 
 // Left reports whether the member has said goodbye, and may still be restarting.
 func (m *Entry) Left() bool { return m.left }

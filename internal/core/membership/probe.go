@@ -12,7 +12,8 @@ import (
 //
 // Each probe costs its target a handshake, and many nodes may be probing one seed. If they kept starting afresh, a
 // target with a thin uplink would never finish any handshake, nor get to join the site. So a probe that has been
-// accepted is left to finish, and the longer it takes, the longer the next one waits.
+// accepted is left to finish, and the longer it takes, the longer the next one waits. One that a paused daemon's
+// machine has accepted stays open for the whole pause, since that machine queues only so many.
 type probes struct {
 	cfg    Config
 	dialer wire.Dialer
@@ -71,7 +72,7 @@ func (ps *probes) expire(now time.Time) (overdue []probe) {
 			return false
 		}
 		overdue = append(overdue, p)
-		if age <= acceptedProbeTimeout && p.link.Delivery().Accepted {
+		if d := p.link.Delivery(); d.Accepted && (age <= acceptedProbeTimeout || !d.Established) {
 			return false
 		}
 		p.link.Close()

@@ -50,7 +50,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r := &Roster{
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
-		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition}, lackedMajority: now,
+		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, first: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))

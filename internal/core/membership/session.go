@@ -27,6 +27,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.role = voter
 	}
 	m.left, m.accounted, m.waived = false, false, false
+	m.outdated = join.Edition < r.edition.first
 	r.edition.heard = max(r.edition.heard, join.Edition)
 	if join.SteppedDown {
 		m.uplink.steppedDown = now

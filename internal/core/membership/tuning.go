@@ -23,7 +23,7 @@ const (
 	// probeTimeout is how long a probe waits for an answer. TCP repeats a lost handshake after a second, so a new
 	// probe is as good as a longer wait.
 	probeTimeout = time.Second
-	// acceptedProbeTimeout replaces it once the other machine has accepted the connection.
+	// acceptedProbeTimeout replaces it once the other machine has accepted the connection, unless its daemon seems paused.
 	acceptedProbeTimeout = 10 * time.Second
 	// maxLag bounds what a node concludes about its own link from answers that came late.
 	maxLag = 3 * time.Second

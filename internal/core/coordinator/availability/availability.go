@@ -54,6 +54,8 @@ type Tracker struct {
 	// earlier are the files that the site was known to have before those members' sessions began. The value says
 	// whether some member may have had the whole file.
 	earlier map[wire.Fingerprint]bool
+	// paused are the members that seem to be paused.
+	paused []*Member
 	// hearsayTerm is the term of the copy from which members that have yet to report are credited with files, or zero.
 	hearsayTerm uint64
 	// coverageChanged is set if the replicas have yet to be told which members are covered now.
@@ -188,6 +190,9 @@ func (t *Tracker) Changed() []source.Key {
 // SetPresent records whether a member can be reached.
 func (t *Tracker) SetPresent(m *Member, present bool) {
 	m.present, m.dormant = present, false
+	if present {
+		t.unpause(m)
+	}
 	t.touchAll(m)
 }
 
@@ -213,6 +218,7 @@ func (t *Tracker) Leave(m *Member) {
 func (t *Tracker) MarkDead(m *Member) {
 	t.Clear(m)
 	m.present = false
+	t.unpause(m)
 	t.setState(m, unreported)
 	delete(t.members, m.Addr)
 	t.order = slices.DeleteFunc(t.order, func(other *Member) bool { return other == m })

@@ -1,6 +1,8 @@
 package availability
 
 import (
+	"slices"
+
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -10,6 +12,52 @@ import (
 //
 // Only the copy of the latest term is believed. An older one may name a member that has since evicted the file, and
 // pulls would wait for that member in vain.
+//
+// A member that is known to be paused is named before any other. The replicas also keep on disk what it holds, since
+// it cannot speak for itself if they all restart.
+
+// SetPaused says that a silent member seems to be paused. That lasts until it is present or dead.
+func (t *Tracker) SetPaused(m *Member) {
+	if m.stored.paused || m.present {
+		return
+	}
+	m.stored.paused = true
+	t.paused = append(t.paused, m)
+	t.coverageChanged = true
+	t.touchAll(m)
+	for slot := range m.stored.slots() {
+		t.index.name(slot, m.stored.tag)
+	}
+}
+
+// unpause takes the end of a member's pause. Its files go to the other paused members' names, if they have them.
+func (t *Tracker) unpause(m *Member) {
+	if !m.stored.paused {
+		return
+	}
+	m.stored.paused = false
+	t.paused = slices.DeleteFunc(t.paused, func(other *Member) bool { return other == m })
+	t.coverageChanged = true
+	for _, other := range t.paused {
+		for slot := range other.stored.slots() {
+			if named := t.index.entries[slot].named; named == 0 || named == m.stored.tag {
+				t.index.name(slot, other.stored.tag)
+			}
+		}
+	}
+}
+
+// reticence is highest for the members that are likeliest to be unable to speak for themselves to a new coordinator.
+func (m *Member) reticence() int {
+	switch {
+	case m.stored.paused:
+		return 2
+	case !m.present:
+		return 1
+	default:
+		return 0
+	}
+}
 
 // ChiefHolder returns the member for the replicas to know of, if any, with its pieces unless it has all. A part is
 // worth naming only while much of the file has no second copy, since the slack covers the rest.
@@ -25,8 +73,7 @@ func (f *File) ChiefHolder() (wire.Tag, wire.Bits) {
 		if h.discounted || h.Helping == wire.Cached || (whole && h.State != wire.Sealed) {
 			continue
 		}
-		// Among equals, one that is silent already is the likeliest to be unable to speak for itself.
-		if n := h.Held().Count(); n > most || (n > 0 && n == most && chief.Member.present && !h.Member.present) {
+		if n := h.Held().Count(); n > most || (n > 0 && n == most && h.Member.reticence() > chief.Member.reticence()) {
 			chief, most = h, n
 		}
 	}
@@ -47,6 +94,16 @@ func (t *Tracker) Credit(replica *wire.ReplicateBudget, members []wire.Addr) {
 	}
 	t.dropHearsayBefore(replica.Term)
 	t.hearsayTerm = replica.Term
+	t.credit(replica, members)
+}
+
+// CreditSaved is Credit for what a replica has kept on disk. Terms start again with a site, so it cannot be told from
+// them whether that is the latest. It is believed of the members for which no copy in memory speaks.
+func (t *Tracker) CreditSaved(saved *wire.ReplicateBudget, members []wire.Addr) {
+	t.credit(saved, slices.DeleteFunc(members, func(addr wire.Addr) bool { return t.covered(t.Member(addr)) }))
+}
+
+func (t *Tracker) credit(replica *wire.ReplicateBudget, members []wire.Addr) {
 	unheard := map[wire.Tag]*Member{}
 	for _, addr := range members {
 		if m := t.Member(addr); m.Reported.IsZero() && m.stored.tag != 0 {
@@ -54,6 +111,11 @@ func (t *Tracker) Credit(replica *wire.ReplicateBudget, members []wire.Addr) {
 		}
 	}
 	if replica.Stored != nil {
+		for _, tag := range replica.Stored.Paused {
+			if m := unheard[tag]; m != nil {
+				t.SetPaused(m)
+			}
+		}
 		for fingerprint, file := range replica.Stored.All() {
 			m, f := unheard[file.Holder], t.fingerprints[fingerprint]
 			if m != nil && (f == nil || m.holdings[f.Key] == nil) {

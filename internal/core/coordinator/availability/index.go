@@ -26,8 +26,8 @@ type index struct {
 type entry struct {
 	fingerprint wire.Fingerprint
 	holders     int32
-	// named is the holder that the replicas are told of: the first, or else the only one, or else none. Tags is the XOR
-	// of all holders' tags, which gives the only one without a search.
+	// named is the holder that the replicas are told of: a paused one, the first, the only one, or else none. Tags is
+	// the XOR of all holders' tags, which gives the only one without a search.
 	named, tags wire.Tag
 }
 
@@ -35,6 +35,7 @@ type entry struct {
 // members store lie together, and their blocks stay nil.
 type row struct {
 	tag    wire.Tag // the member's
+	paused bool     // the member seems to be, and so is named before others
 	blocks []*block
 	count  int
 }
@@ -64,7 +65,9 @@ func (x *index) add(r *row, f wire.Fingerprint, sealed bool) bool {
 		}
 		if !known {
 			slot = x.allocate(f)
-			x.entries[slot].named = r.tag
+		}
+		if !known || r.paused {
+			x.name(slot, r.tag)
 		}
 		x.entries[slot].holders++
 		x.entries[slot].tags ^= r.tag
@@ -72,6 +75,13 @@ func (x *index) add(r *row, f wire.Fingerprint, sealed bool) bool {
 	}
 	r.set(slot, true, sealed)
 	return true
+}
+
+func (x *index) name(slot int32, holder wire.Tag) {
+	if e := &x.entries[slot]; e.named != holder {
+		e.named = holder
+		x.changed[e.fingerprint] = struct{}{}
+	}
 }
 
 func (x *index) allocate(f wire.Fingerprint) int32 {
@@ -102,7 +112,7 @@ func (x *index) clear(r *row) {
 	for slot := range r.slots() {
 		x.release(slot, r.tag)
 	}
-	*r = row{tag: r.tag}
+	*r = row{tag: r.tag, paused: r.paused}
 }
 
 func (x *index) release(slot int32, by wire.Tag) {

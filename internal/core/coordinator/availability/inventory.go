@@ -269,6 +269,9 @@ func (t *Tracker) StoredChanges() *wire.StoredFiles {
 	}
 	t.coverageChanged = false
 	changes := &wire.StoredFiles{}
+	for _, m := range t.paused {
+		changes.Paused = append(changes.Paused, m.stored.tag)
+	}
 	for _, f := range slices.Sorted(maps.Keys(t.index.changed)) {
 		whole, earlier := t.earlier[f]
 		if slot, stored := t.index.slots[f]; stored {

@@ -148,6 +148,12 @@ func (t *Table) Drafts() (first, last uint64) {
 	return 0, 0
 }
 
+// NewRound returns a round that is later than that of every draft so far, and has none of its own.
+func (t *Table) NewRound() uint64 {
+	t.round++
+	return t.round
+}
+
 // Dispatch sends the leases that were drafted up to a round. Call it only once every replica has that round's budget.
 // Then no byte leaves the origin that the next coordinator does not know of, even if this one has been cut off and does
 // not know it yet.

@@ -44,6 +44,8 @@ type entry struct {
 
 // Route is what the coordinator can do about a sender's way to the hub.
 type Route struct {
+	// Blocked is set while the site may not use the origin, as on the smaller side of a split.
+	Blocked bool
 	// CutOff is set if the sender is thought to have none.
 	CutOff bool
 	// Help passes the query to a helper, and reports whether there is one.
@@ -69,6 +71,8 @@ func (t *Table) Query(now time.Time, q *wire.ProofQuery, route Route) *wire.Proo
 	case e.failed && e.turn == q.ID:
 		delete(t.entries, s)
 		return &wire.ProofReply{ID: q.ID, Failed: true}
+	case route.Blocked:
+		return &wire.ProofReply{ID: q.ID, Proven: e.proven}
 	case e.proven || now.Before(e.turnEnds):
 		return &wire.ProofReply{ID: q.ID, Proven: e.proven, YourTurn: !e.proven && !e.helped && e.turn == q.ID}
 	case q.Sample != nil && !e.helped && (route.CutOff || !e.turnEnds.IsZero()) && route.Help():

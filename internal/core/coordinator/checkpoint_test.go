@@ -1,0 +1,57 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
+)
+
+// The holder is the coordinator. It is paused as soon as it may tell its user that the file is removed.
+func TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved(t *testing.T) {
+	o := newSite(5)
+	holder, replicas := o.members[0], o.members[1:4]
+	credited := func(replica *member) bool {
+		next := availability.New()
+		next.Credit(replica.copy.Handover(), []wire.Addr{holder.Peer()})
+		next.SetDormant(next.Member(holder.Peer()))
+		return next.MayStore(key)
+	}
+	o.report(holder, sealed)
+	if o.pass(time.Second); !credited(replicas[0]) {
+		t.Fatal("the replicas do not know of the file")
+	}
+
+	o.report(holder, wire.Holding{Key: key, State: wire.Gone})
+	o.Receive(o.now, holder.Link, &wire.Checkpoint{ID: 7})
+	for _, replica := range replicas {
+		if o.Flush(o.now); len(wiretest.Take[wire.Checkpoint](holder.Link)) > 0 {
+			t.Fatal("the removal is confirmed before every replica has recorded it")
+		}
+		if o.listen(replica); credited(replica) {
+			t.Error("pulls of the file would wait for a member that does not have it")
+		}
+	}
+	o.Flush(o.now)
+	if answers := wiretest.Take[wire.Checkpoint](holder.Link); len(answers) != 1 || answers[0].ID != 7 {
+		t.Errorf("the removal is answered with %v", answers)
+	}
+}
+
+func TestACoordinatorWithoutAQuorumGivesNoTurnToProve(t *testing.T) {
+	o := newSite(5)
+	turn := func() bool {
+		o.Receive(o.now, o.members[0].Link, &wire.ProofQuery{ID: 1, Key: key})
+		return wiretest.Take[wire.ProofReply](o.members[0].Link)[0].YourTurn
+	}
+	for _, silent := range []bool{true, false} {
+		for _, m := range o.members[2:] {
+			m.silent = silent
+		}
+		if o.pass(3 * time.Second); turn() == silent {
+			t.Errorf("that three of five are silent is %v, and so is that a turn is given", silent)
+		}
+	}
+}
