@@ -16,6 +16,7 @@ import (
 
 var (
 	errVersion   = errors.New("the peer speaks another protocol version")
+	errOlder     = errors.New("the peer speaks an earlier protocol version")
 	errOtherSite = errors.New("the peer is in another site")
 )
 
@@ -95,6 +96,9 @@ func (t *Transport) greet(ctx context.Context, s *stream, purpose wire.Purpose) 
 		return hello, err
 	}
 	theirs, ok := m.(*wire.Hello)
+	if ok && theirs.Version < wire.Version {
+		return hello, errOlder
+	}
 	if !ok || theirs.Version != wire.Version || !theirs.From.IsValid() {
 		return hello, errVersion
 	}
@@ -112,6 +116,8 @@ func causeOf(err error) wire.Cause {
 	case errors.Is(err, auth.ErrStranger), errors.Is(err, errVersion),
 		isOp && op.Op == "remote error": // a TLS alert: the peer turned us down
 		return wire.Stranger
+	case errors.Is(err, errOlder):
+		return wire.Older
 	case errors.Is(err, errOtherSite):
 		return wire.OtherSite
 	case errors.Is(err, wire.ErrGarbled):

@@ -89,12 +89,14 @@ const (
 	Broken Cause = iota
 	// Refused means that the peer's machine is up and nothing listens there.
 	Refused
-	// Stranger means that the peer has another fleet key or protocol version.
+	// Stranger means that the peer has another fleet key, or a later version of the protocol.
 	Stranger
 	// OtherSite means that the peer is not in the site it was dialled as.
 	OtherSite
 	// Garbled means that the peer broke the protocol.
 	Garbled
+	// Older means that the peer has the fleet key, and speaks an earlier version of the protocol.
+	Older
 )
 
 // String says what the cause means to an operator.
@@ -104,6 +106,8 @@ func (c Cause) String() string {
 		return "nothing listens there; its daemon is not running, or the address is wrong"
 	case Stranger:
 		return "it has another fleet key or protocol version; give every node the same --key-file"
+	case Older:
+		return "it runs an older release of Kettle, with another protocol; upgrade it, or stop its daemon"
 	case OtherSite:
 		return "it belongs to another site; check --site, --join and --remote"
 	case Garbled:

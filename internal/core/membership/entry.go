@@ -71,6 +71,8 @@ type Entry struct {
 	// reported is when it was last heard in a session, and accepting when its machine last held a probe open.
 	reported, accepting time.Time
 	refusals            refusals
+	// older is when it last answered with an earlier version of the protocol; see upgrade.go.
+	older time.Time
 	// left is set from its goodbye to this coordinator until it joins again.
 	left bool
 	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.

@@ -90,6 +90,9 @@ func (r *Roster) quorumHeardLately(now time.Time) bool {
 // isQuorum reports whether some votes are a quorum in each roster that a member may have: the current one, and the
 // one from before each new voter was added.
 func (r *Roster) isQuorum(votes int, voted func(*Entry) bool) bool {
+	if r.older.IsValid() {
+		return false
+	}
 	if 2*(votes-len(r.newVoters)) > r.line.size()-len(r.newVoters) { // The usual case needs no count.
 		return true
 	}
@@ -135,6 +138,7 @@ func (r *Roster) winsTies() bool {
 
 // recount notes the loss and the return of the quorum.
 func (r *Roster) recount(now time.Time) {
+	r.older = r.findOlder(now)
 	if r.hasMajority = r.majorityPresent(); !r.hasMajority {
 		r.lackedMajority = now
 	}

@@ -43,6 +43,8 @@ type Roster struct {
 	vanished  map[wire.Addr]time.Time
 	rival     rival
 	rejection rejection
+	// older is findOlder as of the last recount.
+	older wire.Addr
 }
 
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
@@ -126,6 +128,9 @@ func (r *Roster) Changes() []Change {
 // Blocked says why this coordinator may not use the origin, or nothing if it may.
 func (r *Roster) Blocked(now time.Time) string {
 	switch {
+	case r.older.IsValid():
+		return fmt.Sprintf("%s answers, but %s; the machines with that release may be going on as the site, "+
+			"so this side waits for the last of them", r.older, wire.Older)
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
 			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause, giveUpAdvice)

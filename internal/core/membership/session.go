@@ -27,6 +27,7 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.role = voter
 	}
 	m.left, m.accounted, m.waived = false, false, false
+	m.older = time.Time{}
 	m.outdated = join.Edition < r.edition.first
 	r.edition.heard = max(r.edition.heard, join.Edition)
 	if join.SteppedDown {
@@ -144,6 +145,9 @@ func (r *Roster) closed(now time.Time, link wire.Link, cause wire.Cause) {
 		}
 		if cause == wire.Stranger || cause == wire.OtherSite {
 			r.rejected(now, link.Peer(), cause)
+		}
+		if cause == wire.Older {
+			r.runsOlder(now, link.Peer())
 		}
 		r.probeAbsent(now)
 	}
