@@ -165,7 +165,8 @@ func (r *Roster) promote(now time.Time) {
 	// A member that gets no heartbeats stops reporting after one timeout, and is missed after another.
 	noticeCut := 2*silenceTimeout(r.interval()) + r.interval()
 	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
-	known := len(r.newVoters) > 0 && r.agreed() && r.coverage.latest != 0 &&
+	// It must be the incumbent first, or at a first boot it would lose the tie that it wins beside new voters.
+	known := len(r.newVoters) > 0 && r.agreed() && r.authority == incumbent &&
 		r.hasQuorum(func(m *Entry) bool { return m.stamp == current })
 	for len(r.newVoters) > 0 && (known || now.Sub(r.newVoters[0].promoted) > noticeCut) {
 		r.newVoters[0].role = voter
