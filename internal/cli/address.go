@@ -15,11 +15,11 @@ import (
 
 // locate turns a URL of the node's hub into a repository, a revision and a path. It completes a short identifier,
 // and returns any other address as it is.
-func locate(ctx context.Context, node local.Client, settings config.Settings, given source.Address,
+func locate(ctx context.Context, node local.Client, settings config.Settings, given source.Address, token string,
 	waiting func(reason string),
 ) (source.Address, error) {
 	if given.ShortID != "" {
-		id, err := node.Expand(ctx, given.ShortID, origin.Token(), waiting)
+		id, err := node.Expand(ctx, given.ShortID, cmp.Or(token, origin.Token()), waiting)
 		return source.Address{Target: source.Target{ID: id}}, err
 	}
 	if given.Origin() != source.HTTPOrigin {
@@ -34,19 +34,28 @@ func locate(ctx context.Context, node local.Client, settings config.Settings, gi
 		return found, nil
 	}
 	// The URL is a plain file's only if the hub shows no such repository.
-	err = tryResolve(ctx, node, found, waiting)
+	err = tryResolve(ctx, node, found, token, waiting)
 	problem, refused := errors.AsType[*errcode.Error](err)
 	if !refused || problem.Gated || problem.Kind != errcode.RepoNotFound && problem.Kind != errcode.Denied {
 		return found, err
 	}
-	if err := tryResolve(ctx, node, given, waiting); err != nil {
+	if err := tryResolve(ctx, node, given, token, waiting); err != nil {
 		return given, fmt.Errorf("%w\nRead as a repository's page, the URL fails too: %s", err, problem.Message)
 	}
 	return given, nil
 }
 
-func tryResolve(ctx context.Context, node local.Client, address source.Address, waiting func(reason string)) error {
-	return origin.CredentialFor(address).Use(ctx, func(token string) error {
+// credentialFor returns the credential for an address. The token, if set, is from --token, and stands for the user's own
+// wherever that would be used.
+func credentialFor(address source.Address, token string) *origin.Credential {
+	if kind := address.Origin(); token != "" && (kind == source.HubOrigin || kind == source.NoOrigin) {
+		return origin.FixedCredential(token)
+	}
+	return origin.CredentialFor(address)
+}
+
+func tryResolve(ctx context.Context, node local.Client, address source.Address, token string, waiting func(reason string)) error {
+	return credentialFor(address, token).Use(ctx, func(token string) error {
 		remote, err := node.Resolve(ctx, address.Target, token, waiting)
 		if err == nil {
 			remote.Close()

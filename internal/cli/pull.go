@@ -17,7 +17,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin"
-	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
@@ -181,7 +180,7 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 				display.Note("No daemon uses " + settings.Data + ", so this pull goes to the origin alone. " +
 					"If this machine runs one, give its folder with --data.")
 			}
-			address, err := locate(ctx, node, settings, given, display.Waiting)
+			address, err := locate(ctx, node, settings, given, opts.hub.token, display.Waiting)
 			if err != nil {
 				return err
 			}
@@ -190,10 +189,7 @@ func withPull(ctx context.Context, cmd *cobra.Command, opts fetchOptions, argume
 			request.Commit = opts.names.Commit(address.Target)
 			request.Path = address.Path
 			request.SHA256 = address.SHA256
-			credential = origin.CredentialFor(address)
-			if opts.hub.token != "" && address.Origin() == source.HubOrigin {
-				credential = origin.FixedCredential(opts.hub.token)
-			}
+			credential = credentialFor(address, opts.hub.token)
 			p = pull.New(request, crediting{display, credential})
 		}
 		return credential.Use(ctx, func(token string) error {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -296,5 +297,24 @@ func TestABaitDoesNotSpoilAnotherRepositorysPull(t *testing.T) {
 				t.Errorf("the honest pull ended with %+v", r)
 			}
 		})
+	}
+}
+
+func TestTheTokenFlagServesEveryFormOfAddress(t *testing.T) {
+	secret := hub.Repo{Name: "org/private", Access: hub.Private, Tokens: []string{token}, Files: files}
+	c := cluster.New(t, 0, secret)
+	address := front(c, func(http.ResponseWriter, *http.Request) bool { return false }, func(map[string]any) {})
+	n := c.Me().Serve("--hub", address)
+	owner := c.Me().With("HF_TOKEN=another")
+	pull := func(target string) string {
+		return owner.Run(0, "kettle", "pull", "--data", n.Data, "--token", token, "--json", "--to", t.TempDir(), target).Stdout
+	}
+	events := pull(secret.Name)
+	id := regexp.MustCompile(`"event":"done".*"id":"([0-9a-f]{64})"`).FindStringSubmatch(events)
+	if id == nil {
+		t.Fatalf("no identifier in %s", events)
+	}
+	for _, target := range []string{id[1], id[1][:10], address + "/" + secret.Name} {
+		pull(target)
 	}
 }

@@ -59,6 +59,7 @@ func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Co
 	if users != "" && strings.TrimRight(users, "/") != own.hub.String() {
 		j.other, err = newRelay(users)
 	}
+	own.ledger = NewLedger(userLedger())
 	if daemon != nil {
 		j.daemon = own
 		own.hub = &url.URL{Scheme: "http", Host: "localhost"}
@@ -66,6 +67,16 @@ func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Co
 		own.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return daemon(ctx) }
 	}
 	return j, err
+}
+
+// userLedger returns the folder in which a user's jobs record what they have sent, or nothing if the user has no cache. A
+// job that is run again may resume a download, and hold another commit by then.
+func userLedger() string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(cache, "kettle-served")
 }
 
 func newRelay(address string) (*Mirror, error) {
@@ -122,6 +133,14 @@ func (j *Job) route(x *exchange, p place) error {
 	}
 	var hooks []func(*http.Response) error
 	if pinned != nil {
+		if t := x.byName(p, *pinned); t != nil && x.r.Method == http.MethodGet {
+			hooks = append(hooks, func(resp *http.Response) error {
+				if resp.StatusCode >= http.StatusBadRequest && resp.StatusCode != http.StatusRequestedRangeNotSatisfiable {
+					return nil
+				}
+				return t.admit(filePath(t.listing, t.entry.Path))
+			})
+		}
 		hooks = append(hooks, pinned.hideCommit)
 		x.r = x.r.Clone(x.r.Context())
 		x.r.URL.RawPath = pinned.pathOf(p)
@@ -172,6 +191,17 @@ func (held Release) opensTo(token string) bool {
 	return !held.Listing.Private || subtle.ConstantTimeCompare([]byte(token), []byte(held.Token)) == 1
 }
 
+// byName returns the transfer for a request that asks for a release's file by some other name than its commit, or nil.
+func (x *exchange) byName(p place, held Release) *transfer {
+	revision, rest := p.revision()
+	path := strings.Join(rest, "/")
+	i := slices.IndexFunc(held.Listing.Files, func(e source.Entry) bool { return e.Path == path })
+	if p.api || p.verb != "resolve" || revision == held.Listing.Commit || i < 0 {
+		return nil
+	}
+	return x.newTransfer(source.Target{Repo: held.Listing.Repo, Revision: revision}, held.Listing, held.Listing.Files[i])
+}
+
 // serveHeld answers a request from a release, if it can.
 func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	if !held.opensTo(x.token()) {
@@ -180,6 +210,14 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 	if p.api {
 		x.held = true
 		return true, x.serveListing(p, held.Listing)
+	}
+	if t := x.byName(p, held); t != nil {
+		location := filePath(held.Listing, t.entry.Path)
+		if x.r.Method == http.MethodHead {
+			return true, t.pin(location)
+		} else if err := t.admit(location); err != nil {
+			return true, err
+		}
 	}
 	_, rest := p.revision()
 	path := strings.Join(rest, "/")

@@ -92,7 +92,9 @@ func (x *exchange) relay(p place, hooks ...func(*http.Response) error) error {
 		ErrorLog:     log.New(io.Discard, "", 0), // A body that is cut short cuts the client's connection.
 	}
 	proxy.ServeHTTP(x.w, x.r)
-	if failure != nil {
+	if own, refused := errors.AsType[refusal](failure); refused {
+		return own
+	} else if failure != nil {
 		return errors.Join(errHubSilent, failure)
 	}
 	return nil

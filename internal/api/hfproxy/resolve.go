@@ -73,21 +73,8 @@ func (x *exchange) serveBlob(repo, digest string) error {
 func (t *transfer) pin(location string) error {
 	var query []string
 	if t.r.Method == http.MethodGet {
-		name, part := t.target.String()+" "+t.entry.Path, t.span.part()
-		if t.r.Header.Get("If-Range") != "" {
-			part = Whole // The client has said which version it has.
-		}
-		admitted, err := t.ledger.Admit(name, t.entry.Key.String(), part, t.span.reach())
-		if err == nil && !admitted && t.span.resumes {
-			t.span = whole(t.span.size)
-			admitted, err = t.ledger.Admit(name, t.entry.Key.String(), Whole, 0)
-		}
-		if err != nil {
+		if err := t.admit(location); err != nil {
 			return err
-		} else if !admitted {
-			return refusal{status: http.StatusConflict, message: fmt.Sprintf(
-				"this file has changed since parts of it were downloaded by the name of its branch, and the two must not be mixed; "+
-					"download it afresh, whole or from %s", location)}
 		}
 		if !t.span.ranged && t.r.Header.Get("Range") != "" {
 			query = append(query, wholeParameter)
@@ -101,6 +88,29 @@ func (t *transfer) pin(location string) error {
 	}
 	t.describe()
 	t.redirect(location)
+	return nil
+}
+
+// admit records a download by the name of a branch, and refuses one that could join two versions. The whole file would be
+// no answer to a resume: wget skips as much of that as it has, and appends the rest.
+func (t *transfer) admit(location string) error {
+	part := t.span.part()
+	if t.r.Header.Get("If-Range") != "" {
+		part = Whole // The client has said which version it has.
+	} else if t.span.resumes {
+		part = Tail // It may be one of an earlier version, though this one is empty.
+	}
+	admitted, err := t.ledger.Admit(t.target.String()+" "+t.entry.Path, t.entry.Key.String(), part, t.span.reach())
+	switch {
+	case err != nil && t.node == nil && !t.span.resumes:
+		return nil // A job's user need not have a folder to write to.
+	case err != nil:
+		return err
+	case !admitted:
+		return refusal{status: http.StatusConflict, message: fmt.Sprintf(
+			"this file has changed since parts of it were downloaded by the name of its branch, and the two must not be mixed; "+
+				"download it afresh, whole or from %s", location)}
+	}
 	return nil
 }
 

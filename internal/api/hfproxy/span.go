@@ -12,8 +12,7 @@ type span struct {
 	start, end, size int64
 	// ranged is set if the answer is a 206.
 	ranged bool
-	// resumes is set for a range with no end, whose sender knows how to start over
-	// when it gets a 200. The sender of any other would take that for its range.
+	// resumes is set if the request is for all but the start of the file.
 	resumes bool
 }
 
@@ -25,15 +24,17 @@ func spanOf(r *http.Request, etag string, size int64) span {
 	text, ok := strings.CutPrefix(r.Header.Get("Range"), "bytes=")
 	first, last, dashed := strings.Cut(strings.Trim(text, " \t"), "-")
 	validator := r.Header.Get("If-Range")
-	if !ok || !dashed || size == 0 || r.Method != http.MethodGet || validator != "" && validator != etag {
+	if !ok || !dashed || r.Method != http.MethodGet || validator != "" && validator != etag {
 		return whole(size)
 	}
 	from, fromErr := strconv.ParseUint(first, 10, 63)
 	to, toErr := strconv.ParseUint(last, 10, 63)
 	s := span{start: int64(from), end: size, size: size, ranged: true}
+	s.resumes = fromErr == nil && from > 0 && last == ""
 	switch {
+	case size == 0:
+		return span{resumes: s.resumes}
 	case fromErr == nil && last == "":
-		s.resumes = true
 	case fromErr == nil && toErr == nil && from <= to:
 		s.end = min(int64(to), size-1) + 1
 	case first == "" && toErr == nil:

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -76,6 +78,11 @@ func (l *Ledger) Path(name string) string {
 func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	unlock, err := l.lock()
+	if err != nil {
+		return false, vfs.Problem(err)
+	}
+	defer unlock()
 	now, path := l.now(), l.Path(name)
 	p, err := read(path)
 	if err != nil {
@@ -101,6 +108,22 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 		return false, vfs.Problem(err)
 	}
 	return true, nil
+}
+
+// lock makes the folder, and keeps other processes out of it. All of a user's jobs share one.
+func (l *Ledger) lock() (unlock func(), _ error) {
+	dir, err := os.Open(l.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.MkdirAll(l.dir, 0o700); err == nil {
+			_ = vfs.OS{}.SyncDir(filepath.Dir(l.dir)) // The sync of a page meets the same disk.
+			dir, err = os.Open(l.dir)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	_ = unix.Flock(int(dir.Fd()), unix.LOCK_EX) // Not every filesystem has locks.
+	return func() { _ = dir.Close() }, nil
 }
 
 // remembered reports whether a time on a page is recent enough to count. It allows for the time being up to one renewal
@@ -129,9 +152,6 @@ func (l *Ledger) write(path string, p page) error {
 	text, err := json.Marshal(p)
 	if err != nil {
 		return err
-	}
-	if err := os.Mkdir(l.dir, 0o700); err == nil {
-		_ = vfs.OS{}.SyncDir(filepath.Dir(l.dir)) // the sync below meets the same disk
 	}
 	if err := vfs.Replace(path, filepath.Join(l.dir, "draft"), text); err != nil {
 		return err

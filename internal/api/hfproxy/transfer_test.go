@@ -62,7 +62,8 @@ func TestNoResumeJoinsTwoCommits(t *testing.T) {
 	w.inject(hub.Fault{Kind: hub.MoveBranch})
 	w.restart()
 	content, sum := w.content(shard)
-	w.expect(w.do("GET "+branchURL, "Range: bytes=1000-"), 200, content)
+	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "") // Given a 200, wget would append all but 1000 bytes.
+	w.expect(w.do("GET "+branchURL), 200, content)
 	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-99999999"), 409, "")
 	w.expect(w.do("GET "+branchURL, "Range: bytes=0-0"), 206, content[:1])
 	w.expect(w.do("GET "+branchURL, "Range: bytes=1000-", `If-Range: "`+sum+`"`), 206, content[1000:])
