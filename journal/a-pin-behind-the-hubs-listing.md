@@ -10,7 +10,9 @@ and only their twins under SHA-256 were left.
 
 **Fix.** A node that has all of an addition pinned uses that listing without asking its site, and offers it to others first.
 
-**What is left.** Another machine may still hear the hub's listing first, and then waits until the hub is back. Waiting for every reply would let any silent
-member delay each pull by identifier. `TestAnotherMachinesPinnedAdditionNeedsNoHub` shows it.
+Another machine could still hear the hub's listing first. So a reply now says whether its sender lacks any of the files, and the search ends early
+only at one that does not. Each node offers first a listing whose files it has, pinned or not, and a pinned addition does not wait for its other saves.
 
-**Test.** `TestAPinnedAdditionNeedsNoHub`.
+**Cost.** If no node has all the files, the search waits for silent members, for up to two seconds. `Memory` has a new field.
+
+**Tests.** `TestAPinnedAdditionNeedsNoHub`, `TestAnotherMachinesPinnedAdditionNeedsNoHub` and `TestAnAdditionNeedsNoHubWithoutAPin`.

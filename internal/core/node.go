@@ -299,7 +299,9 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 			n.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})
 		}
 	case *wire.Lookup:
-		n.setBegun(msg.Question, true)
+		if msg.Download {
+			n.setBegun(msg.Question, true)
+		}
 		n.host.Lookup(msg)
 	case *wire.Recall:
 		n.host.Recall(msg.Question)

@@ -21,7 +21,7 @@ type question struct {
 	// sent is when it was last sent, by the host's time, and paused reports whether the node has been paused since.
 	sent   time.Time
 	paused func() bool
-	// begun is set from when this node is sent to the origin with the question, until that fails.
+	// begun is set from when this node is let download the file of a URL, until that fails.
 	begun bool
 	// dropped is set while the coordinator has no room for it.
 	dropped bool
@@ -51,7 +51,7 @@ func (n *Node) stamp(q *question) *wire.Lookup {
 	return &wire.Lookup{Question: q.Question, Stamp: q.sent.UnixNano(), Begun: q.begun, Again: again}
 }
 
-// setBegun notes whether this node is putting one of its own questions to the origin.
+// setBegun notes whether this node is downloading the file of one of its own questions.
 func (n *Node) setBegun(q wire.Question, begun bool) {
 	if i := n.findQuestion(q); i >= 0 {
 		n.questions[i].begun = begun

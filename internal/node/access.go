@@ -65,14 +65,17 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 		n.gate.allowed(listing, q.Credential, remembered)
 	case errcode.Is(err, errcode.FileNotFound):
 		q.Refusal = wire.RevisionRefused
-		if pin, pinned := n.reportRefusal(ctx, q); pinned {
-			waiting("the server no longer has the file, but an operator has pinned it")
-			return pin, true, nil
-		}
+	case errcode.Is(err, errcode.Invalid) && q.Valid():
+		q.Refusal = wire.Unusable
 	case errcode.Is(err, errcode.Denied) && (q.Credential != catalog.Credential{} || !target.Confined):
 		// A confined caller may have been refused by this node, which says nothing about other callers without a token.
 		q.Refusal = wire.TokenRefused
-		n.reportRefusal(ctx, q)
+	}
+	if q.Refusal != 0 {
+		if pin, pinned := n.reportRefusal(ctx, q); pinned {
+			waiting("the server no longer gives the file, but an operator has pinned it")
+			return pin, true, nil
+		}
 	}
 	return listing, remembered, err
 }
@@ -122,9 +125,11 @@ func (n *Node) resolveRepo(ctx context.Context, target source.Target, token stri
 // in its place, or the error.
 func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, listing source.Listing, remembered bool, err error,
 ) (source.Listing, bool, error) {
-	if q.Refusal = refusalIn(err, token); q.Refusal != 0 {
+	if q.Refusal = n.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
 		var pinned bool
-		if listing, pinned = n.reportRefusal(ctx, q); !pinned {
+		if listing, pinned = n.reportRefusal(ctx, q); !pinned && q.Refusal == wire.Unusable {
+			return source.Listing{}, false, err
+		} else if !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
 		}
 		if remembered = true; token != "" && q.Refusal != wire.RevisionRefused {
@@ -158,8 +163,36 @@ func (n *Node) noteUnheard(answer *wire.Answer, token string) {
 		if listing, err := n.withRealm(ctx, listing, token, func(string) {}); err == nil {
 			n.loop.Post(func() { n.resolver.save(q, listing) })
 		}
-	} else if q.Refusal = refusalIn(answer.Problem, token); q.Refusal != 0 && !answer.Problem.Local {
+	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
+		q.Refusal = n.extentOf(n.loop.Context(), q.Target, token, answer.Problem)
 		n.reportRefusal(n.loop.Context(), q)
+	}
+}
+
+// extentOf returns what the nodes must be told of a lookup's error, or zero. A repository that is hidden from one token
+// counts as closed to all, unless the hub then shows it to a caller with none.
+func (n *Node) extentOf(ctx context.Context, target source.Target, token string, err error) wire.Refusal {
+	switch {
+	case errcode.Is(err, errcode.Invalid) && n.question(target, token).Valid():
+		return wire.Unusable
+	case errcode.Is(err, errcode.RepoNotFound) && token != "" && refusalIn(err, token) == wire.RepoRefused && n.isPublicNow(ctx, target):
+		return wire.TokenRefused
+	}
+	return refusalIn(err, token)
+}
+
+// isPublicNow reports whether the hub, asked after this call began, shows a target to everyone.
+func (n *Node) isPublicNow(ctx context.Context, target source.Target) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, anonymousTime)
+	defer cancel()
+	for {
+		listing, remembered, err := n.lookUp(ctx, n.question(target, ""), "", func(string) {})
+		if err != nil || remembered || listing.Private {
+			return false
+		} else if !listing.Allowed.Before(began) {
+			return true
+		}
 	}
 }
 
@@ -186,6 +219,9 @@ func refusalIn(err error, token string) wire.Refusal {
 // in from memory during a later outage. It returns the release if some node has it pinned.
 func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Listing, pinned bool) {
 	began := time.Now()
+	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
+		ctx = n.loop.Context()
+	}
 	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
 	defer cancel()
 	if listing, _, err := n.lookUp(ctx, q, "", func(string) {}); err == nil {

@@ -44,6 +44,10 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	}
 	listing := source.Listing{Taken: time.Now()}
 	ids := map[string]manifest.Hash{}
+	had := map[manifest.Hash]bool{} // by root
+	for _, r := range n.openFiles.store.SealedFiles(0) {
+		had[r.Root] = true
+	}
 	for _, f := range files {
 		record, err := n.addFile(ctx, f)
 		if err != nil {
@@ -68,7 +72,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
 		return id, nil
 	}
-	return id, n.saveAdded(listing, ids)
+	return id, n.saveAdded(listing, ids, had)
 }
 
 // admitAdditions fails if files cannot fit in the quota, before storing them has pushed anything out. Otherwise it returns
@@ -111,19 +115,24 @@ func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {
 
 // saveAdded saves the listing of added files, so that they can be pulled by identifier. If some of them belong to a
 // private repository, only the credentials that may read that repository can use the listing. If some are private
-// with no such readers, it fails.
-func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash) error {
+// with no such readers, it fails. Had has the roots of the files that were whole on this node before.
+func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, had map[manifest.Hash]bool) error {
 	// A pull that has just ended may not have saved its listing yet.
 	if err := n.awaitSaves(); err != nil {
 		return err
 	}
 	var secret []source.Key
-	for _, e := range listing.Files {
+	claims := n.bareClaims(listing.Files)
+	bound := slices.DeleteFunc(slices.Clone(listing.Files), func(e source.Entry) bool {
+		unexplained := func(owner access.Owner) bool { return !slices.Contains(claims[e.Key], owner) }
+		return !had[e.Root] && len(claims[e.Key]) > 0 && !slices.ContainsFunc(n.gate.ledger.Owners(e.Key), unexplained)
+	})
+	for _, e := range bound {
 		if e.Key.Size >= minSecret && len(n.gate.ledger.Owners(e.Key)) > 0 {
 			secret = append(secret, e.Key)
 		}
 	}
-	credentials, commits, restricted := n.resolver.catalog.Readers(listing.Files, secret...)
+	credentials, commits, restricted := n.resolver.catalog.Readers(bound, secret...)
 	if restricted && len(credentials) == 0 {
 		return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
 			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
@@ -139,6 +148,34 @@ func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash) e
 		}
 	}
 	return nil
+}
+
+// bareClaims returns, for each file that has been delivered under no private listing, the owners that have only listed it.
+// Anyone can list a digest, so that does not bind a user who has the bytes from elsewhere.
+func (n *Node) bareClaims(files []source.Entry) map[source.Key][]access.Owner {
+	claims, delivered := map[source.Key][]access.Owner{}, map[manifest.Hash]bool{}
+	for _, e := range files {
+		claims[e.Key] = nil
+	}
+	for item := range n.resolver.catalog.All() {
+		if !item.Private {
+			continue
+		}
+		keeper := n.keeperOf(item.Listing, "")
+		for _, e := range item.Files {
+			if owners, added := claims[e.Key]; !e.Root.IsZero() {
+				delivered[e.Root] = true
+			} else if added {
+				claims[e.Key] = append(owners, keeper)
+			}
+		}
+	}
+	for _, e := range files {
+		if delivered[e.Root] {
+			delete(claims, e.Key)
+		}
+	}
+	return claims
 }
 
 func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) {

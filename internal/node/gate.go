@@ -191,6 +191,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Listing = &pinned
 		memory.Pinned = true
 	}
+	memory.Lacking = !q.Target.ID.IsZero() && memory.Listing != nil && g.lacksSome(memory.Listing.Files)
 	if q.Target.Origin() != source.NoOrigin && q.Refusal == 0 {
 		repo := ledgerName(q.Target)
 		memory.Verdicts = wire.Verdicts{
@@ -203,7 +204,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 }
 
 // search returns the best listing that may answer a question. For an identifier, those that the hub has ever refused come
-// last, since anyone can make copies of a release and delete them.
+// last, since anyone can make copies of a release and delete them, and those whose files are all here come first.
 func (g *gate) search(q wire.Question) (source.Listing, bool) {
 	if listing, ok := g.pinnedAddition(q); ok {
 		return listing, true
@@ -214,16 +215,27 @@ func (g *gate) search(q wire.Question) (source.Listing, bool) {
 			return g.verdict(caller).Refused || g.ledger.Verdict(anyCallerOf(c)).Refused
 		})
 	}
-	passedOver := false
-	listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool {
-		doubtful := !q.Target.ID.IsZero() && wasRefused(item)
-		passedOver = passedOver || doubtful
-		return !doubtful && g.offers(item, q)
-	})
-	if ok || !passedOver {
-		return listing, ok
+	incomplete := func(item catalog.Item) bool { return wasRefused(item) || g.lacksSome(item.Files) }
+	for _, worse := range []func(catalog.Item) bool{incomplete, wasRefused} {
+		passedOver := false
+		listing, ok := g.catalog.Search(q.Target, func(item catalog.Item) bool {
+			doubtful := !q.Target.ID.IsZero() && worse(item)
+			passedOver = passedOver || doubtful
+			return !doubtful && g.offers(item, q)
+		})
+		if ok || !passedOver {
+			return listing, ok
+		}
 	}
 	return g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) })
+}
+
+// lacksSome reports whether any of some files is not whole on this node.
+func (g *gate) lacksSome(files []source.Entry) bool {
+	return slices.ContainsFunc(files, func(e source.Entry) bool {
+		record, _ := g.store.Record(e.Key)
+		return !record.Sealed && e.Key.Size > 0
+	})
 }
 
 // pinnedAddition returns the listing of an identifier whose files are pinned and whole here, and have no origin. An origin's
@@ -301,6 +313,9 @@ func callerOf(item catalog.Item, credential catalog.Credential) access.Caller {
 // refused records that the hub has refused a lookup by some node. It is saved even if this node has no such listing,
 // because a node that has one may be down now, and offer it later.
 func (g *gate) refused(q wire.Question) {
+	if q.Refusal == wire.Unusable {
+		return
+	}
 	g.refusals.add(q.Target, q.Credential)
 	if q.Refusal == wire.RevisionRefused {
 		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{anyCallerOf(q.Target): true}))
@@ -350,7 +365,8 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 func isOf(item catalog.Item, r inventory.Release) bool {
 	if item.Origin() == source.HTTPOrigin && !item.Private && len(item.Files) == 1 {
 		_, has := r.Paths[item.Files[0].Key]
-		return has && r.Name == item.URL
+		address, _, _ := strings.Cut(item.URL, "#") // A release's name has no digest.
+		return has && r.Name == address
 	}
 	return item.Origin() == source.HubOrigin && r.Name == item.Repo && r.Version == item.Commit
 }

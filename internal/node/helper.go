@@ -142,7 +142,7 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	anonymous := wire.Question{Target: q.Target}
 	known, paused := r.known(anonymous), r.loop.core.WatchPauses()
 	r.loop.Work(func() {
-		answer, _ := r.askOrigin(r.loop.Context(), q, "", known)
+		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
 		r.loop.Post(func() {
 			r.lookups--
 			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {

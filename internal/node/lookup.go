@@ -70,6 +70,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 		return
 	}
 	if open.order = (order{m.Stamp, time.Now()}); open.busy {
+		r.pursueLeave(q, open, m.Download)
 		return
 	}
 	if answer := open.downloaded; answer != nil {
@@ -87,7 +88,7 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 	r.lookups++
 	known, paused := cmp.Or(r.known(q), m.Confirmed), r.loop.core.WatchPauses()
 	r.loop.Work(func() {
-		answer, downloaded := r.askOrigin(ctx, q, open.token, known)
+		answer, downloaded := r.askOrigin(ctx, q, open.token, known, func() { r.awaitLeave(ctx, q, open) })
 		var correction *wire.Correction
 		if q.Target.Origin() == source.HubOrigin && answer.Listing != nil {
 			correction = wire.NewCorrection(q.Target, answer.Listing)
@@ -135,8 +136,8 @@ func (r *resolver) Lookup(m *wire.Lookup) {
 }
 
 // askOrigin makes a lookup at the origin. A file for which the origin gives neither a digest nor a version has to be
-// downloaded to learn its key, and its record is then returned too.
-func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string, known *source.Listing,
+// downloaded to learn its key, and its record is then returned too. That begins once awaitLeave has returned.
+func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string, known *source.Listing, awaitLeave func(),
 ) (answer *wire.Answer, downloaded []storage.Record) {
 	began := time.Now()
 	var reported atomic.Int64 // as a time since began
@@ -156,13 +157,17 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 	if q.Target.NamesCommit() || err != nil {
 		asked = allowed // A commit does not change while it is listed, and a refusal answers the last request.
 	}
-	if unversioned, ok := errors.AsType[httpfile.UnversionedError](err); ok {
+	if unversioned, ok := errors.AsType[httpfile.UnversionedError](err); ok && q.Target.Glance {
+		listing.Files[0].Key, err = source.URLKey(q.Target.URL, `"none"`, unversioned.Size) // Nothing is fetched by this key.
+	} else if ok {
 		var record storage.Record
 		if listing.Private {
 			ctx = r.gate.importing(ctx, access.OwnerOf(r.origin.Owner(q.Target, token)))
 		}
-		report() // Even before its first byte, a download keeps the question through this node's silence.
-		record, err = r.download(ctx, q.Target, token, unversioned.Size)
+		awaitLeave()
+		if err = ctx.Err(); err == nil {
+			record, err = r.download(ctx, q.Target, token, unversioned.Size)
+		}
 		if err == nil {
 			// The server has sent every byte, so it owes no sample of a file that is private elsewhere.
 			listing.Files[0].Key, listing.Files[0].Root = record.Key, record.Root
@@ -177,6 +182,29 @@ func (r *resolver) askOrigin(ctx context.Context, q wire.Question, token string,
 		answer.Listing = &listing
 	}
 	return answer, downloaded
+}
+
+// awaitLeave returns once the coordinator has let this node download a question's file, or the context has ended.
+func (r *resolver) awaitLeave(ctx context.Context, q wire.Question, open *question) {
+	leave := make(chan struct{})
+	r.loop.Post(func() {
+		open.leave = leave
+		r.pursueLeave(q, open, false)
+	})
+	select {
+	case <-leave:
+	case <-ctx.Done():
+	}
+}
+
+// pursueLeave lets a download that waits begin, if that has been granted, or else asks for it.
+func (r *resolver) pursueLeave(q wire.Question, open *question, granted bool) {
+	if open.leave != nil && granted {
+		close(open.leave)
+		open.leave = nil
+	} else if open.leave != nil {
+		r.loop.core.Send(&wire.LookupProgress{Question: q, Download: true})
+	}
 }
 
 // downloaded takes in the files that askOrigin has stored.

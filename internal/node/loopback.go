@@ -41,7 +41,7 @@ func (n *Node) ownKey(server string, key source.Key) source.Key {
 // answerHere is awaitAnswer for a server on this machine.
 func (n *Node) answerHere(ctx context.Context, q wire.Question, token string, waiting func(reason string)) (*wire.Answer, error) {
 	for {
-		answer, downloaded := n.resolver.askOrigin(ctx, q, token, nil)
+		answer, downloaded := n.resolver.askOrigin(ctx, q, token, nil, func() {})
 		if err := cmp.Or(n.loop.Call(func() { n.resolver.downloaded(downloaded) }), ctx.Err()); err != nil {
 			return nil, err
 		}

@@ -1,15 +1,21 @@
 package node_test
 
 import (
-	"errors"
+	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	wirestatus "github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shadowedPin returns a site in an outage of the hub. Its second node has pinned an addition. Its first has the hub's
@@ -53,9 +59,69 @@ func TestAnotherMachinesPinnedAdditionNeedsNoHub(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var bug error
 	if listing.Repo != "" {
-		bug = errors.New("the hub's listing is taken, so the pull waits for the hub")
+		t.Error("the hub's listing is taken, so the pull waits for the hub")
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestAnAdditionNeedsNoHubWithoutAPin(t *testing.T) {
+	t.Parallel()
+	s, id := shadowedPin(t)
+	must(s.nodes[1].Manage(t.Context(), inventory.Request{Action: inventory.Unpin, Names: []string{id}}, inventory.Caller{Operator: true}))
+	for _, n := range s.nodes {
+		if listing, _, err := n.Resolve(t.Context(), must(source.ParseTarget(id)), "", func(string) {}); err != nil || listing.Repo != "" {
+			t.Fatalf("got the listing of %q; error: %v", listing.Repo, err)
+		}
+	}
+}
+
+func TestAPinOutlastsAnyAnswerOfItsOrigin(t *testing.T) {
+	t.Parallel()
+	var d detour
+	s := startSite(t, repo(weights), 2, d.option(t))
+	content, key := s.content(weights.Path)
+	var status atomic.Int32
+	fail := func(w http.ResponseWriter, _ *http.Request) bool {
+		code := int(status.Load())
+		if code != 0 {
+			w.WriteHeader(code)
+		}
+		return code != 0
+	}
+	d.set(fail)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !fail(w, r) {
+			w.Header().Set("ETag", `"one"`)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+		}
+	}))
+	t.Cleanup(server.Close)
+	targets := []source.Target{
+		must(source.ParseTarget(model)), must(source.ParseTarget(server.URL + "/plain.bin")),
+		must(source.ParseTarget(server.URL + "/stated.bin")).Stating(key.Digest),
+	}
+	pull := func(n *testNode, target source.Target) (remembered bool, err error) {
+		listing, remembered, err := n.Resolve(t.Context(), target, "", func(string) {})
+		if err == nil {
+			err = n.Fetch(t.Context(), target, listing, listing.Files, "", func(wirestatus.File) {},
+				func(source.Entry, storage.Record, string) error { return nil })
+		}
+		return remembered, err
+	}
+	for _, target := range targets {
+		must(pull(s.nodes[0], target))
+		s.nodes[0].StallCatalog()() // The listing is saved.
+		name, _, _ := strings.Cut(target.String(), "#")
+		must(s.nodes[0].Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{name}}, inventory.Caller{Operator: true}))
+	}
+	for _, code := range []int32{http.StatusBadRequest, http.StatusPaymentRequired, http.StatusForbidden, http.StatusNotFound} {
+		status.Store(code)
+		for _, target := range targets {
+			for _, n := range s.nodes { // The first has had the site's last answer, so it gets a new one.
+				if remembered, err := pull(n, target); err != nil || !remembered {
+					t.Errorf("after a %d, the pull of %s ended with %v; remembered: %v", code, target, err, remembered)
+				}
+			}
+		}
+	}
 }

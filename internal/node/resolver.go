@@ -59,6 +59,8 @@ type question struct {
 	order      order           // the latest that this node has had to do so
 	ctx        context.Context // It ends when nobody waits any more.
 	cancel     context.CancelFunc
+	// leave is set while a download waits for the coordinator's word, which closes it.
+	leave chan struct{}
 	// detach lets the lookup that is under way outlast ctx.
 	detach func() bool
 }
@@ -130,12 +132,23 @@ func (r *resolver) Recall(q wire.Question) {
 		return // The coordinator does not wait long for a reply.
 	}
 	r.recalls++
-	r.turns.Take(r.loop.Queue, func() {
-		memory := r.gate.recall(q)
+	reply := func(memory *wire.Memory) {
 		r.loop.Post(func() {
 			r.recalls--
 			r.loop.core.Send(memory)
 		})
+	}
+	search := func() { r.turns.Take(r.loop.Queue, func() { reply(r.gate.recall(q)) }) }
+	if q.Target.ID.IsZero() {
+		search()
+		return
+	}
+	r.loop.Work(func() { // No save that is waiting its turn could give a better listing than that of a pinned addition.
+		if listing, pinned := r.gate.pinnedAddition(q); pinned {
+			reply(&wire.Memory{Question: q, Listing: &listing})
+		} else {
+			r.loop.Post(search)
+		}
 	})
 }
 

@@ -2,18 +2,15 @@ package node_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
-	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
@@ -77,64 +74,4 @@ func TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles(t *testing.T
 	n.moveTo(heir)
 	_, err := n.tryPull(t.Context(), model, "heir")
 	knownissue.Expect(t, leak(t, err, "a new private repository got the files of the old one of its name"))
-}
-
-func TestADigestThatIsOnlyListedPrivatelyDoesNotStopAnAddition(t *testing.T) {
-	t.Parallel()
-	file := hub.File{Path: "model.bin", Size: mib, Content: "the same"}
-	bait := privateRepo("other/bait")
-	bait.Files = []hub.File{{Path: "listed.bin", Size: file.Size, Content: file.Content}}
-	content := repo(file) // Anyone may have the file from the hub.
-	content.Repos = append(content.Repos, bait)
-	var d detour
-	s := startSite(t, content, 1, d.option(t))
-	n := s.nodes[0]
-	ctx, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	d.set(func(w http.ResponseWriter, r *http.Request) bool { // The bait's owner leaves when the node asks for the bytes.
-		download := strings.Contains(r.URL.Path, "/resolve/")
-		if download {
-			giveUp()
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		return download
-	})
-	if p, err := n.tryPull(ctx, bait.Name, "guest"); !errors.Is(err, context.Canceled) || len(p.listing.Files) != 1 {
-		t.Fatalf("the pull of a repository that only lists the file found %d files, and ended with %v", len(p.listing.Files), err)
-	}
-	s.wantOriginBytes(0)
-	_, bug := n.Add(t.Context(), []node.Addition{s.addition(file.Path, false)}, false)
-	if bug != nil && !errcode.Is(bug, errcode.Denied) {
-		t.Fatalf("the addition ended with %v", bug)
-	}
-	knownissue.Expect(t, bug)
-}
-
-// In an outage the pull would wait for the hub without end, so the test asks what memory would offer it.
-func TestA404ToOneTokenLeavesAPublicRepositoryInMemory(t *testing.T) {
-	t.Parallel()
-	var d detour
-	n := startSite(t, repo(hub.File{Path: "model.bin", Size: mib}), 1, d.option(t)).nodes[0]
-	target := must(source.ParseTarget(model))
-	n.pull(model, 1)
-	n.StallCatalog()() // The listing is saved.
-	if !n.Recalls(target, "") {
-		t.Fatal("the node does not remember the repository")
-	}
-	d.set(func(w http.ResponseWriter, r *http.Request) bool {
-		hidden := r.Header.Get("Authorization") != ""
-		if hidden {
-			w.Header().Set("X-Error-Code", "RepoNotFound")
-			w.WriteHeader(http.StatusNotFound)
-		}
-		return hidden
-	})
-	if _, err := n.tryPull(t.Context(), model, "stranger"); !errcode.Is(err, errcode.RepoNotFound) {
-		t.Fatalf("the refusal came as %v", err)
-	}
-	var bug error
-	if !n.Recalls(target, "") {
-		bug = errors.New("after a 404 to one token, memory no longer offers a public repository to callers without a token")
-	}
-	knownissue.Expect(t, bug)
 }

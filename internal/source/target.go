@@ -25,6 +25,8 @@ type Target struct {
 	// Confined is set by the node on a URL or an identifier that an ordinary user asks
 	// for, or that a caller sends with it set. Requests on its behalf go only to the origins that the operator allows.
 	Confined bool `json:"confined,omitempty"`
+	// Glance is set on a URL of which only a name and a size are wanted, so that it is not downloaded to learn its key.
+	Glance bool `json:"glance,omitempty"`
 }
 
 // ParseTarget reads [datasets/][ORG/]NAME[@REV], an HTTP or HTTPS URL, s3://BUCKET/PREFIX, or an identifier. Spellings

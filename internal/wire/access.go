@@ -19,6 +19,8 @@ const (
 	RepoRefused
 	// TokenInvalid means that the hub does not know the token, so it opens no repository.
 	TokenInvalid
+	// Unusable means that the origin's answer was of no use, and said nothing about access. It only asks for a pin.
+	Unusable
 )
 
 // Verdict is the hub's last answer to one question of access: allowed or refused. The zero value means that none is

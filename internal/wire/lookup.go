@@ -35,8 +35,10 @@ type Lookup struct {
 	ForOthers bool `cbor:"40,keyasint,omitzero"`
 	// Stamp tells the sender which of its Lookups an Answer is for. It means nothing to the receiver.
 	Stamp int64 `cbor:"2,keyasint,omitzero"`
-	// Begun is set by a member that was sent to the origin with this question in an earlier session, and has not failed.
+	// Begun is set by a member that was let download the file in an earlier session, and has not failed.
 	Begun bool `cbor:"3,keyasint,omitzero"`
+	// Download lets an agent download a URL's file, as it has asked to.
+	Download bool `cbor:"5,keyasint,omitzero"`
 	// Again is set if the coordinator has had no room for the question before.
 	Again bool `cbor:"4,keyasint,omitzero"`
 }
@@ -90,6 +92,8 @@ type Memory struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Partial is set in a reply to another site if some members did not answer.
 	Partial bool `cbor:"4,keyasint,omitzero"`
+	// Lacking is set if the question is an identifier, and the sender lacks some of the listing's files.
+	Lacking bool `cbor:"5,keyasint,omitzero"`
 	// Verdicts are sent with or without a listing, since the node that has one may have been away for a refusal.
 	Verdicts Verdicts `cbor:"60,keyasint,omitzero"`
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.
@@ -113,6 +117,8 @@ type UsesHub struct {
 // LookupProgress says that the hub has just sent a member more of the answer to a question.
 type LookupProgress struct {
 	Question Question `cbor:"1,keyasint"`
+	// Download is set if the lookup can get no further without downloading the file. The agent waits for leave to do so.
+	Download bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Correction tells a member what its hub has just said of a revision, so that the member can forget a false file list

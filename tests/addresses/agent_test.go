@@ -3,7 +3,6 @@
 package addresses
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // stalledURL is a site of three, and a URL without an ETag whose server sends only headers.
@@ -103,11 +101,17 @@ func TestAnAgentThatPausesBeforeItsDownloadCostsNoCopy(t *testing.T) {
 	u.awaitDownload()
 	u.agent.Signal(syscall.SIGCONT)
 	close(woken)
-	var bug error
-	for end := time.Now().Add(25 * time.Second); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(25 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if u.underWay.Load() > 1 {
-			bug = errors.New("the agent has woken, and downloads the file beside its replacement")
+			t.Fatal("the agent has woken, and downloads the file beside its replacement")
 		}
 	}
-	knownissue.Expect(t, bug)
+}
+
+func TestADryRunDownloadsNoFileWithoutAnETag(t *testing.T) {
+	u := newStalledURL(t, func(*stalledURL) {})
+	got := u.agent.Run(0, "kettle", "pull", "--data", u.agent.Data, "--dry-run", "--json", "--timeout", "20s", "--to", "url", u.url)
+	if !strings.Contains(got.Stdout, `{"path":"model.bin","size":7,"present":false}`) || u.underWay.Load() > 0 {
+		t.Errorf("%d downloads are under way, and the preview is %s", u.underWay.Load(), got.Stdout)
+	}
 }

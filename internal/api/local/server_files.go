@@ -50,13 +50,14 @@ func (x *exchange) resolve(ctx context.Context, target source.Target, token stri
 func (x *exchange) pull(ctx context.Context, target source.Target, token string, begun source.Key) error {
 	// Parsing again leaves only the targets that a command line can express.
 	confined := target.Confined || !x.fromOperator() // An operator may be asking for someone else.
-	digest := source.StatedDigest(target.URL)
+	digest, glance := source.StatedDigest(target.URL), target.Glance
 	target, err := source.ParseTarget(target.String())
 	if err != nil {
 		return err
 	}
 	target = target.Stating(digest)
 	target.Confined = target.Origin() != source.HubOrigin && confined
+	target.Glance = target.Origin() == source.HTTPOrigin && glance
 	listing, remembered, err := x.resolve(ctx, target, token, begun)
 	if err != nil {
 		return err
@@ -74,7 +75,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	}
 	want, wantErr := chosen(r.Want, listing)
 	have, haveErr := chosen(r.Have, listing)
-	if wantErr != nil || haveErr != nil || len(want) == 0 && (len(have) == 0 || r.Hold != nil) {
+	if wantErr != nil || haveErr != nil || target.Glance || len(want) == 0 && (len(have) == 0 || r.Hold != nil) {
 		return errUnexpected
 	}
 	fetch := func(sealed func(Sealed, string) error) error {

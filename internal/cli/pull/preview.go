@@ -27,6 +27,7 @@ type PreviewFile struct {
 
 // Preview lists the files that Run would deliver. It fetches and writes nothing.
 func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) {
+	p.request.Target.Glance = true
 	remote, err := p.resolve(ctx, node)
 	if err != nil {
 		return Preview{}, err

@@ -187,7 +187,11 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		c.table.Located(now, c.tracker.Member(from.Addr), m)
 		c.urgent = true
 	case *wire.LookupProgress:
-		c.lookups.Progressed(now, from.Addr, m.Question)
+		if m.Download {
+			c.lookups.WouldDownload(now, from.Addr, m.Question)
+		} else {
+			c.lookups.Progressed(now, from.Addr, m.Question)
+		}
 	case *wire.Lookup:
 		c.lookups.Ask(now, from.Addr, m)
 	case *wire.Surplus:

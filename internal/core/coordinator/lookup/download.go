@@ -9,8 +9,8 @@ import (
 )
 
 // The lookup of a URL that has no ETag is a download of the whole file, so a second agent costs a second copy. An agent
-// that has begun keeps the question until it answers, leaves or is dead, through its own silence and through a change of
-// coordinator.
+// asks before it begins, since it may have been replaced while it was silent. One that has begun keeps the question until it
+// answers, leaves or is dead, through its own silence and through a change of coordinator.
 
 // sessionPatience is how long a downloading agent whose session has ended has to say that it is still at work.
 const sessionPatience = time.Second
@@ -21,7 +21,20 @@ func (b *Broker) SetRegrouping(regrouping bool) { b.regrouping = regrouping }
 
 func (q *query) ofURL() bool { return q.Target.Origin() == source.HTTPOrigin }
 
-// adopt makes an agent of a member that began to look a URL up in an earlier session.
+// WouldDownload takes a member's request to download a question's file. It is granted to one agent at a time.
+func (b *Broker) WouldDownload(now time.Time, from wire.Addr, question wire.Question) {
+	q := b.find(from, question)
+	switch {
+	case q == nil || !q.ofURL() || !slices.Contains(q.agents, from):
+	case q.downloader.IsValid() && q.downloader != from:
+		q.dismiss(from)
+	default:
+		b.Progressed(now, from, question)
+		b.sendAgent(now, q, from, &wire.Lookup{Question: question, Download: true})
+	}
+}
+
+// adopt makes an agent of a member that began to download a URL's file in an earlier session.
 func (b *Broker) adopt(now time.Time, q *query, member wire.Addr) {
 	if !q.ofURL() || q.OfMemory() || slices.Contains(q.agents, member) {
 		return

@@ -47,3 +47,19 @@ func TestASilentAskerIsNotSentToDownload(t *testing.T) {
 		t.Error("it was not sent when it came back")
 	}
 }
+
+func TestOnlyThePresentAgentMayDownload(t *testing.T) {
+	s, replaced, agent := newSite(), wiretest.Addr(0), wiretest.Addr(1)
+	s.ask(download, 0, 1)
+	s.Silent(replaced)
+	s.passUntil(time.Second, func() bool { return false })
+	s.Returned(s.now, replaced)
+	s.agents()
+	for _, member := range []wire.Addr{replaced, agent, replaced} {
+		s.WouldDownload(s.now, member, download)
+		orders := wiretest.Take[wire.Lookup](s.links[member])
+		if granted := len(orders) == 1 && orders[0].Download; granted != (member == agent) {
+			t.Errorf("%s was sent %+v", member, orders)
+		}
+	}
+}

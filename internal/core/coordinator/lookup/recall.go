@@ -25,6 +25,7 @@ type recall struct {
 	offers   offers
 	verdicts wire.Verdicts
 	match    source.Match // of the one offer, if the question is an identifier
+	lacking  bool         // its sender lacks some of the files
 	done     func(now time.Time, found *wire.Memory, everyone bool)
 }
 
@@ -96,9 +97,9 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		r.everyone = r.everyone && !m.Partial
 		b.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
-			if match := m.Listing.Match(id); match > r.match {
+			if match := m.Listing.Match(id); match > r.match || match == r.match && r.lacking && !m.Lacking {
 				r.offers.public = memory{listing: m.Listing}
-				r.match = match
+				r.match, r.lacking = match, m.Lacking
 			}
 		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
 			r.offers.add(offered)
@@ -115,8 +116,9 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 func (b *Broker) tickRecalls(now time.Time) {
 	var over []*recall
 	b.recalls = slices.DeleteFunc(b.recalls, func(r *recall) bool {
-		// An identifier has only one meaning, so the first proof will do.
-		if r.match == source.Proven || r.pending == 0 || now.After(r.deadline) {
+		// An identifier has only one meaning, so the first proof will do, if its sender has the files. Otherwise another
+		// node may have them under other keys.
+		if r.match == source.Proven && !r.lacking || r.pending == 0 || now.After(r.deadline) {
 			over = append(over, r)
 			return true
 		}
@@ -125,6 +127,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 	for _, r := range over {
 		best := r.offers.best(r.verdicts)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
+		found.Lacking = r.lacking
 		r.done(now, found, r.everyone && r.pending == 0)
 	}
 }
