@@ -18,5 +18,4 @@ At 4 Mbit/s the listing still never arrived, because the transport gave a messag
 `TestACoordinatorIsNotSilentWhileALargeMessageIsArriving`, `TestAMemberStaysPresentAndAnsweredWhileItsLargeMessageIsArriving` and
 `TestALargeMessageInASessionCountsAsProgress` show it.
 
-**Still open.** On that port the pull then asks the hub to confirm its access, and the hub's answer has 30 s in all, so it waits for ever.
-That deadline should also be renewed by progress. `TestAnAnswerThatKeepsComingIsReadToItsEnd` is expected to fail.
+On that port the pull then waited for ever for the hub's own answer, which [had a deadline too](deadlines-that-ignored-progress.md).

@@ -8,7 +8,6 @@ import (
 	"hash"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,12 +17,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 )
 
-const (
-	// downloadPatience is how long an unversioned download may stall. It cannot be resumed.
-	downloadPatience = 30 * time.Second
-	// roomStep is how far ahead room is made for a download whose size is not known.
-	roomStep = 1 << 20
-)
+// roomStep is how far ahead room is made for a download whose size is not known.
+const roomStep = 1 << 20
 
 // Begun returns the listing of a URL without an ETag whose download gave the key. A pull that has lost its daemon goes on
 // with that version, as it would with a commit, since looking the URL up again would cost the origin another copy.
@@ -60,17 +55,13 @@ func (r *resolver) download(ctx context.Context, target source.Target, token str
 }
 
 func (r *resolver) receive(ctx context.Context, target source.Target, token string, size int64) (storage.Record, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(downloadPatience, cancel)
-	defer watchdog.Stop()
 	body, err := r.origin.Files.Download(ctx, target, token, size)
 	if err != nil {
 		return storage.Record{}, err
 	}
 	defer func() { _ = body.Close() }()
 	return r.openFiles.store.ImportStream(ctx, &watched{
-		body: body, watchdog: watchdog, sum: sha256.New(), room: max(size, roomStep),
+		body: body, sum: sha256.New(), room: max(size, roomStep),
 		grow:  func(size int64) error { return r.roomForMore(ctx, size) },
 		admit: func(key source.Key) error { return r.fitQuota(ctx, key) },
 	})
@@ -97,29 +88,25 @@ func (r *resolver) fitQuota(ctx context.Context, key source.Key) error {
 	})
 }
 
-// watched is a body that may not stall, and that ends cleanly only if admit takes the key of its content. Whenever its size
+// watched is a body that ends cleanly only if admit takes the key of its content. Whenever its size
 // passes room, grow has to allow a further step.
 type watched struct {
-	body     io.Reader
-	watchdog *time.Timer
-	sum      hash.Hash
-	size     int64
-	room     int64
-	grow     func(size int64) error
-	admit    func(source.Key) error
+	body  io.Reader
+	sum   hash.Hash
+	size  int64
+	room  int64
+	grow  func(size int64) error
+	admit func(source.Key) error
 }
 
 func (w *watched) Read(p []byte) (int, error) {
-	w.watchdog.Reset(downloadPatience)
 	n, err := w.body.Read(p)
 	_, _ = w.sum.Write(p[:n])
 	if w.size += int64(n); errors.Is(err, io.EOF) {
-		w.watchdog.Stop()
 		if refusal := w.admit(source.Key{Kind: source.SHA256, Digest: manifest.Hash(w.sum.Sum(nil)), Size: w.size}); refusal != nil {
 			return n, refusal
 		}
 	} else if w.size > w.room {
-		w.watchdog.Stop()
 		w.room = w.size + roomStep
 		return n, cmp.Or(err, w.grow(w.size))
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -32,9 +33,8 @@ import (
 const (
 	// proofPoll is the pause between queries while another member is asking the origin.
 	proofPoll = 50 * time.Millisecond
-	// proofTimeout bounds the requests for one sample, and proofRetry is the least pause after one that failed.
-	proofTimeout = time.Minute
-	proofRetry   = time.Second
+	// proofRetry is the least pause after a sample that has failed.
+	proofRetry = time.Second
 	// proofTries is how often the origin may send other bytes, since a bit can flip on the way.
 	proofTries = 3
 	// A sample has from minSpans to maxSpans ranges. Each costs a request, so a small file gets one for each minSpan
@@ -234,8 +234,6 @@ func (n *Node) compareSample(ctx context.Context, loc source.Location, token str
 
 // readByRanges asks the origin for each span by itself. The first goes alone, to find out whether ranges work.
 func (n *Node) readByRanges(ctx context.Context, loc source.Location, token string, spans []span, sums []digest) error {
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
-	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(spansAtOnce)
 	for i, s := range spans {
@@ -257,6 +255,7 @@ func (n *Node) readSpans(
 	if err != nil {
 		return err
 	}
+	body = httpclient.Steady(body)
 	defer func() { _ = body.Close() }()
 	at := asked.offset
 	for i, s := range spans {

@@ -115,6 +115,8 @@ func (b *body) worthAwaiting(answered bool) bool {
 		return true
 	case answered && source.IsPresigned(b.job.Location.URL, b.job.Token) && !b.canReopen():
 		return true
+	case !answered && b.limit() >= maxPatience/2: // The client has not given up, so it knows the server to be slow.
+		return true
 	case !b.job.Key.Tiny():
 		return false
 	case b.fetcher.cutOff.Load() || b.fetcher.cuts.Load() > b.cuts:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,11 +18,8 @@ import (
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
-// Bounds on one answer of the hub's API.
-const (
-	maxAnswerSize = 32 << 20
-	apiTimeout    = 30 * time.Second
-)
+// maxAnswerSize bounds one answer of the hub's API.
+const maxAnswerSize = 32 << 20
 
 const (
 	// A branch is looked at again if listing its commit took longer than repinAfter, because callers who have joined
@@ -251,12 +247,8 @@ func (c *Client) proveFile(ctx context.Context, loc source.Location, token strin
 
 // getJSON decodes one answer of the hub's API into value.
 func (c *Client) getJSON(ctx context.Context, r httpclient.Request, value any) (http.Header, error) {
-	timed, cancel := context.WithTimeout(ctx, apiTimeout)
-	defer cancel()
-	header, text, err := c.getAll(timed, r)
+	header, text, err := c.getAll(ctx, r)
 	switch {
-	case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
-		return nil, r.Garbled("no whole answer in %v", apiTimeout)
 	case err != nil:
 		return nil, err
 	case len(text) > maxAnswerSize:
@@ -277,8 +269,8 @@ func (c *Client) getAll(ctx context.Context, r httpclient.Request) (http.Header,
 		httpclient.Discard(resp)
 		return nil, nil, r.Refused(resp)
 	}
-	defer resp.Body.Close()
-	body := httpclient.ReportProgress(ctx, r.Body(resp, httpclient.UnknownLength))
-	text, err := io.ReadAll(io.LimitReader(body, maxAnswerSize+1))
+	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
+	defer body.Close()
+	text, err := io.ReadAll(io.LimitReader(httpclient.ReportProgress(ctx, body), maxAnswerSize+1))
 	return resp.Header, text, err
 }

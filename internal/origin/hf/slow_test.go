@@ -9,13 +9,12 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAnAnswerThatKeepsComingIsReadToItsEnd(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for end := time.Now().Add(2 * apiTimeout); time.Now().Before(end) && r.Context().Err() == nil; {
+		for end := time.Now().Add(time.Minute); time.Now().Before(end) && r.Context().Err() == nil; {
 			_, _ = io.WriteString(w, " ")
 			_ = http.NewResponseController(w).Flush()
 			time.Sleep(100 * time.Millisecond)
@@ -27,5 +26,5 @@ func TestAnAnswerThatKeepsComingIsReadToItsEnd(t *testing.T) {
 	must(t, err)
 	var entries []treeEntry
 	_, err = New(httpclient.New(httpclient.Config{Hub: hub}), hub).getJSON(t.Context(), httpclient.Request{URL: hub}, &entries)
-	knownissue.Expect(t, err)
+	must(t, err)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// answerTimeout bounds each step before a body: dial, handshake and headers.
+	// answerTimeout bounds each step before a body: dial, handshake and headers. See slow.go for the exception.
 	answerTimeout = 10 * time.Second
 	// idleConnections is how many connections to one host are kept for reuse.
 	idleConnections = 64
@@ -38,6 +38,7 @@ type Config struct {
 type Client struct {
 	hub       *url.URL
 	transport *http.Transport
+	slow      *slowServers
 	origins   source.Origins
 }
 
@@ -50,7 +51,7 @@ func New(config Config) *Client {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 
-	return &Client{
+	c := &Client{
 		hub:     config.Hub,
 		origins: config.Origins,
 		transport: &http.Transport{
@@ -68,6 +69,8 @@ func New(config Config) *Client {
 			ReadBufferSize:         256 << 10,
 		},
 	}
+	c.slow = newSlowServers(c.transport)
+	return c
 }
 
 // Allows reports whether confined requests may go to a URL's server.
@@ -91,8 +94,11 @@ func (c *Client) Answers(ctx context.Context, at *url.URL) bool {
 	return true
 }
 
-// Close drops the connections that were kept for reuse.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// Close ends the client's own requests, and drops the connections that were kept for reuse.
+func (c *Client) Close() {
+	c.slow.close()
+	c.transport.CloseIdleConnections()
+}
 
 // bindSource returns a dialer hook that applies Config.LocalIP. Unlike Dialer.LocalAddr, a hook sees the resolved
 // destination.

@@ -80,7 +80,7 @@ func (c *Client) Send(ctx context.Context, r Request) (*http.Response, error) {
 		if !c.OnHub(at) {
 			token = ""
 		}
-		resp, err := c.transport.RoundTrip(r.hop(ctx, at, token))
+		resp, err := c.roundTrip(r.hop(ctx, at, token))
 		if err != nil {
 			return nil, r.unreachable(ctx, at, err)
 		}

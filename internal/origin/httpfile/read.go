@@ -150,13 +150,14 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 		httpclient.Discard(resp)
 		return nil, err
 	}
-	body := r.Body(resp, httpclient.UnknownLength)
+	body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
+	d := &download{Closer: body, client: c, ctx: ctx, request: r, resp: resp, stated: stated}
 	if source.StatedDigest(target.URL).IsZero() {
 		if body, err = sniff(r, resp, body); err != nil {
 			return nil, err
 		}
 	}
-	d := &download{client: c, ctx: ctx, request: r, resp: resp, stated: stated, body: httpclient.ReportProgress(ctx, body)}
+	d.body = httpclient.ReportProgress(ctx, body)
 	if sum, parts := httpclient.Checksum(resp, false); sum.Algorithm != 0 && parts == 0 {
 		d.checker = sum.Checker()
 		d.body = io.TeeReader(d.body, d.checker)
@@ -166,6 +167,7 @@ func (c *Client) Download(ctx context.Context, target source.Target, token strin
 
 // download is the body of an unversioned file. It ends cleanly only if nothing shows that it is cut, damaged or mixed.
 type download struct {
+	io.Closer
 	client      *Client
 	ctx         context.Context // io.Reader has no room for it.
 	request     httpclient.Request
@@ -188,8 +190,6 @@ func (d *download) Read(p []byte) (n int, err error) {
 	d.end = err
 	return n, err
 }
-
-func (d *download) Close() error { return d.resp.Body.Close() }
 
 // judge returns io.EOF for a body that is the whole file.
 func (d *download) judge() error {
@@ -271,10 +271,9 @@ func (d *download) describe() (_ http.Header, size int64) {
 // head is one request of describe. It waits for a server that is busy.
 func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
 	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(d.ctx, patience)
-	defer cancel()
+	began := time.Now()
 	for waited := false; ; waited = true {
-		resp, err := d.client.http.Send(ctx, r)
+		resp, err := d.client.http.Send(d.ctx, r)
 		if err != nil && waited {
 			return d.glimpse(r)
 		} else if err != nil {
@@ -282,8 +281,10 @@ func (d *download) head(r httpclient.Request) (_ http.Header, size int64) {
 		}
 		httpclient.Discard(resp)
 		switch {
+		case isBusy(resp) && time.Since(began)+confirmPause >= patience:
+			return d.glimpse(r)
 		case isBusy(resp):
-			pause(ctx, confirmPause)
+			pause(d.ctx, confirmPause)
 		case resp.StatusCode != http.StatusOK || checkPage(r, resp) != nil:
 			return nil, 0
 		default:

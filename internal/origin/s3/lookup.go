@@ -27,7 +27,6 @@ const (
 	maxPathBytes = 16 << 20
 	maxPages     = 10_000
 	maxPageSize  = 8 << 20
-	pageTimeout  = 30 * time.Second
 )
 
 const (
@@ -170,11 +169,9 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 }
 
 func (b bucket) readPage(ctx context.Context, r httpclient.Request) (p page, err error) {
-	timed, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	resp, err := b.send(timed, r)
+	resp, err := b.send(ctx, r)
 	if err == nil {
-		body := r.Body(resp, httpclient.UnknownLength)
+		body := httpclient.Steady(r.Body(resp, httpclient.UnknownLength))
 		defer body.Close()
 		err = xml.NewDecoder(io.LimitReader(httpclient.ReportProgress(ctx, body), maxPageSize)).Decode(&p)
 	}

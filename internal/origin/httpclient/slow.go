@@ -1,0 +1,100 @@
+package httpclient
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
+)
+
+// A server that is slow to begin its answers must get the time that it needs. But a request that hangs in an outage must
+// end soon, or it would hide the recovery. So a timeout changes nothing by itself. The request is repeated in the
+// background, with more patience, and only a late answer to that one marks the server as slow.
+
+const (
+	// slowAnswerTimeout bounds the wait for a slow server's headers.
+	slowAnswerTimeout = 2 * time.Minute
+	// slowFor is how long a server counts as slow after a late answer.
+	slowFor = 2 * time.Minute
+	// These bound how many servers are known to be slow, and how many are being timed.
+	maxSlow, maxTimed = 256, 16
+)
+
+// slowServers knows which servers are slow, by host and port.
+type slowServers struct {
+	transport *http.Transport // It is the client's own, but for its patience.
+	known     *ttlcache.Cache[string, struct{}]
+
+	mu     sync.Mutex
+	timed  map[string]context.CancelFunc
+	timers sync.WaitGroup
+}
+
+func newSlowServers(usual *http.Transport) *slowServers {
+	s := &slowServers{transport: usual.Clone(), timed: map[string]context.CancelFunc{}}
+	s.transport.ResponseHeaderTimeout = slowAnswerTimeout
+	s.known = ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxSlow))
+	return s
+}
+
+// roundTrip sends one hop, with the patience that its server is known to need.
+func (c *Client) roundTrip(hop *http.Request) (*http.Response, error) {
+	if c.slow.known.Has(hop.URL.Host) {
+		return c.awaitSlow(hop)
+	}
+	resp, err := c.transport.RoundTrip(hop)
+	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() && hop.Context().Err() == nil {
+		c.timeServer(hop)
+	}
+	return resp, err
+}
+
+// awaitSlow sends a hop with much patience, and notes if its server has needed that.
+func (c *Client) awaitSlow(hop *http.Request) (*http.Response, error) {
+	began := time.Now()
+	resp, err := c.slow.transport.RoundTrip(hop)
+	if err == nil && time.Since(began) > c.transport.ResponseHeaderTimeout/2 {
+		c.slow.known.Set(hop.URL.Host, struct{}{}, slowFor)
+	}
+	return resp, err
+}
+
+// timeServer repeats a hop that has timed out, unless its server is being timed already. It takes no more than one byte
+// of a range.
+func (c *Client) timeServer(hop *http.Request) {
+	s, server := c.slow, hop.URL.Host
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.timed[server] != nil || len(s.timed) == maxTimed {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.timed[server] = cancel
+	again := hop.Clone(ctx)
+	if again.Header.Get("Range") != "" {
+		again.Header.Set("Range", FirstByte)
+	}
+	s.timers.Go(func() {
+		defer cancel()
+		if resp, err := c.awaitSlow(again); err == nil {
+			_ = resp.Body.Close()
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.timed, server)
+	})
+}
+
+func (s *slowServers) close() {
+	s.mu.Lock()
+	for _, cancel := range s.timed {
+		cancel()
+	}
+	s.mu.Unlock()
+	s.timers.Wait()
+	s.transport.CloseIdleConnections()
+}
