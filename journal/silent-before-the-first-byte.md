@@ -9,8 +9,7 @@ the download only from its bytes. An agent that fell silent for a second while t
 
 **Fix.** The agent says so before it asks for the file.
 
-**What is left.** An agent that falls silent while it asks for the URL's headers is still replaced, since most URLs need no download, and a paused
-machine must not hold those up. If it wakes before the other has finished, both download. The cure would be for an agent to ask the coordinator
-before it downloads, which has not been tried. `TestAnAgentThatPausesBeforeItsDownloadCostsNoCopy` shows it.
+An agent that falls silent while it asks for the URL's headers is still replaced, since most URLs need no download, and a paused
+machine must not hold those up. When it wakes, it [has to ask before it downloads](an-agent-that-woke-and-downloaded.md).
 
 **Test.** `TestADownloaderThatPausesBeforeItsFirstByteIsNotReplaced`.

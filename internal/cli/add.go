@@ -70,7 +70,7 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 		if folder {
 			return errcode.New(errcode.Invalid, "--url names one file, but %s is a folder", path)
 		}
-		if opts.url, err = source.NormalizeURL(opts.url); err != nil {
+		if _, err = source.NormalizeURL(opts.url); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
@@ -179,17 +180,9 @@ func (n *Node) bareClaims(files []source.Entry) map[source.Key][]access.Owner {
 }
 
 func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) {
-	var keys []source.Key
-	if f.URL != "" {
-		address, err := source.ParseAddress(f.URL)
-		if err != nil || address.Origin() != source.HTTPOrigin {
-			return storage.Record{}, errcode.New(errcode.Invalid, "--url must be an HTTP or HTTPS URL")
-		}
-		listing, err := n.resolver.origin.Lookup(ctx, address.Target, address.Presigned, nil)
-		if err != nil {
-			return storage.Record{}, err
-		}
-		keys = append(keys, n.ownKey(address.URL, listing.Files[0].Key))
+	keys, err := n.keysAt(ctx, f)
+	if err != nil {
+		return storage.Record{}, err
 	}
 	if f.Private {
 		ctx = n.gate.importing(ctx, access.Added)
@@ -199,4 +192,40 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 		return storage.Record{}, err
 	}
 	return records[0], n.loop.Call(func() { n.openFiles.imported(records) })
+}
+
+// keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about
+// content, and the server may have replaced the file since it was downloaded. So without a digest or a checksum, the
+// server's file is read and hashed.
+func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
+	if f.URL == "" {
+		return nil, nil
+	}
+	address, err := source.ParseAddress(f.URL)
+	if err != nil {
+		return nil, err
+	} else if address.Origin() != source.HTTPOrigin {
+		return nil, errcode.New(errcode.Invalid, "--url must be an HTTP or HTTPS URL")
+	}
+	listing, err := n.resolver.origin.Lookup(ctx, address.Stating(address.SHA256), address.Presigned, nil)
+	if err != nil {
+		return nil, err
+	}
+	key := listing.Files[0].Key
+	keys := []source.Key{n.ownKey(address.URL, key)}
+	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
+		return keys, nil
+	}
+	body, err := n.resolver.origin.Open(ctx, listing.Locate(listing.Files[0]), address.Presigned, 0, key.Size)
+	if err != nil {
+		return nil, err
+	}
+	body = httpclient.Steady(body)
+	defer func() { _ = body.Close() }()
+	sum, err := digestOf(body, 0, key.Size)
+	if err != nil {
+		return nil, err
+	}
+	n.loop.Post(func() { n.counters.received.Origin += key.Size })
+	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), nil
 }

@@ -1,9 +1,18 @@
 package node_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -74,10 +83,21 @@ func TestPullByIdentifier(t *testing.T) {
 func TestTwoIdentifiersForOneURLAreALoudError(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, hub.Config{Bare: []hub.BareFile{bare}}, 4)
-	url, data := s.bareContent()
-	s.nodes[1].pull(url, 1)
-	data[mib] ^= 1
-	must(s.nodes[2].Add(t.Context(), []node.Addition{{Path: bare.Path, File: s.nodes[2].write("w", data), URL: url}}, false))
+	_, data := s.bareContent()
+	flipped := bytes.Clone(data)
+	flipped[mib] ^= 1
+	var served atomic.Pointer[[]byte]
+	served.Store(&data)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"same"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(*served.Load()))
+	}))
+	t.Cleanup(server.Close)
+	url := server.URL + "/" + bare.Path
+	must(s.nodes[1].tryPull(t.Context(), url, ""))
+	served.Store(&flipped)
+	must(s.nodes[2].Add(t.Context(), []node.Addition{{Path: bare.Path, File: s.nodes[2].write("w", flipped), URL: url}}, false))
+	served.Store(&data)
 
 	for _, n := range []*testNode{s.nodes[2], s.nodes[1], s.nodes[3]} {
 		_, err := n.tryPull(t.Context(), url, "")
@@ -86,4 +106,45 @@ func TestTwoIdentifiersForOneURLAreALoudError(t *testing.T) {
 		}
 	}
 	eventually(t, "an idle node warns of it", func() bool { return s.nodes[0].warns("two identifiers") })
+}
+
+func TestAFileInAFolderComesFromTheHubByItsIdentifier(t *testing.T) {
+	t.Parallel()
+	nested := hub.File{Path: "onnx/model.onnx", Size: mib}
+	s := startSite(t, repo(nested, config), 1)
+	n := s.nodes[0]
+	id := n.pull(model, 2).ids[nested.Path]
+	n.StallCatalog()() // The listing is saved.
+	n.stop()
+	for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Data, "store", "content", "sha256-*"))) {
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.start()
+	if got := must(n.tryPull(t.Context(), id.String(), "")).ids; got["model.onnx"] != id {
+		t.Errorf("got %v, want %s", got, id)
+	}
+}
+
+func TestAnOldDownloadIsNotAddedAsItsURLsPresentVersion(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	old, present := bytes.Repeat([]byte{1}, mib), bytes.Repeat([]byte{1}, mib)
+	present[mib/3]++
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"present"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(present))
+	}))
+	t.Cleanup(server.Close)
+	url, sum := server.URL+"/latest.bin", fmt.Sprintf("%x", sha256.Sum256(present))
+	for _, address := range []string{url, url + "#sha256=" + sum} {
+		_, err := n.Add(t.Context(), []node.Addition{{Path: "latest.bin", File: n.write("old", old), URL: address}}, false)
+		if !errcode.Is(err, errcode.Corrupt) {
+			t.Errorf("adding it as %s ended with %v", address, err)
+		}
+	}
+	if got := must(n.tryPull(t.Context(), url, "")).sums["latest.bin"]; got != sum {
+		t.Error("the pull gave the old version")
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
@@ -78,7 +79,9 @@ func TestAnAdditionNeedsNoHubWithoutAPin(t *testing.T) {
 func TestAPinOutlastsAnyAnswerOfItsOrigin(t *testing.T) {
 	t.Parallel()
 	var d detour
-	s := startSite(t, repo(weights), 2, d.option(t))
+	s := startSite(t, repo(weights), 1, d.option(t))
+	s.add(func(cfg *node.Config) { cfg.Hub = s.nodes[0].cfg.Hub })
+	s.awaitMembers(2)
 	content, key := s.content(weights.Path)
 	var status atomic.Int32
 	fail := func(w http.ResponseWriter, _ *http.Request) bool {
@@ -117,9 +120,9 @@ func TestAPinOutlastsAnyAnswerOfItsOrigin(t *testing.T) {
 	for _, code := range []int32{http.StatusBadRequest, http.StatusPaymentRequired, http.StatusForbidden, http.StatusNotFound} {
 		status.Store(code)
 		for _, target := range targets {
-			for _, n := range s.nodes { // The first has had the site's last answer, so it gets a new one.
+			for _, n := range s.nodes { // The first has had the site's last answer, so that is not reused.
 				if remembered, err := pull(n, target); err != nil || !remembered {
-					t.Errorf("after a %d, the pull of %s ended with %v; remembered: %v", code, target, err, remembered)
+					t.Errorf("after a %d, the pull of %s on %s ended with %v; remembered: %v", code, target, n.cfg.Listen, err, remembered)
 				}
 			}
 		}

@@ -25,6 +25,11 @@ const progressPause = 500 * time.Millisecond
 func (n *Node) Fetch(ctx context.Context, target source.Target, listing source.Listing, entries []source.Entry, token string,
 	update func(status.File), sealed func(e source.Entry, r storage.Record, path string) error,
 ) error {
+	if !target.ID.IsZero() && len(entries) == 1 {
+		if commit, listed, found := n.placeAtHub(ctx, listing, token); found {
+			return n.fetchRenamed(ctx, target.ID, commit, listed, entries[0], token, update, sealed)
+		}
+	}
 	return n.fetchPart(ctx, target, listing, entries, 0, token, update, sealed)
 }
 

@@ -55,7 +55,9 @@ func (c *Credential) Use(ctx context.Context, use func(token string) error) (err
 			return err
 		}
 		newer, findErr := c.find(ctx)
-		if findErr != nil || newer == c.token {
+		if errcode.Is(findErr, errcode.Unavailable) {
+			return findErr // The token has only expired, as far as anyone knows.
+		} else if findErr != nil || newer == c.token {
 			return err
 		}
 		c.token = newer

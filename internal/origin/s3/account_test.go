@@ -28,6 +28,8 @@ func issuer(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, "role")
 	case "/latest/meta-data/iam/security-credentials/role":
 		fmt.Fprintf(w, keys, "instance")
+	case "/failing":
+		w.WriteHeader(http.StatusServiceUnavailable)
 	case "/container":
 		fmt.Fprintf(w, keys, "container"+r.Header.Get("Authorization"))
 	case "/federation/credentials":
@@ -159,6 +161,8 @@ func TestTheCredentialChain(t *testing.T) {
 		// None of these may fall through to the instance's role.
 		"AWS_ACCESS_KEY_ID=env":                                       {fail: errcode.Denied},
 		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/absent":               {fail: errcode.Denied},
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI=URL/failing":              {fail: errcode.Unavailable},
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI=http://127.0.0.1:1":       {fail: errcode.Unavailable},
 		"AWS_PROFILE=broken":                                          {fail: errcode.Denied},
 		"AWS_PROFILE=logged-out":                                      {fail: errcode.Denied},
 		"AWS_PROFILE=chatty":                                          {fail: errcode.Denied},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"strings"
@@ -67,13 +68,24 @@ func Token(ctx context.Context) (string, error) {
 	if ctx.Err() != nil {
 		return "", ctx.Err()
 	} else if err != nil {
-		return "", errcode.New(errcode.Denied, "cannot get AWS credentials: %v", err)
+		return "", errcode.New(kindOf(err), "cannot get AWS credentials: %v", err)
 	}
 	a.AccessKey = keys.AccessKeyID
 	a.SecretKey = keys.SecretAccessKey
 	a.SessionToken = keys.SessionToken
 	token, err := json.Marshal(a)
 	return string(token), err
+}
+
+// kindOf tells a service of credentials that is failing from one that refuses.
+func kindOf(err error) errcode.Kind {
+	var response interface{ HTTPStatusCode() int }
+	_, unreached := errors.AsType[*url.Error](err)
+	if unreached || errors.Is(err, context.DeadlineExceeded) || errors.As(err, &response) &&
+		(response.HTTPStatusCode() >= http.StatusInternalServerError || response.HTTPStatusCode() == http.StatusTooManyRequests) {
+		return errcode.Unavailable
+	}
+	return errcode.Denied
 }
 
 // loadSettings has the SDK read the settings, and choose the source of credentials.

@@ -1,0 +1,15 @@
+# An old download under a new ETag
+
+Found by: a tester of the clients, on real daemons.
+
+**How it showed.** An operator added last week's download with `--url`. The server had since replaced the file with one of the same size. Every pull of the URL
+in the site then exited 0 with the old bytes. A `#sha256=` in the URL was dropped in silence.
+
+**The cause.** The file was stored under the URL's present ETag, and only the sizes were compared.
+
+**The fix.** The file must match the URL's stated digest, or the server's checksum. If there is neither, the node reads the server's file and compares their
+SHA-256. A sample would be cheaper, but would miss a small change.
+
+**The cost.** Such an addition takes one copy from the origin, as a pull would. To avoid that, state the digest, here and in the pulls.
+
+**The test.** `TestAnOldDownloadIsNotAddedAsItsURLsPresentVersion`.
