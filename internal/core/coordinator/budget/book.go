@@ -100,6 +100,10 @@ func (b *Book) WriteOff(f *availability.File, pieces *bitset.BitSet) {
 	b.Touch(f.Key)
 }
 
+// NoteSent records that the origin has sent some pieces. They stay paid for a while even if their fetcher has lost them
+// already, since it may have passed them on.
+func (b *Book) NoteSent(key source.Key, pieces *bitset.BitSet) { b.open(key).trail.add(pieces) }
+
 // SetAudited records how far the search for a file's wrong piece has come, so that no fault makes it start again.
 func (b *Book) SetAudited(key source.Key, before int) {
 	if a := b.open(key); a.audited != before {

@@ -268,6 +268,13 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	t.origin.bucket.Refund(l.Bytes() - ret.Bytes)
 	t.book.Settle(l.Key, l.charged, ret)
+	if f := t.cfg.Tracker.File(l.Key); f != nil && ret.Bytes > 0 {
+		sent := l.Count
+		if ret.Bytes < l.Bytes() {
+			sent = int(ret.Bytes / f.Layout.PieceLength)
+		}
+		t.book.NoteSent(l.Key, f.Run(l.First, sent))
+	}
 	if ret.Bytes > 0 && l.charged == 0 {
 		t.watch(l.Key).unreplicated.follow(now, l)
 	}
