@@ -144,7 +144,7 @@ func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, h
 		credentials = []catalog.Credential{{}}
 	}
 	for _, credential := range credentials {
-		if err := n.resolver.catalog.Save(source.Target{}, credential, listing, ids); err != nil {
+		if err := n.resolver.catalog.SaveAdded(credential, listing, ids); err != nil {
 			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
 		}
 	}

@@ -3,10 +3,13 @@ package publishing
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
 func TestVerifyFailsOnAKeeperThatHasLostItsFiles(t *testing.T) {
@@ -36,4 +39,35 @@ func TestTheIdentifierOfAPartChoosesItsRelease(t *testing.T) {
 	f.refused(invalid, n, "rm "+id, "only some files of org/model")
 	f.kettle(0, n, "pin", id)
 	f.refused(invalid, n, "rm hf://org/model", "is pinned")
+}
+
+func TestAPinOfAPublishedReleaseNeedsJustWhatWasPulled(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	id := f.publish(f.here[2], "one", "team/policy@v1")
+	n := without(f.here, f.awaitTwo(id, f.here)...)[0]
+	into := f.Me().Home
+	f.kettle(0, n, "pull", "team/policy", "--to", into, "--exclude", "*.json")
+	f.kettle(0, n, "pin", "team/policy")
+
+	f.kettle(0, n, "unpin", "team/policy")
+	f.kettle(0, n, "pull", "team/policy", "--to", into)
+	n.Stop()
+	config, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*-3.sealed"))
+	f.Must(os.Remove(config[0]))
+	n.Boot()
+	f.refused(unavailable, n, "pin team/policy", "lacks config.json")
+}
+
+func TestAnAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	adder := f.here[2]
+	id := f.kettle(0, adder, "add", f.write(checkpoint("one"))).Stdout
+	f.publish(adder, "one", "team/policy@v1")
+	f.kettle(0, adder, "unpublish", "team/policy@v1")
+	f.Await("the copies have been given up", func() bool {
+		return !slices.ContainsFunc(f.here, func(n *cluster.Node) bool {
+			return slices.ContainsFunc(f.releases(n), func(r inventory.Summary) bool { return r.Published || r.Name == "team/policy" && n != adder })
+		})
+	})
+	f.expect(f.here[0], id, "one")
 }

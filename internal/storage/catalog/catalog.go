@@ -84,6 +84,16 @@ func (c *Catalog) Save(target source.Target, credential Credential, l source.Lis
 	return c.save(target, news)
 }
 
+// SaveAdded is Save for files that were added by hand.
+func (c *Catalog) SaveAdded(credential Credential, l source.Listing, ids map[string]manifest.Hash) error {
+	news, err := newRecord(source.Target{}, credential, l, ids)
+	if err != nil {
+		return err
+	}
+	news.Added = true
+	return c.save(source.Target{}, news)
+}
+
 // SaveFiles is Save for files that were sealed one by one. They do not become a release of their own. A file that
 // has a zero identifier in ids, and no root, is noted as chosen by a pull.
 func (c *Catalog) SaveFiles(target source.Target, credential Credential, l source.Listing, ids map[string]manifest.Hash) error {

@@ -32,6 +32,9 @@ func (i Item) Allows(credential Credential) bool {
 // Credentials returns who may see the item, if it is private.
 func (i Item) Credentials() []Credential { return i.credentials }
 
+// Added reports whether the listing is of files that somebody has added by hand on this machine.
+func (i Item) Added() bool { return i.record.Added }
+
 // Parts returns the identifiers of the selections from the listing that were pulled alone.
 func (i Item) Parts() (ids []manifest.Hash) {
 	for _, part := range i.record.releases()[1:] {

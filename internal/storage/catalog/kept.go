@@ -19,9 +19,10 @@ func (i Item) Copy() Copy { return Copy{i.record} }
 
 // Chosen returns the files that a pull on this node has asked for, whether or not it got them from the node.
 func (c Copy) Chosen() []source.Entry {
+	noted := len(c.record.IDs)+len(c.record.Awaited) > 0 // Roots are the weaker sign, since some listings come with them all.
 	return slices.DeleteFunc(slices.Clone(c.record.Listing.Files), func(e source.Entry) bool {
 		_, awaited := slices.BinarySearch(c.record.Awaited, e.Path)
-		return e.Root.IsZero() && !awaited
+		return !awaited && (e.Root.IsZero() || noted && c.record.IDs[e.Path].IsZero())
 	})
 }
 

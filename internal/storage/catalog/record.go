@@ -34,8 +34,10 @@ type record struct {
 	IDs map[string]manifest.Hash `json:"ids,omitempty"`
 	// Selections are the paths of each part of the listing that was pulled alone.
 	Selections [][]string `json:"selections,omitempty"`
-	// Awaited are the sorted paths of the files that a pull has chosen, and that have no root yet.
+	// Awaited are the sorted paths of the files that a pull has chosen, and that have no entry in IDs yet.
 	Awaited []string `json:"awaited,omitempty"`
+	// Added is set if somebody has added these files by hand on this machine.
+	Added bool `json:"added,omitempty"`
 }
 
 // revisionOf returns the key of a repository or URL target in record.Revisions.
@@ -64,7 +66,7 @@ func newRecord(target source.Target, credential Credential, l source.Listing, id
 	var sealed []string
 	for _, file := range l.Files {
 		id, given := ids[file.Path]
-		if given && !rooted(file) {
+		if given && (!rooted(file) || id.IsZero()) {
 			r.Awaited = append(r.Awaited, file.Path)
 		}
 		if !rooted(file) || (file.Key.Size == 0 && ids != nil && !given) {
@@ -97,7 +99,7 @@ func (r record) item() Item { return Item{Listing: r.Listing, credentials: r.Cre
 // merge returns r with news of the same address added. It changes neither.
 func (r record) merge(news record) record {
 	out := r
-	out.Hub = news.Hub
+	out.Hub, out.Added = news.Hub, r.Added || news.Added
 	out.Listing.Files = slices.Clone(r.Listing.Files)
 	out.IDs, out.Revisions = map[string]manifest.Hash{}, map[string]time.Time{}
 	maps.Copy(out.IDs, r.IDs)
@@ -125,8 +127,8 @@ func (r record) merge(news record) record {
 	}
 	out.Awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Awaited, news.Awaited))))
 	out.Awaited = slices.DeleteFunc(out.Awaited, func(path string) bool {
-		i, listed := out.find(path)
-		return !listed || rooted(out.Listing.Files[i])
+		_, listed := out.find(path)
+		return !listed || !out.IDs[path].IsZero()
 	})
 	out.Selections = union(r.Selections, out.selectionsOf(news), maxSelections, slices.Equal)
 	return out

@@ -72,8 +72,8 @@ func (g *Collector) releasesOf(item catalog.Item) (releases []inventory.Release)
 			releases = append(releases, inventory.Release{Title: title, ID: r.ID, Paths: r.Paths, Parts: r.Parts})
 		}
 	}
-	if len(releases) == 0 {
-		return []inventory.Release{r}
+	if len(releases) == 0 || item.Added() { // An addition outlasts the tags that have its files.
+		return append(releases, r)
 	}
 	return releases
 }

@@ -1,0 +1,16 @@
+# An addition that was published
+
+Found by: a tester of the core, on real daemons.
+
+**How it showed.** A folder was added, published and unpublished on one machine. Its identifier was then unknown, although nothing had
+needed the room.
+
+**Cause.** An addition and a published release with the same files have one entry in the catalog, and that was taken to be the release's
+alone.
+
+**Fix.** The entry says that it was added. It then counts as a release of its own, whose files `unpublish` spares as it does any other's.
+
+**Cost.** On that machine the files stay until they are evicted or removed. An addition by an earlier build has no such mark, until it is
+added again.
+
+**Tests.** `TestAnAdditionOutlastsAnUnpublishOfTheSameFiles`.
