@@ -56,6 +56,25 @@ func (f *fleet) split(side []*cluster.Node) (heal func()) {
 	return func() { command(f.T, "nft", "flush chain ip split in") }
 }
 
+func TestPublishingGoesOnUnderACoordinatorThatCannotDial(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	f := start(t, 4, 0, "--namespace", "team")
+	f.publish(f.here[1], "one", "team/policy@v1")
+	mute, rest := f.here[0], f.here[1:]
+	cutPower(rest)
+	for _, n := range rest {
+		addr := netip.MustParseAddrPort(n.Listen)
+		command(t, "nft", fmt.Sprintf("add rule ip split in ip saddr %s ip daddr %s tcp dport %d drop",
+			netip.MustParseAddrPort(mute.Listen).Addr(), addr.Addr(), addr.Port()))
+	}
+	each(rest, (*cluster.Node).Boot)
+	f.Settle()
+	f.publish(rest[0], "two", "team/policy@v2")
+	f.expect(rest[1], "team/policy", "two")
+}
+
 func TestBothSidesOfASplitPublishOneTag(t *testing.T) {
 	if !isolate(t) {
 		return

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,13 @@ type peer struct {
 	site string
 	// anyNode is set if the address only leads to the site, as a load balancer's does.
 	anyNode bool
+	// dialled is set if a link that the node has opened itself will not do.
+	dialled bool
 }
 
 func peerOf(k wire.Keeper) peer { return peer{addr: k.Addr, site: k.Site} }
 
-// caller matches replies to requests. It keeps a link to each peer for as long as there are calls.
+// caller matches replies to requests. It keeps a link to each peer for as long as there are calls, in either direction.
 type caller struct {
 	dialer  wire.Dialer
 	serving atomic.Int64 // requests from others
@@ -36,7 +39,9 @@ type caller struct {
 	mu     sync.Mutex // guards what follows
 	lastID uint64
 	byPeer map[peer]*connection
-	byLink map[wire.Link]*connection
+	// borrowed has links that peers have opened, and that are used in place of this node's own.
+	borrowed map[peer]*connection
+	byLink   map[wire.Link]*connection
 }
 
 type connection struct {
@@ -49,7 +54,9 @@ type connection struct {
 }
 
 func newCaller(dialer wire.Dialer) *caller {
-	return &caller{dialer: dialer, byPeer: map[peer]*connection{}, byLink: map[wire.Link]*connection{}}
+	return &caller{
+		dialer: dialer, byPeer: map[peer]*connection{}, borrowed: map[peer]*connection{}, byLink: map[wire.Link]*connection{},
+	}
 }
 
 // call sends a request and waits for the reply, or for ctx to end. A reply with a problem is returned as that error.
@@ -92,17 +99,64 @@ func (c *caller) call(ctx context.Context, to peer, request wire.NameRequest) (*
 
 // connect returns the connection to a peer. The caller holds mu.
 func (c *caller) connect(to peer) *connection {
-	conn := c.byPeer[to]
-	if conn != nil {
+	conn := c.borrowed[to]
+	to.dialled = false
+	if conn = cmp.Or(conn, c.byPeer[to]); conn != nil {
 		conn.idle.Reset(linkLife)
 		return conn
 	}
-	link := c.dialer.Dial(to.addr, to.site, wire.ForNames)
-	conn = &connection{peer: to, link: link, pending: map[uint64]chan *wire.NameReply{}}
+	c.byPeer[to] = c.add(to, c.dialer.Dial(to.addr, to.site, wire.ForNames))
+	return c.byPeer[to]
+}
+
+// add is called with mu held.
+func (c *caller) add(to peer, link wire.Link) *connection {
+	conn := &connection{peer: to, link: link, pending: map[uint64]chan *wire.NameReply{}}
 	conn.idle = time.AfterFunc(linkLife, func() { c.closed(link, wire.Broken) })
-	c.byPeer[to] = conn
 	c.byLink[link] = conn
 	return conn
+}
+
+// borrow has calls to a peer use a link that it has opened. It reports false if they do that already.
+func (c *caller) borrow(from peer, link wire.Link) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.byLink[link]; c.borrowed[from] != nil || conn != nil && conn.peer != from {
+		return false
+	}
+	if c.byLink[link] == nil {
+		c.add(from, link)
+	}
+	c.borrowed[from] = c.byLink[link]
+	return true
+}
+
+// giveBack undoes borrow. Calls that are under way go on.
+func (c *caller) giveBack(from peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.borrowed, from)
+}
+
+func (c *caller) borrows() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.borrowed) > 0
+}
+
+func (c *caller) hasBorrowed(from peer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.borrowed[from] != nil
+}
+
+// used keeps a link open on which a request has come.
+func (c *caller) used(link wire.Link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.byLink[link]; conn != nil {
+		conn.idle.Reset(linkLife)
+	}
 }
 
 // drop closes a connection, and fails its calls. The caller holds mu.
@@ -111,7 +165,11 @@ func (c *caller) drop(conn *connection) {
 		return
 	}
 	delete(c.byLink, conn.link)
-	delete(c.byPeer, conn.peer)
+	for _, byPeer := range []map[peer]*connection{c.byPeer, c.borrowed} {
+		if byPeer[conn.peer] == conn {
+			delete(byPeer, conn.peer)
+		}
+	}
 	conn.idle.Stop()
 	conn.link.Close()
 	for id, replies := range conn.pending {
@@ -175,10 +233,14 @@ func (s *Service) Received(link wire.Link, m wire.Message) {
 			return // The caller takes this node for silent, and tries another.
 		}
 		s.calls.serving.Add(1)
+		s.calls.used(link)
 		s.spawn(func() {
 			defer s.calls.serving.Add(-1)
 			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 			defer cancel()
+			if r := s.ownRegistrar(); r != nil && m.Sync != nil && m.Sync.State.Site == s.cfg.Site {
+				r.callBack(m.Sync.State.Sender.Addr, link)
+			}
 			reply, err := s.serve(ctx, *m)
 			reply.ID = m.ID
 			reply.Problem = errcode.From(err)

@@ -378,7 +378,9 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 	since := c.spareSince(order.Key)
 	confirmed := map[wire.Addr]wire.Keeper{}
 	for _, other := range order.Others {
-		reply, err := s.ask(ctx, peerOf(other), wire.NameRequest{Keep: relyOn(b, since)}, memberTimeout)
+		to := peerOf(other)
+		to.dialled = true // Pulls could not use its copy otherwise.
+		reply, err := s.ask(ctx, to, wire.NameRequest{Keep: relyOn(b, since)}, memberTimeout)
 		if err != nil {
 			return err
 		}

@@ -190,23 +190,6 @@ func (r *registrar) heardFrom(members []*poller) (heard []wire.Voter, everyone b
 	return heard, len(heard) > len(members) && 2*direct > len(heard)
 }
 
-// closedPorts returns a warning if no change can reach a majority, though most members are in touch.
-func (r *registrar) closedPorts() (trouble string) {
-	members, _ := r.enlist(true)
-	answers := r.answers(members)
-	if 2*len(answers) > len(members) {
-		return ""
-	}
-	heard, _ := r.heardFrom(members)
-	unpolled := slices.DeleteFunc(heard, func(v wire.Voter) bool { return slices.Contains(answers, v) })
-	if 2*(len(answers)+len(unpolled)) <= len(members) {
-		return ""
-	}
-	closed := slices.MinFunc(unpolled, func(a, b wire.Voter) int { return a.Addr.Compare(b.Addr) })
-	return fmt.Sprintf("publishing waits, because most members cannot be called or cannot save, such as %s; "+
-		"run `kettle doctor` there", closed.Addr)
-}
-
 // recover says why a site whose members have all answered may still lack something, or nothing if it cannot.
 func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string) {
 	if !registry.Founded(r.electorate()) {

@@ -10,7 +10,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestAPublishThatIsDrainedAfterItsTagIsBoundDoesNotPassForRefused(t *testing.T) {
@@ -74,14 +73,28 @@ func TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T)
 }
 
 func TestACoordinatorThatCannotDialHoldsUpNoPublish(t *testing.T) {
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.kill(site[0])
 		time.Sleep(callTimeout)
 		site[0].mute = true
 		f.start(site[0])
 		f.agree(site, site...)
-		bug = f.publish(site[1], "v2")
+		f.mustPublish(site[1], "v2")
+		for range 30 { // No link is lost for being idle.
+			time.Sleep(pollPause)
+			f.wantLatest(site[0], "v2")
+		}
+		if said := strings.Join(site[1].Warnings(), "\n"); !strings.Contains(said, "from "+site[0].config.Self.String()) {
+			f.t.Errorf("the warnings are: %s", said)
+		}
+		f.mustPublish(site[0], "v3")
+
+		f.mu.Lock()
+		site[0].mute = false
+		f.mu.Unlock()
+		time.Sleep(time.Minute)
+		if said := site[1].Warnings(); len(said) > 0 {
+			f.t.Errorf("once it can dial again, the warnings are: %s", said)
+		}
 	})
-	knownissue.Expect(t, bug)
 }

@@ -9,6 +9,7 @@
 //	calls.go      requests and replies over links
 //	sync.go       making two tables equal, and finding the registrar
 //	registrar.go  polling members and sites
+//	callback.go   polling members that the registrar cannot dial
 //	count.go      deciding whether the registrar may speak for its site
 //	seeds.go      keeping machines with empty disks from passing for the site
 //	votes.go      who may vote, and leaving

@@ -346,6 +346,9 @@ func (r *registrar) keepers(reach wire.Reach) []wire.Keeper {
 	wanted := r.notice.Wanted
 	r.pollers.Unlock()
 	nodes := []wire.Keeper{r.copies.report(wanted)}
+	if r.calls.borrows() { // It could fetch no copy, so it is asked last.
+		nodes[0].Room = 0
+	}
 
 	r.pollers.Lock()
 	defer r.pollers.Unlock()

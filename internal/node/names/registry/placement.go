@@ -63,7 +63,8 @@ func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.K
 }
 
 // Candidates returns the nodes that could keep a copy of a binding beside first, the best one first. Those that have
-// the files are the best. After them come those of the same site, where a copy is quick, in another rack if possible.
+// the files are the best. After them come those of the same site, where a copy is quick, in another rack if possible,
+// unless they have no room at all.
 func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
@@ -72,7 +73,7 @@ func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 	cost := func(node wire.Keeper) []int64 {
 		state := states[node.Addr]
 		return []int64{
-			count(state == wire.CopyRefused || state == wire.CopyStalled), -int64(state),
+			count(state == wire.CopyRefused || state == wire.CopyStalled), -int64(state), count(node.Room <= 0),
 			count(node.Site != first.Site), count(node.Rack == first.Rack), int64(c.busy[node.Addr]), -node.Room,
 		}
 	}
