@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,13 +42,23 @@ const (
 // not answer and an earlier listing was used instead. It retries temporary failures, and calls waiting with the reason.
 func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	switch target.Origin() {
-	case source.NoOrigin:
-		return n.resolveID(ctx, target, token, waiting)
-	case source.HubOrigin:
-		return n.resolveRepo(ctx, target, token, waiting)
-	default:
-		return n.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
+	for {
+		switch target.Origin() {
+		case source.NoOrigin:
+			listing, remembered, err = n.resolveID(ctx, target, token, waiting)
+		case source.HubOrigin:
+			listing, remembered, err = n.resolveRepo(ctx, target, token, waiting)
+		default:
+			listing, remembered, err = n.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
+		}
+		away, doubted := errors.AsType[pinAwayError](err)
+		if !doubted {
+			return listing, remembered, err
+		}
+		waiting(away.Error())
+		if err := sleep(ctx, pinRetry); err != nil {
+			return source.Listing{}, false, err
+		}
 	}
 }
 
@@ -72,10 +83,12 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 		q.Refusal = wire.TokenRefused
 	}
 	if q.Refusal != 0 {
-		if pin, pinned := n.reportRefusal(ctx, q); pinned {
+		pin, pinned, away := n.reportRefusal(ctx, q)
+		if pinned {
 			waiting("the server no longer gives the file, but an operator has pinned it")
 			return pin, true, nil
 		}
+		err = cmp.Or(away, err)
 	}
 	return listing, remembered, err
 }
@@ -127,8 +140,9 @@ func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, l
 ) (source.Listing, bool, error) {
 	if q.Refusal = n.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
 		var pinned bool
-		if listing, pinned = n.reportRefusal(ctx, q); !pinned && q.Refusal == wire.Unusable {
-			return source.Listing{}, false, err
+		var away error
+		if listing, pinned, away = n.reportRefusal(ctx, q); !pinned && (away != nil || q.Refusal == wire.Unusable) {
+			return source.Listing{}, false, cmp.Or(away, err)
 		} else if !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
 		}
@@ -165,7 +179,7 @@ func (n *Node) noteUnheard(answer *wire.Answer, token string) {
 		}
 	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
 		q.Refusal = n.extentOf(n.loop.Context(), q.Target, token, answer.Problem)
-		n.reportRefusal(n.loop.Context(), q)
+		_, _, _ = n.reportRefusal(n.loop.Context(), q)
 	}
 }
 
@@ -216,22 +230,25 @@ func refusalIn(err error, token string) wire.Refusal {
 }
 
 // reportRefusal tells every node of every site that the hub has refused a question, so that none lets this caller back
-// in from memory during a later outage. It returns the release if some node has it pinned.
-func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Listing, pinned bool) {
+// in from memory during a later outage. It returns the release if some node has it pinned, or an error if one that is away may.
+func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Listing, pinned bool, away error) {
 	began := time.Now()
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
 		ctx = n.loop.Context()
 	}
 	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
 	defer cancel()
-	if listing, _, err := n.lookUp(ctx, q, "", func(string) {}); err == nil {
-		return listing, true
+	listing, _, err := n.lookUp(ctx, q, "", func(string) {})
+	if err == nil {
+		return listing, true, nil
 	}
 	// The lookup may have failed because no coordinator passed the report on, even to this node.
 	n.gate.refused(q)
-	listing, pinned := n.gate.pinned(q.Target)
+	if listing, pinned = n.gate.pinned(q.Target); !pinned {
+		return source.Listing{}, false, n.pinAway(q.Target, err)
+	}
 	listing.Asked, listing.Allowed = began, began
-	return listing, pinned
+	return listing, true, nil
 }
 
 func withPinAdvice(err error, target source.Target) error {

@@ -35,3 +35,6 @@ func (n *Node) CrowdWithLookups() { _ = n.loop.Call(func() { n.resolver.lookups 
 func (n *Node) Recalls(target source.Target, token string) bool {
 	return n.gate.recall(n.question(target, token)).Listing != nil
 }
+
+// HeardOfPin reports whether the node knows that a release of a target's name has been pinned.
+func (n *Node) HeardOfPin(target source.Target) bool { return n.gate.heardOfPin(target) }

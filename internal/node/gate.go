@@ -182,8 +182,13 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Listing = g.lastSeen(q.Target.Repo)
 		return memory
 	}
+	if q.Refusal == wire.PinMade {
+		g.notePin(q.Target)
+		return memory
+	}
 	if q.Refusal != 0 {
 		g.refused(q)
+		memory.PinHeard = g.heardOfPin(q.Target)
 	} else if listing, ok := g.search(q); ok {
 		memory.Listing = &listing
 	}

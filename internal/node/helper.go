@@ -133,7 +133,7 @@ func (r *resolver) sendSource(x *want, s *wire.Source) {
 	r.loop.core.Send(s)
 }
 
-// lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves nothing to disk.
+// lookUpForOthers makes a lookup for members that cannot reach the hub. It sends no token, and saves no listing.
 func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	if q.Target.Origin() != source.HubOrigin || r.lookups >= maxDetached {
 		return
@@ -142,9 +142,12 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	anonymous := wire.Question{Target: q.Target}
 	known, paused := r.known(anonymous), r.loop.core.WatchPauses()
 	r.loop.Work(func() {
+		defer r.loop.Post(func() { r.lookups-- })
 		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
+		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
+			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
+		}
 		r.loop.Post(func() {
-			r.lookups--
 			if listing := answer.Listing; listing != nil && (known == nil || known.Commit != listing.Commit) {
 				r.keepRead(anonymous, listing, listing.Sum())
 			}

@@ -18,6 +18,11 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 	if (r.Action == inventory.Remove || r.Action == inventory.Collect) && !r.DryRun && report.Done != (inventory.Count{}) {
 		n.awaitCheckpoint(ctx)
 	}
+	if r.Action == inventory.Pin && caller.Operator {
+		ctx, cancel := context.WithTimeout(ctx, pinSearchTime) // What is left over is announced at the next start.
+		defer cancel()
+		n.announcePins(ctx)
+	}
 	return report, err
 }
 

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,10 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	wirestatus "github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
 )
@@ -127,4 +131,40 @@ func TestAPinOutlastsAnyAnswerOfItsOrigin(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARefusalIsNotFinalWhileAPinIsAway(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 3)
+	n, holder, operator := s.nodes[1], s.nodes[2], inventory.Caller{Operator: true}
+	holder.pull(model, 1)
+	holder.StallCatalog()() // The listing is saved.
+	eventually(t, "the site has heard of the pin", func() bool {
+		must(holder.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, operator))
+		return n.HeardOfPin(must(source.ParseTarget(model)))
+	})
+	s.hub.SetAccess(model, hub.Private)
+	holder.stop()
+	if _, err := n.tryPull(t.Context(), "org/never-pinned", ""); err == nil || errcode.From(err).Passing() {
+		t.Errorf("a name that nobody has pinned gave %v", err)
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, _, err := n.Resolve(ctx, must(source.ParseTarget(model)), "token", func(reason string) {
+		if strings.HasPrefix(reason, wire.PinAway) {
+			cancel()
+		}
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("while the pin was away, the lookup ended with %v", err)
+	}
+	holder.start()
+	must(n.tryPull(t.Context(), model, "token"))
+
+	must(holder.Manage(t.Context(), inventory.Request{Action: inventory.Unpin, Names: []string{model}}, operator))
+	eventually(t, "the refusal is final", func() bool {
+		_, err := n.tryPull(t.Context(), model, "token")
+		return err != nil && !errcode.From(err).Passing()
+	})
 }

@@ -181,3 +181,28 @@ func TestAnEarlierCommitThatFailsHoldsUpNoPull(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARefusalThatWasSoughtForOthersIsRemembered(t *testing.T) {
+	t.Parallel()
+	var d detour
+	s := startSite(t, repo(config), 1, d.option(t))
+	s.add(func(cfg *node.Config) { cfg.Hub = s.nodes[0].cfg.Hub })
+	s.awaitMembers(2)
+	n, target := s.nodes[0], must(source.ParseTarget(model))
+	n.pull(model, 1)
+	n.StallCatalog()() // The listing is saved.
+	s.hub.SetAccess(model, hub.Private)
+	d.set(func(w http.ResponseWriter, r *http.Request) bool { // Only the second opinions get through.
+		failed := r.Header.Get("Authorization") != ""
+		if failed {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return failed
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var pulling sync.WaitGroup
+	pulling.Go(func() { _, _, _ = n.Resolve(ctx, target, "stranger", func(string) {}) })
+	defer pulling.Wait()
+	defer cancel()
+	eventually(t, "memory no longer offers it to everyone", func() bool { return !n.Recalls(target, "") })
+}

@@ -167,5 +167,5 @@ func (p *pull) noteRefusal(ctx context.Context, x *want) {
 	}
 	q := p.node.question(p.listing.Target(), p.token)
 	q.Refusal = refusalIn(own, p.token)
-	p.node.reportRefusal(ctx, q)
+	_, _, _ = p.node.reportRefusal(ctx, q)
 }

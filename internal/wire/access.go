@@ -21,6 +21,8 @@ const (
 	TokenInvalid
 	// Unusable means that the origin's answer was of no use, and said nothing about access. It only asks for a pin.
 	Unusable
+	// PinMade is no refusal, but travels as one. It says that some node has pinned a release of the target's name.
+	PinMade
 )
 
 // Verdict is the hub's last answer to one question of access: allowed or refused. The zero value means that none is

@@ -46,6 +46,9 @@ type Lookup struct {
 // NobodyKnows begins the temporary problem of a search of memory that has found nothing, while some nodes were away.
 const NobodyKnows = "no node that answers knows"
 
+// PinAway begins the final problem of a search for a pin, if one was made and the nodes that may have it were away.
+const PinAway = "the origin refuses it, and a machine that may have it pinned does not answer"
+
 // MaxAnswerAge is how long after the origin was asked its answer may be given to a new caller.
 const MaxAnswerAge = 5 * time.Second
 
@@ -94,6 +97,8 @@ type Memory struct {
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Lacking is set if the question is an identifier, and the sender lacks some of the listing's files.
 	Lacking bool `cbor:"5,keyasint,omitzero"`
+	// PinHeard is set in reply to a refusal, if the sender has ever heard that a release of that name was pinned.
+	PinHeard bool `cbor:"6,keyasint,omitzero"`
 	// Verdicts are sent with or without a listing, since the node that has one may have been away for a refusal.
 	Verdicts Verdicts `cbor:"60,keyasint,omitzero"`
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.

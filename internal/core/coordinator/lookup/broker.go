@@ -498,7 +498,9 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 		case l != nil:
 			answer.Listing = l
 			answer.Remembered = !byID
-		case byID && everyone:
+		case found.PinHeard && !everyone:
+			answer.Problem = errcode.New(errcode.FileNotFound, wire.PinAway+"%s", b.nameSilent())
+		case byID && (everyone || q.Refusal == wire.PinMade):
 			answer.Problem = errcode.New(errcode.FileNotFound,
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:

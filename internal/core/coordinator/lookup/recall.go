@@ -26,6 +26,7 @@ type recall struct {
 	verdicts wire.Verdicts
 	match    source.Match // of the one offer, if the question is an identifier
 	lacking  bool         // its sender lacks some of the files
+	pinHeard bool
 	done     func(now time.Time, found *wire.Memory, everyone bool)
 }
 
@@ -95,6 +96,7 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 			continue
 		}
 		r.everyone = r.everyone && !m.Partial
+		r.pinHeard = r.pinHeard || m.PinHeard
 		b.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			if match := m.Listing.Match(id); match > r.match || match == r.match && r.lacking && !m.Lacking {
@@ -127,8 +129,8 @@ func (b *Broker) tickRecalls(now time.Time) {
 	for _, r := range over {
 		best := r.offers.best(r.verdicts)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
-		found.Lacking = r.lacking
-		r.done(now, found, r.everyone && r.pending == 0)
+		found.Lacking, found.PinHeard = r.lacking, r.pinHeard
+		r.done(now, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
 	}
 }
 

@@ -1,0 +1,17 @@
+# A pin that was away
+
+Found by: a tester of the operator's tools, on real daemons.
+
+**How it showed.** The hub had deleted a release that one machine had pinned. While that daemon restarted, pulls elsewhere exited 3 or 4.
+
+**The cause.** A search for a pin that had not heard from everybody in 2.5 s counted as finding none.
+
+**The fix.** A node tells the fleet when it pins a public release, and every node keeps the name in its ledger. If any node that replies to a search has it there, and
+a member or a site is missing, the pull waits, says so, and asks the hub and the fleet again every two seconds.
+
+To wait after every refusal would let one machine that is off hold up each mistyped name.
+
+**The cost.** A refusal of a name that has ever been pinned waits while any site is out of reach, or a member has been away for under 15 minutes. `pin` can
+take 2.5 s longer. Nodes that were away when the pin was made do not know of it, so one that was there has to reply.
+
+**The test.** `TestARefusalIsNotFinalWhileAPinIsAway`.
