@@ -18,9 +18,9 @@ type rosterFile struct {
 	cfg   Config
 	saver loop.Saver[membership.Record]
 
-	// listed are all members, with or without a vote, and dead those that died most recently.
-	listed, dead []wire.Addr
-	peak         int
+	// listed are all members, with or without a vote.
+	listed  []wire.Addr
+	edition wire.Edition
 	// members are the voters of the latest roster. told is set once the service for names has been given the fields from
 	// here on as they are now.
 	members                  []wire.Addr
@@ -35,7 +35,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
 	record = record.MovedTo(r.cfg.Listen)
-	r.members, r.listed, r.dead, r.peak = record.Members, record.Listed(), record.Dead, record.Edition.Peak
+	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	return record, err
 }
 
@@ -49,14 +49,14 @@ func (r *rosterFile) tell(service *names.Service, node *core.Node) {
 		r.isolated, r.majority = isolated, majority
 		service.Observe(names.Site{
 			Coordinator: coordinator, Isolated: isolated, Majority: majority, Roster: r.members,
-			Voteless: len(r.listed) - len(r.members), Peak: r.peak, Dead: r.dead,
+			Voteless: len(r.listed) - len(r.members), Peak: r.edition.Peak, Away: r.edition.Away,
 		})
 	}
 }
 
 // Remember implements core.Host.
 func (r *rosterFile) Remember(record membership.Record) {
-	r.members, r.listed, r.dead, r.peak = record.Members, record.Listed(), record.Dead, record.Edition.Peak
+	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	r.told = false
 	if r.cfg.embedded() || record.Guess {
 		return

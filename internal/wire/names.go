@@ -12,10 +12,6 @@ import (
 // NameBuckets is how many parts a table of bindings has. Two nodes exchange only the parts in which they differ.
 const NameBuckets = 64
 
-// ReturnTime is how long a machine that has left its site's roster still counts as one that may know an identifier. It
-// covers a reboot, or a cut that is soon repaired.
-const ReturnTime = 15 * time.Minute
-
 // Binding ties a published name and tag to some content.
 type Binding struct {
 	Name string        `cbor:"1,keyasint" json:"name"`

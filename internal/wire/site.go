@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -43,8 +44,38 @@ type Edition struct {
 	// Number rises whenever a majority changes the roster. It is zero until one has agreed on it.
 	Number uint64 `cbor:"1,keyasint,omitzero"`
 	// Peak is the most members that the site has had.
-	Peak int `cbor:"2,keyasint,omitzero"`
+	Peak int  `cbor:"2,keyasint,omitzero"`
+	Away Away `cbor:"3,keyasint,omitzero"`
 }
+
+// Away is the machines that have left a roster, and have neither come back nor been given up by the operator. Any of them
+// may be the only one that knows an identifier. It can be compared.
+type Away struct {
+	// Named has zero in the places that are free.
+	Named [4]Addr `cbor:"1,keyasint,omitzero"`
+	// Unnamed is set if there have been more than that. Nothing tells when those are back.
+	Unnamed bool `cbor:"2,keyasint,omitzero"`
+}
+
+// Add notes a machine.
+func (a *Away) Add(addr Addr) {
+	if slices.Contains(a.Named[:], addr) {
+		return
+	}
+	if i := slices.Index(a.Named[:], Addr{}); i >= 0 {
+		a.Named[i] = addr
+	} else {
+		a.Unnamed = true
+	}
+}
+
+// Addrs returns the machines that are named.
+func (a Away) Addrs() []Addr {
+	return slices.DeleteFunc(a.Named[:], func(addr Addr) bool { return !addr.IsValid() })
+}
+
+// Any reports whether some machine is away.
+func (a Away) Any() bool { return a != Away{} }
 
 // Relay asks a member to forward the rest of this link to its coordinator, which the sender cannot reach.
 type Relay struct{}

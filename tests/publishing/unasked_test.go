@@ -85,6 +85,12 @@ func TestARestartOfItsSiteDoesNotMakeAnIdentifierUnknown(t *testing.T) {
 	f.Await("a pull names the machine", func() bool {
 		return strings.Contains(f.kettle(unavailable, left[1], "pull", id, "--timeout", "3s", "--to", f.Me().Home).Stderr, holder.Listen)
 	})
+	f.kettle(0, left[1], "give-up")
+	for _, target := range []string{id, id[:12]} {
+		f.Await("the identifier is unknown", func() bool {
+			return left[1].Start("kettle", "pull", "--data", left[1].Data, target, "--timeout", "3s", "--to", f.Me().Home)().Code == notFound
+		})
+	}
 }
 
 func TestTwoWipedMachinesDenyNoTagWhileTheRestOfTheirSiteIsPaused(t *testing.T) {

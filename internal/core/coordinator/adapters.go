@@ -32,7 +32,7 @@ func (c lookupSite) WallTime(now time.Time) time.Time {
 func (c lookupSite) Broadcast(recall *wire.Recall, remote bool) (asked int, everyone bool) {
 	present, all := c.roster.Size()
 	everyone = present == all && c.roster.Blocked(c.now) == ""
-	if !recall.Question.Target.ID.IsZero() && len(c.away()) > 0 { // One of them may have added it.
+	if !recall.Question.Target.ID.IsZero() && c.roster.Away().Any() { // One of them may have added it.
 		everyone = false
 	}
 	for _, m := range c.roster.Present(present) {
@@ -60,30 +60,19 @@ func (c lookupSite) Unreached() (names []string) {
 			names = append(names, "site "+s.Name)
 		}
 	}
-	for _, addr := range c.away() {
-		names = append(names, addr.String())
-	}
-	return names
-}
-
-// away returns the members that do not answer, and the machines that were members until lately.
-func (c lookupSite) away() (addrs []wire.Addr) {
 	for m, present := range c.roster.All() {
 		if !present {
-			addrs = append(addrs, m.Addr)
+			names = append(names, m.Addr.String())
 		}
 	}
-	gone := c.board.Lately(c.now)
-	if c.now.Sub(c.began) < wire.ReturnTime { // Only these outlast a restart, and nobody knows when they died.
-		gone = append(gone, c.roster.Dead()...)
-		slices.SortFunc(gone, wire.Addr.Compare)
+	away := c.roster.Away()
+	for _, addr := range away.Addrs() {
+		names = append(names, addr.String())
 	}
-	for _, addr := range slices.Compact(gone) {
-		if c.roster.Member(addr) == nil {
-			addrs = append(addrs, addr)
-		}
+	if away.Unnamed {
+		names = append(names, "more that have left")
 	}
-	return addrs
+	return names
 }
 
 // jobsSite implements [jobs.Site] for a coordinator.

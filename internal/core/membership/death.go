@@ -176,6 +176,10 @@ func (r *Roster) markDead(now time.Time, addr wire.Addr) {
 	if m == nil {
 		return
 	}
+	moved := r.count(func(other *Entry) bool { return other.formerly == addr }) > 0
+	if m.role != presumedVoter && !moved {
+		r.edition.Away.Add(addr)
+	}
 	r.hangUp(m)
 	r.remove(m)
 	r.coverage.forget(addr)

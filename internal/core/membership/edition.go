@@ -13,9 +13,10 @@ const editionsPerCoordinator = 1 << 24
 // edition is the coordinator's end of the numbering.
 type edition struct {
 	wire.Edition
-	// own is set if the number is this coordinator's, and digest is then that of the roster which it stands for.
+	// own is set if the number is this coordinator's, and digest and away are then those of the roster which it stands for.
 	own    bool
 	digest uint64
+	away   wire.Away
 	// heard is the highest number that a member has joined with.
 	heard uint64
 	// first is the number that the coordinator began with.
@@ -25,6 +26,11 @@ type edition struct {
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
 func (r *Roster) reviewEdition() {
 	e := &r.edition
+	for i, addr := range e.Away.Named {
+		if addr.IsValid() && r.isPresent(addr) {
+			e.Away.Named[i] = wire.Addr{}
+		}
+	}
 	if !r.agreed() {
 		e.own = false // Another coordinator may make editions meanwhile.
 		return
@@ -33,10 +39,10 @@ func (r *Roster) reviewEdition() {
 		switch {
 		case !e.own || e.heard > e.Number:
 			e.Number = max(e.Number, e.heard) | (editionsPerCoordinator - 1) + 1
-		case e.digest != r.line.digest:
+		case e.digest != r.line.digest || e.away != e.Away:
 			e.Number++
 		}
-		e.own, e.digest = true, r.line.digest
+		e.own, e.digest, e.away = true, r.line.digest, e.Away
 	}
 	e.Peak = max(e.Peak, r.present)
 }

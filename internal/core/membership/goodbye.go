@@ -113,6 +113,7 @@ func (r *Roster) GiveUp(now time.Time) {
 		r.markDead(now, addr)
 	}
 	clear(r.vanished)
+	r.edition.Away = wire.Away{}
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }

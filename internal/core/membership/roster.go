@@ -112,8 +112,8 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 	}
 }
 
-// Dead returns the members that died most recently, under any coordinator. Some may have joined again.
-func (r *Roster) Dead() []wire.Addr { return r.tombstones }
+// Away returns the machines that have died, under any coordinator, and may yet come back.
+func (r *Roster) Away() wire.Away { return r.edition.Away }
 
 // Size returns how many members are present, and how many are not dead.
 func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }

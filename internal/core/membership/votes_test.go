@@ -189,6 +189,43 @@ func TestTheOperatorLetsAMinorityGoOn(t *testing.T) {
 	net.wantSite(t, "once one is back after all", 0, 3, 4)
 }
 
+func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
+	net := settled(9, 0, 1, 2)
+	roster := func() *membership.Roster {
+		for _, n := range net.nodes {
+			if !n.exited && n.Roster() != nil && n.Majority() {
+				return n.Roster()
+			}
+		}
+		t.Fatal("no node coordinates")
+		return nil
+	}
+	want := func(when string, named int, unnamed bool) {
+		t.Helper()
+		net.pass(2 * splitWait)
+		if away := roster().Away(); len(away.Addrs()) != named || away.Unnamed != unnamed {
+			t.Fatalf("%s, away are %+v", when, away)
+		}
+	}
+	want("at first", 0, false)
+	net.stop(t, 10, 8)
+	net.kill(0)
+	want("after a goodbye, and a crash of the coordinator", 2, false)
+	net.start(0)
+	want("once one is back", 1, false)
+	for _, i := range []int{4, 5, 6} {
+		net.kill(i)
+		net.pass(2 * splitWait)
+	}
+	net.kill(7)
+	want("with more than can be named", 4, true)
+	roster().GiveUp(net.now)
+	net.pass(settle)
+	net.kill(0, 1, 2, 3)
+	net.start(0, 1, 2, 3)
+	want("after they were given up, and a restart", 0, false)
+}
+
 func TestRetiredSeedsDoNotStopARestart(t *testing.T) {
 	net := settled(6, 3, 4, 5)
 	net.stop(t, 10, 3, 4, 5)

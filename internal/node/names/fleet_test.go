@@ -105,8 +105,14 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 	for _, m := range roster {
 		addrs = append(addrs, m.config.Self)
 	}
+	var away wire.Away
+	for _, m := range f.machines {
+		if m.config.Site == side[0].config.Site && !slices.Contains(roster, m) {
+			away.Add(m.config.Self)
+		}
+	}
 	for _, m := range side {
-		m.Observe(Site{Coordinator: side[0].config.Self, Majority: true, Roster: addrs, Peak: f.size(m.config.Site)})
+		m.Observe(Site{Coordinator: side[0].config.Self, Majority: true, Roster: addrs, Peak: f.size(m.config.Site), Away: away})
 	}
 	time.Sleep(callTimeout)
 }

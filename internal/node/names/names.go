@@ -75,8 +75,7 @@ type Site struct {
 	Voteless int
 	// Peak is the most members that the site has had.
 	Peak int
-	// Dead are the members that died most recently, also before this node started. Some may have joined again.
-	Dead []wire.Addr
+	Away wire.Away
 }
 
 // Host is the node that a service belongs to. Its methods are safe for concurrent use.
@@ -128,8 +127,6 @@ type Service struct {
 	// line is the site's line of succession, with the coordinator first. It is empty while there is no coordinator.
 	line []wire.Addr
 	site Site
-	// gone has when each machine left the roster, for those that did so lately.
-	gone map[wire.Addr]time.Time
 	// term ends when the coordinator changes.
 	term    context.Context
 	endTerm context.CancelFunc
@@ -145,7 +142,7 @@ type Service struct {
 func Open(cfg Config, host Host) (*Service, error) {
 	s := &Service{
 		cfg: cfg, host: host, folder: published.In(cfg.Data), wake: make(chan struct{}, 1), greeted: make(chan struct{}),
-		listed: map[string]time.Time{}, skipped: map[wire.Addr]time.Time{}, gone: map[wire.Addr]time.Time{},
+		listed: map[string]time.Time{}, skipped: map[wire.Addr]time.Time{},
 	}
 	bindings, err := s.folder.Bindings()
 	if err != nil {
@@ -227,7 +224,6 @@ func (s *Service) Observe(site Site) {
 		clear(s.skipped)
 	}
 	s.line = line
-	s.noteGoneLocked(site)
 	s.site = site
 	signal(s.wake)
 }

@@ -3,11 +3,9 @@ package names
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -157,40 +155,18 @@ func (r *registrar) canvass(query wire.NameSearch) wire.NameReply {
 	}
 	r.mu.Unlock()
 	askAll(members)
-	if !r.hasSiteMajority() || r.lostLately() {
+	if !r.hasSiteMajority() || r.lacksMachines() {
 		found.add(wire.NameReply{Unanswered: []string{r.cfg.Site}})
 	}
 	sites.Wait()
 	return found.reply
 }
 
-// noteGoneLocked compares the site with what it was. A machine counts as gone from when this node first hears of that.
-func (s *Service) noteGoneLocked(next Site) {
-	if slices.Equal(next.Roster, s.site.Roster) && slices.Equal(next.Dead, s.site.Dead) {
-		return
-	}
-	now := time.Now()
-	for _, addr := range s.site.Roster {
-		s.gone[addr] = now
-	}
-	for _, addr := range next.Dead {
-		if !slices.Contains(s.site.Dead, addr) {
-			s.gone[addr] = now
-		}
-	}
-	for _, addr := range next.Roster {
-		delete(s.gone, addr)
-	}
-	maps.DeleteFunc(s.gone, func(_ wire.Addr, at time.Time) bool { return now.Sub(at) >= wire.ReturnTime })
-}
-
-// lostLately reports whether a machine that has left the roster may still come back, and know an identifier.
-func (s *Service) lostLately() bool {
+// lacksMachines reports whether a machine that is not asked may yet come back, and know an identifier.
+func (s *Service) lacksMachines() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.site.Voteless > 0 || slices.ContainsFunc(slices.Collect(maps.Values(s.gone)), func(at time.Time) bool {
-		return time.Since(at) < wire.ReturnTime
-	})
+	return s.site.Voteless > 0 || s.site.Away.Any()
 }
 
 func (r *registrar) searchSite(ctx context.Context, p *poller, query wire.NameSearch) wire.NameReply {

@@ -545,9 +545,8 @@ func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
 		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("just after it was given up for dead: %v", err)
 		}
-		time.Sleep(wire.ReturnTime)
 		paused := site[0].site
-		paused.Voteless = 1
+		paused.Voteless, paused.Away = 1, wire.Away{}
 		site[0].Observe(paused)
 		if err := expand(); !errcode.Is(err, errcode.Unavailable) {
 			f.t.Errorf("while it is only paused: %v", err)
@@ -556,15 +555,13 @@ func TestAShortIdentifierIsNotUnknownWhileAMemberIsSilent(t *testing.T) {
 }
 
 func TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway(t *testing.T) {
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
 		f.agree(site[:2], site[:2]...)
-		time.Sleep(wire.ReturnTime)
+		time.Sleep(time.Hour)
 		_, err := site[1].Expand(f.t.Context(), "0123456789", [16]byte{}, func(string) {})
-		if errcode.Is(err, errcode.FileNotFound) {
-			bug = err
+		if !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("got %v", err)
 		}
 	})
-	knownissue.Expect(t, bug)
 }

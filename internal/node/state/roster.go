@@ -2,7 +2,7 @@
 // neither depends on its seeds nor mistakes a few survivors for the whole site.
 //
 // The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
-// on those of members that are dead or have no vote. Each line ends in a checksum, or a flipped bit could invent a
+// on those of members that are dead, away or have no vote. Each line ends in a checksum, or a flipped bit could invent a
 // member, for whom the site would wait. A damaged line is skipped, and the first coordinator that the node joins supplies
 // the missing member.
 package state
@@ -29,6 +29,8 @@ const (
 	rosterVersion = 2 // Version 1 has no edition, and no members without a vote.
 	editionLine   = "edition %d %d"
 	dead          = "dead "
+	away          = "away "
+	moreAway      = "more away"
 	voteless      = "voteless "
 	self          = "self "
 )
@@ -72,6 +74,16 @@ func readEntry(entry string, record *membership.Record) {
 	}
 	if address, ok := strings.CutPrefix(entry, self); ok {
 		record.Self, _ = netip.ParseAddrPort(address)
+		return
+	}
+	if address, ok := strings.CutPrefix(entry, away); ok {
+		if addr, err := netip.ParseAddrPort(address); err == nil {
+			record.Edition.Away.Add(addr)
+		}
+		return
+	}
+	if entry == moreAway {
+		record.Edition.Away.Unnamed = true
 		return
 	}
 	list := &record.Members
@@ -125,6 +137,10 @@ func WriteRoster(data, siteName string, record membership.Record) error {
 	write("", record.Members)
 	write(voteless, record.Voteless)
 	write(dead, record.Dead)
+	write(away, record.Edition.Away.Addrs())
+	if record.Edition.Away.Unnamed {
+		text = fmt.Appendln(text, checked(moreAway))
+	}
 	path := filepath.Join(data, rosterFile)
 	return vfs.Replace(path, path+".new", text)
 }

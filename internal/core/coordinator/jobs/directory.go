@@ -62,18 +62,6 @@ func (b *Board) name(addr wire.Addr) string {
 	return ""
 }
 
-// Lately returns the machines that have left the roster within wire.ReturnTime, or that this coordinator has not heard in
-// that much of its time.
-func (b *Board) Lately(now time.Time) (gone []wire.Addr) {
-	for addr, e := range b.directory {
-		if b.statuses[addr] == nil && (e.missed.IsZero() || now.Sub(e.missed) < wire.ReturnTime) {
-			gone = append(gone, addr)
-		}
-	}
-	slices.SortFunc(gone, wire.Addr.Compare)
-	return gone
-}
-
 // reviewDirectory forgets the machines that have long been gone, and sends the successors a page of what they lack.
 func (b *Board) reviewDirectory(now time.Time) {
 	for addr, e := range b.directory {

@@ -505,7 +505,8 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 				"no node knows %s; pull it by name or run `kettle add` on a machine that has it", q.Target.ID)
 		case byID:
 			answer.Problem = errcode.New(errcode.Unavailable,
-				wire.NobodyKnows+" %s, and some do not answer%s", q.Target.ID, b.nameSilent())
+				wire.NobodyKnows+" %s, and some do not answer%s; if they are lost for good, run `kettle give-up` in their site",
+				q.Target.ID, b.nameSilent())
 			for _, addr := range q.waiting {
 				b.site.Send(addr, answer)
 			}
