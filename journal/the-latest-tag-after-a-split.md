@@ -15,4 +15,7 @@ if more have turned up before the latest, a pull without a tag says that the ord
 
 **The cost.** One more field, large numbers in `sequence`, and that note until the next publish.
 
-**Test.** `TestTheTagThatWasPublishedLastInASplitIsTheLatest`.
+**What the first version broke.** A binding still took the highest sequence of its entries. So a coordinator that woke from a pause, and bound an older tag a second
+time, made that the latest. The same tester found it. A binding now keeps the lowest sequence that was confirmed.
+
+**Tests.** `TestTheTagThatWasPublishedLastInASplitIsTheLatest` and `TestATagThatIsBoundAgainLaterDoesNotBecomeTheLatest`.

@@ -255,6 +255,7 @@ func (s *Service) bindInSite(ctx context.Context, proposal wire.Binding, hops in
 // bind passes a proposal to the first site that answers, or binds it if that is this one. It needs this site's
 // majority either way.
 func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameReply, error) {
+	began := time.Now() // A pause from here on must not put the tag after those that are published meanwhile.
 	unanswered := r.refresh(ctx, wire.NameSync{Reach: wire.ReachFleet}).Unanswered
 	if slices.Contains(unanswered, r.cfg.Site) {
 		return wire.NameReply{}, noMajority(r.cfg.Site)
@@ -282,7 +283,7 @@ func (r *registrar) bind(ctx context.Context, proposal wire.Binding) (wire.NameR
 	if r.ctx.Err() != nil || ctx.Err() != nil { // The refresh was cut short, so the table may be old.
 		return wire.NameReply{}, errNoRegistrar
 	}
-	bound, err := r.table.Offer(proposal, time.Now())
+	bound, err := r.table.Offer(proposal, began)
 	if err != nil {
 		return wire.NameReply{}, err
 	}

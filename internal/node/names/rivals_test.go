@@ -98,6 +98,21 @@ func TestABindingThatNobodyHeardOfIsConfirmedIfItHasNoRival(t *testing.T) {
 	})
 }
 
+func TestATagThatIsBoundAgainLaterDoesNotBecomeTheLatest(t *testing.T) {
+	for _, confirmed := range []bool{false, true} { // by a registrar that wakes, or in a site that is cut off
+		for _, nonce := range []uint32{0, 1} { // for the same call of publish, or for another
+			onSite(t, 3, func(f *fleet, site []*machine) {
+				again := site[0].tagged("v1")[0]
+				f.mustPublish(site[1], "v2")
+				again.Nonce, again.Tentative = again.Nonce+nonce, !confirmed
+				again.Sequence = site[0].tagged("v2")[0].Sequence + 1
+				site[0].learn(again)
+				f.wantLatest(site[2], "v2")
+			})
+		}
+	}
+}
+
 func TestTheTagThatWasPublishedLastInASplitIsTheLatest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)

@@ -57,10 +57,8 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	if i := t.findPublish(key, b.Nonce); i >= 0 {
 		old = in.publishes[key][i]
 		b.Name = min(b.Name, old.Name) // They differ at most in case.
-		b.Sequence = max(b.Sequence, old.Sequence)
 		b.Generation = max(b.Generation, old.Generation)
-		b.Place = max(b.Place, old.Place)
-		b.Tentative = b.Tentative && old.Tentative
+		b = firstBound(b, old)
 		in.digest ^= hashPublish(key, old)
 		in.publishes[key][i] = b
 	} else {
@@ -68,6 +66,16 @@ func (t *Table) Merge(b wire.Binding) (merged wire.Binding, changed bool) {
 	}
 	in.digest ^= hashPublish(key, b)
 	return b, b != old
+}
+
+// firstBound returns a publish with the order that was first confirmed for its binding. A registrar that was paused or cut off
+// may bind the same content again, and that must not make it the latest.
+func firstBound(b, other wire.Binding) wire.Binding {
+	if cmp.Or(cmp.Compare(count(other.Tentative), count(b.Tentative)), cmp.Compare(other.Sequence, b.Sequence),
+		cmp.Compare(b.Place, other.Place)) < 0 {
+		b.Tentative, b.Sequence, b.Place = other.Tentative, other.Sequence, other.Place
+	}
+	return b
 }
 
 func hashPublish(key uint64, b wire.Binding) uint64 {
@@ -109,9 +117,7 @@ func (t *Table) Get(key uint64) (wire.Binding, bool) {
 			cmp.Compare(a.Nonce, b.Nonce))
 	})
 	for _, other := range publishes {
-		b.Sequence = max(b.Sequence, other.Sequence)
-		b.Place = max(b.Place, other.Place)
-		b.Tentative = b.Tentative && other.Tentative
+		b = firstBound(b, other)
 	}
 	return b, true
 }
