@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -68,6 +69,25 @@ func TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest(t *testing.T)
 		f.wantLatest(site[1], "v1")
 		if err := site[1].Withdrawn(listing); !errcode.Is(err, errcode.Changed) {
 			f.t.Errorf("v1 is live, but the download does not start over: %v", err)
+		}
+	})
+}
+
+func TestAPublishDoesNotLackRoomWhileAMachineIsAwayForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		site[1].secure = func(context.Context, []source.Entry, func()) error { return errcode.New(errcode.NoSpace, "it is full") }
+		f.boot(site...)
+		f.move(1, site[2])
+		time.Sleep(callTimeout)
+		time.AfterFunc(callTimeout, func() { f.move(0, site[2]) })
+		f.mustPublish(site[0], "v1")
+
+		f.kill(site[2])
+		f.agree(site[:2], site[:2]...)
+		if err := f.publishOther(site[0], "v2"); !errcode.Is(err, errcode.NoSpace) {
+			t.Errorf("once it is dead, a publish ends with %v", err)
 		}
 	})
 }

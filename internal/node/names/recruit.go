@@ -143,7 +143,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 				errors.Is(last.err, errSilent) && time.Since(last.at) > unpolledTime
 		})
 		if i < 0 {
-			return r.explain(candidates, slices.Contains(heard.Unanswered, r.cfg.Site))
+			return r.explain(candidates, heard)
 		}
 		r.chosen = append(r.chosen, candidates[i])
 		r.waiting(fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr))
@@ -152,10 +152,10 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 }
 
 // explain says why none of the candidates will do, as an error if waiting cannot help.
-func (r *recruiter) explain(candidates []wire.Keeper, minority bool) error {
+func (r *recruiter) explain(candidates []wire.Keeper, heard wire.NameReply) error {
 	full := 0
 	reason := fmt.Sprintf("no other machine answers, and %s needs a second copy; start one, or run `kettle doctor`", r.binding)
-	if minority { // Members without a vote are not asked, so some may be running.
+	if slices.Contains(heard.Unanswered, r.cfg.Site) { // Members without a vote are not asked, so some may be running.
 		reason += "; " + noMajority(r.cfg.Site).Error()
 	}
 	for _, node := range candidates {
@@ -166,8 +166,20 @@ func (r *recruiter) explain(candidates []wire.Keeper, minority bool) error {
 		}
 	}
 	if full > 0 && full == len(candidates) {
-		return errcode.New(errcode.NoSpace, "%s", reason)
+		if r.everyoneAnswered(heard) {
+			return errcode.New(errcode.NoSpace, "%s", reason)
+		}
+		reason += "; a machine that does not answer may have room"
 	}
 	r.waiting(reason)
 	return nil
+}
+
+// everyoneAnswered reports whether a reply has the keepers of every site, and of every member of this one.
+func (s *Service) everyoneAnswered(heard wire.NameReply) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(heard.Unanswered) == 0 && s.site.Voteless == 0 && !slices.ContainsFunc(s.line, func(addr wire.Addr) bool {
+		return !hasNode(heard.Keepers, wire.Keeper{Addr: addr})
+	})
 }
