@@ -61,6 +61,9 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	}
 	p.owner, p.keys = owner, source.Keys(p.queue)
 	p.later = max(expected, effortOf(entries))
+	if !target.ID.IsZero() && n.names.Published(target.ID) {
+		p.published = target.ID
+	}
 	p.lent, p.began = expected > 0, time.Now()
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
@@ -178,6 +181,8 @@ type pull struct {
 	searched time.Time
 	// excused is when a public file was last delivered although its permission was overdue.
 	excused time.Time
+	// published is the identifier that was asked for, if some tag had it when the pull began.
+	published manifest.Hash
 }
 
 // want starts as many queued files as the pull's window allows. Every node takes them in the same order, so the nodes
@@ -248,6 +253,10 @@ func (p *pull) show() error {
 	if slices.ContainsFunc(files, func(f status.File) bool { return f.Waiting != "" }) {
 		if err := p.node.names.Withdrawn(p.listing); err != nil {
 			return err
+		}
+		if !p.published.IsZero() && !p.node.names.Published(p.published) { // An identifier outlives its tags, so this is no "no".
+			return errcode.New(errcode.Unavailable, "%s was unpublished meanwhile, and no machine that answers has the rest of it; "+
+				"publish or add the same files again", p.published)
 		}
 	}
 	for i, x := range p.wants {

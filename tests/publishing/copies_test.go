@@ -243,6 +243,20 @@ func TestAPullThatAnUnpublishLeavesWithoutASourceFails(t *testing.T) {
 	}
 }
 
+func TestAPullByIdentifierThatAnUnpublishLeavesWithoutASourceFails(t *testing.T) {
+	f := start(t, 3, 0)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	slow := without(f.here, keepers...)[0]
+	slow.Restart("--download-rate", "256KiB")
+	pulling := slow.Start("kettle", "pull", "--data", slow.Data, id, "--to", f.Me().Home, "--timeout", "1m")
+	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	f.kettle(0, keepers[0], "unpublish", "team/policy@v1")
+	if r := pulling(); r.Code != 0 && !strings.Contains(r.Stderr, "was unpublished") { // It may have been the faster.
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	for name, restart := range map[string]bool{"while it waits": false, "while its daemon restarts": true} {
 		t.Run(name, func(t *testing.T) {

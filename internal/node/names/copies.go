@@ -133,8 +133,8 @@ func (c *copies) keep(request wire.KeepCopy) (wire.CopyState, error) {
 		c.fill(key, k)
 	}
 	k.renewed = time.Now()
-	k.binding.Tentative = k.binding.Tentative && (b.Tentative || b.Sequence == 0) // That change alone needs no new promise.
-	if b.Sequence > 0 && b != k.binding {
+	// Another publish needs a new promise. A confirmation, or another place in the order, does not.
+	if old := k.binding; b.Sequence > 0 && (old.Sequence == 0 || old.Nonce != b.Nonce || old.Generation != b.Generation) {
 		c.moved, k.moved = time.Now(), time.Now()
 		k.binding = b
 		k.promised = false

@@ -129,6 +129,9 @@ func (s *Service) Identified(ctx context.Context, id manifest.Hash, waiting func
 	return s.filesOf(ctx, found[0], waiting)
 }
 
+// Published reports whether some tag has the content with an identifier at present.
+func (s *Service) Published(id manifest.Hash) bool { return len(s.startingWith(id.String())) > 0 }
+
 // startingWith returns the live bindings whose identifiers start with a prefix.
 func (s *Service) startingWith(prefix string) (found []wire.Binding) {
 	s.read(func(t *registry.Table) {
