@@ -11,6 +11,10 @@ machine had every file under the published list's own keys.
 **Fix.** A pin is excused only if this drain has handed the release over, or two other machines say that they keep it. A pin of a repository
 or a URL is never excused, since keepers do not answer for that name.
 
+**Then.** A tester of this fix let both keepers' copies decay, and the drain took their word. It now has them hash their copies, and waits
+while they repair them from the pin. A pinned single file was refused although it was kept, since its pin has its folder's identifier. See
+`TestADrainOfAPinnedReleaseHasItsKeepersCheckTheirCopies` and `TestADrainPassesAPinnedFileThatOthersKeep`.
+
 **Cost.** A drain fails for a pinned published release while it is short of a keeper. Run it again once the copy is replaced.
 
 **Tests.** `TestADrainFailsForAPinnedRepositoryThatIsAlsoPublished`, `TestADrainFailsForAPinnedPartOfAReleaseWhoseKeepersAreLost`.

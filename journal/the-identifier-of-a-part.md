@@ -10,6 +10,9 @@ had printed. They said the same of `hf://ORG/NAME`.
 **Fix.** A part's identifier chooses its release. `rm` would then remove more than was named, so it refuses, and says which release to name.
 The `hf://` is ignored.
 
+**Then.** A tester of this fix added a folder with just those files. Its `unpin` also unpinned the hub's release, and its `rm` was refused.
+A part now counts only if no whole release has the identifier.
+
 **Cost.** None.
 
 **Tests.** `TestTheIdentifierOfAPartChoosesItsRelease`.

@@ -209,14 +209,21 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	if err != nil || len(pins) == 0 {
 		return outcome, err
 	}
-	kept, err := n.names.KeptElsewhere(ctx, outcome, waiting)
+	// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
+	var ids []manifest.Hash
+	keepable := func(pin inventory.Release) bool { return n.names.Owns(pin.Name) || pin.Version == pin.ID.String() }
+	for _, pin := range pins {
+		if keepable(pin) {
+			ids = append(ids, pin.ID)
+		}
+	}
+	kept, err := n.names.KeptElsewhere(ctx, ids, outcome, waiting)
 	if err != nil {
 		return outcome, err
 	}
 	var pinned []string
 	for _, pin := range pins {
-		// Keepers answer for a published name and for an identifier. A repository or a URL with the same files has only its pin.
-		if !kept[pin.ID] || !n.names.Owns(pin.Name) && pin.Version != pin.ID.String() {
+		if !kept[pin.ID] || !keepable(pin) {
 			pinned = append(pinned, fmt.Sprintf("%s (%.12s)", pin.Name, pin.Version))
 		}
 	}

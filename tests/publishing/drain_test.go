@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/storage/vfs/vfstest"
+
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
@@ -150,4 +152,34 @@ func TestADrainFailsForAPinnedPartOfAReleaseWhoseKeepersAreLost(t *testing.T) {
 	f.Must(os.Remove(config[0]))
 	leaving.Boot()
 	f.refused(invalid, leaving, "drain", "team/policy")
+}
+
+func TestADrainOfAPinnedReleaseHasItsKeepersCheckTheirCopies(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	id := f.publish(f.here[2], "one", "team/policy@v1")
+	keepers := f.awaitTwo(id, f.here)
+	leaving := without(f.here, keepers...)[0]
+	f.expect(leaving, "team/policy", "one")
+	f.kettle(0, leaving, "pin", "team/policy")
+	for _, n := range keepers {
+		stored, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*-2097152.sealed"))
+		vfstest.Forge(t, stored[0])
+	}
+	f.kettle(0, leaving, "drain")
+	leaving.Stop()
+	f.expect(keepers[0], "team/policy", "one")
+}
+
+func TestADrainPassesAPinnedFileThatOthersKeep(t *testing.T) {
+	f := start(t, 3, 0, patient...)
+	f.kettle(0, f.here[2], "publish", filepath.Join(f.write(checkpoint("one")), "shards", "model.safetensors"), "team/file@v1")
+	for _, n := range f.here {
+		f.kettle(0, n, "pull", "team/file", "--to", f.Me().Home)
+		f.kettle(0, n, "pin", "team/file")
+	}
+	for _, n := range f.here {
+		if !f.releases(n)[0].Published {
+			f.kettle(0, n, "drain")
+		}
+	}
 }

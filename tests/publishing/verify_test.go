@@ -39,6 +39,12 @@ func TestTheIdentifierOfAPartChoosesItsRelease(t *testing.T) {
 	f.refused(invalid, n, "rm "+id, "only some files of org/model")
 	f.kettle(0, n, "pin", id)
 	f.refused(invalid, n, "rm hf://org/model", "is pinned")
+
+	// An addition has that identifier as a whole, and so has the better claim.
+	f.kettle(0, n, "add", part)
+	f.kettle(0, n, "unpin", id)
+	f.kettle(0, n, "rm", id)
+	f.refused(invalid, n, "rm org/model", "is pinned")
 }
 
 func TestAPinOfAPublishedReleaseNeedsJustWhatWasPulled(t *testing.T) {

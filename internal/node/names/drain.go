@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -42,8 +43,10 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	return outcome, nil
 }
 
-// KeptElsewhere returns the identifiers of the releases that two other nodes keep, given the outcome of a drain.
-func (s *Service) KeptElsewhere(ctx context.Context, drained Outcome, waiting func(reason string)) (map[manifest.Hash]bool, error) {
+// KeptElsewhere returns those of some identifiers that two other nodes keep, given the outcome of a drain. It has their
+// copies hashed, and waits for any repair that they need.
+func (s *Service) KeptElsewhere(ctx context.Context, ids []manifest.Hash, drained Outcome, waiting func(reason string),
+) (map[manifest.Hash]bool, error) {
 	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, waiting)
 	if err != nil {
 		return nil, err
@@ -51,14 +54,37 @@ func (s *Service) KeptElsewhere(ctx context.Context, drained Outcome, waiting fu
 	index := registry.NewCopyIndex(slices.DeleteFunc(heard.Keepers, func(node wire.Keeper) bool { return node.Addr == s.cfg.Self }))
 	kept := map[manifest.Hash]bool{}
 	for _, b := range drained.Bindings {
-		kept[b.ID] = true
+		kept[b.ID], kept[b.Folder] = true, true
 	}
-	s.read(func(t *registry.Table) {
-		for key, b := range t.All() {
-			kept[b.ID] = kept[b.ID] || b.Live() && len(index.Having(key, wire.CopyWhole)) >= registry.Copies
+	var bindings map[uint64]wire.Binding
+	s.read(func(t *registry.Table) { bindings = maps.Collect(t.All()) })
+	for key, b := range bindings {
+		keepers := index.Having(key, wire.CopyWhole)
+		wanted := slices.Contains(ids, b.ID) || !b.Folder.IsZero() && slices.Contains(ids, b.Folder)
+		if !wanted || kept[b.ID] || !b.Live() || len(keepers) < registry.Copies {
+			continue
 		}
-	})
+		r := s.newRecruiter(b, s.localFiles(b.Sum), waiting)
+		r.chosen = slices.Clone(keepers[:registry.Copies])
+		waiting(fmt.Sprintf("the keepers of %s are checking their copies", b))
+		if err := r.recruit(ctx, registry.Copies, s.whilePublished(key)); err == nil {
+			kept[b.ID], kept[b.Folder] = true, true
+		} else if !errors.Is(err, errUnpublished) {
+			return nil, err
+		}
+	}
+	delete(kept, manifest.Hash{})
 	return kept, nil
+}
+
+// whilePublished returns a recruiter's test that ends its work if a binding is unpublished.
+func (s *Service) whilePublished(key uint64) func() (bool, error) {
+	return func() (bool, error) {
+		if now, _ := s.binding(key); !now.Live() {
+			return false, errUnpublished
+		}
+		return true, nil
+	}
 }
 
 // dependants returns the releases that this node keeps, and those that it has pulled and no other node keeps.
@@ -74,12 +100,7 @@ func (s *Service) dependants(index *registry.CopyIndex) []wire.Binding {
 // handOver gets two other nodes to keep a release, and then gives up this node's copy.
 func (s *Service) handOver(ctx context.Context, b wire.Binding, waiting func(reason string)) error {
 	key := registry.Key(b)
-	err := s.newRecruiter(b, s.localFiles(b.Sum), waiting).recruit(ctx, registry.Copies, func() (bool, error) {
-		if now, _ := s.binding(key); !now.Live() {
-			return false, errUnpublished
-		}
-		return true, nil
-	})
+	err := s.newRecruiter(b, s.localFiles(b.Sum), waiting).recruit(ctx, registry.Copies, s.whilePublished(key))
 	if err != nil {
 		return err
 	}

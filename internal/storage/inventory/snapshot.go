@@ -120,7 +120,7 @@ func (s *Snapshot) Has(r Release) bool {
 //
 //	NAME            every version of a repository or URL
 //	NAME@REVISION   a branch, a tag or the start of a commit
-//	HASH            the start of a version or an identifier, also that of a part which was pulled alone
+//	HASH            the start of a version or an identifier, or failing that of a part which was pulled alone
 //
 // No names choose everything, files that no release lists included. Unless
 // private is set, private releases that the caller does not hold have no name and show only as one sum.
@@ -142,18 +142,28 @@ func (s *Snapshot) Select(names []string, private bool) ([]Release, error) {
 	if len(names) == 0 {
 		return slices.DeleteFunc(append(visible, hidden, s.unlisted()), func(r Release) bool { return len(r.Paths) == 0 }), nil
 	}
+	chosen := make([]bool, len(visible))
 	for _, name := range names {
-		if !slices.ContainsFunc(visible, func(r Release) bool { return s.matches(r, name) }) {
+		matches := func(r Release) bool { return s.Names(r, name) }
+		if !slices.ContainsFunc(visible, matches) {
+			matches = func(r Release) bool {
+				return slices.ContainsFunc(r.Parts, func(id manifest.Hash) bool { return starts(id.String(), name) })
+			}
+		}
+		if !slices.ContainsFunc(visible, matches) {
 			return nil, errcode.New(errcode.FileNotFound, "this node has nothing of %s; `kettle ls` shows what it has", name)
 		}
+		for i, r := range visible {
+			chosen[i] = chosen[i] || matches(r)
+		}
 	}
-	return slices.DeleteFunc(visible, func(r Release) bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return s.matches(r, name) })
-	}), nil
-}
-
-func (s *Snapshot) matches(r Release, name string) bool {
-	return s.Names(r, name) || slices.ContainsFunc(r.Parts, func(id manifest.Hash) bool { return starts(id.String(), name) })
+	var selected []Release
+	for i, r := range visible {
+		if chosen[i] {
+			selected = append(selected, r)
+		}
+	}
+	return selected, nil
 }
 
 func starts(hash, prefix string) bool {
