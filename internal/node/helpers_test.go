@@ -23,12 +23,14 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/node/state"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/transport/auth"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/busy"
 )
 
 func TestMain(m *testing.M) {
@@ -54,8 +56,11 @@ type testSite struct {
 	// laborious renews a pull's patience with each file, for a test without faults
 	// that is mostly work, and would otherwise measure the machine.
 	laborious bool
-	// heldUp is set once a pull has fetched for a second, which is the least that a site waits before it spends slack.
-	heldUp atomic.Bool
+	// waited is set once a pull has fetched for a second, which is the least that a site waits before it spends slack.
+	waited atomic.Bool
+	// machine is watched from the first pull on.
+	machine  *busy.Watch
+	watching sync.Once
 }
 
 type testNode struct {
@@ -146,8 +151,8 @@ func (s *testSite) wantOriginBytes(want int64) {
 	}
 }
 
-// excused returns what leases have fetched of a file beyond some whole copies, if a busy machine has held a node up
-// and the origin bound holds. The site then rightly spends slack. TestAnUndisturbedSiteSpendsNoSlack excuses nothing.
+// excused returns what leases have fetched of a file beyond some whole copies, if the site was right to spend that: a pull has
+// waited, the machine was measured to be busy, the nodes have receipts for what they stored twice, and the origin bound holds.
 func (s *testSite) excused(path string, copies int64) int64 {
 	_, key := s.content(path)
 	extra := -copies * key.Size
@@ -157,9 +162,21 @@ func (s *testSite) excused(path string, copies int64) int64 {
 			extra += r.Sent
 		}
 	}
-	if !s.heldUp.Load() || extra < 0 || extra > key.Size*3/10 {
+	if extra <= 0 {
 		return 0
 	}
+	s.t.Logf("%d bytes were fetched again; the machine's longest delay was %v", extra, s.machine.Longest())
+	if !s.waited.Load() || !s.machine.HeldUp() || extra > key.Size*3/10 {
+		return 0
+	}
+	eventually(s.t, "every piece that was stored twice is charged to the slack", func() bool {
+		var stored, charged int64
+		for _, n := range s.nodes {
+			stored += n.status().Received.Origin
+			charged = max(charged, state.ReadReceipts(n.cfg.Data)[key])
+		}
+		return stored <= s.hub.Sent(siteName)-extra+charged
+	})
 	return extra
 }
 
@@ -197,7 +214,8 @@ func (n *testNode) tryPull(ctx context.Context, text, token string) (p pulled, e
 	if p.listing, p.remembered, err = n.Resolve(ctx, target, token, func(string) {}); err != nil {
 		return p, err
 	}
-	defer time.AfterFunc(time.Second, func() { n.site.heldUp.Store(true) }).Stop()
+	defer time.AfterFunc(time.Second, func() { n.site.waited.Store(true) }).Stop()
+	n.site.watching.Do(func() { n.site.machine = busy.Start(n.site.t) })
 	p.ids, p.sums = map[string]manifest.Hash{}, map[string]string{}
 	return p, n.Fetch(ctx, target, p.listing, p.listing.Files, token, func(status.File) {},
 		func(e source.Entry, r storage.Record, path string) error {

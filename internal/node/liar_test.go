@@ -252,13 +252,9 @@ func TestAFalseAccusationDoesNotStopAPull(t *testing.T) {
 		accused = append(accused, n.cfg.Listen)
 	}
 	s.rogue().join(&wire.Report{Banned: accused, Suspects: accused}, ignore)
-	// On a busy machine leases run late, and the slack pays for that. So the exact cost is checked on a simulated clock,
-	// by TestAFalseAccusationCostsTheOriginNothing. Believing the accuser would cost a copy for each node.
 	pullTogether(s.nodes[:2], model, 1)
 	s.nodes[2].pull(model, 1)
-	if sent := s.hub.Sent(siteName); sent > weights.Size*13/10 {
-		t.Errorf("the origin sent %d bytes of %d", sent, weights.Size)
-	}
+	s.wantOriginBytes(weights.Size + s.excused(weights.Path, 1))
 }
 
 func TestASuccessorThatConfirmsNothingIsPassedOver(t *testing.T) {

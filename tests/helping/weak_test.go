@@ -4,12 +4,40 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/busy"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
-// How soon a node finds its uplink slow depends on the machine, and a small file may be over by then. So the askers
-// find out on a file that does not end, and the share and the bound are judged on the next.
 func TestIdleNodesFetchForAskersThatUploadBadly(t *testing.T) {
+	c := cluster.New(t, 4*mib, public)
+	idle := c.Serve(2)
+	for range 3 {
+		c.Me().Serve("--upload-rate", "256KiB")
+	}
+	c.Settle()
+	var daemons []string
+	for _, n := range c.Nodes {
+		daemons = append(daemons, n.Data)
+	}
+	machine := busy.Start(t, daemons...)
+	var pulls []func()
+	for _, n := range c.Nodes[len(idle):] {
+		pulls = append(pulls, pull(c, n))
+	}
+	for _, check := range pulls {
+		check()
+	}
+	helped := statusOf(c, idle[0]).Received.Origin + statusOf(c, idle[1]).Received.Origin
+	t.Logf("the idle nodes fetched %.2f of the file; the machine's longest delay was %v", float64(helped)/size, machine.Longest())
+	if helped < size/4 && !machine.HeldUp() {
+		t.Errorf("the idle nodes fetched only %d bytes of %d", helped, size)
+	}
+	checkBound(c, cluster.Site, 1.3)
+}
+
+// On a busy machine, a small file may be over before its askers find their uplinks slow. Here they find out on a file that
+// does not end, so the same share of the next can be demanded on any machine.
+func TestIdleNodesFetchForAskersThatAreKnownToUploadBadly(t *testing.T) {
 	endless := hub.Repo{Name: "org/endless", Files: []hub.File{{Path: "model.safetensors", Size: 512 * mib}}}
 	c := cluster.New(t, 4*mib, public, endless)
 	idle := c.Serve(2)

@@ -15,14 +15,15 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/kettle-swarm/kettle/tests/busy"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
 
-// A site rightly spends slack on a machine or a hub that is held up for a second, as on a busy computer they are. So the
-// exact count is in TestTheOriginRateIsNotTakenForAStall, which runs the same pulls in simulated time.
+// TestTheOriginRateIsNotTakenForAStall runs the same pulls in simulated time, where no busy machine can excuse a byte.
 func TestOriginRateHoldsForTheWholeSite(t *testing.T) {
 	const size, limit = 12 << 20, 4 << 20
 	s := newSite(t, 3, []string{"--origin-rate", strconv.Itoa(limit)}, repo("org/model", 1, size))
+	machine := busy.Start(t, s.nodes[0].data(), s.nodes[1].data(), s.nodes[2].data())
 	began, finish := time.Now(), s.pullAll("org/model")
 	s.await("the origin has sent the file", func() bool {
 		// The allowance is a fifth of a second, and one piece on credit.
@@ -33,8 +34,10 @@ func TestOriginRateHoldsForTheWholeSite(t *testing.T) {
 		return sent >= size
 	})
 	finish()
-	if sent := s.originBytes(); sent > size*13/10 {
-		t.Errorf("the origin sent %d bytes of a file of %d", sent, size)
+	sent := s.originBytes()
+	t.Logf("the origin sent %.2f copies; the machine's longest delay was %v", float64(sent)/size, machine.Longest())
+	if sent != size && !machine.HeldUp() || sent > size*13/10 {
+		t.Errorf("the origin sent %d bytes, want %d: the limit was taken for a stall", sent, size)
 	}
 }
 
