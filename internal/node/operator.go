@@ -34,6 +34,9 @@ func (n *Node) MakeRoomForCopies(ctx context.Context, files, copies []source.Ent
 	return n.collector.MakeRoomForCopies(ctx, files, copies)
 }
 
+// WillCopy is [storage.Store.WillCopy].
+func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }
+
 // NoteDelivery is [gc.Collector.NoteDelivery].
 func (n *Node) NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry) {
 	n.collector.NoteDelivery(ctx, uid, folder, files)

@@ -113,6 +113,18 @@ func (s *Store) Share(key source.Key, data *os.File, verified Version, to Recipi
 	return link()
 }
 
+// WillCopy reports whether Share is sure to refuse a delivery's link, as things stand.
+func (s *Store) WillCopy(key source.Key) bool {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	names := []source.Key{key}
+	info, err := s.fs.Stat(s.path(key, sealedSuffix))
+	if err == nil {
+		names = s.namesOf(key, info)
+	}
+	return info.Links > len(names) || slices.ContainsFunc(names, s.Kept) || slices.ContainsFunc(names, s.Pinned)
+}
+
 // namesOf returns the keys whose sealed data is the given inode, which is that of key.
 func (s *Store) namesOf(key source.Key, inode vfs.Info) (names []source.Key) {
 	candidates := []source.Key{key}

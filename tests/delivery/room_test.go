@@ -95,3 +95,41 @@ func TestAnAdditionIsHeldToTheQuota(t *testing.T) {
 	me.Run(0, "kettle", "pin", id)
 	me.Run(0, "kettle", "add", write("later", 5))
 }
+
+// newTightMachine has its daemon on a disk of 24 MiB, and returns a folder there that anybody may write to.
+func newTightMachine(t *testing.T, repos ...hub.Repo) (m machine, folder string) {
+	c := cluster.New(t, 0, repos...)
+	c.User(aliceUID) // skips the test without root
+	root := c.Me()
+	c.Must(unix.Mount("tmpfs", root.Home, "tmpfs", 0, "size=24m,mode=777"))
+	t.Cleanup(func() { _ = unix.Unmount(root.Home, unix.MNT_DETACH) })
+	return machine{c, root.Serve()}, root.Home
+}
+
+func TestPullsThatStartTogetherIntoOneFolderNeedRoomForOneCopy(t *testing.T) {
+	large := hub.Repo{Name: "org/large", Files: []hub.File{{Path: shard, Size: 14 << 20}}}
+	m, disk := newTightMachine(t, large)
+	alice, to := m.user(aliceUID), filepath.Join(disk, "got")
+	for range 6 {
+		var pulls []func() cluster.Result
+		for range 8 {
+			pulls = append(pulls, alice.Start("kettle", "pull", large.Name, "--to", to))
+		}
+		for _, wait := range pulls {
+			if r := wait(); r.Code != 0 {
+				t.Errorf("a pull exits %d: %s", r.Code, r.Stderr)
+			}
+		}
+		m.Must(os.RemoveAll(to))
+		m.user(0).Run(0, "kettle", "rm", large.Name)
+	}
+}
+
+func TestRoomIsMadeForASecondDeliverysCopy(t *testing.T) {
+	weights := []hub.File{{Path: shard, Size: 9 << 20}}
+	m, disk := newTightMachine(t, hub.Repo{Name: "org/old", Files: weights}, hub.Repo{Name: "org/new", Files: weights})
+	m.user(carolUID).Run(0, "kettle", "pull", "org/old")
+	for _, uid := range []int{aliceUID, bobUID} {
+		m.Holds(m.user(uid).Run(0, "kettle", "pull", "org/new", "--to", filepath.Join(disk, fmt.Sprint(uid))).Stdout, "org/new")
+	}
+}

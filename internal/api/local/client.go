@@ -81,7 +81,7 @@ type Pull struct {
 	NoLinks bool
 	// Folder, if set before Fetch, is where the files will share the node's blocks. `kettle ls` shows it.
 	Folder string
-	// Copies, if set with Folder, are the indexes of the wanted files that will be copied there, and take new blocks.
+	// Copies, if set with Folder, are the indexes of the wanted files that will take new blocks there, unless they are linked.
 	Copies []int
 	// Have, if set before Fetch, has the ascending indexes of the files that belong to the pull but need no fetching.
 	Have []int

@@ -1,13 +1,16 @@
 package local
 
 import (
+	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
-	"sync/atomic"
+	"slices"
+	"time"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -22,14 +25,15 @@ const handoffName = "handoff"
 // caller renames it into place. The folder's name is a secret between the two:
 // its parent cannot be listed.
 type handoff struct {
-	data  string
-	name  string // in the data folder
-	links atomic.Int64
+	data string
+	name string // in the data folder
+	// folder is where the caller says that it will put the links.
+	folder string
 }
 
 // newHandoff makes the folder for one call. If it cannot, every link fails, and the caller makes copies.
-func newHandoff(data string) *handoff {
-	h := &handoff{data: data, name: filepath.Join(handoffName, rand.Text())}
+func newHandoff(data, folder string) *handoff {
+	h := &handoff{data: data, name: filepath.Join(handoffName, rand.Text()), folder: folder}
 	if makeFolder(filepath.Join(data, handoffName), 0o711) == nil {
 		_ = makeFolder(filepath.Join(data, h.name), 0o733)
 	}
@@ -37,12 +41,35 @@ func newHandoff(data string) *handoff {
 }
 
 // link returns a new name for an open file, relative to the data folder.
-func (h *handoff) link(file *os.File) (string, error) {
-	name := filepath.Join(h.name, strconv.FormatInt(h.links.Add(1), 10))
+func (h *handoff) link(key source.Key, file *os.File) (string, error) {
+	name := filepath.Join(h.name, h.linkName(key))
 	if err := vfs.LinkOpen(file, nil, filepath.Join(h.data, name)); err != nil {
 		return "", fmt.Errorf("the node cannot make a hard link (%w)", err)
 	}
 	return name, nil
+}
+
+// linkName is the same in every call for one folder, so that each can see what the others have been given.
+func (h *handoff) linkName(key source.Key) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, key, h.folder)))
+}
+
+// onItsWay reports whether some caller has been given a link to a file for the same folder, and has yet to put it there.
+func (h *handoff) onItsWay(key source.Key) bool {
+	calls, _ := os.ReadDir(filepath.Join(h.data, handoffName))
+	return slices.ContainsFunc(calls, func(call os.DirEntry) bool {
+		_, err := os.Lstat(filepath.Join(h.data, handoffName, call.Name(), h.linkName(key)))
+		return err == nil
+	})
+}
+
+// awaitOthers waits while a link is on its way. A caller that found nothing at its path would put a copy over that link.
+// It gives up as a pull does on another's claim.
+func (h *handoff) awaitOthers(ctx context.Context, key source.Key) {
+	const patience, pause = 15 * time.Second, 10 * time.Millisecond
+	for end := time.Now().Add(patience); h.onItsWay(key) && ctx.Err() == nil && time.Now().Before(end); {
+		time.Sleep(pause)
+	}
 }
 
 // close removes the links that the caller did not take.

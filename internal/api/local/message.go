@@ -62,7 +62,7 @@ type request struct {
 	Want         []int              `json:"want,omitempty"`     // indexes into the listing
 	NoLinks      bool               `json:"no_links,omitempty"` // comes with Want: the caller has no use for hard links
 	Have         []int              `json:"have,omitempty"`     // comes with Want, or in its place: the files that the caller has already
-	Copies       []int              `json:"copies,omitempty"`   // comes with Folder: the wanted files that will take new blocks there
+	Copies       []int              `json:"copies,omitempty"`   // comes with Folder: the wanted files that will take new blocks there, unless they are linked
 	Folder       string             `json:"folder,omitempty"`   // comes with Want: where the caller says that its copies will share blocks
 	Hold         *hold.Terms        `json:"hold,omitempty"`     // comes with Want
 	Keep         bool               `json:"keep,omitempty"`

@@ -23,6 +23,8 @@ type Recorder interface {
 	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
 	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
 	MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error
+	// WillCopy reports whether a delivery of a file would get no hard link just now.
+	WillCopy(key source.Key) bool
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
 	NoteRelease(ctx context.Context, target source.Target, l source.Listing, files []source.Entry, token string)
 }
@@ -97,17 +99,13 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if uid, err := x.user(); err == nil && records && r.Folder != "" && len(r.Folder) <= unix.PathMax {
 		recorder.NoteDelivery(ctx, uid, r.Folder, slices.Concat(have, want))
 	}
-	copies, err := chosen(r.Copies, listing)
-	if err == nil {
-		err = x.makeRoomForCopies(ctx, want, copies)
-	}
-	if err != nil {
-		return err
-	}
 	var links *handoff
 	if !r.NoLinks {
-		links = newHandoff(x.data)
+		links = newHandoff(x.data, r.Folder)
 		defer links.close()
+	}
+	if err := x.makeRoomForNewFiles(ctx, listing, want, r.Copies, links); err != nil {
+		return err
 	}
 	var sent atomic.Int64
 	return fetch(func(s Sealed, path string) error {
@@ -115,7 +113,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		if last {
 			noteRelease()
 		}
-		if err := x.sendSealed(s, path, links, listing.Private); err != nil {
+		if err := x.sendSealed(ctx, s, path, links, listing.Private); err != nil {
 			return err
 		}
 		// Returning would remove the handoff, so the last call lasts until the caller leaves.
@@ -124,6 +122,18 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		}
 		return nil
 	})
+}
+
+// makeRoomForNewFiles is makeRoomForCopies for those files at some indexes of a listing that will not be links.
+func (x *exchange) makeRoomForNewFiles(ctx context.Context, l source.Listing, want []source.Entry, indexes []int, links *handoff) error {
+	files, err := chosen(indexes, l)
+	recorder, records := x.node.(Recorder)
+	if err != nil || !records {
+		return err
+	}
+	return recorder.MakeRoomForCopies(ctx, want, slices.DeleteFunc(files, func(e source.Entry) bool {
+		return links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.onItsWay(e.Key))
+	}))
 }
 
 // makeRoomForCopies makes room for the wanted files, of which some will also be copied to the node's own disk.
@@ -153,14 +163,14 @@ func chosen(indexes []int, listing source.Listing) (files []source.Entry, _ erro
 	return files, nil
 }
 
-func (x *exchange) sendSealed(s Sealed, path string, links *handoff, private bool) error {
+func (x *exchange) sendSealed(ctx context.Context, s Sealed, path string, links *handoff, private bool) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return errcode.New(errcode.Disk, "the node cannot open its copy of %s: %v", s.Entry.Path, err)
 	}
 	defer closeIfAny(file)
 	if links != nil && IsWeights(s.Entry) {
-		x.offerLink(&s, file, links, private)
+		x.offerLink(ctx, &s, file, links, private)
 	}
 	return x.send(reply{Sealed: &s}, file)
 }

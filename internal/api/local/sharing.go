@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path"
@@ -29,13 +30,16 @@ func IsWeights(e source.Entry) bool {
 }
 
 // offerLink makes the caller a hard link to a sealed file if the node allows it, and otherwise says why not.
-func (x *exchange) offerLink(s *Sealed, file *os.File, links *handoff, private bool) {
+func (x *exchange) offerLink(ctx context.Context, s *Sealed, file *os.File, links *handoff, private bool) {
 	uid, err := x.user()
 	if err == nil {
 		err = x.node.Share(s.Entry.Key, file, s.Version, storage.Recipient{UID: uid, Private: private}, func() (err error) {
-			s.Handoff, err = links.link(file)
+			s.Handoff, err = links.link(s.Entry.Key, file)
 			return err
 		})
+	}
+	if errors.Is(err, storage.ErrTaken) || errors.Is(err, storage.ErrShared) {
+		links.awaitOthers(ctx, s.Entry.Key)
 	}
 	if err != nil {
 		s.NoHandoff, s.Taken = err.Error(), errors.Is(err, storage.ErrTaken)

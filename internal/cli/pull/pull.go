@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,6 +72,9 @@ type Pull struct {
 	waitNote    sync.Once
 	held        Held
 	cacheBefore cacheBefore
+	// copyFailed is set once weights could not be placed, and reckonedAgain once the room for them has been made afresh.
+	copyFailed    atomic.Bool
+	reckonedAgain bool
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -192,18 +196,31 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	}
 	near := sameFilesystem(p.destination.contentDir(), node.Data)
 	remote.NoLinks = p.request.Copy || !near
-	if near {
-		remote.Folder, remote.Copies = p.destination.dir(), p.newCopies(remote.Listing, want)
+	if !near {
+		return p.fetch(ctx, remote, want)
 	}
-	return p.fetch(ctx, remote, want)
+	remote.Folder, remote.Copies = p.destination.dir(), p.newFiles(remote.Listing, want)
+	err = p.fetch(ctx, remote, want)
+	// The room was reckoned before other pulls had put some of the files here, or had taken their links elsewhere.
+	if errcode.Is(err, errcode.NoSpace) && !p.reckonedAgain &&
+		(p.copyFailed.Load() || !slices.Equal(remote.Copies, p.newFiles(remote.Listing, want))) {
+		p.reckonedAgain = true
+		remote.Close()
+		return p.attempt(ctx, node)
+	}
+	return err
 }
 
-// newCopies returns those of the wanted files that will get an inode of their own, and replace nothing.
-func (p *Pull) newCopies(listing source.Listing, want []int) []int {
+// newFiles returns those of the wanted files that will replace nothing, and that no other pull is copying.
+func (p *Pull) newFiles(listing source.Listing, want []int) []int {
+	seen := map[string]bool{} // In the cache, equal files have one blob.
 	return slices.DeleteFunc(slices.Clone(want), func(i int) bool {
-		e := listing.Files[i]
-		_, err := os.Lstat(filepath.Join(p.destination.contentDir(), p.destination.contentPath(e)))
-		return err == nil || p.source(e, false).Linkable
+		path := filepath.Join(p.destination.contentDir(), p.destination.contentPath(listing.Files[i]))
+		_, err := os.Lstat(path)
+		_, unclaimed := os.Lstat(filepath.Join(filepath.Dir(path), claimName(filepath.Base(path), 0)))
+		again := seen[path]
+		seen[path] = true
+		return err == nil || unclaimed == nil || again
 	})
 }
 
@@ -386,6 +403,10 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	}
 	return p.deliver(s, func() (Method, error) {
 		method, err := Place(ctx, src, p.destination.contentDir(), p.destination.contentPath(s.Entry))
+		_ = os.Remove(src.Handoff) // If it is still there, other pulls into this folder are waiting for it.
+		if err != nil && src.Linkable {
+			p.copyFailed.Store(true)
+		}
 		if errors.Is(err, ErrChanged) {
 			err = errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", s.Entry.Path)
 		}

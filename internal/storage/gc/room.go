@@ -130,12 +130,13 @@ const (
 
 // MakeRoomForCopies prepares for a pull or a hold that keeps some files on the store's disk, and also makes copies of
 // some of them there. A copy takes no notice of the room that was made for a window, so this evicts for all at once. If
-// that is too much, it lets the copied files pass through the store until ctx ends, or else fails. A pull of files that
-// are all stored needs no room.
+// that is too much, it lets the copied files pass through the store until ctx ends, or else fails. A pull of small files
+// that are all stored takes its chance.
 func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error {
 	keys, copied := source.Keys(files), source.Keys(copies)
 	bytes := blocksOf(copied)
-	if bytes < minCopies || !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
+	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size >= minCopies })
+	if bytes < minCopies || !anyLarge && !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
 		return nil
 	}
 	if need, err := g.shortage(keys...); err != nil || need.Disk+bytes <= 0 || g.cfg.Store.HasReflinks() {
