@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -306,5 +307,27 @@ func TestAPullTakesNoPrivateCopyAwayFromAnotherUser(t *testing.T) {
 		if m.pull(u, "000", gated.Name, "--to", team); !reads(alice, team, shard) || !reads(bob, team, shard) {
 			t.Errorf("the pull of user %d took them away from the other", u.UID)
 		}
+	}
+}
+
+func TestAPrivateFileThatIsReplacedKeepsItsReaders(t *testing.T) {
+	m := newMachine(t, daemonUID, gated)
+	alice, bob, team := m.User(aliceUID), m.User(bobUID), m.teamFolder()
+	m.pull(alice, "000", gated.Name, "--to", team, "--copy")
+	m.Must(os.Chmod(filepath.Join(team, shard), 0o644))
+	for _, u := range []cluster.User{bob, m.Me(), alice} {
+		m.pull(u, "000", gated.Name, "--to", team, "--copy")
+		if !reads(alice, team, shard) || !reads(bob, team, shard) || reads(m.User(carolUID), team, shard) {
+			t.Errorf("after the pull of user %d, the wrong users can read the weights", u.UID)
+		}
+	}
+}
+
+func TestBaitAtAPrivateFilesPathBringsItsOwnerNothing(t *testing.T) {
+	m := newMachine(t, daemonUID, gated)
+	carol, team := m.User(carolUID), m.teamFolder()
+	carol.Run(0, "sh", "-c", `truncate -s $1 "$0" && chmod 644 "$0"`, filepath.Join(team, shard), strconv.FormatInt(files[0].Size, 10))
+	if m.Holds(m.pull(m.User(aliceUID), "000", gated.Name, "--to", team), gated.Name); reads(carol, team, shard) {
+		t.Error("she can read the weights")
 	}
 }

@@ -70,6 +70,9 @@ type Source struct {
 	Distrust bool
 	// Waiting, if set, is called while another pull is copying the same file to the same path.
 	Waiting func()
+
+	// readers are the other users whom a new private inode must let in.
+	readers []int
 }
 
 // mayLink reports whether the delivery may have the file's own permissions. The node sets them, but whoever
@@ -184,13 +187,14 @@ func (f parent) keepLink(ctx context.Context, src Source, name string) error {
 // put gives src's content a name. A large file that is right but has blocks of its own is replaced if they can be
 // shared, which gives their space back, unless other users would then lose it.
 func (f parent) put(ctx context.Context, src Source, name string, info fs.FileInfo) (Method, error) {
-	old, err := f.root.Lstat(name)
-	if err == nil && (src.Size < minStamped || src.Private && hasOtherReaders(old)) && f.keep(ctx, src, name) {
-		return Present, nil
-	}
-	if err := f.checkNotAnothers(src, name); err != nil {
+	readers, err := f.otherReaders(ctx, src, name)
+	if err != nil {
 		return "", err
 	}
+	if (src.Size < minStamped || len(readers) > 0) && f.keep(ctx, src, name) {
+		return Present, nil
+	}
+	src.readers = readers
 	err = f.write(ctx, src, name, func(draft *os.File) error {
 		if vfs.Reflink(draft, src.File) != nil {
 			return errNoReflink
@@ -200,7 +204,7 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	if !errors.Is(err, errNoReflink) {
 		return Reflink, err
 	}
-	if src.mayLink(info) && f.take(src.Handoff, info, name) {
+	if src.mayLink(info) && len(readers) == 0 && f.take(src.Handoff, info, name) {
 		err := src.File.Sync() // for its link count and permissions
 		if err == nil {
 			f.stampNew(src, name, info)
@@ -214,22 +218,37 @@ func (f parent) put(ctx context.Context, src Source, name string, info fs.FileIn
 	return f.copyOnce(ctx, src, name)
 }
 
-// checkNotAnothers refuses to replace what may be another user's delivery of the same private file. That user could not read the
-// new one, and cannot be let in: the old one is unreadable, so it may be anybody's bait.
-func (f parent) checkNotAnothers(src Source, name string) error {
+// otherReaders returns the other users who would lose a private file if its name were given to a new inode: the owner of the one
+// that is there, and those whom its ACL names. They count only if that has the right content, so that they have the bytes already.
+// If it cannot be read, it may be their delivery or their bait, and that is an error.
+func (f parent) otherReaders(ctx context.Context, src Source, name string) ([]int, error) {
 	info, err := f.root.Lstat(name)
 	if !src.Private || err != nil || !info.Mode().IsRegular() || info.Size() != src.Size || !hasOtherReaders(info) {
-		return nil
+		return nil, nil
 	}
-	file, _, err := f.openRegular(name)
-	if err == nil {
-		_ = file.Close()
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	file, info, err := f.openRegular(name)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, errcode.New(errcode.Disk, "another user has private weights there, and would lose them; choose a folder of "+
+			"your own, or ask user %d to run `setfacl -m u:%d:r` on them", owner, os.Geteuid())
+	} else if err != nil {
+		return nil, ignoreAbsent(err)
 	}
-	if !errors.Is(err, fs.ErrPermission) {
-		return nil
+	defer func() { _ = file.Close() }()
+	stored, err := src.File.Stat()
+	if err != nil {
+		return nil, err
 	}
-	return errcode.New(errcode.Disk, "another user has private weights there, and would lose them; choose a folder of your own, "+
-		"or ask user %d to run `setfacl -m u:%d:r` on them", info.Sys().(*syscall.Stat_t).Uid, os.Geteuid())
+	readers := slices.DeleteFunc(append(vfs.NamedReaders(file, info), owner), func(uid int) bool {
+		return uid == 0 || uid == os.Geteuid() || uid == int(stored.Sys().(*syscall.Stat_t).Uid) && info.Mode()&0o200 == 0
+	})
+	if len(readers) == 0 {
+		return nil, nil
+	}
+	if right, err := src.isIn(ctx, file, info); !right {
+		return nil, err
+	}
+	return readers, nil
 }
 
 var errNoReflink = errors.New("no reflink can be made")
@@ -243,7 +262,8 @@ func (f parent) copyOnce(ctx context.Context, src Source, name string) (Method, 
 		if f.keep(ctx, src, name) {
 			return Present, nil
 		}
-		if err := f.checkNotAnothers(src, name); err != nil {
+		var err error
+		if src.readers, err = f.otherReaders(ctx, src, name); err != nil {
 			return "", err
 		}
 		turn, err := f.claim(ctx, name, src.Waiting)
@@ -328,6 +348,11 @@ func (f parent) write(ctx context.Context, src Source, name string, fill func(dr
 	_ = unix.Flock(int(draft.Fd()), unix.LOCK_EX|unix.LOCK_NB) // That tells it from litter; see litter.go.
 	if err := fill(draft); err != nil {
 		return err
+	}
+	if len(src.readers) > 0 {
+		if err := vfs.SetReaders(draft, src.readers); err != nil {
+			return fmt.Errorf("other users would lose the weights that are there; choose a folder of your own: %w", err)
+		}
 	}
 	stampable := src.Size >= minStamped && backdate(draft) == nil
 	if err := draft.Sync(); err != nil {

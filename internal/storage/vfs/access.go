@@ -54,13 +54,24 @@ func OnlyNamedReaders(f *os.File, info fs.FileInfo) bool {
 	return info.Mode()&0o077 == 0 || info.Mode()&0o077 == maskBit && aclAdmitsNoGroup(f)
 }
 
+// NamedReaders returns the users whom a file's ACL lets read it.
+func NamedReaders(f *os.File, info fs.FileInfo) []int {
+	if info.Mode()&maskBit == 0 {
+		return nil
+	}
+	return aclReaders(f)
+}
+
+// SetReaders leaves a file to its owner, and lets only the given users read it besides.
+func SetReaders(f *os.File, uids []int) error { return writeACL(f, true, uids) }
+
 // AddReader lets one more user read a private file, by a POSIX ACL. The owner and root need none.
 func AddReader(f *os.File, uid int) error {
 	if uid == os.Geteuid() {
 		return nil
 	}
 	// Naming the owner too keeps the file readable by the node if root gives its link to another user.
-	err := addToACL(f, os.Geteuid(), uid)
+	err := writeACL(f, false, append(aclReaders(f), os.Geteuid(), uid))
 	if uid == 0 {
 		return nil
 	}

@@ -44,16 +44,14 @@ func removeACL(f *os.File) error {
 	return os.NewSyscallError("fremovexattr", err)
 }
 
-// addToACL makes a file readable by its owner, the users that its ACL names and the given users, and nobody else.
-func addToACL(f *os.File, uids ...int) error {
-	readers := aclReaders(f)
-	for _, uid := range uids {
-		readers = append(readers, uint32(uid))
-	}
-	slices.Sort(readers)
+// writeACL makes a file readable by its owner and the given users, and nobody else.
+func writeACL(f *os.File, ownerWrites bool, readers []int) error {
 	entries := []aclEntry{{aclOwner, aclRead, aclNoID}}
-	for _, uid := range slices.Compact(readers) {
-		entries = append(entries, aclEntry{aclNamedUser, aclRead, uid})
+	if ownerWrites {
+		entries[0].Permissions |= aclWrite
+	}
+	for _, uid := range slices.Compact(slices.Sorted(slices.Values(readers))) {
+		entries = append(entries, aclEntry{aclNamedUser, aclRead, uint32(uid)})
 	}
 	entries = append(entries,
 		aclEntry{aclGroup, 0, aclNoID}, aclEntry{aclMask, aclRead, aclNoID}, aclEntry{aclOthers, 0, aclNoID})
@@ -88,10 +86,10 @@ func setACL(f *os.File, entries []aclEntry) error {
 }
 
 // aclReaders returns the users whom a file's ACL lets read it.
-func aclReaders(f *os.File) (uids []uint32) {
+func aclReaders(f *os.File) (uids []int) {
 	for _, e := range readACL(f) {
 		if e.Tag == aclNamedUser && e.Permissions&aclRead != 0 {
-			uids = append(uids, e.ID)
+			uids = append(uids, int(e.ID))
 		}
 	}
 	return uids

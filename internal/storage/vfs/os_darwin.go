@@ -39,7 +39,9 @@ func aclAdmitsNoGroup(*os.File) bool { return false }
 
 func removeACL(*os.File) error { return nil }
 
-func addToACL(*os.File, ...int) error { return errors.ErrUnsupported }
+func aclReaders(*os.File) []int { return nil }
+
+func writeACL(*os.File, bool, []int) error { return errors.ErrUnsupported }
 
 func setFolderACL(string, int) error { return errors.ErrUnsupported }
 
