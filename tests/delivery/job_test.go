@@ -145,3 +145,14 @@ func TestAPullInAJobGetsTheCommitThatTheJobHolds(t *testing.T) {
 		t.Errorf("the job holds %s, and its main means:\n%s", held, got)
 	}
 }
+
+func TestWhatANameMeansInAJobIsSaidAndNotWrittenToAnotherCache(t *testing.T) {
+	m := newMachine(t, daemonUID, public)
+	held := m.Hub.Versions(public.Name, hub.DefaultBranch)[0].Commit
+	alice := m.user(aliceUID)
+	r := alice.Run(0, "kettle", "run", "-q", public.Name+"@"+held, "--", alice.Command("kettle").Path, "pull", "-q", public.Name, "--cache-dir", "mine")
+	m.contains(r.Stderr, "which this job holds")
+	if refs, _ := filepath.Glob(filepath.Join(alice.Home, "mine", "*", "refs", "*")); len(refs) > 0 {
+		t.Errorf("the pull has left %q", refs)
+	}
+}

@@ -49,7 +49,8 @@ func newDestination(r Request, listing source.Listing, files []source.Entry, o O
 	if err != nil {
 		return nil, err
 	}
-	return &cache{snapshot: snapshot, commit: listing.Commit, revision: r.Target.Revision, prune: r.Prune, observer: o}, nil
+	revision := cmp.Or(r.Commit, r.Target.Revision) // What a name means in a job is no ref for anybody else.
+	return &cache{snapshot: snapshot, commit: listing.Commit, revision: revision, prune: r.Prune, observer: o}, nil
 }
 
 // nearestExisting returns dir, or its nearest ancestor that exists.

@@ -106,9 +106,12 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 		}
 		dropped := p.isDropped(err)
 		switch {
-		case dropped && (p.drops == maxRestarts && !p.published || p.request.Commit != ""):
+		case dropped && p.request.Commit != "":
+			return Result{}, errcode.New(errcode.Changed, "this job holds commit %s as %s, and its origin has since dropped that; "+
+				"use the held folder, or start the job again", p.request.Commit, p.request.Target)
+		case dropped && p.drops == maxRestarts && !p.published:
 			return Result{}, errcode.New(errcode.Changed, "%s meant commit %s, which its origin has since dropped; try again",
-				p.request.Target, cmp.Or(p.plan.Commit, p.request.Commit))
+				p.request.Target, p.plan.Commit)
 		case dropped:
 			if c, ok := p.destination.(*cache); ok {
 				c.lock.close() // It would keep the next attempt from pruning.
@@ -308,7 +311,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
 		if c, ok := p.destination.(*cache); ok {
-			c.before, c.current = p.cacheBefore, isCurrent(resolved) && p.request.Commit == ""
+			c.before, c.current = p.cacheBefore, isCurrent(resolved)
 			c.stillCurrent = func(ctx context.Context) (bool, error) { return p.request.stillMeans(ctx, p.node, c.commit) }
 		}
 		if err == nil {
@@ -319,14 +322,17 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 		}
 	}
 	p.plan.Doubt = doubtIn(resolved, p.plan)
+	if p.request.Commit != "" {
+		p.plan.Doubt = "Using commit " + p.request.Commit + ", which this job holds as " + p.request.Target.String() + "."
+	}
 	p.observer.Planned(p.plan)
 	if p.request.Commit != "" {
-		p.observer.Note("Using commit " + p.request.Commit + ", which this job holds.")
+		p.observer.Note(p.plan.Doubt)
 	}
 	if resolved.Remembered {
 		p.observer.Note(RememberedNote(p.plan.Commit))
 	}
-	if note := PublishedNote(p.request.Target, resolved.Listing.Published); note != "" {
+	if note := PublishedNote(p.request.Target, resolved.Listing.Published); note != "" && p.request.Commit == "" {
 		p.observer.Note(note)
 	}
 	if note := NoDigestNote(p.request.Target, files); note != "" {
