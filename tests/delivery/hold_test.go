@@ -256,3 +256,17 @@ func TestAHoldIsNotGivenOutWithAFileThatRootHasAdded(t *testing.T) {
 	m.Must(os.Remove(added))
 	m.Holds(root.Run(0, "kettle", "path", other.Name).Stdout, other.Name)
 }
+
+func TestWhatARootJobLeavesInItsFolderStopsNoLaterJob(t *testing.T) {
+	m := newMachine(t, daemonUID, public)
+	root := m.user(0)
+	job, _, _ := m.startJob(root, public.Name, "mkdir $KETTLE_PATH/__pycache__; touch $KETTLE_PATH/__pycache__/a.pyc; ")
+	root.Run(0, "kettle", "run", public.Name, "--", "sh", "-c", "mkdir $KETTLE_PATH/out; touch $KETTLE_PATH/out/log")
+	_, _ = job.Process.Signal(syscall.SIGTERM), job.Wait()
+	var r cluster.Result
+	m.Await("the hold has ended, and another is given", func() bool {
+		r = root.Start("kettle", "path", public.Name)()
+		return r.Code == 0
+	})
+	m.Holds(r.Stdout, public.Name)
+}

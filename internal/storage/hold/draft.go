@@ -73,6 +73,7 @@ func (s *Set) Begin(ctx context.Context, uid int, listing source.Listing, files 
 	if mounted {
 		id = volumePrefix + id
 	}
+	s.List() // A hold that has ended is not taken up again, with whatever its job has left in it.
 	h, err := s.join(id, uid, release)
 	if err != nil {
 		return nil, err
@@ -109,9 +110,11 @@ func (d *Draft) checkNothingAdded() error {
 			return vfs.Problem(err)
 		case e.IsDir() && d.dirs[path], e.Type().IsRegular() && d.files[path]:
 			return nil
+		case e.IsDir() && e.Name() == "__pycache__": // Python makes that of the release's own code, for each job that imports it.
+			return fs.SkipDir
 		}
 		return errcode.New(errcode.Disk, "somebody has put %q in the held folder, and it is no part of the release; "+
-			"move it away as root, since it would also be deleted when the hold ends", path)
+			"move it away as root, or wait until the hold has ended", path)
 	})
 }
 

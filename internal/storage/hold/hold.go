@@ -13,6 +13,7 @@ package hold
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,6 +36,9 @@ const Folder = "holds"
 
 // recordName is a file beside the folder of the release, as are the jobs' locks. No repository's name starts with a dot.
 const recordName = ".record"
+
+// remnantPrefix starts the name of what could not be removed of a hold, such as a folder that root has made in it.
+const remnantPrefix = ".ended-"
 
 // expiryPause is how often the folders of holds that have ended are looked for.
 const expiryPause = 2 * time.Second
@@ -90,7 +95,9 @@ func (s *Set) scan() error {
 	}
 	s.scanned = true
 	for _, e := range entries {
-		if e.IsDir() {
+		if strings.HasPrefix(e.Name(), remnantPrefix) {
+			_ = os.RemoveAll(filepath.Join(s.dir, e.Name())) // The disk may work again.
+		} else if e.IsDir() {
 			_ = s.load(s.add(e.Name(), record{})) // List tries again.
 		}
 	}
@@ -195,7 +202,9 @@ func (s *Set) remove(id string) {
 		err = os.RemoveAll(h.dir)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.log.Warn("cannot remove the folder of a hold that has ended", "error", err)
+		remnant := filepath.Join(s.dir, remnantPrefix+rand.Text()) // The next such hold must start empty.
+		s.log.Warn("cannot remove all of a hold that has ended; delete the rest as root", "folder", remnant,
+			"error", errors.Join(err, os.Rename(h.dir, remnant)))
 	}
 	delete(s.holds, id)
 	s.count(h.Release, -1)
