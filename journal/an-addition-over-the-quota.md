@@ -10,6 +10,8 @@ the fleet's only copy of an earlier addition, and then the new one too. `publish
 **Fix.** Before they store anything, both ask whether eviction could make room for files of those sizes, as a pull does. If not, they hash the files, since any
 that are stored already need none, and otherwise exit 6 with nothing evicted. Once the files are stored, the room is made while they are still reserved.
 
+At first the answer set nothing aside, so two additions at once both passed, and the one that was then refused had pushed others out. Now it does.
+
 **Cost.** One more read of the files, only where they do not fit as new ones.
 
-**Test.** `TestAnAdditionIsHeldToTheQuota`.
+**Tests.** `TestTwoAdditionsAreNotPromisedTheSameRoom` and `TestAnAdditionIsHeldToTheQuota`.

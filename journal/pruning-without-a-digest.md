@@ -7,9 +7,9 @@ had been modified. Nobody had touched them.
 
 **Cause.** A leftover is deleted only if it hashes to its key, and the key of an object without a SHA-256 is no hash of its content.
 
-**Fix.** When a pull ends, however it does, it adds the identifiers of such files to the folder's record, and `--prune` compares with those. If there is
-none, as after a SIGKILL or a pull by an earlier build, the file is left, and the note says that its content was not recorded.
+**Fix.** After each large file, and when it ends, a pull adds the identifiers of such files to the folder's record, and `--prune` compares with those. If there is
+none, as for the small files of a killed pull, or after a pull by an earlier build, the file is left, and the note says that its content was not recorded.
 
-**Cost.** One more write of the record, which grows by about 40 bytes for each such file.
+**Cost.** More writes of the record, which grows by about 40 bytes for each such file.
 
 **Test.** `TestPruneRemovesLeftoversThatHaveNoDigest`.

@@ -18,6 +18,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
 
@@ -39,10 +40,11 @@ type Addition struct {
 // Add offers a file, or the files of a folder, to the swarm, and returns the identifier. It fails if one has changed
 // meanwhile, since the identifier would then name a mix of two states.
 func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manifest.Hash, err error) {
-	meetQuota, err := n.admitAdditions(ctx, files)
+	admitted, err := n.admitAdditions(ctx, files)
 	if err != nil {
 		return id, err
 	}
+	defer admitted.End()
 	listing := source.Listing{Taken: time.Now()}
 	ids := map[string]manifest.Hash{}
 	had := map[manifest.Hash]bool{} // by root
@@ -56,6 +58,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		}
 		entry := source.Entry{Path: f.Path, Key: record.Key, Root: record.Root}
 		defer jobHost{n}.Reserve([]source.Entry{entry})() // The later files must not push it out.
+		admitted.Stored(record.Key.Size)
 		listing.Files = append(listing.Files, entry)
 		id, ids[f.Path] = record.ID, record.ID
 	}
@@ -67,7 +70,7 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 			return id, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}
-	if err := meetQuota(listing.Files); err != nil {
+	if err := admitted.makeRoom(ctx, listing.Files); err != nil {
 		return id, err
 	}
 	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
@@ -76,31 +79,47 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	return id, n.saveAdded(listing, ids, had)
 }
 
-// admitAdditions fails if files cannot fit in the quota, before storing them has pushed anything out. Otherwise it returns
-// what makes their room, once they are stored and reserved.
-func (n *Node) admitAdditions(ctx context.Context, files []Addition) (meetQuota func([]source.Entry) error, err error) {
-	meetQuota = func(stored []source.Entry) error { return n.collector.MeetQuota(ctx, source.Keys(stored)) }
+// admitAdditions sets quota aside for files, or fails, before storing them has pushed anything out. The caller must end it.
+func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission, error) {
 	keys := make([]source.Key, len(files))
 	for i, f := range files {
 		info, err := f.File.Stat()
 		if err != nil {
-			return nil, vfs.Problem(err)
+			return admission{}, vfs.Problem(err)
 		}
 		keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path)), Size: info.Size()} // as if it were new
 	}
-	if err := n.collector.CheckQuota(ctx, keys); !errcode.Is(err, errcode.NoSpace) {
-		return meetQuota, err
+	promise, err := n.collector.PromiseQuota(ctx, keys)
+	a := admission{Promise: promise, collector: n.collector}
+	if !errcode.Is(err, errcode.NoSpace) {
+		return a, err
 	}
 	// Files that are stored already need no room, and only a hash can tell.
 	for i, f := range files {
 		if keys[i].Digest, err = sha256Of(ctx, io.NewSectionReader(f.File, 0, keys[i].Size)); err != nil {
-			return nil, fmt.Errorf("%s: %w", f.Path, err)
+			return a, fmt.Errorf("%s: %w", f.Path, err)
 		}
 	}
 	if !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
-		return func([]source.Entry) error { return nil }, nil
+		return admission{Promise: promise}, nil
 	}
-	return meetQuota, n.collector.CheckQuota(ctx, keys)
+	a.Promise, err = n.collector.PromiseQuota(ctx, keys)
+	return a, err
+}
+
+// admission is leave to import some files.
+type admission struct {
+	*gc.Promise
+	// collector is nil if they need no room.
+	collector *gc.Collector
+}
+
+// makeRoom is called once the files are stored and reserved.
+func (a admission) makeRoom(ctx context.Context, stored []source.Entry) error {
+	if a.End(); a.collector == nil {
+		return nil
+	}
+	return a.collector.MeetQuota(ctx, source.Keys(stored))
 }
 
 func sha256Of(ctx context.Context, r io.Reader) (sum manifest.Hash, err error) {

@@ -82,10 +82,11 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	waiting("the node is storing and hashing the files")
-	meetQuota, err := n.admitAdditions(ctx, files)
+	admitted, err := n.admitAdditions(ctx, files)
 	if err != nil {
 		return names.Outcome{}, err
 	}
+	defer admitted.End()
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
@@ -94,6 +95,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 			return names.Outcome{}, fmt.Errorf("%s: %w", f.Path, err)
 		}
 		defer release()
+		admitted.Stored(record.Key.Size)
 		listing.Files = append(listing.Files, source.Entry{Path: f.Path, Key: record.Key, Root: record.Root})
 		id = record.ID
 	}
@@ -109,7 +111,7 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	if err := n.checkQuota(listing.Files); err != nil {
 		return names.Outcome{}, err
 	}
-	if err := meetQuota(listing.Files); err != nil {
+	if err := admitted.makeRoom(ctx, listing.Files); err != nil {
 		return names.Outcome{}, err
 	}
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)

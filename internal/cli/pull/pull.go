@@ -30,6 +30,8 @@ const (
 	// maxPlacing is how many files are delivered at once, so that their waits
 	// for the disk overlap.
 	maxPlacing = 8
+	// maxRecordedSingly is the most files for which a folder's record is written again after each.
+	maxRecordedSingly = 1024
 )
 
 // Request is what a user asked for.
@@ -429,6 +431,12 @@ func (p *Pull) deliver(s local.Sealed, put func() (Method, error)) error {
 	method, err := p.destination.place(s.Entry, put)
 	if err == nil {
 		p.record(s, File{s.Entry.Path, filepath.Join(p.destination.dir(), s.Entry.Path), s.Entry.Key.Size, s.ID, method})
+		// A pull may be killed, so large files are recorded as they come, unless that would mean many long writes.
+		if f, ok := p.destination.(*folder); ok && s.Entry.Key.Size >= minStamped && len(p.plan.Files) <= maxRecordedSingly {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			f.remember(p.placed)
+		}
 	}
 	return err
 }

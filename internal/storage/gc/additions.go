@@ -14,26 +14,58 @@ import (
 // The store takes imports whatever the quota, since it learns their keys only by reading them. So those who import ask here:
 // before, whether eviction could make the room, and afterwards, to have it made.
 
-// CheckQuota fails unless eviction could bring the store within its quota, while it has the given files. It evicts nothing.
-func (g *Collector) CheckQuota(ctx context.Context, keys []source.Key) error {
-	return g.fitQuota(ctx, keys, false)
+// Promise is quota that is set aside for files that are about to be imported. Only one goroutine may use it.
+type Promise struct {
+	g     *Collector
+	bytes int64
 }
 
-// MeetQuota is CheckQuota, but also evicts.
+// Stored gives back the room of a file that now counts by itself.
+func (p *Promise) Stored(size int64) {
+	size = min(size, p.bytes)
+	p.bytes -= size
+	p.g.promised.Add(-size)
+}
+
+// End gives back the rest.
+func (p *Promise) End() { p.Stored(p.bytes) }
+
+// PromiseQuota fails unless eviction could bring the store within its quota, while it has the given files and those of other
+// promises. It evicts nothing. The caller must end the promise.
+func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key) (*Promise, error) {
+	p := &Promise{g: g}
+	return p, g.fitQuota(ctx, keys, p)
+}
+
+// MeetQuota brings the store within its quota, and spares the given files. If it cannot, it evicts nothing.
 func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
-	return g.fitQuota(ctx, keys, true)
+	return g.fitQuota(ctx, keys, nil)
 }
 
-func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, now bool) error {
+// fitQuota evicts, unless it is given a promise to make.
+func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Promise) error {
 	if g.quota.Load() == 0 {
 		return nil
 	}
-	return g.onDuty(ctx, func() error {
+	return g.onDuty(ctx, func() (err error) {
+		defer func() {
+			if err != nil && promise != nil { // The next on duty must not count it.
+				promise.End()
+			}
+		}()
 		if err := g.tidy(ctx); err != nil {
 			return err
 		}
 		short, err := g.shortage(keys...)
 		need := evict.Room{Quota: short.Quota}
+		if promise != nil {
+			for key := range setOf(keys) {
+				if !g.cfg.Store.Has(key) {
+					promise.bytes += key.Size
+				}
+			}
+			need.Quota += g.promised.Add(promise.bytes) - promise.bytes
+		}
 		if err != nil || !need.Any() {
 			return err
 		}
@@ -44,7 +76,7 @@ func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, now bool) e
 		refusal := errcode.New(errcode.NoSpace, "these files would pass the --quota of %s", humanize.IBytes(uint64(g.quota.Load())))
 		if soon, err := g.checkRoom(files, traded, peak{keys, need}, refusal); err != nil && !soon {
 			return err
-		} else if !now {
+		} else if promise != nil {
 			return nil
 		}
 		chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need) // The patrol takes what peers are still reading.

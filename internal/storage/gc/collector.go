@@ -78,6 +78,7 @@ type Collector struct {
 	nudge                    chan struct{}
 	evicted, evictedLastCopy atomic.Int64 // bytes
 	quota, keepFree          atomic.Int64 // the limits in force
+	promised                 atomic.Int64 // bytes of the quota; see Promise
 	verifying                sync.Map     // has the *chore of each verification under way
 }
 

@@ -135,7 +135,7 @@ const (
 func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error {
 	keys, copied := source.Keys(files), source.Keys(copies)
 	bytes := blocksOf(copied)
-	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size >= minCopies })
+	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size > minCopies })
 	if bytes < minCopies || !anyLarge && !slices.ContainsFunc(keys, func(key source.Key) bool { return !g.cfg.Store.Has(key) }) {
 		return nil
 	}

@@ -103,3 +103,16 @@ func TestNothingIsEvictedForAPullThatFailsMeanwhile(t *testing.T) {
 		m.wantFiles("a")
 	})
 }
+
+func TestTwoAdditionsAreNotPromisedTheSameRoom(t *testing.T) {
+	onMachine(t, gc.Config{Quota: 3 * unit}, func(t *testing.T, m *machine) {
+		m.store("old")
+		first := must(m.PromiseQuota(t.Context(), []source.Key{m.key("a"), m.key("b")}))
+		second := []source.Key{m.key("x"), m.key("y")}
+		_, err := m.PromiseQuota(t.Context(), second)
+		wantProblem(t, err, errcode.NoSpace, "--quota")
+		first.End()
+		must(m.PromiseQuota(t.Context(), second)).End()
+		m.wantFiles("old")
+	})
+}
