@@ -1,7 +1,10 @@
 package node_test
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -265,4 +268,51 @@ func TestASuccessorThatConfirmsNothingIsPassedOver(t *testing.T) {
 	successor.join(&wire.Report{}, ignore)
 	pullTogether(s.nodes, model, 1)
 	s.wantOriginBytes(weights.Size + s.excused(weights.Path, 1))
+}
+
+// The complaint is of another file, and the check that it begins finds nothing.
+func TestANodeThatHasHadAComplaintSendsNoDecayedPiece(t *testing.T) {
+	t.Parallel()
+	other := hub.File{Path: "other.bin", Size: mib}
+	s := startSite(t, repo(weights, other), 1)
+	holder := s.nodes[0]
+	holder.pull(model, 2)
+	_, small := s.content(other.Path)
+	_, large := s.content(weights.Path)
+	peer := s.rogue().dial(holder, wire.ForPieces)
+	peer.send(&wire.Bitfield{Key: small, Wants: true, Ask: true}, &wire.Bitfield{Key: large, Wants: true, Ask: true})
+	_ = peer.SetReadDeadline(time.Now().Add(patience))
+	var answer wire.Message
+	offered := map[source.Key]bool{}
+	_ = peer.hear(func(c conn, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Bitfield:
+			if known := offered[m.Key]; !known && m.Sealed {
+				if offered[m.Key] = true; len(offered) == 2 {
+					decay(t, filepath.Join(holder.cfg.Data, "store", "content", large.String()+".sealed"))
+					c.send(&wire.Complaint{Key: small}, &wire.Request{ID: 1, Key: large})
+				}
+			}
+		case *wire.Piece:
+			answer = m
+			_ = c.SetReadDeadline(time.Now().Add(patience / 4)) // Its data or a refusal follows in the same write.
+		case *wire.Refuse:
+			answer = m
+			_ = c.Close()
+		}
+	})
+	if refusal, ok := answer.(*wire.Refuse); !ok || !refusal.Checking {
+		t.Errorf("a request for a decayed piece is answered with a %T", answer)
+	}
+}
+
+// decay changes a file's first byte, and leaves its times alone.
+func decay(t *testing.T, path string) {
+	t.Helper()
+	info, data := must(os.Stat(path)), must(os.ReadFile(path))
+	data[0] ^= 1
+	if err := errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, data, 0), os.Chmod(path, info.Mode()),
+		os.Chtimes(path, time.Time{}, info.ModTime())); err != nil {
+		t.Fatal(err)
+	}
 }

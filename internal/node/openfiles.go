@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -34,6 +35,8 @@ type openFiles struct {
 	loaded sync.Map // source.Key to *slot, for the links' goroutines
 
 	troubles diskTroubles
+	// lastDoubt is when a stored piece was last complained of, or could not be sent.
+	lastDoubt atomic.Pointer[time.Time]
 }
 
 // slot is the state of a file from when it is opened until it is closed. Opening it again makes a new slot.

@@ -101,7 +101,7 @@ func (s *openFiles) Adopt(key source.Key, layer []manifest.Hash) {
 
 // Recheck implements swarm.Host. One bad piece puts the whole file under suspicion.
 func (s *openFiles) Recheck(key source.Key, piece int) {
-	if s.slots[key].rechecking {
+	if s.lastDoubt.Store(new(time.Now())); s.slots[key].rechecking {
 		return
 	}
 	s.slots[key].rechecking = true

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"io"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/transport"
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -24,13 +28,36 @@ func (u uploads) Upload(to wire.Link, piece wire.Piece) {
 	piece.Owners = u.openFiles.private.Owners(piece.Key)
 	piece.Hash = claim.Hash
 	piece.Start = claim.Start
+	checked := false
 	transport.Upload(to, &piece, func(chunk []byte, offset int64) bool {
-		if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
-			return true
+		sound := checked || !u.openFiles.wary() || matches(sl.file, piece)
+		if checked = true; sound {
+			if n, _ := sl.file.ReadAt(chunk, offset); n == len(chunk) {
+				return true
+			}
 		}
 		u.openFiles.conclude(sl, func() { u.openFiles.Recheck(piece.Key, piece.Index) })
 		return false
 	}, u.coded.coder(to, piece.Key, sl.file))
+}
+
+// waryTime is how long a node hashes each piece before it sends it, once any piece of any file has been doubted. Checking a
+// large file takes long, and decay is seldom confined to one. A peer that got more bad pieces meanwhile would ban the node.
+const waryTime = 10 * time.Minute
+
+// wary reports whether a piece has lately been doubted. Any goroutine may call it.
+func (s *openFiles) wary() bool {
+	doubted := s.lastDoubt.Load()
+	return doubted != nil && time.Since(*doubted) < waryTime
+}
+
+// matches reports whether a stored piece has the hash with which it is to be sent.
+func matches(file io.ReaderAt, piece wire.Piece) bool {
+	layout := piece.Key.Layout()
+	hasher := manifest.NewPieceHasher(layout)
+	data := io.NewSectionReader(file, layout.Offset(piece.Index), layout.Length(piece.Index))
+	n, err := io.CopyBuffer(hasher, data, make([]byte, wire.MaxData))
+	return err == nil && n == data.Size() && hasher.Sum() == piece.Hash
 }
 
 // Begun implements swarm.Host.

@@ -250,5 +250,5 @@ func (l *link) abandon(u *upload) *wire.Refuse {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.withdraw(u.piece.ID)
-	return &wire.Refuse{ID: u.piece.ID}
+	return &wire.Refuse{ID: u.piece.ID, Checking: true}
 }

@@ -79,6 +79,8 @@ type Cancel struct {
 // Refuse ends a request without a piece, even part of the way through one.
 type Refuse struct {
 	ID uint32 `cbor:"1,keyasint"`
+	// Checking says that the sender could not read the piece right, and is checking its file.
+	Checking bool `cbor:"2,keyasint,omitzero"`
 }
 
 // Piece comes before the data frames that answer a request. Hash is the piece's claim: its hash as computed by the node

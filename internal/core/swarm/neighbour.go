@@ -140,7 +140,7 @@ func (s *Swarm) Receive(link wire.Link, m wire.Message) {
 	case *wire.Cancel:
 		s.Host.CancelUpload(link, m.ID)
 	case *wire.Refuse:
-		s.refused(n, m.ID)
+		s.refused(n, m)
 	case *wire.Busy:
 		s.hearBusy(n, m)
 	case *wire.Ready:

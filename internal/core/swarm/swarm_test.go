@@ -215,3 +215,20 @@ func TestAnotherSiteIsNotAskedWithoutALease(t *testing.T) {
 		t.Errorf("took pieces %v from the other site, under a lease on 2 to 4", got)
 	}
 }
+
+func TestAHolderThatIsCheckingItsFileIsNotCalledFaulty(t *testing.T) {
+	for _, checking := range []bool{false, true} {
+		r := newRig(4, 0, 1)
+		link := r.meet(1, r.run(0, 4))
+		r.pass(deadAfter+5*time.Second, func() {
+			r.Meet(&wire.Introduce{Key: r.key, Peers: []wire.Addr{link.Peer()}, Rescue: true})
+			for _, request := range wiretest.Take[wire.Request](link) {
+				r.Receive(link, &wire.Refuse{ID: request.ID, Checking: checking})
+			}
+			r.offerOn(link, r.run(0, 4))
+		})
+		if faulty, silent := r.Charges(); len(faulty)+len(silent) != 1 || (len(silent) == 1) != checking {
+			t.Errorf("that it is checking is %v; %v are called faulty, and %v out of reach", checking, faulty, silent)
+		}
+	}
+}
