@@ -17,4 +17,4 @@ had been dropped because the site's threshold was still near zero.
 
 **A second step.** At first the cap counted at once. A holder with `--upload-rate` was then called slow during a transfer of three seconds, and the site fetched
 a piece again: `TestUploadRateSlowsAHolderWithoutLosingIt` failed 27 of 96 runs under load, and none of 96 without the change. So the cap now
-counts only after ten seconds. In a longer transfer, the site may still spend its slack around a capped holder.
+counts only after ten seconds. For longer transfers, see [a capped holder](a-capped-holder-that-cost-slack.md).

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -76,6 +77,25 @@ func (n *Node) revoke(id wire.LeaseID) {
 		n.host.Abort(id)
 	default:
 		n.swarm.Revoke(id)
+	}
+}
+
+// isolationWait outlasts the replacement of a coordinator that has fallen silent, once that has been noticed.
+const isolationWait = 1500 * time.Millisecond
+
+// reviewIsolation ends the leases that would go on asking the origin although the node is cut off from its site. An audit
+// makes a request for each piece, and the site may have given it to another node. Other leases have made their only request.
+func (n *Node) reviewIsolation() {
+	if len(n.leases) == 0 || n.election.Isolated() == "" {
+		n.inTouch = n.now
+	}
+	if n.now.Sub(n.inTouch) < isolationWait {
+		return
+	}
+	for _, l := range slices.Clone(n.leases) {
+		if l.Site == "" && (l.Audit || !l.started) {
+			n.revoke(l.ID)
+		}
 	}
 }
 

@@ -34,3 +34,24 @@ func TestTheOriginIsNotAskedForWhatPeersHaveSuppliedMeanwhile(t *testing.T) {
 		t.Errorf("the file is whole, and the leases that were ended are %v", p.host.aborted)
 	}
 }
+
+func TestANodeThatIsCutOffEndsItsAudit(t *testing.T) {
+	coordinator, key := wiretest.Addr(1), wiretest.Key(1, 64)
+	p := newPausable(coordinator)
+	session := p.host.To(coordinator)
+	p.Receive(session, &wire.CoordinatorInfo{Coordinator: coordinator})
+	p.Want(key, wire.Want{Release: 1, Origin: true})
+	p.run(100 * time.Millisecond)
+	p.Receive(session, &wire.Lease{ID: 1, Key: key, Count: 64, Audit: true})
+	p.host.pending = nil // It goes on until it is ended.
+	for range 20 {
+		p.Receive(session, &wire.Heartbeat{Members: 3})
+		p.run(200 * time.Millisecond)
+	}
+	if len(p.host.aborted) > 0 {
+		t.Fatal("the audit is ended while heartbeats come")
+	}
+	if p.run(2800 * time.Millisecond); len(p.host.aborted) == 0 {
+		t.Error("three seconds after the last heartbeat, the audit goes on")
+	}
+}

@@ -106,6 +106,8 @@ type Node struct {
 	reporter  reporter
 	receipts  receipts
 	paused    pausedFiles
+	// inTouch is when the node last had a coordinator with a quorum, or no leases.
+	inTouch time.Time
 	// lentRecords has the pieces that the node has fetched for other sites.
 	lentRecords map[source.Key]*lentRecord
 	lentUnsaved bool
@@ -184,6 +186,7 @@ func (n *Node) tick() {
 	n.swarm.Tick()
 	n.repeatQuestions()
 	n.reviewWithheld()
+	n.reviewIsolation()
 	n.expireAgreements()
 	n.closeIdle()
 }

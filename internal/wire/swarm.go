@@ -69,6 +69,8 @@ type Uplink struct {
 	// Choked says that all the node's suppliers crawl at once, so that its own link has probably failed. Messages to it
 	// wait behind their data.
 	Choked bool `cbor:"5,keyasint,omitzero"`
+	// Capped says that the node's own limit on uploads has lately held data back.
+	Capped bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Cancel asks the receiver to refuse a request if it still can.

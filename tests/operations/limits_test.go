@@ -241,3 +241,17 @@ func TestBackgroundLowersEveryThread(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderThatItsLimitHoldsBackForLongCostsNoOriginBytes(t *testing.T) {
+	const size = 24 << 20
+	s := newSite(t, 3, nil, repo("org/model", 1, size))
+	holder := s.addNode()
+	holder.startWithFile("upload-rate = '1MiB'")
+	s.awaitWhole()
+	holder.pull("org/model")()
+	before := s.originBytes()
+	s.pullAll("org/model")()
+	if again := s.originBytes() - before; again > 0 {
+		t.Errorf("the origin sent %d bytes again", again)
+	}
+}

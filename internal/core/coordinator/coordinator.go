@@ -287,6 +287,8 @@ func (c *Coordinator) plan(now time.Time) {
 	}
 	situation.BudgetUnknown = situation.Blocked == "" && !c.coverage.Current()
 	situation.Awaiting = c.coverage.Awaited() > 0
+	present, all := c.roster.Size()
+	situation.AllPresent = present == all
 	c.tracker.Review(now, availability.Situation{ForeignTerm: c.coverage.ForeignTerm(), Awaiting: situation.Awaiting})
 	for _, f := range c.tracker.Wanted() {
 		c.prover.ask(now, f)

@@ -98,6 +98,7 @@ func (s *Swarm) Uplink() wire.Uplink {
 		Rate: int64(u.rate), Proven: u.rate >= max(u.slowBelow, crawlRate), Slow: u.slow(),
 		Limiting: s.now.Sub(u.limited) < restTime,
 		Choked:   s.crawling && slices.ContainsFunc(s.neighbours, (*neighbour).supplying),
+		Capped:   s.now.Sub(u.capped) < forgetRateAfter,
 	}
 }
 

@@ -16,6 +16,9 @@ const auditWait = 2 * time.Second
 // askAgain is how long to wait before asking the same site again to help with an audit.
 const askAgain = 30 * time.Second
 
+// acknowledgeWait is how long an audit waits for members that are present, but whose reports may be old.
+const acknowledgeWait = 5 * time.Second
+
 // maxHandovers is how often a slow auditor is replaced. If its replacements are slow too, the origin is the cause.
 const maxHandovers = 2
 
@@ -158,7 +161,9 @@ func (p *plan) mayBeRight(n *need) bool {
 	silent := slices.ContainsFunc(n.Holdings, func(h *availability.Holding) bool {
 		return !h.Member.Present() && !h.Member.Dormant()
 	})
-	return p.Awaiting || (silent && n.budget.Spent() > 0) ||
+	// One that reports and never acknowledges the term must not stop the repair for good.
+	awaited := p.Awaiting && (!p.AllPresent || p.now.Sub(n.watch.audit.since) < acknowledgeWait)
+	return awaited || (silent && n.budget.Spent() > 0) ||
 		p.leased(n.File, func(l *lease) bool { return !l.to.Present() }).Any()
 }
 

@@ -21,6 +21,8 @@ type Situation struct {
 	BudgetUnknown bool
 	// Awaiting is set while some member has yet to report to this coordinator.
 	Awaiting bool
+	// AllPresent is set if no member is silent. Those that are awaited then report, but have yet to acknowledge the term.
+	AllPresent bool
 	// Succession are the coordinator, and then its successors.
 	Succession []wire.Addr
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/kettle-swarm/kettle/internal/core/coordinator/availability"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 // unreplicated finds the pieces of a file that are in the site but are not spreading, because their holders are slow to
@@ -72,11 +73,17 @@ func (h *unreplicated) review(now time.Time, f *availability.File, fs *fetchers)
 		return false
 	})
 	// A second copy is no help if it is on a member as slow as the first.
-	h.linger(now, heldOnlyBy(f, func(m *availability.Member) bool { return fs.lags(now, m) }))
+	h.linger(now, heldOnlyBy(f, func(m *availability.Member) bool { return fs.lags(now, m) && !sharesAsSet(m, f) }))
 	if now.Sub(h.since) > patience {
 		unreplicatedPieces.InPlaceUnion(h.lingering)
 	}
 	return unreplicatedPieces
+}
+
+// sharesAsSet reports whether a member has the whole file, and is slow only as its operator has asked. That is no fault, so
+// nothing that it has is fetched again.
+func sharesAsSet(m *availability.Member, f *availability.File) bool {
+	return m.Uplink.Capped && m.Holding(f.Key).State == wire.Sealed
 }
 
 // linger narrows the lingering pieces to those in the given set. When none is left, it starts again with that set.

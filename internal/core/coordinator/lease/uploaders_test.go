@@ -94,3 +94,17 @@ func TestAnUplinkIsSlowUnderATenthOfTheMedianWithinLimitsThatTheOriginSets(t *te
 		t.Errorf("for a median of %d the threshold is %d", 10*between, s.SlowBelow(10*between))
 	}
 }
+
+func TestAHolderThatItsOwnLimitMakesSlowCostsNoSlack(t *testing.T) {
+	for _, capped := range []bool{false, true} {
+		s := newSite(3)
+		holder := s.members[0]
+		holder.Uplink, holder.cutOff = weakUplink, true // Nothing has come from it yet.
+		holder.Uplink.Capped = capped
+		s.hold(holder, key, 0, key.Layout().Pieces())
+		s.want(key, s.members[1:]...)
+		if s.pass(time.Minute); (s.sent[key] == 0) != capped {
+			t.Errorf("that it is capped is %v, and the origin sent %d pieces", capped, s.sent[key])
+		}
+	}
+}
