@@ -13,4 +13,5 @@ that `ReadWritePaths=` cannot undo. The guide had not been followed on the packa
 
 **Cost.** The daemon can read those files under `/home` that every user can.
 
-**Test.** `TestThePackagesNameOnlyWhatTheyInstall` shows the first two. The rest needs systemd, and was checked by hand in a container.
+**Tests.** `TestThePackagesNameOnlyWhatTheyInstall`, `TestTheUnitCanBeGivenADataFolderUnderHome` and `TestTheSlurmGuideSetsUpThePackage`. The last two
+apply systemd's documented rules to the unit. Under a real systemd, it was checked by hand in a container.
