@@ -11,6 +11,9 @@ was deleted within two seconds.
 corrected from them. After a reboot the time of day is all there is: a machine that starts two hours fast looks just like one that was off for two hours.
 One that starts in the past gives a hold no more than it had.
 
+A tester of this fix moved the uptime too, by starting the node in a time namespace. That offset is now taken off.
+
 **Cost.** Three more fields in the record, and one save after each reboot or step.
 
-**Tests.** `TestAStepOfTheWallClockDoesNotEndAHold` and `TestTheWallClockCarriesAHoldOverARestartOfItsMachine`.
+**Tests.** `TestAHoldOutlastsANodeInAnotherTimeNamespace`,
+`TestAStepOfTheWallClockDoesNotEndAHold` and `TestTheWallClockCarriesAHoldOverARestartOfItsMachine`.

@@ -12,7 +12,10 @@ deletes the record last. A folder with files and no record has therefore lost it
 error, and keeps the folder for a week from each start. A running node writes a deleted record again from memory, so the exact terms are lost
 only if it was down. A separate mark on unfinished holds would do the same, with one more kind of file.
 
+A tester of this fix saw `unhold` say only "not held any more" while such a folder stayed. The node cannot tell whose it is, so `unhold` now says that, and how to end it.
+
 **Cost.** One more small write and two syncs for each new hold. An unfinished hold of an earlier build stays for a week.
 
-**Tests.** `TestAPathOutlastsItsDeletedRecord`, `TestARecordThatIsDeletedUnderARunningNodeIsWrittenAgain` and
+**Tests.** `TestUnholdSaysThatAFolderWithoutARecordStays`,
+`TestAPathOutlastsItsDeletedRecord`, `TestARecordThatIsDeletedUnderARunningNodeIsWrittenAgain` and
 `TestAHoldThatWasNeverFinishedEndsAtTheNextStart`.

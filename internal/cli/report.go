@@ -29,6 +29,10 @@ func describeReport(request inventory.Request, r inventory.Report) string {
 		for _, s := range r.Releases {
 			fmt.Fprintf(&b, "%s@%.12s: %s\n", s.Name, s.Version, cmp.Or(strings.Join(describeHolds(s.Holds), ", "), "not held any more"))
 		}
+		if r.LostHolds > 0 {
+			fmt.Fprintf(&b, "But the node has lost the records of %d of its held folders, which stay. If one is yours, ask for it again "+
+				"with `kettle path`, and then end it.\n", r.LostHolds)
+		}
 	case inventory.Pin, inventory.Unpin:
 		verb := map[bool]string{true: "Pinned", false: "Unpinned"}
 		for _, s := range r.Releases {

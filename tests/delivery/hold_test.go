@@ -270,3 +270,31 @@ func TestWhatARootJobLeavesInItsFolderStopsNoLaterJob(t *testing.T) {
 	})
 	m.Holds(r.Stdout, public.Name)
 }
+
+func TestUnholdSaysThatAFolderWithoutARecordStays(t *testing.T) {
+	m := newMachine(t, daemonUID, public)
+	alice := m.user(aliceUID)
+	dir := alice.Run(0, "kettle", "path", public.Name).Stdout
+	alice.Run(0, "kettle", "ls") // The listing has been saved.
+	m.node.Kill()
+	m.Must(os.Remove(filepath.Join(dir, "..", ".record")))
+	m.node.Boot()
+	m.contains(alice.Run(0, "kettle", "unhold", public.Name).Stdout, "lost the records of 1")
+	m.Holds(dir, public.Name)
+	alice.Run(0, "kettle", "path", public.Name)
+	alice.Run(0, "kettle", "unhold", public.Name)
+	m.awaitGone(dir)
+}
+
+func TestAHoldOutlastsANodeInAnotherTimeNamespace(t *testing.T) {
+	c := cluster.New(t, 0, public)
+	c.User(aliceUID) // skips the test without root
+	me := c.Me()
+	if me.Start("unshare", "--time", "--fork", "true")().Code != 0 {
+		t.Skip("this test needs time namespaces")
+	}
+	me = me.With("KETTLE_HUB="+c.Hub.URL(cluster.Site), "KETTLE_DATA="+filepath.Join(me.Home, "data"))
+	dir := me.Run(0, "kettle", "path", public.Name, "--hold", "1h").Stdout
+	me.Run(0, "unshare", "--time", "--fork", "--boottime", "7200", me.Command("kettle").Path, "gc")
+	c.Holds(dir, public.Name)
+}

@@ -182,6 +182,11 @@ func (c *chore) unhold() error {
 	}
 	c.snapshot.Holds = c.holds.List()
 	c.report.Releases = c.snapshot.Summarise(c.chosen)
+	for _, h := range c.snapshot.Holds {
+		if len(h.Release.Paths) == 0 {
+			c.report.LostHolds++
+		}
+	}
 	return nil
 }
 

@@ -44,6 +44,8 @@ type Report struct {
 	Spared map[Reason]Count `json:"spared,omitempty"`
 	// Damaged names the files that failed verification.
 	Damaged []string `json:"damaged,omitempty"`
+	// LostHolds counts, for Unhold, the held folders whose release and user are unknown, since their records are lost.
+	LostHolds int `json:"lost_holds,omitempty"`
 	// Usage describes the whole store afterwards.
 	Usage Usage `json:"usage"`
 	// Space says what keeps the store's bytes on the disk afterwards.

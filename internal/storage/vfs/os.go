@@ -195,5 +195,5 @@ func describe(info fs.FileInfo, err error) (Info, error) {
 func Uptime() time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(sinceBoot, &now) // Every kernel that Go runs on has it.
-	return time.Duration(now.Nano())
+	return time.Duration(now.Nano()) - bootOffset()
 }

@@ -62,3 +62,5 @@ func Boot() (id string, known bool) {
 
 // sinceBoot is the clock that runs from the machine's start, also while it sleeps.
 const sinceBoot = unix.CLOCK_MONOTONIC
+
+func bootOffset() time.Duration { return 0 }

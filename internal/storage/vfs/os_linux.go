@@ -2,7 +2,10 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -91,3 +94,12 @@ func Boot() (id string, known bool) {
 
 // sinceBoot is the clock that runs from the machine's start, also while it sleeps.
 const sinceBoot = unix.CLOCK_BOOTTIME
+
+// bootOffset is what this process's time namespace adds to that clock.
+var bootOffset = sync.OnceValue(func() time.Duration {
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // Without it there are no such namespaces.
+	_, line, _ := strings.Cut(string(offsets), "boottime")
+	var seconds, nanoseconds int64
+	_, _ = fmt.Sscan(line, &seconds, &nanoseconds)
+	return time.Duration(seconds)*time.Second + time.Duration(nanoseconds)
+})
