@@ -13,7 +13,10 @@ For headers, doubling the timeout at each failure was rejected. After an outage 
 while the hub was well. Instead a request that times out is repeated in the background with two minutes of patience, and only a late answer marks its
 server as slow. The endpoint's relay has no deadline, and needed no change.
 
-**The cost.** One more open request to each server that has timed out. A slow server that then hangs is given up after two minutes, not ten seconds.
+At first every timeout was followed up, also that of a lookup which nobody waited for. On a busy machine that made
+`TestARepositoryThatIsTooLongToListIsWaitedForOnce` count two listings. It now takes a second timeout (`TestOneTimeoutCostsNoOtherRequest`), which adds 10 s to the times below.
+
+**The cost.** One more open request to each server that keeps timing out. A slow server that then hangs is given up after two minutes, not ten seconds.
 With 15 s for each answer, a first pull took 106 s from a slow API, 154 s from slow files and 230 s from a slow URL; before, none ended in 300 s. The
 endpoint answers 503 every 30 s until the lookup has ended.
 

@@ -12,8 +12,8 @@ import (
 )
 
 // A server that is slow to begin its answers must get the time that it needs. But a request that hangs in an outage must
-// end soon, or it would hide the recovery. So a timeout changes nothing by itself. The request is repeated in the
-// background, with more patience, and only a late answer to that one marks the server as slow.
+// end soon, or it would hide the recovery. So a timeout changes nothing by itself. After a server's second, the request is
+// repeated in the background with more patience, and only a late answer to that one marks the server as slow.
 
 const (
 	// slowAnswerTimeout bounds the wait for a slow server's headers.
@@ -28,6 +28,7 @@ const (
 type slowServers struct {
 	transport *http.Transport // It is the client's own, but for its patience.
 	known     *ttlcache.Cache[string, struct{}]
+	missed    *ttlcache.Cache[string, struct{}] // those that have lately timed out
 
 	mu     sync.Mutex
 	timed  map[string]context.CancelFunc
@@ -38,6 +39,7 @@ func newSlowServers(usual *http.Transport) *slowServers {
 	s := &slowServers{transport: usual.Clone(), timed: map[string]context.CancelFunc{}}
 	s.transport.ResponseHeaderTimeout = slowAnswerTimeout
 	s.known = ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxSlow))
+	s.missed = ttlcache.New(ttlcache.WithCapacity[string, struct{}](maxSlow), ttlcache.WithTTL[string, struct{}](slowFor))
 	return s
 }
 
@@ -48,7 +50,9 @@ func (c *Client) roundTrip(hop *http.Request) (*http.Response, error) {
 	}
 	resp, err := c.transport.RoundTrip(hop)
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() && hop.Context().Err() == nil {
-		c.timeServer(hop)
+		if _, again := c.slow.missed.GetOrSet(hop.URL.Host, struct{}{}); again {
+			c.timeServer(hop)
+		}
 	}
 	return resp, err
 }

@@ -117,3 +117,19 @@ func TestABodyMayBeSlowButMayNotStallOrTrickle(t *testing.T) {
 		})
 	}
 }
+
+func TestOneTimeoutCostsNoOtherRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requests atomic.Int32
+		c, r := served(t, func(_ io.Writer, pause func(time.Duration) bool) {
+			requests.Add(1)
+			pause(never)
+		})
+		if resp, err := c.Send(t.Context(), r); err == nil {
+			Discard(resp)
+		}
+		if time.Sleep(time.Minute); requests.Load() != 1 {
+			t.Errorf("the server got %d requests", requests.Load())
+		}
+	})
+}
