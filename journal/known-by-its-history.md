@@ -20,4 +20,4 @@ every first private pull. To begin a new realm would have nodes that pull togeth
 node is silent, and one more lookup. A forced push costs the site one sample of each file that it keeps.
 
 **The tests.** `TestWithoutIdentifiersARepositoryIsKnownByItsHistory` and `TestAnEarlierCommitThatFailsHoldsUpNoPull`.
- [What remains](what-access-cannot-promise.md) has its own.
+ [A copy of the history](a-history-without-its-files.md) has its own.

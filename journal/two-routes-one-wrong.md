@@ -35,3 +35,10 @@ failing gets one turn at the audit, which it gives back after about 10 s.
 If the callers are on different machines, the coordinator cannot tell the routes apart, and the machines audit in turn. With two or four machines that cost
 1.9 to 4.9 copies: a wrong route takes two passes to give up. The right callers always got their file. No peer has a right copy
 meanwhile, so the origin bound does not apply, and it was left so.
+
+## Why one more copy is not enough
+
+A flipped bit costs at most one more copy, but a repository that is always wrong costs more, and no rule can prevent that. Until its bytes have been read a
+second time they look like a flip, which has to be repaired. If it is pulled first, that is two copies, and the sound repository must then send the third.
+Each further wrong repository adds its own. `TestARepositoryThatServesWrongBytesCostsOneMoreCopyAtMost` shows 3.06. What lies above three could be saved if
+the coordinator knew the routes, which has not been tried.

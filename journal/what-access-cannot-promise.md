@@ -22,9 +22,5 @@ These ways round it were considered.
 
 `TestAFileThatIsAlmostKnownDoesNotPassTheProof` shows it.
 
-**A name that changes hands on a hub with no `_id`.** One with another history [is now told apart](known-by-its-history.md). But somebody
-who has a copy of the git history, as any former reader may, can push the same commits. Every answer of the API is then the one that
-the old repository would give a new reader, and only the files' bytes differ. A check must therefore take some bytes of every file for
-each new token. Nothing limits the number of tokens, so any such check breaks the bound: the present sample does so for a team of seven.
-A `HEAD` of each file takes no bytes, but a repository that serves other bytes of the same length passes it.
-`TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles` shows it.
+**A name that changes hands on a hub with no `_id`** was listed here too, since a sample for each new token would break the origin bound. But
+[a `HEAD` is enough](a-history-without-its-files.md), while the hub answers.

@@ -36,6 +36,8 @@ type gate struct {
 	permissions, refusals recent
 	// pinsUsed has the callers whom the hub has recently refused a commit, and who were given it because it is pinned.
 	pinsUsed recent
+	// recalled has the callers who have recently been given a private commit from memory.
+	recalled recent
 	// throttles has the lookups that the hub has recently rate-limited, by repository.
 	throttles recent
 	// closed has the whole files that were public here until lately, by digest.
@@ -62,7 +64,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	g := &gate{
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
-		closed: newRecent(), realms: newRealms(), store: store,
+		closed: newRecent(), recalled: newRecent(), realms: newRealms(), store: store,
 	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
@@ -125,6 +127,9 @@ func (g *gate) importing(ctx context.Context, owner access.Owner) context.Contex
 // allowed notes that a caller has been given a listing.
 func (g *gate) allowed(l source.Listing, credential catalog.Credential, remembered bool) {
 	g.asked(wire.Question{Target: permitted(l.Target(), l), Credential: credential}, l.Allowed)
+	if remembered && l.Private {
+		g.recalled.add(l.Target(), credential)
+	}
 	if remembered || l.Partial {
 		return
 	}

@@ -18,6 +18,9 @@ import (
 // lastSeen is the revision by which nodes are asked for that commit. Git allows no such name.
 const lastSeen = "^"
 
+// byHistory begins a realm that no identifier of the hub's is behind.
+const byHistory = "~"
+
 // lineagePatience is how long the hub has to show that it has that commit. A mirror may fail for one that it has lost.
 const lineagePatience = 10 * time.Second
 
@@ -76,7 +79,7 @@ func (n *Node) findRealm(ctx context.Context, l source.Listing, token string, wa
 	defer cancel()
 	_, _, err = n.lookUp(patient, n.question(last.Target(), token), token, waiting)
 	if err != nil && ctx.Err() == nil {
-		return source.RealmOf(l.Commit), nil
+		return byHistory + source.RealmOf(l.Commit), nil
 	}
 	return last.Realm, err
 }

@@ -1,6 +1,9 @@
 package node_test
 
 import (
+	"cmp"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,13 +16,51 @@ import (
 )
 
 // moveTo restarts a node with a hub on which one repository lists the files of the site's model, and serves none.
-func (n *testNode) moveTo(r hub.Repo) {
+func (n *testNode) moveTo(r hub.Repo) *hub.Hub {
 	other := must(hub.Start(hub.Config{Sites: []hub.Site{{Name: siteName}}, Repos: []hub.Repo{r}}))
 	n.site.t.Cleanup(other.Close)
 	must(other.Inject(hub.Fault{Kind: hub.RemoveFile, Path: r.Files[0].Path}))
 	n.stop()
 	n.cfg.Hub = other.URL(siteName)
 	n.start()
+	return other
+}
+
+func TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"with its history", "when nobody remembers it", "file by file"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			heir := privateRepo(model) // It has the same commit.
+			n := startSite(t, hub.Config{Repos: []hub.Repo{heir}}, 1).nodes[0]
+			pull := func(token string) error {
+				if way != "file by file" {
+					_, err := n.tryPull(t.Context(), model, token)
+					return err
+				}
+				// This is what the resolver says, which may be only what a pointer in git does.
+				listing, _, err := n.Resolve(t.Context(), must(source.ParseTarget(model)), token, func(string) {})
+				listing.Partial, listing.Realm = true, ""
+				return cmp.Or(err, n.fetchAll(listing, token))
+			}
+			if err := pull("guest"); err != nil {
+				t.Fatal(err)
+			}
+			heir.Tokens = []string{"heir"}
+			if way == "when nobody remembers it" {
+				heir.Files = append(slices.Clone(heir.Files), hub.File{Path: "other"})
+				n.stop()
+				if err := os.RemoveAll(filepath.Join(n.cfg.Data, "catalog")); err != nil {
+					t.Fatal(err)
+				}
+				n.start()
+			}
+			n.moveTo(heir)
+			if err := pull("heir"); !errcode.Is(err, errcode.Denied) {
+				t.Errorf("the new repository's pull ended with %v", err)
+			}
+		})
+	}
 }
 
 func TestANameThatChangesHandsBringsNoFiles(t *testing.T) {

@@ -317,6 +317,11 @@ func (p *pull) checkAccess(ctx context.Context, g grant) error {
 			return err
 		}
 	}
+	if p.needsPresence(loc.Key) {
+		if err := p.awaitPresence(ctx, g.want, waiting); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(p.confirmAccess(ctx, waiting), ctx.Err())
 }
 

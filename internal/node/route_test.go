@@ -20,6 +20,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // twoSources is a site whose hub has one file in two repositories, and lets a test answer the requests for it.
@@ -257,4 +258,22 @@ func TestOnlyItsOwnCallerIsToldTheNameOfASourceThatFails(t *testing.T) {
 	if requests.Load() > 200 {
 		t.Errorf("sources that all fail were asked %d times", requests.Load())
 	}
+}
+
+func TestARepositoryThatServesWrongBytesCostsOneMoreCopyAtMost(t *testing.T) {
+	t.Parallel()
+	file := hub.File{Path: "model.bin", Size: 4 * mib, Content: "the same"}
+	content := repo(file)
+	content.Repos = append(content.Repos, hub.Repo{Name: "other/bait", Files: []hub.File{{Path: "loot", Size: file.Size, Content: file.Content}}})
+	s := startSite(t, content, 2)
+	must(s.hub.Inject(hub.Fault{Kind: hub.FlipBit, Path: "loot"}))
+	if _, err := s.nodes[0].tryPull(t.Context(), "other/bait", ""); !errcode.Is(err, errcode.Corrupt) {
+		t.Fatalf("the pull of wrong bytes ended with %v", err)
+	}
+	s.nodes[1].pull(model, 1)
+	var bug error
+	if copies := float64(s.hub.Sent(siteName)) / float64(file.Size); copies > 2 {
+		bug = fmt.Errorf("the origin sent %.2f copies", copies)
+	}
+	knownissue.Expect(t, bug)
 }

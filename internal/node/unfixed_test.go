@@ -65,13 +65,18 @@ func TestAFileThatIsAlmostKnownDoesNotPassTheProof(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-func TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles(t *testing.T) {
+func TestANameThatChangesHandsBringsNoFilesInAnOutage(t *testing.T) {
 	t.Parallel()
 	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1).nodes[0]
 	must(n.tryPull(t.Context(), model, "guest"))
 	heir := privateRepo(model) // It has the same commit.
 	heir.Tokens = []string{"heir"}
-	n.moveTo(heir)
+	other := n.moveTo(heir)
+	if _, err := n.tryPull(t.Context(), model, "heir"); !errcode.Is(err, errcode.Denied) {
+		t.Fatalf("while the hub was well, the pull ended with %v", err)
+	}
+	n.StallCatalog()() // The listing is saved.
+	must(other.Inject(hub.Fault{Kind: hub.Outage}))
 	_, err := n.tryPull(t.Context(), model, "heir")
-	knownissue.Expect(t, leak(t, err, "a new private repository got the files of the old one of its name"))
+	knownissue.Expect(t, leak(t, err, "in an outage, a new private repository got the files of the old one of its name"))
 }

@@ -1,0 +1,22 @@
+# A history without its files
+
+Found by: the author of the fix for a name that changes hands.
+
+**How it showed.** On a hub with no `_id`, somebody pushed a copy of a deleted private repository's git history under its name, and got its large files from
+the fleet. The digests alone were enough if no node remembered the name, or if the files were fetched singly.
+
+**The cause.** Name and history were all that a repository was known by. This was thought to have no fix: a sample for each new token breaks the origin bound,
+and a `HEAD` is passed by a repository that serves other bytes of the same length.
+
+**The fix.** The thief owns a repository, and not the hub, and a hub stores no upload under a digest that it does not have. So where there is no `_id`, a token
+is given a large private file only once the hub has answered its `HEAD` for that file, to the end of the redirects. If that leaves doubt, one byte is asked for.
+The site shares the result as it does a proof, and a piece that the token has itself brought from the hub counts too.
+
+**What is left.** While memory stands in for the hub nobody can be asked, and to wait would let a dead hub stop pulls that peers can serve. To check every
+file before a listing is remembered would close that, but costs a request for each of up to 100,000 files at each lookup, so it was not built.
+`TestANameThatChangesHandsBringsNoFilesInAnOutage` shows it. A hub that answers a `HEAD` from the pointer alone also passes.
+
+**The cost,** only on such a hub. One `HEAD` for each token, large private file and coordinator, one at a time in a pull. A private file that the hub has lost is refused
+although peers have it, and one that it fails to serve waits while its API answers.
+
+**The test.** `TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles`.
