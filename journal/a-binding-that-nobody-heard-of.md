@@ -19,4 +19,9 @@ A pull of a tentative tag takes the same step before it answers, so that no tag 
 older ones count as confirmed. Rivals that see each other before either is confirmed both fail, and the tag is a conflict. If a loser's publisher has died, its
 files are kept until the tag is unpublished.
 
-**Tests.** `TestABindingThatNobodyHeardOfDoesNotSpoilAConfirmedTag` and `TestALookupConfirmsATagWhosePublisherHasDied`.
+**What the first version broke.** A tester of this fix found two faults. A node without a majority delivered a tentative binding, with the usual note, and the tag
+could then come to mean other files. That now exits 5. And a pull of `NAME@IDENTIFIER` tried for ever to confirm a binding that had a rival. It needs no confirmation,
+and the attempts of any other pull now end.
+
+**Tests.** `TestABindingThatNobodyHeardOfDoesNotSpoilAConfirmedTag`, `TestABindingThatNobodyHeardOfIsNotDelivered`,
+`TestATagWithTwoTentativeBindingsCanBePulledByIdentifier` and `TestALookupConfirmsATagWhosePublisherHasDied`.

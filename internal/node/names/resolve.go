@@ -83,7 +83,13 @@ func (s *Service) lookUp(ctx context.Context, target source.Target, waiting func
 				return b.Tag == target.Revision || b.Commit() == target.Revision
 			})
 		})
-		if spreading = b; b.Tentative && majority { // Its publisher may have died, so finish its work.
+		// A tentative binding may yet lose its tag. Its publisher may have died, so finish its work. An identifier needs no tag.
+		if b.Tentative && (b.Tag == target.Revision || source.MeansLatest(target.Revision)) {
+			if again := spreading.Tentative || !majority; again && (time.Now().After(deadline) || !pause(ctx, retryPause, nil)) {
+				return wire.Binding{}, d, errcode.New(errcode.Unavailable,
+					"the publish of %s has not been confirmed by a majority of this site; try again, or see `kettle status`", b)
+			}
+			spreading = b
 			continue
 		}
 		if known && len(d.unanswered) == 0 { // This site has published or unpublished the tag, whatever other site there may be.

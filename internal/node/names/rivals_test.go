@@ -87,6 +87,32 @@ func TestABindingThatNobodyHeardOfDoesNotSpoilAConfirmedTag(t *testing.T) {
 	})
 }
 
+func TestABindingThatNobodyHeardOfIsNotDelivered(t *testing.T) {
+	withUnheardBinding(t, func(f *fleet, site []*machine, first <-chan error) {
+		b, _, err := site[0].lookUp(f.t.Context(), source.Target{Repo: target.Repo, Revision: "v2"}, func(string) {})
+		if !errcode.Is(err, errcode.Unavailable) {
+			f.t.Errorf("v2 is %+v: %v", b, err)
+		}
+		<-first
+	})
+}
+
+func TestATagWithTwoTentativeBindingsCanBePulledByIdentifier(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		one := release
+		one.Tag, one.Tentative = "v2", true
+		one.ID[0]++
+		other := one
+		other.ID[0]++
+		site[0].learn(one, other)
+		for _, revision := range []string{one.Commit(), one.Commit()[:12]} {
+			if tag := f.lookUp(site[1], revision); tag != "v2" {
+				f.t.Errorf("%s is %q", revision, tag)
+			}
+		}
+	})
+}
+
 func TestABindingThatNobodyHeardOfIsConfirmedIfItHasNoRival(t *testing.T) {
 	withUnheardBinding(t, func(f *fleet, site []*machine, first <-chan error) {
 		f.move(0, site...)
