@@ -37,7 +37,7 @@ func openNames(n *Node) (*names.Service, error) {
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		Roster: n.roster.listed, BootstrapExpect: cfg.BootstrapExpect,
+		Roster: n.roster.listed, Former: n.roster.former, BootstrapExpect: cfg.BootstrapExpect,
 	}, namesHost{n})
 }
 

@@ -18,6 +18,8 @@ type rosterFile struct {
 	cfg   Config
 	saver loop.Saver[membership.Record]
 
+	// former is this node's address in the roster that it started with.
+	former wire.Addr
 	// listed are all members, with or without a vote.
 	listed  []wire.Addr
 	edition wire.Edition
@@ -34,6 +36,7 @@ func (r *rosterFile) read() (membership.Record, error) {
 	}
 	record, err := state.LoadRoster(r.cfg.Data, r.cfg.Site)
 	record.Self = cmp.Or(record.Self, r.cfg.MovedFrom)
+	r.former = record.Self
 	record = record.MovedTo(r.cfg.Listen)
 	r.members, r.listed, r.edition = record.Members, record.Listed(), record.Edition
 	return record, err

@@ -3,6 +3,7 @@ package names
 import (
 	"os"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -22,7 +23,7 @@ func TestDisksFromBeforeThereWereVotesWaitForTheirRoster(t *testing.T) {
 		f.kill(site...)
 		back := site[:2]
 		for i, m := range back {
-			m.config.Data, m.config.Roster = backups[i], []wire.Addr{site[0].config.Self, site[1].config.Self, site[2].config.Self}
+			m.config.Data, m.config.Roster = backups[i], addrsOf(site)
 			if err := os.Remove(m.config.Data + "/names/votes"); err != nil {
 				f.t.Fatal(err)
 			}
@@ -58,4 +59,38 @@ func TestClonesOfOneDiskDoNotStandInForEachOther(t *testing.T) {
 		f.boot(others...)
 		f.wantNoVoice(site[0])
 	})
+}
+
+func TestAnOldDiskThatLearnsOfTheNamespaceLateWaitsForItsRoster(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.wipe(site[:2]...)
+		f.kill(site[2])
+		site[1].config.Namespaces, site[1].config.Roster = nil, addrsOf(site)
+		f.boot(site[:2]...)
+		f.wantNoVoice(site[1])
+		f.start(site[2])
+		f.agree(site, site...)
+		f.wantLatest(site[1], "v1")
+	})
+}
+
+func TestAMachineMayMoveInTheRestartThatSetsANamespace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		all := f.addSite("here", 4)
+		before, after := all[:3], all[1:]
+		for _, m := range after {
+			m.config.Roster, m.config.Former = addrsOf(before), m.config.Self
+		}
+		all[3].config.Former = all[0].config.Self
+		f.boot(after...)
+		f.mustPublish(after[0], "v1")
+	})
+}
+
+func addrsOf(machines []*machine) (addrs []wire.Addr) {
+	for _, m := range machines {
+		addrs = append(addrs, m.config.Self)
+	}
+	return addrs
 }

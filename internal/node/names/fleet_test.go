@@ -37,6 +37,8 @@ type machine struct {
 	closed bool
 	// mute is set if it cannot call, and can only be called.
 	mute bool
+	// met are the members of every roster that its present run has had.
+	met []wire.Addr
 	// beforeSend, if set, is called before it sends anything.
 	beforeSend func()
 	// forwarded has where its connections to some addresses really lead.
@@ -84,6 +86,7 @@ func (f *fleet) start(machines ...*machine) {
 		if err != nil {
 			f.t.Fatal(err)
 		}
+		m.met = slices.Clone(m.config.Roster)
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(ctx) })
@@ -106,9 +109,13 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 		addrs = append(addrs, m.config.Self)
 	}
 	var away wire.Away
-	for _, m := range f.machines {
-		if m.config.Site == side[0].config.Site && !slices.Contains(roster, m) {
-			away.Add(m.config.Self)
+	for _, m := range side {
+		m.met = append(m.met, addrs...)
+		for _, addr := range m.met {
+			moved := slices.ContainsFunc(roster, func(other *machine) bool { return other.config.Former == addr })
+			if !slices.Contains(addrs, addr) && !moved {
+				away.Add(addr)
+			}
 		}
 	}
 	for _, m := range side {

@@ -52,8 +52,9 @@ type Config struct {
 	// Seeds returns this site's seeds, and Remotes those of the other sites. Both may change.
 	Seeds   func() []wire.Addr
 	Remotes func() map[string][]wire.Addr
-	// Roster has the members that the disk listed as the node started.
+	// Roster has the members that the disk listed as the node started, and Former the node's own address then.
 	Roster []wire.Addr
+	Former wire.Addr
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
 	// BootstrapExpect is the fewest nodes with which the site may start.
@@ -175,7 +176,7 @@ func Open(cfg Config, host Host) (*Service, error) {
 		}
 	}
 	if s.inUse() && len(cfg.Roster) > 1 && s.votes.of(cfg.Site).Epoch == 0 {
-		s.votes.set(registry.Presume(cfg.Site, cfg.Roster))
+		s.votes.set(registry.Presume(cfg.Site, cfg.Roster, cfg.Former, cfg.Self))
 	}
 	if !cfg.Self.IsValid() {
 		s.greet()

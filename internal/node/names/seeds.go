@@ -28,6 +28,11 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
 		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
 	}
+	// A presumed electorate names the machines to wait for. Without one, any that has left may have voted.
+	if r.electorate().Epoch == 0 && r.lacksMachines() {
+		return fmt.Sprintf(doubt+"bring back the machines that have left it, or run `%s` if they have no names to tell of",
+			giveUpCommand)
+	}
 	if r.knowsNames() { // Names without an electorate are an older build's.
 		return ""
 	}

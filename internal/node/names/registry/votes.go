@@ -21,11 +21,12 @@ const reset = 1 << 24
 const presumed = 1
 
 // Presume returns what stands for a site's electorate on a disk that has its roster and no electorate, as one from before an
-// upgrade. Any of those members may have voted since. None has a run, so all must answer.
-func Presume(site string, roster []wire.Addr) wire.Electorate {
+// upgrade. Any of those members may have voted since. None has a run, so all must answer. The disk's own machine
+// was at former, and is at self.
+func Presume(site string, roster []wire.Addr, former, self wire.Addr) wire.Electorate {
 	e := wire.Electorate{Site: site, Epoch: presumed}
-	for _, addr := range sorted(roster) {
-		e.Voters = append(e.Voters, wire.Voter{Addr: addr})
+	for _, addr := range sorted(roster, []wire.Addr{self}) {
+		e.Voters = append(e.Voters, wire.Voter{Addr: addr, Left: addr == former && former != self})
 	}
 	return e
 }
