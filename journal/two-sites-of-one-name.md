@@ -18,7 +18,7 @@ that its tag did not exist, and gave an older one as the latest with no warning.
   seen, and a pull without a tag says so. A tag that it has unpublished itself still gives exit 3.
 
 **The cost.** Exit 5 and a note, in those cases. A site that retires most of its seeds has them until `--join` is changed or `kettle give-up` is run, though
-its pulls still move a cache's refs. A lookup waits up to half a second for a silent seed. A first publish with most seeds not started waits for `kettle give-up`.
+its pulls still move a cache's refs. A lookup may wait for a seed that has just fallen silent. A first publish with most seeds not started waits for `kettle give-up`.
 `NameReply` and the electorate each have a new field.
 
 **Tests.** In `internal/node/names/seeds_test.go`: `TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies`,

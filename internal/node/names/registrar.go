@@ -35,6 +35,9 @@ type registrar struct {
 	counting chan struct{}
 	// challenge is drawn anew whenever a member turns out to have restarted.
 	challenge uint64
+	// silentSeeds are no members, and did not answer when they were last asked.
+	silentSeeds []wire.Addr
+	askedSeeds  time.Time
 }
 
 // poller keeps in touch with one member, or with one other site through any of its nodes.

@@ -62,27 +62,45 @@ func (c *rollCall) missingSeed() wire.Addr {
 	all, lost := c.cfg.Seeds(), c.electorate().Lost
 	seeds := slices.DeleteFunc(slices.Clone(all), func(seed wire.Addr) bool { return slices.Contains(lost, seed) })
 	c.mu.Lock()
-	line, peak := c.line, max(c.site.Peak, len(c.line))
+	peak := max(c.site.Peak, len(c.line))
 	c.mu.Unlock()
 	tooFew := func(missing []wire.Addr) bool {
 		return 2*len(missing) <= len(all) || peak-len(c.heard) < c.cfg.BootstrapExpect
 	}
-	if c.until(func() bool { return tooFew(without(seeds, c.heard)) }) {
+	// A seed that failed a moment ago is not waited for again, or every lookup and every step of a publish would be slow.
+	failing, strangers := c.sortSeeds(seeds)
+	c.until(func() bool { return tooFew(without(seeds, c.heard)) || !tooFew(without(failing, c.heard)) })
+	missing := without(seeds, c.heard)
+	if !tooFew(missing) && len(strangers) > 0 && tooFew(without(failing, c.heard)) {
+		silent, refusing := c.askSeeds(strangers, retryPatience)
+		missing = slices.DeleteFunc(missing, func(seed wire.Addr) bool {
+			return slices.Contains(strangers, seed) && !slices.Contains(silent, seed) && !slices.Contains(refusing, seed)
+		})
+		c.pollers.Lock()
+		c.silentSeeds, c.askedSeeds = silent, time.Now()
+		c.pollers.Unlock()
+	}
+	if tooFew(missing) {
 		return wire.Addr{}
 	}
-	var members, strangers []wire.Addr // A stranger may be another address of a member.
-	for _, seed := range without(seeds, c.heard) {
-		if slices.Contains(line, seed) {
-			members = append(members, seed)
-		} else {
+	return missing[0]
+}
+
+// sortSeeds returns the seeds that have just failed to answer, and the others that are not polled. One of those may be
+// another address of a member.
+func (r *registrar) sortSeeds(seeds []wire.Addr) (failing, strangers []wire.Addr) {
+	r.pollers.Lock()
+	defer r.pollers.Unlock()
+	for _, seed := range seeds {
+		switch p := r.members[seed]; {
+		case p != nil && errors.Is(p.err, errSilent) && !errors.Is(p.err, errEnded),
+			p == nil && slices.Contains(r.silentSeeds, seed) && time.Since(r.askedSeeds) < pollPause:
+			failing = append(failing, seed)
+		case p == nil && seed != r.cfg.Self:
 			strangers = append(strangers, seed)
 		}
 	}
-	silent, refusing := c.askSeeds(strangers, retryPatience)
-	if missing := slices.Concat(members, silent, refusing); !tooFew(missing) {
-		return missing[0]
-	}
-	return wire.Addr{}
+	return failing, strangers
 }
 
 func without(seeds []wire.Addr, heard []wire.Voter) []wire.Addr {

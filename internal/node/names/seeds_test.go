@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -53,6 +54,25 @@ func TestWipedSeedsThatAreCutOffConfirmNoPublishThatTheirSiteDenies(t *testing.T
 			f.wantLatest(site[0], "v4")
 		})
 	}
+}
+
+func TestASilentSeedDoesNotSlowEveryLookup(t *testing.T) {
+	onSeededSite(t, 1, 0, func(f *fleet, site []*machine) {
+		f.move(1, site[0])
+		for _, roster := range [][]*machine{site, site[1:]} {
+			f.agree(roster, site[1:]...)
+			var waited time.Duration
+			for range 10 {
+				time.Sleep(headCountLife)
+				began := time.Now()
+				f.wantLatest(site[2], "")
+				waited += time.Since(began)
+			}
+			if waited > 2*retryPatience {
+				f.t.Errorf("in a roster of %d, ten lookups have waited for %s", len(roster), waited)
+			}
+		}
+	})
 }
 
 func TestAnotherSiteHearsThatSeedsAreMissing(t *testing.T) {
