@@ -13,7 +13,8 @@ latest, denied a newer one, and bound it again.
 **The fix.** A node that uses names, and has a roster but no electorate, saves that roster as a presumed one. None of its voters has a run, so every one must answer,
 as after a power cut. Any real electorate outranks it, and the checks of a first start still apply.
 
-A tester of this fix found two gaps. A machine that had moved was awaited at its old address; it now strikes that out itself. And an old disk that learnt of the
+A tester of this fix found two gaps. A machine that had moved was awaited at its old address; it now strikes that out itself, unless its disk is of the
+older build, which did not record its address. And an old disk that learnt of the
 namespace only later, from a wiped machine, had presumed nothing. So a site with no electorate at all starts none while a machine that has left it is
 [away](machines-that-are-long-away.md).
 
