@@ -11,10 +11,12 @@ many bytes as it has, and appends the rest. A job's endpoint kept no record at a
 **The fix.** The resume gets 409, like any other range that could join two versions. A job's endpoint uses the same ledger, in a folder of its
 user's, and redirects a `HEAD` to the commit as the daemon does, so that the hub's own clients resume there.
 
-The daemon's folder was not used, since a job must not wait for the daemon. A job that holds an old commit as `main` would also stop
-other users' ranges.
+That missed a download which goes from the daemon to a job, or between jobs with different homes. So the daemon keeps a second ledger for the whole
+machine, to which jobs report. It is not their only one, since a job must work without the daemon. It stops only resumes, or a job that holds an old commit as `main`
+would stop other users' reads by ranges.
 
 **The cost.** A client that could have started over now fails, and its partial file has to be deleted. For a week after a user's jobs have held two
-versions of a file, they can read its end by ranges only under the commit's name. A job's first download of a file by a branch costs a sync.
+versions of a file, they can read its end by ranges only under the commit's name. A job's first download of a file by a branch costs two syncs, and up to 2 s if the daemon is paused.
 
-**The tests.** `TestNoResumeJoinsTwoCommits`, `TestNoResumeJoinsTheCommitsOfTwoJobs` and `TestAJobThatCanRecordNothingResumesNothing`.
+**The tests.** `TestNoResumeJoinsTwoCommits`, `TestNoResumeJoinsTheCommitsOfTwoJobs`, `TestNoResumeJoinsWhatTwoEndpointsOfAMachineHaveSent` and
+ `TestAJobThatCanRecordNothingResumesNothing`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,7 @@ func (d *daemon) endpointService(listener, handed net.Listener, settings config.
 		servers, serving := errgroup.WithContext(serving)
 		forJobs := api.New(handed)
 		forJobs.Handle("/", hub)
+		forJobs.Handle(hfproxy.ResumesPattern, http.HandlerFunc(hub.ServeResumes))
 		servers.Go(func() error { return forJobs.Serve(serving) })
 		if listener == nil {
 			cfg.Log.Error(errEndpointTaken.Error())

@@ -61,7 +61,7 @@ func NewJob(releases []Release, hub string, daemon func(context.Context) (net.Co
 	}
 	own.ledger = NewLedger(userLedger())
 	if daemon != nil {
-		j.daemon = own
+		j.daemon, own.toDaemon = own, true
 		own.hub = &url.URL{Scheme: "http", Host: "localhost"}
 		own.transport.Proxy = nil
 		own.transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) { return daemon(ctx) }

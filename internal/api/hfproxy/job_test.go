@@ -3,9 +3,11 @@ package hfproxy
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -62,5 +64,48 @@ func TestAJobThatCanRecordNothingResumesNothing(t *testing.T) {
 		if got, body := getInJob(t, strings.Repeat("a", 40), "the job's", span); (got == http.StatusPartialContent) != served {
 			t.Errorf("%s got %d, %s", span, got, body)
 		}
+	}
+}
+
+func TestNoResumeJoinsWhatTwoEndpointsOfAMachineHaveSent(t *testing.T) {
+	w := newWorld(t)
+	routes := http.NewServeMux()
+	routes.HandleFunc(ResumesPattern, w.mirror.ServeResumes)
+	daemon := httptest.NewServer(routes)
+	defer daemon.Close()
+	inJob := func(path, span string) int { // It holds a version that the hub does not have, and has a home of its own.
+		listing := source.Listing{Repo: "org/model", Commit: strings.Repeat("a", 40), Files: []source.Entry{
+			{Path: path, Key: source.Key{Kind: source.SHA256, Size: 100}},
+		}}
+		job, err := NewJob([]Release{{Listing: listing, Revisions: []string{"main"}}}, w.front.URL, func(ctx context.Context) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", daemon.Listener.Addr().String())
+		}, "", nil)
+		w.must(err)
+		job.own.ledger = NewLedger(t.TempDir())
+		r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/"+path, nil), httptest.NewRecorder()
+		r.Header.Set("Range", span)
+		job.ServeHTTP(got, r)
+		return got.Code
+	}
+	w.do("GET " + branchURL)
+	if got := inJob(shard, "bytes=10-"); got != http.StatusConflict {
+		t.Errorf("a job resumed what the daemon had begun: %d", got)
+	}
+	inJob("config.json", "bytes=0-")
+	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=10-"), 409, "")
+	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=90-99"), 206, "")
+}
+
+func TestALedgerThatAnyoneCanWriteToIsBounded(t *testing.T) {
+	l := NewLedger(t.TempDir())
+	l.most = 1
+	for version := range maxVersions + 2 {
+		if _, err := l.Admit("one", strconv.Itoa(version), Whole, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p, _ := read(l.Path("one"))
+	if _, err := l.Admit("two", "0", Whole, 0); err == nil || len(p) > maxVersions+1 {
+		t.Errorf("a page has %d versions, and another name gave %v", len(p), err)
 	}
 }

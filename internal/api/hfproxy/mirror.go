@@ -38,10 +38,15 @@ type Mirror struct {
 	check      func(ctx context.Context, address string) error // is asked before a request is relayed
 	writesFrom []netip.Prefix
 	ledger     *Ledger
-	timing     timing
-	listings   *shares[question, answer]
-	loans      *shares[loanName, storage.Excerpt]
-	traffic    *traffic
+	// machine is the ledger of all the machine's endpoints. A job has none, but if toDaemon is set its hub does, and has been
+	// told of the downloads in told.
+	machine  *Ledger
+	toDaemon bool
+	told     sync.Map
+	timing   timing
+	listings *shares[question, answer]
+	loans    *shares[loanName, storage.Excerpt]
+	traffic  *traffic
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
 	writes, unlistable *recentRepos
 
@@ -73,6 +78,8 @@ func New(n *node.Node, cfg Config) *Mirror {
 		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
 		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory),
 	}
+	m.machine = NewLedger(filepath.Join(cfg.Data, "served", "machine"))
+	m.machine.most = maxResumable
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	m.listings = newShares[question, answer](ctx, &m.workers)

@@ -100,7 +100,11 @@ func (t *transfer) admit(location string) error {
 	} else if t.span.resumes {
 		part = Tail // It may be one of an earlier version, though this one is empty.
 	}
-	admitted, err := t.ledger.Admit(t.target.String()+" "+t.entry.Path, t.entry.Key.String(), part, t.span.reach())
+	var err error
+	admitted := t.admittedOnMachine(t.span.resumes && part == Tail)
+	if admitted {
+		admitted, err = t.ledger.Admit(t.target.String()+" "+t.entry.Path, t.entry.Key.String(), part, t.span.reach())
+	}
 	switch {
 	case err != nil && t.node == nil && !t.span.resumes:
 		return nil // A job's user need not have a folder to write to.

@@ -47,9 +47,12 @@ const (
 type Ledger struct {
 	dir string
 	now func() time.Time
+	// most, unless it is zero, is how many names it takes.
+	most int
 
 	mu    sync.Mutex // makes deciding and recording one step
 	swept time.Time
+	pages int // as of the last sweep, with those that have been begun since
 }
 
 // page says, for each version, when parts of it were last handed out.
@@ -60,8 +63,13 @@ type entry struct {
 	Tail time.Time `json:"tail,omitzero"`
 }
 
-// unknown stands for whatever a damaged page said.
-const unknown = "unknown"
+const (
+	// unknown stands for whatever a damaged page said, and for the versions beyond a page's maxVersions.
+	unknown     = "unknown"
+	maxVersions = 32
+)
+
+var errLedgerFull = errors.New("the record of downloads is full")
 
 // NewLedger returns the ledger in dir. It touches the disk only when it is used.
 func NewLedger(dir string) *Ledger { return &Ledger{dir: dir, now: time.Now} }
@@ -95,6 +103,9 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 			return false, nil
 		}
 	}
+	if _, known := p[version]; !known && len(p) >= maxVersions {
+		version = unknown
+	}
 	e := p[version]
 	if now.Sub(e.Any) < renewal && (part != Tail || now.Sub(e.Tail) < renewal) {
 		return true, nil
@@ -102,8 +113,13 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 	if e.Any = now; part == Tail {
 		e.Tail = now
 	}
+	if l.sweep(now); len(p) == 0 {
+		if l.most > 0 && l.pages >= l.most {
+			return false, errLedgerFull
+		}
+		l.pages++
+	}
 	p[version] = e
-	l.sweep(now)
 	if err := l.write(path, p); err != nil {
 		return false, vfs.Problem(err)
 	}
@@ -166,9 +182,11 @@ func (l *Ledger) sweep(now time.Time) {
 	}
 	l.swept = now
 	files, _ := os.ReadDir(l.dir)
+	l.pages = len(files)
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && !remembered(now, info.ModTime()) {
 			_ = os.Remove(filepath.Join(l.dir, file.Name()))
+			l.pages--
 		}
 	}
 }
