@@ -25,9 +25,18 @@ func TestASiteThatIsStarvedOfProcessorTimeGoesOn(t *testing.T) {
 	}
 }
 
-// For five minutes, every machine runs for 0.3 s after each pause of 4 s. The pull needs half a second of the origin.
 func TestASiteThatIsBadlyStarvedGoesOn(t *testing.T) {
-	const run, pause, starved = 0.3, 4, 300
+	if err := starve(t, 4); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASiteWhosePausesAreHalfOfDeadAfterGoesOn(t *testing.T) { knownissue.Expect(t, starve(t, 8)) }
+
+// starve lets every machine run for 0.3 s after each pause, for five minutes. The pull needs half a second of the origin.
+func starve(t *testing.T, pause float64) (bug error) {
+	t.Helper()
+	const run, starved = 0.3, 300
 	st := story{nodes: 5, size: 4 * sim.MiB, pulls: map[int]float64{1: 3}}
 	for node := range st.nodes {
 		for at := 2 + 0.37*float64(node); at < starved; at += pause + run {
@@ -38,9 +47,8 @@ func TestASiteThatIsBadlyStarvedGoesOn(t *testing.T) {
 	if r.Err != nil {
 		t.Fatal(r.Err)
 	}
-	var bug error
 	if r.Longest > seconds(starved-10) {
 		bug = fmt.Errorf("the pull took %s, which is as long as the machines were starved", r.Longest)
 	}
-	knownissue.Expect(t, bug)
+	return bug
 }
