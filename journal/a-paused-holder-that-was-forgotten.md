@@ -13,7 +13,8 @@ A record that is too old would make pulls wait for a machine that no longer has 
 a member that has reported or that a copy in memory covers, and from a sender whose roster is older than its own.
 
 **What is left.** It takes about two seconds to find that a member is paused, and a fault within that time has the old effect: `TestAHolderThatIsPausedAsItsSiteRestartsIsRemembered` is
-expected to fail. Saving every holder all the time would close that, but every download and every `rm` would then have to wait for four disks. Of two paused holders of a file, one is named.
+expected to fail. Saving every holder all the time would close that, but every download and every `rm` would then have to wait for four disks. Of two paused holders of a file only one is named,
+which `TestTheSecondOfTwoPausedHoldersIsRemembered` shows.
 
 **Cost.** Two fields of `ReplicateBudget`, and a write on four machines when a holder is paused or wakes.
 
