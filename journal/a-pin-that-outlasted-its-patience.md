@@ -10,7 +10,9 @@ not answer. So did every retry.
 
 **Fix.** A machine says when its action has begun, and each such word renews the patience. One that falls silent is given up as before.
 
-**Cost.** A machine whose disk hangs in the middle of a pin is waited for until the command is interrupted, as a local `pin` would be. The
-reply has one more field.
+**Then.** A tester of this fix hung one machine's disk, and the command waited for ever, without a word. A machine whose store has hashed
+and copied nothing for 90 s now says so, and is named as having failed. See `TestAMachineWhoseDiskHangsDuringACommandIsNamed`.
+
+**Cost.** A hung disk is named after 90 s, where it was after 23. The reply has one more field.
 
 **Tests.** `TestAMachineThatIsCarryingOutACommandIsWaitedFor`.

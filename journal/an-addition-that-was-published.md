@@ -10,7 +10,10 @@ alone.
 
 **Fix.** The entry says that it was added. It then counts as a release of its own, whose files `unpublish` spares as it does any other's.
 
-**Cost.** On that machine the files stay until they are evicted or removed. An addition by an earlier build has no such mark, until it is
-added again.
+**Then.** A tester of this fix showed the same for an addition by an earlier build, which has no mark. When a data folder is upgraded, each
+listing with no origin that has never been published now gets one. See `TestAnEarlierBuildsAdditionOutlastsAnUnpublishOfTheSameFiles`.
+
+**Cost.** On that machine the files stay until they are evicted or removed. The first start after the upgrade reads the whole catalog. What
+was both added and published before it cannot be told from what was only published.
 
 **Tests.** `TestAnAdditionOutlastsAnUnpublishOfTheSameFiles`.

@@ -248,3 +248,19 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	n.loop.Post(func() { n.counters.received.Origin += key.Size })
 	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), nil
 }
+
+// markEarlierAdditions marks the listings of an earlier build, which did not say what was added. One with no origin that has
+// never been published can only be an addition's.
+func (n *Node) markEarlierAdditions() {
+	if !n.openFiles.store.Upgraded {
+		return
+	}
+	for item := range n.resolver.catalog.All() {
+		if item.Origin() != source.NoOrigin || len(n.names.Titles(item.Sum())) > 0 {
+			continue
+		}
+		if err := n.resolver.catalog.MarkAdded(item); err != nil {
+			n.cfg.Log.Warn("cannot mark an addition, so an unpublish of the same files would remove it; add it again", "error", err)
+		}
+	}
+}

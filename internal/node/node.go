@@ -213,16 +213,9 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
-	files.Kept = n.names.Keeps
-	n.collector = gc.New(gc.Config{
-		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
-		Published: n.names,
-	}, collectorHost{n})
-	files.Pinned = n.collector.Pinned
-	n.openFiles.collector = n.collector
-	n.wants.onHold = n.collector.Holds().Has
+	n.markEarlierAdditions()
+	n.openCollector(files, listings)
 	n.openFiles.private = n.gate.ledger
-	n.gate.pins = n.collector.Pins
 	n.resolver.gate = n.gate
 	n.wants.bases = coding.NewLibrary(files, n.gate.ledger)
 	n.coded = newCodedLinks(n.wants.bases, n.wants, cfg.Site, cfg.WANRate)
@@ -244,6 +237,20 @@ func Open(cfg Config) (_ *Node, err error) {
 	inside.core = n.core
 	n.openFiles.reportStored()
 	return n, nil
+}
+
+// openCollector makes the collector, and tells the other parts what may not be removed.
+func (n *Node) openCollector(files *storage.Store, listings *catalog.Catalog) {
+	cfg := n.cfg
+	files.Kept = n.names.Keeps
+	n.collector = gc.New(gc.Config{
+		Data: cfg.Data, Quota: cfg.Quota, KeepFree: cfg.KeepFree, Store: files, Catalog: listings, Log: cfg.Log,
+		Published: n.names,
+	}, collectorHost{n})
+	files.Pinned = n.collector.Pinned
+	n.openFiles.collector = n.collector
+	n.wants.onHold = n.collector.Holds().Has
+	n.gate.pins = n.collector.Pins
 }
 
 func (n *Node) coreConfig(roster membership.Record, receipts *receiptFile) core.Config {

@@ -36,6 +36,7 @@ func (s *Store) checkFormat(dir string) error {
 			"%s has store format %s, and this kettle reads format %s; run the version that wrote it, or choose another --data",
 			dir, version, formatVersion)
 	}
+	s.Upgraded = agreedVersion(text) == formatBefore
 	if right := strings.Repeat(formatLabel+formatVersion+"\n", formatCopies); text != right {
 		_, _ = marker.WriteAt([]byte(right), 0)
 		_ = marker.Truncate(int64(len(right)))

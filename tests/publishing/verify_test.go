@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
@@ -65,9 +67,28 @@ func TestAPinOfAPublishedReleaseNeedsJustWhatWasPulled(t *testing.T) {
 }
 
 func TestAnAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) {
+	unpublishAnAddition(t, func(*fleet, *cluster.Node) {})
+}
+
+func TestAnEarlierBuildsAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) {
+	unpublishAnAddition(t, func(f *fleet, n *cluster.Node) {
+		n.Stop()
+		listings, err := catalog.Open(filepath.Join(n.Data, "catalog"))
+		f.Must(err)
+		for item := range listings.All() {
+			f.Must(listings.Forget(item))
+			f.Must(listings.Save(source.Target{}, catalog.Credential{}, item.Listing, nil))
+		}
+		f.Must(os.WriteFile(filepath.Join(n.Data, "store", "format"), []byte(strings.Repeat("kettle store format 1\n", 3)), 0))
+		n.Boot()
+	})
+}
+
+func unpublishAnAddition(t *testing.T, afterAdding func(*fleet, *cluster.Node)) {
 	f := start(t, 3, 0, patient...)
 	adder := f.here[2]
 	id := f.kettle(0, adder, "add", f.write(checkpoint("one"))).Stdout
+	afterAdding(f, adder)
 	f.publish(adder, "one", "team/policy@v1")
 	f.kettle(0, adder, "unpublish", "team/policy@v1")
 	f.Await("the copies have been given up", func() bool {

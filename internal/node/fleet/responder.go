@@ -24,6 +24,8 @@ const (
 	maxReleases = 500
 	// readyPatience is how long the machine's disk gets to show that it works.
 	readyPatience = 2 * time.Second
+	// stallTime is how long an action may go on while the store hashes and copies nothing. It allows for a long sync.
+	stallTime = 90 * time.Second
 )
 
 // Host is the node that a responder answers for.
@@ -33,6 +35,8 @@ type Host interface {
 	Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error)
 	// SharedSettings returns the settings that all machines of a site should have alike.
 	SharedSettings() map[string]string
+	// Worked is a number that rises while the store hashes or copies. It must not block.
+	Worked() int64
 }
 
 // Responder carries out the commands that reach a node. The loop owns it.
@@ -48,6 +52,9 @@ type Responder struct {
 type result struct {
 	// acting is set once the command has had its turn in the store.
 	acting atomic.Bool
+	// worked is Host.Worked as it was last seen during the action, and moved is when that had changed.
+	worked int64
+	moved  time.Time
 	permit permit
 	body   []byte
 	expiry *time.Timer
@@ -75,12 +82,22 @@ func (r *Responder) Obey(m *wire.Command) {
 	case res.body != nil:
 		res.expiry.Reset(resultLife)
 		answer(res.body)
+	case res.acting.Load() && res.stalled(r.host.Worked()):
+		answer(encode(failure(errcode.New(errcode.Unavailable,
+			"it has begun, and may yet finish, but its disk has made no progress for %v; check that machine", stallTime))))
 	case c.changesStore() && (known || res.permit.check() != nil):
 		answer(encode(reply{Stamp: r.stamper.now(), Running: known, Acting: res.acting.Load()}))
 	case !known && len(r.results) < maxResults:
 		r.results[m.ID] = res
 		r.loop.Work(func() { r.carryOut(m.ID, c, res) })
 	}
+}
+
+func (res *result) stalled(worked int64) bool {
+	if res.moved.IsZero() || worked != res.worked {
+		res.worked, res.moved = worked, time.Now()
+	}
+	return time.Since(res.moved) > stallTime
 }
 
 // carryOut runs on a worker.

@@ -27,6 +27,8 @@ type relay struct {
 	deliver int
 	// takes is how long the action then lasts.
 	takes time.Duration
+	// hung is set if the disk does nothing meanwhile.
+	hung  bool
 	acted atomic.Int64
 	sent  []*wire.Command
 }
@@ -77,6 +79,13 @@ func (r *relay) Manage(_ context.Context, request inventory.Request, caller inve
 		time.Sleep(r.takes)
 	}
 	return report, err
+}
+
+func (r *relay) Worked() int64 {
+	if r.hung {
+		return 0
+	}
+	return time.Now().Unix()
 }
 
 // remove runs a command to its end, and returns whether the machine answered.
@@ -150,4 +159,16 @@ func TestAMachineThatIsCarryingOutACommandIsWaitedFor(t *testing.T) {
 			time.Sleep(r.takes)
 		})
 	}
+}
+
+func TestAMachineWhoseDiskHangsDuringACommandIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay(t)
+		r.takes, r.hung = time.Hour, true
+		began := time.Now()
+		if answered := r.remove(15 * time.Second); answered || time.Since(began) > 2*time.Minute {
+			t.Errorf("after %v, answered is %v", time.Since(began), answered)
+		}
+		time.Sleep(r.takes)
+	})
 }

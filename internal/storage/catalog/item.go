@@ -35,6 +35,12 @@ func (i Item) Credentials() []Credential { return i.credentials }
 // Added reports whether the listing is of files that somebody has added by hand on this machine.
 func (i Item) Added() bool { return i.record.Added }
 
+// MarkAdded makes an item count as added from now on.
+func (c *Catalog) MarkAdded(item Item) error {
+	item.record.Added = true
+	return c.save(source.Target{}, item.record)
+}
+
 // Parts returns the identifiers of the selections from the listing that were pulled alone.
 func (i Item) Parts() (ids []manifest.Hash) {
 	for _, part := range i.record.releases()[1:] {
