@@ -10,7 +10,7 @@ Found by: a tester of the fix for paused holders, on real daemons
 Only then does the command end.
 
 **What is left.** An eviction does not wait, so a pause within its round trip has the old effect. So has a removal on a machine that is cut off, and is then paused.
-The pull names the machine and the way out.
+The pull names the machine and the way out. `TestAPausedMemberIsNotCreditedWithAFileThatItHasJustEvicted` is expected to fail.
 
 **Cost.** A new message. `rm` and `gc` take two round trips longer, and up to 5 s on a machine that has no coordinator.
 

@@ -14,8 +14,9 @@ Found by: the author of the fix for new voters, whose new field drew the simulat
 **Fix.** A coordinator keeps its predecessor's threshold until it has measured the origin, and keeps using the helpers that it finds. Askers get no lease for up to a second while helpers
 are being found. Every asker is introduced to every helper, whichever came first.
 
-**What is left.** About one run in twenty still takes over 20 s, and the worst of 430 took 32 s.
+**What is left.** About one run in twenty still takes over 20 s, and the worst of 430 took 32 s. `TestWeakAskersMakeNoScheduleLate` is expected to fail.
 
 **Cost.** The origin link can idle for up to a second when the askers are first found slow.
 
-**Tests.** `TestWeakAskersKeepTheirHelpersThroughAChangeOfCoordinator`. `TestPiecesAreNotTrappedBehindWeakAskers` allows 3 late runs of 12 where it allowed 10 and 7.
+**Tests.** `TestWeakAskersKeepTheirHelpersThroughAChangeOfCoordinator`. `TestPiecesAreNotTrappedBehindWeakAskers` has its first seed and limit again.
+Its runs on more seeds are now `TestWeakAskersMakeFewSchedulesLate`, which allows 3 late ones of 12 where it allowed 10 and 7.

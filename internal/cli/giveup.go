@@ -19,7 +19,8 @@ func newGiveUpCommand() *cobra.Command {
 		Long: `Declare dead every machine of this site that does not answer. A site that has lost
 its majority waits, because the rest may be running behind a firewall. If they are
 gone for good, run this once, on any machine that is left. It also ends the wait
-for a paused machine that holds the only copy of a file.
+for a paused machine that holds the only copy of a file, for missing seeds, and
+for machines that have left and might know a tag or an identifier.
 
 Do not run it on both sides of a network split: each side would fetch its own
 copy of every release, and could bind a tag differently. A machine that returns

@@ -17,7 +17,7 @@ func newPathCommand() *cobra.Command {
 	duration := config.Age(defaultHold)
 	cmd := &cobra.Command{
 		Use:   "path TARGET [FILE]...",
-		Short: "Print a read-only folder that has a release, with no copy",
+		Short: "Print a read-only folder that has a release, usually with no copy",
 		Long: `Get a release, and print a read-only folder of the node's own that has its files.
 Nothing is copied to your folders, whichever filesystem they are on.
 

@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/lab/sim"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // weakAskers has ten machines of forty, which upload at a twentieth of the origin's rate, ask before the rest.
@@ -20,15 +22,40 @@ func weakAskers(seed uint64, lead time.Duration) sim.Scenario {
 	return s
 }
 
-// The rest ask during the download, or after it. One schedule in twenty is late, so the allowance is passed about
-// once in 400 draws.
 func TestPiecesAreNotTrappedBehindWeakAskers(t *testing.T) {
+	for name, lead := range map[string]time.Duration{"during the download": 10 * time.Second, "after it": 40 * time.Second} {
+		t.Run("the rest ask "+name, func(t *testing.T) {
+			t.Parallel()
+			wantWithin(t, weakAskers(1, lead), 20*time.Second)
+		})
+	}
+}
+
+// The same on more seeds. One schedule in twenty is late, so the allowance is passed about once in 400 draws.
+func TestWeakAskersMakeFewSchedulesLate(t *testing.T) {
 	led := func(lead time.Duration) func(int) sim.Scenario {
 		return func(seed int) sim.Scenario { return weakAskers(uint64(seed), lead) }
 	}
 	allowed := spread{seeds: 12, late: 3, limit: 20 * time.Second, median: 20 * time.Second, most: 35 * time.Second}
 	_ = misses(t, allowed, led(10*time.Second))
 	_ = misses(t, allowed, led(40*time.Second))
+}
+
+// Any change to a message draws the schedules afresh, so this looks for a late one, and stops at the first.
+func TestWeakAskersMakeNoScheduleLate(t *testing.T) {
+	const batch, most = 8, 400
+	var bug error
+	for first := 0; first < most && bug == nil; first += batch {
+		for i, r := range sim.RunAll(batch, func(i int) sim.Scenario { return weakAskers(uint64(first+i), 10*time.Second) }) {
+			if r.Err != nil {
+				t.Fatalf("seed %d: %v", first+i, r.Err)
+			}
+			if worst := slices.Max(r.Waits); worst > 20*time.Second {
+				bug = fmt.Errorf("seed %d: the worst wait is %v", first+i, worst)
+			}
+		}
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestWeakAskersAreServedThroughCachesSmallerThanTheRelease(t *testing.T) {
