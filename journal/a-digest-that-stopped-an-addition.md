@@ -11,6 +11,8 @@ not whole on the node before, no private listing there has delivered it, and eac
 other mark, such as that of `add --private` or of a listing that has been removed, binds as before. The marks stay, so other repositories still
 have to prove that they have the file.
 
+A tester of this fix found that the copy which an interrupted `add` had left bound the next one. The ledger now notes that it came by an addition.
+
 **The cost.** A true private file that the machine has only listed, and that its user got in some other way, is now opened by a plain `add`, as it
 always was on any other machine. Only its repository's serving it could tell the two apart, and `add` has no token to ask with.
 

@@ -8,6 +8,6 @@ Found by: a tester of the clients, on real daemons.
 
 **The fix.** A dry run marks its target, which makes it another question, and that lookup ends at the headers. Nothing can be fetched under its listing.
 
-**The cost.** Such a file is always shown as still to pull, and with a size of 0 if the server states none.
+**The cost.** Such a file is always shown as still to pull, and its size as unknown if the server states none (`TestADryRunSaysThatASizeIsUnknown`).
 
 **The test.** `TestADryRunDownloadsNoFileWithoutAnETag`.

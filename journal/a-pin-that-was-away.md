@@ -11,6 +11,9 @@ a member or a site is missing, the pull waits, says so, and asks the hub and the
 
 To wait after every refusal would let one machine that is off hold up each mistyped name.
 
+A tester of this fix found that the wait also hid the refusal from a pull under way, which took it for a slow hub and went on. Now a private pull ends,
+a commit that has gone is treated as before, and a public pull delivers nothing more while it waits (`TestAPinThatMayBeAwayRenewsNothing`).
+
 **The cost.** A refusal of a name that has ever been pinned waits while any site is out of reach, or a member has been away for under 15 minutes. `pin` can
 take 2.5 s longer. Nodes that were away when the pin was made do not know of it, so one that was there has to reply.
 

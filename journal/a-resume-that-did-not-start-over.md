@@ -15,6 +15,9 @@ That missed a download which goes from the daemon to a job, or between jobs with
 machine, to which jobs report. It is not their only one, since a job must work without the daemon. It stops only resumes, or a job that holds an old commit as `main`
 would stop other users' reads by ranges.
 
+So a closed range can still finish at one endpoint what another began, which `TestNoClosedRangeJoinsWhatAJobAndTheDaemonHaveSent` shows. Such a request cannot be told
+from the read of a Parquet file's footer, and to refuse those for everybody on the machine, for a week after any job had held an old commit, was judged worse.
+
 **The cost.** A client that could have started over now fails, and its partial file has to be deleted. For a week after a user's jobs have held two
 versions of a file, they can read its end by ranges only under the commit's name. A job's first download of a file by a branch costs two syncs, and up to 2 s if the daemon is paused.
 

@@ -7,9 +7,9 @@ in the site then exited 0 with the old bytes. A `#sha256=` in the URL was droppe
 
 **The cause.** The file was stored under the URL's present ETag, and only the sizes were compared.
 
-**The fix.** The file must match the URL's stated digest, or the server's checksum. If there is neither, the node reads the server's file and compares their
-SHA-256. A sample would be cheaper, but would miss a small change.
+**The fix.** The file must match the URL's stated digest, or the server's checksum. If there is neither, the node pulls the server's file and compares their
+SHA-256. At first it read the file by itself, outside the site's bound and `--origin-rate`, as a tester of this fix found (`TestAdditionsOfAURLCostTheSiteOneCopy`). A sample would be cheaper, but would miss a small change.
 
-**The cost.** Such an addition takes one copy from the origin, as a pull would. To avoid that, state the digest, here and in the pulls.
+**The cost.** Such an addition costs what a pull would, and needs room for both files. To avoid that, state the digest, here and in the pulls.
 
 **The test.** `TestAnOldDownloadIsNotAddedAsItsURLsPresentVersion`.

@@ -95,6 +95,7 @@ func describePreview(preview pull.Preview) string {
 	var b strings.Builder
 	var files int
 	var bytes int64
+	total := progress.Size(0)
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "FILE\tSIZE\tSTATE")
 	for _, f := range preview.Files {
@@ -104,11 +105,15 @@ func describePreview(preview pull.Preview) string {
 			files++
 			bytes += f.Size
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", f.Path, progress.Size(f.Size), state)
+		size := progress.Size(f.Size)
+		if total = progress.Size(bytes); f.Unsized {
+			size, total = "unknown", "of unknown size"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", f.Path, size, state)
 	}
 	_ = table.Flush() // A Builder does not fail.
 	fmt.Fprintf(&b, "\nWould pull %d of %s, %s, into %s\n",
-		files, count(len(preview.Files), "file", "files"), progress.Size(bytes), preview.Folder)
+		files, count(len(preview.Files), "file", "files"), total, preview.Folder)
 	if preview.Remembered {
 		b.WriteString("The origin gives no listing now, so this is from an earlier listing.\n")
 	}

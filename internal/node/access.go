@@ -83,7 +83,7 @@ func (n *Node) resolveURL(ctx context.Context, target source.Target, token strin
 		q.Refusal = wire.TokenRefused
 	}
 	if q.Refusal != 0 {
-		pin, pinned, away := n.reportRefusal(ctx, q)
+		pin, pinned, away := n.reportRefusal(ctx, q, err)
 		if pinned {
 			waiting("the server no longer gives the file, but an operator has pinned it")
 			return pin, true, nil
@@ -141,7 +141,7 @@ func (n *Node) applyAnswer(ctx context.Context, q wire.Question, token string, l
 	if q.Refusal = n.extentOf(ctx, q.Target, token, err); q.Refusal != 0 {
 		var pinned bool
 		var away error
-		if listing, pinned, away = n.reportRefusal(ctx, q); !pinned && (away != nil || q.Refusal == wire.Unusable) {
+		if listing, pinned, away = n.reportRefusal(ctx, q, err); !pinned && (away != nil || q.Refusal == wire.Unusable) {
 			return source.Listing{}, false, cmp.Or(away, err)
 		} else if !pinned {
 			return source.Listing{}, false, withPinAdvice(err, q.Target)
@@ -179,7 +179,7 @@ func (n *Node) noteUnheard(answer *wire.Answer, token string) {
 		}
 	} else if refusalIn(answer.Problem, token) != 0 && !answer.Problem.Local {
 		q.Refusal = n.extentOf(n.loop.Context(), q.Target, token, answer.Problem)
-		_, _, _ = n.reportRefusal(n.loop.Context(), q)
+		_, _, _ = n.reportRefusal(n.loop.Context(), q, answer.Problem)
 	}
 }
 
@@ -231,7 +231,7 @@ func refusalIn(err error, token string) wire.Refusal {
 
 // reportRefusal tells every node of every site that the hub has refused a question, so that none lets this caller back
 // in from memory during a later outage. It returns the release if some node has it pinned, or an error if one that is away may.
-func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Listing, pinned bool, away error) {
+func (n *Node) reportRefusal(ctx context.Context, q wire.Question, refusal error) (_ source.Listing, pinned bool, away error) {
 	began := time.Now()
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
 		ctx = n.loop.Context()
@@ -245,7 +245,7 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question) (_ source.Lis
 	// The lookup may have failed because no coordinator passed the report on, even to this node.
 	n.gate.refused(q)
 	if listing, pinned = n.gate.pinned(q.Target); !pinned {
-		return source.Listing{}, false, n.pinAway(q.Target, err)
+		return source.Listing{}, false, n.pinAway(q.Target, refusal, err)
 	}
 	listing.Asked, listing.Allowed = began, began
 	return listing, true, nil

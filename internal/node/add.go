@@ -13,13 +13,13 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
-	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
+	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // minSecret is the size from which a file that is private anywhere keeps an addition from being public. Unrelated
@@ -53,6 +53,10 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	}
 	for _, f := range files {
 		record, err := n.addFile(ctx, f)
+		had[record.Root] = had[record.Root] && !n.gate.cameByAdd(record.Key)
+		if !had[record.Root] {
+			n.gate.noteAdded(record.Key)
+		}
 		if err != nil {
 			return id, fmt.Errorf("%s: %w", f.Path, err)
 		}
@@ -215,7 +219,7 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 
 // keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about
 // content, and the server may have replaced the file since it was downloaded. So without a digest or a checksum, the
-// server's file is read and hashed.
+// server's file is pulled and hashed.
 func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	if f.URL == "" {
 		return nil, nil
@@ -235,18 +239,21 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return keys, nil
 	}
-	body, err := n.resolver.origin.Open(ctx, listing.Locate(listing.Files[0]), address.Presigned, 0, key.Size)
-	if err != nil {
+	if listing, _, err = n.Resolve(ctx, address.Target, address.Presigned, func(string) {}); err != nil {
 		return nil, err
 	}
-	body = httpclient.Steady(body)
-	defer func() { _ = body.Close() }()
-	sum, err := digestOf(body, 0, key.Size)
-	if err != nil {
-		return nil, err
-	}
-	n.loop.Post(func() { n.counters.received.Origin += key.Size })
-	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), nil
+	own := source.Key{Kind: source.SHA256}
+	err = n.Fetch(ctx, address.Target, listing, listing.Files, address.Presigned, func(status.File) {},
+		func(e source.Entry, _ storage.Record, path string) error {
+			file, err := os.Open(path)
+			if err == nil {
+				defer func() { _ = file.Close() }()
+				own.Size = e.Key.Size
+				own.Digest, err = sha256Of(ctx, file)
+			}
+			return err
+		})
+	return []source.Key{own}, err
 }
 
 // markEarlierAdditions marks the listings of an earlier build, which did not say what was added. One with no origin that has
@@ -264,3 +271,17 @@ func (n *Node) markEarlierAdditions() {
 		}
 	}
 }
+
+// addedMark returns the ledger's key for the fact that a file which is marked as private first came to this node by an
+// addition. That one may have been interrupted, and its copy must not bind the next.
+func addedMark(key source.Key) access.Caller {
+	return access.Caller{Repo: access.OwnerOf("added\n" + key.String())}
+}
+
+func (g *gate) noteAdded(key source.Key) {
+	if len(g.ledger.Owners(key)) > 0 {
+		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{addedMark(key): true}))
+	}
+}
+
+func (g *gate) cameByAdd(key source.Key) bool { return g.ledger.Verdict(addedMark(key)).Refused }

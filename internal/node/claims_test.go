@@ -37,6 +37,11 @@ func TestADigestThatIsOnlyListedPrivatelyDoesNotStopAnAddition(t *testing.T) {
 		t.Fatalf("the pull of a repository that only lists the file found %d files, and ended with %v", len(p.listing.Files), err)
 	}
 	s.wantOriginBytes(0)
+	misplaced := s.addition(file.Path, false)
+	misplaced.Path = "../no/place"
+	if _, err := n.Add(t.Context(), []node.Addition{s.addition(file.Path, false), misplaced}, true); err == nil {
+		t.Fatal("an addition with a bad path has succeeded")
+	}
 	id := must(n.Add(t.Context(), []node.Addition{s.addition(file.Path, false)}, false))
 	n.pull(id.String(), 1)
 }

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 )
@@ -38,3 +41,11 @@ func (n *Node) Recalls(target source.Target, token string) bool {
 
 // HeardOfPin reports whether the node knows that a release of a target's name has been pinned.
 func (n *Node) HeardOfPin(target source.Target) bool { return n.gate.heardOfPin(target) }
+
+// ConfirmAccess waits a while for leave to deliver a file of a listing, as a pull that is under way does.
+func (n *Node) ConfirmAccess(ctx context.Context, l source.Listing, token string, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p := &pull{node: n, question: n.question(l.Target(), token), token: token, listing: l}
+	return p.confirmAccess(ctx, func(string) {})
+}

@@ -96,8 +96,16 @@ func TestTwoIdentifiersForOneURLAreALoudError(t *testing.T) {
 	url := server.URL + "/" + bare.Path
 	must(s.nodes[1].tryPull(t.Context(), url, ""))
 	served.Store(&flipped)
-	must(s.nodes[2].Add(t.Context(), []node.Addition{{Path: bare.Path, File: s.nodes[2].write("w", flipped), URL: url}}, false))
+	other, inSite := s.nodes[2], s.nodes[2].cfg
+	other.stop()
+	other.cfg = node.Config{Data: inSite.Data, Hub: inSite.Hub, Log: inSite.Log} // By itself it takes nothing from peers.
+	other.start()
+	must(other.tryPull(t.Context(), url, ""))
+	other.stop()
 	served.Store(&data)
+	other.cfg = inSite
+	other.start()
+	s.awaitMembers(4)
 
 	for _, n := range []*testNode{s.nodes[2], s.nodes[1], s.nodes[3]} {
 		_, err := n.tryPull(t.Context(), url, "")
@@ -146,5 +154,17 @@ func TestAnOldDownloadIsNotAddedAsItsURLsPresentVersion(t *testing.T) {
 	}
 	if got := must(n.tryPull(t.Context(), url, "")).sums["latest.bin"]; got != sum {
 		t.Error("the pull gave the old version")
+	}
+}
+
+func TestAdditionsOfAURLCostTheSiteOneCopy(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, hub.Config{Bare: []hub.BareFile{bare}}, 2)
+	url, data := s.bareContent()
+	for _, n := range s.nodes {
+		must(n.Add(t.Context(), []node.Addition{{Path: bare.Path, File: n.write("w", data), URL: url}}, false))
+	}
+	if sent := s.hub.Sent(siteName); float64(sent) > 1.3*float64(len(data)) {
+		t.Errorf("the origin sent %d bytes of %d", sent, len(data))
 	}
 }

@@ -168,3 +168,27 @@ func TestARefusalIsNotFinalWhileAPinIsAway(t *testing.T) {
 		return err != nil && !errcode.From(err).Passing()
 	})
 }
+
+// A caller whose permission has run out is in the same place as one who never had any.
+func TestAPinThatMayBeAwayRenewsNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 3)
+	n := s.nodes[0]
+	listing := n.pull(model, 1).listing
+	n.StallCatalog()() // The listing is saved.
+	for _, action := range []inventory.Action{inventory.Pin, inventory.Unpin} {
+		eventually(t, "the site has heard of the pin", func() bool {
+			must(n.Manage(t.Context(), inventory.Request{Action: action, Names: []string{model}}, inventory.Caller{Operator: true}))
+			return n.HeardOfPin(listing.Target())
+		})
+	}
+	s.hub.SetAccess(model, hub.Private)
+	s.nodes[2].stop()
+	if err := n.ConfirmAccess(t.Context(), listing, "revoked", 13*time.Second); err == nil {
+		t.Error("a file that was public would be delivered after the hub's refusal")
+	}
+	listing.Private = true
+	if err := n.fetchAll(listing, "revoked"); err == nil || errcode.From(err).Passing() {
+		t.Errorf("a private pull ended with %v", err)
+	}
+}

@@ -27,14 +27,26 @@ const (
 )
 
 // pinAwayError is a refusal that may not be final.
-type pinAwayError struct{ why *errcode.Error }
+type pinAwayError struct {
+	why     *errcode.Error
+	refusal error
+}
 
 func (e pinAwayError) Error() string { return e.why.Error() }
 
 func (e pinAwayError) Unwrap() error { return e.why }
 
+// finalFor returns the refusal behind a renewal's error, if no pin could overrule that: a pin keeps no private listing
+// open, and a commit that is gone needs none.
+func finalFor(l source.Listing, token string, err error) error {
+	if away, ok := errors.AsType[pinAwayError](err); ok && (l.Private || refusalIn(away.refusal, token) == wire.RevisionRefused) {
+		return away.refusal
+	}
+	return err
+}
+
 // pinAway returns the error for a search that found no pin, if it may have missed one, or else nil.
-func (n *Node) pinAway(target source.Target, searchErr error) error {
+func (n *Node) pinAway(target source.Target, refusal, searchErr error) error {
 	message := errcode.From(searchErr).Message
 	if !strings.HasPrefix(message, wire.PinAway) {
 		if !errors.Is(searchErr, context.DeadlineExceeded) || !n.gate.heardOfPin(target) {
@@ -42,7 +54,7 @@ func (n *Node) pinAway(target source.Target, searchErr error) error {
 		}
 		message = wire.PinAway
 	}
-	return pinAwayError{errcode.New(errcode.Unavailable, "%s; start it, or try again later", message)}
+	return pinAwayError{errcode.New(errcode.Unavailable, "%s; start it, or try again later", message), refusal}
 }
 
 // pinMark returns the ledger's key for the news of a pin. No repository or URL has a line break.

@@ -89,12 +89,14 @@ func (n *Node) renew(ctx context.Context, listing source.Listing, token string, 
 		}
 		began := time.Now()
 		current, err := n.resolveAgain(ctx, listing, commit, token, waiting)
+		err = finalFor(listing, token, err)
 		gone, other := refusalIn(err, token) == wire.RevisionRefused, false
 		if gone && commit.Origin() == source.HubOrigin {
 			// A forced push takes no access away. But a gated repository tells anyone that it has no such commit, and so
 			// does one that has only inherited the name.
 			branch := source.Target{Repo: commit.Repo, Revision: source.DefaultRevision}
 			current, _, err = n.resolveRepo(ctx, branch, token, waiting)
+			err = finalFor(listing, token, err)
 			gone = refusalIn(err, token) == wire.RevisionRefused
 			other = err == nil && listing.Private && !current.Private && listing.Realm == ""
 		}
@@ -139,23 +141,31 @@ func (n *Node) resolveAgain(ctx context.Context, listing source.Listing, commit 
 }
 
 // confirmAccess returns nil if the pull's permissions are recent enough to deliver a file. They are, unless the
-// renewals in the background have failed or this node has been paused. Files that were public are held up only briefly.
+// renewals in the background have failed or this node has been paused. Files that were public are held up only briefly,
+// unless the origin has refused them.
 func (p *pull) confirmAccess(ctx context.Context, waiting func(reason string)) error {
-	patient := ctx
-	if !p.listing.Private {
+	if p.excusable() {
 		if age(p.excused) < AccessLife {
 			return nil
 		}
-		var cancel context.CancelFunc
-		patient, cancel = context.WithTimeout(ctx, publicPatience)
+		patient, cancel := context.WithTimeout(ctx, publicPatience)
 		defer cancel()
+		err := p.node.awaitRenewal(patient, p.listing, p.token, forRenewal(waiting))
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		} else if p.excusable() {
+			p.excused = time.Now()
+			return nil
+		}
 	}
-	err := p.node.awaitRenewal(patient, p.listing, p.token, forRenewal(waiting))
-	if !p.listing.Private && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		p.excused = time.Now()
-		return nil
-	}
-	return err
+	return p.node.awaitRenewal(ctx, p.listing, p.token, forRenewal(waiting))
+}
+
+// excusable reports whether the pull's files were public, and have not lately been refused to its caller.
+func (p *pull) excusable() bool {
+	return !p.listing.Private && !slices.ContainsFunc(p.listing.Permissions(), func(commit source.Target) bool {
+		return p.node.gate.refusals.has(commit, p.question.Credential, accessLimit)
+	})
 }
 
 // noteRefusal reports it if the hub has refused the pull's own token a private file, just as if it had refused a lookup.
@@ -167,5 +177,5 @@ func (p *pull) noteRefusal(ctx context.Context, x *want) {
 	}
 	q := p.node.question(p.listing.Target(), p.token)
 	q.Refusal = refusalIn(own, p.token)
-	_, _, _ = p.node.reportRefusal(ctx, q)
+	_, _, _ = p.node.reportRefusal(ctx, q, own)
 }

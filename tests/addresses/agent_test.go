@@ -115,3 +115,13 @@ func TestADryRunDownloadsNoFileWithoutAnETag(t *testing.T) {
 		t.Errorf("%d downloads are under way, and the preview is %s", u.underWay.Load(), got.Stdout)
 	}
 }
+
+func TestADryRunSaysThatASizeIsUnknown(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }))
+	t.Cleanup(server.Close)
+	n := cluster.New(t, 0).Serve(1)[0]
+	got := n.Run(0, "kettle", "pull", "--data", n.Data, "--dry-run", "--to", "url", server.URL+"/model.bin")
+	if !strings.Contains(got.Stdout, "of unknown size") {
+		t.Errorf("the preview is %s", got.Stdout)
+	}
+}

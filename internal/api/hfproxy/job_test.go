@@ -2,6 +2,7 @@ package hfproxy
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // getInJob starts a job that holds a private commit as main, and asks its endpoint for a file, whose content is that commit.
@@ -73,7 +75,7 @@ func TestNoResumeJoinsWhatTwoEndpointsOfAMachineHaveSent(t *testing.T) {
 	routes.HandleFunc(ResumesPattern, w.mirror.ServeResumes)
 	daemon := httptest.NewServer(routes)
 	defer daemon.Close()
-	inJob := func(path, span string) int { // It holds a version that the hub does not have, and has a home of its own.
+	inJob := func(home, path, span string) int { // It holds a version that the hub does not have, and has a home of its own.
 		listing := source.Listing{Repo: "org/model", Commit: strings.Repeat("a", 40), Files: []source.Entry{
 			{Path: path, Key: source.Key{Kind: source.SHA256, Size: 100}},
 		}}
@@ -81,19 +83,22 @@ func TestNoResumeJoinsWhatTwoEndpointsOfAMachineHaveSent(t *testing.T) {
 			return new(net.Dialer).DialContext(ctx, "tcp", daemon.Listener.Addr().String())
 		}, "", nil)
 		w.must(err)
-		job.own.ledger = NewLedger(t.TempDir())
+		job.own.ledger = NewLedger(home)
 		r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/"+path, nil), httptest.NewRecorder()
 		r.Header.Set("Range", span)
 		job.ServeHTTP(got, r)
 		return got.Code
 	}
 	w.do("GET " + branchURL)
-	if got := inJob(shard, "bytes=10-"); got != http.StatusConflict {
+	if got := inJob(t.TempDir(), shard, "bytes=10-"); got != http.StatusConflict {
 		t.Errorf("a job resumed what the daemon had begun: %d", got)
 	}
-	inJob("config.json", "bytes=0-")
+	if got := inJob("/dev/null/home", shard, "bytes=10-99"); got != http.StatusConflict {
+		t.Errorf("a job with no home finished what the daemon had begun: %d", got)
+	}
+	inJob(t.TempDir(), "config.json", "bytes=0-")
 	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=10-"), 409, "")
-	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=90-99"), 206, "")
+	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=10-19"), 206, "")
 }
 
 func TestALedgerThatAnyoneCanWriteToIsBounded(t *testing.T) {
@@ -108,4 +113,16 @@ func TestALedgerThatAnyoneCanWriteToIsBounded(t *testing.T) {
 	if _, err := l.Admit("two", "0", Whole, 0); err == nil || len(p) > maxVersions+1 {
 		t.Errorf("a page has %d versions, and another name gave %v", len(p), err)
 	}
+}
+
+func TestNoClosedRangeJoinsWhatAJobAndTheDaemonHaveSent(t *testing.T) {
+	w := newWorld(t)
+	job := &exchange{Mirror: &Mirror{machine: w.mirror.machine, ledger: NewLedger(t.TempDir())}, r: httptest.NewRequest(http.MethodGet, "/", nil)}
+	earlier := source.Entry{Path: "config.json", Key: source.Key{Kind: source.SHA256, Size: 100}}
+	w.must(job.newTransfer(source.Target{Repo: "org/model", Revision: "main"}, source.Listing{}, earlier).admit(""))
+	var bug error
+	if w.do("GET /org/model/resolve/main/config.json", "Range: bytes=50-99").StatusCode == http.StatusPartialContent {
+		bug = errors.New("the daemon has sent the end of a file of which a job has sent another version")
+	}
+	knownissue.Expect(t, bug)
 }

@@ -105,9 +105,10 @@ func (t *transfer) admit(location string) error {
 	if admitted {
 		admitted, err = t.ledger.Admit(t.target.String()+" "+t.entry.Path, t.entry.Key.String(), part, t.span.reach())
 	}
+	if err != nil && t.node == nil && !t.span.resumes { // A job's user need not have a folder to write to.
+		admitted, err = part != Tail || t.admittedOnMachine(true), nil
+	}
 	switch {
-	case err != nil && t.node == nil && !t.span.resumes:
-		return nil // A job's user need not have a folder to write to.
 	case err != nil:
 		return err
 	case !admitted:

@@ -23,6 +23,8 @@ type PreviewFile struct {
 	Size int64  `json:"size"`
 	// Present is set if the destination is known to have the file. A large one without a stamp is not read to find out.
 	Present bool `json:"present"`
+	// Unsized is set if the server states no size, so that only a download would show it.
+	Unsized bool `json:"unsized,omitempty"`
 }
 
 // Preview lists the files that Run would deliver. It fetches and writes nothing.
@@ -50,7 +52,8 @@ func (p *Pull) Preview(ctx context.Context, node local.Client) (Preview, error) 
 		if e.Key.Size < minStamped {
 			present = hasFile(ctx, d.contentDir(), d.contentPath(e), e.Key)
 		}
-		preview.Files = append(preview.Files, PreviewFile{e.Path, e.Key.Size, present})
+		unsized := e.Key.Kind == source.URL && e.ETag == "" && e.Key.Size == 0
+		preview.Files = append(preview.Files, PreviewFile{e.Path, e.Key.Size, present, unsized})
 	}
 	return preview, nil
 }

@@ -125,8 +125,10 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 	case http.StatusProxyAuthRequired:
 		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
-	return r.Fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
+	err := r.Fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
 		host, status, http.StatusText(status))
+	err.MayBeLocal = true
+	return err
 }
 
 func (r Request) notFound(kind errcode.Kind) *errcode.Error {
@@ -157,6 +159,7 @@ func (r Request) denied(host string, status int) *errcode.Error {
 		advice = "check that the link is public and has not expired"
 	}
 	err := r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
+	err.MayBeLocal = status != http.StatusUnauthorized
 	err.BadToken = status == http.StatusUnauthorized && r.Token != "" && !r.Bare
 	return err
 }

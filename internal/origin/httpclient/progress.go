@@ -20,18 +20,27 @@ func Progress(ctx context.Context) {
 	}
 }
 
-// ReportProgress makes a response's body call the context's progress function, if it has one.
+// ReportProgress makes a response's body call the context's progress function, if it has one: at its first
+// bytes, and after each progressStep. So one that only trickles is taken for stalled.
 func ReportProgress(ctx context.Context, body io.Reader) io.Reader {
 	if progress, ok := ctx.Value(progressKey{}).(func()); ok {
-		return io.TeeReader(body, progressWriter(progress))
+		return io.TeeReader(body, &progressWriter{progress: progress})
 	}
 	return body
 }
 
-type progressWriter func()
+const progressStep = 1 << 10
 
-func (progress progressWriter) Write(p []byte) (int, error) {
-	progress()
+type progressWriter struct {
+	progress func()
+	due      int // bytes until the next call
+}
+
+func (w *progressWriter) Write(p []byte) (int, error) {
+	if w.due -= len(p); w.due <= 0 {
+		w.due = progressStep
+		w.progress()
+	}
 	return len(p), nil
 }
 

@@ -13,7 +13,8 @@ import (
 
 // A server that is slow to begin its answers must get the time that it needs. But a request that hangs in an outage must
 // end soon, or it would hide the recovery. So a timeout changes nothing by itself. After a server's second, the request is
-// repeated in the background with more patience, and only a late answer to that one marks the server as slow.
+// repeated in the background with more patience, and only two late answers in a row mark the server as slow. One may have
+// waited for the end of an outage.
 
 const (
 	// slowAnswerTimeout bounds the wait for a slow server's headers.
@@ -46,7 +47,11 @@ func newSlowServers(usual *http.Transport) *slowServers {
 // roundTrip sends one hop, with the patience that its server is known to need.
 func (c *Client) roundTrip(hop *http.Request) (*http.Response, error) {
 	if c.slow.known.Has(hop.URL.Host) {
-		return c.awaitSlow(hop)
+		resp, late, err := c.awaitSlow(hop)
+		if late {
+			c.slow.known.Set(hop.URL.Host, struct{}{}, slowFor)
+		}
+		return resp, err
 	}
 	resp, err := c.transport.RoundTrip(hop)
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() && hop.Context().Err() == nil {
@@ -57,14 +62,11 @@ func (c *Client) roundTrip(hop *http.Request) (*http.Response, error) {
 	return resp, err
 }
 
-// awaitSlow sends a hop with much patience, and notes if its server has needed that.
-func (c *Client) awaitSlow(hop *http.Request) (*http.Response, error) {
+// awaitSlow sends a hop with much patience, and reports whether its answer has needed that.
+func (c *Client) awaitSlow(hop *http.Request) (_ *http.Response, late bool, _ error) {
 	began := time.Now()
 	resp, err := c.slow.transport.RoundTrip(hop)
-	if err == nil && time.Since(began) > c.transport.ResponseHeaderTimeout/2 {
-		c.slow.known.Set(hop.URL.Host, struct{}{}, slowFor)
-	}
-	return resp, err
+	return resp, err == nil && time.Since(began) > c.transport.ResponseHeaderTimeout/2, err
 }
 
 // timeServer repeats a hop that has timed out, unless its server is being timed already. It takes no more than one byte
@@ -84,8 +86,15 @@ func (c *Client) timeServer(hop *http.Request) {
 	}
 	s.timers.Go(func() {
 		defer cancel()
-		if resp, err := c.awaitSlow(again); err == nil {
-			_ = resp.Body.Close()
+		isLate := func() bool {
+			resp, late, err := c.awaitSlow(again)
+			if err == nil {
+				_ = resp.Body.Close()
+			}
+			return late
+		}
+		if first := isLate(); first && isLate() {
+			s.known.Set(server, struct{}{}, slowFor)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()

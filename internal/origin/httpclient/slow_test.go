@@ -8,8 +8,10 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -132,4 +134,32 @@ func TestOneTimeoutCostsNoOtherRequest(t *testing.T) {
 			t.Errorf("the server got %d requests", requests.Load())
 		}
 	})
+}
+
+func TestAPauseOfAServerDoesNotMakeItSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resumes := time.Now().Add(35 * time.Second)
+		c, r := served(t, func(w io.Writer, pause func(time.Duration) bool) {
+			if pause(time.Until(resumes)) {
+				_, _ = io.WriteString(w, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+			}
+		})
+		for time.Now().Before(resumes) {
+			if resp, err := c.Send(t.Context(), r); err == nil {
+				Discard(resp)
+			}
+		}
+		if time.Sleep(time.Second); c.slow.known.Has(r.URL.Host) {
+			t.Error("a request that is lost now would be awaited for minutes")
+		}
+	})
+}
+
+func TestATrickleIsNoProgress(t *testing.T) {
+	var reports int
+	ctx := WithProgress(t.Context(), func() { reports++ })
+	_, _ = io.ReadAll(ReportProgress(ctx, iotest.OneByteReader(strings.NewReader(strings.Repeat(" ", 1000)))))
+	if reports != 1 {
+		t.Errorf("1,000 bytes made %d reports", reports)
+	}
 }

@@ -13,8 +13,8 @@ const (
 	// stallLimit is how long a body may bring nothing.
 	stallLimit = 30 * time.Second
 	// Each stride of it may take strideLimit, so that one that trickles ends too.
-	stride      = 1 << 20
-	strideLimit = 10 * time.Minute
+	stride      = 64 << 10
+	strideLimit = 75 * time.Second
 	// steadyBeat is the unit in which those times are counted. A pause of this process counts as one, however long.
 	steadyBeat = time.Second
 )

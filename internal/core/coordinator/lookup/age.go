@@ -86,11 +86,17 @@ func (b *Broker) reusable(now time.Time, q *query, member wire.Addr) bool {
 
 // tell sends a member the last answer.
 func (b *Broker) tell(now time.Time, q *query, member wire.Addr) {
-	asked, answer := q.askings[member], *q.answer
+	answer := *q.answer
+	answer.NoRoute = answer.Remembered && !b.seenToFail(now, q, member)
+	q.told[member] = true
+	b.send(q, member, answer)
+}
+
+// send gives a member its final answer.
+func (b *Broker) send(q *query, member wire.Addr, answer wire.Answer) {
+	asked := q.askings[member]
 	answer.Stamp, answer.Age = asked.stamp, source.Elapsed(answer.Asked, asked.arrived)
 	answer.Asked = time.Time{}
-	answer.NoRoute = answer.Remembered && !b.seenToFail(now, q, member)
 	delete(q.askings, member)
-	q.told[member] = true
 	b.site.Send(member, &answer)
 }

@@ -127,6 +127,8 @@ type query struct {
 	told     map[wire.Addr]bool
 
 	witnesses witnesses
+	// refused has when each member lately got a refusal that may have been for its machine alone.
+	refused map[wire.Addr]time.Time
 }
 
 // New returns an empty broker. It records in hub which members the hub answers.
@@ -413,7 +415,7 @@ func (b *Broker) Answered(now time.Time, from wire.Addr, answer *wire.Answer) {
 	}
 	if why := answer.Problem; why != nil && why.Passing() {
 		b.retry(now, q, answer)
-	} else {
+	} else if !b.refuseAlone(now, q, from, answer) {
 		b.accept(now, q, from, answer)
 	}
 }

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -101,4 +102,31 @@ func (b *Broker) nextAgent(q *query) (agent wire.Addr, found bool) {
 		}
 	}
 	return agent, found
+}
+
+// refuseAlone gives a refusal that may be for one machine to its agent alone, and reports whether it has. It does so until
+// enough others have lately been refused too.
+func (b *Broker) refuseAlone(now time.Time, q *query, agent wire.Addr, answer *wire.Answer) bool {
+	if answer.Problem == nil || !answer.Problem.MayBeLocal || q.errand(answer.Stamp).anonymous {
+		q.refused = nil
+		return false
+	}
+	if q.refused == nil {
+		q.refused = map[wire.Addr]time.Time{}
+	}
+	maps.DeleteFunc(q.refused, func(_ wire.Addr, at time.Time) bool { return now.Sub(at) > opinionLife })
+	if q.refused[agent] = now; len(q.refused) >= enoughTurns {
+		return false
+	}
+	if q.ofHub() {
+		b.noteAccess(q, answer)
+	}
+	q.answer = nil // An earlier yes is not passed on any more.
+	if slices.Contains(q.waiting, agent) {
+		b.send(q, agent, *answer)
+		q.drop(agent)
+	}
+	q.moved = now
+	b.pursue(now, q)
+	return true
 }

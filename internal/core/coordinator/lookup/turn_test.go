@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
@@ -167,4 +168,15 @@ func TestAFewStalledLookupsSpeakForACrowd(t *testing.T) {
 	if !got.Remembered || got.NoRoute || took > 9*time.Second || agents > 9 {
 		t.Errorf("after %v and the lookups of %d members, the last has %+v", took, agents, got)
 	}
+}
+
+func TestARefusalThatMayBeForOneMachineIsGivenOnlyToThat(t *testing.T) {
+	s, blocked := newSite(), &errcode.Error{Kind: errcode.Invalid, MayBeLocal: true}
+	s.ask(branch, 0, 1)
+	s.origin(branch, nil, blocked)
+	if got := s.answer(0); got.Problem == nil {
+		t.Errorf("the agent got %+v", got)
+	}
+	s.origin(branch, commit("new", 2), nil)
+	wantCommit(t, s.answer(1), "new", false)
 }
