@@ -45,11 +45,19 @@ func TestAStepOfTheWallClockDoesNotEndAHold(t *testing.T) {
 	}
 }
 
-func TestTheWallClockCarriesAHoldOverARestartOfItsMachine(t *testing.T) {
-	for wall, want := range map[time.Duration]time.Duration{-time.Hour: 0, 5 * time.Hour: 5 * time.Hour, 9999 * time.Hour: 24 * time.Hour} {
+func TestAHoldOutlastsARestartOfItsMachineWhateverTheClockThenSays(t *testing.T) {
+	for _, wall := range []time.Duration{-time.Hour, 5 * time.Hour, 9999 * time.Hour} {
 		got, _ := term{Until: time.Now().Add(wall), Boot: "earlier", Uptime: 1, Most: 24 * time.Hour}.remeasured()
-		if left := max(0, got.left()).Round(time.Hour); left != want {
+		if left := got.left().Round(time.Hour); left != 24*time.Hour || !got.isOfThisBoot() {
 			t.Errorf("with %v to go by the wall clock, %v are left", wall, left)
 		}
+	}
+}
+
+func TestRestartsOfItsMachineDoNotKeepAHoldForEver(t *testing.T) {
+	old := newTerm(22 * time.Hour)
+	old.Most += 2 * time.Hour
+	if got, save := old.remeasured(); !save || got.Most > 22*time.Hour {
+		t.Errorf("a restart would leave it %v", got.Most)
 	}
 }

@@ -7,13 +7,14 @@ import (
 )
 
 // term is the time for which a hold lasts. It is measured by the machine's uptime, so that no step of the wall clock ends it.
-// The wall clock only carries it over a restart of the machine.
+// Nothing proves how long a machine was off, so that time does not count.
 type term struct {
+	// Until is for people to read.
 	Until time.Time `json:"until,omitzero"`
 	// It ends at this Uptime of this Boot.
 	Boot   string        `json:"boot,omitempty"`
 	Uptime time.Duration `json:"uptime,omitempty"`
-	// Most is what was left when it was last measured afresh. It bounds the harm of a clock that starts in the past.
+	// Most is what was left when it was last measured afresh. After a restart of the machine, it has that again.
 	Most time.Duration `json:"most,omitempty"`
 }
 
@@ -32,9 +33,9 @@ func (t term) left() time.Duration {
 	switch {
 	case t.isOfThisBoot():
 		return t.Uptime - vfs.Uptime()
-	case t.Most > 0:
-		return min(time.Until(t.Until), t.Most)
-	default: // It is empty, or of an earlier build.
+	case t.Boot != "" && thisBoot() != "":
+		return t.Most
+	default: // It is empty, of an earlier build, or on a system that does not name its boots.
 		return time.Until(t.Until)
 	}
 }
@@ -47,10 +48,11 @@ func (t term) atLeast(length time.Duration) term {
 	return t
 }
 
-// remeasured returns the same term by the present clocks, and reports whether the machine has restarted or its clock been set.
+// remeasured returns the same term by the present clocks, and reports whether that should be saved: the machine has
+// restarted, its clock has been set, or much of the term has passed.
 func (t term) remeasured() (_ term, changed bool) {
 	left := t.left()
-	if left <= 0 || (time.Until(t.Until)-left).Abs() < time.Minute && t.Boot == thisBoot() {
+	if left <= 0 || (time.Until(t.Until)-left).Abs() < time.Minute && t.Boot == thisBoot() && t.Most-left < time.Hour {
 		return t, false
 	}
 	return newTerm(left), true
