@@ -34,6 +34,10 @@ type outcome struct {
 // Guard is the body of the guard. Its arguments are its descriptors, the command's path, and the command. The descriptors are
 // its line to Run and then the locks, with commas between them.
 func Guard(args []string) error {
+	if len(args) == 1 && args[0] == witnessArgument {
+		bearWitness(os.Stdin)
+		return nil
+	}
 	if len(args) < 3 {
 		return errors.New("this is started by `kettle run`")
 	}

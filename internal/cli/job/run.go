@@ -31,6 +31,8 @@ func Run(ctx context.Context, command *exec.Cmd, locks []*os.File) (status int, 
 		return 0, err
 	}
 	adoptOrphans()
+	witness := startWitness()
+	defer func() { _ = witness.line.Close() }()
 	path := command.Path
 	line, err := startGuard(command, locks)
 	if err != nil {
@@ -47,7 +49,7 @@ func Run(ctx context.Context, command *exec.Cmd, locks []*os.File) (status int, 
 	for {
 		select {
 		case s := <-signals:
-			if !fromTerminal(s) {
+			if !witness.fromTerminal(s) {
 				_, _ = line.Write([]byte{byte(s.(syscall.Signal))}) // The guard may have just ended.
 			}
 		case err := <-reported:
@@ -114,21 +116,6 @@ var relayed = append([]os.Signal{
 	syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM,
 	syscall.SIGTERM, syscall.SIGXCPU, syscall.SIGVTALRM, syscall.SIGWINCH, syscall.SIGIO,
 }, systemSignals()...)
-
-// fromTerminal reports whether a signal is one that the terminal has sent to the command too. Many programs take
-// a second Ctrl-C as an order to stop without saving.
-func fromTerminal(s os.Signal) bool {
-	if s != syscall.SIGINT && s != syscall.SIGQUIT && s != syscall.SIGWINCH {
-		return false
-	}
-	terminal, err := os.Open("/dev/tty")
-	if err != nil {
-		return false
-	}
-	defer func() { _ = terminal.Close() }()
-	foreground, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
-	return err == nil && foreground == syscall.Getpgrp()
-}
 
 func shellStatus(state syscall.WaitStatus) int {
 	if state.Signaled() {
