@@ -12,7 +12,7 @@ weights and a new configuration. And in a job that held an older commit, `kettle
 a pull says so even if it is quiet, writes no ref in any cache, and does not call its tag the latest. At first it did, as a tester of this fix found.
 
 **Cost.** A job that wants the newest commit of a name that it holds must unset the variable. If the hub drops the held commit, such a
-pull exits 8, as a refusal outranks memory. The job's folder, cache and endpoint go on.
+pull exits 8, as a refusal outranks memory. The job's folder, cache and endpoint go on. `TestAPullInAJobOutlivesTheCommitThatTheJobHolds` shows that.
 
 **Tests.** `TestWhatANameMeansInAJobIsSaidAndNotWrittenToAnotherCache`,
 `TestTwoTargetsOfAJobWithOneNameHaveOneCommit` and `TestAPullInAJobGetsTheCommitThatTheJobHolds`.
