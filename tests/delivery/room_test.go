@@ -2,15 +2,18 @@ package delivery
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestSmallFilesThatFitOnlyOnceOnTheStoresDiskEvictNothing(t *testing.T) {
@@ -132,4 +135,26 @@ func TestRoomIsMadeForASecondDeliverysCopy(t *testing.T) {
 	for _, uid := range []int{aliceUID, bobUID} {
 		m.Holds(m.user(uid).Run(0, "kettle", "pull", "org/new", "--to", filepath.Join(disk, fmt.Sprint(uid))).Stdout, "org/new")
 	}
+}
+
+func TestAPullThatHasNoSourceEvictsNothing(t *testing.T) {
+	c := cluster.New(t, 0)
+	n := c.Me().Serve("--quota", "4MiB")
+	me := c.Me().With("KETTLE_DATA=" + n.Data)
+	add := func(name string) (id string) {
+		path := filepath.Join(me.Home, name)
+		c.Must(os.WriteFile(path, bytes.Repeat([]byte(name), 3<<20), 0o644))
+		return me.Run(0, "kettle", "add", path).Stdout
+	}
+	evicted := add("a")
+	add("b")
+	stored := filepath.Join(n.Data, "store", "content", fmt.Sprintf("sha256-%x-%d.sealed", sha256.Sum256(bytes.Repeat([]byte("b"), 3<<20)), 3<<20))
+	_, err := os.Stat(stored)
+	c.Must(err)
+	pull := me.Command("kettle", "pull", evicted, "--to", "got")
+	c.Must(pull.Start())
+	defer func() { _, _ = pull.Process.Kill(), pull.Wait() }()
+	c.Await("the pull waits for a source", func() bool { return strings.Contains(n.Status(), "no origin") })
+	_, bug := os.Stat(stored)
+	knownissue.Expect(t, bug)
 }
