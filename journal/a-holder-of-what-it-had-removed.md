@@ -14,4 +14,4 @@ The pull names the machine and the way out. `TestAPausedMemberIsNotCreditedWithA
 
 **Cost.** A new message. `rm` and `gc` take two round trips longer, and up to 5 s on a machine that has no coordinator.
 
-**Tests.** `TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved`, and `TestACoordinatorThatIsPausedRightAfterRmHoldsNobodyUp` on real daemons.
+**Tests.** `TestAPausedMemberIsNotCreditedWithAFileThatItHasJustRemoved`, `TestARemovalWaitsForASlowReplica`, and `TestACoordinatorThatIsPausedRightAfterRmHoldsNobodyUp` on real daemons.
