@@ -14,7 +14,7 @@ To wait after every refusal would let one machine that is off hold up each misty
 A tester of this fix found that the wait also hid the refusal from a pull under way, which took it for a slow hub and went on. Now a private pull ends,
 a commit that has gone is treated as before, and a public pull delivers nothing more while it waits (`TestAPinThatMayBeAwayRenewsNothing`).
 
-**The cost.** A refusal of a name that has ever been pinned waits while any site is out of reach, or a member has been away for under 15 minutes. `pin` can
+**The cost.** A refusal of a name that has ever been pinned waits while any site is out of reach, or a machine is [away](machines-that-are-long-away.md). `pin` can
 take 2.5 s longer. Nodes that were away when the pin was made do not know of it, so one that was there has to reply.
 
 **The test.** `TestARefusalIsNotFinalWhileAPinIsAway`.
