@@ -7,7 +7,10 @@ with no source.
 
 **Cause.** A node makes room for a whole file as it opens it, and only then tells the coordinator that it wants it.
 
-**It is still open, and no fix has been tried.** A node cannot yet ask whether any site has a file without wanting it. The likely cure is that question, put
-before a last copy is evicted for a file that has no origin.
+**Fix.** The lookup of an identifier already learns whether any node that answered has all the files, and its answer now says so. If none has, and they have no
+origin, the pull evicts no last copy: it exits 6 and says why. It still evicts what the site has elsewhere, and with room to spare it waits as before.
 
-**Test.** `TestAPullThatHasNoSourceEvictsNothing` is expected to fail.
+**Cost.** One more field in an answer. On a full store, such a pull is also refused if its only holder is away just then, or if its files are spread over
+several machines. A holder that is lost after the lookup can still cost an eviction.
+
+**Test.** `TestAPullThatHasNoSourceEvictsNothing`.

@@ -195,6 +195,7 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
+		x.unsupplied = p.listing.Lacking && !x.hasOrigin() && p.published.IsZero()
 		x.pinned = p.node.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
 		if !p.lent { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()

@@ -45,6 +45,8 @@ type want struct {
 	release    uint64
 	later      uint64 // as in [wire.Want]
 	private    bool
+	// unsupplied is set if the file has no origin, and no node was found that has all of its release.
+	unsupplied bool
 	// pinned is set if the caller's access rests on a pin, and not on the hub's word.
 	pinned bool
 	// owner is the hub's repository that granted the caller access, if that is a private one.

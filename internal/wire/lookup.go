@@ -62,6 +62,8 @@ type Answer struct {
 	Remembered bool `cbor:"4,keyasint,omitzero"`
 	// NoRoute is set if a remembered listing is given only because the member seems not to reach the hub at all.
 	NoRoute bool `cbor:"9,keyasint,omitzero"`
+	// Lacking is set if the question is an identifier, and no node that has answered has all of its files.
+	Lacking bool `cbor:"61,keyasint,omitzero"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
 	Handed bool `cbor:"60,keyasint,omitzero"`
 	// Dropped is set, with a temporary problem, if the coordinator has no room for the question. The member asks again.

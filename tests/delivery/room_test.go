@@ -13,7 +13,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestSmallFilesThatFitOnlyOnceOnTheStoresDiskEvictNothing(t *testing.T) {
@@ -151,10 +150,14 @@ func TestAPullThatHasNoSourceEvictsNothing(t *testing.T) {
 	stored := filepath.Join(n.Data, "store", "content", fmt.Sprintf("sha256-%x-%d.sealed", sha256.Sum256(bytes.Repeat([]byte("b"), 3<<20)), 3<<20))
 	_, err := os.Stat(stored)
 	c.Must(err)
-	pull := me.Command("kettle", "pull", evicted, "--to", "got")
-	c.Must(pull.Start())
-	defer func() { _, _ = pull.Process.Kill(), pull.Wait() }()
-	c.Await("the pull waits for a source", func() bool { return strings.Contains(n.Status(), "no origin") })
-	_, bug := os.Stat(stored)
-	knownissue.Expect(t, bug)
+	if r := me.Start("kettle", "pull", evicted, "--to", "got", "--timeout", "20s")(); r.Code != 6 || !strings.Contains(r.Stderr, "last copy") {
+		t.Errorf("the pull exits %d: %s", r.Code, r.Stderr)
+	}
+	_, err = os.Stat(stored)
+	c.Must(err)
+
+	holder := c.Me().Serve()
+	c.Settle()
+	holder.Run(0, "kettle", "add", "--data", holder.Data, filepath.Join(me.Home, "a"))
+	c.Await("the pull makes room, now that it has a source", func() bool { return me.Start("kettle", "pull", evicted, "--to", "got")().Code == 0 })
 }

@@ -46,6 +46,8 @@ const (
 type Use struct {
 	// Wanted is set if a caller on this machine needs the file, and Traded if a neighbour does.
 	Wanted, Traded bool
+	// Unsupplied is set if it is wanted, and may never come.
+	Unsupplied bool
 }
 
 // Publications is what a node knows of published releases.
