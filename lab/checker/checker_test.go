@@ -133,12 +133,15 @@ func TestOriginBound(t *testing.T) {
 		"one holder is left":             func(r run) { r.end(history.Killed, 20*s, "a0", "a1").refetch(100*s, size) },
 		"holders died just now":          func(r run) { r.end(history.Killed, 20*s, siteA...).refetch(28*s, size) },
 		"holders were restarted in time": func(r run) { r.end(history.Killed, 20*s, siteA...).restart(25*s, siteA...).refetch(40*s, size) },
-		"holders are paused":             func(r run) { r.fault(history.Pause, 20*s, 200*s, siteA...).refetch(78*s, size) },
+		"holders are paused":             func(r run) { r.fault(history.Pause, 20*s, 200*s, siteA...).refetch(150*s, size) },
+		"holders were cut off just now":  func(r run) { r.fault(history.Cut, 20*s, 200*s, siteA...).refetch(78*s, size) },
+		"holders left just now":          func(r run) { r.end(history.Stopped, 20*s, siteA...).refetch(28*s, size) },
+		"a minority must wait for ever":  func(r run) { r.fault(history.Split, 2*s, 500*s, "a0").refetch(400*s, size) },
 		"holders are slow":               func(r run) { r.fault(history.Throttle, 20*s, 200*s, siteA...).refetch(100*s, size) },
 		"another site died":              func(r run) { r.end(history.Killed, 20*s, "b0", "b1", "b2").refetch(100*s, size) },
 		"three deaths excuse one copy":   func(r run) { r.end(history.Killed, 20*s, siteA...).refetch(100*s, size+bound+1) },
 		"a crash loses little":           func(r run) { r.end(history.Killed, 7*s, siteA...).restart(8*s, siteA...).refetch(9*s, size/2) },
-		"a short split":                  func(r run) { r.fault(history.Split, 2*s, 50*s, "a0").refetch(30*s, size) },
+		"a short split":                  func(r run) { r.SplitWait = 60 * s; r.fault(history.Split, 2*s, 50*s, "a0").refetch(30*s, size) },
 		"a flip excuses one repair":      func(r run) { r.refetch(20*s, size+bound+1); r.Hub.Responses[0].Flipped = true },
 		"a flip in another site":         func(r run) { r.refetch(20*s, size); r.Hub.Responses[1].Flipped = true },
 		"a cut wastes little":            func(r run) { r.refetch(3*s, size/2); r.Hub.Responses[0].Spoiled = "cut-body" },
@@ -156,17 +159,17 @@ func TestOriginBound(t *testing.T) {
 			}
 		},
 		"a longer silence was configured": func(r run) {
-			r.fault(history.Pause, 20*s, 200*s, siteA...).refetch(100*s, size)
+			r.fault(history.Cut, 20*s, 200*s, siteA...).refetch(100*s, size)
 			r.DeadAfter = 120 * s
 		},
 	}, checker.OriginBound)
 	expect(t, map[string]func(run){
 		"exactly the bound":            func(r run) { r.refetch(5*s, bound) },
 		"every holder is dead":         func(r run) { r.end(history.Killed, 20*s, siteA...).refetch(30*s, size) },
-		"every holder has left":        func(r run) { r.end(history.Stopped, 20*s, siteA...).refetch(20*s, size) },
-		"every holder is silent":       func(r run) { r.fault(history.Pause, 20*s, 200*s, siteA...).refetch(80*s, size) },
+		"every holder has left":        func(r run) { r.end(history.Stopped, 20*s, siteA...).refetch(30*s, size) },
+		"every holder is silent":       func(r run) { r.fault(history.Cut, 20*s, 200*s, siteA...).refetch(80*s, size) },
 		"every disk is wiped":          func(r run) { r.fault(history.Wipe, 20*s, 20*s, siteA...).refetch(21*s, size) },
-		"a long split":                 func(r run) { r.fault(history.Split, 2*s, 500*s, "a0").refetch(400*s, size) },
+		"a long split":                 func(r run) { r.SplitWait = 60 * s; r.fault(history.Split, 2*s, 500*s, "a0").refetch(400*s, size) },
 		"a repair":                     func(r run) { r.refetch(20*s, size); r.Hub.Responses[0].Flipped = true },
 		"an ignored range":             func(r run) { r.refetch(s, size).Spoiled = history.IgnoredRange },
 		"a cut piece":                  func(r run) { r.refetch(3*s, bound+256<<10); r.Hub.Responses[0].Spoiled = "cut-body" },
@@ -178,24 +181,24 @@ func TestOriginBound(t *testing.T) {
 	})
 }
 
-// A daemon leaves its site as soon as it is told to stop, and its process may end seconds later.
-func TestAStoppedHolderIsGoneFromItsSignalUntilItIsBack(t *testing.T) {
+// A daemon leaves its site as soon as it is told to stop, and its process may end seconds later. Its grace runs from the signal.
+func TestAStoppedHolderIsGoneFromItsGraceUntilItIsBack(t *testing.T) {
 	stop := func(r run, nodes ...string) run {
 		return r.fault(history.Stop, 20*s, 40*s, nodes...).end(history.Stopped, 25*s, nodes...).restart(40*s, nodes...)
 	}
 	expect(t, map[string]func(run){
-		"before the signal":  func(r run) { stop(r, siteA...).refetch(18*s, size) },
-		"one holder is left": func(r run) { stop(r, "a0", "a1").refetch(21*s, size) },
-		"one copy at the signal, and another at the end": func(r run) {
-			stop(r, siteA...).refetch(21*s, size)
-			r.refetch(26*s, size)
+		"within its grace":   func(r run) { stop(r, siteA...).refetch(28*s, size) },
+		"one holder is left": func(r run) { stop(r, "a0", "a1").refetch(31*s, size) },
+		"one copy for the signal, and another for the end": func(r run) {
+			stop(r, siteA...).refetch(31*s, size)
+			r.refetch(36*s, size)
 		},
 		"the others are back": func(r run) {
-			stop(r, "a0", "a1").fault(history.Stop, 50*s, 60*s, "a2").end(history.Stopped, 55*s, "a2").refetch(51*s, size)
+			stop(r, "a0", "a1").fault(history.Stop, 50*s, 60*s, "a2").end(history.Stopped, 55*s, "a2").refetch(61*s, size)
 		},
 	}, checker.OriginBound)
 	expect(t, map[string]func(run){
-		"before the process ends": func(r run) { stop(r, siteA...).refetch(21*s, size) },
+		"a grace after the signal": func(r run) { stop(r, siteA...).refetch(31*s, size) },
 	})
 }
 

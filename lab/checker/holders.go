@@ -8,14 +8,17 @@ import (
 	"github.com/kettle-swarm/kettle/lab/history"
 )
 
-// When a holder stops being alive, in the sense of promise 3. One that leaves
-// in good order is dead at once.
+// When a holder stops being alive, in the sense of promise 3. One that is
+// paused stays alive, except for a file that has no slack.
 const (
-	// DeadAfterSilence applies to a node that is paused or cut off, unless the
+	// DeadAfterSilence applies to a node that is cut off, unless the
 	// history names another time.
 	DeadAfterSilence = 60 * time.Second
-	// DeadAfterExit applies to a node whose process has ended, with the same exception.
+	// DeadAfterExit applies to a node that has left, or whose process has ended, with the same exception.
 	DeadAfterExit = 10 * time.Second
+
+	// slackFrom is the size from which a file's slack has room for a piece.
+	slackFrom = 7 << 18
 )
 
 // holders are the nodes of one site that may hold pieces of one file.
@@ -81,15 +84,16 @@ func (h *holders) absences(node string) (all []absence) {
 		if i+1 < len(lives) {
 			back = lives[i+1].Start
 		}
-		switch life.Ending {
-		case history.Outlived:
-		case history.Stopped:
-			all = append(all, absence{h.left(life), back})
-		case history.Killed, history.Exited:
-			all = append(all, absence{life.End, life.End})
-			if dead := life.End + cmp.Or(h.x.RestartGrace, DeadAfterExit); dead < back {
-				all = append(all, absence{dead, back})
-			}
+		if life.Ending == history.Outlived {
+			continue
+		}
+		end := life.End
+		if life.Ending == history.Stopped {
+			end = h.left(life)
+		}
+		all = append(all, absence{end, end})
+		if dead := end + cmp.Or(h.x.RestartGrace, DeadAfterExit); dead < back {
+			all = append(all, absence{dead, back})
 		}
 	}
 	for _, f := range h.x.FaultsOf(node) {
@@ -101,7 +105,10 @@ func (h *holders) absences(node string) (all []absence) {
 			all = append(all, absence{f.At, forever})
 		case f.Kind == history.FillDisk, f.Kind == history.Cancel: // pieces in flight are dropped
 			all = append(all, absence{f.At, f.At})
-		case f.Kind.Silences() && f.Until-f.At > h.silence():
+		case !f.Kind.Silences() || f.Until-f.At <= h.silence():
+		case f.Kind == history.Pause && h.file.Size >= slackFrom: // nobody knows of what it had not reported
+			all = append(all, absence{f.At + h.silence(), f.At + h.silence()})
+		default:
 			all = append(all, absence{f.At + h.silence(), f.Until})
 		}
 	}
@@ -213,13 +220,17 @@ func (h *holders) told(p *history.Pull, at time.Duration) (held int64) {
 	return held
 }
 
-// cutOff returns the origin bytes that long partitions account for. Nodes that
-// are cut off may in the end count the rest as dead, and fetch one copy.
+// cutOff returns the origin bytes that long partitions account for. A minority that
+// was told not to wait for ever may in the end fetch one copy.
 func (h *holders) cutOff() (excused int64) {
+	wait := h.x.SplitWait
+	if wait == 0 {
+		return 0
+	}
 	for _, f := range h.x.Faults {
 		involved := slices.ContainsFunc(f.Victims, func(node string) bool { _, ok := h.since[node]; return ok })
-		if (f.Kind == history.Cut || f.Kind == history.Split) && involved && f.Until-f.At > h.silence() {
-			excused += min(h.file.Size, h.sent.between(f.At+h.silence(), f.Until))
+		if (f.Kind == history.Cut || f.Kind == history.Split) && involved && f.Until-f.At > wait {
+			excused += min(h.file.Size, h.sent.between(f.At+wait, f.Until))
 		}
 	}
 	return excused

@@ -32,6 +32,8 @@ type History struct {
 	DeadAfter time.Duration `json:"dead_after,omitempty"`
 	// RestartGrace is likewise the time that they gave a peer whose process had ended.
 	RestartGrace time.Duration `json:"restart_grace,omitempty"`
+	// SplitWait is how long a minority was told to wait for the rest of its site, or zero for ever.
+	SplitWait time.Duration `json:"split_wait,omitempty"`
 
 	Sites []Site `json:"sites"`
 	Nodes []Node `json:"nodes"`

@@ -68,7 +68,7 @@ func (r *record) waiveLostLoans(responses []history.Response) {
 // check completes the lab's history with the calls, and has the lab's checker judge it. That adds promises 3 and 4,
 // the identifiers that daemons report, and that no daemon exits by itself.
 func (r *record) check(h *history.History) {
-	h.RestartGrace = restartGrace
+	h.RestartGrace, h.SplitWait = restartGrace, r.trial.Silence
 	r.waiveProofs(h.Hub.Responses)
 	r.waiveLostLoans(h.Hub.Responses)
 	// Those removals are not among the losses, and a site may still be lending to one that has only just finished.
