@@ -46,7 +46,7 @@ func (r *record) rightTag(c *call) bool {
 	return c.gave.Files == nil || slices.ContainsFunc(all, func(p *call) bool {
 		return slices.Equal(c.wanted(p.asked).Files, c.gave.Files) && !r.called(span{p.to, c.from}, func(later *call) bool {
 			return later.ok() && later.to <= c.from-c.tagLag() && r.supersedes(later, p, c) &&
-				(!c.unsure || r.calm(c)) && !r.forgotten(later, c.to)
+				(!c.unsure || r.calm(c)) && !r.forgotten(later, c.to) && !(c.caveat && r.foundedAgain(later, c.to))
 		})
 	})
 }
@@ -58,7 +58,8 @@ func (r *record) calm(c *call) bool { return !r.troubled(span{0, c.to}) }
 func (r *record) heard(earlier, later *call) bool {
 	home := r.trial.Machines[earlier.on].Site == r.trial.Machines[later.on].Site
 	return earlier.to < later.from &&
-		(r.calm(later) || earlier.ok() && (home || !earlier.unsure || !later.unsure) && !r.forgotten(earlier, later.to))
+		(r.calm(later) || earlier.ok() && (home || !earlier.unsure || !later.unsure) &&
+			!r.forgotten(earlier, later.to) && !r.foundedAgain(earlier, later.to))
 }
 
 // mustMeet reports whether one of two publishes must have known of the other.
@@ -105,8 +106,26 @@ func (r *record) forgotten(change *call, by time.Duration) bool {
 	if r.troubled(change.span) {
 		savers = (unharmed + 1) / 2
 	}
-	secondSite := lost >= 2 && !r.trial.Expect // It is a known issue that two wiped machines can start one.
-	return lost >= max(savers, 1) || secondSite
+	return lost >= max(savers, 1)
+}
+
+// foundedAgain reports whether a site can have been started a second time since a change. That takes two machines that have
+// lost their disks, with most of the seeds among them. It is a known issue that those bind tags as a new site does.
+func (r *record) foundedAgain(change *call, by time.Duration) bool {
+	lost, seeds, lostSeeds := 0, 0, 0
+	for _, i := range r.trial.site(r.trial.Machines[change.on].Site) {
+		wiped, seed := r.happened(i, span{0, by}, amnesia...), r.trial.Machines[i].Seed
+		if wiped {
+			lost++
+		}
+		if seed {
+			seeds++
+		}
+		if seed && (wiped || slices.Contains(r.trial.Absent, i)) {
+			lostSeeds++
+		}
+	}
+	return !r.trial.Expect && lost >= 2 && 2*lostSeeds > seeds
 }
 
 // speaks reports whether a site must have a majority for names. It need not while machines are off, if they went off too many
@@ -142,16 +161,15 @@ func (r *record) awaitsSeed(site int, during span) bool {
 			absent++
 		}
 	}
-	return absent > 0 && (2*absent >= seeds || len(r.trial.site(site)) == len(r.trial.Machines))
+	return absent > 0 && (2*absent >= seeds || !r.trial.Expect && len(r.trial.site(site)) == len(r.trial.Machines))
 }
 
-// mayBeUnknown reports whether a fault can have made an identifier unknown. That takes a machine that has lost its disk,
-// or has been away for long enough to be given up. One that merely does not answer makes the failure a temporary one.
+// mayBeUnknown reports whether a fault can have made an identifier unknown. That takes a machine that has lost its disk. One
+// that is away, for however long, makes the failure a temporary one.
 func (r *record) mayBeUnknown(c *call) bool {
 	during := c.back(memoryLag)
 	return r.troubled(during) && slices.ContainsFunc(r.events, func(e *happening) bool {
-		away := e.Do != "cut-site" && !strings.HasPrefix(e.Do, "hub-") && e.to-e.from+redial > restartGrace
 		refuses := e.Do == "hub-remove-file" || e.Do == "hub-flip-bit"
-		return e.overlaps(during.back(r.trial.Silence+restartGrace)) && (away || refuses || slices.Contains(amnesia, e.Do))
+		return e.overlaps(during.back(r.trial.Silence+restartGrace)) && (refuses || slices.Contains(amnesia, e.Do))
 	})
 }
