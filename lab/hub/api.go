@@ -71,6 +71,9 @@ func (x *exchange) serveRevision(r *repo, c *commit) {
 		"id": id, "modelId": id, "sha": c.sha,
 		"private": r.policy.Load().access == Private, "gated": gated, "siblings": siblings,
 	}
+	if x.hub.cfg.Identifiers {
+		info["_id"] = "id of " + r.name
+	}
 	maps.Copy(info, r.info)
 	if asked := x.r.URL.Query()["expand"]; len(asked) > 0 {
 		asked = append(asked, "id", "_id")

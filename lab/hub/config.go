@@ -19,6 +19,8 @@ type Config struct {
 
 	// LinkLifetime is how long a signed link works. It defaults to an hour.
 	LinkLifetime time.Duration
+	// Identifiers gives each repository an _id, as the real hub does and some mirrors do not.
+	Identifiers bool
 	// PageSize is the number of entries in a page of a tree. It defaults to 1,000.
 	PageSize int
 	// Listen opens each listener. It defaults to [net.Listen].

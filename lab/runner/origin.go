@@ -21,7 +21,7 @@ var textTypes = []string{".json", ".md", ".txt"}
 
 func (r *run) openHub(context.Context) (err error) {
 	behaviour := r.plan.Hub
-	cfg := hub.Config{Seed: r.plan.Seed, Epoch: r.lab.Epoch, LinkLifetime: behaviour.LinkLife}
+	cfg := hub.Config{Seed: r.plan.Seed, Epoch: r.lab.Epoch, LinkLifetime: behaviour.LinkLife, Identifiers: behaviour.Identifiers}
 	cfg.Listen = func(network, address string) (l net.Listener, err error) {
 		err = r.lab.Network.OnHub(func() (err error) { l, err = net.Listen(network, address); return err })
 		return l, err

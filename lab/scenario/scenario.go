@@ -117,6 +117,8 @@ type Selection struct {
 
 // Hub says how the stand-in hub behaves.
 type Hub struct {
+	// Identifiers is as in hub.Config.
+	Identifiers bool `toml:"identifiers"`
 	// ConnectionRate caps each response.
 	ConnectionRate Bytes `toml:"connection_rate"`
 	// Latency delays each response.

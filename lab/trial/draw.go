@@ -338,6 +338,7 @@ func (d *dice) mix() {
 	}
 	d.hazards = append(some(d, 0.15, "overwrite", "rm", "gc", "verify"), pick(d, "commit", "access", "access"))
 	d.hazards = slices.Concat(d.hazards, some(d, 0.5, d.faults...), some(d, 0.7, "restart"))
+	d.Identifiers = d.Seed%4 == 2
 	// Half of the trials with amnesia go without it. The seed decides, so that no later draw moves.
 	d.Expect = d.chance(0.1) || d.Seed%2 == 0 &&
 		slices.ContainsFunc(amnesia, func(do string) bool { return slices.Contains(d.faults, do) })

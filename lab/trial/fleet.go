@@ -83,7 +83,7 @@ func (t Trial) scenario() *scenario.Scenario {
 	s := &scenario.Scenario{
 		Name: fmt.Sprint("trial ", t.Seed), Remote: true, DeadAfter: t.Silence,
 		WANRate: scenario.Bytes(t.WANRate * mib), Links: scenario.Links{Origin: scenario.Bytes(t.OriginRate * mib)},
-		Hub:    scenario.Hub{Latency: t.Latency, LinkLife: t.LinkLife},
+		Hub:    scenario.Hub{Latency: t.Latency, LinkLife: t.LinkLife, Identifiers: t.Identifiers},
 		Faults: []scenario.Fault{{OneOf: []scenario.Action{scenario.Cut, scenario.FillDisk}}},
 	}
 	for site := 0; len(t.site(site)) > 0; site++ {

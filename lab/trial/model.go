@@ -578,7 +578,7 @@ func (r *record) judgeOrigin(hub history.HubLog) {
 		}
 		for _, again := range hub.Responses {
 			since := span{c.from, again.Start}
-			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] &&
+			if again.Sent > 0 && again.Start > c.to+stragglers && has[again.File] && !r.resamples(c, again) &&
 				again.Site == siteName(r.trial.Machines[c.on].Site) &&
 				r.keeps(c.on, history.Release{Files: []history.Entry{{SHA256: again.File}}}, since) &&
 				r.connected(c.on, c.on, since) && !r.troubled(span{again.Start - grace, again.Start}) {
@@ -611,6 +611,17 @@ func (r *record) judgeDemand(hub history.HubLog) {
 			return
 		}
 	}
+}
+
+// resamples reports whether a response is a sample of a file that a call got while its repository was private, from after
+// that turned public. On a hub without identifiers, a stranger may have taken the name.
+func (r *record) resamples(c *call, sample history.Response) bool {
+	small := slices.ContainsFunc(r.candidates(c)[0].Files, func(e history.Entry) bool {
+		return e.SHA256 == sample.File && sample.Length <= max(e.Size/20, 1)
+	})
+	return small && !r.trial.Identifiers && r.was(c.Target, span{0, sample.Start}, func(h head) bool {
+		return !slices.Contains(h.readers, "") && r.mayRead(c.Target, "", span{h.from, sample.Start})
+	})
 }
 
 func (r *record) everPrivate() bool {

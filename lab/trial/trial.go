@@ -30,6 +30,8 @@ type Trial struct {
 	// Latency delays each response of the hub, and LinkLife is how long its signed links work.
 	Latency  time.Duration `toml:"latency,omitzero"`
 	LinkLife time.Duration `toml:"link_life,omitzero"`
+	// Identifiers has the hub give each repository an _id.
+	Identifiers bool `toml:"identifiers,omitempty"`
 	// Confined leaves out --allow-origin, so that only root may pull the bare URL.
 	Confined bool `toml:"confined,omitempty"`
 	// Flags are given to every daemon.
