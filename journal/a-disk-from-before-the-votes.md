@@ -15,11 +15,11 @@ as after a power cut. Any real electorate outranks it, and the checks of a first
 
 A tester of this fix found two gaps. A machine that had moved was awaited at its old address; it now strikes that out itself, unless its disk is of the
 older build, which did not record its address. And an old disk that learnt of the
-namespace only later, from a wiped machine, had presumed nothing. So a site with no electorate at all starts none while a machine that has left it is
+namespace only later, from a wiped machine, had presumed nothing. So a site starts no electorate while a machine that has left it without a goodbye is
 [away](machines-that-are-long-away.md).
 
 **The cost.** If a machine does not return from the upgrade, or from the restart that sets the first namespace, names wait for `kettle give-up`. So they do if
-a new machine brings the first namespace to a site that has ever lost one.
+a lone site gets its first namespace after it has lost a machine in a crash. A clean scale-down costs nothing.
 
 **Tests.** `TestDisksFromBeforeThereWereVotesWaitForTheirRoster`, `TestAnOldDiskThatLearnsOfTheNamespaceLateWaitsForItsRoster` and
 `TestAMachineMayMoveInTheRestartThatSetsANamespace`.

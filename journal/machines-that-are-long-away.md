@@ -14,8 +14,9 @@ saves it. While it is not empty, no identifier is unknown. That replaces three s
 
 The list names four machines. Beyond that it only says that there are more, and then only `kettle give-up` empties it.
 
-**The cost.** In a site that has ever lost a machine, a pull of an identifier that nobody has waits and names that machine, and a short one exits 5, until the operator gives up.
+**The cost.** In a site that has ever lost a machine, a pull of an identifier that nobody has exits 5 and not 3, until the operator gives up. That also holds
+for a machine that was drained, since it may still have an addition. The pull names the machine, and first waits two minutes for it. That limit is new, and also applies while a site is down.
 The edition and the roster file have a new part.
 
-**Tests.** `TestAMachineIsAwayUntilItIsBackOrGivenUp`, `TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway` and
+**Tests.** `TestAnIdentifierThatNobodyKnowsIsNotAwaitedForEver`, `TestAMachineIsAwayUntilItIsBackOrGivenUp`, `TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway` and
 `TestARestartOfItsSiteDoesNotMakeAnIdentifierUnknown`.

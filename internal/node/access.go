@@ -269,7 +269,7 @@ func (n *Node) resolveID(ctx context.Context, target source.Target, token string
 	var refusal error
 	refused := map[string]bool{}
 	for tries := 0; tries <= 2*len(refused)+spareRepeats; tries++ {
-		if listing, _, err = n.lookUp(ctx, n.question(target, token), token, waiting); err != nil {
+		if listing, err = n.findID(ctx, target, token, waiting); err != nil {
 			break
 		}
 		commits := fmt.Sprint(listing.Commits())

@@ -52,26 +52,37 @@ type Edition struct {
 // may be the only one that knows an identifier. It can be compared.
 type Away struct {
 	// Named has zero in the places that are free.
-	Named [4]Addr `cbor:"1,keyasint,omitzero"`
+	Named [4]Absentee `cbor:"1,keyasint,omitzero"`
 	// Unnamed is set if there have been more than that. Nothing tells when those are back.
 	Unnamed bool `cbor:"2,keyasint,omitzero"`
 }
 
-// Add notes a machine.
-func (a *Away) Add(addr Addr) {
-	if slices.Contains(a.Named[:], addr) {
-		return
+// Absentee is a machine that is away.
+type Absentee struct {
+	Addr Addr `cbor:"1,keyasint,omitzero"`
+	// Vanished is set if it said no goodbye, and so has handed nothing over.
+	Vanished bool `cbor:"2,keyasint,omitzero"`
+}
+
+// Add notes a machine. If there is no room, one that has vanished takes the place of one that has not.
+func (a *Away) Add(machine Absentee) {
+	find := func(match func(Absentee) bool) int { return slices.IndexFunc(a.Named[:], match) }
+	i := find(func(other Absentee) bool { return other.Addr == machine.Addr })
+	if i < 0 {
+		i = slices.Index(a.Named[:], Absentee{})
 	}
-	if i := slices.Index(a.Named[:], Addr{}); i >= 0 {
-		a.Named[i] = addr
-	} else {
+	if i < 0 {
 		a.Unnamed = true
+		i = find(func(other Absentee) bool { return machine.Vanished && !other.Vanished })
+	}
+	if i >= 0 {
+		a.Named[i] = machine
 	}
 }
 
-// Addrs returns the machines that are named.
-func (a Away) Addrs() []Addr {
-	return slices.DeleteFunc(a.Named[:], func(addr Addr) bool { return !addr.IsValid() })
+// List returns the machines that are named.
+func (a Away) List() []Absentee {
+	return slices.DeleteFunc(a.Named[:], func(machine Absentee) bool { return !machine.Addr.IsValid() })
 }
 
 // Any reports whether some machine is away.

@@ -66,8 +66,8 @@ func (c lookupSite) Unreached() (names []string) {
 		}
 	}
 	away := c.roster.Away()
-	for _, addr := range away.Addrs() {
-		names = append(names, addr.String())
+	for _, machine := range away.List() {
+		names = append(names, machine.Addr.String())
 	}
 	if away.Unnamed {
 		names = append(names, "more that have left")

@@ -178,7 +178,7 @@ func (r *Roster) markDead(now time.Time, addr wire.Addr) {
 	}
 	moved := r.count(func(other *Entry) bool { return other.formerly == addr }) > 0
 	if m.role != presumedVoter && !moved {
-		r.edition.Away.Add(addr)
+		r.edition.Away.Add(wire.Absentee{Addr: addr, Vanished: !m.left})
 	}
 	r.hangUp(m)
 	r.remove(m)

@@ -26,9 +26,9 @@ type edition struct {
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
 func (r *Roster) reviewEdition() {
 	e := &r.edition
-	for i, addr := range e.Away.Named {
-		if addr.IsValid() && r.isPresent(addr) {
-			e.Away.Named[i] = wire.Addr{}
+	for i, machine := range e.Away.Named {
+		if machine.Addr.IsValid() && r.isPresent(machine.Addr) {
+			e.Away.Named[i] = wire.Absentee{}
 		}
 	}
 	if !r.agreed() {

@@ -203,7 +203,7 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 	want := func(when string, named int, unnamed bool) {
 		t.Helper()
 		net.pass(2 * splitWait)
-		if away := roster().Away(); len(away.Addrs()) != named || away.Unnamed != unnamed {
+		if away := roster().Away(); len(away.List()) != named || away.Unnamed != unnamed {
 			t.Fatalf("%s, away are %+v", when, away)
 		}
 	}
@@ -211,6 +211,11 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 	net.stop(t, 10, 8)
 	net.kill(0)
 	want("after a goodbye, and a crash of the coordinator", 2, false)
+	for _, machine := range roster().Away().List() {
+		if machine.Vanished != (machine.Addr == net.nodes[0].cfg.Self) {
+			t.Errorf("one that is away is %+v", machine)
+		}
+	}
 	net.start(0)
 	want("once one is back", 1, false)
 	for _, i := range []int{4, 5, 6} {

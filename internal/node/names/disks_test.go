@@ -1,11 +1,13 @@
 package names
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"testing/synctest"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func (f *fleet) copyDisk(m *machine) string {
@@ -93,4 +95,43 @@ func addrsOf(machines []*machine) (addrs []wire.Addr) {
 		addrs = append(addrs, m.config.Self)
 	}
 	return addrs
+}
+
+func TestOnlyAMachineThatHasVanishedHoldsUpAFirstPublish(t *testing.T) {
+	for _, vanished := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			all := f.addSite("here", 3)
+			left := all[:2]
+			left[0].config.Roster = addrsOf(left) // It has restarted since.
+			f.start(left...)
+			site := Site{Coordinator: left[0].config.Self, Majority: true, Roster: addrsOf(left)}
+			site.Away.Add(wire.Absentee{Addr: all[2].config.Self, Vanished: vanished})
+			for _, m := range left {
+				m.Observe(site)
+			}
+			if err := f.publish(left[1], "v1"); (err != nil) != vanished {
+				t.Errorf("if it has vanished is %t, and the publish ends with %v", vanished, err)
+			}
+		})
+	}
+}
+
+func TestACopyOfARunningMachinesDiskDoesNotStandInForIt(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		clones := f.addSite("here", 2)
+		for i, m := range clones {
+			m.config.Data = f.copyDisk(site[i+1])
+		}
+		f.move(1, site[0])
+		f.mustPublish(site[2], "v2")
+		f.kill(site...)
+		f.move(0, site[0])
+		f.boot(append(clones, site[0])...)
+		if f.lookUp(site[0], "v2") == "none" {
+			bug = errors.New("v2 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
 }

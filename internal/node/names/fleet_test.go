@@ -114,7 +114,7 @@ func (f *fleet) agree(roster []*machine, side ...*machine) {
 		for _, addr := range m.met {
 			moved := slices.ContainsFunc(roster, func(other *machine) bool { return other.config.Former == addr })
 			if !slices.Contains(addrs, addr) && !moved {
-				away.Add(addr)
+				away.Add(wire.Absentee{Addr: addr, Vanished: true})
 			}
 		}
 	}

@@ -28,16 +28,29 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
 		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
 	}
-	// A presumed electorate names the machines to wait for. Without one, any that has left may have voted.
-	if r.electorate().Epoch == 0 && r.lacksMachines() {
-		return fmt.Sprintf(doubt+"bring back the machines that have left it, or run `%s` if they have no names to tell of",
-			giveUpCommand)
+	if missing := r.missingMember(); missing != "" { // The others' disks may be from before it voted.
+		return fmt.Sprintf(doubt+"bring back %s, or run `%s` if that has no names to tell of", missing, giveUpCommand)
 	}
 	if r.knowsNames() { // Names without an electorate are an older build's.
 		return ""
 	}
 	if seed := r.awaitedSeed(heard); seed.IsValid() {
 		return fmt.Sprintf(doubt+"start its seed %s, or run `%s` if that has no names to tell of", seed, giveUpCommand)
+	}
+	return ""
+}
+
+// missingMember names a machine that is not polled, and has not left in good order. It is empty if there is none.
+func (s *Service) missingMember() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, machine := range s.site.Away.List() {
+		if machine.Vanished {
+			return machine.Addr.String()
+		}
+	}
+	if s.site.Voteless > 0 {
+		return "the machine that `kettle nodes` shows as silent"
 	}
 	return ""
 }

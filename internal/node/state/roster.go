@@ -30,6 +30,7 @@ const (
 	editionLine   = "edition %d %d"
 	dead          = "dead "
 	away          = "away "
+	vanished      = "vanished "
 	moreAway      = "more away"
 	voteless      = "voteless "
 	self          = "self "
@@ -76,11 +77,13 @@ func readEntry(entry string, record *membership.Record) {
 		record.Self, _ = netip.ParseAddrPort(address)
 		return
 	}
-	if address, ok := strings.CutPrefix(entry, away); ok {
-		if addr, err := netip.ParseAddrPort(address); err == nil {
-			record.Edition.Away.Add(addr)
+	for _, prefix := range []string{away, vanished} {
+		if address, ok := strings.CutPrefix(entry, prefix); ok {
+			if addr, err := netip.ParseAddrPort(address); err == nil {
+				record.Edition.Away.Add(wire.Absentee{Addr: addr, Vanished: prefix == vanished})
+			}
+			return
 		}
-		return
 	}
 	if entry == moreAway {
 		record.Edition.Away.Unnamed = true
@@ -137,7 +140,13 @@ func WriteRoster(data, siteName string, record membership.Record) error {
 	write("", record.Members)
 	write(voteless, record.Voteless)
 	write(dead, record.Dead)
-	write(away, record.Edition.Away.Addrs())
+	for _, machine := range record.Edition.Away.List() {
+		prefix := away
+		if machine.Vanished {
+			prefix = vanished
+		}
+		write(prefix, []wire.Addr{machine.Addr})
+	}
 	if record.Edition.Away.Unnamed {
 		text = fmt.Appendln(text, checked(moreAway))
 	}
