@@ -15,24 +15,38 @@ import (
 func (r *registrar) callBack(addr wire.Addr, link wire.Link) {
 	r.pollers.Lock()
 	p := r.members[addr]
-	failing := p != nil && p.err != nil
+	start := p != nil && p.err != nil && !p.callingBack
+	if start {
+		p.callingBack = true
+	}
 	r.pollers.Unlock()
-	member := peer{addr: addr, site: r.cfg.Site}
-	if !failing || r.dialsMajority() || !r.calls.borrow(member, link) {
+	if !start {
 		return
 	}
-	signal(p.wake)
 	r.spawn(func() {
-		defer r.calls.giveBack(member)
-		dialled := member
-		dialled.dialled = true
-		for pause(r.ctx, pollPause, nil) && r.calls.hasBorrowed(member) && !r.dialsMajority() {
-			probe := wire.NameRequest{Sync: &wire.NameSync{State: r.describe(nil, member.site)}}
-			if _, err := r.ask(r.ctx, dialled, probe, memberTimeout); err == nil {
-				return
+		member := peer{addr: addr, site: r.cfg.Site}
+		// It may only have restarted, so it is dialled first.
+		if r.needsLink(member) && r.calls.borrow(member, link) {
+			signal(p.wake)
+			for needed := true; needed; {
+				needed = pause(r.ctx, pollPause, nil) && r.calls.hasBorrowed(member) && r.needsLink(member)
 			}
+			r.calls.giveBack(member)
 		}
+		r.pollers.Lock()
+		defer r.pollers.Unlock()
+		p.callingBack = false
 	})
+}
+
+// needsLink reports whether this node can dial neither a majority, nor a member.
+func (r *registrar) needsLink(member peer) bool {
+	if r.dialsMajority() {
+		return false
+	}
+	member.dialled = true
+	_, err := r.ask(r.ctx, member, wire.NameRequest{Sync: &wire.NameSync{State: r.describe(nil, member.site)}}, memberTimeout)
+	return err != nil
 }
 
 // dialled is answers, without the members that were polled over their own links.

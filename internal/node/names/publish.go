@@ -29,6 +29,9 @@ type Outcome struct {
 
 // Admit returns an error unless a name is in one of the fleet's namespaces.
 func (s *Service) Admit(ctx context.Context, name string, waiting func(reason string)) error {
+	if s.cfg.Self.IsValid() && s.Owns(name) { // Every later step asks the fleet anyway.
+		return nil
+	}
 	for {
 		informed := s.informed() // Until then, this node may simply not have heard of the namespace.
 		if _, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet}, waiting); err != nil || s.Owns(name) {

@@ -59,6 +59,8 @@ type poller struct {
 	missing []wire.Seed
 	// run is the member's, as last heard.
 	run wire.Voter
+	// callingBack is set while a link of the member's is borrowed, or about to be.
+	callingBack bool
 	// shown is the challenge that it repeated when it last called with a table equal to this node's.
 	shown uint64
 }
