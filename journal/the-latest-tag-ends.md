@@ -10,8 +10,9 @@ Found by: the recorded check of the promises.
 
 **The fix.** A listing says whether it was asked for as the latest. If so, its end is a change and not a "not found", and the endpoint answers 502 where it
 answered 404. The pull starts over with the name, as it does for a squashed branch. That also holds if it learns of the unpublish from a daemon that has restarted.
-Each such restart takes an unpublish, so they are not limited.
+Each such restart takes an unpublish, so they are not limited. `prefetch` had the same fault, with exit 1, and starts over too.
 
 **The cost.** What was downloaded for the first tag. Its files that the second lacks are left in the folder, and named, as after any earlier pull.
 
-**Tests.** `TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest` and `TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished`.
+**Tests.** `TestADownloadOfANameWithoutATagOutlivesAnUnpublishOfItsLatest`, `TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished` and
+`TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished`.

@@ -154,7 +154,26 @@ func runPrefetch(cmd *cobra.Command, opts prefetchOptions, argument string) erro
 	case opts.follow:
 		return p.followBranch(ctx, resolved)
 	}
-	return p.deploy(pinning, resolved) // The listing has had its share of the timeout.
+	for {
+		err := p.deploy(pinning, resolved) // The listing has had its share of the timeout.
+		if err == nil || !p.isUnpublished(pinning, resolved.Listing) {
+			return err
+		}
+		p.view.Note("Starting over, because " + resolved.Listing.Published.Tag + " was unpublished meanwhile.")
+		if resolved, err = p.pin(pinning); err != nil {
+			return explainEnd(pinning, err, opts.timeout, "the daemon had not listed the files yet")
+		}
+	}
+}
+
+// isUnpublished reports whether a listing was the latest of a published name, and is gone now.
+func (p *prefetcher) isUnpublished(ctx context.Context, listing source.Listing) bool {
+	if listing.Published == nil || !listing.Published.Latest {
+		return false
+	}
+	commit := source.Target{Repo: p.target.Repo, Revision: listing.Commit}
+	_, err := local.Client{Data: p.settings.Data}.ResolveOrder(ctx, commit, "", p.view.Waiting)
+	return errcode.Is(err, errcode.RevisionNotFound) || errcode.Is(err, errcode.RepoNotFound)
 }
 
 // clientFlags leaves out --site and --label, which here are not the settings of those names.

@@ -293,6 +293,24 @@ func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	}
 }
 
+func TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
+	f := start(t, 2, 0)
+	f.publish(f.here[0], "one", "team/policy@v1")
+	slow := f.Me().Serve()
+	f.Settle()
+	f.expect(slow, "team/policy", "one")
+	slow.Stop()
+	f.publish(f.here[0], "two", "team/policy@v2")
+	slow.Restart("--download-rate", "256KiB")
+	f.Settle()
+	prefetching := slow.Start("kettle", "prefetch", "--data", slow.Data, "team/policy", "--all", "--timeout", "2m")
+	f.Await("the prefetch has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	f.kettle(0, f.here[0], "unpublish", "team/policy@v2")
+	if r := prefetching(); r.Code != 0 {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestARegistrarThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	f := start(t, 5, 0)
 	f.publish(f.here[4], "one", "team/policy@v1")
