@@ -19,7 +19,8 @@ namespace only later, from a wiped machine, had presumed nothing. So a site star
 [away](machines-that-are-long-away.md).
 
 **The cost.** If a machine does not return from the upgrade, or from the restart that sets the first namespace, names wait for `kettle give-up`. So they do if
-a lone site gets its first namespace after it has lost a machine in a crash. A clean scale-down costs nothing.
+a lone site gets its first namespace after it has lost a machine in a crash. A clean scale-down costs nothing, unless the coordinator left within `--restart-grace` after
+another, whose goodbye it then took along.
 
 **Tests.** `TestDisksFromBeforeThereWereVotesWaitForTheirRoster`, `TestAnOldDiskThatLearnsOfTheNamespaceLateWaitsForItsRoster` and
 `TestAMachineMayMoveInTheRestartThatSetsANamespace`.

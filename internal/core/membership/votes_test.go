@@ -209,6 +209,7 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 	}
 	want("at first", 0, false)
 	net.stop(t, 10, 8)
+	want("after a goodbye", 1, false)
 	net.kill(0)
 	want("after a goodbye, and a crash of the coordinator", 2, false)
 	for _, machine := range roster().Away().List() {

@@ -128,6 +128,7 @@ func TestACopyOfARunningMachinesDiskDoesNotStandInForIt(t *testing.T) {
 		f.mustPublish(site[2], "v2")
 		f.kill(site...)
 		f.move(0, site[0])
+		site[0].config.BootstrapExpect = 3
 		f.boot(append(clones, site[0])...)
 		if f.lookUp(site[0], "v2") == "none" {
 			bug = errors.New("v2 is denied")
