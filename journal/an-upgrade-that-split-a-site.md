@@ -10,6 +10,11 @@ confirmed was denied on the new side, and bound there to other content. A releas
 **Fix.** The transport tells an earlier version from a wrong key. While any voter answers with one, the coordinator has no quorum, and names that voter. It is always the newer side that waits, because the
 older build cannot be changed, and the goodbyes make it the site in any case. The guide says to upgrade all machines at once when the protocol changes.
 
-**Cost.** Upgraded machines are not ready, and neither use the origin nor publish, until the last old daemon of their roster has been upgraded or stopped. A seed that comes back with the old build stops a site that is starting.
+At first the wait ended after `--dead-after` of silence, and a tester then split the site with a cut of 75 s. It now lasts until that voter joins, refuses connections or is given up.
+
+**What is left.** A coordinator that has never heard the old machines cannot tell them from machines that are off, and gives them up. To stop again whenever a dead member answers with the old protocol
+would let one machine with an old image stop a whole site, so that was not done. `TestTheUpgradedSideWaitsForOlderMachinesThatItHasNeverHeard` is expected to fail.
+
+**Cost.** Upgraded machines are not ready, and neither use the origin nor publish, until the last old daemon of their roster has been upgraded or stopped. One that loses power meanwhile needs `kettle give-up`. A seed that comes back with the old build stops a site that is starting.
 
 **Tests.** `TestTheUpgradedSideWaitsForTheLastOlderMachine` and `TestAPeerWithAnOlderProtocolIsNoStranger`.

@@ -107,7 +107,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 		c.inherit(handover)
 	}
 	if cfg.Paused != nil {
-		c.tracker.CreditSaved(cfg.Paused, c.members())
+		c.creditSaved(cfg.Paused, roster.ForeignEdition())
 	}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
@@ -124,6 +124,14 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	}
 	c.tracker.Inherit(replica, func(addr wire.Addr) bool { return c.roster.Member(addr) != nil })
 	c.tracker.Credit(replica, c.members())
+}
+
+// creditSaved takes what a node has kept on disk of the paused members' files. A node whose roster is not the latest has been
+// away, and may have missed the end of a pause.
+func (c *Coordinator) creditSaved(saved *wire.ReplicateBudget, edition uint64) {
+	if c.tracker.DropSavedBefore(c.roster.ForeignEdition()); edition >= c.roster.ForeignEdition() {
+		c.tracker.CreditSaved(saved, edition, c.members())
+	}
 }
 
 func (c *Coordinator) members() (addrs []wire.Addr) {
@@ -171,8 +179,8 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 	case *wire.ReplicateBudget:
 		if !m.Saved {
 			c.inherit(m)
-		} else if !from.Outdated() { // A member that has been away may have missed the end of a pause.
-			c.tracker.CreditSaved(m, c.members())
+		} else {
+			c.creditSaved(m, from.Edition())
 		}
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
@@ -223,6 +231,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 func (c *Coordinator) Tick(now time.Time) {
 	c.now = now
 	c.urgent = true
+	c.tracker.DropSavedBefore(c.roster.ForeignEdition())
 	for m := range c.roster.All() {
 		if m.Paused() {
 			c.tracker.SetPaused(c.tracker.Member(m.Addr))

@@ -38,7 +38,7 @@ func (r *Roster) refused(now time.Time, addr wire.Addr) {
 		if !m.exited() {
 			m.refusals.first = now
 		}
-		m.refusals.last = now
+		m.refusals.last, m.older = now, false
 		r.coverage.restarted(addr)
 	}
 	r.review(now)

@@ -1,6 +1,10 @@
 package membership
 
-import "github.com/kettle-swarm/kettle/internal/wire"
+import (
+	"cmp"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
 
 // The disks of a site that restarts hold rosters of many ages: a machine that was stopped early still lists all those
 // that were retired after it. If their votes were added up, a site that has shrunk could never start again. So rosters
@@ -19,8 +23,8 @@ type edition struct {
 	away   wire.Away
 	// heard is the highest number that a member has joined with.
 	heard uint64
-	// first is the number that the coordinator began with.
-	first uint64
+	// foreign is the highest number that another coordinator is known to have made, and firstOwn the first of this one's.
+	foreign, firstOwn uint64
 }
 
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
@@ -43,6 +47,17 @@ func (r *Roster) reviewEdition() {
 			e.Number++
 		}
 		e.own, e.digest, e.away = true, r.line.digest, e.Away
+		e.firstOwn = cmp.Or(e.firstOwn, e.Number)
 	}
 	e.Peak = max(e.Peak, r.present)
 }
+
+// hearEdition takes the number of another node's roster.
+func (r *Roster) hearEdition(number uint64) {
+	if e := &r.edition; e.firstOwn == 0 || number < e.firstOwn || number > e.Number {
+		e.foreign = max(e.foreign, number)
+	}
+}
+
+// ForeignEdition returns the number of the latest roster that another coordinator is known to have made.
+func (r *Roster) ForeignEdition() uint64 { return r.edition.foreign }

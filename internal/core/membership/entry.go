@@ -71,8 +71,8 @@ type Entry struct {
 	// reported is when it was last heard in a session, and accepting when its machine last held a probe open.
 	reported, accepting time.Time
 	refusals            refusals
-	// older is when it last answered with an earlier version of the protocol; see upgrade.go.
-	older time.Time
+	// older is set if it has answered with an earlier version of the protocol; see upgrade.go.
+	older bool
 	// left is set from its goodbye to this coordinator until it joins again.
 	left bool
 	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.
@@ -84,10 +84,10 @@ type Entry struct {
 	progress      int64        // its link's, at the last tick
 	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
 	edition       wire.Edition // as it was last sent
-	// outdated is set if it joined with an older roster than the coordinator began with.
-	outdated bool
-	stamp    uint64 // of the roster that it has, as it last reported
-	cursor   int    // how much of the changelog it has been sent
+	// arrivedWith is the edition of the roster that it had when its session began.
+	arrivedWith uint64
+	stamp       uint64 // of the roster that it has, as it last reported
+	cursor      int    // how much of the changelog it has been sent
 }
 
 // Present reports whether the member can be reached.
@@ -101,8 +101,8 @@ func (m *Entry) Paused() bool {
 // writtenOff reports whether the coordinator goes on without a member that it still lists.
 func (m *Entry) writtenOff() bool { return m.waived || m.presence == Dormant }
 
-// Outdated reports whether the member had missed a change of the roster before this coordinator began.
-func (m *Entry) Outdated() bool { return m.outdated }
+// Edition returns the number of the roster that the member had when its session began.
+func (m *Entry) Edition() uint64 { return m.arrivedWith }
 
 // Left reports whether the member has said goodbye, and may still be restarting.
 func (m *Entry) Left() bool { return m.left }

@@ -78,16 +78,16 @@ func (r *Roster) leave(now time.Time) {
 }
 
 // depart takes a leaver's vote. A goodbye must not cost the site its majority, so that majority first takes the votes
-// of as many absent members as the survivors need. Those stay alive, and vote again once they are back.
+// of as many absent members as the survivors need. Those stay alive, and vote again once they are back. A tie is not
+// enough, because the coordinator may be the next to stop, and would not win it after a restart.
 func (r *Roster) depart(now time.Time, leaver *Entry) {
 	hadMajority := r.majorityPresent()
 	r.addToLine(leaver, voteless)
 	r.setPresence(leaver, Silent)
 	leaver.left, leaver.heard = true, now
-	winsTies := r.authority == incumbent && leaver.Addr != r.cfg.Self
 	present, voters := r.presentVoters(), r.count((*Entry).hasVote)
 	for _, addr := range r.line.addrs() {
-		if !hadMajority || present == 0 || 2*present > voters || (2*present == voters && winsTies) {
+		if !hadMajority || present == 0 || 2*present > voters {
 			break
 		}
 		if m := r.members[addr]; m.hasVote() && !m.Present() {

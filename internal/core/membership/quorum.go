@@ -138,7 +138,7 @@ func (r *Roster) winsTies() bool {
 
 // recount notes the loss and the return of the quorum.
 func (r *Roster) recount(now time.Time) {
-	r.older = r.findOlder(now)
+	r.older = r.findOlder()
 	if r.hasMajority = r.majorityPresent(); !r.hasMajority {
 		r.lackedMajority = now
 	}

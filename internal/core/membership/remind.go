@@ -106,7 +106,7 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 				r.addToLine(r.members[addr], voteless)
 			}
 		}
-		r.edition = edition{Edition: theirs.Edition, heard: r.edition.heard}
+		r.edition = edition{Edition: theirs.Edition, heard: r.edition.heard, foreign: max(r.edition.foreign, theirs.Edition.Number)}
 		r.authority = min(r.authority, majority)
 	}
 	r.phase = r.phase.afterFirstBoot()

@@ -52,7 +52,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 	r := &Roster{
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
-		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, first: known.edition.Number}, lackedMajority: now,
+		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
@@ -129,8 +129,8 @@ func (r *Roster) Changes() []Change {
 func (r *Roster) Blocked(now time.Time) string {
 	switch {
 	case r.older.IsValid():
-		return fmt.Sprintf("%s answers, but %s; the machines with that release may be going on as the site, "+
-			"so this side waits for the last of them", r.older, wire.Older)
+		return fmt.Sprintf("%s has answered, but %s; the machines with that release may be going on as the site, "+
+			"so this side waits for the last of them; %s", r.older, wire.Older, giveUpAdvice)
 	case !r.quorumPresent() && now.Sub(r.rejection.at) < r.cfg.DeadAfter:
 		return fmt.Sprintf("only %d of the site's %d nodes can be reached; %s answers, but %s; %s",
 			r.presentVoters(), r.voters(), r.rejection.by, r.rejection.cause, giveUpAdvice)

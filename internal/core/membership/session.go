@@ -27,8 +27,9 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		m.role = voter
 	}
 	m.left, m.accounted, m.waived = false, false, false
-	m.older = time.Time{}
-	m.outdated = join.Edition < r.edition.first
+	m.older = false
+	m.arrivedWith = join.Edition
+	r.hearEdition(join.Edition)
 	r.edition.heard = max(r.edition.heard, join.Edition)
 	if join.SteppedDown {
 		m.uplink.steppedDown = now

@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestTheUpgradedSideWaitsForTheLastOlderMachine(t *testing.T) {
@@ -17,7 +19,12 @@ func TestTheUpgradedSideWaitsForTheLastOlderMachine(t *testing.T) {
 			o.refusing = []int{4}
 			o.pass(o.cfg.DeadAfter-step, first(4)...)
 		},
-		"it loses power": func(o *coordinator) { o.pass(3*o.cfg.DeadAfter, first(4)...) },
+		"it falls silent, and is given up": func(o *coordinator) {
+			o.pass(2*o.cfg.DeadAfter, first(4)...)
+			o.wantLeasing("while it may only be cut off", false)
+			o.GiveUp(o.now)
+			o.pass(o.cfg.DeadAfter, first(4)...)
+		},
 	} {
 		o := succeed(t, 5)
 		o.join(lastTerm, 1, 2, 3)
@@ -34,4 +41,17 @@ func TestTheUpgradedSideWaitsForTheLastOlderMachine(t *testing.T) {
 		end(o)
 		o.wantLeasing("once "+name, true)
 	}
+}
+
+// The older machines are out of reach for all of this coordinator's first DeadAfter, so they look like machines that are off.
+func TestTheUpgradedSideWaitsForOlderMachinesThatItHasNeverHeard(t *testing.T) {
+	o := succeed(t, 5)
+	o.join(lastTerm, 1, 2)
+	o.pass(2*o.cfg.DeadAfter, 0, 1, 2)
+	o.closed(o.now, o.dialer.To(everyone[4]), wire.Older)
+	var bug error
+	if o.Majority() {
+		bug = errors.New("both sides go on as the site")
+	}
+	knownissue.Expect(t, bug)
 }

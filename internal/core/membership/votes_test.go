@@ -275,3 +275,16 @@ func TestAMemberThatCannotDialIsNotAwaitedForEver(t *testing.T) {
 		t.Error("the site still waits for its report")
 	}
 }
+
+func TestASiteThatIsStoppedWhileAMachineIsOffStartsAgain(t *testing.T) {
+	net := settled(5, 0)
+	net.kill(4)
+	net.pass(time.Second)
+	for _, n := range []int{3, 2, 1, 0} {
+		net.stop(t, 0, n)
+	}
+	net.start(0, 1, 2, 3)
+	if net.pass(settle); !net.nodes[0].Majority() {
+		t.Error("four machines of five have no majority")
+	}
+}

@@ -56,6 +56,8 @@ type Tracker struct {
 	earlier map[wire.Fingerprint]bool
 	// paused are the members that seem to be paused.
 	paused []*Member
+	// saved has those that are credited with files on the word of a disk, and the edition of that disk's roster.
+	saved map[*Member]uint64
 	// hearsayTerm is the term of the copy from which members that have yet to report are credited with files, or zero.
 	hearsayTerm uint64
 	// coverageChanged is set if the replicas have yet to be told which members are covered now.
@@ -142,6 +144,7 @@ func New() *Tracker {
 	return &Tracker{
 		members: map[wire.Addr]*Member{}, files: map[source.Key]*File{}, changed: map[source.Key]struct{}{},
 		fingerprints: map[wire.Fingerprint]*File{}, index: newIndex(), earlier: map[wire.Fingerprint]bool{},
+		saved: map[*Member]uint64{},
 	}
 }
 

@@ -36,6 +36,7 @@ func (t *Tracker) unpause(m *Member) {
 		return
 	}
 	m.stored.paused = false
+	delete(t.saved, m)
 	t.paused = slices.DeleteFunc(t.paused, func(other *Member) bool { return other == m })
 	t.coverageChanged = true
 	for _, other := range t.paused {
@@ -94,13 +95,35 @@ func (t *Tracker) Credit(replica *wire.ReplicateBudget, members []wire.Addr) {
 	}
 	t.dropHearsayBefore(replica.Term)
 	t.hearsayTerm = replica.Term
+	t.dropSaved(t.covered) // A copy in memory knows better.
 	t.credit(replica, members)
 }
 
-// CreditSaved is Credit for what a replica has kept on disk. Terms start again with a site, so it cannot be told from
-// them whether that is the latest. It is believed of the members for which no copy in memory speaks.
-func (t *Tracker) CreditSaved(saved *wire.ReplicateBudget, members []wire.Addr) {
-	t.credit(saved, slices.DeleteFunc(members, func(addr wire.Addr) bool { return t.covered(t.Member(addr)) }))
+// CreditSaved is Credit for what a node has kept on disk. Terms start again with a site, so it goes by the edition of that
+// node's roster. It is believed of the members for which no copy in memory speaks.
+func (t *Tracker) CreditSaved(saved *wire.ReplicateBudget, edition uint64, members []wire.Addr) {
+	members = slices.DeleteFunc(members, func(addr wire.Addr) bool {
+		m := t.Member(addr)
+		return t.covered(m) || !m.Reported.IsZero() || saved.Stored == nil || !slices.Contains(saved.Stored.Paused, m.stored.tag)
+	})
+	for _, addr := range members {
+		t.saved[t.Member(addr)] = max(t.saved[t.Member(addr)], edition)
+	}
+	t.credit(saved, members)
+}
+
+// DropSavedBefore forgets what members were credited with on the word of a disk with an earlier edition of the roster.
+func (t *Tracker) DropSavedBefore(edition uint64) {
+	t.dropSaved(func(m *Member) bool { return t.saved[m] < edition })
+}
+
+func (t *Tracker) dropSaved(outdated func(*Member) bool) {
+	for _, m := range t.paused {
+		if _, saved := t.saved[m]; saved && outdated(m) {
+			delete(t.saved, m)
+			t.Clear(m)
+		}
+	}
 }
 
 func (t *Tracker) credit(replica *wire.ReplicateBudget, members []wire.Addr) {
