@@ -13,6 +13,7 @@ the same user with another folder. Users who pull to one path, as in a team's ca
 The immutable flag is no cure: it needs a privilege that the daemon lacks, and users could no longer delete or rename their files.
 
 **Cost.** None with reflinks, or for a first pull. Without them, each further delivery of a file takes its space again, and a minute or more for 140 GB.
-Links that an earlier build has made stay shared until a pull into their folder looks at them again, which `--force-download` forces.
+Links that an earlier build has made stay shared until the next pull into their folder. A reviewer saw that a stamp hid them from that pull, so
+none counts for a file with more than two links.
 
-**Test.** `TestRootsWriteToOneUsersDeliveryReachesNoOtherUsers`.
+**Tests.** `TestAStampKeepsNoLinkThatAnotherDeliveryShares` and `TestRootsWriteToOneUsersDeliveryReachesNoOtherUsers`.

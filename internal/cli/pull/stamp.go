@@ -103,7 +103,8 @@ type stamped struct {
 
 // readStamp returns the stamp of an open file, if the file looks unchanged and is what src asks for.
 func (f parent) readStamp(src Source, name string, file *os.File, info fs.FileInfo) (s stamped, ok bool) {
-	if src.Size < minStamped || src.Distrust {
+	// An earlier build let deliveries share an inode. Only the node knows whose a third link is.
+	if src.Size < minStamped || src.Distrust || info.Sys().(*syscall.Stat_t).Nlink > 2 {
 		return s, false
 	}
 	for _, store := range f.stampStores() {

@@ -32,3 +32,21 @@ func TestAStampFromBeforeARestartIsNoProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAStampKeepsNoLinkThatAnotherDeliveryShares(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	dir, src := t.TempDir(), newSource(t, weights, 0o444)
+	src.Key.Kind = source.URL // Its stamp has the identifier, and so needs no root.
+	folder, err := openExisting(dir, ".")
+	check(t, err)
+	defer folder.close()
+	for _, name := range []string{"first", "second"} {
+		check(t, os.Link(src.File.Name(), filepath.Join(dir, name)))
+		info, err := src.File.Stat()
+		check(t, err)
+		folder.stamp(src, name, info)
+		if _, _, kept := findStamped(t.Context(), src, dir, name); kept != (name == "first") {
+			t.Errorf("the %s link is kept: %v", name, kept)
+		}
+	}
+}
