@@ -14,7 +14,10 @@ To wait after every refusal would let one machine that is off hold up each misty
 A tester of this fix found that the wait also hid the refusal from a pull under way, which took it for a slow hub and went on. Now a private pull ends,
 a commit that has gone is treated as before, and a public pull delivers nothing more while it waits (`TestAPinThatMayBeAwayRenewsNothing`).
 
-**The cost.** A refusal of a name that has ever been pinned waits while any site is out of reach, or a machine is [away](machines-that-are-long-away.md). `pin` can
+**The cost.** While any site or machine is [away](machines-that-are-long-away.md), the refusal of a name that has ever been pinned takes 45 s, and then gives exit 5, with both reasons (`TestTheWaitForAPinEnds`). `pin` can
 take 2.5 s longer. Nodes that were away when the pin was made do not know of it, so one that was there has to reply.
 
 **The test.** `TestARefusalIsNotFinalWhileAPinIsAway`.
+
+**Still open.** A pin answers only for the names by which its node has pulled the release. To let one with no name stand for `main` was rejected, since its commit may never have
+been on that branch. Identifiers' listings would have to carry their revisions. `TestAPinThatWasHandedOverByIdentifierAnswersForItsBranch` shows it.

@@ -12,14 +12,19 @@ many bytes as it has, and appends the rest. A job's endpoint kept no record at a
 user's, and redirects a `HEAD` to the commit as the daemon does, so that the hub's own clients resume there.
 
 That missed a download which goes from the daemon to a job, or between jobs with different homes. So the daemon keeps a second ledger for the whole
-machine, to which jobs report. It is not their only one, since a job must work without the daemon. It stops only resumes, or a job that holds an old commit as `main`
-would stop other users' reads by ranges.
+machine, to which jobs report. It is not their only one, since a job must work without the daemon. At first it stopped only resumes, to spare other users' reads by ranges, and
+`curl -r` still joined two versions. It now judges every range, but for those of clients that are known to keep none (`TestNoClosedRangeJoinsWhatAJobAndTheDaemonHaveSent`).
 
-So a closed range can still finish at one endpoint what another began, which `TestNoClosedRangeJoinsWhatAJobAndTheDaemonHaveSent` shows. Such a request cannot be told
-from the read of a Parquet file's footer, and to refuse those for everybody on the machine, for a week after any job had held an old commit, was judged worse.
+Two more ways were found by the recorded check and a tester of this fix: a step of the clock past the week, and a first part from another machine or under another token.
+The machine's ledger now forgets nothing until it is full, and a resume needs a record of its own version. That cannot be complete. If somebody else there has begun the new version,
+their resume and a stranger's are the same request, and so are two closed ranges. To refuse them all would end every read by ranges from a branch.
+`TestNoRangeJoinsWhatThisMachineHasNoRecordOf` shows it.
 
-**The cost.** A client that could have started over now fails, and its partial file has to be deleted. For a week after a user's jobs have held two
-versions of a file, they can read its end by ranges only under the commit's name. A job's first download of a file by a branch costs two syncs, and up to 2 s if the daemon is paused.
+The first fix also refused a later job the footer of a Parquet file, which had worked. Clients that are known to keep no parts are now let through in a job (`TestALaterJobMayReadAFootersRange`).
+
+**The cost.** A resume by a branch's name is refused on a machine that has never sent that version, or has ever sent another. In a calm run of the recorded check, that refused 4 of 527 requests.
+A client that could have started over now fails, and its partial file has to be deleted. For a week after a machine's endpoints have sent two
+versions of a file, clients other than those can read its end by ranges only under the commit's name. A job's first download of a file by a branch costs two syncs, and up to 2 s if the daemon is paused.
 
 **The tests.** `TestNoResumeJoinsTwoCommits`, `TestNoResumeJoinsTheCommitsOfTwoJobs`, `TestNoResumeJoinsWhatTwoEndpointsOfAMachineHaveSent` and
  `TestAJobThatCanRecordNothingResumesNothing`.

@@ -13,3 +13,6 @@ Only a member that has had that leave claims the download at a new coordinator. 
 **The cost.** One round trip in the site before each such download. `Lookup` and `LookupProgress` have a new field.
 
 **The tests.** `TestAnAgentThatPausesBeforeItsDownloadCostsNoCopy` and `TestOnlyThePresentAgentMayDownload`.
+
+**Still open,** as a tester of this fix found. If the downloader is the coordinator and is paused, its successor sends another. The leave would have to be copied to the
+replicas, which has not been tried. `TestADownloadingCoordinatorThatIsPausedCostsNoCopy` shows it.

@@ -25,3 +25,6 @@ With 15 s for each answer, a first pull took 106 s from a slow API, 154 s from s
 endpoint answers 503 every 30 s until the lookup has ended.
 
 **The tests.** `TestAnAnswerThatKeepsComingIsReadToItsEnd`, `TestAServerGetsMoreTimeOnlyIfItIsSlow` and `TestABodyMayBeSlowButMayNotStallOrTrickle`.
+
+**What is left.** A server that is slower still never gets to answer. Until its first byte it looks like one that has lost the request, so some limit has to end the wait.
+`TestAServerMayTakeAnyTimeToBegin` shows it.

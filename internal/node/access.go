@@ -42,7 +42,7 @@ const (
 // not answer and an earlier listing was used instead. It retries temporary failures, and calls waiting with the reason.
 func (n *Node) Resolve(ctx context.Context, target source.Target, token string, waiting func(reason string),
 ) (listing source.Listing, remembered bool, err error) {
-	for {
+	for began := time.Now(); ; {
 		switch target.Origin() {
 		case source.NoOrigin:
 			listing, remembered, err = n.resolveID(ctx, target, token, waiting)
@@ -52,7 +52,7 @@ func (n *Node) Resolve(ctx context.Context, target source.Target, token string, 
 			listing, remembered, err = n.resolveURL(ctx, target, token, freshness{since: time.Now()}, waiting)
 		}
 		away, doubted := errors.AsType[pinAwayError](err)
-		if !doubted {
+		if !doubted || awaitedPin(err, began) {
 			return listing, remembered, err
 		}
 		waiting(away.Error())

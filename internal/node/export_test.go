@@ -49,3 +49,14 @@ func (n *Node) ConfirmAccess(ctx context.Context, l source.Listing, token string
 	p := &pull{node: n, question: n.question(l.Target(), token), token: token, listing: l}
 	return p.confirmAccess(ctx, func(string) {})
 }
+
+// LookUpForOthers begins a lookup as if the coordinator had asked for this node's opinion.
+func (n *Node) LookUpForOthers(target source.Target) {
+	_ = n.loop.Call(func() { n.resolver.lookUpForOthers(n.question(target, ""), order{}) })
+}
+
+// Lookups returns how many lookups at the origin are under way.
+func (n *Node) Lookups() (count int) {
+	_ = n.loop.Call(func() { count = n.resolver.lookups })
+	return count
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	wirestatus "github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shadowedPin returns a site in an outage of the hub. Its second node has pinned an addition. Its first has the hub's
@@ -191,4 +192,39 @@ func TestAPinThatMayBeAwayRenewsNothing(t *testing.T) {
 	if err := n.fetchAll(listing, "revoked"); err == nil || errcode.From(err).Passing() {
 		t.Errorf("a private pull ended with %v", err)
 	}
+}
+
+func TestTheWaitForAPinEnds(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 3)
+	n, holder, target := s.nodes[0], s.nodes[2], must(source.ParseTarget(model))
+	holder.pull(model, 1)
+	holder.StallCatalog()() // The listing is saved.
+	eventually(t, "the site has heard of the pin", func() bool {
+		must(holder.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
+		return n.HeardOfPin(target)
+	})
+	s.hub.SetAccess(model, hub.Private)
+	holder.stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if _, _, err := n.Resolve(ctx, target, "", func(string) {}); ctx.Err() != nil || !errcode.Is(err, errcode.Unavailable) {
+		t.Errorf("the lookup ended with %v", err)
+	}
+}
+
+func TestAPinThatWasHandedOverByIdentifierAnswersForItsBranch(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	id := s.nodes[0].pull(model, 1).ids[weights.Path]
+	s.nodes[0].StallCatalog()() // The listing is saved.
+	s.nodes[1].pull(id.String(), 1)
+	s.nodes[1].StallCatalog()()
+	must(s.nodes[1].Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
+	s.hub.SetAccess(model, hub.Private)
+	_, bug := s.nodes[0].tryPull(t.Context(), model, "")
+	if bug != nil && errcode.From(bug).Passing() {
+		t.Fatal(bug)
+	}
+	knownissue.Expect(t, bug)
 }

@@ -22,6 +22,8 @@ import (
 const (
 	// pinRetry is the pause before the origin and the fleet are asked again, while a pin may be away.
 	pinRetry = 2 * time.Second
+	// pinPatience is how long that goes on. The machine may have gone for good, and the pin long before it.
+	pinPatience = 45 * time.Second
 	// pinsAtOnce is how many pins are announced at a time.
 	pinsAtOnce = 16
 )
@@ -35,6 +37,12 @@ type pinAwayError struct {
 func (e pinAwayError) Error() string { return e.why.Error() }
 
 func (e pinAwayError) Unwrap() error { return e.why }
+
+// awaitedPin reports whether an error says that a pin may be away, and a wait that began at some time has been long enough.
+func awaitedPin(err error, began time.Time) bool {
+	_, away := errors.AsType[pinAwayError](err)
+	return away && time.Since(began) > pinPatience
+}
 
 // finalFor returns the refusal behind a renewal's error, if no pin could overrule that: a pin keeps no private listing
 // open, and a commit that is gone needs none.
@@ -54,7 +62,7 @@ func (n *Node) pinAway(target source.Target, refusal, searchErr error) error {
 		}
 		message = wire.PinAway
 	}
-	return pinAwayError{errcode.New(errcode.Unavailable, "%s; start it, or try again later", message), refusal}
+	return pinAwayError{errcode.New(errcode.Unavailable, "%s; start it, or if it has gone for good, take the refusal as final: %v", message, refusal), refusal}
 }
 
 // pinMark returns the ledger's key for the news of a pin. No repository or URL has a line break.

@@ -206,3 +206,21 @@ func TestARefusalThatWasSoughtForOthersIsRemembered(t *testing.T) {
 	defer cancel()
 	eventually(t, "memory no longer offers it to everyone", func() bool { return !n.Recalls(target, "") })
 }
+
+func TestABystandersProxyClosesNothing(t *testing.T) {
+	t.Parallel()
+	var d detour
+	n := startSite(t, repo(config), 1, d.option(t)).nodes[0]
+	target := must(source.ParseTarget(model))
+	n.pull(model, 1)
+	n.StallCatalog()() // The listing is saved.
+	d.set(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusForbidden)
+		return true
+	})
+	n.LookUpForOthers(target)
+	eventually(t, "the lookup has ended", func() bool { return n.Lookups() == 0 })
+	if !n.Recalls(target, "") {
+		t.Error("memory no longer offers a public repository")
+	}
+}

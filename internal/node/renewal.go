@@ -60,7 +60,7 @@ func revokes(err error, token string) bool {
 
 // awaitRenewal returns nil once none of a listing's permissions is too old to be used. It retries temporary failures.
 func (n *Node) awaitRenewal(ctx context.Context, listing source.Listing, token string, waiting func(reason string)) error {
-	for {
+	for first := time.Now(); ; {
 		began := time.Now()
 		err := n.renew(ctx, listing, token, accessLimit, waiting)
 		if err == nil && age(began) < AccessLife {
@@ -69,7 +69,7 @@ func (n *Node) awaitRenewal(ctx context.Context, listing source.Listing, token s
 			continue // The answer may have waited for this node to wake.
 		}
 		why := errcode.From(err)
-		if ctx.Err() != nil || !why.Passing() {
+		if ctx.Err() != nil || !why.Passing() || awaitedPin(err, first) {
 			return err
 		}
 		waiting(why.Message)

@@ -3,6 +3,7 @@
 package addresses
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // stalledURL is a site of three, and a URL without an ETag whose server sends only headers.
@@ -124,4 +126,20 @@ func TestADryRunSaysThatASizeIsUnknown(t *testing.T) {
 	if !strings.Contains(got.Stdout, "of unknown size") {
 		t.Errorf("the preview is %s", got.Stdout)
 	}
+}
+
+func TestADownloadingCoordinatorThatIsPausedCostsNoCopy(t *testing.T) {
+	u := newStalledURL(t, func(*stalledURL) {})
+	i := slices.IndexFunc(u.Nodes, func(n *cluster.Node) bool { return strings.Contains(u.agent.Status(), `"coordinator":"`+n.Listen) })
+	u.pull(u.Nodes[i])
+	u.awaitDownload()
+	u.Nodes[i].Signal(syscall.SIGSTOP)
+	u.pull(slices.Delete(slices.Clone(u.Nodes), i, i+1)...)
+	var bug error
+	for end := time.Now().Add(time.Minute); bug == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if u.underWay.Load() > 1 {
+			bug = errors.New("another machine downloads the file beside the paused one")
+		}
+	}
+	knownissue.Expect(t, bug)
 }

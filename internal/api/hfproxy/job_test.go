@@ -15,11 +15,12 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // getInJob starts a job that holds a private commit as main, and asks its endpoint for a file, whose content is that commit.
-func getInJob(t *testing.T, commit, token, span string) (status int, body string) {
+func getInJob(t *testing.T, commit, token, span string, agent ...string) (status int, body string) {
 	t.Helper()
 	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(path.Base(path.Dir(r.URL.Path))))
@@ -35,7 +36,7 @@ func getInJob(t *testing.T, commit, token, span string) (status int, body string
 	endpoint := httptest.NewServer(job)
 	defer endpoint.Close()
 	r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, endpoint.URL+"/org/model/resolve/main/model.bin", nil)
-	r.Header = http.Header{"Authorization": {"Bearer " + token}, "Range": {span}}
+	r.Header = http.Header{"Authorization": {"Bearer " + token}, "Range": {span}, "User-Agent": agent}
 	resp, err := endpoint.Client().Do(r)
 	if err != nil {
 		t.Fatal(err)
@@ -120,9 +121,41 @@ func TestNoClosedRangeJoinsWhatAJobAndTheDaemonHaveSent(t *testing.T) {
 	job := &exchange{Mirror: &Mirror{machine: w.mirror.machine, ledger: NewLedger(t.TempDir())}, r: httptest.NewRequest(http.MethodGet, "/", nil)}
 	earlier := source.Entry{Path: "config.json", Key: source.Key{Kind: source.SHA256, Size: 100}}
 	w.must(job.newTransfer(source.Target{Repo: "org/model", Revision: "main"}, source.Listing{}, earlier).admit(""))
+	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=50-99"), 409, "")
+	w.expectRefusal(w.do("GET /org/model/resolve/main/config.json", "Range: bytes=50-99", "User-Agent: hf_hub/1.0"), 206, "")
+}
+
+func TestNoResumeJoinsTwoVersionsHoweverLongAgoTheFirstWasSent(t *testing.T) {
+	w := newWorld(t)
+	w.do("GET " + branchURL)
+	w.inject(hub.Fault{Kind: hub.MoveBranch})
+	w.restart()
+	nextYear := func() time.Time { return time.Now().AddDate(1, 0, 0) }
+	w.mirror.ledger.now, w.mirror.machine.now = nextYear, nextYear
+	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
+}
+
+func TestNoRangeJoinsWhatThisMachineHasNoRecordOf(t *testing.T) {
+	w := newWorld(t)
+	w.do("GET " + branchURL)
+	w.inject(hub.Fault{Kind: hub.MoveBranch})
+	w.stop()
+	w.data = t.TempDir() // This is another machine.
+	w.start()
+	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
+	w.do("GET " + branchURL) // Somebody else downloads the new version.
 	var bug error
-	if w.do("GET /org/model/resolve/main/config.json", "Range: bytes=50-99").StatusCode == http.StatusPartialContent {
-		bug = errors.New("the daemon has sent the end of a file of which a job has sent another version")
+	if w.do("GET "+branchURL, "Range: bytes=1000-").StatusCode == http.StatusPartialContent {
+		bug = errors.New("a download that began on another machine was finished with the new version")
 	}
 	knownissue.Expect(t, bug)
+}
+
+func TestALaterJobMayReadAFootersRange(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	for _, commit := range []string{strings.Repeat("a", 40), strings.Repeat("b", 40)} {
+		if got, body := getInJob(t, commit, "the job's", "bytes=30-39", "datasets/4.0; hf_hub/1.0"); got != 206 || body != commit[30:] {
+			t.Errorf("got %d, %s", got, body)
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/manifest"
@@ -38,15 +39,15 @@ type Mirror struct {
 	check      func(ctx context.Context, address string) error // is asked before a request is relayed
 	writesFrom []netip.Prefix
 	ledger     *Ledger
-	// machine is the ledger of all the machine's endpoints. A job has none, but if toDaemon is set its hub does, and has been
-	// told of the downloads in told.
-	machine  *Ledger
-	toDaemon bool
-	told     sync.Map
-	timing   timing
-	listings *shares[question, answer]
-	loans    *shares[loanName, storage.Excerpt]
-	traffic  *traffic
+	// machine is the ledger of all the machine's endpoints. A job has none, but if toDaemon is set its hub does, which it
+	// leaves alone until daemonRests, in Unix nanoseconds.
+	machine     *Ledger
+	toDaemon    bool
+	daemonRests atomic.Int64
+	timing      timing
+	listings    *shares[question, answer]
+	loans       *shares[loanName, storage.Excerpt]
+	traffic     *traffic
 	// writes has the repositories that were changed through the mirror, and unlistable those that have too many files.
 	writes, unlistable *recentRepos
 

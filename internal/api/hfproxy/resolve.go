@@ -94,29 +94,32 @@ func (t *transfer) pin(location string) error {
 // admit records a download by the name of a branch, and refuses one that could join two versions. The whole file would be
 // no answer to a resume: wget skips as much of that as it has, and appends the rest.
 func (t *transfer) admit(location string) error {
-	part := t.span.part()
+	inJob, part, resumes := t.node == nil, t.span.part(), false
 	if t.r.Header.Get("If-Range") != "" {
 		part = Whole // The client has said which version it has.
 	} else if t.span.resumes {
-		part = Tail // It may be one of an earlier version, though this one is empty.
+		part, resumes = Tail, true // Even if this version is empty.
 	}
+	admitted, asked := true, false
+	if resumes || !t.span.ranged || !readsInPlace(t.r) {
+		admitted, asked = t.admittedOnMachine(part, resumes)
+	} else if inJob {
+		return nil
+	}
+	name, version := t.target.String()+" "+t.entry.Path, t.entry.Key.String()
 	var err error
-	admitted := t.admittedOnMachine(t.span.resumes && part == Tail)
-	if admitted {
-		admitted, err = t.ledger.Admit(t.target.String()+" "+t.entry.Path, t.entry.Key.String(), part, t.span.reach())
+	if admitted = admitted && (asked || !resumes || t.ledger.SentOnly(name, version)); admitted {
+		admitted, err = t.ledger.Admit(name, version, part, t.span.reach())
 	}
-	if err != nil && t.node == nil && !t.span.resumes { // A job's user need not have a folder to write to.
-		admitted, err = part != Tail || t.admittedOnMachine(true), nil
+	if err != nil && inJob {
+		return nil // A job's user need not have a folder to write to.
 	}
-	switch {
-	case err != nil:
-		return err
-	case !admitted:
+	if err == nil && !admitted {
 		return refusal{status: http.StatusConflict, message: fmt.Sprintf(
-			"this file has changed since parts of it were downloaded by the name of its branch, and the two must not be mixed; "+
-				"download it afresh, whole or from %s", location)}
+			"this file may have changed since parts of it were downloaded by the name of its branch, and two versions must not be "+
+				"mixed; download it afresh, whole or from %s", location)}
 	}
-	return nil
+	return err
 }
 
 // describe sets the headers from which hub clients learn what the file is.

@@ -1,20 +1,21 @@
 package hfproxy
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
+	"io"
 	"net/http"
-	"net/url"
+	"slices"
 	"strings"
 	"time"
-
-	"github.com/kettle-swarm/kettle/internal/source"
 )
 
 // A download may begin at one of a machine's endpoints and be resumed at another: the daemon's, or that of any job. So the
-// daemon keeps a second ledger, of what they have all sent. Any user can write to that, so it stops only resumes, has a
-// bounded size, and holds nothing up if it cannot be used.
+// daemon keeps a second ledger, of what they have all sent. Any user can write to that, so it has a bounded size, and if it
+// cannot be used it stops only resumes. Those do not get the benefit of a week's having passed, so no clock has a say.
 
 const (
 	// ResumesPattern is where [Mirror.ServeResumes] belongs, on the connections of jobs alone.
@@ -23,54 +24,75 @@ const (
 
 	// resumesPatience is how long a job waits for the daemon.
 	resumesPatience = 2 * time.Second
+	// resumesRest is how long it then asks about resumes alone, so that a paused daemon does not slow every read.
+	resumesRest = 10 * time.Second
 	// maxResumable bounds the names in that ledger.
 	maxResumable = 1 << 15
 )
 
-// admittedOnMachine records a download in the machine's ledger, and reports false for a resume that could join two versions.
-func (t *transfer) admittedOnMachine(resumes bool) bool {
+// sending is a response, as the machine's ledger is told of it.
+type sending struct {
+	Name, Version string
+	Part          Part
+	Reach         int64
+	// Resumes asks that this version, and no other, has ever been sent, since the client's start may be from anywhere.
+	Resumes bool
+}
+
+// admittedOnMachine records a download in the machine's ledger, and reports whether it may go on. Asked is false if a job
+// has no answer from a daemon.
+func (t *transfer) admittedOnMachine(part Part, resumes bool) (admitted, asked bool) {
 	name := strings.ToLower(t.target.Repo) + "@" + t.target.Revision + " " + t.entry.Path
 	if t.listing.Private { // Nobody else may learn that it has been downloaded.
 		name += " " + t.token()
 	}
 	sum := sha256.Sum256([]byte(name))
-	name, version := hex.EncodeToString(sum[:]), t.entry.Key.String()
+	s := sending{hex.EncodeToString(sum[:]), t.entry.Key.String(), part, t.span.reach(), resumes}
 	if t.machine != nil {
-		return t.admitResume(name, version, resumes)
-	}
-	if _, told := t.told.LoadOrStore(name+version, true); !t.toDaemon || told && !resumes {
-		return true
-	}
-	query := url.Values{"name": {name}, "version": {version}}
-	if resumes {
-		query.Set("resumes", "")
+		return t.admitSending(s), true
+	} else if !t.toDaemon {
+		return true, false
 	}
 	ctx, cancel := context.WithTimeout(t.r.Context(), resumesPatience)
 	defer cancel()
-	at := url.URL{Scheme: t.hub.Scheme, Host: t.hub.Host, Path: resumesPath, RawQuery: query.Encode()}
-	resp, err := t.transport.RoundTrip((&http.Request{Method: http.MethodPost, URL: &at, Header: http.Header{}}).WithContext(ctx))
+	text, _ := json.Marshal(s) // It has only strings and numbers.
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, t.hub.String()+resumesPath, bytes.NewReader(text))
+	if err != nil || !resumes && time.Now().UnixNano() < t.daemonRests.Load() {
+		return true, false
+	}
+	resp, err := t.transport.RoundTrip(r)
 	if err != nil {
-		return true
+		if t.r.Context().Err() == nil {
+			t.daemonRests.Store(time.Now().Add(resumesRest).UnixNano())
+		}
+		return true, false
 	}
 	_ = resp.Body.Close()
-	return resp.StatusCode != http.StatusConflict
+	return resp.StatusCode != http.StatusConflict, true
 }
 
-func (m *Mirror) admitResume(name, version string, resumes bool) bool {
-	part := Whole
-	if resumes {
-		part = Tail
+func (m *Mirror) admitSending(s sending) bool {
+	if s.Resumes && !m.machine.SentOnly(s.Name, s.Version) {
+		return false
 	}
-	admitted, err := m.machine.Admit(name, version, part, 0)
-	return admitted || err != nil
+	admitted, err := m.machine.Admit(s.Name, s.Version, s.Part, s.Reach)
+	return admitted || err != nil && !s.Resumes
 }
 
 // ServeResumes takes a job's word that it is about to send part of a file.
 func (m *Mirror) ServeResumes(w http.ResponseWriter, r *http.Request) {
-	query := r.URL.Query()
-	if key, err := source.ParseKey(query.Get("version")); err != nil {
+	const longest = 512
+	var s sending
+	if json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil {
 		w.WriteHeader(http.StatusBadRequest)
-	} else if !m.admitResume(query.Get("name"), key.String(), query.Has("resumes")) {
+	} else if !m.admitSending(s) {
 		w.WriteHeader(http.StatusConflict)
 	}
+}
+
+// readsInPlace reports whether a client is known to read ranges for use at once, and to keep no part under a branch's
+// name. It can join two versions only if the branch moves at the one endpoint that it uses, as it cannot in a job.
+func readsInPlace(r *http.Request) bool {
+	agent := strings.ToLower(r.UserAgent())
+	return slices.ContainsFunc([]string{"hf_hub/", "duckdb", "polars"}, func(name string) bool { return strings.Contains(agent, name) })
 }

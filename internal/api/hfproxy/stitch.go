@@ -47,7 +47,7 @@ const (
 type Ledger struct {
 	dir string
 	now func() time.Time
-	// most, unless it is zero, is how many names it takes.
+	// most, unless it is zero, is how many names it takes. Such a ledger forgets nothing until it is full.
 	most int
 
 	mu    sync.Mutex // makes deciding and recording one step
@@ -96,10 +96,11 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 	if err != nil {
 		return false, vfs.Problem(err)
 	}
-	maps.DeleteFunc(p, func(_ string, e entry) bool { return !remembered(now, e.Any) })
+	maps.DeleteFunc(p, func(_ string, e entry) bool { return l.most == 0 && !remembered(now, e.Any) })
 	for other, e := range p {
 		key, _ := source.ParseKey(other)
-		if other != version && (part == Tail || part == Inner && (remembered(now, e.Tail) || reach > 0 && reach >= key.Size)) {
+		if other != version && remembered(now, e.Any) &&
+			(part == Tail || part == Inner && (remembered(now, e.Tail) || reach > 0 && reach >= key.Size)) {
 			return false, nil
 		}
 	}
@@ -124,6 +125,12 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 		return false, vfs.Problem(err)
 	}
 	return true, nil
+}
+
+// SentOnly reports whether a version, and no other, is known to have been handed out under a name.
+func (l *Ledger) SentOnly(name, version string) bool {
+	p, _ := read(l.Path(name))
+	return len(p) == 1 && !p[version].Any.IsZero()
 }
 
 // lock makes the folder, and keeps other processes out of it. All of a user's jobs share one.
@@ -183,6 +190,9 @@ func (l *Ledger) sweep(now time.Time) {
 	l.swept = now
 	files, _ := os.ReadDir(l.dir)
 	l.pages = len(files)
+	if l.pages < l.most {
+		return
+	}
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && !remembered(now, info.ModTime()) {
 			_ = os.Remove(filepath.Join(l.dir, file.Name()))

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 const never = 1000 * time.Hour
@@ -162,4 +163,23 @@ func TestATrickleIsNoProgress(t *testing.T) {
 	if reports != 1 {
 		t.Errorf("1,000 bytes made %d reports", reports)
 	}
+}
+
+func TestAServerMayTakeAnyTimeToBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, r := served(t, func(w io.Writer, pause func(time.Duration) bool) {
+			if pause(3 * time.Minute) {
+				_, _ = io.WriteString(w, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+			}
+		})
+		var bug error
+		for range 100 {
+			var resp *http.Response
+			if resp, bug = c.Send(t.Context(), r); bug == nil {
+				Discard(resp)
+				break
+			}
+		}
+		knownissue.Expect(t, bug)
+	})
 }
