@@ -84,7 +84,7 @@ func TestNoResumeJoinsWhatTwoEndpointsOfAMachineHaveSent(t *testing.T) {
 			return new(net.Dialer).DialContext(ctx, "tcp", daemon.Listener.Addr().String())
 		}, "", nil)
 		w.must(err)
-		job.own.ledger = NewLedger(home)
+		job.own.ledger, job.own.timing.report = NewLedger(home), time.Minute
 		r, got := httptest.NewRequest(http.MethodGet, "/org/model/resolve/main/"+path, nil), httptest.NewRecorder()
 		r.Header.Set("Range", span)
 		job.ServeHTTP(got, r)

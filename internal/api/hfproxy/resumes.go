@@ -22,9 +22,8 @@ const (
 	ResumesPattern = http.MethodPost + " " + resumesPath
 	resumesPath    = "/.kettle/resumes"
 
-	// resumesPatience is how long a job waits for the daemon.
-	resumesPatience = 2 * time.Second
-	// resumesRest is how long it then asks about resumes alone, so that a paused daemon does not slow every read.
+	// resumesRest is how long a job asks about resumes alone once the daemon has not answered, so that a paused one does not
+	// slow every read.
 	resumesRest = 10 * time.Second
 	// maxResumable bounds the names in that ledger.
 	maxResumable = 1 << 15
@@ -53,7 +52,7 @@ func (t *transfer) admittedOnMachine(part Part, resumes bool) (admitted, asked b
 	} else if !t.toDaemon {
 		return true, false
 	}
-	ctx, cancel := context.WithTimeout(t.r.Context(), resumesPatience)
+	ctx, cancel := context.WithTimeout(t.r.Context(), t.timing.report)
 	defer cancel()
 	text, _ := json.Marshal(s) // It has only strings and numbers.
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, t.hub.String()+resumesPath, bytes.NewReader(text))
