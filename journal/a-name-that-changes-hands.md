@@ -21,3 +21,5 @@ were asked for singly while the API's quota was spent, since the hub's resolver 
 *private* repository is [known by its history](known-by-its-history.md).
 
 **The tests.** `TestANameThatChangesHandsBringsNoFiles`, `TestClosingARepositoryCostsNoSample` and `TestSourcesOfOneNameShareNoRecord`.
+The sample breaks the promise that a late joiner costs nothing, so `TestARepositoryThatTurnsPublicCostsALateJoinerNothing` is expected to fail. Without it,
+anybody could have the files by making a public repository of the freed name.

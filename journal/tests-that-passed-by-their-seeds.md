@@ -27,3 +27,6 @@ cost the others 5.2 s where five are allowed. That fault passed the limit in 4 o
 
 The causes were found later: [a coordinator whose port crawls](a-coordinator-whose-port-crawls.md) and
 [weak askers that lost their helpers](weak-askers-that-lost-their-helpers.md).
+
+Both tests pass on their first seeds again, so they are back as they were. The runs on more seeds stand beside them, as `TestAWeakSeedMakesNoScheduleLate`
+and `TestWeakAskersMakeFewSchedulesLate`.

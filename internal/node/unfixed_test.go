@@ -80,3 +80,17 @@ func TestANameThatChangesHandsBringsNoFilesInAnOutage(t *testing.T) {
 	_, err := n.tryPull(t.Context(), model, "heir")
 	knownissue.Expect(t, leak(t, err, "in an outage, a new private repository got the files of the old one of its name"))
 }
+
+func TestARepositoryThatTurnsPublicCostsALateJoinerNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 2)
+	must(s.nodes[0].tryPull(t.Context(), model, "guest"))
+	s.hub.SetAccess(model, hub.Public)
+	before := s.hub.Sent(siteName)
+	must(s.nodes[1].tryPull(t.Context(), model, ""))
+	var bug error
+	if sent := s.hub.Sent(siteName) - before; sent > 0 {
+		bug = fmt.Errorf("the origin sent %d bytes again", sent)
+	}
+	knownissue.Expect(t, bug)
+}

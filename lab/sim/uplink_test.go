@@ -30,8 +30,12 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 	}
 }
 
-// One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
 func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
+	wantNearTheFloor(t, func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) })
+}
+
+// The same on more seeds. One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
+func TestAWeakSeedMakesNoScheduleLate(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
 	limit := scenario(0).Floor() * 13 / 10
 	knownissue.Expect(t, misses(t, spread{seeds: 24, late: 11, limit: limit, median: limit, most: limit * 5 / 4}, scenario))
