@@ -23,6 +23,9 @@ does. That test is in `membership`; see [probes that filled a queue](probes-that
 
 ## Open
 
+**A goodbye whose answer is lost.** The simulation found it, once in 5,500 pairs of faults. The coordinator hears a goodbye over a cut that passes only that way, and takes the vote. The leaver hears no answer and keeps
+it, so after a restart it can complete a majority on the other side. A cure would have the leaver save, before it speaks, that its vote is in doubt, and say so when it joins. That has not been tried.
+
 **Every record of the slack is lost.** That now takes [the loss of four disks at once](the-slack-spent-twice.md), and the coordinator's restart.
 
 **A holder that is paused just before the coordinator and all its replicas end.** They [save what a paused member holds](a-paused-holder-that-was-forgotten.md),

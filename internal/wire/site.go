@@ -37,6 +37,8 @@ type Remind struct {
 	Roster   []Addr  `cbor:"1,keyasint,omitempty"`
 	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
 	Edition  Edition `cbor:"3,keyasint,omitzero"`
+	// Unconfirmed is as in Heartbeat, for Roster.
+	Unconfirmed []Addr `cbor:"4,keyasint,omitempty"`
 }
 
 // Edition places a roster in its site's history.
@@ -141,6 +143,8 @@ type Heartbeat struct {
 	Presumed []Addr `cbor:"12,keyasint,omitempty"`
 	// Voteless are members that have been added without a vote, or have lost it.
 	Voteless []Addr `cbor:"13,keyasint,omitempty"`
+	// Unconfirmed are those of Joined that the rest of the site may not have heard of yet.
+	Unconfirmed []Addr `cbor:"18,keyasint,omitempty"`
 	// Edition is sent when it has changed.
 	Edition *Edition `cbor:"14,keyasint,omitzero"`
 	// Doubtful is set until the coordinator has a majority of the last agreed roster, and has finished starting.

@@ -23,14 +23,20 @@ type ranked struct {
 	rank uint64
 	// voteless is set for a member that has a place in line, but no vote.
 	voteless bool
+	// unconfirmed is set for a voter that other members' rosters may lack; see quorum.go.
+	unconfirmed bool
 }
 
 // mark is the entry's part in a line's digest.
 func (r ranked) mark() uint64 {
-	if r.voteless {
+	switch {
+	case r.voteless:
 		return bits.RotateLeft64(r.rank, 1)
+	case r.unconfirmed:
+		return bits.RotateLeft64(r.rank, 2)
+	default:
+		return r.rank
 	}
-	return r.rank
 }
 
 func compareRanks(a, b ranked) int {
@@ -75,12 +81,36 @@ func (l *line) remove(addrs ...wire.Addr) {
 	}
 }
 
-// setVoteless takes the vote from those of some addresses that are in line, or gives it back.
+// setVoteless takes the vote from those of some addresses that are in line, or gives it back, confirmed.
 func (l *line) setVoteless(voteless bool, addrs ...wire.Addr) {
+	l.change(addrs, func(r *ranked) { r.voteless, r.unconfirmed = voteless, false })
+}
+
+// setUnconfirmed marks those of some addresses that are voters.
+func (l *line) setUnconfirmed(addrs ...wire.Addr) {
+	l.change(addrs, func(r *ranked) { r.unconfirmed = !r.voteless })
+}
+
+// unconfirmed returns the voters that are so marked.
+func (l *line) unconfirmed() (addrs []wire.Addr) {
+	for _, r := range l.order {
+		if r.unconfirmed {
+			addrs = append(addrs, r.addr)
+		}
+	}
+	return addrs
+}
+
+func (l *line) isUnconfirmed(addr wire.Addr) bool {
+	at, listed := l.place(addr)
+	return listed && l.order[at].unconfirmed
+}
+
+func (l *line) change(addrs []wire.Addr, edit func(*ranked)) {
 	for _, addr := range addrs {
 		if _, at, found := l.find(addr); found {
 			l.digest ^= l.order[at].mark()
-			l.order[at].voteless = voteless
+			edit(&l.order[at])
 			l.digest ^= l.order[at].mark()
 		}
 	}

@@ -13,6 +13,8 @@ type Record struct {
 	// Members are the voters, and Voteless the other members.
 	Members, Voteless []wire.Addr
 	Edition           wire.Edition
+	// Unconfirmed are those of Members that other nodes' rosters may lack.
+	Unconfirmed []wire.Addr
 	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
 	Self wire.Addr
 	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
@@ -75,6 +77,7 @@ type summary struct {
 
 func (m *memory) load(record Record) {
 	m.line.addAll(record.Members, record.Voteless)
+	m.line.setUnconfirmed(record.Unconfirmed...)
 	m.edition, m.self = record.Edition, record.Self
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
@@ -93,6 +96,7 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
 	m.line.setVoteless(false, heartbeat.Joined...)
 	m.line.setVoteless(true, heartbeat.Voteless...)
+	m.line.setUnconfirmed(heartbeat.Unconfirmed...)
 	if heartbeat.Edition != nil {
 		m.edition = *heartbeat.Edition
 	}
@@ -137,6 +141,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
 	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
+	record.Unconfirmed = latest.unconfirmed()
 	return record, true
 }
 

@@ -18,7 +18,8 @@ import (
 //
 // A coordinator may also be cut off and not have noticed yet, and then the other side never hears of the voters that
 // it adds. So a quorum must hold both in the roster with those new voters and in the roster without them, until such a
-// quorum has reported that it has the new roster, or for as long as it takes to notice a cut.
+// quorum has reported that it has the new roster, or for as long as it takes to notice a cut. Until then every copy of the roster
+// marks them as unconfirmed, so that this also holds for a successor, and after a restart.
 
 // authority is how a coordinator stands with its voters. It changes only as follows:
 //
@@ -169,8 +170,7 @@ func (r *Roster) promote(now time.Time) {
 	known := len(r.newVoters) > 0 && r.agreed() && r.authority == incumbent &&
 		r.hasQuorum(func(m *Entry) bool { return m.stamp == current })
 	for len(r.newVoters) > 0 && (known || now.Sub(r.newVoters[0].promoted) > noticeCut) {
-		r.newVoters[0].role = voter
-		r.newVoters = r.newVoters[1:]
+		r.confirm(r.newVoters[0])
 	}
 	joined := r.nonVoters
 	r.nonVoters = nil
@@ -179,9 +179,27 @@ func (r *Roster) promote(now time.Time) {
 			joined = append(joined, r.members[entry.addr])
 		}
 	}
-	r.newVoters = append(r.newVoters, joined...)
 	for _, m := range joined {
-		m.promoted = now
-		r.addToLine(m, newVoter)
+		r.addNewVoter(now, m)
+	}
+}
+
+// addNewVoter gives a member a vote that the rest of the site may not know of. At a first boot that is not passed on, since
+// no roster has been agreed, and a successor would wait for seeds that may never run again.
+func (r *Roster) addNewVoter(now time.Time, m *Entry) {
+	if m.role != newVoter {
+		r.newVoters = append(r.newVoters, m)
+	}
+	m.promoted = now
+	if r.addToLine(m, newVoter); !r.phase.firstBoot() {
+		r.line.setUnconfirmed(m.Addr)
+	}
+}
+
+func (r *Roster) confirm(m *Entry) {
+	m.role = voter
+	r.newVoters = without(r.newVoters, m)
+	if r.line.isUnconfirmed(m.Addr) {
+		r.addToLine(m, voter)
 	}
 }

@@ -54,7 +54,7 @@ func (e *Election) remind(link wire.Link, theirs *wire.CoordinatorInfo) {
 	stranded := theirs.Minority && theirs.Edition <= edition.Number
 	differs := theirs.Roster != ours.digest || theirs.Edition < edition.Number
 	if e.memory.trust != guessed && (theirs.Syncing || stranded) && differs {
-		m := &wire.Remind{Edition: edition}
+		m := &wire.Remind{Edition: edition, Unconfirmed: ours.unconfirmed()}
 		m.Roster, m.Voteless = ours.byVote()
 		link.Send(m)
 	}
@@ -74,6 +74,7 @@ func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 		return
 	case e.mayBootstrap():
 		e.memory.line.addAll(m.Roster, m.Voteless)
+		e.memory.line.setUnconfirmed(m.Unconfirmed...)
 		e.memory.edition = m.Edition
 	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
 		r.reconcile(now, m)
@@ -89,6 +90,7 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 	later, earlier := theirs.Edition.Number > r.edition.Number, theirs.Edition.Number < r.edition.Number
 	var votes line
 	votes.add(r.renamed(theirs.Roster)...)
+	votes.setUnconfirmed(r.renamed(theirs.Unconfirmed)...)
 	for _, addr := range r.renamed(slices.Concat(theirs.Roster, theirs.Voteless)) {
 		m := r.findOrAdd(now, addr)
 		_, hasVote := votes.place(addr)
@@ -98,6 +100,11 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 			r.addToLine(m, voteless)
 		case later || m.role != voteless:
 			r.addVoter(now, addr)
+			if unconfirmed := votes.isUnconfirmed(addr); unconfirmed && (later || unlisted) {
+				r.addNewVoter(now, m)
+			} else if later && m.role == newVoter {
+				r.confirm(m)
+			}
 		}
 	}
 	if later {

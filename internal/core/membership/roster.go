@@ -63,6 +63,8 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		switch m := r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
+		case entry.unconfirmed:
+			r.addNewVoter(now, m)
 		case slices.Contains(known.presumed, m.Addr) && m.Addr != cfg.Self:
 			m.role = presumedVoter
 		}

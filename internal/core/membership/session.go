@@ -114,6 +114,7 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()
+		heartbeat.Unconfirmed = r.line.unconfirmed()
 	}
 	for _, addr := range changed {
 		switch other := r.members[addr]; {
@@ -123,6 +124,9 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 			heartbeat.Voteless = append(heartbeat.Voteless, addr)
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
+			if other.role == newVoter && r.line.isUnconfirmed(addr) {
+				heartbeat.Unconfirmed = append(heartbeat.Unconfirmed, addr)
+			}
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.

@@ -288,3 +288,23 @@ func TestASiteThatIsStoppedWhileAMachineIsOffStartsAgain(t *testing.T) {
 		t.Error("four machines of five have no majority")
 	}
 }
+
+// The coordinator of three is cut off just as two more join it.
+func TestVotersThatOnlyOneSideKnowsMakeNoSecondMajority(t *testing.T) {
+	for name, restarted := range map[string][]int{"it restarts": {0}, "its whole side restarts": {0, 3, 4}} {
+		net := settled(5, 0)
+		net.stop(t, 0, 3, 4)
+		net.pass(deadAfter + settle)
+		net.wantSite(t, "before it grows", 0, 1, 2)
+		net.split(0, 3, 4)
+		net.start(3, 4)
+		net.pass(settle)
+		net.kill(restarted...)
+		net.start(restarted...)
+		net.pass(settle)
+		net.want(t, "once "+name, map[int]int{1: 2})
+		net.split()
+		net.pass(settle)
+		net.wantSite(t, "once the cut has healed", 0, 1, 2, 3, 4)
+	}
+}

@@ -33,6 +33,7 @@ const (
 	vanished      = "vanished "
 	moreAway      = "more away"
 	voteless      = "voteless "
+	unconfirmed   = "unconfirmed "
 	self          = "self "
 )
 
@@ -94,6 +95,8 @@ func readEntry(entry string, record *membership.Record) {
 		entry, list = address, &record.Dead
 	} else if address, ok := strings.CutPrefix(entry, voteless); ok {
 		entry, list = address, &record.Voteless
+	} else if address, ok := strings.CutPrefix(entry, unconfirmed); ok {
+		entry, list = address, &record.Unconfirmed
 	}
 	if addr, err := netip.ParseAddrPort(entry); err == nil && wire.ValidAddr(addr) {
 		*list = append(*list, addr)
@@ -139,6 +142,7 @@ func WriteRoster(data, siteName string, record membership.Record) error {
 	}
 	write("", record.Members)
 	write(voteless, record.Voteless)
+	write(unconfirmed, record.Unconfirmed)
 	write(dead, record.Dead)
 	for _, machine := range record.Edition.Away.List() {
 		prefix := away

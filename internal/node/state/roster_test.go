@@ -75,3 +75,14 @@ func TestADamagedLineCostsOneMember(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedVotersAreSaved(t *testing.T) {
+	data, addr := t.TempDir(), netip.MustParseAddrPort("10.0.0.1:7400")
+	voters := []netip.AddrPort{addr}
+	if err := WriteRoster(data, "a", membership.Record{Members: voters, Unconfirmed: voters}); err != nil {
+		t.Fatal(err)
+	}
+	if got := ReadRoster(data, "a"); len(got.Members) != 1 || len(got.Unconfirmed) != 1 || got.Unconfirmed[0] != addr {
+		t.Errorf("it is read as %+v", got)
+	}
+}
