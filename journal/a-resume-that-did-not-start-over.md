@@ -16,13 +16,15 @@ machine, to which jobs report. It is not their only one, since a job must work w
 `curl -r` still joined two versions. It now judges every range, but for those of clients that are known to keep none (`TestNoClosedRangeJoinsWhatAJobAndTheDaemonHaveSent`).
 
 Two more ways were found by the recorded check and a tester of this fix: a step of the clock past the week, and a first part from another machine or under another token.
-The machine's ledger now forgets nothing until it is full, and a resume needs a record of its own version. That cannot be complete. If somebody else there has begun the new version,
-their resume and a stranger's are the same request, and so are two closed ranges. To refuse them all would end every read by ranges from a branch.
+The machine's ledger now forgets nothing until it is full, which cures the first for resumes.
+
+For the second, a resume was made to need a record of its own version. That was undone. It refused `bytes=N-` on a branch that had never moved, which is plain use: 4 of 527 requests in a
+calm run of the recorded check. And it still joined two versions once anybody on that machine had begun the new one. A stranger's resume and an honest read are the same request.
 `TestNoRangeJoinsWhatThisMachineHasNoRecordOf` shows it.
 
 The first fix also refused a later job the footer of a Parquet file, which had worked. Clients that are known to keep no parts are now let through in a job (`TestALaterJobMayReadAFootersRange`).
 
-**The cost.** A resume by a branch's name is refused on a machine that has never sent that version, or has ever sent another. In a calm run of the recorded check, that refused 4 of 527 requests.
+**The cost.** A resume by a branch's name is refused on a machine that has ever sent another version.
 A client that could have started over now fails, and its partial file has to be deleted. For a week after a machine's endpoints have sent two
 versions of a file, clients other than those can read its end by ranges only under the commit's name. A job's first download of a file by a branch costs two syncs, and up to 2 s if the daemon is paused.
 

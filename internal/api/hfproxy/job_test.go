@@ -142,8 +142,6 @@ func TestNoRangeJoinsWhatThisMachineHasNoRecordOf(t *testing.T) {
 	w.stop()
 	w.data = t.TempDir() // This is another machine.
 	w.start()
-	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "")
-	w.do("GET " + branchURL) // Somebody else downloads the new version.
 	var bug error
 	if w.do("GET "+branchURL, "Range: bytes=1000-").StatusCode == http.StatusPartialContent {
 		bug = errors.New("a download that began on another machine was finished with the new version")

@@ -108,15 +108,15 @@ func (t *transfer) admit(location string) error {
 	}
 	name, version := t.target.String()+" "+t.entry.Path, t.entry.Key.String()
 	var err error
-	if admitted = admitted && (asked || !resumes || t.ledger.SentOnly(name, version)); admitted {
+	if admitted {
 		admitted, err = t.ledger.Admit(name, version, part, t.span.reach())
 	}
-	if err != nil && inJob {
+	if err != nil && inJob && (asked || !resumes) {
 		return nil // A job's user need not have a folder to write to.
 	}
 	if err == nil && !admitted {
 		return refusal{status: http.StatusConflict, message: fmt.Sprintf(
-			"this file may have changed since parts of it were downloaded by the name of its branch, and two versions must not be "+
+			"this file has changed since parts of it were downloaded by the name of its branch, and two versions must not be "+
 				"mixed; download it afresh, whole or from %s", location)}
 	}
 	return err

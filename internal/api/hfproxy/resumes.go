@@ -34,7 +34,7 @@ type sending struct {
 	Name, Version string
 	Part          Part
 	Reach         int64
-	// Resumes asks that this version, and no other, has ever been sent, since the client's start may be from anywhere.
+	// Resumes asks that no other version has ever been sent.
 	Resumes bool
 }
 
@@ -71,7 +71,7 @@ func (t *transfer) admittedOnMachine(part Part, resumes bool) (admitted, asked b
 }
 
 func (m *Mirror) admitSending(s sending) bool {
-	if s.Resumes && !m.machine.SentOnly(s.Name, s.Version) {
+	if s.Resumes && m.machine.SentOther(s.Name, s.Version) {
 		return false
 	}
 	admitted, err := m.machine.Admit(s.Name, s.Version, s.Part, s.Reach)

@@ -127,10 +127,11 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 	return true, nil
 }
 
-// SentOnly reports whether a version, and no other, is known to have been handed out under a name.
-func (l *Ledger) SentOnly(name, version string) bool {
+// SentOther reports whether another version is known to have been handed out under a name, however long ago.
+func (l *Ledger) SentOther(name, version string) bool {
 	p, _ := read(l.Path(name))
-	return len(p) == 1 && !p[version].Any.IsZero()
+	delete(p, version)
+	return len(p) > 0
 }
 
 // lock makes the folder, and keeps other processes out of it. All of a user's jobs share one.

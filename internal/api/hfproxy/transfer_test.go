@@ -18,8 +18,6 @@ import (
 func TestRanges(t *testing.T) {
 	w := newWorld(t)
 	content, sum := w.content(shard)
-	w.expectRefusal(w.do("GET "+branchURL, "Range: bytes=1000-"), 409, "") // Its start may be of any version.
-	w.expect(w.do("GET "+branchURL, "Range: bytes=0-9"), 206, content[:10])
 	for header, want := range map[string]string{
 		"0-0": content[:1], "262143-262144": content[262143:262145], "1000-": content[1000:], "0-": content,
 		"-5": content[shardSize-5:], "5-9223372036854775807": content[5:], "-99999999": content,
