@@ -160,7 +160,12 @@ func (r *record) rightRef(c *call) bool {
 
 func (r *record) refusesNonsense(c *call) bool {
 	return c.Do != "miss" && c.Do != "trespass" || c.refused() ||
-		!c.ok() && (r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span))
+		!c.ok() && (r.troubled(c.back(memoryLag)) || !r.connected(c.on, c.on, c.span) || c.Do == "miss" && r.pinMayBeAway(c))
+}
+
+// pinMayBeAway reports whether a call's target has been pinned, and some machine that could say more of that is off.
+func (r *record) pinMayBeAway(c *call) bool {
+	return r.pinned(c) && r.happened(anyMachine, c.span, power...)
 }
 
 // firstAsked returns the time before which no daemon can have heard from the hub about a target.
@@ -617,7 +622,7 @@ func (r *record) judgeDemand(hub history.HubLog) {
 // that turned public. On a hub without identifiers, a stranger may have taken the name.
 func (r *record) resamples(c *call, sample history.Response) bool {
 	small := slices.ContainsFunc(r.candidates(c)[0].Files, func(e history.Entry) bool {
-		return e.SHA256 == sample.File && sample.Length <= max(e.Size/20, 1)
+		return e.SHA256 == sample.File && sample.Length <= max(e.Size/16, 1)
 	})
 	return small && !r.trial.Identifiers && r.was(c.Target, span{0, sample.Start}, func(h head) bool {
 		return !slices.Contains(h.readers, "") && r.mayRead(c.Target, "", span{h.from, sample.Start})
