@@ -118,13 +118,14 @@ func (r *registrar) countHeads() (count headCount, again bool) {
 type rollCall struct {
 	*registrar
 	ended   chan *poller
-	pending int
+	pending map[wire.Addr]bool
 	heard   []wire.Voter // The registrar's own run is the first.
 }
 
 func (r *registrar) callRoll(members []*poller) *rollCall {
-	c := &rollCall{registrar: r, ended: make(chan *poller, len(members)), pending: len(members), heard: r.answers(nil)}
+	c := &rollCall{registrar: r, ended: make(chan *poller, len(members)), pending: map[wire.Addr]bool{}, heard: r.answers(nil)}
 	for _, p := range members {
+		c.pending[p.seeds[0]] = true
 		r.spawn(func() {
 			r.await(r.ctx, []*poller{p}, false)
 			c.ended <- p
@@ -135,12 +136,14 @@ func (r *registrar) callRoll(members []*poller) *rollCall {
 
 // until returns true as soon as enough does, so a silent member delays nobody that can do without it.
 func (c *rollCall) until(enough func() bool) bool {
-	for ; !enough(); c.pending-- {
-		if c.pending == 0 {
+	for !enough() {
+		if len(c.pending) == 0 {
 			return false
 		}
 		select {
+		case <-time.After(retryPause): // A goodbye may have made fewer answers enough.
 		case p := <-c.ended:
+			delete(c.pending, p.seeds[0])
 			c.heard = append(c.heard, c.answers([]*poller{p})[1:]...)
 		case <-c.ctx.Done():
 			return false
@@ -152,7 +155,7 @@ func (c *rollCall) until(enough func() bool) bool {
 // hasMajority reports whether most voters have answered. Any reply may bring a later electorate.
 func (c *rollCall) hasMajority() bool {
 	e := c.electorate()
-	return (2*len(c.heard) >= len(e.Voters) || c.pending == 0) && registry.Majority(e, c.heard) // The first test saves time.
+	return 2*len(c.heard) >= registry.Serving(e) && registry.Majority(e, c.heard) // The first test saves time.
 }
 
 // answers returns this node's run, and then those of the members that answered their last polls.
@@ -224,6 +227,22 @@ func (r *registrar) tendVotes() {
 	members, _ := r.enlist(true)
 	if _, changed := r.nextElectorate(r.answers(members)); changed || r.lastCount().trouble != "" {
 		r.startCount()
+	}
+}
+
+// settleVotes is tendVotes, and waits a moment for the count.
+func (r *registrar) settleVotes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTime/2)
+	defer cancel()
+	for range 2 { // The first may have begun before the roster changed.
+		members, _ := r.enlist(true)
+		if _, changed := r.nextElectorate(r.answers(members)); !changed {
+			return
+		}
+		select {
+		case <-r.startCount():
+		case <-ctx.Done():
+		}
 	}
 }
 

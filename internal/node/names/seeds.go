@@ -77,12 +77,19 @@ func (c *rollCall) missingSeed() wire.Addr {
 	c.mu.Lock()
 	peak := max(c.site.Peak, len(c.line))
 	c.mu.Unlock()
-	tooFew := func(missing []wire.Addr) bool {
-		return 2*len(missing) <= len(all) || peak-len(c.heard) < c.cfg.BootstrapExpect
+	few := func(missing []wire.Addr, answers int) bool {
+		return 2*len(missing) <= len(all) || peak-answers < c.cfg.BootstrapExpect
 	}
+	tooFew := func(missing []wire.Addr) bool { return few(missing, len(c.heard)) }
 	// A seed that failed a moment ago is not waited for again, or every lookup and every step of a publish would be slow.
 	failing, strangers := c.sortSeeds(seeds)
-	c.until(func() bool { return tooFew(without(seeds, c.heard)) || !tooFew(without(failing, c.heard)) })
+	c.until(func() bool { // Nor is any member whose answer cannot matter.
+		unheard := without(seeds, c.heard)
+		hopeless := slices.DeleteFunc(slices.Clone(unheard), func(seed wire.Addr) bool {
+			return c.pending[seed] && !slices.Contains(failing, seed)
+		})
+		return tooFew(unheard) || !few(hopeless, len(c.heard)+len(c.pending))
+	})
 	missing := without(seeds, c.heard)
 	if !tooFew(missing) && len(strangers) > 0 && tooFew(without(failing, c.heard)) {
 		silent, refusing := c.askSeeds(strangers, retryPatience)

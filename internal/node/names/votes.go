@@ -120,6 +120,9 @@ func (s *Service) Leave() {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, leaveTime)
 	defer cancel()
+	if r := s.ownRegistrar(); r != nil { // The last to leave must not stay bound to a voter that the roster has just dropped.
+		r.settleVotes(ctx)
+	}
 	s.setLeft(true)
 	s.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(s.site.Roster), func(a wire.Addr) bool { return a == s.cfg.Self })

@@ -432,6 +432,20 @@ func TestASiteRecoversByItself(t *testing.T) {
 			f.start(site[0])
 			return []*machine{site[11], site[0]}
 		}},
+		"from a clean restart just after a machine was lost": {7, func(f *fleet, site []*machine) []*machine {
+			f.move(1, site[6])
+			for size := 5; size >= 1; size-- {
+				f.stop(site[size])
+				roster := addrsOf(site[:size])
+				if size > 1 { // The last goodbye takes the silent machine's vote too.
+					roster = append(roster, site[6].config.Self)
+				}
+				site[0].Observe(Site{Coordinator: roster[0], Majority: true, Roster: roster})
+			}
+			f.stop(site[0])
+			f.start(site[:6]...)
+			return site[:6]
+		}},
 		"when every address has changed": {3, func(f *fleet, site []*machine) []*machine {
 			f.kill(site...)
 			moved := f.addSite("here", len(site))

@@ -139,6 +139,14 @@ func DigestElectorate(e wire.Electorate) uint64 {
 	return hash(e.Site, e.Epoch, e.Chair, e.Voters, e.Lost)
 }
 
+// Serving counts the voters that have not left.
+func Serving(e wire.Electorate) (n int) {
+	for _, v := range e.Voters {
+		n += int(count(!v.Left))
+	}
+	return n
+}
+
 // serving returns the voters that have not left. One that has left gave its table to whoever knows of that.
 func serving(e wire.Electorate) []wire.Voter {
 	return slices.DeleteFunc(slices.Clone(e.Voters), func(v wire.Voter) bool { return v.Left })
