@@ -303,7 +303,8 @@ func TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	f.publish(f.here[0], "two", "team/policy@v2")
 	slow.Restart("--download-rate", "256KiB")
 	f.Settle()
-	prefetching := slow.Start("kettle", "prefetch", "--data", slow.Data, "team/policy", "--all", "--timeout", "2m")
+	// A keeper that was selected too would keep the files for the prefetch.
+	prefetching := slow.Start("kettle", "prefetch", "--data", slow.Data, "team/policy", "--host", slow.Listen, "--timeout", "2m")
 	f.Await("the prefetch has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
 	f.kettle(0, f.here[0], "unpublish", "team/policy@v2")
 	if r := prefetching(); r.Code != 0 {
