@@ -16,7 +16,10 @@ The site shares the result as it does a proof, and a piece that the token has it
 file before a listing is remembered would close that, but costs a request for each of up to 100,000 files at each lookup, so it was not built.
 `TestANameThatChangesHandsBringsNoFilesInAnOutage` shows it. A hub that answers a `HEAD` from the pointer alone also passes.
 
+A tester of this fix found that a forced push during a pull read as a loss of access. It is now reported as the missing commit that it is
+(`TestAForcedPushIsNoLossOfAccessWithoutIdentifiers`).
+
 **The cost,** only on such a hub. One `HEAD` for each token, large private file and coordinator, one at a time in a pull. A private file that the hub has lost is refused
-although peers have it, and one that it fails to serve waits while its API answers.
+although peers have it, and one that it fails to serve waits while its API answers. A token's first pull of a file needs the site's majority, and 300 small files took 32 s in place of 2.
 
 **The test.** `TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles`.

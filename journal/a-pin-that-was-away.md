@@ -14,7 +14,9 @@ To wait after every refusal would let one machine that is off hold up each misty
 A tester of this fix found that the wait also hid the refusal from a pull under way, which took it for a slow hub and went on. Now a private pull ends,
 a commit that has gone is treated as before, and a public pull delivers nothing more while it waits (`TestAPinThatMayBeAwayRenewsNothing`).
 
-**The cost.** While any site or machine is [away](machines-that-are-long-away.md), the refusal of a name that has ever been pinned takes 45 s, and then gives exit 5, with both reasons (`TestTheWaitForAPinEnds`). `pin` can
+Another found that, once a machine had been retired, every mistyped revision of such a name waited. The news is now of each revision, and not of the whole repository.
+
+**The cost.** While any site or machine is [away](machines-that-are-long-away.md), the refusal of a revision that has ever been pinned takes 45 s, and then gives exit 5, with both reasons (`TestTheWaitForAPinEnds`). `pin` can
 take 2.5 s longer. Nodes that were away when the pin was made do not know of it, so one that was there has to reply.
 
 **The test.** `TestARefusalIsNotFinalWhileAPinIsAway`.

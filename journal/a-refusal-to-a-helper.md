@@ -7,7 +7,9 @@ next outage every node gave the weights to anyone.
 
 **The cause.** A refusal to a helper, or to a second opinion, counted only for the question that was waiting.
 
-**The fix.** The member that gets it reports it to the fleet, as a refusal of callers with no token. That costs one search of memory. A bare 403 is not
-reported, since a tester of this fix showed that one bystander's proxy then closed a public release for the rest of an outage (`TestABystandersProxyClosesNothing`).
+**The fix.** The member that gets it reports it to the fleet, as a refusal of callers with no token. That costs one search of memory.
+
+**The cost.** One bystander's proxy can close a public release for the rest of an outage, as `TestABystandersProxyClosesNothing` shows. Not reporting a bare 403 cured that, and was
+undone: a tester showed that a hub which refuses in that way was then forgotten again. A site's only gateway gets the same answer in both cases, so access fails closed.
 
 **The test.** `TestARefusalThatWasSoughtForOthersIsRemembered`.

@@ -7,9 +7,12 @@ in the site then exited 0 with the old bytes. A `#sha256=` in the URL was droppe
 
 **The cause.** The file was stored under the URL's present ETag, and only the sizes were compared.
 
-**The fix.** The file must match the URL's stated digest, or the server's checksum. If there is neither, the node pulls the server's file and compares their
-SHA-256. At first it read the file by itself, outside the site's bound and `--origin-rate`, as a tester of this fix found (`TestAdditionsOfAURLCostTheSiteOneCopy`). A sample would be cheaper, but would miss a small change.
+**The fix.** The file must match the URL's stated digest, or the server's checksum. If there is neither, the node reads the server's file and compares their
+SHA-256. A sample would be cheaper, but would miss a small change.
 
-**The cost.** Such an addition costs what a pull would, and needs room for both files. To avoid that, state the digest, here and in the pulls.
+**The cost.** Such an addition takes a copy from the origin, whatever the site has. To avoid that, state the digest, here and in the pulls.
 
 **The test.** `TestAnOldDownloadIsNotAddedAsItsURLsPresentVersion`.
+
+**Still open.** That copy is outside the site's bound, as `TestAdditionsOfAURLCostTheSiteOneCopy` shows. Pulling the file through the site cured that, and was undone: a tester found that
+an addition which was then refused had evicted another's only copy, that it needed room twice, and that it made a presigned file private.

@@ -13,13 +13,13 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
+	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/gc"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
-	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
 // minSecret is the size from which a file that is private anywhere keeps an addition from being public. Unrelated
@@ -219,7 +219,7 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 
 // keysAt returns the keys that an addition must match to be the file at its URL, if it has one. An ETag says nothing about
 // content, and the server may have replaced the file since it was downloaded. So without a digest or a checksum, the
-// server's file is pulled and hashed.
+// server's file is read and hashed. It is not stored, or an addition that is refused could evict others.
 func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	if f.URL == "" {
 		return nil, nil
@@ -239,21 +239,31 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return keys, nil
 	}
-	if listing, _, err = n.Resolve(ctx, address.Target, address.Presigned, func(string) {}); err != nil {
+	body, err := n.resolver.origin.Open(ctx, listing.Locate(listing.Files[0]), address.Presigned, 0, key.Size)
+	if err != nil {
 		return nil, err
 	}
-	own := source.Key{Kind: source.SHA256}
-	err = n.Fetch(ctx, address.Target, listing, listing.Files, address.Presigned, func(status.File) {},
-		func(e source.Entry, _ storage.Record, path string) error {
-			file, err := os.Open(path)
-			if err == nil {
-				defer func() { _ = file.Close() }()
-				own.Size = e.Key.Size
-				own.Digest, err = sha256Of(ctx, file)
-			}
-			return err
-		})
-	return []source.Key{own}, err
+	body = httpclient.Steady(body)
+	defer func() { _ = body.Close() }()
+	sum, err := n.hashOrigin(ctx, body, key.Size)
+	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), err
+}
+
+// hashOrigin returns the SHA-256 of a body from the origin, which it reads no faster than the site may.
+func (n *Node) hashOrigin(ctx context.Context, body io.Reader, size int64) (manifest.Hash, error) {
+	const step = 256 << 10
+	hash, began := sha256.New(), time.Now()
+	for got := int64(0); got < size; {
+		read, err := io.CopyN(hash, body, min(step, size-got))
+		n.loop.Post(func() { n.counters.received.Origin += read })
+		if got += read; err == nil && n.cfg.OriginRate > 0 {
+			err = sleep(ctx, time.Duration(float64(got)/float64(n.cfg.OriginRate)*float64(time.Second))-time.Since(began))
+		}
+		if err != nil {
+			return manifest.Hash{}, err
+		}
+	}
+	return manifest.Hash(hash.Sum(nil)), nil
 }
 
 // markEarlierAdditions marks the listings of an earlier build, which did not say what was added. One with no origin that has

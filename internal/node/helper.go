@@ -144,7 +144,7 @@ func (r *resolver) lookUpForOthers(q wire.Question, from order) {
 	r.loop.Work(func() {
 		defer r.loop.Post(func() { r.lookups-- })
 		answer, _ := r.askOrigin(r.loop.Context(), q, "", known, func() {})
-		if why := answer.Problem; why != nil && !why.MayBeLocal { // The hub's refusal must outlast the wait of those for whom it was sought.
+		if answer.Problem != nil { // A refusal must outlast the wait of those for whom it was sought.
 			defer r.unheard(&wire.Answer{Question: anonymous, Problem: answer.Problem}, "")
 		}
 		r.loop.Post(func() {

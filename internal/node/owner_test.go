@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"cmp"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -131,5 +132,25 @@ func TestWithoutIdentifiersARepositoryIsKnownByItsHistory(t *testing.T) {
 		if _, err := n.tryPull(t.Context(), heir.Name, "heir"); !errcode.Is(err, errcode.Denied) {
 			t.Errorf("the new repository's pull ended with %v", err)
 		}
+	}
+}
+
+func TestAForcedPushIsNoLossOfAccessWithoutIdentifiers(t *testing.T) {
+	t.Parallel()
+	var d detour
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "reader"}
+	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1, d.option(t)).nodes[0]
+	listing := must(n.tryPull(t.Context(), model, "guest")).listing
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		gone := strings.Contains(r.URL.Path, listing.Commit) && !strings.Contains(r.URL.Path, "/tree/")
+		if gone {
+			w.Header().Set("X-Error-Code", "RevisionNotFound")
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return gone
+	})
+	if err := n.fetchAll(listing, "reader"); !errcode.Is(err, errcode.RevisionNotFound) {
+		t.Errorf("the pull ended with %v", err)
 	}
 }

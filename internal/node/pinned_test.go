@@ -146,8 +146,10 @@ func TestARefusalIsNotFinalWhileAPinIsAway(t *testing.T) {
 	})
 	s.hub.SetAccess(model, hub.Private)
 	holder.stop()
-	if _, err := n.tryPull(t.Context(), "org/never-pinned", ""); err == nil || errcode.From(err).Passing() {
-		t.Errorf("a name that nobody has pinned gave %v", err)
+	for _, name := range []string{"org/never-pinned", model + "@never-pinned"} {
+		if _, err := n.tryPull(t.Context(), name, ""); err == nil || errcode.From(err).Passing() {
+			t.Errorf("%s gave %v", name, err)
+		}
 	}
 
 	ctx, cancel := context.WithCancel(t.Context())

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 // A pin overrules the origin's refusal, so a refusal is not final while the machine with the pin is away. But most refusals
 // are of names that nobody has pinned, and those must not wait for every machine that is off. So all nodes are told which
-// names have been pinned, and only a refusal of one of them needs everybody's answer. Nobody is told of an unpin, since
+// revisions have been pinned, and only a refusal of one of them needs everybody's answer. Nobody is told of an unpin, since
 // that answer shows it.
 
 const (
@@ -68,7 +69,7 @@ func (n *Node) pinAway(target source.Target, refusal, searchErr error) error {
 // pinMark returns the ledger's key for the news of a pin. No repository or URL has a line break.
 func pinMark(target source.Target) access.Caller {
 	address, _, _ := strings.Cut(target.URL, "#")
-	return access.Caller{Repo: access.OwnerOf("pin\n" + strings.ToLower(target.Repo) + address)}
+	return access.Caller{Repo: access.OwnerOf("pin\n" + strings.ToLower(target.Repo) + "@" + target.Revision + address)}
 }
 
 func (g *gate) notePin(target source.Target) {
@@ -87,14 +88,26 @@ func (n *Node) announcePins(ctx context.Context) {
 	group.SetLimit(pinsAtOnce)
 	for _, pin := range pins {
 		target, err := source.ParseTarget(pin.Name)
-		if kind := target.Origin(); err != nil || pin.Private || kind != source.HubOrigin && kind != source.HTTPOrigin ||
-			n.gate.heardOfPin(target) {
+		if kind := target.Origin(); err != nil || pin.Private || kind != source.HubOrigin && kind != source.HTTPOrigin {
 			continue
 		}
-		group.Go(func() error {
-			_, _, _ = n.lookUp(ctx, wire.Question{Target: target, Refusal: wire.PinMade}, "", func(string) {})
-			return nil
-		})
+		revisions := []string{""}
+		if target.Origin() == source.HubOrigin {
+			revisions = []string{pin.Version, source.DefaultRevision}
+			for item := range n.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
+				revisions = append(revisions, item.Revisions...)
+			}
+			slices.Sort(revisions)
+		}
+		for _, revision := range slices.Compact(revisions) {
+			q := wire.Question{Target: target, Refusal: wire.PinMade}
+			if q.Target.Revision = revision; !n.gate.heardOfPin(q.Target) {
+				group.Go(func() error {
+					_, _, _ = n.lookUp(ctx, q, "", func(string) {})
+					return nil
+				})
+			}
+		}
 	}
 	_ = group.Wait()
 }

@@ -52,6 +52,9 @@ func (p *pull) awaitPresence(ctx context.Context, x *want, waiting func(string))
 			return report(wire.ProofPassed)
 		} else if !why.Passing() {
 			_ = report(wire.ProofFailed)
+			if _, _, gone := n.resolveRepo(ctx, p.listing.Target(), p.token, waiting); refusalIn(gone, p.token) == wire.RevisionRefused {
+				return gone // A forced push takes no access away, and the pull can start over.
+			}
 			return unproven(err)
 		}
 		waiting("the hub has to show that this repository has the file: " + why.Message)

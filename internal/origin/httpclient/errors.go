@@ -117,16 +117,16 @@ func (r Request) Refused(resp *http.Response) *errcode.Error {
 		return r.Gated()
 	}
 
+	err := r.Fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
+		host, status, http.StatusText(status))
 	switch status {
 	case http.StatusNotFound, http.StatusGone:
-		return r.notFound(r.Missing)
+		err = r.notFound(r.Missing)
 	case http.StatusUnauthorized, http.StatusForbidden, http.StatusUnavailableForLegalReasons:
-		return r.denied(host, status)
+		err = r.denied(host, status)
 	case http.StatusProxyAuthRequired:
 		return r.misconfigured("the proxy wants credentials; add them to the daemon's HTTP_PROXY and HTTPS_PROXY")
 	}
-	err := r.Fail(errcode.Invalid, "%s rejected the request with status %d %s; check the name and the address",
-		host, status, http.StatusText(status))
 	err.MayBeLocal = true
 	return err
 }
@@ -159,7 +159,6 @@ func (r Request) denied(host string, status int) *errcode.Error {
 		advice = "check that the link is public and has not expired"
 	}
 	err := r.Fail(errcode.Denied, "%s denies access (status %d); %s", host, status, advice)
-	err.MayBeLocal = status != http.StatusUnauthorized
 	err.BadToken = status == http.StatusUnauthorized && r.Token != "" && !r.Bare
 	return err
 }
