@@ -12,6 +12,8 @@ not answer. So did every retry.
 
 **Then.** A tester of this fix hung one machine's disk, and the command waited for ever, without a word. A machine whose store has hashed
 and copied nothing for 90 s now says so, and is named as having failed. See `TestAMachineWhoseDiskHangsDuringACommandIsNamed`.
+The next tester kept that machine busy with other pulls, which hid the hang. Only work on the pin's own files counts now:
+`TestAPinsProgressIsThatOfItsOwnFiles`.
 
 **Cost.** A hung disk is named after 90 s, where it was after 23. The reply has one more field.
 

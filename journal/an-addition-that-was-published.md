@@ -12,6 +12,7 @@ alone.
 
 **Then.** A tester of this fix showed the same for an addition by an earlier build, which has no mark. When a data folder is upgraded, each
 listing with no origin that has never been published now gets one. See `TestAnEarlierBuildsAdditionOutlastsAnUnpublishOfTheSameFiles`.
+The next tester made the first start fail, which lost the fact of the upgrade. A file in the store now keeps it until the marks are saved.
 
 **Cost.** On that machine the files stay until they are evicted or removed. The first start after the upgrade reads the whole catalog. What
 was both added and published before it cannot be told from what was only published.

@@ -269,16 +269,20 @@ func (n *Node) hashOrigin(ctx context.Context, body io.Reader, size int64) (mani
 // markEarlierAdditions marks the listings of an earlier build, which did not say what was added. One with no origin that has
 // never been published can only be an addition's.
 func (n *Node) markEarlierAdditions() {
-	if !n.openFiles.store.Upgraded {
+	if !n.openFiles.store.Upgrading() {
 		return
 	}
+	var err error
 	for item := range n.resolver.catalog.All() {
-		if item.Origin() != source.NoOrigin || len(n.names.Titles(item.Sum())) > 0 {
-			continue
+		if item.Origin() == source.NoOrigin && len(n.names.Titles(item.Sum())) == 0 {
+			err = cmp.Or(err, n.resolver.catalog.MarkAdded(item))
 		}
-		if err := n.resolver.catalog.MarkAdded(item); err != nil {
-			n.cfg.Log.Warn("cannot mark an addition, so an unpublish of the same files would remove it; add it again", "error", err)
-		}
+	}
+	if err == nil {
+		err = n.openFiles.store.EndUpgrade()
+	}
+	if err != nil {
+		n.cfg.Log.Warn("cannot mark the additions of an earlier build; that is tried again at the next start", "error", err)
 	}
 }
 

@@ -97,6 +97,3 @@ func (n *Node) SharedSettings() map[string]string {
 		"key-file":         strings.Join(keys, ", "),
 	}
 }
-
-// Worked implements fleet.Host.
-func (n *Node) Worked() int64 { return n.openFiles.store.Worked() }

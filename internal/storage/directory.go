@@ -48,10 +48,10 @@ func (s *Store) mount(dir string) error {
 	if err != nil {
 		return err
 	}
+	s.content = filepath.Join(dir, "content")
 	if err := s.checkFormat(dir); err != nil {
 		return err
 	}
-	s.content = filepath.Join(dir, "content")
 	if err := s.makeDir(s.content, 0o700); err != nil {
 		return err
 	}

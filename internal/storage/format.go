@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -36,7 +37,11 @@ func (s *Store) checkFormat(dir string) error {
 			"%s has store format %s, and this kettle reads format %s; run the version that wrote it, or choose another --data",
 			dir, version, formatVersion)
 	}
-	s.Upgraded = agreedVersion(text) == formatBefore
+	if agreedVersion(text) == formatBefore {
+		if note, err := s.fs.Open(s.upgradePath(), vfs.Update); err == nil {
+			_ = errors.Join(note.Close(), s.fs.SyncDir(dir))
+		}
+	}
 	if right := strings.Repeat(formatLabel+formatVersion+"\n", formatCopies); text != right {
 		_, _ = marker.WriteAt([]byte(right), 0)
 		_ = marker.Truncate(int64(len(right)))
@@ -44,6 +49,18 @@ func (s *Store) checkFormat(dir string) error {
 	}
 	return nil
 }
+
+// upgradePath names an empty file that exists from the first start on a folder of the format before, until EndUpgrade.
+func (s *Store) upgradePath() string { return filepath.Join(filepath.Dir(s.content), "upgrading") }
+
+// Upgrading reports whether the folder comes from a build with the format before this one, and EndUpgrade has yet to be called.
+func (s *Store) Upgrading() bool {
+	_, err := s.fs.Stat(s.upgradePath())
+	return err == nil
+}
+
+// EndUpgrade records that the rest of the node has done what an upgrade needs.
+func (s *Store) EndUpgrade() error { return s.unlink(s.upgradePath()) }
 
 // agreedVersion returns the version that most copies in a marker give, or nothing.
 func agreedVersion(text string) string {

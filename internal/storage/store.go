@@ -74,9 +74,6 @@ type Store struct {
 	content string // the directory that holds every file
 	lock    io.Closer
 	temps   atomic.Int64 // numbers temporary names
-	worked  atomic.Int64
-	// Upgraded is set if the folder was last used by a build with the format before this one.
-	Upgraded bool
 
 	// OnNew, if set, is called before anything is stored under a key that the store lacks. Set it before any file is
 	// opened.

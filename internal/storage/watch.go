@@ -34,9 +34,6 @@ func (s *Store) Watch(keys []source.Key) (moved func() bool, stop func()) {
 	}
 }
 
-// Worked counts the bytes that the store has read, of any file, to check or copy them.
-func (s *Store) Worked() int64 { return s.worked.Load() }
-
 // watched is a file's data, whose reads count as work on it.
 type watched struct {
 	file *File
@@ -46,7 +43,6 @@ type watched struct {
 func (w watched) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := w.data.ReadAt(p, offset)
 	if s := w.file.store; n > 0 {
-		s.worked.Add(int64(n))
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, flag := range s.watches[w.file.key] {

@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/storage/inventory"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
 )
@@ -80,6 +82,9 @@ func TestAnEarlierBuildsAdditionOutlastsAnUnpublishOfTheSameFiles(t *testing.T) 
 			f.Must(listings.Save(source.Target{}, catalog.Credential{}, item.Listing, nil))
 		}
 		f.Must(os.WriteFile(filepath.Join(n.Data, "store", "format"), []byte(strings.Repeat("kettle store format 1\n", 3)), 0))
+		store, err := storage.Open(vfs.OS{}, filepath.Join(n.Data, "store")) // A first start that fails gets that far.
+		f.Must(err)
+		f.Must(store.Close())
 		n.Boot()
 	})
 }

@@ -24,7 +24,7 @@ const (
 	maxReleases = 500
 	// readyPatience is how long the machine's disk gets to show that it works.
 	readyPatience = 2 * time.Second
-	// stallTime is how long an action may go on while the store hashes and copies nothing. It allows for a long sync.
+	// stallTime is how long an action may go on while the store hashes and copies none of its files. It allows for a long sync.
 	stallTime = 90 * time.Second
 )
 
@@ -35,8 +35,6 @@ type Host interface {
 	Manage(ctx context.Context, r inventory.Request, caller inventory.Caller) (inventory.Report, error)
 	// SharedSettings returns the settings that all machines of a site should have alike.
 	SharedSettings() map[string]string
-	// Worked is a number that rises while the store hashes or copies. It must not block.
-	Worked() int64
 }
 
 // Responder carries out the commands that reach a node. The loop owns it.
@@ -52,8 +50,8 @@ type Responder struct {
 type result struct {
 	// acting is set once the command has had its turn in the store.
 	acting atomic.Bool
-	// worked is Host.Worked as it was last seen during the action, and moved is when that had changed.
-	worked int64
+	// watch is as in [inventory.Caller], and moved is when it last showed progress.
+	watch  atomic.Pointer[func() bool]
 	moved  time.Time
 	permit permit
 	body   []byte
@@ -82,7 +80,7 @@ func (r *Responder) Obey(m *wire.Command) {
 	case res.body != nil:
 		res.expiry.Reset(resultLife)
 		answer(res.body)
-	case res.acting.Load() && res.stalled(r.host.Worked()):
+	case res.acting.Load() && res.stalled():
 		answer(encode(failure(errcode.New(errcode.Unavailable,
 			"it has begun, and may yet finish, but its disk has made no progress for %v; check that machine", stallTime))))
 	case c.changesStore() && (known || res.permit.check() != nil):
@@ -93,19 +91,22 @@ func (r *Responder) Obey(m *wire.Command) {
 	}
 }
 
-func (res *result) stalled(worked int64) bool {
-	if res.moved.IsZero() || worked != res.worked {
-		res.worked, res.moved = worked, time.Now()
+func (res *result) stalled() bool {
+	if watch := res.watch.Load(); res.moved.IsZero() || watch != nil && (*watch)() {
+		res.moved = time.Now()
 	}
 	return time.Since(res.moved) > stallTime
 }
 
 // carryOut runs on a worker.
 func (r *Responder) carryOut(id uint64, c command, res *result) {
-	answer, err := r.answer(r.loop.Context(), c, func() error {
-		err := res.permit.check()
-		res.acting.Store(err == nil)
-		return err
+	answer, err := r.answer(r.loop.Context(), c, inventory.Caller{
+		Confirm: func() error {
+			err := res.permit.check()
+			res.acting.Store(err == nil)
+			return err
+		},
+		Watch: func(moved func() bool) { res.watch.Store(&moved) },
 	})
 	body := encode(reply{Answer: answer})
 	if err != nil {
@@ -136,14 +137,14 @@ func encode(r reply) []byte {
 	return body
 }
 
-func (r *Responder) answer(ctx context.Context, c command, confirm func() error) (Answer, error) {
+func (r *Responder) answer(ctx context.Context, c command, hooks inventory.Caller) (Answer, error) {
 	switch {
 	case c.Manage == nil:
 		return r.describe(ctx), nil
 	case c.changesStore():
-		return r.manage(ctx, *c.Manage, confirm)
+		return r.manage(ctx, *c.Manage, hooks)
 	default:
-		return r.manage(ctx, *c.Manage, nil)
+		return r.manage(ctx, *c.Manage, inventory.Caller{})
 	}
 }
 
@@ -165,7 +166,7 @@ func (r *Responder) describe(ctx context.Context) Answer {
 
 // manage acts on those of the names that the machine has. An operator of another machine may remove or pin a private
 // release by its name, but is told no private names and no user's folders.
-func (r *Responder) manage(ctx context.Context, request inventory.Request, confirm func() error,
+func (r *Responder) manage(ctx context.Context, request inventory.Request, hooks inventory.Caller,
 ) (answer Answer, err error) {
 	allowed := []inventory.Action{inventory.List, inventory.Remove, inventory.Pin, inventory.Unpin}
 	if !slices.Contains(allowed, request.Action) {
@@ -189,7 +190,7 @@ func (r *Responder) manage(ctx context.Context, request inventory.Request, confi
 	if len(names) > 0 && len(request.Names) == 0 {
 		return answer, nil
 	}
-	caller.Confirm = confirm
+	caller.Confirm, caller.Watch = hooks.Confirm, hooks.Watch
 	report, err := r.host.Manage(ctx, request, caller)
 	if err != nil {
 		return answer, err

@@ -76,16 +76,10 @@ func (r *relay) Manage(_ context.Context, request inventory.Request, caller inve
 	}
 	if err == nil {
 		r.acted.Add(1)
+		caller.Watch(func() bool { return !r.hung })
 		time.Sleep(r.takes)
 	}
 	return report, err
-}
-
-func (r *relay) Worked() int64 {
-	if r.hung {
-		return 0
-	}
-	return time.Now().Unix()
 }
 
 // remove runs a command to its end, and returns whether the machine answered.

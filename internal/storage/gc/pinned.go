@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,11 @@ func (g *Collector) Pinned(key source.Key) bool {
 // securePins makes sure that the files which have just been pinned are right, and stay so. Until now root may have been
 // able to write to them. It takes long, so the caller must not be on duty.
 func (c *chore) securePins(ctx context.Context) error {
+	if watch := c.snapshot.Caller.Watch; watch != nil {
+		moved, stop := c.cfg.Store.Watch(slices.Collect(maps.Keys(inventory.Keys(c.chosen))))
+		defer stop()
+		watch(moved)
+	}
 	for _, f := range c.filesOf(c.chosen) {
 		if !f.Sealed || c.cfg.Store.Overwritable(f.Key) { // Unsharing hashes it too.
 			continue

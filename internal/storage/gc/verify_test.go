@@ -47,3 +47,24 @@ func TestAPinFailsForAFileThatHasGoneBad(t *testing.T) {
 		wantProblem(t, m.pin("org/model"), errcode.Corrupt, "org/model: file has gone bad")
 	})
 }
+
+func TestAPinsProgressIsThatOfItsOwnFiles(t *testing.T) {
+	onMachine(t, gc.Config{}, func(t *testing.T, m *machine) {
+		m.store("file", "other")
+		m.list("org/model", "file")
+		var moved func() bool
+		m.verifying = func() {
+			for _, name := range []string{"other", "file"} {
+				check(must(m.cfg.Store.Open(t.Context(), m.key(name))).Close()) // That hashes it.
+				if got := moved(); got != (name == "file") {
+					t.Errorf("after a hash of %s, moved is %v", name, got)
+				}
+			}
+		}
+		must(m.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{"org/model"}},
+			inventory.Caller{Operator: true, Watch: func(f func() bool) { moved = f }}))
+		if moved == nil {
+			t.Error("the pin could not be watched")
+		}
+	})
+}

@@ -71,6 +71,8 @@ type Caller struct {
 	Operator bool
 	// Confirm, if set, is called just before the action, once nothing else can come between. An error cancels the action.
 	Confirm func() error
+	// Watch, if set, is given a function that reports whether a long action has got further since its last call, and never blocks.
+	Watch func(moved func() bool)
 }
 
 // Count is a number of files and their total size.
