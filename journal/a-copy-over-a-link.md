@@ -13,6 +13,10 @@ reckoned as if all weights would be links.
 for up to 15 s. A pull tells the node of every file that is new to its folder, and the node makes room for those that it will not link. If other pulls change
 that meanwhile and the room runs out, the pull reckons once more.
 
-**Cost.** A pull that is paused at that very moment holds up others into the same folder for 15 s. A copy of stored weights now respects `keep-free`.
+A second tester found that a suspended pull was waited for once for each file, and that no room was made for a copy which replaces a file. A call is now
+waited for only once, and the second reckoning counts what has failed to fit.
 
-**Tests.** `TestPullsThatStartTogetherIntoOneFolderNeedRoomForOneCopy` and `TestRoomIsMadeForASecondDeliverysCopy`.
+**Cost.** A pull that is suspended holds up others into the same folder for 15 s. A copy of stored weights now respects `keep-free`.
+
+**Tests.** `TestASuspendedCallersLinksAreWaitedForOnce`, `TestRoomIsMadeForACopyThatReplacesAFile`,
+`TestPullsThatStartTogetherIntoOneFolderNeedRoomForOneCopy` and `TestRoomIsMadeForASecondDeliverysCopy`.

@@ -11,7 +11,8 @@ the fleet's only copy of an earlier addition, and then the new one too. `publish
 that are stored already need none, and otherwise exit 6 with nothing evicted. Once the files are stored, the room is made while they are still reserved.
 
 At first the answer set nothing aside, so two additions at once both passed, and the one that was then refused had pushed others out. Now it does.
+Since the two may be of the same files, one that lacks room waits for the other to be stored, for up to ten minutes.
 
 **Cost.** One more read of the files, only where they do not fit as new ones.
 
-**Tests.** `TestTwoAdditionsAreNotPromisedTheSameRoom` and `TestAnAdditionIsHeldToTheQuota`.
+**Tests.** `TestTwoAdditionsOfOneFileAtOnceNeedItsQuotaOnce`, `TestTwoAdditionsAreNotPromisedTheSameRoom` and `TestAnAdditionIsHeldToTheQuota`.

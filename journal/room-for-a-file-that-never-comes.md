@@ -10,7 +10,10 @@ with no source.
 **Fix.** The lookup of an identifier already learns whether any node that answered has all the files, and its answer now says so. If none has, and they have no
 origin, the pull evicts no last copy: it exits 6 and says why. It still evicts what the site has elsewhere, and with room to spare it waits as before.
 
-**Cost.** One more field in an answer. On a full store, such a pull is also refused if its only holder is away just then, or if its files are spread over
-several machines. A holder that is lost after the lookup can still cost an eviction.
+A tester of this fix found that the room for a pull's copies was still made beforehand, at the price of a last copy. For such files it no longer is.
 
-**Test.** `TestAPullThatHasNoSourceEvictsNothing`.
+**Cost.** One more field in an answer. On a full store, such a pull is also refused if its only holder is away just then, or if its files are spread over
+several machines. A holder that is lost after the lookup, whose answer a site may reuse for five seconds, can still cost an eviction.
+
+**Tests.** `TestAPullThatHasNoSourceEvictsNothing` and `TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource`.
+`TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas` shows the needless refusal, and is expected to fail.

@@ -83,6 +83,9 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	return id, n.saveAdded(listing, ids, had)
 }
 
+// promisePatience is how long an addition waits for quota that is set aside for others.
+const promisePatience = 10 * time.Minute
+
 // admitAdditions sets quota aside for files, or fails, before storing them has pushed anything out. The caller must end it.
 func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission, error) {
 	keys := make([]source.Key, len(files))
@@ -107,8 +110,14 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 	if !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
 		return admission{Promise: promise}, nil
 	}
-	a.Promise, err = n.collector.PromiseQuota(ctx, keys)
-	return a, err
+	// Another addition may be of the same files, which shows only once it has stored them.
+	for end := time.Now().Add(promisePatience); ; time.Sleep(progressPause) {
+		crowded := n.collector.HasPromised()
+		a.Promise, err = n.collector.PromiseQuota(ctx, keys)
+		if !errcode.Is(err, errcode.NoSpace) || !crowded && !n.collector.HasPromised() || time.Now().After(end) {
+			return a, err
+		}
+	}
 }
 
 // admission is leave to import some files.

@@ -3,16 +3,19 @@ package delivery
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kettle-swarm/kettle/lab/hub"
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestSmallFilesThatFitOnlyOnceOnTheStoresDiskEvictNothing(t *testing.T) {
@@ -160,4 +163,66 @@ func TestAPullThatHasNoSourceEvictsNothing(t *testing.T) {
 	c.Settle()
 	holder.Run(0, "kettle", "add", "--data", holder.Data, filepath.Join(me.Home, "a"))
 	c.Await("the pull makes room, now that it has a source", func() bool { return me.Start("kettle", "pull", evicted, "--to", "got")().Code == 0 })
+}
+
+func TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource(t *testing.T) {
+	m, disk := newTightMachine(t)
+	root := m.user(0)
+	add := func(name string) (id string) {
+		path := filepath.Join(root.Home, name)
+		m.Must(os.WriteFile(path, bytes.Repeat([]byte(name), 9<<20), 0o644))
+		return root.Run(0, "kettle", "add", path).Stdout
+	}
+	lost := add("a")
+	stored, _ := filepath.Glob(filepath.Join(m.node.Data, "store", "content", "*.sealed"))
+	m.node.Kill()
+	for _, path := range stored {
+		m.Must(os.Remove(path))
+	}
+	m.node.Boot()
+	last := root.Run(0, "sh", "-c", `head -c 12M /dev/urandom >b && "$0" add b`, root.Command("kettle").Path).Stdout
+	root.Start("kettle", "pull", lost, "--copy", "--to", filepath.Join(disk, "got"), "--timeout", "3s")()
+	root.Run(0, "kettle", "pull", last, "--to", "got", "--timeout", "1m")
+}
+
+func TestRoomIsMadeForACopyThatReplacesAFile(t *testing.T) {
+	weights := []hub.File{{Path: shard, Size: 9 << 20}}
+	m, disk := newTightMachine(t, hub.Repo{Name: "org/old", Files: weights}, hub.Repo{Name: "org/new", Files: weights})
+	m.user(carolUID).Run(0, "kettle", "pull", "org/old")
+	m.user(aliceUID).Run(0, "kettle", "pull", "org/new", "--to", filepath.Join(disk, "hers"))
+	bob, his := m.user(bobUID), filepath.Join(disk, "his")
+	bob.Run(0, "sh", "-c", `mkdir "$0" && echo earlier >"$0/$1"`, his, shard)
+	m.Holds(bob.Run(0, "kettle", "pull", "org/new", "--to", his).Stdout, "org/new")
+}
+
+func TestTwoAdditionsOfOneFileAtOnceNeedItsQuotaOnce(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	me = me.With("KETTLE_DATA=" + me.Serve("--quota", "50MiB").Data)
+	me.Run(0, "sh", "-c", "head -c 30M /dev/urandom >weights")
+	for _, wait := range []func() cluster.Result{me.Start("kettle", "add", "weights"), me.Start("kettle", "add", "weights")} {
+		if r := wait(); r.Code != 0 {
+			t.Errorf("an addition exits %d: %s", r.Code, r.Stderr)
+		}
+	}
+}
+
+func TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	adder, peer, full := c.Me().Serve(), c.Me().Serve(), c.Me().Serve("--quota", "4MiB")
+	c.Settle()
+	me.Run(0, "sh", "-c", "mkdir two; for name in two/a two/b other; do head -c 3M /dev/urandom >$name; done")
+	id := me.Run(0, "kettle", "add", "--data", adder.Data, "two").Stdout
+	me.Run(0, "kettle", "pull", "--data", peer.Data, id, "--include", "a", "--to", "first")
+	me.Run(0, "kettle", "rm", "--data", adder.Data, id)
+	me.Run(0, "kettle", "add", "--data", full.Data, "other")
+	time.Sleep(6 * time.Second) // The site may reuse for five seconds the answer that found the adder whole.
+	var bug error
+	if r := me.Start("kettle", "pull", "--data", full.Data, id, "--include", "a", "--to", "second")(); r.Code == 6 {
+		bug = errors.New(r.Stderr)
+	} else if r.Code != 0 {
+		t.Fatalf("the pull exits %d: %s", r.Code, r.Stderr)
+	}
+	knownissue.Expect(t, bug)
 }

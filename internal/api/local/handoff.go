@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/source"
@@ -29,6 +29,8 @@ type handoff struct {
 	name string // in the data folder
 	// folder is where the caller says that it will put the links.
 	folder string
+	// stuck has the names of the other calls that have been waited for in vain.
+	stuck sync.Map
 }
 
 // newHandoff makes the folder for one call. If it cannot, every link fails, and the caller makes copies.
@@ -54,21 +56,31 @@ func (h *handoff) linkName(key source.Key) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, key, h.folder)))
 }
 
-// onItsWay reports whether some caller has been given a link to a file for the same folder, and has yet to put it there.
-func (h *handoff) onItsWay(key source.Key) bool {
+// carrier returns a call that has been given a link to a file for the same folder, and has yet to put it there, or nothing.
+func (h *handoff) carrier(key source.Key) string {
 	calls, _ := os.ReadDir(filepath.Join(h.data, handoffName))
-	return slices.ContainsFunc(calls, func(call os.DirEntry) bool {
-		_, err := os.Lstat(filepath.Join(h.data, handoffName, call.Name(), h.linkName(key)))
-		return err == nil
-	})
+	for _, call := range calls {
+		_, stuck := h.stuck.Load(call.Name())
+		if _, err := os.Lstat(filepath.Join(h.data, handoffName, call.Name(), h.linkName(key))); err == nil && !stuck {
+			return call.Name()
+		}
+	}
+	return ""
 }
 
+// carrierPatience is as long as a pull waits for another's claim.
+const carrierPatience = 15 * time.Second
+
 // awaitOthers waits while a link is on its way. A caller that found nothing at its path would put a copy over that link.
-// It gives up as a pull does on another's claim.
+// One that is suspended is waited for only once, however many links it has.
 func (h *handoff) awaitOthers(ctx context.Context, key source.Key) {
-	const patience, pause = 15 * time.Second, 10 * time.Millisecond
-	for end := time.Now().Add(patience); h.onItsWay(key) && ctx.Err() == nil && time.Now().Before(end); {
-		time.Sleep(pause)
+	for end := time.Now().Add(carrierPatience); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		call := h.carrier(key)
+		if call == "" {
+			return
+		} else if time.Now().After(end) {
+			h.stuck.Store(call, nil)
+		}
 	}
 }
 

@@ -131,13 +131,17 @@ func (x *exchange) makeRoomForNewFiles(ctx context.Context, l source.Listing, wa
 	if err != nil || !records {
 		return err
 	}
-	return recorder.MakeRoomForCopies(ctx, want, slices.DeleteFunc(files, func(e source.Entry) bool {
-		return links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.onItsWay(e.Key))
+	return x.makeRoomForCopies(ctx, l, want, slices.DeleteFunc(files, func(e source.Entry) bool {
+		return links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
 	}))
 }
 
 // makeRoomForCopies makes room for the wanted files, of which some will also be copied to the node's own disk.
-func (x *exchange) makeRoomForCopies(ctx context.Context, want, copies []source.Entry) error {
+func (x *exchange) makeRoomForCopies(ctx context.Context, l source.Listing, want, copies []source.Entry) error {
+	// Files that may never come are left to the fetch, which evicts no last copy for them.
+	if l.Lacking && slices.ContainsFunc(want, func(e source.Entry) bool { return !l.Locate(e).HasOrigin() }) {
+		return nil
+	}
 	if recorder, records := x.node.(Recorder); records {
 		return recorder.MakeRoomForCopies(ctx, want, copies)
 	}

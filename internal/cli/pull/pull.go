@@ -77,6 +77,8 @@ type Pull struct {
 	// copyFailed is set once weights could not be placed, and reckonedAgain once the room for them has been made afresh.
 	copyFailed    atomic.Bool
 	reckonedAgain bool
+	// unplaced has the paths of those weights. They need room even where they replace a file, which goes only afterwards.
+	unplaced sync.Map
 
 	// These are set by the first listing, and again if the pull starts over.
 	plan        Plan
@@ -216,7 +218,7 @@ func (p *Pull) attempt(ctx context.Context, node local.Client) error {
 	return err
 }
 
-// newFiles returns those of the wanted files that will replace nothing, and that no other pull is copying.
+// newFiles returns those of the wanted files that will replace nothing or have lacked room, and that no other pull is copying.
 func (p *Pull) newFiles(listing source.Listing, want []int) []int {
 	seen := map[string]bool{} // In the cache, equal files have one blob.
 	return slices.DeleteFunc(slices.Clone(want), func(i int) bool {
@@ -225,7 +227,8 @@ func (p *Pull) newFiles(listing source.Listing, want []int) []int {
 		_, unclaimed := os.Lstat(filepath.Join(filepath.Dir(path), claimName(filepath.Base(path), 0)))
 		again := seen[path]
 		seen[path] = true
-		return err == nil || unclaimed == nil || again
+		_, failed := p.unplaced.Load(listing.Files[i].Path)
+		return err == nil && !failed || unclaimed == nil || again
 	})
 }
 
@@ -414,6 +417,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 		_ = os.Remove(src.Handoff) // If it is still there, other pulls into this folder are waiting for it.
 		if err != nil && src.Linkable {
 			p.copyFailed.Store(true)
+			p.unplaced.Store(s.Entry.Path, nil)
 		}
 		if errors.Is(err, ErrChanged) {
 			err = errcode.New(errcode.Changed, "the node's copy of %s was changed from outside", s.Entry.Path)

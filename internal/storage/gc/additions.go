@@ -37,6 +37,9 @@ func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key) (*Promi
 	return p, g.fitQuota(ctx, keys, p)
 }
 
+// HasPromised reports whether any quota is set aside.
+func (g *Collector) HasPromised() bool { return g.promised.Load() > 0 }
+
 // MeetQuota brings the store within its quota, and spares the given files. If it cannot, it evicts nothing.
 func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
 	return g.fitQuota(ctx, keys, nil)
