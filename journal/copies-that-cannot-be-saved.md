@@ -23,6 +23,9 @@ does. That test is in `membership`; see [probes that filled a queue](probes-that
 
 ## Open
 
+**A loan whose fetchers lose their disks.** The recorded check found it, at 1.64 copies. A loan is recorded only on its fetcher's disk and in the coordinator's memory. The cure would be
+to give it to the replicas, as the slack is. That has not been tried.
+
 **A goodbye whose answer is lost.** The simulation found it, once in 5,500 pairs of faults. The coordinator hears a goodbye over a cut that passes only that way, and takes the vote. The leaver hears no answer and keeps
 it, so after a restart it can complete a majority on the other side. A cure would have the leaver save, before it speaks, that its vote is in doubt, and say so when it joins. That has not been tried.
 

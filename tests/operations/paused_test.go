@@ -5,6 +5,7 @@ package operations
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/node/state"
 )
@@ -47,4 +48,20 @@ func TestWhatAPausedHolderHasIsKeptOnDiskUntilItIsBack(t *testing.T) {
 			s.await("the record follows the pause", func() bool { return (state.ReadPaused(n.data()) != nil) == paused })
 		}
 	}
+}
+
+func TestAPausedHolderIsNamedByANewCoordinator(t *testing.T) {
+	s := newSite(t, 4, waitForEver, repo("org/model", 1, 8<<20))
+	s.awaitRosters(s.nodes...)
+	holder, others := s.coordinatorAndOthers()
+	holder.pull("org/model")()
+	time.Sleep(time.Second) // The replicas then name it for the whole file, and not for some pieces.
+	s.check(holder.daemon.cmd.Process.Signal(syscall.SIGSTOP))
+	finish := others[0].pull("org/model")
+	s.await("status names the holder", func() bool {
+		holdups := others[0].status().Holdups
+		return len(holdups) == 1 && holdups[0].Addr == holder.listen
+	})
+	s.check(holder.daemon.cmd.Process.Signal(syscall.SIGCONT))
+	finish()
 }

@@ -114,7 +114,10 @@ func (s *site) await(what string, done func() bool) {
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for _, n := range s.nodes {
-				s.Logf("%+v", n.status())
+				ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second) // Its daemon may be paused.
+				view, _ := local.Client{Data: n.data()}.Status(ctx)
+				cancel()
+				s.Logf("%+v", view)
 			}
 			s.Fatalf("gave up waiting until %s", what)
 		}

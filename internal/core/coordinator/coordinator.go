@@ -296,6 +296,9 @@ func (c *Coordinator) plan(now time.Time) {
 	}
 	situation.BudgetUnknown = situation.Blocked == "" && !c.coverage.Current()
 	situation.Awaiting = c.coverage.Awaited() > 0
+	if situation.Awaiting {
+		situation.Unheard = c.roster.Unheard()
+	}
 	present, all := c.roster.Size()
 	situation.AllPresent = present == all
 	c.tracker.Review(now, availability.Situation{ForeignTerm: c.coverage.ForeignTerm(), Awaiting: situation.Awaiting})

@@ -117,6 +117,16 @@ func (r *Roster) All() iter.Seq2[*Entry, bool] {
 // Away returns the machines that have died, under any coordinator, and may yet come back.
 func (r *Roster) Away() wire.Away { return r.edition.Away }
 
+// Unheard returns the members that are awaited and silent, and have never had a session with this coordinator.
+func (r *Roster) Unheard() (addrs []wire.Addr) {
+	for m := range r.all {
+		if !m.Present() && !m.writtenOff() && m.role != presumedVoter && m.nextHeartbeat.IsZero() {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
+
 // Size returns how many members are present, and how many are not dead.
 func (r *Roster) Size() (present, all int) { return r.present, len(r.members) }
 

@@ -57,6 +57,11 @@ type Situation struct {
 // Listed reports whether the tracker has all of the member's files.
 func (m *Member) Listed() bool { return m.state == complete }
 
+// SilentUnlisted returns the members that fell silent before they had listed all their files.
+func (t *Tracker) SilentUnlisted() []*Member {
+	return slices.DeleteFunc(slices.Clone(t.learning), (*Member).Present)
+}
+
 // Indexed reports whether the member lists its stored files by fingerprint.
 func (m *Member) Indexed() bool { return m.indexed }
 

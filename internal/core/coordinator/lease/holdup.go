@@ -43,6 +43,11 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 				"it fell silent while it was fetching pieces for the site")
 		}
 	}
+	if absent.Any() && (t.situation.BudgetUnknown || f.MayBeStored()) {
+		for _, m := range t.mayStore(f) {
+			blame(m, absent, "it is silent, and may store pieces that no other machine has")
+		}
+	}
 	// An uplink that is good enough beside the origin link still holds others up if it has the only whole copy.
 	limits := func(m *availability.Member) bool {
 		return slow(m) || (m.Uplink.Limiting && m.Holding(f.Key).State == wire.Sealed)
@@ -68,6 +73,23 @@ func (t *Table) findHoldups(now time.Time, f *availability.File,
 				"it is slow to pass on pieces that it fetched; check its uplink and its disk")
 		}
 	}
+}
+
+// mayStore returns the silent members that are known to store a file for which they have no holding. If there are none,
+// it returns those that have not told this coordinator all that they store.
+func (t *Table) mayStore(f *availability.File) (members []*availability.Member) {
+	for stored := range t.cfg.Tracker.Copies(f.Key) {
+		if m := stored.Member; !m.Present() && m.Holding(f.Key) == nil {
+			members = append(members, m)
+		}
+	}
+	if len(members) > 0 {
+		return members
+	}
+	for _, addr := range t.situation.Unheard {
+		members = append(members, &availability.Member{Addr: addr})
+	}
+	return append(members, t.cfg.Tracker.SilentUnlisted()...)
 }
 
 // waitingFor counts the members, other than one, that want a file and lack any of some pieces.

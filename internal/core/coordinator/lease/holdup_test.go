@@ -3,6 +3,7 @@ package lease_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
@@ -39,6 +40,30 @@ func TestAMemberIsAHoldupOnlyWhileOthersDependOnIt(t *testing.T) {
 		s.hold(spare, key, 0, 16)
 		if got := s.Holdups(s.now); len(got) > 0 {
 			t.Errorf("a member that nobody needs is blamed: %+v", got)
+		}
+	}
+}
+
+// Neither has a holding, as after a change of coordinator.
+func TestASilentMemberIsNamedThoughItHasNoHolding(t *testing.T) {
+	for name, lose := range map[string]func(*site, *member){
+		"its copy is only in the index": func(s *site, m *member) {
+			inventory := &wire.Inventory{}
+			inventory.Files.Add(wire.FingerprintOf(key), true)
+			s.Tracker.StartSession(m.Member, inventory, 0)
+			s.Tracker.UpdateInventory(m.Member, inventory)
+		},
+		"it has not reported, and the budget is unknown": func(s *site, m *member) {
+			s.BudgetUnknown, s.Unheard = true, []wire.Addr{m.Addr}
+		},
+	} {
+		s := newSite(4)
+		lose(s, s.members[0])
+		s.silence(s.members[0])
+		s.want(key, s.members[1:]...)
+		s.pass(10 * time.Second)
+		if got := s.Holdups(s.now); len(got) != 1 || got[0].Addr != s.members[0].Addr || got[0].Waiting != 3 {
+			t.Errorf("%s: the holdups are %+v", name, got)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type Situation struct {
 	Awaiting bool
 	// AllPresent is set if no member is silent. Those that are awaited then report, but have yet to acknowledge the term.
 	AllPresent bool
+	// Unheard are the silent members that have never reported to this coordinator.
+	Unheard []wire.Addr
 	// Succession are the coordinator, and then its successors.
 	Succession []wire.Addr
 }
@@ -60,6 +62,7 @@ type plan struct {
 // Plan drafts and revokes leases. It returns the files to ask other sites about.
 func (t *Table) Plan(now time.Time, s Situation) (remote []source.Key) {
 	t.reviewAgenda(now)
+	t.situation = s
 	p := &plan{Table: t, Situation: s, now: now, remaining: t.agenda.remaining}
 	if s.Blocked != "" {
 		// By the time they could be sent, another coordinator may have leased the same pieces.

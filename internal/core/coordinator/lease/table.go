@@ -78,6 +78,8 @@ type Table struct {
 	unstaffed map[source.Key]bool
 	// tinyFetcher is the member that was last leased a tiny file, or nil; see plan.loads.
 	tinyFetcher *availability.Member
+	// situation is that of the last round.
+	situation Situation
 	// round counts the plans that have drafted a lease.
 	round uint64
 }
