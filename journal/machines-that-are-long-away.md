@@ -14,6 +14,10 @@ saves it. While it is not empty, no identifier is unknown. That replaces three s
 
 The list names four machines. Beyond that it only says that there are more, and then only `kettle give-up` empties it.
 
+A tester of this fix found that a machine was not listed if a member had once come from its address, as a clone does, and that one which came back late at a new
+address stayed listed. Both are mended (`TestAMachineThatMovesIsNotAwayButOneThatIsClonedCanBe`), and the dead of an older roster file now count too. That the list
+overflows for good is a known issue. It has a fixed size so that editions can be compared, and a longer one was not tried.
+
 **The cost.** In a site that has ever lost a machine, a pull of an identifier that nobody has exits 5 and not 3, until the operator gives up. That also holds
 for a machine that was drained, since it may still have an addition. The pull names the machine, and first waits two minutes for it. That limit is new, and also applies while a site is down.
 The edition and the roster file have a new part.

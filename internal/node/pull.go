@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/node/jobs"
@@ -183,6 +184,8 @@ type pull struct {
 	excused time.Time
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
+	// stuckSince is since when some file has been waiting, or zero.
+	stuckSince time.Time
 }
 
 // want starts as many queued files as the pull's window allows. Every node takes them in the same order, so the nodes
@@ -255,10 +258,15 @@ func (p *pull) show() error {
 		if err := p.node.names.Withdrawn(p.listing); err != nil {
 			return err
 		}
-		if !p.published.IsZero() && !p.node.names.Published(p.published) { // An identifier outlives its tags, so this is no "no".
+		p.stuckSince = cmp.Or(p.stuckSince, time.Now())
+		// Another holder may only be restarting. And an identifier outlives its tags, so this is no "no".
+		patience := 2 * cmp.Or(p.node.cfg.RestartGrace, membership.DefaultRestartGrace)
+		if !p.published.IsZero() && time.Since(p.stuckSince) > patience && !p.node.names.Published(p.published) {
 			return errcode.New(errcode.Unavailable, "%s was unpublished meanwhile, and no machine that answers has the rest of it; "+
 				"publish or add the same files again", p.published)
 		}
+	} else {
+		p.stuckSince = time.Time{}
 	}
 	for i, x := range p.wants {
 		// Hide the identifier, which would show the file as done before it has been verified for this pull.

@@ -82,6 +82,13 @@ func (a *Away) Add(machine Absentee) {
 	}
 }
 
+// Remove notes that a machine is back.
+func (a *Away) Remove(addr Addr) {
+	if i := slices.IndexFunc(a.Named[:], func(machine Absentee) bool { return machine.Addr == addr }); i >= 0 {
+		a.Named[i] = Absentee{}
+	}
+}
+
 // List returns the machines that are named.
 func (a Away) List() []Absentee {
 	return slices.DeleteFunc(a.Named[:], func(machine Absentee) bool { return !machine.Addr.IsValid() })

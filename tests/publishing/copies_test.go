@@ -257,6 +257,23 @@ func TestAPullByIdentifierThatAnUnpublishLeavesWithoutASourceFails(t *testing.T)
 	}
 }
 
+func TestAPullByIdentifierOutlivesAnUnpublishAndARestartOfAnotherHolder(t *testing.T) {
+	f := start(t, 2, 0)
+	id := f.publish(f.here[0], "one", "team/policy@v1")
+	adder, slow := f.Me().Serve(), f.Me().Serve("--download-rate", "256KiB", "--restart-grace", "1m")
+	f.Settle()
+	f.kettle(0, adder, "add", f.write(checkpoint("one")))
+	pulling := slow.Start("kettle", "pull", "--data", slow.Data, id, "--to", f.Me().Home, "--timeout", "2m")
+	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	adder.Kill()
+	f.kettle(0, f.here[0], "unpublish", "team/policy@v1")
+	time.Sleep(3 * time.Second)
+	adder.Boot()
+	if r := pulling(); r.Code != 0 {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 	for name, restart := range map[string]bool{"while it waits": false, "while its daemon restarts": true} {
 		t.Run(name, func(t *testing.T) {

@@ -30,9 +30,9 @@ type edition struct {
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
 func (r *Roster) reviewEdition() {
 	e := &r.edition
-	for i, machine := range e.Away.Named {
+	for _, machine := range e.Away.Named {
 		if machine.Addr.IsValid() && r.isPresent(machine.Addr) {
-			e.Away.Named[i] = wire.Absentee{}
+			e.Away.Remove(machine.Addr)
 		}
 	}
 	if !r.agreed() {

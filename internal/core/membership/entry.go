@@ -62,6 +62,7 @@ type Entry struct {
 
 	role     role
 	formerly wire.Addr // as in wire.Join
+	joined   time.Time // when its session began
 	promoted time.Time // when it became a newVoter; zero if it never was one
 
 	presence Presence

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // settled returns a running site with the default SplitWait.
@@ -230,6 +231,44 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 	net.kill(0, 1, 2, 3)
 	net.start(0, 1, 2, 3)
 	want("after they were given up, and a restart", 0, false)
+}
+
+func TestNobodyIsAwayOnceARackIsBack(t *testing.T) {
+	net := settled(11, 0)
+	net.kill(6, 7, 8, 9, 10)
+	net.pass(2 * splitWait)
+	net.start(6, 7, 8, 9, 10)
+	net.pass(settle)
+	net.wantSite(t, "once all are back", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	var bug error
+	if away := net.nodes[0].Roster().Away(); away.Any() {
+		bug = fmt.Errorf("away are %+v", away)
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAMachineThatMovesIsNotAwayButOneThatIsClonedCanBe(t *testing.T) {
+	for _, clone := range []bool{false, true} {
+		net := settled(5, 0)
+		net.kill(4)
+		net.pass(2 * splitWait)
+		net.nodes[0].Roster().GiveUp(net.now) // So its address is free.
+		net.pass(settle)
+		net.nodes[4].disk = net.nodes[3].disk
+		if clone {
+			net.start(4)
+			net.pass(settle)
+		}
+		net.kill(3)
+		net.pass(2 * splitWait)
+		if !clone {
+			net.start(4)
+			net.pass(settle)
+		}
+		if away := net.nodes[0].Roster().Away(); away.Any() != clone {
+			t.Errorf("if the other is a clone is %t, and away are %+v", clone, away)
+		}
+	}
 }
 
 func TestRetiredSeedsDoNotStopARestart(t *testing.T) {

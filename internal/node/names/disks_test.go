@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -132,6 +133,40 @@ func TestACopyOfARunningMachinesDiskDoesNotStandInForIt(t *testing.T) {
 		f.boot(append(clones, site[0])...)
 		if f.lookUp(site[0], "v2") == "none" {
 			bug = errors.New("v2 is denied")
+		}
+	})
+	knownissue.Expect(t, bug)
+}
+
+// restoreFromAnAbsence has two machines of three come back without v1: one is wiped, and the disk of the other is from
+// before there were names, when the third was off for a moment.
+func (f *fleet) restoreFromAnAbsence(site []*machine, expect int) {
+	back := site[:2]
+	f.wipe(back...)
+	f.kill(site[2])
+	seen := Site{Coordinator: back[0].config.Self, Majority: true, Roster: addrsOf(back)}
+	seen.Away.Add(wire.Absentee{Addr: site[2].config.Self})
+	for _, m := range back {
+		m.config.BootstrapExpect = expect
+		f.start(m)
+		m.Observe(seen)
+	}
+	time.Sleep(callTimeout)
+}
+
+func TestAnOldGoodbyeDoesNotCountInASiteThatIsSmallerThanExpected(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.restoreFromAnAbsence(site, 3)
+		f.wantNoVoice(site[1])
+	})
+}
+
+func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.restoreFromAnAbsence(site, 2)
+		if f.lookUp(site[1], "v1") == "none" {
+			bug = errors.New("v1 is denied")
 		}
 	})
 	knownissue.Expect(t, bug)

@@ -136,7 +136,14 @@ func (s *Service) Identified(ctx context.Context, id manifest.Hash, waiting func
 }
 
 // Published reports whether some tag has the content with an identifier at present.
-func (s *Service) Published(id manifest.Hash) bool { return len(s.startingWith(id.String())) > 0 }
+func (s *Service) Published(id manifest.Hash) (live bool) {
+	s.read(func(t *registry.Table) {
+		for _, b := range t.All() {
+			live = live || b.Live() && (b.ID == id || b.Folder == id)
+		}
+	})
+	return live
+}
 
 // startingWith returns the live bindings whose identifiers start with a prefix.
 func (s *Service) startingWith(prefix string) (found []wire.Binding) {

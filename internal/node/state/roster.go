@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
@@ -62,6 +63,13 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 			readEntry(entry, &record)
 		} else if line != "" {
 			whole = false
+		}
+	}
+	if version == 1 { // It says only who has died, and some of those have joined again.
+		for _, addr := range record.Dead {
+			if !slices.Contains(record.Members, addr) {
+				record.Edition.Away.Add(wire.Absentee{Addr: addr})
+			}
 		}
 	}
 	if !whole { // It must not overrule another node's roster.
