@@ -91,6 +91,21 @@ func TestAMachineMayMoveInTheRestartThatSetsANamespace(t *testing.T) {
 	})
 }
 
+func TestAMachineMayMoveInTheUpgrade(t *testing.T) {
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		all := f.addSite("here", 4)
+		before, after := all[:3], all[1:]
+		for _, m := range after {
+			m.config.Roster = addrsOf(before) // An older disk does not say what its own address was.
+		}
+		f.boot(after...)
+		bug = f.publish(after[0], "v1")
+	})
+	knownissue.Expect(t, bug)
+}
+
 func addrsOf(machines []*machine) (addrs []wire.Addr) {
 	for _, m := range machines {
 		addrs = append(addrs, m.config.Self)

@@ -11,6 +11,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
 func TestAPublishThatIsDrainedAfterItsTagIsBoundDoesNotPassForRefused(t *testing.T) {
@@ -88,6 +89,20 @@ func TestAPublishDoesNotLackRoomWhileAMachineIsAwayForAMoment(t *testing.T) {
 		f.agree(site[:2], site[:2]...)
 		if err := f.publishOther(site[0], "v2"); !errcode.Is(err, errcode.NoSpace) {
 			t.Errorf("once it is dead, a publish ends with %v", err)
+		}
+	})
+}
+
+func TestNoLinkIsBorrowedFromAMemberThatHasOnlyRestarted(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.kill(site[1:]...)
+		time.Sleep(callTimeout + retryPause)
+		f.start(site[1])
+		member := site[1].config.Self
+		site[0].ownRegistrar().callBack(member, site[1].Dial(site[0].config.Self, "here", wire.ForNames).(*wireEnd).other)
+		synctest.Wait()
+		if site[0].calls.borrows() {
+			f.t.Error("its link is borrowed, and so status would warn of closed ports")
 		}
 	})
 }
