@@ -86,8 +86,10 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	r.setPresence(leaver, Silent)
 	leaver.left, leaver.heard = true, now
 	present, voters := r.presentVoters(), r.count((*Entry).hasVote)
+	// The survivors also need a majority of the roster without those of them whose votes are unconfirmed.
+	unconfirmed := r.count(func(m *Entry) bool { return m.role == newVoter && m.Present() && r.line.isUnconfirmed(m.Addr) })
 	for _, addr := range r.line.addrs() {
-		if !hadMajority || present == 0 || 2*present > voters {
+		if !hadMajority || present == 0 || 2*(present-unconfirmed) > voters-unconfirmed {
 			break
 		}
 		if m := r.members[addr]; m.hasVote() && !m.Present() {

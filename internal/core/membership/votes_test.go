@@ -347,3 +347,20 @@ func TestVotersThatOnlyOneSideKnowsMakeNoSecondMajority(t *testing.T) {
 		net.wantSite(t, "once the cut has healed", 0, 1, 2, 3, 4)
 	}
 }
+
+// One machine is off. The second pair is stopped before the votes of the first have been confirmed.
+func TestARestartInPairsBesideAMachineThatIsOffGoesOn(t *testing.T) {
+	for gap := range 12 {
+		net := settled(5, 0)
+		net.kill(4)
+		net.pass(time.Second)
+		net.stop(t, 0, 2, 3)
+		net.start(2, 3)
+		net.pass(time.Duration(gap) * tick)
+		net.stop(t, 0, 0, 1)
+		net.start(0, 1)
+		if net.pass(deadAfter + settle); !net.nodes[0].Majority() {
+			t.Errorf("with %d ticks between the pairs, four machines of five have no majority", gap)
+		}
+	}
+}
