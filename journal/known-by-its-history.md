@@ -21,3 +21,6 @@ node is silent, and one more lookup. A forced push costs the site one sample of 
 
 **The tests.** `TestWithoutIdentifiersARepositoryIsKnownByItsHistory` and `TestAnEarlierCommitThatFailsHoldsUpNoPull`.
  [A copy of the history](a-history-without-its-files.md) has its own.
+
+**Still open,** as the recorded check found. A refusal of the token itself, during the check for the last commit, also begins a new realm. It should end that caller's
+lookup instead, but a mirror's bare 404 may mean either. No fix has been tried. `TestATokenThatIsDroppedDuringTheCheckOfHistoryCostsNoSample` shows it.
