@@ -15,6 +15,9 @@ At first the wait ended after `--dead-after` of silence, and a tester then split
 **What is left.** A coordinator that has never heard the old machines cannot tell them from machines that are off, and gives them up. To stop again whenever a dead member answers with the old protocol
 would let one machine with an old image stop a whole site, so that was not done. `TestTheUpgradedSideWaitsForOlderMachinesThatItHasNeverHeard` is expected to fail.
 
+A firewall that refuses looks like a daemon that has stopped, and ends the wait too: `TestTheUpgradedSideWaitsThroughAFirewallThatRefuses`. And since the wait now lasts through silence, it outlasts a machine
+that comes back upgraded at another address: `TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved`. Both are expected to fail, and no cure has been tried.
+
 **Cost.** Upgraded machines are not ready, and neither use the origin nor publish, until the last old daemon of their roster has been upgraded or stopped. One that loses power meanwhile needs `kettle give-up`. A seed that comes back with the old build stops a site that is starting.
 
 **Tests.** `TestTheUpgradedSideWaitsForTheLastOlderMachine` and `TestAPeerWithAnOlderProtocolIsNoStranger`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -52,6 +53,46 @@ func TestTheUpgradedSideWaitsForOlderMachinesThatItHasNeverHeard(t *testing.T) {
 	var bug error
 	if o.Majority() {
 		bug = errors.New("both sides go on as the site")
+	}
+	knownissue.Expect(t, bug)
+}
+
+// besideOlder returns a coordinator of three upgraded machines, which has heard that the other two are older.
+func besideOlder(t *testing.T) *coordinator {
+	t.Helper()
+	o := succeed(t, 5)
+	o.join(lastTerm, 1, 2)
+	o.pass(time.Second, 0, 1, 2)
+	for _, n := range []int{3, 4} {
+		o.closed(o.now, o.dialer.To(everyone[n]), wire.Older)
+	}
+	o.pass(time.Second, 0, 1, 2)
+	o.wantLeasing("beside older machines", false)
+	return o
+}
+
+func TestTheUpgradedSideWaitsThroughAFirewallThatRefuses(t *testing.T) {
+	o := besideOlder(t)
+	o.refusing = []int{3, 4}
+	o.pass(o.cfg.DeadAfter, 0, 1, 2)
+	o.refusing = nil
+	o.pass(time.Second, 0, 1, 2)
+	o.closed(o.now, o.dialer.To(everyone[4]), wire.Older)
+	var bug error
+	if o.Majority() {
+		bug = errors.New("both sides go on as the site")
+	}
+	knownissue.Expect(t, bug)
+}
+
+// The last older machine falls silent as it stops, and comes back upgraded as node 5. Its old roster does not say who it was.
+func TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved(t *testing.T) {
+	o := besideOlder(t)
+	o.join(lastTerm, 3, 5)
+	o.pass(2*o.cfg.DeadAfter, 0, 1, 2, 3, 5)
+	var bug error
+	if why := o.Blocked(o.now); why != "" {
+		bug = errors.New(why)
 	}
 	knownissue.Expect(t, bug)
 }
