@@ -140,8 +140,7 @@ func TestACopyOfARunningMachinesDiskDoesNotStandInForIt(t *testing.T) {
 		for i, m := range clones {
 			m.config.Data = f.copyDisk(site[i+1])
 		}
-		f.move(1, site[0])
-		f.mustPublish(site[2], "v2")
+		f.missOne(site)
 		f.kill(site...)
 		f.move(0, site[0])
 		site[0].config.BootstrapExpect = 3
