@@ -12,6 +12,10 @@ machine's poll: its shortcut also counted the voters that had left, and it hoped
 
 **The fix.** A count waits only for answers that can matter, and a registrar that is leaving waits for a count that is due.
 
+**What is open.** A tester showed that this covers only a coordinator that stops last. One that stops first, or with all the others, hands over on names before the
+roster takes the silent machine's vote. The survivor then has one vote of two, and is not the chair. A registrar should drop silent voters as soon as a leaver would leave
+no strict majority. That has not been tried, and is a known issue (`TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine`).
+
 **The cost.** Up to a second of the two that a daemon has for its goodbye on names.
 
 **Test.** `TestASiteRecoversByItself`, "from a clean restart just after a machine was lost".

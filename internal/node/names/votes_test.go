@@ -467,6 +467,20 @@ func TestASiteRecoversByItself(t *testing.T) {
 	}
 }
 
+func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testing.T) {
+	var bug error
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.move(1, site[2])
+		time.Sleep(callTimeout)
+		f.stop(site[0])
+		f.agree(site[1:2], site[1]) // The goodbye has taken the lost machine's vote in the roster.
+		f.stop(site[1])
+		f.boot(site[:2]...)
+		bug = f.publish(site[1], "v2")
+	})
+	knownissue.Expect(t, bug)
+}
+
 func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.missOne(site)
