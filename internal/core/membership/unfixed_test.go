@@ -57,3 +57,17 @@ func TestVotersThatJoinDuringAFirstBootMakeNoSecondMajority(t *testing.T) {
 	net.pass(settle)
 	knownissue.Expect(t, net.twoQuorums())
 }
+
+// The rest are stopped before anybody has missed node 4.
+func TestASiteThatIsStoppedJustAfterALossStartsAgain(t *testing.T) {
+	net := settled(5, 0)
+	net.split(4)
+	net.stop(t, 2, 3, 2, 1, 0)
+	net.start(0, 1, 2, 3)
+	net.pass(deadAfter + settle)
+	var bug error
+	if !net.nodes[0].Majority() {
+		bug = errors.New("four machines of five have no majority")
+	}
+	knownissue.Expect(t, bug)
+}
