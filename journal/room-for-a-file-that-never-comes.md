@@ -17,3 +17,7 @@ several machines. A holder that is lost after the lookup, whose answer a site ma
 
 **Tests.** `TestAPullThatHasNoSourceEvictsNothing` and `TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource`.
 `TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas` shows the needless refusal, and is expected to fail.
+
+**What the second fix broke.** A tester then showed that it makes no room for such copies at all, even of files that are stored, or where no last copy would go.
+That fails loudly, and the bug before it lost data, so the fix stays. No cure has been tried; making that room, but sparing last copies, should be one.
+`TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition` is expected to fail.

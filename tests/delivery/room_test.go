@@ -226,3 +226,21 @@ func TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition(t *testing.T) {
+	m, disk := newTightMachine(t, hub.Repo{Name: "org/old", Files: []hub.File{{Path: shard, Size: 11 << 20}}})
+	root := m.user(0)
+	root.Run(0, "sh", "-c", "mkdir two; head -c 7M /dev/urandom >two/a; head -c 2M /dev/urandom >two/b")
+	id := root.Run(0, "kettle", "add", "two").Stdout
+	m.node.Kill()
+	root.Run(0, "sh", "-c", `rm "$0"/store/content/*-2097152.sealed`, m.node.Data)
+	m.node.Boot()
+	root.Run(0, "kettle", "pull", "org/old")
+	var bug error
+	if r := root.Start("kettle", "pull", id, "--include", "a", "--copy", "--to", filepath.Join(disk, "got"))(); r.Code == 6 {
+		bug = errors.New(r.Stderr)
+	} else if r.Code != 0 {
+		t.Fatalf("the pull exits %d: %s", r.Code, r.Stderr)
+	}
+	knownissue.Expect(t, bug)
+}
