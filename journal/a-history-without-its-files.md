@@ -23,3 +23,6 @@ A tester of this fix found that a forced push during a pull read as a loss of ac
 although peers have it, and one that it fails to serve waits while its API answers. A token's first pull of a file needs the site's majority, and 300 small files took 32 s in place of 2.
 
 **The test.** `TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles`.
+
+**Still open,** as a last tester found. If the API fails just after a forced push, the file's refusal still reads as a loss of access. That came with this fix, and no cure has
+been tried. `TestAForcedPushAndAnOutageAreNoLossOfAccess` shows it.

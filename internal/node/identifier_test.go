@@ -175,3 +175,24 @@ func TestAdditionsOfAURLCostTheSiteOneCopy(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAnAdditionOfAURLOutlastsAHiccup(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	data := bytes.Repeat([]byte{1}, mib)
+	var failed atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") == fmt.Sprintf("bytes=0-%d", mib-1) && !failed.Swap(true) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("ETag", `"one"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}))
+	t.Cleanup(server.Close)
+	_, bug := n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false)
+	if bug != nil && !errcode.Is(bug, errcode.Unavailable) {
+		t.Fatal(bug)
+	}
+	knownissue.Expect(t, bug)
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // moveTo restarts a node with a hub on which one repository lists the files of the site's model, and serves none.
@@ -153,4 +154,36 @@ func TestAForcedPushIsNoLossOfAccessWithoutIdentifiers(t *testing.T) {
 	if err := n.fetchAll(listing, "reader"); !errcode.Is(err, errcode.RevisionNotFound) {
 		t.Errorf("the pull ended with %v", err)
 	}
+}
+
+func TestAForcedPushAndAnOutageAreNoLossOfAccess(t *testing.T) {
+	t.Parallel()
+	var d detour
+	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, d.option(t))
+	n := s.nodes[0]
+	listing := must(n.tryPull(t.Context(), model, "guest")).listing
+	n.StallCatalog()() // The listing is saved.
+	n.stop()           // The site forgets that the hub has shown the file.
+	n.start()
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.Contains(r.URL.Path, "/resolve/") {
+			return false
+		}
+		d.set(func(w http.ResponseWriter, r *http.Request) bool {
+			if strings.Contains(r.URL.Path, "/resolve/") {
+				w.Header().Set("X-Error-Code", "RevisionNotFound")
+				w.WriteHeader(http.StatusNotFound)
+			} else {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return true
+		})
+		w.WriteHeader(http.StatusNotFound)
+		return true
+	})
+	var bug error
+	if err := n.fetchAll(listing, "guest"); errcode.Is(err, errcode.Denied) {
+		bug = err
+	}
+	knownissue.Expect(t, bug)
 }

@@ -230,3 +230,23 @@ func TestAPinThatWasHandedOverByIdentifierAnswersForItsBranch(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestARevisionThatIsPulledAfterItsPinIsAnnounced(t *testing.T) {
+	t.Parallel()
+	var d detour
+	n := startSite(t, repo(weights), 1, d.option(t)).nodes[0]
+	n.pull(model, 1)
+	n.StallCatalog()() // The listing is saved.
+	must(n.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool { // The tag names the same commit.
+		r.URL.Path = strings.Replace(r.URL.Path, "/revision/v1", "/revision/main", 1)
+		return false
+	})
+	n.pull(model+"@v1", 1)
+	n.StallCatalog()()
+	var bug error
+	if !n.HeardOfPin(must(source.ParseTarget(model + "@v1"))) {
+		bug = errors.New("nobody knows that a pin answers for the tag, so its refusal is final while this node is away")
+	}
+	knownissue.Expect(t, bug)
+}
