@@ -18,6 +18,9 @@ A tester of this fix found that a machine was not listed if a member had once co
 address stayed listed. Both are mended (`TestAMachineThatMovesIsNotAwayButOneThatIsClonedCanBe`), and the dead of an older roster file now count too. That the list
 overflows for good is a known issue. It has a fixed size so that editions can be compared, and a longer one was not tried.
 
+The cure for the late mover has a fault of its own, which the next tester found: a clone that joins while its original is away strikes that out. It is a known issue. So is
+that a new coordinator does not know of a recent goodbye. No cure has been tried for either.
+
 **The cost.** In a site that has ever lost a machine, a pull of an identifier that nobody has exits 5 and not 3, until the operator gives up. That also holds
 for a machine that was drained, since it may still have an addition. The pull names the machine, and first waits two minutes for it. That limit is new, and also applies while a site is down.
 The edition and the roster file have a new part.

@@ -1,6 +1,8 @@
 package publishing
 
 import (
+	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestPublishWaitsForASecondMachine(t *testing.T) {
@@ -308,6 +311,27 @@ func TestAPullWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPullWithoutATagStartsOverThoughAnotherSiteIsDown(t *testing.T) {
+	f := start(t, 3, 1)
+	f.there[0].Kill()
+	slow := f.here[2]
+	slow.Stop()
+	f.publish(f.here[0], "one", "team/policy@v1")
+	weights := make([]byte, 32<<20) // They would take longer than the pull's timeout.
+	_, _ = rand.Read(weights)
+	large := f.write(map[string][]byte{"model.safetensors": weights})
+	f.kettle(0, f.here[0], "publish", large, "team/policy@v2")
+	slow.Restart("--download-rate", "256KiB")
+	pulling := slow.Start("kettle", "pull", "--data", slow.Data, "team/policy", "--to", f.Me().Home, "--timeout", "2m")
+	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
+	f.kettle(0, f.here[0], "unpublish", "team/policy@v2")
+	var bug error
+	if r := pulling(); r.Code != 0 {
+		bug = fmt.Errorf("%+v", r)
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {

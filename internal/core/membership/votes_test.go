@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -269,6 +270,38 @@ func TestAMachineThatMovesIsNotAwayButOneThatIsClonedCanBe(t *testing.T) {
 			t.Errorf("if the other is a clone is %t, and away are %+v", clone, away)
 		}
 	}
+}
+
+func TestACloneThatJoinsLateDoesNotPassForAMachineThatIsAway(t *testing.T) {
+	net := settled(5, 0)
+	image := net.nodes[3].disk
+	net.kill(4)
+	net.pass(2 * splitWait)
+	net.nodes[0].Roster().GiveUp(net.now) // So its address is free, and the image is an old one.
+	net.pass(settle)
+	net.kill(3)
+	net.pass(2 * splitWait)
+	net.nodes[4].disk = image
+	net.start(4)
+	net.pass(settle)
+	var bug error
+	if away := net.nodes[0].Roster().Away(); !away.Any() {
+		bug = fmt.Errorf("away are %+v", away)
+	}
+	knownissue.Expect(t, bug)
+}
+
+func TestAGoodbyeIsRememberedThoughTheCoordinatorLeavesNext(t *testing.T) {
+	net := settled(6, 0, 1, 2)
+	net.stop(t, 10, 5, 0)
+	net.pass(2 * splitWait)
+	var bug error
+	for _, n := range net.nodes[1:5] {
+		if r := n.Roster(); r != nil && slices.ContainsFunc(r.Away().List(), func(a wire.Absentee) bool { return a.Vanished }) {
+			bug = fmt.Errorf("away are %+v", r.Away())
+		}
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestRetiredSeedsDoNotStopARestart(t *testing.T) {

@@ -185,3 +185,14 @@ func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 	})
 	knownissue.Expect(t, bug)
 }
+
+func TestASiteThatWasDrainedBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
+	var bug error
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		f.restoreFromAnAbsence(site, 3) // Nothing was ever published, so these are the disks of a site that has shrunk.
+		bug = f.publish(site[1], "v1")
+	})
+	knownissue.Expect(t, bug)
+}
