@@ -24,5 +24,5 @@ although peers have it, and one that it fails to serve waits while its API answe
 
 **The test.** `TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles`.
 
-**Still open,** as a last tester found. If the API fails just after a forced push, the file's refusal still reads as a loss of access. That came with this fix, and no cure has
-been tried. `TestAForcedPushAndAnOutageAreNoLossOfAccess` shows it.
+A last tester found that the file's refusal still read as a loss of access if the API failed just after the push. That is now a temporary failure,
+exit 5. `TestAForcedPushAndAnOutageAreNoLossOfAccess` shows it.

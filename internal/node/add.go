@@ -248,31 +248,53 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return keys, nil
 	}
-	body, err := n.resolver.origin.Open(ctx, listing.Locate(listing.Files[0]), address.Presigned, 0, key.Size)
-	if err != nil {
-		return nil, err
-	}
-	body = httpclient.Steady(body)
-	defer func() { _ = body.Close() }()
-	sum, err := n.hashOrigin(ctx, body, key.Size)
+	sum, err := n.hashOrigin(ctx, listing.Locate(listing.Files[0]), address.Presigned)
 	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), err
 }
 
-// hashOrigin returns the SHA-256 of a body from the origin, which it reads no faster than the site may.
-func (n *Node) hashOrigin(ctx context.Context, body io.Reader, size int64) (manifest.Hash, error) {
+// hashOrigin returns the SHA-256 of a file at its origin. After a passing failure it goes on where it was.
+func (n *Node) hashOrigin(ctx context.Context, loc source.Location, token string) (manifest.Hash, error) {
+	const maxFruitless = 10
+	hash := sha256.New()
+	for got, fruitless := int64(0), 0; ; {
+		read, err := n.copyOrigin(ctx, hash, loc, token, got)
+		if err == nil {
+			return manifest.Hash(hash.Sum(nil)), nil
+		}
+		if got, fruitless = got+read, fruitless+1; read > 0 {
+			fruitless = 0
+		}
+		why := errcode.From(err)
+		if !why.Passing() || fruitless == maxFruitless || got == loc.Key.Size {
+			return manifest.Hash{}, err
+		}
+		if err := sleep(ctx, max(time.Duration(fruitless)*time.Second, why.RetryAfter)); err != nil {
+			return manifest.Hash{}, err
+		}
+	}
+}
+
+// copyOrigin reads a file from an offset to its end, no faster than the site may.
+func (n *Node) copyOrigin(ctx context.Context, to io.Writer, loc source.Location, token string, offset int64) (got int64, _ error) {
 	const step = 256 << 10
-	hash, began := sha256.New(), time.Now()
-	for got := int64(0); got < size; {
-		read, err := io.CopyN(hash, body, min(step, size-got))
+	size := loc.Key.Size - offset
+	body, err := n.resolver.origin.Open(ctx, loc, token, offset, size)
+	if err != nil {
+		return 0, err
+	}
+	body = httpclient.Steady(body)
+	defer func() { _ = body.Close() }()
+	for began := time.Now(); got < size && err == nil; {
+		var read int64
+		if read, err = io.Copy(to, io.LimitReader(body, min(step, size-got))); read == 0 && err == nil {
+			err = io.ErrUnexpectedEOF
+		}
 		n.loop.Post(func() { n.counters.received.Origin += read })
 		if got += read; err == nil && n.cfg.OriginRate > 0 {
 			err = sleep(ctx, time.Duration(float64(got)/float64(n.cfg.OriginRate)*float64(time.Second))-time.Since(began))
 		}
-		if err != nil {
-			return manifest.Hash{}, err
-		}
 	}
-	return manifest.Hash(hash.Sum(nil)), nil
+	return got, err
 }
 
 // markEarlierAdditions marks the listings of an earlier build, which did not say what was added. One with no origin that has

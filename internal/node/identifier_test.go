@@ -190,9 +190,5 @@ func TestAnAdditionOfAURLOutlastsAHiccup(t *testing.T) {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
 	}))
 	t.Cleanup(server.Close)
-	_, bug := n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false)
-	if bug != nil && !errcode.Is(bug, errcode.Unavailable) {
-		t.Fatal(bug)
-	}
-	knownissue.Expect(t, bug)
+	must(n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false))
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // moveTo restarts a node with a hub on which one repository lists the files of the site's model, and serves none.
@@ -181,9 +180,7 @@ func TestAForcedPushAndAnOutageAreNoLossOfAccess(t *testing.T) {
 		w.WriteHeader(http.StatusNotFound)
 		return true
 	})
-	var bug error
 	if err := n.fetchAll(listing, "guest"); errcode.Is(err, errcode.Denied) {
-		bug = err
+		t.Error(err)
 	}
-	knownissue.Expect(t, bug)
 }

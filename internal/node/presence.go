@@ -52,8 +52,11 @@ func (p *pull) awaitPresence(ctx context.Context, x *want, waiting func(string))
 			return report(wire.ProofPassed)
 		} else if !why.Passing() {
 			_ = report(wire.ProofFailed)
-			if _, _, gone := n.resolveRepo(ctx, p.listing.Target(), p.token, waiting); refusalIn(gone, p.token) == wire.RevisionRefused {
+			_, remembered, gone := n.resolveRepo(ctx, p.listing.Target(), p.token, waiting)
+			if refusalIn(gone, p.token) == wire.RevisionRefused {
 				return gone // A forced push takes no access away, and the pull can start over.
+			} else if remembered {
+				return errcode.New(errcode.Unavailable, "%v; the hub cannot say now whether it has dropped the commit, so try again", err)
 			}
 			return unproven(err)
 		}
