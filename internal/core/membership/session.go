@@ -40,7 +40,6 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
 	m.Rack, m.formerly, m.joined = join.Rack, join.Formerly, now
-	r.edition.Away.Remove(join.Formerly)
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
 	if join.Digest == r.line.digest {

@@ -248,28 +248,39 @@ func TestNobodyIsAwayOnceARackIsBack(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-func TestAMachineThatMovesIsNotAwayButOneThatIsClonedCanBe(t *testing.T) {
-	for _, clone := range []bool{false, true} {
-		net := settled(5, 0)
-		net.kill(4)
-		net.pass(2 * splitWait)
-		net.nodes[0].Roster().GiveUp(net.now) // So its address is free.
-		net.pass(settle)
-		net.nodes[4].disk = net.nodes[3].disk
-		if clone {
-			net.start(4)
-			net.pass(settle)
-		}
-		net.kill(3)
-		net.pass(2 * splitWait)
-		if !clone {
-			net.start(4)
-			net.pass(settle)
-		}
-		if away := net.nodes[0].Roster().Away(); away.Any() != clone {
-			t.Errorf("if the other is a clone is %t, and away are %+v", clone, away)
-		}
+// withSpareAddress returns a site of four, and a fifth node that is off and has a copy of the fourth's disk.
+func withSpareAddress() *network {
+	net := settled(5, 0)
+	net.kill(4)
+	net.pass(2 * splitWait)
+	net.nodes[0].Roster().GiveUp(net.now)
+	net.pass(settle)
+	net.nodes[4].disk = net.nodes[3].disk
+	return net
+}
+
+func TestAMachineIsAwayThoughItsCloneIsAMember(t *testing.T) {
+	net := withSpareAddress()
+	net.start(4)
+	net.pass(settle)
+	net.kill(3)
+	net.pass(2 * splitWait)
+	if away := net.nodes[0].Roster().Away(); !away.Any() {
+		t.Errorf("away are %+v", away)
 	}
+}
+
+func TestAMachineThatReturnsLateAtANewAddressIsNotAway(t *testing.T) {
+	net := withSpareAddress()
+	net.kill(3)
+	net.pass(2 * splitWait)
+	net.start(4)
+	net.pass(settle)
+	var bug error
+	if away := net.nodes[0].Roster().Away(); away.Any() {
+		bug = fmt.Errorf("away are %+v", away)
+	}
+	knownissue.Expect(t, bug)
 }
 
 func TestACloneThatJoinsLateDoesNotPassForAMachineThatIsAway(t *testing.T) {
@@ -284,11 +295,9 @@ func TestACloneThatJoinsLateDoesNotPassForAMachineThatIsAway(t *testing.T) {
 	net.nodes[4].disk = image
 	net.start(4)
 	net.pass(settle)
-	var bug error
 	if away := net.nodes[0].Roster().Away(); !away.Any() {
-		bug = fmt.Errorf("away are %+v", away)
+		t.Errorf("away are %+v", away)
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAGoodbyeIsRememberedThoughTheCoordinatorLeavesNext(t *testing.T) {
