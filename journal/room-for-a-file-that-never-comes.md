@@ -18,6 +18,9 @@ several machines. A holder that is lost after the lookup, whose answer a site ma
 **Tests.** `TestAPullThatHasNoSourceEvictsNothing` and `TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource`.
 `TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas` shows the needless refusal, and is expected to fail.
 
-**What the second fix broke.** A tester then showed that it makes no room for such copies at all, even of files that are stored, or where no last copy would go.
-That fails loudly, and the bug before it lost data, so the fix stays. No cure has been tried; making that room, but sparing last copies, should be one.
-`TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition` is expected to fail.
+**What the second fix broke.** A tester then showed that it made no room for such copies at all, even of files that are stored. It now holds back only while a
+chosen file is missing. If that comes after all and its copy does not fit, the pull's second reckoning makes the room.
+`TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition` shows it.
+
+That is not enough if a copy fails while another file is still missing. Making the room, but sparing last copies, should cure it, and has not been tried.
+`TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited` is expected to fail.

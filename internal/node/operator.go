@@ -34,6 +34,12 @@ func (n *Node) MakeRoomForCopies(ctx context.Context, files, copies []source.Ent
 	return n.collector.MakeRoomForCopies(ctx, files, copies)
 }
 
+// HasWhole reports whether a file is stored and sealed.
+func (n *Node) HasWhole(key source.Key) bool {
+	record, _ := n.openFiles.store.Record(key)
+	return record.Sealed
+}
+
 // WillCopy is [storage.Store.WillCopy].
 func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }
 

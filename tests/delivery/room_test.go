@@ -227,20 +227,29 @@ func TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-func TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition(t *testing.T) {
+// halfLostAddition fills a tight machine with a file that can be evicted, and file a of an addition whose other file is lost.
+func halfLostAddition(t *testing.T) (root cluster.User, id, to string) {
 	m, disk := newTightMachine(t, hub.Repo{Name: "org/old", Files: []hub.File{{Path: shard, Size: 11 << 20}}})
-	root := m.user(0)
+	root = m.user(0)
 	root.Run(0, "sh", "-c", "mkdir two; head -c 7M /dev/urandom >two/a; head -c 2M /dev/urandom >two/b")
-	id := root.Run(0, "kettle", "add", "two").Stdout
+	id = root.Run(0, "kettle", "add", "two").Stdout
 	m.node.Kill()
 	root.Run(0, "sh", "-c", `rm "$0"/store/content/*-2097152.sealed`, m.node.Data)
 	m.node.Boot()
 	root.Run(0, "kettle", "pull", "org/old")
+	return root, id, filepath.Join(disk, "got")
+}
+
+func TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition(t *testing.T) {
+	root, id, to := halfLostAddition(t)
+	root.Run(0, "kettle", "pull", id, "--include", "a", "--copy", "--to", to)
+}
+
+func TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited(t *testing.T) {
+	root, id, to := halfLostAddition(t)
 	var bug error
-	if r := root.Start("kettle", "pull", id, "--include", "a", "--copy", "--to", filepath.Join(disk, "got"))(); r.Code == 6 {
+	if r := root.Start("kettle", "pull", id, "--copy", "--to", to, "--timeout", "100s")(); r.Code == 6 {
 		bug = errors.New(r.Stderr)
-	} else if r.Code != 0 {
-		t.Fatalf("the pull exits %d: %s", r.Code, r.Stderr)
 	}
 	knownissue.Expect(t, bug)
 }

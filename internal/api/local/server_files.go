@@ -23,6 +23,8 @@ type Recorder interface {
 	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
 	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
 	MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error
+	// HasWhole reports whether a file is stored and sealed.
+	HasWhole(key source.Key) bool
 	// WillCopy reports whether a delivery of a file would get no hard link just now.
 	WillCopy(key source.Key) bool
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
@@ -138,14 +140,15 @@ func (x *exchange) makeRoomForNewFiles(ctx context.Context, l source.Listing, wa
 
 // makeRoomForCopies makes room for the wanted files, of which some will also be copied to the node's own disk.
 func (x *exchange) makeRoomForCopies(ctx context.Context, l source.Listing, want, copies []source.Entry) error {
+	recorder, records := x.node.(Recorder)
 	// Files that may never come are left to the fetch, which evicts no last copy for them.
-	if l.Lacking && slices.ContainsFunc(want, func(e source.Entry) bool { return !l.Locate(e).HasOrigin() }) {
+	inDoubt := func(e source.Entry) bool {
+		return e.Key.Size > 0 && !l.Locate(e).HasOrigin() && !recorder.HasWhole(e.Key)
+	}
+	if !records || l.Lacking && slices.ContainsFunc(want, inDoubt) {
 		return nil
 	}
-	if recorder, records := x.node.(Recorder); records {
-		return recorder.MakeRoomForCopies(ctx, want, copies)
-	}
-	return nil
+	return recorder.MakeRoomForCopies(ctx, want, copies)
 }
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.

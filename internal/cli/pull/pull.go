@@ -415,7 +415,7 @@ func (p *Pull) place(ctx context.Context, s local.Sealed, file *os.File, private
 	return p.deliver(s, func() (Method, error) {
 		method, err := Place(ctx, src, p.destination.contentDir(), p.destination.contentPath(s.Entry))
 		_ = os.Remove(src.Handoff) // If it is still there, other pulls into this folder are waiting for it.
-		if err != nil && src.Linkable {
+		if err != nil && local.IsWeights(s.Entry) {
 			p.copyFailed.Store(true)
 			p.unplaced.Store(s.Entry.Path, nil)
 		}
