@@ -14,6 +14,7 @@ A tester of this fix found that the room for a pull's copies was still made befo
 
 **Cost.** One more field in an answer. On a full store, such a pull is also refused if its only holder is away just then, or if its files are spread over
 several machines. A holder that is lost after the lookup, whose answer a site may reuse for five seconds, can still cost an eviction.
+No cure for that has been tried; `TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup` shows it.
 
 **Tests.** `TestAPullThatHasNoSourceEvictsNothing` and `TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource`.
 `TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas` shows the needless refusal, and is expected to fail.

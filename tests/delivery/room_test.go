@@ -253,3 +253,22 @@ func TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	holder, full := c.Me().Serve(), c.Me().Serve("--quota", "4MiB")
+	c.Settle()
+	me.Run(0, "sh", "-c", "head -c 3M /dev/urandom >lost; head -c 3M /dev/urandom >last")
+	lost := me.Run(0, "kettle", "add", "--data", holder.Data, "lost").Stdout
+	last := me.Run(0, "kettle", "add", "--data", full.Data, "last").Stdout
+	me.Run(0, "sh", "-c", `rm "$0"/store/content/*.sealed`, holder.Data) // It notices only when it is asked for a piece.
+	me.Start("kettle", "pull", "--data", full.Data, lost, "--to", "got", "--timeout", "2m")
+	var bug error
+	for end := time.Now().Add(time.Minute); bug == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if me.Start("kettle", "ls", "--data", full.Data, last)().Code == 3 {
+			bug = errors.New("the only copy of an addition was evicted for a file that cannot come")
+		}
+	}
+	knownissue.Expect(t, bug)
+}
