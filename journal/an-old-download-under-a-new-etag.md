@@ -18,4 +18,5 @@ SHA-256. A sample would be cheaper, but would miss a small change.
 an addition which was then refused had evicted another's only copy, that it needed room twice, and that it made a presigned file private.
 
 A last tester found that the comparison was one request, neither repeated nor resumed. It now goes on where it was, until ten tries in a row bring nothing.
-`TestAnAdditionOfAURLOutlastsAHiccup` shows it.
+`TestAnAdditionOfAURLOutlastsAHiccup` shows it. A reviewer then found that it failed if the server ignores `Range`. It now starts over there, up to
+three times: `TestAnAdditionOfAURLStartsOverIfItsServerCannotResume`.

@@ -252,11 +252,11 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), err
 }
 
-// hashOrigin returns the SHA-256 of a file at its origin. After a passing failure it goes on where it was.
+// hashOrigin returns the SHA-256 of a file at its origin. After a passing failure it goes on where it was, if the server allows.
 func (n *Node) hashOrigin(ctx context.Context, loc source.Location, token string) (manifest.Hash, error) {
-	const maxFruitless = 10
+	const maxFruitless, maxRestarts = 10, 3
 	hash := sha256.New()
-	for got, fruitless := int64(0), 0; ; {
+	for got, fruitless, restarts := int64(0), 0, 0; ; {
 		read, err := n.copyOrigin(ctx, hash, loc, token, got)
 		if err == nil {
 			return manifest.Hash(hash.Sum(nil)), nil
@@ -265,6 +265,11 @@ func (n *Node) hashOrigin(ctx context.Context, loc source.Location, token string
 			fruitless = 0
 		}
 		why := errcode.From(err)
+		if why.Kind == errcode.Unranged && got > 0 && restarts < maxRestarts {
+			hash.Reset()
+			got, restarts = 0, restarts+1
+			continue
+		}
 		if !why.Passing() || fruitless == maxFruitless || got == loc.Key.Size {
 			return manifest.Hash{}, err
 		}

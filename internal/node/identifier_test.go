@@ -192,3 +192,21 @@ func TestAnAdditionOfAURLOutlastsAHiccup(t *testing.T) {
 	t.Cleanup(server.Close)
 	must(n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false))
 }
+
+func TestAnAdditionOfAURLStartsOverIfItsServerCannotResume(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	data := bytes.Repeat([]byte{1}, mib)
+	var cut atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"one"`)
+		w.Header().Set("Content-Length", fmt.Sprint(mib))
+		if r.Method == http.MethodGet && !cut.Swap(true) {
+			_, _ = w.Write(data[:mib/2])
+		} else {
+			_, _ = w.Write(data)
+		}
+	}))
+	t.Cleanup(server.Close)
+	must(n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false))
+}
