@@ -4,6 +4,7 @@
 LINT := go tool -modfile=tools/lint.mod golangci-lint
 NFPM := go tool -modfile=tools/package.mod nfpm
 GOTEST ?= go test
+PACKAGES ?= ./...
 FUZZTIME ?= 30s
 TRIALS ?= --for 10m
 ARCHES ?= amd64 arm64
@@ -39,8 +40,8 @@ release: ## Build binaries, .deb and .rpm packages and their checksums into dist
 test: ## Run all but the tests in tests/slow.txt; add flags with, say, TESTFLAGS=-race
 	$(GOTEST) -p $$(($$(nproc) + 2)) -skip "^($$(grep ^Test tests/slow.txt | paste -sd '|'))$$" $(TESTFLAGS) ./...
 
-test-all: ## Run every test
-	$(GOTEST) $(TESTFLAGS) ./...
+test-all: ## Run every test, or every test of some PACKAGES
+	$(GOTEST) $(TESTFLAGS) $(PACKAGES)
 
 trials: build ## Search random fleets for a broken promise, or replay TRIALS="SEED..."; needs root
 	bin/kettle-lab trial --kettle bin/kettle $(TRIALS)
