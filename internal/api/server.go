@@ -46,7 +46,9 @@ func (s *Server) Serve(ctx context.Context) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, c.(*patient).Conn)
+		},
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			switch state {
 			case http.StateNew:
@@ -57,7 +59,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		},
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(patientListener{s.listener}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -16,6 +18,8 @@ const (
 	// A large message must bring bulkStep bytes in each bulkGrace.
 	bulkGrace = 10 * time.Second
 	bulkStep  = 256 << 10
+	// bulkLastLook is added once that has passed, since the bytes may have come while this process was paused.
+	bulkLastLook = time.Second
 )
 
 // reader follows a link's frames. Messages may come between the data frames of
@@ -63,16 +67,20 @@ func (r *reader) readBulk(frame byte, length int) error {
 type paced struct {
 	io.Reader
 	socket net.Conn
-	due    int // the bytes that have yet to come before the deadline
+	due    int  // the bytes that have yet to come before the deadline
+	late   bool // They have had their last look.
 }
 
 func (p *paced) Read(b []byte) (int, error) {
 	if p.due <= 0 {
-		p.due = bulkStep
+		p.due, p.late = bulkStep, false
 		_ = p.socket.SetReadDeadline(time.Now().Add(bulkGrace))
 	}
 	n, err := p.Reader.Read(b)
-	p.due -= n
+	if p.due -= n; errors.Is(err, os.ErrDeadlineExceeded) && !p.late {
+		p.late = true
+		return n, p.socket.SetReadDeadline(time.Now().Add(bulkLastLook))
+	}
 	return n, err
 }
 
