@@ -12,9 +12,11 @@ and a `HEAD` is passed by a repository that serves other bytes of the same lengt
 is given a large private file only once the hub has answered its `HEAD` for that file, to the end of the redirects. If that leaves doubt, one byte is asked for.
 The site shares the result as it does a proof, and a piece that the token has itself brought from the hub counts too.
 
-**What is left.** While memory stands in for the hub nobody can be asked, and to wait would let a dead hub stop pulls that peers can serve. To check every
-file before a listing is remembered would close that, but costs a request for each of up to 100,000 files at each lookup, so it was not built.
-`TestANameThatChangesHandsBringsNoFilesInAnOutage` shows it. A hub that answers a `HEAD` from the pointer alone also passes.
+At first nothing was checked while memory stood in for the hub. [That has an entry of its own](an-heir-in-an-outage.md).
+
+**What is left.** A hub that answers a `HEAD` from the pointer alone passes. The pointer has the size and the digest, so any request that brings no content can be answered from it.
+Only bytes could tell the heir from a new colleague, and then each new token would cost origin bytes for files that the site has, without bound.
+`TestAMirrorThatAnswersFromPointersGivesAnHeirNoFiles` shows it.
 
 A tester of this fix found that a forced push during a pull read as a loss of access. It is now reported as the missing commit that it is
 (`TestAForcedPushIsNoLossOfAccessWithoutIdentifiers`).
@@ -24,5 +26,5 @@ although peers have it, and one that it fails to serve waits while its API answe
 
 **The test.** `TestANameThatChangesHandsOnAHubWithoutIdentifiersBringsNoFiles`.
 
-A last tester found that the file's refusal still read as a loss of access if the API failed just after the push. That is now a temporary failure,
-exit 5. `TestAForcedPushAndAnOutageAreNoLossOfAccess` shows it.
+A last tester found that the file's refusal still read as a loss of access if the API failed just after the push. The pull now waits for the API to say
+which it is. `TestAForcedPushAndAnOutageAreNoLossOfAccess` shows it.

@@ -53,7 +53,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		}
 		return false
 	}}
-	cfg.Public = listings.PublicFiles
+	cfg.Public, cfg.Delivered = listings.PublicFiles, deliveredWithoutIdentifier(listings)
 	for _, r := range store.Inventory() {
 		cfg.Files = append(cfg.Files, r.Key)
 	}
@@ -185,6 +185,10 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	memory := &wire.Memory{Question: q}
 	if q.Saved && q.Target.Revision == lastSeen {
 		memory.Listing = g.lastSeen(q.Target.Repo)
+		return memory
+	}
+	if key, ok := strings.CutPrefix(q.Target.Revision, servedPrefix); ok && q.Saved {
+		memory.Listing = g.served(q, key)
 		return memory
 	}
 	if q.Refusal == wire.PinMade {

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -158,12 +160,10 @@ func TestAForcedPushIsNoLossOfAccessWithoutIdentifiers(t *testing.T) {
 func TestAForcedPushAndAnOutageAreNoLossOfAccess(t *testing.T) {
 	t.Parallel()
 	var d detour
-	s := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1, d.option(t))
-	n := s.nodes[0]
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "reader"} // The hub has yet to show the file to the second.
+	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1, d.option(t)).nodes[0]
 	listing := must(n.tryPull(t.Context(), model, "guest")).listing
-	n.StallCatalog()() // The listing is saved.
-	n.stop()           // The site forgets that the hub has shown the file.
-	n.start()
 	d.set(func(w http.ResponseWriter, r *http.Request) bool {
 		if !strings.Contains(r.URL.Path, "/resolve/") {
 			return false
@@ -180,7 +180,8 @@ func TestAForcedPushAndAnOutageAreNoLossOfAccess(t *testing.T) {
 		w.WriteHeader(http.StatusNotFound)
 		return true
 	})
-	if err := n.fetchAll(listing, "guest"); errcode.Is(err, errcode.Denied) {
-		t.Error(err)
+	err := n.fetchUntilItWaits(listing, "reader", "whether it has dropped the commit")
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("the pull did not wait for the hub, but ended with %v", err)
 	}
 }

@@ -180,6 +180,8 @@ type pull struct {
 	earlier map[source.Key]manifest.Hash
 	// searched is when the other nodes were last asked for those.
 	searched time.Time
+	// served has the files that other nodes know the hub to have served to the pull's token.
+	served map[source.Key]bool
 	// excused is when a public file was last delivered although its permission was overdue.
 	excused time.Time
 	// published is the identifier that was asked for, if some tag had it when the pull began.

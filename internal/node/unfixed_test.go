@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,20 +66,22 @@ func TestAFileThatIsAlmostKnownDoesNotPassTheProof(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
-func TestANameThatChangesHandsBringsNoFilesInAnOutage(t *testing.T) {
+func TestAMirrorThatAnswersFromPointersGivesAnHeirNoFiles(t *testing.T) {
 	t.Parallel()
-	n := startSite(t, hub.Config{Repos: []hub.Repo{privateRepo(model)}}, 1).nodes[0]
+	var d detour
+	owned := privateRepo(model)
+	owned.Tokens = []string{"guest", "heir"}
+	n := startSite(t, hub.Config{Repos: []hub.Repo{owned}}, 1, d.option(t)).nodes[0]
 	must(n.tryPull(t.Context(), model, "guest"))
-	heir := privateRepo(model) // It has the same commit.
-	heir.Tokens = []string{"heir"}
-	other := n.moveTo(heir)
-	if _, err := n.tryPull(t.Context(), model, "heir"); !errcode.Is(err, errcode.Denied) {
-		t.Fatalf("while the hub was well, the pull ended with %v", err)
-	}
-	n.StallCatalog()() // The listing is saved.
-	must(other.Inject(hub.Fault{Kind: hub.Outage}))
+	d.set(func(w http.ResponseWriter, r *http.Request) bool { // From now on, the repository has only the history.
+		lacking := r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/resolve/")
+		if lacking {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return lacking
+	})
 	_, err := n.tryPull(t.Context(), model, "heir")
-	knownissue.Expect(t, leak(t, err, "in an outage, a new private repository got the files of the old one of its name"))
+	knownissue.Expect(t, leak(t, err, "a repository that serves no byte of a file got it from the fleet"))
 }
 
 func TestARepositoryThatTurnsPublicCostsALateJoinerNothing(t *testing.T) {

@@ -1,5 +1,5 @@
-// Package access keeps on disk what a node has learnt about access: which stored files are private, and whether the hub
-// last allowed or refused each caller.
+// Package access keeps on disk what a node has learnt about access: which stored files are private, whether the hub
+// last allowed or refused each caller, and which files it has served to each (served.go).
 //
 // It fails closed. The facts are in a log, with a checksum on each line, and a folder of marks vouches for that log
 // (marks.go). A stored file is public only if its mark says so and the log names no owner. A log that is damaged, out of
@@ -79,6 +79,7 @@ type Ledger struct {
 	mu       sync.RWMutex
 	owners   map[source.Key][]Owner // The slices are never changed in place.
 	verdicts map[Caller]verdict
+	served   served
 	doubted  bool
 }
 
@@ -94,7 +95,7 @@ func (l *Ledger) encode() (text []byte) {
 	for caller, v := range l.verdicts {
 		text = appendVerdict(text, caller, v)
 	}
-	return appendLine(text, serialName(l.serial))
+	return appendLine(l.served.encode(text), serialName(l.serial))
 }
 
 func appendPrivate(text []byte, key source.Key, owner Owner) []byte {

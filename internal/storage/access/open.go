@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -28,6 +29,9 @@ type Config struct {
 	// Public, if set, returns the files that have been delivered under a public listing, and are in no private one. It
 	// stands in for the marks of a data folder from before there were any.
 	Public func() map[source.Key]bool
+	// Delivered, if set, yields the private files that have been delivered, with each credential that may have had them.
+	// It stands in for [Ledger.RecordServed] in a data folder from before that.
+	Delivered iter.Seq2[[16]byte, source.Key]
 }
 
 // Open reads the ledger of a data folder, and forgets the files that are no longer stored. It fails only if the disk does
@@ -36,6 +40,7 @@ func Open(cfg Config) (*Ledger, error) {
 	l := &Ledger{
 		path: filepath.Join(cfg.Data, "access"), marks: marks{filepath.Join(cfg.Data, "marks")}, stored: cfg.Stored,
 		owners: map[source.Key][]Owner{}, verdicts: map[Caller]verdict{}, stale: map[source.Key]string{},
+		served: served{has: map[pair]bool{}},
 	}
 	text, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -54,6 +59,7 @@ func Open(cfg Config) (*Ledger, error) {
 	}
 	l.checkSerial(names, cfg.Remembers)
 	l.reconcile(cfg.Files, names, public)
+	l.beginServed(cfg.Delivered)
 	if len(l.encode()) < len(text)/2 {
 		l.appended = compactAfter + 1
 	}
@@ -128,6 +134,12 @@ func (l *Ledger) replay(text string) {
 	if serial, ok := parseSerial(line); ok && intact {
 		l.serial = serial
 	}
+	if digits, ok := strings.CutPrefix(line, "served "); ok && intact {
+		if p, ok := parseHex(digits); ok {
+			l.served.add(p)
+		}
+	}
+	l.served.begun = l.served.begun || line == servedBegunLine
 	if text != "" && !intact || line == doubtLine {
 		l.doubt()
 	}
