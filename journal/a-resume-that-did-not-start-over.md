@@ -20,7 +20,7 @@ The machine's ledger now forgets nothing until it is full, which cures the first
 
 For the second, a resume was made to need a record of its own version. That was undone. It refused `bytes=N-` on a branch that had never moved, which is plain use: 4 of 527 requests in a
 calm run of the recorded check. And it still joined two versions once anybody on that machine had begun the new one. A stranger's resume and an honest read are the same request.
-`TestNoRangeJoinsWhatThisMachineHasNoRecordOf` shows it.
+[The fleet is now asked](a-first-part-from-elsewhere.md) instead.
 
 The first fix also refused a later job the footer of a Parquet file, which had worked. Clients that are known to keep no parts are now let through in a job (`TestALaterJobMayReadAFootersRange`).
 

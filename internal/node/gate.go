@@ -40,6 +40,8 @@ type gate struct {
 	recalled recent
 	// throttles has the lookups that the hub has recently rate-limited, by repository.
 	throttles recent
+	// unchanged has the files of branches that the fleet has lately known no earlier version of.
+	unchanged recent
 	// closed has the whole files that were public here until lately, by digest.
 	closed recent
 	realms *realms
@@ -64,7 +66,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 	g := &gate{
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
-		closed: newRecent(), recalled: newRecent(), realms: newRealms(), store: store,
+		closed: newRecent(), recalled: newRecent(), unchanged: newRecent(), realms: newRealms(), store: store,
 	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
@@ -189,6 +191,10 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	}
 	if key, ok := strings.CutPrefix(q.Target.Revision, servedPrefix); ok && q.Saved {
 		memory.Listing = g.served(q, key)
+		return memory
+	}
+	if text, ok := strings.CutPrefix(q.Target.Revision, formerPrefix); ok && q.Saved {
+		memory.Listing = g.former(text)
 		return memory
 	}
 	if q.Refusal == wire.PinMade {

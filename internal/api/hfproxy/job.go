@@ -85,7 +85,7 @@ func newRelay(address string) (*Mirror, error) {
 		return nil, errcode.New(errcode.Invalid, "the hub %q (from --hub or HF_ENDPOINT) is not a URL", address)
 	}
 	unchecked := func(context.Context, string) error { return nil } // Job.route checks.
-	return &Mirror{hub: hub, transport: newTransport(), check: unchecked, timing: usualTiming}, nil
+	return &Mirror{hub: hub, transport: newTransport(), check: unchecked, timing: usualTiming, passes: newPassBook()}, nil
 }
 
 // ServeHTTP implements http.Handler.
@@ -228,10 +228,16 @@ func (x *exchange) serveHeld(p place, held Release) (answered bool, err error) {
 		return true, x.absent(held.Listing.Commit, path)
 	case x.r.Method == http.MethodHead:
 		return true, x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).run()
-	case p.verb == "raw" || !slices.ContainsFunc(held.Files, named):
+	case p.verb == "raw" || !slices.ContainsFunc(held.Files, named) && x.toDaemon:
 		return false, nil
 	}
-	return x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i]).sendHeld(held)
+	t := x.newTransfer(source.Target{}, held.Listing, held.Listing.Files[i])
+	if err := t.admitVia(); err != nil {
+		return true, err
+	} else if !slices.ContainsFunc(held.Files, named) {
+		return false, nil
+	}
+	return t.sendHeld(held)
 }
 
 // sendHeld sends a file from a release's folder. The job may have saved over that, so each piece is checked first. If

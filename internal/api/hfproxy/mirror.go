@@ -44,6 +44,7 @@ type Mirror struct {
 	machine     *Ledger
 	toDaemon    bool
 	daemonRests atomic.Int64
+	passes      *passBook
 	timing      timing
 	listings    *shares[question, answer]
 	loans       *shares[loanName, storage.Excerpt]
@@ -63,13 +64,14 @@ type timing struct {
 	branch    time.Duration // for which a branch is taken not to have moved
 	detail    time.Duration // that the hub gets to answer a question which the listing answers in part
 	report    time.Duration // that a job waits for its daemon to record a download
+	chain     time.Duration // that a range waits for those before it, which its client has sent with it
 	drain     time.Duration // that responses get to finish when the node stops
 }
 
 // Python gives up after 10 s of silence, and Node after 300 s without a final answer.
 var usualTiming = timing{
 	heartbeat: 3 * time.Second, lookup: 30 * time.Second, hop: 4 * time.Minute, branch: 5 * time.Second,
-	detail: 5 * time.Second, report: 2 * time.Second, drain: 5 * time.Second,
+	detail: 5 * time.Second, report: 2 * time.Second, chain: 2 * time.Second, drain: 5 * time.Second,
 }
 
 // New returns a mirror of a node's hub.
@@ -78,7 +80,7 @@ func New(n *node.Node, cfg Config) *Mirror {
 	m := &Mirror{
 		node: n, hub: hub, transport: newTransport(), check: n.CheckURL, writesFrom: cfg.WritesFrom,
 		ledger: NewLedger(filepath.Join(cfg.Data, "served")), timing: usualTiming, traffic: newTraffic(),
-		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory),
+		writes: newRecentRepos(writeMemory), unlistable: newRecentRepos(unlistableMemory), passes: newPassBook(),
 	}
 	m.machine = NewLedger(filepath.Join(cfg.Data, "served", "machine"))
 	m.machine.most = maxResumable

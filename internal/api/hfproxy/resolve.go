@@ -3,6 +3,7 @@ package hfproxy
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,9 @@ func (x *exchange) serveFile(p place) error {
 		t.span = whole(t.span.size)
 	}
 	if target.Revision == listing.Commit {
+		if err := t.admitVia(); err != nil {
+			return err
+		}
 		// The node remembers a listing under the name by which its files are fetched. In an outage, the next client will
 		// ask for the branch again.
 		t.target = x.asked
@@ -71,20 +75,20 @@ func (x *exchange) serveBlob(repo, digest string) error {
 // pin redirects a request for a branch to its commit. The hub's own clients then resume from that address. Other
 // clients ask for the branch again, which may have moved.
 func (t *transfer) pin(location string) error {
-	var query []string
+	query := url.Values{}
 	if t.r.Method == http.MethodGet {
 		if err := t.admit(location); err != nil {
 			return err
 		}
 		if !t.span.ranged && t.r.Header.Get("Range") != "" {
-			query = append(query, wholeParameter)
+			query.Set(wholeParameter, "")
 		}
 	}
 	if t.usedMemory() {
-		query = append(query, rememberedParameter)
+		query.Set(rememberedParameter, "")
 	}
-	if len(query) > 0 {
-		location += "?" + strings.Join(query, "&")
+	if t.via(query); len(query) > 0 {
+		location += "?" + query.Encode()
 	}
 	t.describe()
 	t.redirect(location)
@@ -94,32 +98,46 @@ func (t *transfer) pin(location string) error {
 // admit records a download by the name of a branch, and refuses one that could join two versions. The whole file would be
 // no answer to a resume: wget skips as much of that as it has, and appends the rest.
 func (t *transfer) admit(location string) error {
-	inJob, part, resumes := t.node == nil, t.span.part(), false
-	if t.r.Header.Get("If-Range") != "" {
-		part = Whole // The client has said which version it has.
-	} else if t.span.resumes {
-		part, resumes = Tail, true // Even if this version is empty.
+	if t.startOver(); t.r.Header.Get("If-Range") != "" {
+		return t.record(Whole, false, location) // The client has said which version it has.
+	} else if !t.span.resumes {
+		return t.record(t.span.part(), false, location)
+	} else if !readsInPlace(t.r) && t.hadOther(t.listing.Taken) {
+		return mixed(location)
 	}
+	return t.record(Tail, true, location) // Even if this version is empty.
+}
+
+// record puts a part in the ledgers, unless one of them refuses it.
+func (t *transfer) record(part Part, resumes bool, location string) error {
+	inJob, s := t.node == nil, t.sending(part, resumes)
 	admitted, asked := true, false
 	if resumes || !t.span.ranged || !readsInPlace(t.r) {
-		admitted, asked = t.admittedOnMachine(part, resumes)
+		admitted, asked = t.tellMachine(s)
 	} else if inJob {
 		return nil
 	}
-	name, version := t.target.String()+" "+t.entry.Path, t.entry.Key.String()
 	var err error
 	if admitted {
-		admitted, err = t.ledger.Admit(name, version, part, t.span.reach())
+		admitted, err = t.ledger.admit(t.ledgerName(), s)
 	}
 	if err != nil && inJob && (asked || !resumes) {
 		return nil // A job's user need not have a folder to write to.
 	}
 	if err == nil && !admitted {
-		return refusal{status: http.StatusConflict, message: fmt.Sprintf(
-			"this file has changed since parts of it were downloaded by the name of its branch, and two versions must not be "+
-				"mixed; download it afresh, whole or from %s", location)}
+		return mixed(location)
 	}
 	return err
+}
+
+// ledgerName returns the name of a download by a branch in the endpoint's own ledger.
+func (t *transfer) ledgerName() string { return t.target.String() + " " + t.entry.Path }
+
+// mixed refuses a range that could join two versions.
+func mixed(location string) error {
+	return refusal{status: http.StatusConflict, message: fmt.Sprintf(
+		"this file has changed since parts of it were downloaded by the name of its branch, and two versions must not be "+
+			"mixed; download it afresh, whole or from %s", location)}
 }
 
 // describe sets the headers from which hub clients learn what the file is.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node"
 )
 
 // A download may begin at one of a machine's endpoints and be resumed at another: the daemon's, or that of any job. So the
@@ -34,29 +36,56 @@ type sending struct {
 	Name, Version string
 	Part          Part
 	Reach         int64
-	// Resumes asks that no other version has ever been sent.
-	Resumes bool
+	// Start is the offset of its first byte. Head, unless it is zero, is the length of an Inner part that begins the file.
+	Start, Head int64
+	// Resumes asks that no other version has ever been sent. Peek asks just that, and records nothing.
+	Resumes, Peek bool
+	// Former, if set, asks only what the fleet remembers of the branch.
+	Former *node.Former `json:",omitempty"`
 }
 
-// admittedOnMachine records a download in the machine's ledger, and reports whether it may go on. Asked is false if a job
-// has no answer from a daemon.
-func (t *transfer) admittedOnMachine(part Part, resumes bool) (admitted, asked bool) {
+func (t *transfer) sending(part Part, resumes bool) sending {
 	name := strings.ToLower(t.target.Repo) + "@" + t.target.Revision + " " + t.entry.Path
 	if t.listing.Private { // Nobody else may learn that it has been downloaded.
 		name += " " + t.token()
 	}
 	sum := sha256.Sum256([]byte(name))
-	s := sending{hex.EncodeToString(sum[:]), t.entry.Key.String(), part, t.span.reach(), resumes}
+	s := sending{
+		Name: hex.EncodeToString(sum[:]), Version: t.entry.Key.String(), Part: part, Reach: t.span.reach(), Start: t.span.start,
+		Resumes: resumes,
+	}
+	if part == Inner && t.span.start == 0 {
+		s.Head = t.span.end
+	}
+	return s
+}
+
+// hadOther reports whether the fleet remembers that the branch had another version of the file before some time. The first
+// part of a download may have come from another machine, or under another token.
+func (t *transfer) hadOther(before time.Time) bool {
+	s := t.sending(Tail, true)
+	s.Former = &node.Former{Repo: t.listing.Repo, Revision: t.target.Revision, Path: t.entry.Path, Key: t.entry.Key, Before: before}
+	admitted, _ := t.tellMachine(s)
+	return !admitted
+}
+
+// tellMachine records a download in the machine's ledger, and reports whether it may go on. Asked is false if a job
+// has no answer from a daemon.
+func (t *transfer) tellMachine(s sending) (admitted, asked bool) {
 	if t.machine != nil {
-		return t.admitSending(s), true
+		return t.admitSending(t.r.Context(), s), true
 	} else if !t.toDaemon {
 		return true, false
 	}
-	ctx, cancel := context.WithTimeout(t.r.Context(), t.timing.report)
+	patience := t.timing.report
+	if s.Former != nil {
+		patience *= 2 // The daemon has to ask the other machines.
+	}
+	ctx, cancel := context.WithTimeout(t.r.Context(), patience)
 	defer cancel()
 	text, _ := json.Marshal(s) // It has only strings and numbers.
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, t.hub.String()+resumesPath, bytes.NewReader(text))
-	if err != nil || !resumes && time.Now().UnixNano() < t.daemonRests.Load() {
+	if err != nil || (!s.Resumes || s.Former != nil) && time.Now().UnixNano() < t.daemonRests.Load() {
 		return true, false
 	}
 	resp, err := t.transport.RoundTrip(r)
@@ -70,21 +99,29 @@ func (t *transfer) admittedOnMachine(part Part, resumes bool) (admitted, asked b
 	return resp.StatusCode != http.StatusConflict, true
 }
 
-func (m *Mirror) admitSending(s sending) bool {
-	if s.Resumes && m.machine.SentOther(s.Name, s.Version) {
-		return false
+func (m *Mirror) admitSending(ctx context.Context, s sending) bool {
+	if s.Former != nil {
+		if m.machine.Sent(s.Name, s.Version) { // The download may well have begun here, so only a recent change counts.
+			s.Former.After = time.Now().Add(-Memory)
+		}
+		return !m.node.HadOther(ctx, *s.Former)
 	}
-	admitted, err := m.machine.Admit(s.Name, s.Version, s.Part, s.Reach)
+	if other := (s.Resumes || s.Peek) && m.machine.SentOther(s.Name, s.Version); other || s.Peek {
+		return !other
+	}
+	admitted, err := m.machine.admit(s.Name, s)
 	return admitted || err != nil && !s.Resumes
 }
 
 // ServeResumes takes a job's word that it is about to send part of a file.
 func (m *Mirror) ServeResumes(w http.ResponseWriter, r *http.Request) {
-	const longest = 512
+	const longest = 8 << 10
 	var s sending
-	if json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil {
+	switch {
+	case json.NewDecoder(io.LimitReader(r.Body, longest)).Decode(&s) != nil:
 		w.WriteHeader(http.StatusBadRequest)
-	} else if !m.admitSending(s) {
+	case s.Former != nil && !m.node.Lists(*s.Former): // Any user can ask, and must not learn what a private repository has.
+	case !m.admitSending(r.Context(), s):
 		w.WriteHeader(http.StatusConflict)
 	}
 }

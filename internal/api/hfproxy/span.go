@@ -12,7 +12,7 @@ type span struct {
 	start, end, size int64
 	// ranged is set if the answer is a 206.
 	ranged bool
-	// resumes is set if the request is for all but the start of the file.
+	// resumes is set if the request is for all but the start of the file, or may be part of such a one.
 	resumes bool
 }
 
@@ -30,7 +30,7 @@ func spanOf(r *http.Request, etag string, size int64) span {
 	from, fromErr := strconv.ParseUint(first, 10, 63)
 	to, toErr := strconv.ParseUint(last, 10, 63)
 	s := span{start: int64(from), end: size, size: size, ranged: true}
-	s.resumes = fromErr == nil && from > 0 && last == ""
+	s.resumes = fromErr == nil && from > 0 && (last == "" || isAria(r))
 	switch {
 	case size == 0:
 		return span{resumes: s.resumes}
@@ -44,6 +44,10 @@ func spanOf(r *http.Request, etag string, size int64) span {
 	}
 	return s
 }
+
+// isAria reports whether a request is aria2's. It resumes by closed ranges. In a new download, its first connection brings
+// the whole file if all the others are refused, but not if only some are.
+func isAria(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "aria2/") }
 
 func (s span) part() Part {
 	switch {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"sync"
@@ -61,6 +63,8 @@ type page map[string]entry
 type entry struct {
 	Any  time.Time `json:"any"`
 	Tail time.Time `json:"tail,omitzero"`
+	// From is no more than the start of any range that lacked the first byte. It is zero if that is not known.
+	From int64 `json:"from,omitempty"`
 }
 
 const (
@@ -84,6 +88,13 @@ func (l *Ledger) Path(name string) string {
 // so, that is on the disk before it returns. A Whole is always admitted. A version is the text of a source key, and
 // reach is as in [span.reach].
 func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, error) {
+	return l.admit(name, sending{Version: version, Part: part, Reach: reach})
+}
+
+// admit is Admit for a part whose place is known. Then a head that ends before another version's ranges begin is no danger,
+// since it leaves a gap.
+func (l *Ledger) admit(name string, s sending) (bool, error) {
+	version, part, reach := s.Version, s.Part, s.Reach
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	unlock, err := l.lock()
@@ -99,7 +110,7 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 	maps.DeleteFunc(p, func(_ string, e entry) bool { return l.most == 0 && !remembered(now, e.Any) })
 	for other, e := range p {
 		key, _ := source.ParseKey(other)
-		if other != version && remembered(now, e.Any) &&
+		if other != version && remembered(now, e.Any) && (s.Head == 0 || s.Head >= e.From) &&
 			(part == Tail || part == Inner && (remembered(now, e.Tail) || reach > 0 && reach >= key.Size)) {
 			return false, nil
 		}
@@ -107,11 +118,18 @@ func (l *Ledger) Admit(name, version string, part Part, reach int64) (bool, erro
 	if _, known := p[version]; !known && len(p) >= maxVersions {
 		version = unknown
 	}
-	e := p[version]
-	if now.Sub(e.Any) < renewal && (part != Tail || now.Sub(e.Tail) < renewal) {
+	e, known := p[version]
+	from := e.From
+	if !known {
+		from = math.MaxInt64
+	}
+	if s.Start > 0 { // It is rounded down, to save writes.
+		from = min(from, 1<<(bits.Len64(uint64(s.Start))-1))
+	}
+	if from == e.From && now.Sub(e.Any) < renewal && (part != Tail || now.Sub(e.Tail) < renewal) {
 		return true, nil
 	}
-	if e.Any = now; part == Tail {
+	if e.Any, e.From = now, from; part == Tail {
 		e.Tail = now
 	}
 	if l.sweep(now); len(p) == 0 {
@@ -132,6 +150,13 @@ func (l *Ledger) SentOther(name, version string) bool {
 	p, _ := read(l.Path(name))
 	delete(p, version)
 	return len(p) > 0
+}
+
+// Sent reports whether a version is known to have been handed out under a name.
+func (l *Ledger) Sent(name, version string) bool {
+	p, _ := read(l.Path(name))
+	_, sent := p[version]
+	return sent
 }
 
 // lock makes the folder, and keeps other processes out of it. All of a user's jobs share one.

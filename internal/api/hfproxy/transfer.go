@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"mime"
 	"net/http"
+	"path"
 	"strconv"
 	"time"
 
@@ -124,6 +126,9 @@ func (t *transfer) begin() {
 	t.describe()
 	t.set("ETag", etagOf(t.entry))
 	t.set("Content-Type", "application/octet-stream")
+	if t.r.URL.Query().Has(viaParameter) { // Or some clients would name the file after the query too.
+		t.set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": path.Base(t.entry.Path)}))
+	}
 	t.set("Content-Length", strconv.FormatInt(t.span.end-t.span.start, 10))
 	status := http.StatusOK
 	if t.span.ranged {

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// formerPrefix, with a Former as JSON, is the revision by which nodes are asked about that. Git allows no such name.
+const formerPrefix = "^former "
+
+// Former asks whether a branch had another version of a file than Key, at some time between two others. A client may then
+// have a part of that version, from any machine.
+type Former struct {
+	Repo, Revision, Path string
+	Key                  source.Key
+	After, Before        time.Time
+}
+
+// HadOther reports whether some node remembers such a version. It does not wait for those that are away.
+func (n *Node) HadOther(ctx context.Context, f Former) bool {
+	text, err := json.Marshal(f)
+	if err != nil {
+		return false
+	}
+	q := wire.Question{Target: source.Target{Repo: f.Repo, Revision: formerPrefix + string(text)}, Saved: true}
+	// A reader that seeks would cost a search each time.
+	file := source.Target{Repo: f.Repo, Revision: f.Revision + ":" + f.Path, ID: f.Key.Digest}
+	if n.gate.unchanged.has(file, catalog.Credential{}, accessLimit) {
+		return false
+	}
+	if n.gate.former(string(text)) != nil {
+		return true
+	}
+	patient, cancel := context.WithTimeout(ctx, pinSearchTime)
+	defer cancel()
+	_, _, err = n.lookUp(patient, q, "", func(reason string) {
+		if strings.HasPrefix(reason, wire.NobodyKnows) {
+			cancel()
+		}
+	})
+	if err != nil && ctx.Err() == nil {
+		n.gate.unchanged.add(file, catalog.Credential{})
+	}
+	return err == nil
+}
+
+// Lists reports whether this node remembers the very file that a Former is about. Whoever names that has seen its listing.
+func (n *Node) Lists(f Former) bool {
+	for item := range n.gate.catalog.Named(source.Target{Repo: f.Repo}) {
+		if slices.ContainsFunc(item.Files, func(e source.Entry) bool { return e.Path == f.Path && e.Key == f.Key }) {
+			return true
+		}
+	}
+	return false
+}
+
+// former answers that search, with a commit and no files, or with nil.
+func (g *gate) former(text string) *source.Listing {
+	var f Former
+	if json.Unmarshal([]byte(text), &f) != nil {
+		return nil
+	}
+	other := func(e source.Entry) bool { return e.Path == f.Path && e.Key != f.Key }
+	for item := range g.catalog.Named(source.Target{Repo: f.Repo}) {
+		at, named := g.catalog.LastNamed(item, f.Revision)
+		if named && at.After(f.After) && at.Before(f.Before) && slices.ContainsFunc(item.Files, other) {
+			return &source.Listing{Repo: f.Repo, Commit: item.Commit, Private: true}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+func TestAnotherMachineKnowsWhatABranchHad(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 2)
+	old := s.nodes[0].pull(model, 1).listing.Files[0]
+	s.nodes[0].StallCatalog()() // The listing is saved.
+	must(s.hub.Inject(hub.Fault{Kind: hub.MoveBranch}))
+	_, key := s.content(weights.Path)
+	same := node.Former{Repo: model, Revision: source.DefaultRevision, Path: old.Path, Key: old.Key, Before: time.Now()}
+	changed := same
+	changed.Key = key
+	if s.nodes[1].HadOther(t.Context(), same) {
+		t.Error("the old version had another before it")
+	}
+	// On a busy machine, a search may end before the other node has answered.
+	for began := time.Now(); !s.nodes[1].HadOther(t.Context(), changed); time.Sleep(time.Second) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("the new version had no other before it")
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# A resume behind a redirect
+
+Found by: a tester of the clients, on real daemons.
+
+**How it showed.** `aria2c -c`, `axel` and `wget -c --content-disposition` were interrupted, the branch moved, and the same command exited 0 with parts of both versions.
+
+**The cause.** They ask for the branch with no range, and send their ranges to the commit that it leads to. Nothing that named a commit was judged.
+
+**The fix.** The redirect's query names the branch, and says whether the machine had sent another version by then. If it had, or the fleet knows an earlier one, a range there is judged
+as the end of the file would be. To refuse them all would break new downloads in several parts, so each redirect has a pass, and ranges that follow each other from the first byte
+under one pass are sent. `huggingface_hub` names its parts after their ETag, and gets no query.
+
+Two clients needed more. `axel` repeats a refused range for ever, so it is told that a changed file has no ranges, and starts over. A new download by `aria2c -x16` failed if some of
+its connections were let through and others not, so all its ranges count as resumes, and its first connection brings the whole file.
+
+**The cost.** Those clients and `lftp` use one connection for a file that has changed. A range that is refused first waits two seconds for those before it. An unknown client that
+keeps its parts by ETag is refused a resume there, as it is by the branch. A resumed download whose first part had not got one byte passes for a new one, as far as its ranges join up.
+
+**The tests.** `TestNoResumeWhereABranchLeadsJoinsTwoVersions`, `TestNoResumeWhereABranchLeadsJoinsTheCommitsOfTwoJobs` and `TestANewDownloadInPartsIsNoResume`.
