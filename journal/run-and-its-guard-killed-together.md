@@ -22,9 +22,7 @@ That is also how every job ends whose control group is killed, as at Slurm's tim
 
 Where there is no keyring, or the lock file has gone, the hold gets a week, which its user can end.
 
-**What is left.** A worker that starts a login of its own, as `su -` does, leaves the keyring. If it has also closed the lock, and all the rest of its job is
-killed at once, it looks like a job that is gone. Giving every such job the week would cover it, but then each job that hits its time limit would block its
-files' space for a week. `TestAWorkerWithALoginOfItsOwnKeepsItsFilesThoughTheRestOfItsJobIsKilled` shows it.
+A worker that starts a login of its own leaves the keyring. That has [an entry of its own](a-worker-with-its-own-login.md).
 
 **Cost.** A job in a container that is killed whole keeps its hold for a week, or until `kettle unhold` or a reboot. Each job needs an inode, a save of
 the record as it starts and ends, and two of its user's keys. Keys that it adds to its session keyring end with it.

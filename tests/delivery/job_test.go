@@ -1,9 +1,14 @@
 package delivery
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,6 +92,11 @@ func TestAJobKeepsItsDescriptorsAndGetsRarerSignals(t *testing.T) {
 func (m machine) orphan(u cluster.User) (dir string, worker *os.Process) {
 	job, dir, pid := m.startJob(u, public.Name, startWorker+"echo $PPID >guard; ")
 	worker = m.worker(u.Home)
+	m.killRunAndGuard(u, job, dir, pid)
+	return dir, worker
+}
+
+func (m machine) killRunAndGuard(u cluster.User, job *exec.Cmd, dir string, pid int) {
 	guard, err := os.FindProcess(m.pidIn(u.Home, "guard"))
 	m.Must(err)
 	m.Must(guard.Signal(syscall.SIGSTOP))
@@ -102,7 +112,39 @@ func (m machine) orphan(u cluster.User) (dir string, worker *os.Process) {
 	for _, lock := range locks {
 		m.Me().Run(0, "flock", lock, "true") // The command's last child may still have it.
 	}
-	return dir, worker
+}
+
+func TestAWorkerThatHasLeftItsJobsKeyringKeepsItsFiles(t *testing.T) {
+	m := newSmallMachine(t, public, other)
+	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
+		cluster.Missing(t, "python3, to join a keyring as a login does")
+	}
+	alice := m.user(aliceUID)
+	// A file that was opened before the login would keep the job's keyring, so the worker has none.
+	login := fmt.Sprintf(`/usr/bin/python3 -c 'import ctypes, os; ctypes.CDLL(None).syscall(%d, %d, None); os.setsid()
+os.closerange(0, 100); open("pid", "w").write(str(os.getpid())); os.rename("pid", "worker"); os.execvp("sleep", ["sleep", "300"])' &
+		until [ -s worker ]; do sleep 0.01; done; echo $PPID >guard; `, unix.SYS_KEYCTL, unix.KEYCTL_JOIN_SESSION_KEYRING)
+	job, dir, pid := m.startJob(alice, public.Name, login)
+	worker := m.worker(alice.Home)
+	var noted struct {
+		Keyring   int
+		Processes []int
+	}
+	m.Await("the guard has seen the worker", func() bool {
+		locks, _ := filepath.Glob(filepath.Join(dir, "..", ".lock*"))
+		text, _ := os.ReadFile(locks[0])
+		_, text, _ = bytes.Cut(text, []byte(" "))
+		return json.Unmarshal(text, &noted) == nil && slices.Contains(noted.Processes, worker.Pid)
+	})
+	m.killRunAndGuard(alice, job, dir, pid)
+	m.Await("the job's keyring is gone", func() bool {
+		_, err := unix.KeyctlInt(unix.KEYCTL_DESCRIBE, noted.Keyring, 0, 0, 0)
+		return noted.Keyring == 0 || errors.Is(err, unix.ENOKEY)
+	})
+	alice.Run(6, "kettle", "path", other.Name)
+	m.Holds(dir, public.Name)
+	alice.Run(0, "kettle", "unhold", public.Name)
+	m.awaitGone(dir)
 }
 
 func TestAWorkerKeepsItsFilesThoughRunAndItsGuardAreKilledTogether(t *testing.T) {

@@ -18,20 +18,24 @@ func adoptOrphans() { _ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) } 
 // ownProgram names this program, also if an upgrade has replaced its file during the downloads.
 func ownProgram() (string, error) { return "/proc/self/exe", nil }
 
-func children() (pids []int) {
-	self := strconv.Itoa(os.Getpid())
-	processes, _ := os.ReadDir("/proc") // What is not found is not killed, and so keeps its files.
-	for _, p := range processes {
-		pid, err := strconv.Atoi(p.Name())
-		if err != nil {
-			continue
-		}
-		stat, _ := os.ReadFile("/proc/" + p.Name() + "/stat") // "PID (NAME) STATE PARENT ..."
-		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 && string(fields[1]) == self {
+func processes() (pids []int) {
+	entries, _ := os.ReadDir("/proc") // What is not found is not killed, and so keeps its files.
+	for _, e := range entries {
+		if pid, err := strconv.Atoi(e.Name()); err == nil {
 			pids = append(pids, pid)
 		}
 	}
 	return pids
+}
+
+func parentOf(pid int) (parent int, ok bool) {
+	stat, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat") // "PID (NAME) STATE PARENT ..."
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) < 2 {
+		return 0, false
+	}
+	parent, err := strconv.Atoi(string(fields[1]))
+	return parent, err == nil
 }
 
 // systemSignals are SIGPWR and the real-time signals that the C libraries leave to programs.

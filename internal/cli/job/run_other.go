@@ -15,6 +15,8 @@ func adoptOrphans() {}
 
 func ownProgram() (string, error) { return os.Executable() }
 
-func children() []int { return nil }
+func processes() []int { return nil }
+
+func parentOf(int) (parent int, ok bool) { return 0, false }
 
 func systemSignals() []os.Signal { return nil }

@@ -22,22 +22,64 @@ import (
 // the lock and outlive those who have it, so a free lock proves nothing. The file therefore has a note in it from just before
 // the job's first process until just after its last. If the note is left behind, the kernel is asked about the keyring that it
 // names, which every process of the job has inherited. That needs no sight of those processes, which the node's sandbox hides.
+// A process leaves the keyring when it begins a login, as under `su -`, so the note also has the IDs of those last seen.
 
 // lockPrefix starts the name of a lock file, .lock_RANDOM_BOOT. An earlier build had one file of just that name, with no notes.
 const lockPrefix = ".lock"
 
 // maxNote bounds what is read from a lock file, since the job can write to it.
-const maxNote = 256
+const maxNote = 1 << 16
+
+// maxNoted is how many processes fit in that.
+const maxNoted = 8000
 
 type note struct {
 	// Keyring is 0 if the job has none of its own.
 	Keyring int `json:"keyring"`
+	// Processes are IDs in the PID namespace Space.
+	Processes []int  `json:"processes,omitempty"`
+	Space     string `json:"space,omitempty"`
+}
+
+// pidSpace names the namespace in which this process reads IDs of processes. It is empty if the system does not say.
+func pidSpace() string {
+	name, _ := os.Readlink("/proc/self/ns/pid")
+	return name
+}
+
+// mayHaveSurvivor reports whether one of the noted IDs is in use. A signal of 0 tells that even of a hidden process.
+func (n note) mayHaveSurvivor() bool {
+	return n.Space == pidSpace() && slices.ContainsFunc(n.Processes, func(pid int) bool {
+		return pid > 0 && !errors.Is(unix.Kill(pid, 0), unix.ESRCH)
+	})
+}
+
+// Notes is what a job writes in its locks.
+type Notes struct {
+	locks  []*os.File
+	note   note
+	length int
 }
 
 // BeginJob notes in a job's locks that it has processes. The caller must be locked to its thread, and start them from that.
-func BeginJob(locks []*os.File) error {
-	text := vfs.EncodeLine(note{joinNewKeyring()})
-	for _, lock := range locks {
+func BeginJob(locks []*os.File) (*Notes, error) {
+	n := &Notes{locks: locks, note: note{Keyring: joinNewKeyring(), Space: pidSpace()}}
+	return n, n.write()
+}
+
+// Saw notes which processes the job has now.
+func (n *Notes) Saw(pids []int) {
+	if pids = pids[:min(len(pids), maxNoted)]; !slices.Equal(pids, n.note.Processes) {
+		n.note.Processes = pids
+		_ = n.write() // The old note, or a damaged one, is left.
+	}
+}
+
+func (n *Notes) write() error {
+	text := vfs.EncodeLine(n.note)
+	n.length = max(n.length, len(text)) // It never shrinks, so that one write replaces it.
+	text = append(text, strings.Repeat(" ", n.length-len(text))...)
+	for _, lock := range n.locks {
 		// A length needs no room on the disk, and is enough to keep the hold. An earlier build's lock is read-only.
 		if err := lock.Truncate(int64(len(text))); err != nil && !errors.Is(err, unix.EINVAL) {
 			return err
@@ -113,7 +155,11 @@ func (h *hold) notedState(name string) jobState {
 	case n.Keyring <= 0:
 		return jobUnknown
 	default:
-		return keyringState(n.Keyring)
+		state := keyringState(n.Keyring)
+		if state == jobEnded && n.mayHaveSurvivor() { // It may start others, or its ID may be another's by now.
+			return jobUnknown
+		}
+		return state
 	}
 }
 

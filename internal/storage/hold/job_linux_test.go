@@ -87,7 +87,8 @@ func TestAJobFindsTheKeysOfItsSession(t *testing.T) {
 			return err
 		}
 		_, err := unix.AddKey("user", "ticket", []byte("secret"), unix.KEY_SPEC_SESSION_KEYRING)
-		if err = errors.Join(err, BeginJob(nil)); err == nil {
+		_, begun := BeginJob(nil)
+		if err = errors.Join(err, begun); err == nil {
 			_, err = unix.KeyctlSearch(unix.KEY_SPEC_SESSION_KEYRING, "user", "ticket", 0)
 		}
 		return err
@@ -106,7 +107,7 @@ func TestAWorkerWithALoginOfItsOwnKeepsItsFilesThoughTheRestOfItsJobIsKilled(t *
 	_, lock, file := jobsHold(t, data)
 	worker := exec.Command("sleep", "300")
 	onOwnThread(t, func() error {
-		err := BeginJob([]*os.File{lock})
+		_, err := BeginJob([]*os.File{lock})
 		_, login := unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0)
 		return errors.Join(err, login, worker.Start(), lock.Close())
 	})
