@@ -21,8 +21,4 @@ take 2.5 s longer. Nodes that were away when the pin was made do not know of it,
 
 **The test.** `TestARefusalIsNotFinalWhileAPinIsAway`.
 
-**Still open.** A pin answers only for the names by which its node has pulled the release. To let one with no name stand for `main` was rejected, since its commit may never have
-been on that branch. Identifiers' listings would have to carry their revisions. `TestAPinThatWasHandedOverByIdentifierAnswersForItsBranch` shows it.
-
-A last tester found that a revision which the node learns after the pin is announced only at its next `pin` or start. No cure has been tried.
-`TestARevisionThatIsPulledAfterItsPinIsAnnounced` shows it.
+[The names of a pin](the-names-of-a-pin.md) says how it answers for revisions that its own node did not know.

@@ -236,16 +236,23 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question, refusal error
 	if ctx.Err() != nil { // The caller has left since the refusal, which the others must hear of all the same.
 		ctx = n.loop.Context()
 	}
-	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
-	defer cancel()
-	listing, _, err := n.lookUp(ctx, q, "", func(string) {})
+	listing, err := n.searchPins(ctx, q)
 	if err == nil {
 		return listing, true, nil
 	}
 	// The lookup may have failed because no coordinator passed the report on, even to this node.
 	n.gate.refused(q)
 	if listing, pinned = n.gate.pinned(q.Target); !pinned {
-		return source.Listing{}, false, n.pinAway(q.Target, refusal, err)
+		away = n.pinAway(q.Target, refusal, err)
+		if aliases := aliasesIn(err); len(aliases) > 0 && !q.Target.NamesCommit() {
+			q.Target.Revision, q.Refusal = aliases[0].Commit, wire.Unusable // The hub has said nothing of the commit.
+			listing, pinned, awayToo := n.reportRefusal(ctx, q, refusal)
+			if pinned {
+				return listing, true, nil
+			}
+			away = cmp.Or(away, awayToo)
+		}
+		return source.Listing{}, false, away
 	}
 	listing.Asked, listing.Allowed = began, began
 	return listing, true, nil

@@ -60,3 +60,9 @@ func (n *Node) Lookups() (count int) {
 	_ = n.loop.Call(func() { count = n.resolver.lookups })
 	return count
 }
+
+// PinAnswers reports whether a pin of this node's answers for a target.
+func (n *Node) PinAnswers(target source.Target) bool {
+	_, pinned := n.gate.pinned(target)
+	return pinned
+}

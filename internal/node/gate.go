@@ -199,11 +199,12 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	}
 	if q.Refusal == wire.PinMade {
 		g.notePin(q.Target)
+		memory.Aliases = g.aliasesOf(q.Target)
 		return memory
 	}
 	if q.Refusal != 0 {
 		g.refused(q)
-		memory.PinHeard = g.heardOfPin(q.Target)
+		memory.PinHeard, memory.Aliases = g.heardOfPin(q.Target), g.pinnedAlias(q.Target)
 	} else if listing, ok := g.search(q); ok {
 		memory.Listing = &listing
 	}

@@ -21,7 +21,7 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 	if r.Action == inventory.Pin && caller.Operator {
 		ctx, cancel := context.WithTimeout(ctx, pinSearchTime) // What is left over is announced at the next start.
 		defer cancel()
-		n.announcePins(ctx)
+		n.announcePins(ctx, true)
 	}
 	return report, err
 }

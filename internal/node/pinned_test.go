@@ -21,7 +21,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire"
 	wirestatus "github.com/kettle-swarm/kettle/internal/wire/status"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // shadowedPin returns a site in an outage of the hub. Its second node has pinned an addition. Its first has the hub's
@@ -224,11 +223,58 @@ func TestAPinThatWasHandedOverByIdentifierAnswersForItsBranch(t *testing.T) {
 	s.nodes[1].StallCatalog()()
 	must(s.nodes[1].Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
 	s.hub.SetAccess(model, hub.Private)
-	_, bug := s.nodes[0].tryPull(t.Context(), model, "")
-	if bug != nil && errcode.From(bug).Passing() {
-		t.Fatal(bug)
+	must(s.nodes[0].tryPull(t.Context(), model, ""))
+}
+
+func TestAPinAnswersForItsBranchWhenTheNodeThatPulledThatHasGone(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, repo(weights), 3)
+	old, holder := s.nodes[2], s.nodes[1]
+	id := old.pull(model, 1).ids[weights.Path]
+	old.StallCatalog()() // The listing is saved.
+	holder.pull(id.String(), 1)
+	holder.StallCatalog()()
+	eventually(t, "the pin knows its branch", func() bool { // A busy node may miss the question.
+		must(holder.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
+		return holder.PinAnswers(must(source.ParseTarget(model)))
+	})
+	old.stop()
+	s.hub.SetAccess(model, hub.Private)
+	must(s.nodes[0].tryPull(t.Context(), model, ""))
+}
+
+func TestAPinAnswersForATagThatAnotherNodeFirstPullsLater(t *testing.T) {
+	t.Parallel()
+	var d detour
+	var shared string // Nodes with different hubs would not hear of each other's pins.
+	s := startSite(t, repo(weights), 3, func(cfg *node.Config) {
+		if shared == "" {
+			d.option(t)(cfg)
+			shared = cfg.Hub
+		}
+		cfg.Hub = shared
+	})
+	holder, puller := s.nodes[0], s.nodes[1]
+	commit := holder.pull(model, 1).listing.Commit
+	holder.StallCatalog()() // The listing is saved.
+	eventually(t, "the site has heard of the pin", func() bool {
+		must(holder.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
+		return puller.HeardOfPin(source.Target{Repo: model, Revision: commit})
+	})
+	d.set(func(_ http.ResponseWriter, r *http.Request) bool { // The tag names the same commit.
+		r.URL.Path = strings.Replace(r.URL.Path, "/revision/v1", "/revision/main", 1)
+		return false
+	})
+	puller.pull(model+"@v1", 1)
+	puller.StallCatalog()()
+	s.hub.SetAccess(model, hub.Private)
+	eventually(t, "a third node gets the tag", func() bool {
+		_, err := s.nodes[2].tryPull(t.Context(), model+"@v1", "")
+		return err == nil
+	})
+	if _, err := s.nodes[2].tryPull(t.Context(), model+"@v2", ""); err == nil {
+		t.Error("a tag that nobody has pulled is served")
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestARevisionThatIsPulledAfterItsPinIsAnnounced(t *testing.T) {
@@ -244,9 +290,5 @@ func TestARevisionThatIsPulledAfterItsPinIsAnnounced(t *testing.T) {
 	})
 	n.pull(model+"@v1", 1)
 	n.StallCatalog()()
-	var bug error
-	if !n.HeardOfPin(must(source.ParseTarget(model + "@v1"))) {
-		bug = errors.New("nobody knows that a pin answers for the tag, so its refusal is final while this node is away")
-	}
-	knownissue.Expect(t, bug)
+	eventually(t, "the pin is known to answer for the tag", func() bool { return n.HeardOfPin(must(source.ParseTarget(model + "@v1"))) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/access"
+	"github.com/kettle-swarm/kettle/internal/storage/catalog"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -19,6 +20,9 @@ import (
 // are of names that nobody has pinned, and those must not wait for every machine that is off. So all nodes are told which
 // revisions have been pinned, and only a refusal of one of them needs everybody's answer. Nobody is told of an unpin, since
 // that answer shows it.
+//
+// A pin is of a commit, and its node need not know the branches and tags by which others have pulled that. So it is told them
+// as it announces the pin, and a refusal that no pin answers by name is tried again under the commit that the name last meant.
 
 const (
 	// pinRetry is the pause before the origin and the fleet are asked again, while a pin may be away.
@@ -81,8 +85,59 @@ func (g *gate) heardOfPin(target source.Target) bool {
 	return g.ledger.Verdict(pinMark(target)).Refused
 }
 
-// announcePins tells the fleet of this node's public pins, unless it has heard of them itself.
-func (n *Node) announcePins(ctx context.Context) {
+// aliasedError is the end of a search that found no pin, with the names that the nodes have for pinned commits.
+type aliasedError struct {
+	why     *errcode.Error
+	aliases []wire.Alias
+}
+
+func (e aliasedError) Error() string { return e.why.Error() }
+
+func (e aliasedError) Unwrap() error { return e.why }
+
+func aliasesIn(err error) []wire.Alias {
+	aliased, _ := errors.AsType[aliasedError](err)
+	return aliased.aliases
+}
+
+// pinnedAlias returns what a branch or a tag last meant on this node, if that commit has ever been pinned.
+func (g *gate) pinnedAlias(target source.Target) []wire.Alias {
+	if target.Origin() != source.HubOrigin || target.NamesCommit() {
+		return nil
+	}
+	listing, known := g.catalog.Search(target, func(catalog.Item) bool { return true })
+	if !known || !g.heardOfPin(source.Target{Repo: target.Repo, Revision: listing.Commit}) {
+		return nil
+	}
+	return []wire.Alias{{Revision: target.Revision, Commit: listing.Commit, Taken: listing.Taken}}
+}
+
+// aliasesOf returns the branches and tags that last meant a pinned commit on this node.
+func (g *gate) aliasesOf(commit source.Target) (aliases []wire.Alias) {
+	if !commit.NamesCommit() {
+		return nil
+	}
+	for item := range g.catalog.Named(commit) {
+		for _, revision := range item.Revisions {
+			if item.Commit == commit.Revision {
+				aliases = append(aliases, g.pinnedAlias(source.Target{Repo: commit.Repo, Revision: revision})...)
+			}
+		}
+	}
+	return wire.MergeAliases(aliases, nil)
+}
+
+// searchPins puts a refusal, or the news of a pin, to every node.
+func (n *Node) searchPins(ctx context.Context, q wire.Question) (source.Listing, error) {
+	ctx, cancel := context.WithTimeout(ctx, pinSearchTime)
+	defer cancel()
+	listing, _, err := n.lookUp(ctx, q, "", func(string) {})
+	return listing, err
+}
+
+// announcePins tells the fleet of this node's public pins, unless it has heard of them itself. With fresh, it also asks for
+// the names of those that it knows by none.
+func (n *Node) announcePins(ctx context.Context, fresh bool) {
 	pins, _ := n.gate.pins() // `kettle ls` reports a file of pins that cannot be read.
 	var group errgroup.Group
 	group.SetLimit(pinsAtOnce)
@@ -91,23 +146,62 @@ func (n *Node) announcePins(ctx context.Context) {
 		if kind := target.Origin(); err != nil || pin.Private || kind != source.HubOrigin && kind != source.HTTPOrigin {
 			continue
 		}
-		revisions := []string{""}
-		if target.Origin() == source.HubOrigin {
-			revisions = []string{pin.Version, source.DefaultRevision}
-			for item := range n.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
-				revisions = append(revisions, item.Revisions...)
-			}
-			slices.Sort(revisions)
+		if target.Origin() == source.HTTPOrigin {
+			group.Go(func() error { n.announcePin(ctx, target, ""); return nil })
+			continue
 		}
-		for _, revision := range slices.Compact(revisions) {
-			q := wire.Question{Target: target, Refusal: wire.PinMade}
-			if q.Target.Revision = revision; !n.gate.heardOfPin(q.Target) {
-				group.Go(func() error {
-					_, _, _ = n.lookUp(ctx, q, "", func(string) {})
-					return nil
-				})
+		target.Revision = pin.Version
+		group.Go(func() error {
+			if !n.gate.heardOfPin(target) || fresh && len(n.gate.aliasesOf(target)) == 0 {
+				n.announceCommit(ctx, target)
 			}
+			return nil
+		})
+		revisions := []string{source.DefaultRevision}
+		for item := range n.gate.catalog.Named(target) { // A branch that has moved on may have named this commit.
+			revisions = append(revisions, item.Revisions...)
+		}
+		slices.Sort(revisions)
+		for _, revision := range slices.Compact(revisions) {
+			group.Go(func() error { n.announcePin(ctx, target, revision); return nil })
 		}
 	}
 	_ = group.Wait()
+}
+
+// announcePin tells the fleet that a pin answers for a revision, unless this node has heard so itself.
+func (n *Node) announcePin(ctx context.Context, target source.Target, revision string) {
+	if target.Revision = revision; !n.gate.heardOfPin(target) {
+		_, _, _ = n.lookUp(ctx, wire.Question{Target: target, Refusal: wire.PinMade}, "", func(string) {})
+	}
+}
+
+// announceCommit tells the fleet of a pinned commit, and saves the names that other nodes have for it. The pin then answers for
+// those when their nodes have gone.
+func (n *Node) announceCommit(ctx context.Context, commit source.Target) {
+	_, _, err := n.lookUp(ctx, wire.Question{Target: commit, Refusal: wire.PinMade}, "", func(string) {})
+	listing, known := n.gate.catalog.Search(commit, func(item catalog.Item) bool { return !item.Private })
+	for _, alias := range aliasesIn(err) {
+		if known && alias.Commit == listing.Commit {
+			listing.Taken = alias.Taken
+			q := wire.Question{Target: source.Target{Repo: commit.Repo, Revision: alias.Revision}}
+			n.resolver.store(q, listing, nil, n.gate.catalog.SaveFiles)
+		}
+	}
+}
+
+// noteSaved announces a revision that has turned out to name a commit that this node has pinned.
+func (n *Node) noteSaved(target source.Target) {
+	if target.Origin() != source.HubOrigin || n.gate.heardOfPin(target) {
+		return
+	}
+	if _, pinned := n.gate.pinned(target); !pinned {
+		return
+	}
+	if _, busy := n.announcing.LoadOrStore(pinMark(target), nil); !busy {
+		n.loop.Work(func() {
+			defer n.announcing.Delete(pinMark(target))
+			n.announcePin(n.loop.Context(), target, target.Revision)
+		})
+	}
 }

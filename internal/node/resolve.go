@@ -63,6 +63,8 @@ func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, 
 			return listing, false, err
 		case !need.accepts(answer):
 			continue
+		case answer.Problem != nil && len(answer.Aliases) > 0:
+			return listing, false, aliasedError{answer.Problem, answer.Aliases}
 		case answer.Problem != nil:
 			return listing, false, answer.Problem
 		}

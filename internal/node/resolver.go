@@ -33,6 +33,8 @@ type resolver struct {
 	log       *slog.Logger
 	// unheard takes an answer of the hub's that came after its askers had left. It may wait.
 	unheard func(answer *wire.Answer, token string)
+	// saved is told of each target whose listing has been saved. It may read the disk.
+	saved func(source.Target)
 
 	questions map[wire.Question]*question
 	// turns runs the catalog's operations in order, so that a search sees every listing saved before it.
@@ -187,5 +189,35 @@ func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string
 	if err := save(q.Target, q.Credential, listing, ids); err != nil {
 		name, _, _ := strings.Cut(q.Target.String(), "?") // A query may be a secret.
 		r.log.Warn("cannot remember a listing; pulling it will need the origin", "target", name, "error", err)
+		return
+	}
+	r.saved(q.Target)
+	if !q.Target.ID.IsZero() && listing.Origin() == source.HubOrigin && len(ids) > 0 {
+		r.storeUnderCommit(q, listing, ids)
+	}
+}
+
+// storeUnderCommit gives the roots of files that were delivered by identifier to the whole listing of their commit. A pin answers
+// with that, and once the hub has closed the repository, only roots show that the files belong to it.
+func (r *resolver) storeUnderCommit(q wire.Question, part source.Listing, ids map[string]manifest.Hash) {
+	q.Target = source.Target{Repo: part.Repo, Revision: part.Commit}
+	whole, known := r.catalog.Search(q.Target, func(item catalog.Item) bool { return item.Realm == part.Realm && item.Allows(q.Credential) })
+	if !known {
+		return
+	}
+	delivered := map[string]source.Entry{}
+	for _, e := range part.Files {
+		if !ids[e.Path].IsZero() {
+			delivered[e.Path] = e
+		}
+	}
+	sealed := map[string]deliveredFile{}
+	for _, e := range whole.Files {
+		if file, ok := delivered[e.Path]; ok && file.Key == e.Key && e.Root.IsZero() {
+			sealed[e.Path] = deliveredFile{root: file.Root, id: ids[e.Path]}
+		}
+	}
+	if whole, ids = withRoots(whole, sealed); len(ids) > 0 {
+		r.store(q, whole, ids, r.catalog.SaveFiles)
 	}
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -64,6 +66,8 @@ type Answer struct {
 	NoRoute bool `cbor:"9,keyasint,omitzero"`
 	// Lacking is set if the question is an identifier, and no node that has answered has all of its files.
 	Lacking bool `cbor:"61,keyasint,omitzero"`
+	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
+	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
 	Handed bool `cbor:"60,keyasint,omitzero"`
 	// Dropped is set, with a temporary problem, if the coordinator has no room for the question. The member asks again.
@@ -101,10 +105,32 @@ type Memory struct {
 	Lacking bool `cbor:"5,keyasint,omitzero"`
 	// PinHeard is set in reply to a refusal, if the sender has ever heard that a release of that name was pinned.
 	PinHeard bool `cbor:"6,keyasint,omitzero"`
+	// Aliases are set in reply to a refusal or to the news of a pin. They are the sender's names for pinned commits.
+	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Verdicts are sent with or without a listing, since the node that has one may have been away for a refusal.
 	Verdicts Verdicts `cbor:"60,keyasint,omitzero"`
 	// Pinned is set if an operator has pinned the listing, so that no refusal counts against it.
 	Pinned bool `cbor:"61,keyasint,omitzero"`
+}
+
+// Alias says that a branch or a tag named a commit at some time. The node that has pinned the commit may not know that.
+type Alias struct {
+	Revision string    `cbor:"1,keyasint"`
+	Commit   string    `cbor:"2,keyasint"`
+	Taken    time.Time `cbor:"3,keyasint,omitzero"`
+}
+
+// MaxAliases bounds the aliases in one message.
+const MaxAliases = 256
+
+// MergeAliases returns the latest alias of each revision in two lists.
+func MergeAliases(a, b []Alias) []Alias {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y Alias) int {
+		return cmp.Or(cmp.Compare(x.Revision, y.Revision), y.Taken.Compare(x.Taken), cmp.Compare(x.Commit, y.Commit))
+	})
+	all = slices.CompactFunc(all, func(x, y Alias) bool { return x.Revision == y.Revision })
+	return all[:min(len(all), MaxAliases)]
 }
 
 // Probe asks a member to see whether the hub answers at all. The member sends it

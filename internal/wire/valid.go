@@ -63,9 +63,9 @@ func valid(m Message) bool {
 	case *Correction:
 		return m.Target.Repo != "" && m.Commit != "" && !m.Taken.IsZero()
 	case *Answer:
-		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil)
+		return validListing(m.Listing) && validProblem(m.Problem) && (m.Listing == nil) != (m.Problem == nil) && validAliases(m.Aliases)
 	case *Memory:
-		return validListing(m.Listing)
+		return validListing(m.Listing) && validAliases(m.Aliases)
 	case *SiteStatus:
 		return m.Rate >= 0 && all(m.Successors, validAddr) && all(m.Files, Availability.valid)
 	case *Order:
@@ -131,6 +131,10 @@ func (s Availability) valid() bool {
 // Valid reports whether the question is short enough to be asked.
 func (q Question) Valid() bool {
 	return len(q.Target.Repo)+len(q.Target.Revision)+len(q.Target.URL) <= maxString
+}
+
+func validAliases(aliases []Alias) bool {
+	return len(aliases) <= MaxAliases && all(aliases, func(a Alias) bool { return len(a.Revision) <= maxString && len(a.Commit) <= maxString })
 }
 
 func validProblem(p *errcode.Error) bool {

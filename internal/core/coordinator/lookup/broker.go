@@ -482,7 +482,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 		l := found.Listing
 		q.recalling = false
 		q.nextRecall = now.Add(recallTimeout)
-		answer := &wire.Answer{Question: q.Question, Asked: asked}
+		answer := &wire.Answer{Question: q.Question, Asked: asked, Aliases: found.Aliases}
 		byID := q.OfMemory()
 		switch {
 		case len(q.waiting) == 0:

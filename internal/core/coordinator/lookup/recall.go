@@ -27,6 +27,7 @@ type recall struct {
 	match    source.Match // of the one offer, if the question is an identifier
 	lacking  bool         // its sender lacks some of the files
 	pinHeard bool
+	aliases  []wire.Alias
 	done     func(now time.Time, found *wire.Memory, everyone bool)
 }
 
@@ -97,6 +98,7 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		}
 		r.everyone = r.everyone && !m.Partial
 		r.pinHeard = r.pinHeard || m.PinHeard
+		r.aliases = wire.MergeAliases(r.aliases, m.Aliases)
 		b.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
 			if match := m.Listing.Match(id); match > r.match || match == r.match && r.lacking && !m.Lacking {
@@ -129,7 +131,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 	for _, r := range over {
 		best := r.offers.best(r.verdicts)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
-		found.Lacking, found.PinHeard = r.lacking, r.pinHeard
+		found.Lacking, found.PinHeard, found.Aliases = r.lacking, r.pinHeard, r.aliases
 		r.done(now, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
 	}
 }
