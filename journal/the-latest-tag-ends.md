@@ -12,8 +12,10 @@ Found by: the recorded check of the promises.
 answered 404. The pull starts over with the name, as it does for a squashed branch. That also holds if it learns of the unpublish from a daemon that has restarted.
 Each such restart takes an unpublish, so they are not limited. `prefetch` had the same fault, with exit 1, and starts over too.
 
-**What is open.** Both commands start over only once a lookup of the old commit says "not found", which it cannot while a site is down. A tester found that. No cure has
-been tried, and it is a known issue.
+A tester found that both commands started over only once a lookup of the old commit said "not found", which it cannot while a site is down. To ask for the
+latest tag again denies nothing, so the temporary form of that answer now does as well (`TestAPullWithoutATagStartsOverThoughAnotherSiteIsDown`).
+
+The recorded check found that such a pull said "The latest tag of…" twice, and a script that read the first line was misled. That sentence now comes once, after the delivery.
 
 **The cost.** What was downloaded for the first tag. Its files that the second lacks are left in the folder, and named, as after any earlier pull.
 

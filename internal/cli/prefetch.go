@@ -16,6 +16,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/cli/config"
 	"github.com/kettle-swarm/kettle/internal/cli/prefetch"
 	"github.com/kettle-swarm/kettle/internal/cli/progress"
+	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/fleet"
 	"github.com/kettle-swarm/kettle/internal/origin"
@@ -173,7 +174,7 @@ func (p *prefetcher) isUnpublished(ctx context.Context, listing source.Listing) 
 	}
 	commit := source.Target{Repo: p.target.Repo, Revision: listing.Commit}
 	_, err := local.Client{Data: p.settings.Data}.ResolveOrder(ctx, commit, "", p.view.Waiting)
-	return errcode.Is(err, errcode.RevisionNotFound) || errcode.Is(err, errcode.RepoNotFound)
+	return pull.IsUnpublished(err)
 }
 
 // clientFlags leaves out --site and --label, which here are not the settings of those names.

@@ -61,6 +61,9 @@ func (p *prefetcher) deploy(ctx context.Context, resolved local.Resolved) error 
 	limited, cancel, _ := limit(ctx, p.timeout)
 	defer cancel()
 	status, err := p.campaign(limited, order, terms)
+	if note := pull.LatestNote(p.target, listing.Published); note != "" && status.Complete() {
+		p.view.Note(note)
+	}
 	p.view.Ended(status)
 	return p.verdict(limited, status, err)
 }

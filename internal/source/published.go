@@ -13,6 +13,9 @@ const MinShortID = 7
 // LatestTag means the same as no tag, in a published name.
 const LatestTag = "latest"
 
+// MayKnowMore is in the error for a name that is not found, if that is temporary because some site did not answer.
+const MayKnowMore = "did not answer and may know more"
+
 // Publication says how a published name was resolved.
 type Publication struct {
 	Tag string `json:"tag"`

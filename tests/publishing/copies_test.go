@@ -2,7 +2,6 @@ package publishing
 
 import (
 	"crypto/rand"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/tests/cluster"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 func TestPublishWaitsForASecondMachine(t *testing.T) {
@@ -327,11 +325,10 @@ func TestAPullWithoutATagStartsOverThoughAnotherSiteIsDown(t *testing.T) {
 	pulling := slow.Start("kettle", "pull", "--data", slow.Data, "team/policy", "--to", f.Me().Home, "--timeout", "2m")
 	f.Await("the pull has begun", func() bool { return strings.Contains(slow.Status(), "model.safetensors") })
 	f.kettle(0, f.here[0], "unpublish", "team/policy@v2")
-	var bug error
-	if r := pulling(); r.Code != 0 {
-		bug = fmt.Errorf("%+v", r)
+	r := pulling()
+	if r.Code != 0 || strings.Count(r.Stderr, "The latest tag of") != 1 || !strings.Contains(r.Stderr, "The latest tag of team/policy is v1.") {
+		t.Errorf("%+v", r)
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestAPrefetchWithoutATagStartsOverWhenItsTagIsUnpublished(t *testing.T) {

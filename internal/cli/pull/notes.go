@@ -55,17 +55,27 @@ func withoutDigest(files []source.Entry) (paths []string) {
 	return paths
 }
 
-// PublishedNote says which tag a published name meant, and which sites could not be asked. It is empty if there is
-// nothing to say.
+// PublishedNote is said before a transfer. It says which tag a published name means for now, and which sites could not be
+// asked. It is empty if there is nothing to say.
 func PublishedNote(target source.Target, found *source.Publication) string {
-	if found == nil {
+	if found != nil && source.MeansLatest(target.Revision) {
+		return withDoubts(found, "a later tag", "Starting on "+target.Repo+"@"+found.Tag+".")
+	}
+	return withDoubts(found, "a conflicting publish or an unpublish")
+}
+
+// LatestNote says which tag was delivered for a name that had none. It comes only after the transfer, which may have started
+// over with another tag.
+func LatestNote(target source.Target, found *source.Publication) string {
+	if found == nil || !source.MeansLatest(target.Revision) {
 		return ""
 	}
-	var sentences []string
-	risk := "a conflicting publish or an unpublish"
-	if source.MeansLatest(target.Revision) {
-		sentences = append(sentences, "The latest tag of "+target.Repo+" is "+found.Tag+".")
-		risk = "a later tag"
+	return withDoubts(found, "a later tag", "The latest tag of "+target.Repo+" is "+found.Tag+".")
+}
+
+func withDoubts(found *source.Publication, risk string, sentences ...string) string {
+	if found == nil {
+		return ""
 	}
 	if len(found.Unanswered) > 0 {
 		sentences = append(sentences, NameSites(found.Unanswered)+" did not answer, and may know of "+risk+".")

@@ -7,9 +7,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -84,7 +86,7 @@ type Pull struct {
 	plan        Plan
 	listed      int // files in the listing, chosen or not
 	private     bool
-	published   bool
+	published   *source.Publication
 	destination destination
 
 	mu     sync.Mutex              // guards placed while files are being delivered
@@ -106,14 +108,18 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	for {
 		err := p.attempt(ctx, node)
 		if err == nil {
-			return p.finish(ctx)
+			result, err := p.finish(ctx)
+			if note := LatestNote(p.request.Target, p.published); note != "" && err == nil && p.request.Commit == "" {
+				p.observer.Note(note)
+			}
+			return result, err
 		}
 		dropped := p.isDropped(err)
 		switch {
 		case dropped && p.request.Commit != "":
 			return Result{}, errcode.New(errcode.Changed, "this job holds commit %s as %s, and its origin has since dropped that; "+
 				"use the held folder, or start the job again", p.request.Commit, p.request.Target)
-		case dropped && p.drops == maxRestarts && !p.published:
+		case dropped && p.drops == maxRestarts && p.published == nil:
 			return Result{}, errcode.New(errcode.Changed, "%s meant commit %s, which its origin has since dropped; try again",
 				p.request.Target, p.plan.Commit)
 		case dropped:
@@ -137,10 +143,21 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 // isDropped reports whether an error says that the planned commit is gone, while the target may still mean another. The hub
 // drops a commit when a branch is squashed, and the fleet when its tag is unpublished.
 func (p *Pull) isDropped(err error) bool {
-	gone := errcode.Is(err, errcode.RevisionNotFound) || p.published && errcode.Is(err, errcode.RepoNotFound)
+	gone := errcode.Is(err, errcode.RevisionNotFound) ||
+		p.published != nil && (errcode.Is(err, errcode.RepoNotFound) || errors.Is(err, errUnlisted))
 	target := p.request.Target
 	return gone && cmp.Or(p.plan.Commit, p.request.Commit) != "" && !target.NamesCommit() &&
-		(!p.published || source.MeansLatest(target.Revision))
+		(p.published == nil || source.MeansLatest(target.Revision))
+}
+
+// errUnlisted ends an attempt at the latest tag of a published name, and never the pull.
+var errUnlisted = errors.New("was unpublished meanwhile")
+
+// IsUnpublished reports whether an error says that no tag has a published commit any more, when that was looked up. While
+// another site is silent, such a "no" is a temporary failure. It is still reason enough to ask for the latest tag again.
+func IsUnpublished(err error) bool {
+	return errcode.Is(err, errcode.RevisionNotFound) || errcode.Is(err, errcode.RepoNotFound) ||
+		errcode.Is(err, errcode.Unavailable) && strings.Contains(err.Error(), source.MayKnowMore)
 }
 
 // resolve asks the node for the listing. The caller must close the result.
@@ -167,6 +184,9 @@ func (p *Pull) resolve(ctx context.Context, node local.Client) (*local.Pull, err
 		trouble = reason
 		p.observer.Waiting(reason)
 	})
+	if p.plan.Commit != "" && p.published != nil && p.published.Latest && p.request.Commit == "" && IsUnpublished(err) {
+		return nil, fmt.Errorf("%s@%s %w", target.Repo, p.published.Tag, errUnlisted)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -311,7 +331,7 @@ func (p *Pull) adopt(ctx context.Context, resolved local.Resolved, data string) 
 	if resolved.Listing.Origin() == source.HubOrigin {
 		p.plan.Commit = resolved.Listing.Commit
 	}
-	p.published = resolved.Listing.Published != nil
+	p.published = resolved.Listing.Published
 	p.listed, p.placed = len(resolved.Listing.Files), map[string]local.Sealed{}
 	if p.request.Hold == nil {
 		p.destination, err = newDestination(p.request, resolved.Listing, files, p.observer)
