@@ -50,6 +50,10 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 	} else {
 		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeFleetReport(opts.request, report.Machines)))
 	}
+	for _, m := range report.Gone {
+		fmt.Fprint(cmd.ErrOrStderr(), progress.Printable(fmt.Sprintf(
+			"%s  %s was not asked, since it has left its site. If it comes back, run this again.\n", m.Site, machineName(m))))
+	}
 	return cmp.Or(fleetVerdict(opts.request, report), err)
 }
 

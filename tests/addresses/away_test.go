@@ -48,3 +48,21 @@ func TestACommandForAllMachinesNamesOneThatHasLongBeenPaused(t *testing.T) {
 		})
 	}
 }
+
+func TestACommandForAllMachinesNamesOneThatHasLeft(t *testing.T) {
+	c := cluster.New(t, 0, hub.Repo{Name: "org/model", Files: []hub.File{{Path: "w.bin", Size: 1 << 20}}})
+	for range 3 {
+		c.Me().Serve("--restart-grace", "1s")
+	}
+	c.Settle()
+	operator, away := c.Nodes[1], c.Nodes[2]
+	operator.Run(0, "kettle", "prefetch", "--data", operator.Data, "--all", "--expect", "3", "org/model")
+	away.Stop()
+	c.Await("it has left the roster", func() bool { return len(state.ReadRoster(operator.Data, cluster.Site).Listed()) == 2 })
+	for _, command := range []string{"pin", "unpin", "rm"} {
+		c.Await(command+" names the machine", func() bool {
+			r := operator.Start("kettle", command, "--data", operator.Data, "--all", "org/model")()
+			return strings.Contains(r.Stderr, away.Listen+") was not asked")
+		})
+	}
+}

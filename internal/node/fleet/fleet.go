@@ -56,6 +56,8 @@ type Request struct {
 type Report struct {
 	// Machines are in order of site and address.
 	Machines []Machine `json:"machines"`
+	// Gone are the machines that an action would have selected, had they not left their sites.
+	Gone []Machine `json:"gone,omitempty"`
 	// Unlisted says, for each site whose machines may be missing, why that is.
 	Unlisted map[string]string `json:"unlisted_sites,omitempty"`
 }

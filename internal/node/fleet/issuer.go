@@ -143,8 +143,11 @@ func (x *exchange) choose(lists map[string]*wire.MachineList) (Report, error) {
 	for _, site := range sites {
 		if list := lists[site]; list != nil && x.Selection.covers(site) {
 			for _, m := range list.Machines {
-				// A machine that is gone is no longer part of its site, unless the operator asks for it by name.
-				if x.Selection.match(m) && (!m.Gone || x.Manage == nil || len(x.Selection.Hosts) > 0) {
+				switch {
+				case !x.Selection.match(m):
+				case m.Gone && x.Manage != nil && len(x.Selection.Hosts) == 0: // It is no longer part of its site.
+					report.Gone = append(report.Gone, describe(list, m))
+				default:
 					report.Machines = append(report.Machines, describe(list, m))
 				}
 			}
