@@ -12,10 +12,12 @@ machine's poll: its shortcut also counted the voters that had left, and it hoped
 
 **The fix.** A count waits only for answers that can matter, and a registrar that is leaving waits for a count that is due.
 
-**What is open.** A tester showed that this covers only a coordinator that stops last. One that stops first, or with all the others, hands over on names before the
-roster takes the silent machine's vote. The survivor then has one vote of two, and is not the chair. A registrar should drop silent voters as soon as a leaver would leave
-no strict majority. That has not been tried, and is a known issue (`TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine`).
+A tester showed that this covered only a coordinator that stops last. One that stopped first, or with all the others, handed over on names before the
+roster took the silent machine's vote. The survivor then had one vote of two, and was not the chair. So now every daemon that stops first tells the registrar, which
+polls the members, and drops from the electorate those that do not answer. That needs a majority, and they vote again once they answer. To drop silent voters at all times was
+rejected: a short cut, followed by one crash, would then stop a site of three.
 
-**The cost.** Up to a second of the two that a daemon has for its goodbye on names.
+**The cost.** Up to a second of the two that a daemon has for its goodbye on names, if a member is silent. Each stop costs one poll of the members.
 
-**Test.** `TestASiteRecoversByItself`, "from a clean restart just after a machine was lost".
+**Tests.** `TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine`, `TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost` and
+`TestASiteRecoversByItself`, "from a clean restart just after a machine was lost".

@@ -18,13 +18,11 @@ older build, which did not record its address. And an old disk that learnt of th
 namespace only later, from a wiped machine, had presumed nothing. So a site starts no electorate while a machine that has left it without a goodbye is
 [away](machines-that-are-long-away.md).
 
-A goodbye may itself be known only from an old disk, as a second tester showed. So it counts only while the site has `--bootstrap-expect` members
-(`TestAnOldGoodbyeDoesNotCountInASiteThatIsSmallerThanExpected`). Beyond that, the disks are those of a site that has shrunk in good order and now gets its first
-namespace, which must be able to publish. That is a known issue.
+A goodbye may itself be known only from an old disk, as a second tester showed. For a while it counted only if the site had `--bootstrap-expect` members, which stopped
+sites that had shrunk. Now [a copy of a disk is recognised](a-copy-of-a-data-folder.md).
 
 **The cost.** If a machine does not return from the upgrade, or from the restart that sets the first namespace, names wait for `kettle give-up`. So they do if
-a lone site gets its first namespace after it has lost a machine in a crash. A clean scale-down costs nothing, unless it went below `--bootstrap-expect`, or the coordinator left within `--restart-grace` after
-another, whose goodbye it then took along.
+a lone site gets its first namespace after it has lost a machine in a crash. A clean scale-down costs nothing.
 
 **Tests.** `TestDisksFromBeforeThereWereVotesWaitForTheirRoster`, `TestAnOldDiskThatLearnsOfTheNamespaceLateWaitsForItsRoster` and
 `TestAMachineMayMoveInTheRestartThatSetsANamespace`.

@@ -10,8 +10,7 @@ then denied that tag.
 **The cause.** A voter that has changed its address is known by a number on its disk. That number was kept for ever, so every clone had it.
 
 **The fix.** A disk now names the last run that voted with it. A clone that has been admitted has its own, and the image names a run that has ended.
-A copy of a disk whose run has not ended still passes for that machine at a new address, as a backup does at the old one. That is a known issue:
-a machine that has lost power and come back at a new address has the very same bytes on its disk, and a site of such machines must recover by itself.
+A copy of a disk whose run had not ended still passed for that machine at a new address. [A copy of a data folder](a-copy-of-a-data-folder.md) deals with that.
 
 **The cost.** A machine that crashes in the moment of its admission, and then changes its address along with most others, is waited for until `kettle give-up`.
 

@@ -354,6 +354,9 @@ func (n *Node) Leave() {
 	n.reporter.urgent = true
 }
 
+// Retire is [membership.Election.Retire].
+func (n *Node) Retire() { n.election.Retire() }
+
 // LeaveWait is how long a node that is shutting down looks for somebody to hear its goodbye. It outlasts the
 // replacement of a silent coordinator.
 const LeaveWait = 4 * time.Second

@@ -27,6 +27,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -120,13 +121,15 @@ type Node struct {
 	windows   windows
 	resolver  *resolver
 	saves     *saveQueue
-	gate      *gate
-	collector *gc.Collector
-	jobWorker *jobs.Worker
-	console   *jobs.Console
-	fleet     *fleetEnds
-	names     *names.Service
-	roster    *rosterFile
+	// announcing has the revisions whose pins are being announced; see noteSaved.
+	announcing sync.Map
+	gate       *gate
+	collector  *gc.Collector
+	jobWorker  *jobs.Worker
+	console    *jobs.Console
+	fleet      *fleetEnds
+	names      *names.Service
+	roster     *rosterFile
 
 	diskProbe singleflight.Group // It is safe for concurrent use.
 
@@ -210,6 +213,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	n.openFiles = newOpenFiles(inside, files, n.wants, cfg.Log)
 	n.resolver = newResolver(inside, client, listings, n.openFiles, &n.counters, cfg.Log)
 	n.resolver.unheard, n.saves = n.noteUnheard, newSaveQueue(n.resolver)
+	n.resolver.saved = n.noteSaved
 	if n.names, err = openNames(n); err != nil {
 		return nil, err
 	}
@@ -293,12 +297,15 @@ func (n *Node) Run(ctx context.Context) error {
 	n.loop.Work(func() { n.collector.Patrol(n.loop.Context()) })
 	n.loop.Work(func() { n.collector.Holds().Expire(n.loop.Context()) })
 	n.loop.Work(func() { n.names.Run(n.loop.Context()) })
-	n.loop.Work(func() { n.announcePins(n.loop.Context()) })
+	n.loop.Work(func() { n.announcePins(n.loop.Context(), false) })
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	n.loop.Work(func() {
 		<-ctx.Done()
 		n.names.Leave() // It needs the links, and so the loop.
+		if n.retires() {
+			_ = n.loop.Call(n.core.Retire) // A loop that has ended says no goodbye.
+		}
 		stop()
 	})
 	n.loop.Run(running, machine{n.core, n}, func(now time.Time) {

@@ -37,7 +37,7 @@ func openNames(n *Node) (*names.Service, error) {
 		Seeds:   func() []wire.Addr { return n.reloaded.Load().Join },
 		Remotes: func() map[string][]wire.Addr { return n.reloaded.Load().Remotes },
 		Grace:   cmp.Or(cfg.RestartGrace, membership.DefaultRestartGrace), Log: cfg.Log,
-		Roster: n.roster.listed, Former: n.roster.former, BootstrapExpect: cfg.BootstrapExpect,
+		Roster: n.roster.listed, Former: n.roster.former, Cloned: n.roster.cloned, BootstrapExpect: cfg.BootstrapExpect,
 	}, namesHost{n})
 }
 
@@ -239,6 +239,20 @@ func (n *Node) Drain(ctx context.Context, undo bool, waiting func(reason string)
 	return outcome, errcode.New(errcode.Invalid, "this machine may have the only copy of what is pinned on it: %s; "+
 		"pull and pin on another machine what you still need, `kettle unpin` it here, and drain again",
 		english.WordSeries(pinned, "and"))
+}
+
+// retires reports whether the site may forget this machine once it has stopped: it has been drained, and has no addition and no pin.
+func (n *Node) retires() bool {
+	if !n.names.Drained() {
+		return false
+	}
+	for item := range n.resolver.catalog.All() {
+		if item.Added() {
+			return false
+		}
+	}
+	pins, err := n.collector.Pins()
+	return err == nil && len(pins) == 0
 }
 
 // Expand returns the identifier that starts with a prefix, of something that the token may pull.

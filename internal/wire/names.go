@@ -85,6 +85,8 @@ type NameSync struct {
 	Keepers bool `cbor:"4,keyasint,omitzero"`
 	// Poll is set by a registrar for its members.
 	Poll *NamePoll `cbor:"5,keyasint,omitzero"`
+	// Leaving tells the registrar that the sender is about to give up its vote.
+	Leaving bool `cbor:"6,keyasint,omitzero"`
 }
 
 // NamePoll is what a registrar tells its members.

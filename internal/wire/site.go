@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -50,53 +49,6 @@ type Edition struct {
 	Away Away `cbor:"3,keyasint,omitzero"`
 }
 
-// Away is the machines that have left a roster, and have neither come back nor been given up by the operator. Any of them
-// may be the only one that knows an identifier. It can be compared.
-type Away struct {
-	// Named has zero in the places that are free.
-	Named [4]Absentee `cbor:"1,keyasint,omitzero"`
-	// Unnamed is set if there have been more than that. Nothing tells when those are back.
-	Unnamed bool `cbor:"2,keyasint,omitzero"`
-}
-
-// Absentee is a machine that is away.
-type Absentee struct {
-	Addr Addr `cbor:"1,keyasint,omitzero"`
-	// Vanished is set if it said no goodbye, and so has handed nothing over.
-	Vanished bool `cbor:"2,keyasint,omitzero"`
-}
-
-// Add notes a machine. If there is no room, one that has vanished takes the place of one that has not.
-func (a *Away) Add(machine Absentee) {
-	find := func(match func(Absentee) bool) int { return slices.IndexFunc(a.Named[:], match) }
-	i := find(func(other Absentee) bool { return other.Addr == machine.Addr })
-	if i < 0 {
-		i = slices.Index(a.Named[:], Absentee{})
-	}
-	if i < 0 {
-		a.Unnamed = true
-		i = find(func(other Absentee) bool { return machine.Vanished && !other.Vanished })
-	}
-	if i >= 0 {
-		a.Named[i] = machine
-	}
-}
-
-// Remove notes that a machine is back.
-func (a *Away) Remove(addr Addr) {
-	if i := slices.IndexFunc(a.Named[:], func(machine Absentee) bool { return machine.Addr == addr }); i >= 0 {
-		a.Named[i] = Absentee{}
-	}
-}
-
-// List returns the machines that are named.
-func (a Away) List() []Absentee {
-	return slices.DeleteFunc(a.Named[:], func(machine Absentee) bool { return !machine.Addr.IsValid() })
-}
-
-// Any reports whether some machine is away.
-func (a Away) Any() bool { return a != Away{} }
-
 // Relay asks a member to forward the rest of this link to its coordinator, which the sender cannot reach.
 type Relay struct{}
 
@@ -115,6 +67,8 @@ type Join struct {
 	Edition uint64 `cbor:"7,keyasint,omitzero"`
 	// Formerly is the address under which that roster lists the member, if it has moved since.
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
+	// Moved is set if it has ever changed its address.
+	Moved Move `cbor:"40,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }
@@ -124,6 +78,8 @@ type Join struct {
 type Goodbye struct {
 	// Heard is set in the coordinator's answer to a Goodbye.
 	Heard bool `cbor:"1,keyasint,omitzero"`
+	// Retired is set if the member has been drained, and has nothing that only it could tell of.
+	Retired bool `cbor:"40,keyasint,omitzero"`
 }
 
 // GiveUp is the operator's word that the members which do not answer are gone for good.
@@ -154,6 +110,8 @@ type Heartbeat struct {
 	Unconfirmed []Addr `cbor:"18,keyasint,omitempty"`
 	// Edition is sent when it has changed.
 	Edition *Edition `cbor:"14,keyasint,omitzero"`
+	// Away, if set, stands in place of the machines that Edition would name. It changes the session's last list.
+	Away *AwayChange `cbor:"40,keyasint,omitzero"`
 	// Doubtful is set until the coordinator has a majority of the last agreed roster, and has finished starting.
 	Doubtful bool `cbor:"15,keyasint,omitzero"`
 	// Absent is how many members the coordinator does not hear from.

@@ -67,7 +67,9 @@ func (c lookupSite) Unreached() (names []string) {
 	}
 	away := c.roster.Away()
 	for _, machine := range away.List() {
-		names = append(names, machine.Addr.String())
+		if c.roster.Member(machine.Addr) == nil {
+			names = append(names, machine.Addr.String())
+		}
 	}
 	if away.Unnamed {
 		names = append(names, "more that have left")

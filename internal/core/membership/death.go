@@ -176,10 +176,8 @@ func (r *Roster) markDead(now time.Time, addr wire.Addr) {
 	if m == nil {
 		return
 	}
-	// If it has reported since another joined from its address, that other is a clone, or the address has been reused.
-	moved := r.count(func(other *Entry) bool { return other.formerly == addr && m.reported.Before(other.joined) }) > 0
-	if m.role != presumedVoter && !moved {
-		r.edition.Away.Add(wire.Absentee{Addr: addr, Vanished: !m.left})
+	if machine, known := r.absentee(addr); known && !machine.Retired {
+		r.edition.Away.Add(machine)
 	}
 	r.hangUp(m)
 	r.remove(m)

@@ -30,11 +30,7 @@ type edition struct {
 // reviewEdition gives the roster a new number if it has changed, and a majority stands behind it.
 func (r *Roster) reviewEdition() {
 	e := &r.edition
-	for _, machine := range e.Away.Named {
-		if machine.Addr.IsValid() && r.isPresent(machine.Addr) {
-			e.Away.Remove(machine.Addr)
-		}
-	}
+	r.reviewAway()
 	if !r.agreed() {
 		e.own = false // Another coordinator may make editions meanwhile.
 		return
@@ -44,6 +40,7 @@ func (r *Roster) reviewEdition() {
 		case !e.own || e.heard > e.Number:
 			e.Number = max(e.Number, e.heard) | (editionsPerCoordinator - 1) + 1
 		case e.digest != r.line.digest || e.away != e.Away:
+			r.noteAbsences()
 			e.Number++
 		}
 		e.own, e.digest, e.away = true, r.line.digest, e.Away

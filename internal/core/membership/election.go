@@ -24,6 +24,7 @@ type Election struct {
 	steppedDown time.Time // when it last stopped coordinating because its uplink was too slow
 
 	leaving     leaving
+	retiring    bool      // see Retire
 	toldGoodbye wire.Link // the session on which it last said goodbye
 
 	askers []wire.Link // nodes that want to be told when this one follows another coordinator
@@ -36,6 +37,7 @@ type Election struct {
 func NewElection(now time.Time, cfg Config, dialer wire.Dialer, saved Record) *Election {
 	e := &Election{cfg: cfg, dialer: dialer, probes: newProbes(cfg, dialer), relays: relays{}}
 	e.memory.load(saved)
+	e.memory.moved = saved.lastMove(cfg.Self)
 	e.seek(now, cfg.Seeds...)
 	return e
 }
@@ -221,7 +223,7 @@ func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.Coordinato
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
-		Formerly: e.formerly(),
+		Formerly: e.formerly(), Moved: e.memory.moved,
 	})
 	e.endSearch()
 }

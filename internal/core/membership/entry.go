@@ -59,10 +59,12 @@ type Entry struct {
 	Rack string
 	// Link is the member's session, or nil.
 	Link wire.Link
+	// Retiring is set from its goodbye, as [wire.Goodbye.Retired].
+	Retiring bool
 
 	role     role
 	formerly wire.Addr // as in wire.Join
-	joined   time.Time // when its session began
+	moved    wire.Move // likewise
 	promoted time.Time // when it became a newVoter; zero if it never was one
 
 	presence Presence
@@ -114,6 +116,7 @@ type memberSet struct {
 	line      line
 	nonVoters []*Entry
 	newVoters []*Entry // oldest first
+	movers    []*Entry // those that have ever changed their addresses
 	present   int
 	// stretch is added to the report interval on thin links, or under starvation; see fitInterval.
 	stretch time.Duration
@@ -183,6 +186,7 @@ func (ms *memberSet) remove(m *Entry) {
 	delete(ms.members, m.Addr)
 	ms.nonVoters = without(ms.nonVoters, m)
 	ms.newVoters = without(ms.newVoters, m)
+	ms.movers = without(ms.movers, m)
 	ms.line.remove(m.Addr)
 	ms.log.add(m.Addr)
 }

@@ -30,6 +30,7 @@ const (
 func (e *Election) Leave(now time.Time) {
 	e.leaving = sayingGoodbye
 	if e.roster != nil {
+		e.roster.members[e.cfg.Self].Retiring = e.retiring
 		e.roster.leave(now)
 		e.resign()
 	}
@@ -46,7 +47,7 @@ func (e *Election) Leave(now time.Time) {
 func (e *Election) SayGoodbye() {
 	if link := e.session.link; e.leaving == sayingGoodbye && link != nil && link != e.toldGoodbye {
 		e.toldGoodbye = link
-		link.Send(&wire.Goodbye{})
+		link.Send(&wire.Goodbye{Retired: e.retiring})
 	}
 }
 
@@ -65,6 +66,7 @@ func (r *Roster) Left(now time.Time, m *Entry) {
 		m.Link.Send(&wire.Goodbye{Heard: true})
 	}
 	if r.hangUp(m); m.role == nonVoter {
+		r.noteGoodbye(m)
 		r.markDead(now, m.Addr)
 	}
 }
@@ -85,6 +87,7 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	r.addToLine(leaver, voteless)
 	r.setPresence(leaver, Silent)
 	leaver.left, leaver.heard = true, now
+	r.noteGoodbye(leaver)
 	present, voters := r.presentVoters(), r.count((*Entry).hasVote)
 	// The survivors also need a majority of the roster without those of them whose votes are unconfirmed.
 	unconfirmed := r.count(func(m *Entry) bool { return m.role == newVoter && m.Present() && r.line.isUnconfirmed(m.Addr) })

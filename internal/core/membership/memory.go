@@ -17,6 +17,11 @@ type Record struct {
 	Unconfirmed []wire.Addr
 	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
 	Self wire.Addr
+	// Moved is as in [wire.Join].
+	Moved wire.Move
+	// Stopped is set once the node has begun to shut down. Copied is set if the record was read from a copy of the file
+	// that was saved, as in a backup or a clone.
+	Stopped, Copied bool
 	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
 	// after a restart for seeds that may never have run.
 	Guess bool
@@ -62,7 +67,8 @@ type memory struct {
 	presumed   []wire.Addr // as in wire.Heartbeat
 	tombstones tombstones
 	self       wire.Addr // as last saved
-	term       uint64    // the latest that it has heard of
+	moved      wire.Move
+	term       uint64 // the latest that it has heard of
 	edition    wire.Edition
 	saved      summary // of the record on disk
 	trust      trust
@@ -73,6 +79,7 @@ type summary struct {
 	digest  uint64
 	edition wire.Edition
 	guess   bool
+	stopped bool
 }
 
 func (m *memory) load(record Record) {
@@ -82,7 +89,8 @@ func (m *memory) load(record Record) {
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
 	}
-	m.saved = summary{digest: m.line.digest, edition: m.edition}
+	m.saved = summary{digest: m.line.digest, edition: m.edition, stopped: record.Stopped}
+	m.edition.Away = record.trustedAway()
 	if m.line.size() > 0 {
 		m.trust = remembered
 	}
@@ -97,9 +105,7 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 	m.line.setVoteless(false, heartbeat.Joined...)
 	m.line.setVoteless(true, heartbeat.Voteless...)
 	m.line.setUnconfirmed(heartbeat.Unconfirmed...)
-	if heartbeat.Edition != nil {
-		m.edition = *heartbeat.Edition
-	}
+	m.hearEdition(heartbeat)
 	m.line.remove(heartbeat.Gone...)
 	m.presumed = heartbeat.Presumed
 	for _, addr := range heartbeat.Gone {
@@ -129,7 +135,7 @@ func stamp(l *line, edition wire.Edition, term uint64) uint64 {
 // after a restart: a node does not wait for a member that its disk does not list.
 func (e *Election) Unsaved() (record Record, changed bool) {
 	latest := e.knownLine()
-	current := summary{digest: latest.digest, edition: e.knownEdition()}
+	current := summary{digest: latest.digest, edition: e.knownEdition(), stopped: e.leaving != staying}
 	dead := e.memory.tombstones
 	if e.roster != nil {
 		dead = e.roster.tombstones
@@ -141,6 +147,7 @@ func (e *Election) Unsaved() (record Record, changed bool) {
 	e.memory.saved, e.memory.self = current, cmp.Or(e.formerly(), e.cfg.Self)
 	record = Record{Self: e.memory.self, Edition: current.edition, Guess: current.guess, Dead: slices.Clone(dead)}
 	record.Members, record.Voteless = latest.byVote()
+	record.Moved, record.Stopped = e.memory.moved, current.stopped
 	record.Unconfirmed = latest.unconfirmed()
 	return record, true
 }

@@ -69,6 +69,10 @@ func (e *Election) mayBootstrap() bool {
 // old disk would only bring dead members back.
 func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 	size := len(m.Roster) + len(m.Voteless)
+	var away wire.Away
+	away.Adopt(m.Edition.Away)
+	m = new(*m)
+	m.Edition.Away = away
 	switch r := e.roster; {
 	case size == 0 || e.knownLine().size()+size > maxMembers:
 		return
@@ -115,6 +119,8 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 		}
 		r.edition = edition{Edition: theirs.Edition, heard: r.edition.heard, foreign: max(r.edition.foreign, theirs.Edition.Number)}
 		r.authority = min(r.authority, majority)
+	} else if !earlier {
+		r.mergeGoodbyes(theirs.Edition.Away)
 	}
 	r.phase = r.phase.afterFirstBoot()
 	r.recount(now)

@@ -39,7 +39,10 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	m.heard = now
 	m.Link, m.progress = link, 0
 	m.uplink.delivery = wire.Delivery{}
-	m.Rack, m.formerly, m.joined = join.Rack, join.Formerly, now
+	m.Rack, m.formerly, m.moved, m.Retiring = join.Rack, join.Formerly, join.Moved, false
+	if r.movers = without(r.movers, m); m.moved.From.IsValid() {
+		r.movers = append(r.movers, m)
+	}
 	m.nextHeartbeat = time.Time{}
 	m.cursor, m.stamp = noCursor, 0
 	if join.Digest == r.line.digest {
@@ -97,10 +100,7 @@ func (r *Roster) sendHeartbeat(m *Entry) {
 		Slow: r.uplinks.slowAtHead, SlowBelow: r.SlowBelow, Presumed: r.presumed(), Indexes: true,
 		Doubtful: !r.agreed(), Absent: len(r.members) - r.present,
 	}
-	if m.nextHeartbeat.IsZero() || m.edition != r.edition.Edition {
-		m.edition = r.edition.Edition
-		heartbeat.Edition = new(m.edition)
-	}
+	r.addEdition(heartbeat, m)
 	if r.cfg.Self.IsValid() {
 		r.addRosterChanges(heartbeat, m)
 	}

@@ -19,6 +19,7 @@
 //	death.go     when a member is declared dead
 //	goodbye.go   how a member gives up its vote, and how the operator takes it
 //	edition.go   which of two rosters is the later
+//	away.go      which machines have left, and may know something that the rest do not
 //	upgrade.go   why the upgraded part of a site waits for the rest
 //	rival.go     which of two coordinators yields
 //

@@ -133,6 +133,7 @@ func (n *node) receive(link wire.Link, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Goodbye:
+		n.Roster().Sender(link).Retiring = m.Retired
 		n.Roster().Left(n.net.now, n.Roster().Sender(link))
 	case *wire.Report:
 		n.Roster().Reported(n.net.now, n.Roster().Sender(link), m)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/wire"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // settled returns a running site with the default SplitWait.
@@ -226,7 +225,7 @@ func TestAMachineIsAwayUntilItIsBackOrGivenUp(t *testing.T) {
 		net.pass(2 * splitWait)
 	}
 	net.kill(7)
-	want("with more than can be named", 4, true)
+	want("after four more crashes", 5, false)
 	roster().GiveUp(net.now)
 	net.pass(settle)
 	net.kill(0, 1, 2, 3)
@@ -241,11 +240,9 @@ func TestNobodyIsAwayOnceARackIsBack(t *testing.T) {
 	net.start(6, 7, 8, 9, 10)
 	net.pass(settle)
 	net.wantSite(t, "once all are back", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
-	var bug error
 	if away := net.nodes[0].Roster().Away(); away.Any() {
-		bug = fmt.Errorf("away are %+v", away)
+		t.Errorf("away are %+v", away.List())
 	}
-	knownissue.Expect(t, bug)
 }
 
 // withSpareAddress returns a site of four, and a fifth node that is off and has a copy of the fourth's disk.
@@ -276,11 +273,9 @@ func TestAMachineThatReturnsLateAtANewAddressIsNotAway(t *testing.T) {
 	net.pass(2 * splitWait)
 	net.start(4)
 	net.pass(settle)
-	var bug error
 	if away := net.nodes[0].Roster().Away(); away.Any() {
-		bug = fmt.Errorf("away are %+v", away)
+		t.Errorf("away are %+v", away.List())
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestACloneThatJoinsLateDoesNotPassForAMachineThatIsAway(t *testing.T) {
@@ -304,13 +299,11 @@ func TestAGoodbyeIsRememberedThoughTheCoordinatorLeavesNext(t *testing.T) {
 	net := settled(6, 0, 1, 2)
 	net.stop(t, 10, 5, 0)
 	net.pass(2 * splitWait)
-	var bug error
 	for _, n := range net.nodes[1:5] {
 		if r := n.Roster(); r != nil && slices.ContainsFunc(r.Away().List(), func(a wire.Absentee) bool { return a.Vanished }) {
-			bug = fmt.Errorf("away are %+v", r.Away())
+			t.Errorf("away are %+v", r.Away().List())
 		}
 	}
-	knownissue.Expect(t, bug)
 }
 
 func TestRetiredSeedsDoNotStopARestart(t *testing.T) {

@@ -26,6 +26,10 @@ type headCount struct {
 // refresh is Service.refresh on the registrar. It speaks for the site only after a head count: while this node was
 // paused, cut off or switched off, the others may have published through another registrar.
 func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameReply {
+	if ask.Leaving {
+		r.settleVotes(ctx)
+		return wire.NameReply{}
+	}
 	oldest := time.Now().Add(-headCountLife)
 	if ask.Spread { // The count admits the nodes whose disks are about to be counted.
 		r.isCurrent(ctx, oldest)
@@ -200,7 +204,7 @@ func (r *registrar) recover(heard []wire.Voter, sites []*poller) (trouble string
 			return trouble
 		}
 	}
-	absent := registry.Absent(r.electorate(), heard)
+	absent := distinct(registry.Absent(r.electorate(), heard), r.awayInBackup())
 	if len(absent) == 0 {
 		return ""
 	}
@@ -230,12 +234,19 @@ func (r *registrar) tendVotes() {
 	}
 }
 
-// settleVotes is tendVotes, and waits a moment for the count.
+// settleVotes is tendVotes for a voter that is about to leave, and waits a moment for the count. A goodbye must not cost the
+// site its majority, so that majority first takes the votes of the members that are silent. They get them back when they answer.
 func (r *registrar) settleVotes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTime/2)
 	defer cancel()
+	brief, cancelBrief := context.WithTimeout(r.ctx, retryPatience)
+	defer cancelBrief()
+	members, _ := r.enlist(true)
+	r.await(brief, members, false)
+	r.pollers.Lock()
+	r.parting = time.Now()
+	r.pollers.Unlock()
 	for range 2 { // The first may have begun before the roster changed.
-		members, _ := r.enlist(true)
 		if _, changed := r.nextElectorate(r.answers(members)); !changed {
 			return
 		}
@@ -247,7 +258,7 @@ func (r *registrar) settleVotes(ctx context.Context) {
 }
 
 // nextElectorate leaves out the members whose daemons have ended, without waiting for the roster to. Their runs can never
-// vote again, and one more crash would otherwise cost the site its majority.
+// vote again, and one more crash would otherwise cost the site its majority. See also settleVotes.
 func (r *registrar) nextElectorate(runs []wire.Voter) (next wire.Electorate, changed bool) {
 	r.pollers.Lock()
 	defer r.pollers.Unlock()
@@ -255,7 +266,7 @@ func (r *registrar) nextElectorate(runs []wire.Voter) (next wire.Electorate, cha
 	defer r.mu.Unlock()
 	roster := slices.DeleteFunc(append(slices.Clone(r.line), r.cfg.Self), func(addr wire.Addr) bool {
 		p := r.members[addr]
-		return p != nil && errors.Is(p.err, errEnded)
+		return p != nil && (errors.Is(p.err, errEnded) || errors.Is(p.err, errSilent) && time.Since(r.parting) < leaveTime)
 	})
 	return registry.Succeed(r.votes.of(r.cfg.Site), roster, runs)
 }

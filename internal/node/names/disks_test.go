@@ -133,19 +133,38 @@ func TestOnlyAMachineThatHasVanishedHoldsUpAFirstPublish(t *testing.T) {
 	}
 }
 
+// cloneTwo has copies of two running machines' disks come back with a third machine, which has missed v2.
+func (f *fleet) cloneTwo(site []*machine, noticed bool) {
+	clones := f.addSite("here", 2)
+	for i, m := range clones {
+		m.config.Data, m.config.Cloned = f.copyDisk(site[i+1]), noticed
+	}
+	f.missOne(site)
+	f.kill(site...)
+	f.move(0, site[0])
+	site[0].config.BootstrapExpect = 3
+	f.boot(append(clones, site[0])...)
+}
+
 func TestACopyOfARunningMachinesDiskDoesNotStandInForIt(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.cloneTwo(site, true)
+		f.wantNoVoice(site[0])
+
+		clones := f.machines[3:]
+		f.kill(clones...)
+		clones[0].config.Cloned, clones[1].config.Cloned = false, false // They have saved rosters of their own by now.
+		f.start(clones...)
+		again := []*machine{clones[0], clones[1], site[0]}
+		f.agree(again, again...)
+		f.wantNoVoice(site[0])
+	})
+}
+
+func TestASnapshotOfARunningMachinesFilesystemDoesNotStandInForIt(t *testing.T) {
 	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		clones := f.addSite("here", 2)
-		for i, m := range clones {
-			m.config.Data = f.copyDisk(site[i+1])
-		}
-		f.missOne(site)
-		f.kill(site...)
-		f.move(0, site[0])
-		site[0].config.BootstrapExpect = 3
-		f.boot(append(clones, site[0])...)
-		if f.lookUp(site[0], "v2") == "none" {
+		if f.cloneTwo(site, false); f.lookUp(site[0], "v2") == "none" {
 			bug = errors.New("v2 is denied")
 		}
 	})
@@ -153,13 +172,17 @@ func TestACopyOfARunningMachinesDiskDoesNotStandInForIt(t *testing.T) {
 }
 
 // restoreFromAnAbsence has two machines of three come back without v1: one is wiped, and the disk of the other is from
-// before there were names, when the third was off for a moment.
-func (f *fleet) restoreFromAnAbsence(site []*machine, expect int) {
+// before there were names, when the third was off for a moment. Noticed says that it is known to be a copy.
+func (f *fleet) restoreFromAnAbsence(site []*machine, expect int, noticed bool) {
 	back := site[:2]
 	f.wipe(back...)
 	f.kill(site[2])
+	f.startWithout(back, wire.Absentee{Addr: site[2].config.Self, Restored: noticed}, expect)
+}
+
+func (f *fleet) startWithout(back []*machine, away wire.Absentee, expect int) {
 	seen := Site{Coordinator: back[0].config.Self, Majority: true, Roster: addrsOf(back)}
-	seen.Away.Add(wire.Absentee{Addr: site[2].config.Self})
+	seen.Away.Add(away)
 	for _, m := range back {
 		m.config.BootstrapExpect = expect
 		f.start(m)
@@ -168,17 +191,38 @@ func (f *fleet) restoreFromAnAbsence(site []*machine, expect int) {
 	time.Sleep(callTimeout)
 }
 
-func TestAnOldGoodbyeDoesNotCountInASiteThatIsSmallerThanExpected(t *testing.T) {
+func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
+	for _, expect := range []int{2, 3} {
+		onSite(t, 3, func(f *fleet, site []*machine) {
+			f.restoreFromAnAbsence(site, expect, true)
+			f.wantNoVoice(site[1])
+		})
+	}
+}
+
+func TestBackupsFromAnAbsenceHideNoLaterTag(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.restoreFromAnAbsence(site, 3)
+		back := site[:2]
+		f.stop(site[2])
+		f.agree(back, back...)
+		backups := []string{f.copyDisk(back[0]), f.copyDisk(back[1])}
+		f.start(site[2])
+		f.agree(site, site...)
+		f.mustPublish(site[2], "v2")
+		f.kill(site...)
+		back[0].config.Data, back[1].config.Data = backups[0], backups[1]
+		f.startWithout(back, wire.Absentee{Addr: site[2].config.Self, Restored: true}, 2)
 		f.wantNoVoice(site[1])
+		f.start(site[2])
+		f.agree(site, site...)
+		f.wantLatest(site[1], "v2")
 	})
 }
 
-func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
+func TestAnOldGoodbyeInASnapshotOfAFilesystemHidesNoTag(t *testing.T) {
 	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
-		f.restoreFromAnAbsence(site, 2)
+		f.restoreFromAnAbsence(site, 2, false)
 		if f.lookUp(site[1], "v1") == "none" {
 			bug = errors.New("v1 is denied")
 		}
@@ -187,12 +231,10 @@ func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 }
 
 func TestASiteThatWasDrainedBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
-	var bug error
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		site := f.addSite("here", 3)
-		f.restoreFromAnAbsence(site, 3) // Nothing was ever published, so these are the disks of a site that has shrunk.
-		bug = f.publish(site[1], "v1")
+		f.restoreFromAnAbsence(site, 3, false) // Nothing was ever published, so these are the disks of a site that has shrunk.
+		f.mustPublish(site[1], "v1")
 	})
-	knownissue.Expect(t, bug)
 }

@@ -43,6 +43,13 @@ func (s *Service) Drain(ctx context.Context, undo bool, waiting func(reason stri
 	return outcome, nil
 }
 
+// Drained reports whether the node has been drained, and keeps no release.
+func (s *Service) Drained() bool {
+	s.copies.mu.Lock()
+	defer s.copies.mu.Unlock()
+	return s.copies.drained && len(s.copies.byKey) == 0
+}
+
 // KeptElsewhere returns those of some identifiers that two other nodes keep, given the outcome of a drain. It has their
 // copies hashed, and waits for any repair that they need.
 func (s *Service) KeptElsewhere(ctx context.Context, ids []manifest.Hash, drained Outcome, waiting func(reason string),

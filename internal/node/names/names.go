@@ -55,6 +55,8 @@ type Config struct {
 	// Roster has the members that the disk listed as the node started, and Former the node's own address then.
 	Roster []wire.Addr
 	Former wire.Addr
+	// Cloned is set if the data folder is a copy of one that was in use.
+	Cloned bool
 	// Namespaces are those that the operator has listed on this node.
 	Namespaces []string
 	// BootstrapExpect is the fewest nodes with which the site may start.
@@ -160,6 +162,12 @@ func Open(cfg Config, host Host) (*Service, error) {
 	drained, err := s.folder.Drained()
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Cloned && saved.Disk != 0 { // The original may have voted since, so this must not pass for it at a new address.
+		saved.Disk = 0
+		if err := s.folder.SetVotes(saved); err != nil {
+			cfg.Log.Warn("cannot save that this data folder is a copy", "error", err)
+		}
 	}
 	s.votes = newVotes(cfg.Self, saved)
 	s.ctx, s.stop = context.WithCancel(context.Background())

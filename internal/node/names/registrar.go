@@ -35,6 +35,8 @@ type registrar struct {
 	counting chan struct{}
 	// challenge is drawn anew whenever a member turns out to have restarted.
 	challenge uint64
+	// parting is when a voter last said that it is about to leave.
+	parting time.Time
 	// silentSeeds are no members, and did not answer when they were last asked.
 	silentSeeds []wire.Addr
 	askedSeeds  time.Time

@@ -28,7 +28,7 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
 		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
 	}
-	if missing := r.missingMember(len(heard)); missing != "" { // The others' disks may be from before it voted.
+	if missing := r.missingMember(); missing != "" { // The others' disks may be from before it voted.
 		return fmt.Sprintf(doubt+"bring back %s, or run `%s` if that has no names to tell of", missing, giveUpCommand)
 	}
 	if r.knowsNames() { // Names without an electorate are an older build's.
@@ -41,12 +41,11 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 }
 
 // missingMember names a machine that is not polled, and has not left in good order. It is empty if there is none.
-// A goodbye may be known only from an old disk, so it counts only while the site is as large as the operator expects.
-func (s *Service) missingMember(present int) string {
+func (s *Service) missingMember() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, machine := range s.site.Away.List() {
-		if machine.Vanished || present < s.cfg.BootstrapExpect {
+		if machine.Vanished && !machine.Retired && !slices.Contains(s.site.Roster, machine.Addr) {
 			return machine.Addr.String()
 		}
 	}
@@ -54,6 +53,19 @@ func (s *Service) missingMember(present int) string {
 		return "the machine that `kettle nodes` shows as silent"
 	}
 	return ""
+}
+
+// awayInBackup returns the machines that only a restored data folder has as away. They may have come back after the backup
+// was made, and then voted.
+func (s *Service) awayInBackup() (addrs []wire.Addr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, machine := range s.site.Away.List() {
+		if machine.Restored {
+			addrs = append(addrs, machine.Addr)
+		}
+	}
+	return addrs
 }
 
 // sizeIsKnown reports whether the operator has ruled out that a few machines with empty disks pass for the site.

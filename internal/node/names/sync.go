@@ -138,7 +138,7 @@ func (s *Service) notePoll(warnings []string) {
 
 // refresh brings the table up to date with all within reach, and returns who did not answer, and the keepers if asked.
 func (s *Service) refresh(ctx context.Context, ask wire.NameSync, hops int) (reply wire.NameReply, err error) {
-	ask = wire.NameSync{Reach: ask.Reach, Spread: ask.Spread, Keepers: ask.Keepers}
+	ask = wire.NameSync{Reach: ask.Reach, Spread: ask.Spread, Keepers: ask.Keepers, Leaving: ask.Leaving}
 	err = s.viaRegistrar(ctx, hops,
 		func(r *registrar) { reply = r.refresh(ctx, ask) },
 		func(ctx context.Context, registrar peer) error {

@@ -120,9 +120,9 @@ func (s *Service) Leave() {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, leaveTime)
 	defer cancel()
-	if r := s.ownRegistrar(); r != nil { // The last to leave must not stay bound to a voter that the roster has just dropped.
-		r.settleVotes(ctx)
-	}
+	notice, cancelNotice := context.WithTimeout(ctx, leaveTime/2)
+	_, _ = s.refresh(notice, wire.NameSync{Reach: wire.ReachSite, Leaving: true}, 0) // The handover does not depend on it.
+	cancelNotice()
 	s.setLeft(true)
 	s.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(s.site.Roster), func(a wire.Addr) bool { return a == s.cfg.Self })

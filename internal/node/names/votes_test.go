@@ -468,7 +468,6 @@ func TestASiteRecoversByItself(t *testing.T) {
 }
 
 func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testing.T) {
-	var bug error
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		f.move(1, site[2])
 		time.Sleep(callTimeout)
@@ -476,9 +475,25 @@ func TestACleanRestartThatBeginsWithTheCoordinatorOutlastsALostMachine(t *testin
 		f.agree(site[1:2], site[1]) // The goodbye has taken the lost machine's vote in the roster.
 		f.stop(site[1])
 		f.boot(site[:2]...)
-		bug = f.publish(site[1], "v2")
+		f.mustPublish(site[1], "v2")
 	})
-	knownissue.Expect(t, bug)
+}
+
+func TestACleanRestartInAnyOrderOutlastsAMachineThatWasJustLost(t *testing.T) {
+	for _, order := range [][]int{nil, {0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}} {
+		onSite(t, 5, func(f *fleet, site []*machine) {
+			f.move(1, site[4])
+			for _, i := range order {
+				f.stop(site[i])
+			}
+			if order == nil {
+				f.stop(site[:4]...)
+			}
+			f.boot(site[:4]...)
+			f.wantLatest(site[1], "v1")
+			f.mustPublish(site[1], "v2")
+		})
+	}
 }
 
 func TestMachinesThatStopWithoutHandingOverLeaveTheLastOneUnsure(t *testing.T) {

@@ -4,7 +4,7 @@
 // The file has a heading, the roster's edition, and then one address on each line, with a prefix on the node's own, and
 // on those of members that are dead, away or have no vote. Each line ends in a checksum, or a flipped bit could invent a
 // member, for whom the site would wait. A damaged line is skipped, and the first coordinator that the node joins supplies
-// the missing member.
+// the missing member. The file also names its own inode, so that a copy of it can be told from the original.
 package state
 
 import (
@@ -30,12 +30,16 @@ const (
 	rosterVersion = 2 // Version 1 has no edition, and no members without a vote.
 	editionLine   = "edition %d %d"
 	dead          = "dead "
-	away          = "away "
+	away          = "away " // This and the next are read, and no longer written.
 	vanished      = "vanished "
 	moreAway      = "more away"
 	voteless      = "voteless "
 	unconfirmed   = "unconfirmed "
 	self          = "self "
+	absentLine    = "absent %s %d vanished=%t retired=%t restored=%t"
+	movedLine     = "moved %s %d stopped=%t copied=%t"
+	stopped       = "stopped"
+	inode         = "inode "
 )
 
 func checked(line string) string {
@@ -61,6 +65,9 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 	for _, line := range lines[1:] {
 		if entry, _, _ := strings.Cut(line, "\t"); line == checked(entry) {
 			readEntry(entry, &record)
+			if written, ok := strings.CutPrefix(entry, inode); ok {
+				record.Copied = written != vfs.Birthmark(filepath.Join(data, rosterFile))
+			}
 		} else if line != "" {
 			whole = false
 		}
@@ -94,6 +101,20 @@ func readEntry(entry string, record *membership.Record) {
 			return
 		}
 	}
+	var address string
+	var machine wire.Absentee
+	if _, err := fmt.Sscanf(entry, absentLine, &address, &machine.Edition, &machine.Vanished, &machine.Retired, &machine.Restored); err == nil {
+		machine.Addr, _ = netip.ParseAddrPort(address)
+		record.Edition.Away.Add(machine)
+		return
+	}
+	var move wire.Move
+	if _, err := fmt.Sscanf(entry, movedLine, &address, &move.Edition, &move.Stopped, &move.Copied); err == nil {
+		move.From, _ = netip.ParseAddrPort(address)
+		record.Moved = move
+		return
+	}
+	record.Stopped = record.Stopped || entry == stopped
 	if entry == moreAway {
 		record.Edition.Away.Unnamed = true
 		return
@@ -140,9 +161,10 @@ func LoadRoster(data, siteName string) (none membership.Record, _ error) {
 func WriteRoster(data, siteName string, record membership.Record) error {
 	text := fmt.Appendln(nil, checked(fmt.Sprintf(rosterHeading, rosterVersion, siteName)))
 	text = fmt.Appendln(text, checked(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak)))
+	line := func(entry string) { text = fmt.Appendln(text, checked(entry)) }
 	write := func(prefix string, addrs []wire.Addr) {
 		for _, addr := range addrs {
-			text = fmt.Appendln(text, checked(prefix+addr.String()))
+			line(prefix + addr.String())
 		}
 	}
 	if record.Self.IsValid() {
@@ -153,15 +175,24 @@ func WriteRoster(data, siteName string, record membership.Record) error {
 	write(unconfirmed, record.Unconfirmed)
 	write(dead, record.Dead)
 	for _, machine := range record.Edition.Away.List() {
-		prefix := away
-		if machine.Vanished {
-			prefix = vanished
-		}
-		write(prefix, []wire.Addr{machine.Addr})
+		line(fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored))
 	}
 	if record.Edition.Away.Unnamed {
-		text = fmt.Appendln(text, checked(moreAway))
+		line(moreAway)
+	}
+	if move := record.Moved; move.From.IsValid() {
+		line(fmt.Sprintf(movedLine, move.From, move.Edition, move.Stopped, move.Copied))
+	}
+	if record.Stopped {
+		line(stopped)
 	}
 	path := filepath.Join(data, rosterFile)
-	return vfs.Replace(path, path+".new", text)
+	draft := path + ".new"
+	if err := os.WriteFile(draft, nil, 0o600); err != nil {
+		return err
+	}
+	if mark := vfs.Birthmark(draft); mark != "" {
+		line(inode + mark)
+	}
+	return vfs.Replace(path, draft, text)
 }

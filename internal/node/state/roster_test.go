@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
+	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -84,5 +85,41 @@ func TestUnconfirmedVotersAreSaved(t *testing.T) {
 	}
 	if got := ReadRoster(data, "a"); len(got.Members) != 1 || len(got.Unconfirmed) != 1 || got.Unconfirmed[0] != addr {
 		t.Errorf("it is read as %+v", got)
+	}
+}
+
+func TestARosterKeepsWhoIsAwayAndHowItsNodeMoved(t *testing.T) {
+	data := t.TempDir()
+	record := membership.Record{Members: members, Stopped: true, Moved: wire.Move{From: members[1], Edition: 7, Copied: true}}
+	record.Edition.Away.Add(
+		wire.Absentee{Addr: members[0], Edition: 1 << 40, Vanished: true, Restored: true}, wire.Absentee{Addr: members[1], Retired: true})
+	check(t, WriteRoster(data, "oslo", record))
+	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
+		t.Errorf("got %+v, want %+v", got, record)
+	}
+}
+
+func TestACopyOfARosterIsKnownForOne(t *testing.T) {
+	data := t.TempDir()
+	if vfs.Birthmark(data) == "" {
+		t.Skip("this filesystem does not say when files were made")
+	}
+	save := func() { check(t, WriteRoster(data, "oslo", membership.Record{Members: members})) }
+	save()
+	backup := t.TempDir()
+	check(t, os.CopyFS(backup, os.DirFS(data)))
+	check(t, os.Chmod(filepath.Join(data, rosterFile), 0o640))
+	check(t, os.Rename(data, data+"-renamed"))
+	data += "-renamed"
+	if original, copied := ReadRoster(data, "oslo").Copied, ReadRoster(backup, "oslo").Copied; original || !copied {
+		t.Errorf("the original counts as a copy: %t; the backup does: %t", original, copied)
+	}
+
+	save()
+	text, err := os.ReadFile(filepath.Join(backup, rosterFile))
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(data, rosterFile), text, 0o600))
+	if !ReadRoster(data, "oslo").Copied {
+		t.Error("a backup that was written over the file counts as the original")
 	}
 }

@@ -1,0 +1,151 @@
+package membership
+
+import (
+	"cmp"
+
+	"github.com/kettle-swarm/kettle/internal/wire"
+)
+
+// A machine that has left may be the only one that knows an identifier, or a tag. So the edition lists it as away, and
+// thus every member and every later coordinator knows how it left. It is listed from its goodbye, its death, or the first
+// change of the roster that it misses, until one of these:
+//
+//   - Its address is present again.
+//   - Its disk is present at another address, as it was when it left. An older copy of that disk does not count.
+//   - It has said that it takes nothing with it, and the roster has dropped it.
+//   - The operator gives it up.
+
+// maxResent is the longest list that a heartbeat repeats. Of a longer one it has only the change.
+const maxResent = 8
+
+// Retire has this node's goodbye say that the site need not remember it. Call it before Leave.
+func (e *Election) Retire() { e.retiring = true }
+
+// absentee returns what is known of a machine that is not present, if it is or was a member.
+func (r *Roster) absentee(addr wire.Addr) (wire.Absentee, bool) {
+	if machine, listed := r.edition.Away.Find(addr); listed {
+		return machine, true
+	}
+	m := r.members[addr]
+	if m == nil || m.role == presumedVoter {
+		return wire.Absentee{}, false
+	}
+	return wire.Absentee{Addr: addr, Vanished: !m.left, Edition: r.lastEdition(m)}, true
+}
+
+func (r *Roster) lastEdition(m *Entry) uint64 { return cmp.Or(m.edition.Number, r.edition.foreign) }
+
+// noteAway lists a member. Only one that is dead may overflow the list, since that lasts until the operator gives up.
+func (r *Roster) noteAway(machine wire.Absentee) {
+	if _, listed := r.edition.Away.Find(machine.Addr); listed || len(r.edition.Away.List()) < wire.MaxAway {
+		r.edition.Away.Add(machine)
+	}
+}
+
+func (r *Roster) noteGoodbye(m *Entry) {
+	r.noteAway(wire.Absentee{Addr: m.Addr, Edition: r.lastEdition(m), Retired: m.Retiring})
+}
+
+// noteAbsences lists the members that are about to miss an edition.
+func (r *Roster) noteAbsences() {
+	var missing []wire.Absentee
+	room := wire.MaxAway - len(r.edition.Away.List())
+	for m := range r.all {
+		if m.Present() || m.Link != nil && m.nextHeartbeat.IsZero() || m.Addr == r.cfg.Self || len(missing) == room {
+			continue
+		}
+		if machine, known := r.absentee(m.Addr); known {
+			missing = append(missing, machine)
+		}
+	}
+	r.edition.Away.Add(missing...)
+}
+
+// reviewAway strikes out the machines that are back, or need not be.
+func (r *Roster) reviewAway() {
+	for _, m := range r.movers {
+		if !m.Present() || r.isPresent(m.moved.From) {
+			continue
+		}
+		if machine, known := r.absentee(m.moved.From); known && !machine.Retired && sameDisk(m.moved, machine) {
+			machine.Retired, machine.Restored = true, false
+			r.noteAway(machine)
+		}
+	}
+	var back []wire.Addr
+	for _, machine := range r.edition.Away.List() {
+		if m := r.members[machine.Addr]; m != nil && m.Present() || m == nil && machine.Retired {
+			back = append(back, machine.Addr)
+		}
+	}
+	r.edition.Away.Apply(wire.AwayChange{Back: back})
+}
+
+// sameDisk reports whether a disk that has moved has all that a machine had when it left. A copy that was made while
+// the daemon ran does not. Nor does a disk whose daemon never stopped, if the machine said goodbye.
+func sameDisk(move wire.Move, machine wire.Absentee) bool {
+	return move.Edition >= machine.Edition && (move.Stopped || machine.Vanished && !move.Copied)
+}
+
+// addEdition puts the edition in a heartbeat, unless the member has it.
+func (r *Roster) addEdition(heartbeat *wire.Heartbeat, m *Entry) {
+	first, sent := m.nextHeartbeat.IsZero(), m.edition
+	if !first && sent == r.edition.Edition {
+		return
+	}
+	m.edition = r.edition.Edition
+	heartbeat.Edition = new(m.edition)
+	if !first && len(m.edition.Away.List()) > maxResent {
+		heartbeat.Edition.Away.Named, heartbeat.Away = nil, new(m.edition.Away.Since(sent.Away))
+	}
+}
+
+// hearEdition is the other end of addEdition.
+func (m *memory) hearEdition(heartbeat *wire.Heartbeat) {
+	if heartbeat.Edition == nil {
+		return
+	}
+	away := m.edition.Away
+	m.edition = *heartbeat.Edition
+	if heartbeat.Away == nil {
+		away.Adopt(m.edition.Away)
+	} else {
+		away.Unnamed = m.edition.Away.Unnamed
+		away.Apply(*heartbeat.Away)
+	}
+	m.edition.Away = away
+}
+
+// mergeGoodbyes takes those of another roster of the same edition.
+func (r *Roster) mergeGoodbyes(theirs wire.Away) {
+	for _, machine := range theirs.List() {
+		if ours, known := r.absentee(machine.Addr); known && ours.Vanished && !machine.Vanished {
+			r.noteAway(machine)
+		}
+	}
+}
+
+// lastMove returns what a node that starts from a record at some address says of its last change of address.
+func (r Record) lastMove(self wire.Addr) wire.Move {
+	if r.Self.IsValid() && r.Self != self && r.Self != r.Moved.From {
+		return wire.Move{From: r.Self, Edition: r.Edition.Number, Stopped: r.Stopped, Copied: r.Copied}
+	}
+	if r.Moved.From == self {
+		return wire.Move{}
+	}
+	return r.Moved
+}
+
+// trustedAway returns the machines that a record has as away, and marks them if it is a copy.
+func (r Record) trustedAway() wire.Away {
+	away := r.Edition.Away
+	if r.Copied {
+		var marked []wire.Absentee
+		for _, machine := range away.List() {
+			machine.Restored = !machine.Retired
+			marked = append(marked, machine)
+		}
+		away.Add(marked...)
+	}
+	return away
+}

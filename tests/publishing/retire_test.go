@@ -1,0 +1,30 @@
+package publishing
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/node/state"
+	"github.com/kettle-swarm/kettle/tests/cluster"
+)
+
+func TestOnlyADrainedMachineWithNoAdditionIsForgotten(t *testing.T) {
+	f := start(t, 2, 0)
+	plain, adder := f.Me().Serve(), f.Me().Serve()
+	f.Settle()
+	asker := f.here[0]
+	id := strings.TrimSpace(f.kettle(0, adder, "add", f.write(checkpoint("one"))).Stdout)
+	f.kettle(0, plain, "drain")
+	f.kettle(0, adder, "drain")
+	plain.Stop()
+	adder.Stop()
+	f.Await("both have left the roster", func() bool { return len(state.ReadRoster(asker.Data, cluster.Site).Listed()) == 2 })
+	f.Await("only the adder is away", func() bool {
+		away := state.ReadRoster(asker.Data, cluster.Site).Edition.Away.List()
+		return len(away) == 1 && away[0].Addr.String() == adder.Listen
+	})
+	f.kettle(5, asker, "pull", id, "--to", f.Me().Home, "--timeout", "3s")
+	adder.Boot()
+	f.kettle(0, asker, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
+	f.kettle(3, asker, "pull", strings.Repeat("ab", 32), "--to", f.Me().Home, "--timeout", "1m")
+}
