@@ -30,6 +30,12 @@ What it costs:
 - A daemon with a namespace stops up to 2 s later, if no member answers it.
 - Each restart sends the list to every member, about 25 bytes for each machine, and each saves it in the new file `names/votes`.
 
+## If the roster has two majorities
+
+The electorate is a second guard. A run that has restarted has no vote, and a machine that joins after a cut is not admitted. So neither a lost answer to a goodbye nor late joiners let both sides
+publish (`internal/node/names/quorums_test.go`). But it changes in one step. When a test gave both sides a majority of the roster with no restart, and cut them just as the registrar changed the electorate, both published.
+Names thus rely on the roster there. A change in two steps would about triple what each restart sends, and was not made.
+
 ## Wiped machines that reach nobody else
 
 Two of them started an electorate, denied every tag and bound taken ones. They see exactly what they would at a first start, but that does not

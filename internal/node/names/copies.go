@@ -435,6 +435,7 @@ func (c *copies) giveUp(key uint64, spare func(*keptCopy) bool) {
 }
 
 // report describes the node's copies, and says which of the wanted bindings it has the files of without keeping them.
+// It says that beside a refusal or a stall, since another node can then fetch them from this one.
 func (c *copies) report(wanted []uint64) wire.Keeper {
 	s := c.service
 	node := s.asKeeper()
@@ -450,14 +451,13 @@ func (c *copies) report(wanted []uint64) wire.Keeper {
 			state = min(state, wire.CopyFilling) // It would not outlast a restart.
 		}
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: state})
-		said[key] = true
+		said[key] = state != wire.CopyStalled
 	}
 	if c.drained {
 		node.Room = 0
 	}
 	for key := range c.refused {
 		node.Copies = append(node.Copies, wire.Copy{Key: key, State: wire.CopyRefused})
-		said[key] = true
 	}
 	c.mu.Unlock()
 	for _, key := range wanted {

@@ -100,8 +100,9 @@ func (s *Service) Unpublish(ctx context.Context, target source.Target, waiting f
 		heard, err = s.withMajority(ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true}, waiting)
 	}
 	s.copies.review(ctx) // On a full disk, this makes the room for the save.
+	s.saveOrWarn()       // The majority counted this node only if it could save.
 	d := s.doubtAfter(heard)
-	return Outcome{Bindings: tagged, Unanswered: d.unanswered, Caveat: d.caveat}, cmp.Or(s.save(), err)
+	return Outcome{Bindings: tagged, Unanswered: d.unanswered, Caveat: d.caveat}, err
 }
 
 // withMajority is catchUp for a change. It waits until this node's own site is among those that answer.

@@ -97,6 +97,7 @@ func (r *registrar) run() {
 		r.gather(r.ctx, ask)
 		r.tendVotes()
 		r.repair(registry.NewCopyIndex(r.keepers(wire.ReachFleet)))
+		r.endBeaten()
 	}
 }
 

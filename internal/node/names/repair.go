@@ -61,7 +61,7 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 		}
 		lacking[key] = short
 		if time.Now().After(until) {
-			notice.Warnings = append(notice.Warnings, shortage(b, whole))
+			notice.Warnings = append(notice.Warnings, shortage(b, whole, len(index.Having(key, wire.CopyCached)) > 0))
 		}
 		if time.Since(short.since) < r.cfg.Grace {
 			continue
@@ -88,6 +88,34 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 	r.give(orders[:min(len(orders), maxOrders)])
 }
 
+// endBeaten unpublishes the bindings that have lost their tags, in case their publishers have died. One of them may have been
+// confirmed in a site that has yet to say so. So every site must first hear of the winner, and answer.
+func (r *registrar) endBeaten() {
+	beaten := func() (bindings []wire.Binding) {
+		r.read(func(t *registry.Table) {
+			for _, b := range t.All() {
+				if b.Tentative && b.Live() && t.Beaten(b) {
+					bindings = append(bindings, b)
+				}
+			}
+		})
+		return bindings
+	}
+	before := beaten()
+	if len(before) == 0 {
+		return
+	}
+	heard := r.refresh(r.ctx, wire.NameSync{Reach: wire.ReachFleet, Spread: true})
+	if len(heard.Unanswered)+len(heard.MissingSeeds) > 0 || r.ctx.Err() != nil {
+		return
+	}
+	for _, b := range beaten() {
+		if slices.Contains(before, b) {
+			r.learn(registry.Unpublished(b))
+		}
+	}
+}
+
 // trimOrders returns the orders for the surplus keepers that are in this site.
 func (r *registrar) trimOrders(index *registry.CopyIndex, key uint64) (orders []order) {
 	surplus, enough := index.Surplus(key)
@@ -99,7 +127,10 @@ func (r *registrar) trimOrders(index *registry.CopyIndex, key uint64) (orders []
 	return orders
 }
 
-func shortage(b wire.Binding, whole int) string {
+func shortage(b wire.Binding, whole int, cached bool) string {
+	if whole == 0 && cached {
+		return fmt.Sprintf("%s has no keeper, and is only in a cache; it is copied as soon as a machine with room answers", b)
+	}
 	if whole == 0 {
 		return fmt.Sprintf("no machine that answers has a whole copy of %s; bring its keepers back, "+
 			"or publish the same files again", b)

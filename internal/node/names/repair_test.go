@@ -201,3 +201,32 @@ func TestASpareCopyIsKeptUntilTheOthersHaveBeenHashed(t *testing.T) {
 		}
 	})
 }
+
+func TestAMachineThatCannotKeepAReleaseIsStillItsSource(t *testing.T) {
+	for _, drained := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 7)
+			holder, keepers := site[1], site[5:]
+			holder.cache, holder.room = files, 1
+			keepers[0].room *= 2
+			if !drained {
+				holder.secure = noRoom
+			}
+			f.boot(site...)
+			if _, err := holder.Drain(t.Context(), !drained, func(string) {}); err != nil {
+				t.Fatal(err)
+			}
+			f.mustPublish(keepers[1], "v1")
+			f.kill(keepers...)
+			time.Sleep(time.Minute)
+			if kept := slices.DeleteFunc(site[:5], func(m *machine) bool { return !m.copies.has(registry.Key(release)) }); len(kept) != 2 {
+				t.Errorf("if it is drained is %t, and %d machines keep the release", drained, len(kept))
+			}
+		})
+	}
+}
+
+func noRoom(context.Context, []source.Entry, func()) error {
+	return errcode.New(errcode.NoSpace, "there is no room for a copy of its own")
+}

@@ -192,3 +192,29 @@ func TestALookupConfirmsATagWhosePublisherHasDied(t *testing.T) {
 		}
 	})
 }
+
+func TestABeatenBindingWhosePublisherHasDiedIsEndedOnceEverySiteAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site, other := f.addSite("here", 3), f.addSite("there", 1)
+		f.boot(site...)
+		f.boot(other...)
+		f.mustPublish(site[0], "v1")
+		loser := release
+		loser.ID[0]++
+		loser.Sequence, loser.Tentative = 1, true
+		live := func() bool {
+			time.Sleep(time.Minute)
+			b, _ := site[2].binding(registry.Key(loser))
+			return b.Live()
+		}
+		f.move(1, other...)
+		if site[1].learn(loser); !live() {
+			t.Error("it was ended, though the silent site may have confirmed it")
+		}
+		if f.move(0, other...); live() {
+			t.Error("it is still kept")
+		}
+		f.wantLatest(site[2], "v1")
+	})
+}

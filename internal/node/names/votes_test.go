@@ -608,3 +608,15 @@ func TestAnIdentifierIsNotUnknownWhileItsOnlyHolderIsLongAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnpublishSucceedsOnAMachineThatCannotSaveIt(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		log := site[2].config.Data + "/names/bindings"
+		if err := os.Remove(log); err != nil || os.Mkdir(log, 0o700) != nil {
+			f.t.Fatal(err)
+		}
+		if _, err := site[2].Unpublish(f.t.Context(), target, func(string) {}); err != nil || f.lookUp(site[1], "v1") != "none" {
+			f.t.Errorf("the unpublish ended with %v, and the tag is %q", err, f.lookUp(site[1], "v1"))
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -282,7 +283,7 @@ func TestAnIdentifier(t *testing.T) {
 		s.remember(question, c.replies...)
 		var a *wire.Answer
 		s.passUntil(time.Minute, func() bool { a = s.answer(0); return a.Listing != nil || a.Problem != nil })
-		if a.Listing != nil && a.Listing.Commit != c.commit || a.Problem != nil && a.Problem.Kind != c.problem || *a == (wire.Answer{}) {
+		if a.Listing != nil && a.Listing.Commit != c.commit || a.Problem != nil && a.Problem.Kind != c.problem || reflect.DeepEqual(*a, wire.Answer{}) {
 			t.Errorf("%s: got %+v", name, a)
 		}
 		if len(s.agents()) > 0 {

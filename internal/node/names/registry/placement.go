@@ -68,7 +68,9 @@ func (c *CopyIndex) Having(key uint64, states ...wire.CopyState) (nodes []wire.K
 func (c *CopyIndex) Candidates(key uint64, first wire.Keeper) []wire.Keeper {
 	states := map[wire.Addr]wire.CopyState{}
 	for _, h := range c.copies[key] {
-		states[h.Addr] = h.state
+		if _, said := states[h.Addr]; !said || h.state != wire.CopyCached {
+			states[h.Addr] = h.state
+		}
 	}
 	cost := func(node wire.Keeper) []int64 {
 		state := states[node.Addr]
@@ -110,14 +112,17 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 		return wire.Keeper{}, false
 	}
 	first := slices.MinFunc(sources, func(a, b wire.Keeper) int { return cmp.Compare(a.Site, b.Site) })
-	if first.Site != site || adopting {
+	unfit := slices.Concat(keepers, c.Having(key, wire.CopyRefused))
+	fit := func(node wire.Keeper) bool {
+		return !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr })
+	}
+	if first.Site != site || adopting && fit(first) { // One that has the files and cannot keep them still serves them.
 		return first, first.Site == site
 	}
-	unfit := slices.Concat(keepers, c.Having(key, wire.CopyRefused))
 	candidates := c.Candidates(key, first)
 	slices.SortStableFunc(candidates, func(a, b wire.Keeper) int { return cmp.Compare(asked[a.Addr], asked[b.Addr]) })
 	for _, node := range candidates {
-		if !slices.ContainsFunc(unfit, func(other wire.Keeper) bool { return other.Addr == node.Addr }) {
+		if fit(node) {
 			return node, true
 		}
 	}

@@ -1,0 +1,54 @@
+package names
+
+import (
+	"slices"
+	"testing"
+)
+
+// In these tests the membership has gone wrong, and tells both sides of a cut that they have a majority.
+
+// wantOneVoice checks that two sides do not both publish, since they could then bind one tag twice.
+func (f *fleet) wantOneVoice(a, b *machine) {
+	f.t.Helper()
+	if f.publish(a, "left") == nil && f.publish(b, "right") == nil {
+		f.t.Error("both sides have published")
+	}
+}
+
+func TestAGoodbyeWhoseAnswerIsLostGivesNamesNoSecondVoice(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		onSite(t, 5, func(f *fleet, site []*machine) {
+			leaver, far := site[2], site[2:]
+			if f.move(1, site[3:]...); !heard {
+				f.move(1, leaver)
+			}
+			f.stop(leaver)
+			f.agree(site[:2], site[:2]...)
+			f.move(1, leaver)
+			f.start(leaver)
+			f.agree(site, far...)
+			f.wantOneVoice(site[0], leaver)
+			f.agree(far, far...)
+			f.wantOneVoice(site[0], leaver)
+		})
+	}
+}
+
+func TestVotersThatJoinAfterACutGiveNamesNoSecondVoice(t *testing.T) {
+	for _, size := range []int{2, 3} { // The third is a machine that has joined just before the cut.
+		onSite(t, size, func(f *fleet, site []*machine) {
+			far := slices.Concat(site[1:], f.addSite("here", 3-size))
+			late := f.addSite("here", 2)
+			f.move(1, far...)
+			f.start(slices.Concat(late, far[size-1:])...)
+			all, near := slices.Concat(site[:1], far, late), slices.Concat(site[:1], late)
+			f.agree(all, near...)
+			f.agree(slices.Concat(far, site[:1]), far...)
+			f.wantOneVoice(site[0], site[1])
+			f.kill(site[0])
+			f.start(site[0])
+			f.agree(all, near...)
+			f.wantOneVoice(site[0], site[1])
+		})
+	}
+}
