@@ -238,3 +238,18 @@ func TestASiteThatWasDrainedBelowItsFirstSizeCanBeginToPublish(t *testing.T) {
 		f.mustPublish(site[1], "v1")
 	})
 }
+
+func TestASiteOutlastsACrashJustAfterAMachineHasMoved(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		old, moved := site[2], f.addSite("here", 1)[0]
+		f.move(1, old) // Its address falls silent, so the roster keeps that for a while.
+		f.kill(old)
+		moved.config.Data = old.config.Data
+		f.start(moved)
+		up := []*machine{site[0], site[1], moved}
+		f.agree(f.machines, up...)
+		f.kill(up...)
+		f.boot(up...)
+		f.mustPublish(moved, "v2")
+	})
+}

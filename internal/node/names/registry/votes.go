@@ -63,7 +63,15 @@ func Absent(e wire.Electorate, answers []wire.Voter) (absent []wire.Addr) {
 // if nobody is Absent.
 func Succeed(e wire.Electorate, roster []wire.Addr, admitted []wire.Voter) (next wire.Electorate, changed bool) {
 	known := byAddr(slices.Concat(e.Voters, admitted))
+	answered, disks := byAddr(admitted), map[uint32]bool{}
+	for _, v := range admitted {
+		disks[v.Disk] = true
+	}
 	for _, v := range e.Voters {
+		// Its disk is about to stand for a run at another address, so nothing could answer for it any more.
+		if _, here := answered[v.Addr]; !here && !v.Left && disks[v.Run] {
+			delete(known, v.Addr)
+		}
 		// A run that has left stays listed while the roster has it, or an answer from before that would admit it again.
 		if v.Left && identity(known[v.Addr]) == identity(v) {
 			known[v.Addr] = v
