@@ -28,6 +28,8 @@ type lease struct {
 	// round is set while the lease is a draft, which its fetcher has not been sent.
 	round   uint64
 	revoked time.Time // zero until it is asked back
+	// redated is set if it is older than granted says: it was adopted from its fetcher, or has been revived.
+	redated bool
 	// races is set for an import of pieces that the origin is bringing too.
 	races bool
 	// lapsed is set once its fetcher has gone silent, and may or may not have the pieces.

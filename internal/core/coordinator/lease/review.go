@@ -20,7 +20,7 @@ func (p *plan) revive() {
 	for _, l := range p.leases {
 		if l.lapsed && !l.askedBack() && l.to.Present() {
 			l.lapsed = false
-			l.granted = p.now
+			l.granted, l.redated = p.now, true
 			l.epoch = 0
 		}
 	}

@@ -192,7 +192,7 @@ func (t *Table) Adopt(now time.Time, m *availability.Member, working []wire.Leas
 	for _, w := range working {
 		switch l, h := t.leases.find(m, w.ID), m.Holding(w.Key); {
 		case l == nil && h != nil:
-			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now, ratio: 1})
+			t.add(&lease{Lease: w, to: m, release: h.Want.Release, granted: now, redated: true, ratio: 1})
 		case l != nil && l.askedBack(): // The Revoke may have been lost with the last session.
 			t.cfg.Send(m.Addr, &wire.Revoke{ID: l.ID})
 		}
@@ -289,7 +289,11 @@ func (t *Table) fetched(now time.Time, l *lease, ret wire.Return) {
 	}
 	health := t.origin.health(l.release)
 	wasFailing := health.Failing()
-	health.Record(now, l.granted, l.Lease, ret)
+	granted := l.granted
+	if l.redated && ret.Problem == nil { // It may have been served before the origin began to fail, and so shows no recovery.
+		granted = time.Time{}
+	}
+	health.Record(now, granted, l.Lease, ret)
 	if health.Failing() && !wasFailing {
 		// Drafts pile up while a replica is slow to confirm them. Withdraw them, because a failing origin gets one
 		// lease at a time, and each failure may cost slack.
