@@ -11,6 +11,6 @@ Found by: a tester of operations, on real daemons.
 **The fix.** Each such machine that the selection matches is named, with the advice to run the command again, and is in the JSON as `gone`. The exit code still speaks of the members.
 To fail for it would make every such command fail after a scale-down.
 
-**The cost.** A line for each machine that has left in the last day.
+**The cost.** A line for each of up to 20 machines that are [away](who-is-away.md), or have left in the last day. `kettle nodes` lists those too.
 
 **Test.** `TestACommandForAllMachinesNamesOneThatHasLeft`.

@@ -26,6 +26,9 @@ With --site, --label, --host or --all, it acts on the selected machines instead
 of this one, and only root and the daemon's user may run it. Exit 0 then means
 that every one of them has done it; the others are named.`
 
+// maxNamedGone is how many machines that have left are named.
+const maxNamedGone = 20
+
 // addFleetFlags lets a command that manages a store act on other machines.
 func addFleetFlags(cmd *cobra.Command, opts *manageOptions) {
 	cmd.Long += fleetHelp
@@ -50,7 +53,11 @@ func runManageFleet(cmd *cobra.Command, opts manageOptions) error {
 	} else {
 		_, err = io.WriteString(cmd.OutOrStdout(), progress.Printable(describeFleetReport(opts.request, report.Machines)))
 	}
-	for _, m := range report.Gone {
+	for i, m := range report.Gone {
+		if i == maxNamedGone {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Nor were %d more, which `kettle nodes` lists.\n", len(report.Gone)-i)
+			break
+		}
 		fmt.Fprint(cmd.ErrOrStderr(), progress.Printable(fmt.Sprintf(
 			"%s  %s was not asked, since it has left its site. If it comes back, run this again.\n", m.Site, machineName(m))))
 	}

@@ -62,7 +62,7 @@ func TestACommandForAllMachinesNamesOneThatHasLeft(t *testing.T) {
 	for _, command := range []string{"pin", "unpin", "rm"} {
 		c.Await(command+" names the machine", func() bool {
 			r := operator.Start("kettle", command, "--data", operator.Data, "--all", "org/model")()
-			return strings.Contains(r.Stderr, away.Listen+") was not asked")
+			return strings.Contains(r.Stderr, away.Listen) && strings.Contains(r.Stderr, "was not asked")
 		})
 	}
 }

@@ -83,6 +83,7 @@ type jobsSite struct{ *Coordinator }
 func newBoard(c *Coordinator) *jobs.Board {
 	cfg := jobs.Config{
 		Self: c.cfg.Self, Name: c.cfg.Site, Tracker: c.tracker, Site: jobsSite{c}, Inherited: c.cfg.Directory,
+		Away: func() wire.Away { return c.roster.Away() },
 	}
 	for _, s := range c.sites {
 		cfg.Others = append(cfg.Others, s.Name)

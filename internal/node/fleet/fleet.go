@@ -70,7 +70,7 @@ const (
 	Up State = "up"
 	// Silent machines are in their site's roster, and did not answer.
 	Silent State = "silent"
-	// Gone machines have left their site, or been given up for dead, within the last day.
+	// Gone machines have left their site, or been given up for dead: within the last day, or so that they count as away.
 	Gone State = "gone"
 )
 

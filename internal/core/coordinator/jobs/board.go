@@ -70,6 +70,8 @@ type Config struct {
 	Others  []string
 	Tracker *availability.Tracker
 	Site    Site
+	// Away, if set, returns the machines that have left the site, and may come back.
+	Away func() wire.Away
 	// Inherited is what earlier coordinators told this node.
 	Inherited Directory
 }

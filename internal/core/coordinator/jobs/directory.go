@@ -97,7 +97,13 @@ func (b *Board) list(id uint64) *wire.MachineList {
 		ID: id, Site: b.cfg.Name, Coordinator: b.cfg.Self, Others: b.cfg.Others, Unsure: Clip(b.cfg.Site.Unsure()),
 		Holdups: b.holdups.named,
 	}
-	rest := maps.Clone(b.directory)
+	rest := map[wire.Addr]*listed{}
+	if b.cfg.Away != nil { // Unlike the directory, that outlasts a restart of the site.
+		for _, machine := range b.cfg.Away().List() {
+			rest[machine.Addr] = &listed{MachineInfo: wire.MachineInfo{Addr: machine.Addr}}
+		}
+	}
+	maps.Copy(rest, b.directory)
 	for _, m := range b.sortedMembers() {
 		info := wire.MachineInfo{Addr: m.Addr}
 		if e := rest[m.Addr]; e != nil {
