@@ -157,3 +157,20 @@ func TestMissingSeedsRaiseNoDoubtIfTheyCannotBeASecondSite(t *testing.T) {
 		})
 	}
 }
+
+func TestOneGiveUpIsEnoughAfterMostSeedsAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 3)
+		for _, m := range site {
+			m.config.Seeds, m.config.BootstrapExpect = func() []wire.Addr { return addrsOf(site) }, 1
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		f.kill(site[:2]...)
+		f.agree(site[2:], site[2])
+		site[2].GiveUp(t.Context())
+		time.Sleep(callTimeout)
+		f.wantLatest(site[2], "v1")
+	})
+}

@@ -166,7 +166,10 @@ func (s *Service) GiveUp(ctx context.Context) {
 	heard, err := s.refresh(ctx, ask, 0)
 	if err != nil || slices.Contains(heard.Unanswered, s.cfg.Site) {
 		s.changeElectorate(registry.Dissolve)
-		heard, _ = s.refresh(ctx, ask, 0) // The next poll does as well.
+		if !pause(ctx, headCountLife, nil) { // The count that has just failed would answer again, and names no seed.
+			return
+		}
+		heard, _ = s.refresh(ctx, ask, 0)
 	}
 	// An electorate that the registrar makes meanwhile may undo this, or may be the first without those seeds.
 	for deadline := time.Now().Add(callTimeout); len(heard.MissingSeeds) > 0 && time.Now().Before(deadline); {
