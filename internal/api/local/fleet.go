@@ -28,7 +28,7 @@ func (c Client) AskFleet(ctx context.Context, r fleet.Request) (fleet.Report, er
 		case answer.Machine != nil:
 			machines = append(machines, *answer.Machine)
 		case answer.Fleet != nil:
-			return fleet.Report{Machines: machines, Unlisted: answer.Fleet.Unlisted}, nil
+			return fleet.Report{Machines: machines, Gone: answer.Fleet.Gone, Unlisted: answer.Fleet.Unlisted}, nil
 		default:
 			return fleet.Report{}, errUnexpected
 		}
@@ -54,5 +54,5 @@ func (x *exchange) askFleet(ctx context.Context, r fleet.Request) error {
 			return err
 		}
 	}
-	return x.send(reply{Fleet: &fleet.Report{Unlisted: report.Unlisted}}, nil)
+	return x.send(reply{Fleet: &fleet.Report{Gone: report.Gone, Unlisted: report.Unlisted}}, nil)
 }
