@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -80,6 +81,16 @@ func (n *Node) Stop() {
 
 // Signal sends the daemon a signal, such as SIGSTOP.
 func (n *Node) Signal(signal os.Signal) { n.c.Must(n.process.Process.Signal(signal)) }
+
+// Pause sends SIGSTOP, and waits until it has taken effect.
+func (n *Node) Pause() {
+	n.Signal(syscall.SIGSTOP)
+	var err error = syscall.EINTR
+	for errors.Is(err, syscall.EINTR) {
+		_, err = syscall.Wait4(n.process.Process.Pid, nil, syscall.WUNTRACED, nil)
+	}
+	n.c.Must(err)
+}
 
 // Restart kills the daemon, and starts it again with more flags.
 func (n *Node) Restart(flags ...string) {

@@ -455,3 +455,26 @@ func TestABaitDoesNotMakeAnAdditionPublic(t *testing.T) {
 		t.Errorf("the webseed answered %d", status)
 	}
 }
+
+func TestAPinOfWhatWasPulledByIdentifierAnswersForItsCommit(t *testing.T) {
+	common := hub.File{Path: "README.md", Size: 100, Plain: true, Content: "in both"}
+	repo, secret := withNested(public), withNested(gated, token)
+	repo.Files, secret.Files = append(repo.Files, common), append(secret.Files, common)
+	c := cluster.New(t, 0, repo, secret)
+	nodes := c.Serve(3)
+	r := pullRelease(c, nodes[0], repo, "")
+	pinner := nodes[1]
+	pinner.Run(0, "kettle", "pull", "--data", pinner.Data, r.id, "--to", "got")
+	pinner.Run(0, "kettle", "pin", "--data", pinner.Data, r.id)
+	pullRelease(c, pinner, secret, token)
+	c.Hub.SetAccess(repo.Name, hub.Private)
+	for _, n := range []*cluster.Node{nodes[2], pinner} {
+		c.Await("the hub refuses, and the pin answers", func() bool {
+			got := pulls(c, n, "", repo.Name+"@"+r.commit)
+			if got.Code != 0 {
+				t.Fatalf("the pull exited with %d:\n%s", got.Code, got.Stderr)
+			}
+			return strings.Contains(got.Stderr, "an operator has pinned it")
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -96,6 +97,27 @@ func (c *conn) receiveRest(first []byte, message any) error {
 		return malformed(err)
 	}
 	return nil
+}
+
+// checkWaiting fails if the other end has hung up. Reading would show that too, but only after what it had sent.
+func (c *conn) checkWaiting() error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	state := []unix.PollFd{{Events: unix.POLLIN}}
+	if err := raw.Control(func(fd uintptr) {
+		state[0].Fd = int32(fd)
+		for _, err = unix.Poll(state, 0); errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(state, 0)
+		}
+	}); err != nil {
+		return err
+	}
+	if state[0].Revents&unix.POLLHUP != 0 {
+		return context.Canceled
+	}
+	return err
 }
 
 // closeIfAny closes a file that was only read, so that closing cannot lose data.

@@ -34,7 +34,7 @@ func (x *exchange) manage(ctx context.Context, r inventory.Request) error {
 	if err != nil {
 		return err
 	}
-	report, err := manager.Manage(ctx, r, inventory.Caller{UID: uid, Operator: x.fromOperator()})
+	report, err := manager.Manage(ctx, r, inventory.Caller{UID: uid, Operator: x.fromOperator(), Confirm: x.checkWaiting})
 	if err != nil {
 		return err
 	}

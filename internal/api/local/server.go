@@ -188,6 +188,9 @@ func (x *exchange) tell(r reply) { _ = x.send(r, nil) }
 func (x *exchange) answer(ctx context.Context) error {
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
+	if err == nil && (r.Publish != nil || r.Unpublish != "" || r.Drain != nil || r.GiveUp || r.Volumes != nil) {
+		err = x.checkWaiting() // A command that was interrupted while the node was paused must not undo a later one.
+	}
 	switch {
 	case err != nil:
 		return err

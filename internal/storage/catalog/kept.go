@@ -71,7 +71,37 @@ func (c *Catalog) Search(target source.Target, accept func(Item) bool) (source.L
 			best, found = l, true
 		}
 	}
+	if found && target.Origin() == source.HubOrigin {
+		best.Files = c.withRootsByIdentifier(best)
+	}
 	return best, found
+}
+
+// withRootsByIdentifier returns a commit's files, with the roots of those that were pulled from it by identifier. Such a pull
+// has a record of its own, but a root is as much the sign of a delivery there.
+func (c *Catalog) withRootsByIdentifier(l source.Listing) []source.Entry {
+	files := slices.Clone(l.Files)
+	take := func(r record) {
+		if from := r.Listing; from.Repo != l.Repo || from.Commit != l.Commit || from.Realm != l.Realm || from.Private && !l.Private {
+			return
+		}
+		for i, e := range files {
+			if at, ok := r.find(e.Path); ok && e.Root.IsZero() && r.Listing.Files[at].Key == e.Key {
+				files[i].Root = r.Listing.Files[at].Root
+			}
+		}
+	}
+	for _, r := range c.keptRecords() {
+		take(r.record)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, found := range rank(c.group(unnamedGroup), func(s summary) (time.Time, bool) { return s.taken, s.commit == l.Commit }) {
+		if r, ok := c.read(found.at); ok {
+			take(r)
+		}
+	}
+	return files
 }
 
 func (r keptRecord) answer(target source.Target) (l source.Listing, ok bool) {
