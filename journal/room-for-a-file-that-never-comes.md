@@ -7,21 +7,23 @@ with no source.
 
 **Cause.** A node makes room for a whole file as it opens it, and only then tells the coordinator that it wants it.
 
-**Fix.** The lookup of an identifier already learns whether any node that answered has all the files, and its answer now says so. If none has, and they have no
-origin, the pull evicts no last copy: it exits 6 and says why. It still evicts what the site has elsewhere, and with room to spare it waits as before.
+**First fix, and what it broke.** The lookup said whether any one node had all the files. If none had, a pull that needed the room of a last copy exited 6.
+That refused a pull of the part that a peer had, of files that were spread over several peers, and one whose holder was restarting. The answer could be five seconds
+old, and came from the holder's memory and not its disk. Two patches for the room of a pull's copies then left it unmade when it was needed.
 
-A tester of this fix found that the room for a pull's copies was still made beforehand, at the price of a last copy. For such files it no longer is.
+**Fix.** One rule replaces those. Before a pull by identifier evicts a last copy, for its files or for their copies, the fleet is asked afresh. Each node that knows
+the identifier says which files it has whole on its disk, and the coordinator merges the replies. The eviction goes ahead once every chosen file is somewhere. Until then the
+pull waits and says why, as it would with room to spare. Files with an origin or with keepers need no such question, and neither does evicting what the site has elsewhere.
 
-**Cost.** One more field in an answer. On a full store, such a pull is also refused if its only holder is away just then, or if its files are spread over
-several machines. A holder that is lost after the lookup, whose answer a site may reuse for five seconds, can still cost an eviction.
-No cure for that has been tried; `TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup` shows it.
+**Cost.** A lookup by identifier looks at each file on the disk. A pull that evicts a last copy makes one more lookup, and one every two seconds while it waits.
+A holder that has the files only as part of other releases is not found, so such a pull waits until room is made by hand.
 
-**Tests.** `TestAPullThatHasNoSourceEvictsNothing` and `TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource`.
-`TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas` shows the needless refusal, and is expected to fail.
+**What is left.** A holder can still be lost after it has answered, up to the last byte. If the old file and the new one do not both fit, the old one must go before the
+new one is whole, so no later question helps. The only other ways are to pass the quota, which a full disk does not allow, or never to evict an addition's last copy. Then
+every store in a fleet that hands round additions would fill up for good, and that is what `pin` and `publish` are for.
+`TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsWhileItSends` is expected to fail.
 
-**What the second fix broke.** A tester then showed that it made no room for such copies at all, even of files that are stored. It now holds back only while a
-chosen file is missing. If that comes after all and its copy does not fit, the pull's second reckoning makes the room.
-`TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition` shows it.
-
-That is not enough if a copy fails while another file is still missing. Making the room, but sparing last copies, should cure it, and has not been tried.
-`TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited` is expected to fail.
+**Tests.** `TestAPullThatHasNoSourceEvictsNothing`, `TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource`,
+`TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup`, `TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas`,
+`TestAFullNodeGetsAnAdditionThatIsSpreadOverItsPeers`, `TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition` and
+`TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited`.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
@@ -77,10 +78,49 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 	if err := admitted.makeRoom(ctx, listing.Files); err != nil {
 		return id, err
 	}
-	if slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
-		return id, nil
+	if !slices.ContainsFunc(files, func(f Addition) bool { return f.Private }) {
+		if err := n.saveAdded(listing, ids, had); err != nil {
+			return id, err
+		}
 	}
-	return id, n.saveAdded(listing, ids, had)
+	n.overlaps.note(source.Keys(listing.Files))
+	return id, nil
+}
+
+// overlaps tells the additions that wait for quota what others have added meanwhile. Additions that overlap in time must fit
+// together, or all would succeed and only the last be kept. It is safe for concurrent use.
+type overlaps struct {
+	mu      sync.Mutex
+	waiting map[*[]source.Key]bool
+}
+
+// watch returns a function that lists what has been added since, until stop is called.
+func (o *overlaps) watch() (added func() []source.Key, stop func()) {
+	keys := new([]source.Key)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting == nil {
+		o.waiting = map[*[]source.Key]bool{}
+	}
+	o.waiting[keys] = true
+	added = func() []source.Key {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return slices.Clone(*keys)
+	}
+	return added, func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		delete(o.waiting, keys)
+	}
+}
+
+func (o *overlaps) note(added []source.Key) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for keys := range o.waiting {
+		*keys = append(*keys, added...)
+	}
 }
 
 // promisePatience is how long an addition waits for quota that is set aside for others.
@@ -88,6 +128,8 @@ const promisePatience = 10 * time.Minute
 
 // admitAdditions sets quota aside for files, or fails, before storing them has pushed anything out. The caller must end it.
 func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission, error) {
+	addedMeanwhile, stop := n.overlaps.watch()
+	defer stop()
 	keys := make([]source.Key, len(files))
 	for i, f := range files {
 		info, err := f.File.Stat()
@@ -96,7 +138,7 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 		}
 		keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path)), Size: info.Size()} // as if it were new
 	}
-	promise, err := n.collector.PromiseQuota(ctx, keys)
+	promise, err := n.collector.PromiseQuota(ctx, keys, addedMeanwhile)
 	a := admission{Promise: promise, collector: n.collector}
 	if !errcode.Is(err, errcode.NoSpace) {
 		return a, err
@@ -113,7 +155,7 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 	// Another addition may be of the same files, which shows only once it has stored them.
 	for end := time.Now().Add(promisePatience); ; time.Sleep(progressPause) {
 		crowded := n.collector.HasPromised()
-		a.Promise, err = n.collector.PromiseQuota(ctx, keys)
+		a.Promise, err = n.collector.PromiseQuota(ctx, keys, addedMeanwhile)
 		if !errcode.Is(err, errcode.NoSpace) || !crowded && !n.collector.HasPromised() || time.Now().After(end) {
 			return a, err
 		}

@@ -212,7 +212,9 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Listing = &pinned
 		memory.Pinned = true
 	}
-	memory.Lacking = !q.Target.ID.IsZero() && memory.Listing != nil && g.lacksSome(memory.Listing.Files)
+	if !q.Target.ID.IsZero() && memory.Listing != nil {
+		memory.Lacks = wire.LacksOf(memory.Listing.Files, func(e source.Entry) bool { return g.lacks(e) || g.store.Vanished(e.Key) })
+	}
 	if q.Target.Origin() != source.NoOrigin && q.Refusal == 0 {
 		repo := ledgerName(q.Target)
 		memory.Verdicts = wire.Verdicts{
@@ -251,13 +253,13 @@ func (g *gate) search(q wire.Question) (source.Listing, bool) {
 	return g.catalog.Search(q.Target, func(item catalog.Item) bool { return g.offers(item, q) })
 }
 
-// lacksSome reports whether any of some files is not whole on this node.
-func (g *gate) lacksSome(files []source.Entry) bool {
-	return slices.ContainsFunc(files, func(e source.Entry) bool {
-		record, _ := g.store.Record(e.Key)
-		return !record.Sealed && e.Key.Size > 0
-	})
+// lacks reports whether a file is not whole on this node.
+func (g *gate) lacks(e source.Entry) bool {
+	record, _ := g.store.Record(e.Key)
+	return !record.Sealed && e.Key.Size > 0
 }
+
+func (g *gate) lacksSome(files []source.Entry) bool { return slices.ContainsFunc(files, g.lacks) }
 
 // pinnedAddition returns the listing of an identifier whose files are pinned and whole here, and have no origin. An origin's
 // listing of the same content would not do in an outage, since it may know the files by keys that no node has.

@@ -119,6 +119,7 @@ type Node struct {
 	openFiles *openFiles
 	wants     *wants
 	windows   windows
+	overlaps  overlaps
 	resolver  *resolver
 	saves     *saveQueue
 	// announcing has the revisions whose pins are being announced; see noteSaved.

@@ -29,17 +29,6 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 // Holds returns the folders that the node keeps for its users.
 func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
 
-// MakeRoomForCopies is [gc.Collector.MakeRoomForCopies].
-func (n *Node) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error {
-	return n.collector.MakeRoomForCopies(ctx, files, copies)
-}
-
-// HasWhole reports whether a file is stored and sealed.
-func (n *Node) HasWhole(key source.Key) bool {
-	record, _ := n.openFiles.store.Record(key)
-	return record.Sealed
-}
-
 // WillCopy is [storage.Store.WillCopy].
 func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }
 

@@ -65,6 +65,7 @@ func (n *Node) fetchPart(ctx context.Context, target source.Target, listing sour
 	if !target.ID.IsZero() && n.names.Published(target.ID) {
 		p.published = target.ID
 	}
+	p.supplied = !n.mayBeLost(target)
 	p.lent, p.began = expected > 0, time.Now()
 	defer func() { p.drop(p.wants) }()
 	defer n.windows.leave(p)
@@ -186,6 +187,8 @@ type pull struct {
 	excused time.Time
 	// published is the identifier that was asked for, if some tag had it when the pull began.
 	published manifest.Hash
+	// supplied is false while the pull may evict no last copy.
+	supplied bool
 	// stuckSince is since when some file has been waiting, or zero.
 	stuckSince time.Time
 }
@@ -200,7 +203,7 @@ func (p *pull) want() {
 			location: p.listing.Locate(p.queue[0]), token: p.token, credential: credentialOf(p.question),
 			release: p.release, private: p.listing.Secret(), granted: p.granted,
 		}
-		x.unsupplied = p.listing.Lacking && !x.hasOrigin() && p.published.IsZero()
+		x.unsupplied = !p.supplied && p.node.needsPeers(p.listing, p.queue[0])
 		x.pinned = p.node.gate.pinsUsed.has(p.listing.Target(), p.question.Credential, accessLimit)
 		if !p.lent { // A borrower checks each piece as it reads it.
 			x.asked = time.Now()
@@ -287,7 +290,9 @@ func (p *pull) tell(f status.File) {
 
 func (p *pull) deliver(ctx context.Context, g grant) error {
 	entry := g.want.location.Entry
-	if g.problem != nil {
+	if g.problem != nil && g.problem.Unsupplied {
+		return p.regroup(ctx)
+	} else if g.problem != nil {
 		p.noteRefusal(ctx, g.want)
 		return fmt.Errorf("%s: %w", entry.Path, g.problem)
 	}

@@ -70,7 +70,6 @@ func (n *Node) lookUpWithin(ctx context.Context, q wire.Question, token string, 
 		}
 		listing = n.confine(target, *answer.Listing)
 		listing.Asked, listing.Allowed = answer.Asked, answer.Asked.Add(answer.Lasted)
-		listing.Lacking = answer.Lacking
 		return listing, answer.Remembered, checkListing(target, *answer.Listing)
 	}
 }

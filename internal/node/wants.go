@@ -45,7 +45,7 @@ type want struct {
 	release    uint64
 	later      uint64 // as in [wire.Want]
 	private    bool
-	// unsupplied is set if the file has no origin, and no node was found that has all of its release.
+	// unsupplied is set if the file may never come, so that no last copy is evicted for it.
 	unsupplied bool
 	// pinned is set if the caller's access rests on a pin, and not on the hub's word.
 	pinned bool
@@ -267,7 +267,7 @@ func (w *wants) Failed(key source.Key, why *errcode.Error) {
 			waited = true
 		}
 	}
-	if waited {
+	if waited && !why.Unsupplied {
 		w.counters.counts.FailedFiles++
 	}
 	if waited || personal(why) { // The core takes it that every want has ended.

@@ -36,9 +36,7 @@ type Listing struct {
 	// this process's clock, and never later than the truth. Whoever keeps a listing judges its age by them.
 	Asked   time.Time `cbor:"-" json:"-"`
 	Allowed time.Time `cbor:"-" json:"-"`
-	// Lacking is set if it was found by its identifier, and no node that answered had all of its files.
-	Lacking bool    `cbor:"-" json:"-"`
-	Files   []Entry `json:"files"`
+	Files   []Entry   `json:"files"`
 	// Info is the hub's description of the commit, as a JSON object without the list of files. Clients decide by it how
 	// to load a model. It is empty if it was over MaxInfo.
 	Info []byte `cbor:"50,keyasint,omitempty" json:"info,omitempty"`

@@ -202,6 +202,12 @@ func (s *Store) Frees() map[source.Key]int64 {
 	return frees
 }
 
+// Vanished reports whether a file's data cannot be found on the disk, whatever its record says.
+func (s *Store) Vanished(key source.Key) bool {
+	_, _, found := s.statData(key)
+	return !found && key.Size > 0
+}
+
 func (s *Store) statData(key source.Key) (path string, info vfs.Info, ok bool) {
 	for _, suffix := range []string{sealedSuffix, partSuffix} {
 		if info, err := s.fs.Stat(s.path(key, suffix)); err == nil {

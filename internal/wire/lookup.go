@@ -64,8 +64,8 @@ type Answer struct {
 	Remembered bool `cbor:"4,keyasint,omitzero"`
 	// NoRoute is set if a remembered listing is given only because the member seems not to reach the hub at all.
 	NoRoute bool `cbor:"9,keyasint,omitzero"`
-	// Lacking is set if the question is an identifier, and no node that has answered has all of its files.
-	Lacking bool `cbor:"61,keyasint,omitzero"`
+	// Lacks has those of an identifier's files that no node which has answered has whole.
+	Lacks Lacks `cbor:"62,keyasint,omitempty"`
 	// Aliases are those of all the Memory replies, if the question is a refusal and no pin answers for it.
 	Aliases []Alias `cbor:"70,keyasint,omitempty"`
 	// Handed is set by an agent that took the files from Lookup.Confirmed, and did not read them itself.
@@ -101,8 +101,8 @@ type Memory struct {
 	Members int `cbor:"3,keyasint,omitzero"`
 	// Partial is set in a reply to another site if some members did not answer.
 	Partial bool `cbor:"4,keyasint,omitzero"`
-	// Lacking is set if the question is an identifier, and the sender lacks some of the listing's files.
-	Lacking bool `cbor:"5,keyasint,omitzero"`
+	// Lacks has those of an identifier's files that the sender does not have whole.
+	Lacks Lacks `cbor:"62,keyasint,omitempty"`
 	// PinHeard is set in reply to a refusal, if the sender has ever heard that a release of that name was pinned.
 	PinHeard bool `cbor:"6,keyasint,omitzero"`
 	// Aliases are set in reply to a refusal or to the news of a pin. They are the sender's names for pinned commits.

@@ -153,16 +153,31 @@ func TestAPullThatHasNoSourceEvictsNothing(t *testing.T) {
 	stored := filepath.Join(n.Data, "store", "content", fmt.Sprintf("sha256-%x-%d.sealed", sha256.Sum256(bytes.Repeat([]byte("b"), 3<<20)), 3<<20))
 	_, err := os.Stat(stored)
 	c.Must(err)
-	if r := me.Start("kettle", "pull", evicted, "--to", "got", "--timeout", "20s")(); r.Code != 6 || !strings.Contains(r.Stderr, "last copy") {
-		t.Errorf("the pull exits %d: %s", r.Code, r.Stderr)
-	}
+	finish := awaitsSupply(c, me, "pull", evicted, "--to", "got")
 	_, err = os.Stat(stored)
 	c.Must(err)
 
 	holder := c.Me().Serve()
 	c.Settle()
 	holder.Run(0, "kettle", "add", "--data", holder.Data, filepath.Join(me.Home, "a"))
-	c.Await("the pull makes room, now that it has a source", func() bool { return me.Start("kettle", "pull", evicted, "--to", "got")().Code == 0 })
+	finish()
+}
+
+// awaitsSupply starts a command, and returns once that says that it spares a last copy. It must exit 0 in the end.
+func awaitsSupply(c *cluster.Cluster, u cluster.User, args ...string) (finish func()) {
+	c.Helper()
+	wait := u.Start("sh", append([]string{"-c", `exec "$0" "$@" 2>said`, u.Command("kettle").Path}, args...)...)
+	said := func() string {
+		text, _ := os.ReadFile(filepath.Join(u.Home, "said"))
+		return string(text)
+	}
+	c.Await("the command waits for a holder", func() bool { return strings.Contains(said(), "last copy") })
+	return func() {
+		c.Helper()
+		if r := wait(); r.Code != 0 {
+			c.Errorf("the command exits %d: %s", r.Code, said())
+		}
+	}
 }
 
 func TestNoLastCopyIsEvictedForCopiesOfFilesThatHaveNoSource(t *testing.T) {
@@ -218,17 +233,27 @@ func TestAFullNodeGetsThePartOfAnAdditionThatAPeerHas(t *testing.T) {
 	me.Run(0, "kettle", "rm", "--data", adder.Data, id)
 	me.Run(0, "kettle", "add", "--data", full.Data, "other")
 	time.Sleep(6 * time.Second) // The site may reuse for five seconds the answer that found the adder whole.
-	var bug error
-	if r := me.Start("kettle", "pull", "--data", full.Data, id, "--include", "a", "--to", "second")(); r.Code == 6 {
-		bug = errors.New(r.Stderr)
-	} else if r.Code != 0 {
-		t.Fatalf("the pull exits %d: %s", r.Code, r.Stderr)
+	me.Run(0, "kettle", "pull", "--data", full.Data, id, "--include", "a", "--to", "second")
+}
+
+func TestAFullNodeGetsAnAdditionThatIsSpreadOverItsPeers(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	adder, full := c.Me().Serve(), c.Me().Serve("--quota", "7MiB")
+	peers := map[string]*cluster.Node{"a": c.Me().Serve(), "b": c.Me().Serve()}
+	c.Settle()
+	me.Run(0, "sh", "-c", "mkdir two; for name in two/a two/b other; do head -c 3M /dev/urandom >$name; done")
+	id := me.Run(0, "kettle", "add", "--data", adder.Data, "two").Stdout
+	for name, peer := range peers {
+		me.Run(0, "kettle", "pull", "--data", peer.Data, id, "--include", name, "--to", name)
 	}
-	knownissue.Expect(t, bug)
+	me.Run(0, "kettle", "rm", "--data", adder.Data, id)
+	me.Run(0, "kettle", "add", "--data", full.Data, "other")
+	me.Run(0, "kettle", "pull", "--data", full.Data, id, "--to", "got")
 }
 
 // halfLostAddition fills a tight machine with a file that can be evicted, and file a of an addition whose other file is lost.
-func halfLostAddition(t *testing.T) (root cluster.User, id, to string) {
+func halfLostAddition(t *testing.T) (c *cluster.Cluster, root cluster.User, id, to string) {
 	m, disk := newTightMachine(t, hub.Repo{Name: "org/old", Files: []hub.File{{Path: shard, Size: 11 << 20}}})
 	root = m.user(0)
 	root.Run(0, "sh", "-c", "mkdir two; head -c 7M /dev/urandom >two/a; head -c 2M /dev/urandom >two/b")
@@ -237,21 +262,20 @@ func halfLostAddition(t *testing.T) (root cluster.User, id, to string) {
 	root.Run(0, "sh", "-c", `rm "$0"/store/content/*-2097152.sealed`, m.node.Data)
 	m.node.Boot()
 	root.Run(0, "kettle", "pull", "org/old")
-	return root, id, filepath.Join(disk, "got")
+	return m.Cluster, root, id, filepath.Join(disk, "got")
 }
 
 func TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition(t *testing.T) {
-	root, id, to := halfLostAddition(t)
+	_, root, id, to := halfLostAddition(t)
 	root.Run(0, "kettle", "pull", id, "--include", "a", "--copy", "--to", to)
 }
 
 func TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited(t *testing.T) {
-	root, id, to := halfLostAddition(t)
-	var bug error
-	if r := root.Start("kettle", "pull", id, "--copy", "--to", to, "--timeout", "100s")(); r.Code == 6 {
-		bug = errors.New(r.Stderr)
-	}
-	knownissue.Expect(t, bug)
+	c, root, id, to := halfLostAddition(t)
+	finish := awaitsSupply(c, root, "pull", id, "--copy", "--to", to)
+	root.Run(0, "kettle", "ls", "org/old")
+	root.Run(0, "kettle", "add", "two/b")
+	finish()
 }
 
 func TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup(t *testing.T) {
@@ -262,13 +286,30 @@ func TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup(t *testi
 	me.Run(0, "sh", "-c", "head -c 3M /dev/urandom >lost; head -c 3M /dev/urandom >last")
 	lost := me.Run(0, "kettle", "add", "--data", holder.Data, "lost").Stdout
 	last := me.Run(0, "kettle", "add", "--data", full.Data, "last").Stdout
-	me.Run(0, "sh", "-c", `rm "$0"/store/content/*.sealed`, holder.Data) // It notices only when it is asked for a piece.
-	me.Start("kettle", "pull", "--data", full.Data, lost, "--to", "got", "--timeout", "2m")
+	me.Run(0, "sh", "-c", `rm "$0"/store/content/*.sealed`, holder.Data) // It has yet to notice.
+	finish := awaitsSupply(c, me, "pull", "--data", full.Data, lost, "--to", "got")
+	me.Run(0, "kettle", "pull", "--data", full.Data, last, "--to", "kept")
+	me.Run(0, "kettle", "add", "--data", holder.Data, "lost")
+	finish()
+}
+
+func TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsWhileItSends(t *testing.T) {
+	c := cluster.New(t, 0)
+	me := c.Me()
+	full, holder := c.Me().Serve("--quota", "40MiB"), c.Me().Serve("--upload-rate", "256KiB")
+	c.Settle()
+	me.Run(0, "sh", "-c", "head -c 30M /dev/urandom >lost; head -c 30M /dev/urandom >last")
+	lost := me.Run(0, "kettle", "add", "--data", holder.Data, "lost").Stdout
+	last := me.Run(0, "kettle", "add", "--data", full.Data, "last").Stdout
+	me.Start("kettle", "pull", "--data", full.Data, lost, "--to", "got")
+	c.Await("the download has begun", func() bool {
+		parts, _ := filepath.Glob(filepath.Join(full.Data, "store", "content", "*.part"))
+		return len(parts) > 0
+	})
+	holder.Kill()
 	var bug error
-	for end := time.Now().Add(time.Minute); bug == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if me.Start("kettle", "ls", "--data", full.Data, last)().Code == 3 {
-			bug = errors.New("the only copy of an addition was evicted for a file that cannot come")
-		}
+	if me.Start("kettle", "ls", "--data", full.Data, last)().Code == 3 {
+		bug = errors.New("the only copy of an addition was evicted for a file that never came")
 	}
 	knownissue.Expect(t, bug)
 }

@@ -105,7 +105,9 @@ func (x *exchange) holdsFor(volume bool) (*hold.Set, error) {
 // fetcher is Node.Fetch for the files that a caller has chosen.
 type fetcher func(sealed func(s Sealed, path string) error) error
 
-func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Entry, terms hold.Terms, fetch fetcher) error {
+func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Entry, terms hold.Terms,
+	makeRoom func(copies []source.Entry) error, fetch fetcher,
+) error {
 	holds, err := x.holdsFor(terms.Volume != "")
 	if err != nil {
 		return err
@@ -121,7 +123,7 @@ func (x *exchange) hold(ctx context.Context, l source.Listing, want []source.Ent
 	// The draft is closed before the reply, so that a job which ends at once leaves nothing held.
 	var held Hold
 	copies := slices.DeleteFunc(slices.Clone(want), func(e source.Entry) bool { return isHeldByLink(e) || draft.Has(e) })
-	if err = x.makeRoomForCopies(ctx, l, want, copies); err == nil {
+	if err = makeRoom(copies); err == nil {
 		held, err = x.fill(ctx, draft, fetch)
 	}
 	draft.Close()

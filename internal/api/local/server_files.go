@@ -22,9 +22,8 @@ type Recorder interface {
 	// NoteDelivery records that a user's copies of some files may share the node's blocks.
 	NoteDelivery(ctx context.Context, uid int, folder string, files []source.Entry)
 	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
-	MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error
-	// HasWhole reports whether a file is stored and sealed.
-	HasWhole(key source.Key) bool
+	MakeRoomForCopies(ctx context.Context, target source.Target, l source.Listing, files, copies []source.Entry, token string,
+		update func(status.File)) error
 	// WillCopy reports whether a delivery of a file would get no hard link just now.
 	WillCopy(key source.Key) bool
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
@@ -82,13 +81,20 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	if wantErr != nil || haveErr != nil || target.Glance || len(want) == 0 && (len(have) == 0 || r.Hold != nil) {
 		return errUnexpected
 	}
+	update := func(f status.File) { x.tell(reply{Progress: &f}) }
 	fetch := func(sealed func(Sealed, string) error) error {
-		return x.node.Fetch(ctx, target, listing, want, token, func(f status.File) { x.tell(reply{Progress: &f}) }, sealed)
-	}
-	if r.Hold != nil {
-		return x.hold(ctx, listing, want, *r.Hold, fetch)
+		return x.node.Fetch(ctx, target, listing, want, token, update, sealed)
 	}
 	recorder, records := x.node.(Recorder)
+	makeRoom := func(copies []source.Entry) error {
+		if !records {
+			return nil
+		}
+		return recorder.MakeRoomForCopies(ctx, target, listing, want, copies, token, update)
+	}
+	if r.Hold != nil {
+		return x.hold(ctx, listing, want, *r.Hold, makeRoom, fetch)
+	}
 	noteRelease := func() {
 		if records && len(have) > 0 {
 			recorder.NoteRelease(ctx, target, listing, slices.Concat(have, want), token)
@@ -106,7 +112,9 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		links = newHandoff(x.data, r.Folder)
 		defer links.close()
 	}
-	if err := x.makeRoomForNewFiles(ctx, listing, want, r.Copies, links); err != nil {
+	if copies, err := x.unlinked(listing, r.Copies, links); err != nil {
+		return err
+	} else if err := makeRoom(copies); err != nil {
 		return err
 	}
 	var sent atomic.Int64
@@ -126,29 +134,13 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 	})
 }
 
-// makeRoomForNewFiles is makeRoomForCopies for those files at some indexes of a listing that will not be links.
-func (x *exchange) makeRoomForNewFiles(ctx context.Context, l source.Listing, want []source.Entry, indexes []int, links *handoff) error {
+// unlinked returns those files at some indexes of a listing that will not be links.
+func (x *exchange) unlinked(l source.Listing, indexes []int, links *handoff) ([]source.Entry, error) {
 	files, err := chosen(indexes, l)
 	recorder, records := x.node.(Recorder)
-	if err != nil || !records {
-		return err
-	}
-	return x.makeRoomForCopies(ctx, l, want, slices.DeleteFunc(files, func(e source.Entry) bool {
-		return links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
-	}))
-}
-
-// makeRoomForCopies makes room for the wanted files, of which some will also be copied to the node's own disk.
-func (x *exchange) makeRoomForCopies(ctx context.Context, l source.Listing, want, copies []source.Entry) error {
-	recorder, records := x.node.(Recorder)
-	// Files that may never come are left to the fetch, which evicts no last copy for them.
-	inDoubt := func(e source.Entry) bool {
-		return e.Key.Size > 0 && !l.Locate(e).HasOrigin() && !recorder.HasWhole(e.Key)
-	}
-	if !records || l.Lacking && slices.ContainsFunc(want, inDoubt) {
-		return nil
-	}
-	return recorder.MakeRoomForCopies(ctx, want, copies)
+	return slices.DeleteFunc(files, func(e source.Entry) bool {
+		return records && links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
+	}), err
 }
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.

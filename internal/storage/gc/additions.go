@@ -16,8 +16,9 @@ import (
 
 // Promise is quota that is set aside for files that are about to be imported. Only one goroutine may use it.
 type Promise struct {
-	g     *Collector
-	bytes int64
+	g      *Collector
+	bytes  int64
+	spared func() []source.Key
 }
 
 // Stored gives back the room of a file that now counts by itself.
@@ -31,9 +32,9 @@ func (p *Promise) Stored(size int64) {
 func (p *Promise) End() { p.Stored(p.bytes) }
 
 // PromiseQuota fails unless eviction could bring the store within its quota, while it has the given files and those of other
-// promises. It evicts nothing. The caller must end the promise.
-func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key) (*Promise, error) {
-	p := &Promise{g: g}
+// promises, and keeps those that spared returns. It evicts nothing. The caller must end the promise.
+func (g *Collector) PromiseQuota(ctx context.Context, keys []source.Key, spared func() []source.Key) (*Promise, error) {
+	p := &Promise{g: g, spared: spared}
 	return p, g.fitQuota(ctx, keys, p)
 }
 
@@ -75,6 +76,9 @@ func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Pr
 		files, traded, err := g.survey()
 		if err != nil {
 			return err
+		}
+		if promise != nil { // A file that the survey found unused has been noted by now.
+			files = sparing(files, setOf(promise.spared()))
 		}
 		refusal := errcode.New(errcode.NoSpace, "these files would pass the --quota of %s", humanize.IBytes(uint64(g.quota.Load())))
 		if soon, err := g.checkRoom(files, traded, peak{keys, need}, refusal); err != nil && !soon {

@@ -309,22 +309,23 @@ func (g *Collector) evictFor(ctx context.Context, keys, later []source.Key, peak
 	if err != nil && !errors.Is(err, errNoCoordinator) {
 		return false, err
 	}
-	if err != nil || slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept }) {
-		if err := g.checkSupplied(keys, refusal); err != nil {
+	if mayBeLast(chosen, err) {
+		if uses, err := g.host.Uses(keys); err != nil {
 			return false, err
+		} else if slices.ContainsFunc(uses, func(u Use) bool { return u.Unsupplied }) {
+			return false, errUnsupplied
 		}
 	}
 	return false, g.evict(ctx, chosen, need)
 }
 
-// checkSupplied fails if some of the files may never come. No last copy is evicted for those.
-func (g *Collector) checkSupplied(keys []source.Key, refusal error) error {
-	uses, err := g.host.Uses(keys)
-	if !slices.ContainsFunc(uses, func(u Use) bool { return u.Unsupplied }) {
-		return err
-	}
-	return errcode.New(errcode.NoSpace, "%v; making room would evict the site's last copy of another file, although these have "+
-		"no origin, and no machine that answers has them all. Add them again, or make room with `kettle rm`", refusal)
+// mayBeLast reports whether what choose has returned may include the site's last copy of a file.
+func mayBeLast(chosen []evict.File, err error) bool {
+	return err != nil || slices.ContainsFunc(chosen, func(f evict.File) bool { return f.Kept })
+}
+
+var errUnsupplied = &errcode.Error{
+	Kind: errcode.NoSpace, Unsupplied: true, Message: "making room would evict a last copy, for files that may never come",
 }
 
 // noRoom adds to a refusal what keeps the space that eviction could not free.

@@ -131,8 +131,8 @@ const (
 // MakeRoomForCopies prepares for a pull or a hold that keeps some files on the store's disk, and also makes copies of
 // some of them there. A copy takes no notice of the room that was made for a window, so this evicts for all at once. If
 // that is too much, it lets the copied files pass through the store until ctx ends, or else fails. A pull of small files
-// that are all stored takes its chance.
-func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry) error {
+// that are all stored takes its chance. Supplied is false if some of the files may never come.
+func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []source.Entry, supplied bool) error {
 	keys, copied := source.Keys(files), source.Keys(copies)
 	bytes := blocksOf(copied)
 	anyLarge := slices.ContainsFunc(copied, func(key source.Key) bool { return key.Size > minCopies })
@@ -148,8 +148,8 @@ func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []sourc
 		if err := g.tidy(ctx); err != nil {
 			return err
 		}
-		err := g.evictForCopies(ctx, keys, bytes, true, refusal)
-		if !errcode.Is(err, errcode.NoSpace) || len(copied) <= maxWindow || g.holds.Has(copied[0]) {
+		err := g.evictForCopies(ctx, keys, bytes, true, supplied, refusal)
+		if !errcode.Is(err, errcode.NoSpace) || errors.Is(err, errUnsupplied) || len(copied) <= maxWindow || g.holds.Has(copied[0]) {
 			return err
 		}
 		// The store then needs one window of the copied files, and must leave room for the copies of another.
@@ -157,7 +157,7 @@ func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []sourc
 		passing := setOf(copied[maxWindow:])
 		cushion := max(0, blocksOf(copied[:maxWindow])-g.keepFree.Load())
 		keys = slices.DeleteFunc(keys, func(key source.Key) bool { return passing[key] && !g.Pinned(key) })
-		if err = g.evictForCopies(ctx, keys, bytes+cushion, false, refusal); err == nil {
+		if err = g.evictForCopies(ctx, keys, bytes+cushion, false, supplied, refusal); err == nil {
 			context.AfterFunc(ctx, g.cfg.Store.AddMargin(cushion))
 		}
 		return err
@@ -165,7 +165,7 @@ func (g *Collector) MakeRoomForCopies(ctx context.Context, files, copies []sourc
 }
 
 // evictForCopies fails unless eviction can make room for some files and so many more bytes. It evicts only if now is set.
-func (g *Collector) evictForCopies(ctx context.Context, keys []source.Key, bytes int64, now bool, refusal error) error {
+func (g *Collector) evictForCopies(ctx context.Context, keys []source.Key, bytes int64, now, supplied bool, refusal error) error {
 	files, traded, err := g.survey()
 	if err != nil {
 		return err
@@ -187,6 +187,9 @@ func (g *Collector) evictForCopies(ctx context.Context, keys []source.Key, bytes
 	chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need)
 	if err != nil && !errors.Is(err, errNoCoordinator) {
 		return err
+	}
+	if !supplied && mayBeLast(chosen, err) {
+		return errUnsupplied
 	}
 	return g.evict(ctx, chosen, need)
 }

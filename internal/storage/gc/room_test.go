@@ -60,7 +60,7 @@ func TestRoomIsMadeForCopiesAtOnceOrNotAtAll(t *testing.T) {
 		m.store("a", "b", "c")
 		m.disk.SetFree(unit / 2)
 		a, x, y := source.Entry{Key: m.key("a")}, source.Entry{Key: m.key("x")}, source.Entry{Key: m.key("y")}
-		copyAll := func(files ...source.Entry) error { return m.MakeRoomForCopies(t.Context(), files, files) }
+		copyAll := func(files ...source.Entry) error { return m.MakeRoomForCopies(t.Context(), files, files, true) }
 		wantProblem(t, copyAll(x, y), errcode.NoSpace, "for copies")
 		check(copyAll(a))
 		m.wantFiles("a", "b", "c")
@@ -86,9 +86,9 @@ func TestManyCopiedFilesPassThroughTheStoreOnTheirOwnDisk(t *testing.T) {
 			files[i].Key = source.Key{Kind: source.SHA256, Digest: [32]byte{byte(i), byte(i >> 8), 1}, Size: unit}
 		}
 		m.disk.SetFree(2500 * unit)
-		wantProblem(t, m.MakeRoomForCopies(t.Context(), files, files), errcode.NoSpace, "for copies")
+		wantProblem(t, m.MakeRoomForCopies(t.Context(), files, files, true), errcode.NoSpace, "for copies")
 		m.disk.SetFree(3000 * unit)
-		check(m.MakeRoomForCopies(t.Context(), files, files))
+		check(m.MakeRoomForCopies(t.Context(), files, files, true))
 		m.disk.SetFree(300 * unit)
 		wantProblem(t, m.pull("x"), errcode.NoSpace, "short") // What is left is for the copies under way.
 	})
@@ -107,12 +107,13 @@ func TestNothingIsEvictedForAPullThatFailsMeanwhile(t *testing.T) {
 func TestTwoAdditionsAreNotPromisedTheSameRoom(t *testing.T) {
 	onMachine(t, gc.Config{Quota: 3 * unit}, func(t *testing.T, m *machine) {
 		m.store("old")
-		first := must(m.PromiseQuota(t.Context(), []source.Key{m.key("a"), m.key("b")}))
+		none := func() []source.Key { return nil }
+		first := must(m.PromiseQuota(t.Context(), []source.Key{m.key("a"), m.key("b")}, none))
 		second := []source.Key{m.key("x"), m.key("y")}
-		_, err := m.PromiseQuota(t.Context(), second)
+		_, err := m.PromiseQuota(t.Context(), second, none)
 		wantProblem(t, err, errcode.NoSpace, "--quota")
 		first.End()
-		must(m.PromiseQuota(t.Context(), second)).End()
+		must(m.PromiseQuota(t.Context(), second, none)).End()
 		m.wantFiles("old")
 	})
 }

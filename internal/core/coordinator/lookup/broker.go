@@ -499,7 +499,7 @@ func (b *Broker) recallFor(now time.Time, q *query) {
 			return // The hub has just said that it is public no longer.
 		case l != nil:
 			answer.Listing = l
-			answer.Remembered, answer.Lacking = !byID, found.Lacking
+			answer.Remembered, answer.Lacks = !byID, found.Lacks
 		case found.PinHeard && !everyone:
 			answer.Problem = errcode.New(errcode.FileNotFound, wire.PinAway+"%s", b.nameSilent())
 		case byID && (everyone || q.Refusal == wire.PinMade):

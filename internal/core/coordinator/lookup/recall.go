@@ -26,6 +26,7 @@ type recall struct {
 	verdicts wire.Verdicts
 	match    source.Match // of the one offer, if the question is an identifier
 	lacking  bool         // its sender lacks some of the files
+	lacks    wire.Lacks   // the files that all who know the identifier lack
 	pinHeard bool
 	aliases  []wire.Alias
 	done     func(now time.Time, found *wire.Memory, everyone bool)
@@ -101,10 +102,7 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		r.aliases = wire.MergeAliases(r.aliases, m.Aliases)
 		b.weigh(now, r, from, m, remote)
 		if id := r.question.Target.ID; m.Listing != nil && !id.IsZero() {
-			if match := m.Listing.Match(id); match > r.match || match == r.match && r.lacking && !m.Lacking {
-				r.offers.public = memory{listing: m.Listing}
-				r.match, r.lacking = match, m.Lacking
-			}
+			r.identify(m, m.Listing.Match(id))
 		} else if offered, ok := b.judge(now, r, from, m, remote); ok {
 			r.offers.add(offered)
 		}
@@ -115,6 +113,21 @@ func (b *Broker) replied(now time.Time, from wire.Addr, m *wire.Memory, remote b
 		}
 	}
 	b.tickRecalls(now)
+}
+
+// identify takes a listing that is offered for an identifier.
+func (r *recall) identify(m *wire.Memory, match source.Match) {
+	if match == source.Disproven {
+		return
+	}
+	if r.match == source.Disproven {
+		r.lacks = m.Lacks
+	}
+	r.lacks = r.lacks.And(m.Lacks)
+	if match > r.match || match == r.match && r.lacking && !m.Lacks.Any() {
+		r.offers.public = memory{listing: m.Listing}
+		r.match, r.lacking = match, m.Lacks.Any()
+	}
 }
 
 func (b *Broker) tickRecalls(now time.Time) {
@@ -131,7 +144,7 @@ func (b *Broker) tickRecalls(now time.Time) {
 	for _, r := range over {
 		best := r.offers.best(r.verdicts)
 		found := &wire.Memory{Question: r.question, Listing: best.listing, Verdicts: r.verdicts, Pinned: best.pinned}
-		found.Lacking, found.PinHeard, found.Aliases = r.lacking, r.pinHeard, r.aliases
+		found.Lacks, found.PinHeard, found.Aliases = r.lacks, r.pinHeard, r.aliases
 		r.done(now, found, r.everyone && r.pending == 0 && (!r.pinHeard || len(b.site.Unreached()) == 0))
 	}
 }
