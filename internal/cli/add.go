@@ -74,12 +74,8 @@ func runAdd(cmd *cobra.Command, opts addOptions, path string) error {
 			return err
 		}
 	}
-	files, err := openAdditions(entries)
-	defer func() {
-		for _, f := range files {
-			_ = f.File.Close()
-		}
-	}()
+	files, closeFiles, err := openAdditions(entries)
+	defer closeFiles()
 	if err != nil {
 		return err
 	}
@@ -112,16 +108,24 @@ func checkUnchanged(ctx context.Context, path string, entries []scan.Entry) erro
 	return nil
 }
 
-// openAdditions opens files with the user's permissions. The caller closes those that it returns, even with an error.
-func openAdditions(entries []scan.Entry) (files []local.Addition, _ error) {
-	for _, e := range entries {
-		file, err := vfs.OpenTrusted(e.Location)
-		if err != nil {
-			return files, err
+// keptOpen is how many files of an addition are open throughout, so that a usual one goes on while its command is suspended.
+const keptOpen = 64
+
+// openAdditions has files opened with the user's permissions: the first few now, and the rest whenever the node asks.
+// The caller must call end, even after an error.
+func openAdditions(entries []scan.Entry) (files []local.Addition, end func(), err error) {
+	files = make([]local.Addition, len(entries))
+	for i, e := range entries {
+		files[i] = local.Addition{Path: e.Path, Open: func() (*os.File, error) { return vfs.OpenTrusted(e.Location) }}
+		if i < keptOpen && err == nil {
+			files[i].File, err = files[i].Open()
 		}
-		files = append(files, local.Addition{Path: e.Path, File: file})
 	}
-	return files, nil
+	return files, func() {
+		for _, f := range files {
+			_ = f.File.Close() // It may be nil.
+		}
+	}, err
 }
 
 func listAdditions(ctx context.Context, path string) (entries []scan.Entry, folder bool, _ error) {

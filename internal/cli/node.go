@@ -131,7 +131,7 @@ func (n controlled) Drain(ctx context.Context, undo bool, waiting func(reason st
 func additions(files []local.Addition) []node.Addition {
 	additions := make([]node.Addition, len(files))
 	for i, f := range files {
-		additions[i] = node.Addition{Path: f.Path, File: f.File, URL: f.URL, Private: f.Private}
+		additions[i] = node.Addition{Path: f.Path, File: f.File, Open: f.Open, URL: f.URL, Private: f.Private}
 	}
 	return additions
 }

@@ -117,12 +117,8 @@ func runPublish(cmd *cobra.Command, opts publishOptions, path, name string) erro
 	if err != nil {
 		return err
 	}
-	files, err := openAdditions(entries)
-	defer func() {
-		for _, f := range files {
-			_ = f.File.Close()
-		}
-	}()
+	files, closeFiles, err := openAdditions(entries)
+	defer closeFiles()
 	if err != nil {
 		return err
 	}

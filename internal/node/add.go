@@ -31,11 +31,24 @@ const minSecret = 1 << 20
 type Addition struct {
 	// Path is the file's place in its release.
 	Path string
+	// File is open throughout. If it is nil, Open opens the file for each use, so that many need few descriptors.
 	File *os.File
+	Open func() (*os.File, error)
 	// URL, if set, is the bare server that the file came from.
 	URL string
 	// Private keeps the addition from being pulled by its identifier.
 	Private bool
+}
+
+// use calls read with the addition, whose File is open meanwhile.
+func (f Addition) use(read func(open Addition) error) (err error) {
+	if f.File == nil {
+		if f.File, err = f.Open(); err != nil {
+			return err
+		}
+		defer func() { _ = f.File.Close() }()
+	}
+	return read(f)
 }
 
 // Add offers a file, or the files of a folder, to the swarm, and returns the identifier. It fails if one has changed
@@ -53,7 +66,11 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		had[r.Root] = true
 	}
 	for _, f := range files {
-		record, err := n.addFile(ctx, f)
+		var record storage.Record
+		err := f.use(func(f Addition) (err error) {
+			record, err = n.addFile(ctx, f)
+			return err
+		})
 		had[record.Root] = had[record.Root] && !n.gate.cameByAdd(record.Key)
 		if !had[record.Root] {
 			n.gate.noteAdded(record.Key)
@@ -132,11 +149,17 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 	defer stop()
 	keys := make([]source.Key, len(files))
 	for i, f := range files {
-		info, err := f.File.Stat()
+		keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path))} // as if it were new
+		err := f.use(func(f Addition) error {
+			info, err := f.File.Stat()
+			if err == nil {
+				keys[i].Size = info.Size()
+			}
+			return vfs.Problem(err)
+		})
 		if err != nil {
-			return admission{}, vfs.Problem(err)
+			return admission{}, err
 		}
-		keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path)), Size: info.Size()} // as if it were new
 	}
 	promise, err := n.collector.PromiseQuota(ctx, keys, addedMeanwhile)
 	a := admission{Promise: promise, collector: n.collector}
@@ -145,7 +168,11 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 	}
 	// Files that are stored already need no room, and only a hash can tell.
 	for i, f := range files {
-		if keys[i].Digest, err = sha256Of(ctx, io.NewSectionReader(f.File, 0, keys[i].Size)); err != nil {
+		err := f.use(func(f Addition) (err error) {
+			keys[i].Digest, err = sha256Of(ctx, io.NewSectionReader(f.File, 0, keys[i].Size))
+			return err
+		})
+		if err != nil {
 			return a, fmt.Errorf("%s: %w", f.Path, err)
 		}
 	}

@@ -90,7 +90,12 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 	var listing source.Listing
 	var id manifest.Hash
 	for _, f := range files {
-		record, release, err := n.storeReserved(ctx, f)
+		var record storage.Record
+		var release func()
+		err := f.use(func(f Addition) (err error) {
+			record, release, err = n.storeReserved(ctx, f)
+			return err
+		})
 		if err != nil {
 			return names.Outcome{}, fmt.Errorf("%s: %w", f.Path, err)
 		}
@@ -121,19 +126,25 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 // through a mapping need not move a file's times.
 func (n *Node) checkOriginals(ctx context.Context, files []Addition, stored []source.Entry) error {
 	for i, e := range stored {
-		now, err := vfs.Describe(files[i].File)
-		if err == nil && now.Size == e.Key.Size {
-			var same bool
-			if same, err = vfs.Compare(ctx, files[i].File, n.openFiles.store.PeekChecked(e.Key), now.Size); same {
-				continue
-			}
+		if err := files[i].use(func(f Addition) error { return n.checkOriginal(ctx, f.File, e) }); err != nil {
+			return err
 		}
-		if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
-			return vfs.Problem(fmt.Errorf("checking %s: %w", e.Path, err))
-		}
-		return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", e.Path)
 	}
 	return nil
+}
+
+func (n *Node) checkOriginal(ctx context.Context, file *os.File, stored source.Entry) error {
+	now, err := vfs.Describe(file)
+	if err == nil && now.Size == stored.Key.Size {
+		var same bool
+		if same, err = vfs.Compare(ctx, file, n.openFiles.store.PeekChecked(stored.Key), now.Size); same {
+			return nil
+		}
+	}
+	if _, ofDisk := errors.AsType[syscall.Errno](err); ofDisk {
+		return vfs.Problem(fmt.Errorf("checking %s: %w", stored.Path, err))
+	}
+	return errcode.New(errcode.Changed, "%s changed meanwhile; try again once nothing writes to it", stored.Path)
 }
 
 // checkQuota fails if the given files, with those that are published already, would exceed the quota. Published files

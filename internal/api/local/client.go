@@ -46,15 +46,7 @@ func (c Client) Status(ctx context.Context) (status.Node, error) {
 
 // Add offers files to the swarm, and returns their identifier.
 func (c Client) Add(ctx context.Context, files []Addition, folder bool) (manifest.Hash, error) {
-	call, err := c.start(ctx, request{Add: &addRequest{Files: len(files), Folder: folder}})
-	if err != nil {
-		return manifest.Hash{}, err
-	}
-	defer call.hangUp()
-	for _, f := range files {
-		call.tell(request{File: &f}, f.File)
-	}
-	r, _, err := call.next()
+	r, err := c.await(ctx, request{Add: &addRequest{Files: len(files), Folder: folder}}, files, func(string) {}, nil)
 	if err == nil && r.ID.IsZero() {
 		err = errUnexpected
 	}

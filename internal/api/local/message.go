@@ -27,6 +27,7 @@
 //	order                 → jobStatus…
 //	fleet                 → machine…, fleet
 //
+// A file that was sent without its descriptor is asked for when it is needed, with borrow, which lent answers.
 // A problem may take the place of any reply, and ends the exchange.
 package local
 
@@ -74,7 +75,8 @@ type request struct {
 	Expand       *expandRequest     `json:"expand,omitempty"`
 	Add          *addRequest        `json:"add,omitempty"`
 	Manage       *inventory.Request `json:"manage,omitempty"`
-	File         *Addition          `json:"file,omitempty"` // comes with a descriptor
+	File         *Addition          `json:"file,omitempty"` // comes with a descriptor, unless that is to be borrowed
+	Lent         bool               `json:"lent,omitempty"` // comes with a descriptor
 	ResolveOrder *resolveRequest    `json:"pin,omitempty"`
 	Order        *wire.Order        `json:"order,omitempty"`
 	Fleet        *fleet.Request     `json:"fleet,omitempty"`
@@ -99,6 +101,7 @@ type reply struct {
 	Status       *status.Node      `json:"status,omitempty"`
 	Hub          string            `json:"hub,omitempty"`
 	Congestion   string            `json:"congestion,omitempty"`
+	Borrow       *int              `json:"borrow,omitempty"`   // the index of a file of an addition
 	Endpoint     bool              `json:"endpoint,omitempty"` // comes with a descriptor
 	Report       *inventory.Report `json:"report,omitempty"`
 	Waiting      string            `json:"waiting,omitempty"`
@@ -149,6 +152,8 @@ type Addition struct {
 	// URL, if set, is where a bare HTTP origin has the same file.
 	URL string `json:"url,omitempty"`
 	// Private keeps the addition from being pulled by its identifier.
-	Private bool     `json:"private,omitempty"`
-	File    *os.File `json:"-"`
+	Private bool `json:"private,omitempty"`
+	// File is open throughout. If it is nil, Open is called each time that the node reads the file, and its caller closes that.
+	File *os.File                 `json:"-"`
+	Open func() (*os.File, error) `json:"-"`
 }

@@ -160,8 +160,8 @@ func (x *exchange) readOne(ctx context.Context) (r received, err error) {
 		}
 		return r, err
 	}
-	if r.file, err = x.receive(&r.request); r.file == nil {
-		return r, err
+	if r.file, err = x.receive(&r.request); r.file == nil || r.Lent && r.File == nil {
+		return r, err // What is lent is closed before the next is taken.
 	}
 	if r.File != nil && x.account.files.TryAcquire(1) {
 		x.held.files++

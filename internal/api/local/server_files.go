@@ -14,7 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/status"
 )
 
-// MaxAdditions bounds the descriptors that one caller can make the node hold.
+// MaxAdditions bounds the files of one addition.
 const MaxAdditions = 1 << 15
 
 // Recorder is a Node that keeps notes on what its callers have pulled.
@@ -184,7 +184,7 @@ func (x *exchange) add(ctx context.Context, r addRequest) error {
 	})
 }
 
-// withAdditions receives the files that a request has announced, and calls use while they are open.
+// withAdditions receives the files that a request has announced, and calls use while they can be read.
 func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]Addition) error) error {
 	if r.Files < 1 || r.Files > MaxAdditions || !r.Folder && r.Files > 1 {
 		return errcode.New(errcode.Invalid, "cannot add %d files at once; the limit is %d", r.Files, MaxAdditions)
@@ -196,30 +196,57 @@ func (x *exchange) withAdditions(ctx context.Context, r addRequest, use func([]A
 			closeIfAny(f.File)
 		}
 	}()
-	for range r.Files {
+	for i := range r.Files {
 		next, err := x.next(ctx)
 		if err != nil {
 			return err
 		}
-		if next.file == nil {
+		if next.File == nil {
+			closeIfAny(next.file)
 			return errUnexpected
 		}
 		next.File.File = next.file
+		next.File.Open = func() (*os.File, error) { return x.borrow(ctx, i, next.File.Path) }
 		files, paths = append(files, *next.File), append(paths, next.File.Path)
 		if next.File.URL != "" && !x.fromOperator() {
 			// A URL has no digest to check the file against, so the whole fleet would have to trust this caller.
 			return errcode.New(errcode.Denied, "only root and the daemon's own user may say what a URL holds; leave out --url")
 		}
-		if ok, err := readable(next.file); err != nil {
-			return errcode.New(errcode.Disk, "cannot look at %q: %v; check the health of its disk", next.File.Path, err)
-		} else if !ok {
-			return errcode.New(errcode.Invalid, "%q is not a regular file that is open for reading", next.File.Path)
+		if next.file != nil {
+			if err := checkReadable(next.file, next.File.Path); err != nil {
+				return err
+			}
 		}
 	}
 	if err := manifest.CheckPaths(paths); err != nil {
 		return errcode.New(errcode.Invalid, "%v", err)
 	}
 	return use(files)
+}
+
+// borrow has the caller open one of the files of its addition.
+func (x *exchange) borrow(ctx context.Context, index int, path string) (*os.File, error) {
+	x.tell(reply{Borrow: &index})
+	r, err := x.next(ctx)
+	if err == nil && (!r.Lent || r.file == nil) {
+		err = errUnexpected
+	} else if err == nil {
+		err = checkReadable(r.file, path)
+	}
+	if err != nil {
+		closeIfAny(r.file)
+		return nil, err
+	}
+	return r.file, nil
+}
+
+func checkReadable(file *os.File, path string) error {
+	if ok, err := readable(file); err != nil {
+		return errcode.New(errcode.Disk, "cannot look at %q: %v; check the health of its disk", path, err)
+	} else if !ok {
+		return errcode.New(errcode.Invalid, "%q is not a regular file that is open for reading", path)
+	}
+	return nil
 }
 
 // readable reports whether a descriptor proves that its sender may read the
