@@ -147,34 +147,17 @@ const promisePatience = 10 * time.Minute
 func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission, error) {
 	addedMeanwhile, stop := n.overlaps.watch()
 	defer stop()
-	keys := make([]source.Key, len(files))
-	for i, f := range files {
-		keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path))} // as if it were new
-		err := f.use(func(f Addition) error {
-			info, err := f.File.Stat()
-			if err == nil {
-				keys[i].Size = info.Size()
-			}
-			return vfs.Problem(err)
-		})
-		if err != nil {
-			return admission{}, err
-		}
+	keys, err := guessKeys(files)
+	if err != nil {
+		return admission{}, err
 	}
 	promise, err := n.collector.PromiseQuota(ctx, keys, addedMeanwhile)
 	a := admission{Promise: promise, collector: n.collector}
 	if !errcode.Is(err, errcode.NoSpace) {
 		return a, err
 	}
-	// Files that are stored already need no room, and only a hash can tell.
-	for i, f := range files {
-		err := f.use(func(f Addition) (err error) {
-			keys[i].Digest, err = sha256Of(ctx, io.NewSectionReader(f.File, 0, keys[i].Size))
-			return err
-		})
-		if err != nil {
-			return a, fmt.Errorf("%s: %w", f.Path, err)
-		}
+	if err := hashKeys(ctx, files, keys); err != nil {
+		return a, err
 	}
 	if !slices.ContainsFunc(keys, func(key source.Key) bool { return !n.openFiles.store.Has(key) }) {
 		return admission{Promise: promise}, nil
@@ -187,6 +170,38 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 			return a, err
 		}
 	}
+}
+
+// guessKeys returns a key of the right size for each file, as if it were new.
+func guessKeys(files []Addition) ([]source.Key, error) {
+	keys := make([]source.Key, len(files))
+	for i, f := range files {
+		err := f.use(func(f Addition) error {
+			info, err := f.File.Stat()
+			if err == nil {
+				keys[i] = source.Key{Kind: source.SHA256, Digest: sha256.Sum256([]byte(f.Path)), Size: info.Size()}
+			}
+			return vfs.Problem(err)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// hashKeys corrects those keys. Files that are stored already need no room, and only a hash can tell.
+func hashKeys(ctx context.Context, files []Addition, keys []source.Key) error {
+	for i, f := range files {
+		err := f.use(func(f Addition) (err error) {
+			keys[i].Digest, err = sha256Of(ctx, io.NewSectionReader(f.File, 0, keys[i].Size))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.Path, err)
+		}
+	}
+	return nil
 }
 
 // admission is leave to import some files.

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,5 +41,31 @@ func TestAddRefusesAFolderThatChangesMeanwhile(t *testing.T) {
 	files := []node.Addition{{Path: "first", File: first}, {Path: "last", File: last, URL: saver.URL + "/last"}}
 	if id, err := n.Add(t.Context(), files, true); !errcode.Is(err, errcode.Changed) {
 		t.Errorf("got %s and %v", id, err)
+	}
+}
+
+func TestAdditionsThatOverlapMustFitInTheQuotaTogether(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1, func(cfg *node.Config) { cfg.Quota = 100 }).nodes[0]
+	first, second := n.write("first", bytes.Repeat([]byte("1"), 60)), n.write("second", bytes.Repeat([]byte("2"), 60))
+	// The first addition runs from start to end while the second is opening its file.
+	addFirst := sync.OnceFunc(func() {
+		if _, err := n.Add(t.Context(), []node.Addition{{Path: "first", File: first}}, false); err != nil {
+			t.Error(err)
+		}
+	})
+	open := func() (*os.File, error) {
+		addFirst()
+		return os.Open(second.Name())
+	}
+	add := func() error {
+		_, err := n.Add(t.Context(), []node.Addition{{Path: "second", Open: open}}, false)
+		return err
+	}
+	if err := add(); !errcode.Is(err, errcode.NoSpace) {
+		t.Errorf("the addition that overlapped ended with %v", err)
+	}
+	if err := add(); err != nil {
+		t.Errorf("a later one ended with %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"maps"
 
 	"github.com/dustin/go-humanize"
@@ -219,12 +220,19 @@ func (s *Store) statData(key source.Key) (path string, info vfs.Info, ok bool) {
 
 // HasReflinks reports whether a copy of a stored file can share its blocks. It tries, with an empty file.
 func (s *Store) HasReflinks() bool {
-	original, clone := s.tempPath(), s.tempPath()
-	defer func() { _, _ = s.unlink(original), s.unlink(clone) }()
+	original := s.tempPath()
+	defer func() { _ = s.unlink(original) }()
 	file, err := s.fs.Open(original, vfs.Update)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
+	return s.CanReflink(file)
+}
+
+// CanReflink reports whether a copy of a file in the store can share its blocks. It tries.
+func (s *Store) CanReflink(file io.ReaderAt) bool {
+	clone := s.tempPath()
+	defer func() { _ = s.unlink(clone) }()
 	return s.fs.Share(file, clone, false) == nil
 }

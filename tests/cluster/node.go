@@ -92,6 +92,9 @@ func (n *Node) Pause() {
 	n.c.Must(err)
 }
 
+// PID returns the daemon's process ID.
+func (n *Node) PID() int { return n.process.Process.Pid }
+
 // Restart kills the daemon, and starts it again with more flags.
 func (n *Node) Restart(flags ...string) {
 	n.Kill()

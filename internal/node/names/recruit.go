@@ -1,11 +1,14 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/node/names/registry"
@@ -173,6 +176,55 @@ func (r *recruiter) explain(candidates []wire.Keeper, heard wire.NameReply) erro
 	}
 	r.waiting(reason)
 	return nil
+}
+
+// CheckRoom fails if it is certain already that no other machine has the room to keep some files.
+func (s *Service) CheckRoom(ctx context.Context, keys []source.Key, waiting func(reason string)) error {
+	heard, err := s.catchUp(ctx, wire.NameSync{Reach: wire.ReachFleet, Keepers: true}, waiting)
+	if err != nil || !s.everyoneAnswered(heard) {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(heard.Keepers), func(node wire.Keeper) bool { return node.Addr == s.cfg.Self })
+	slices.SortFunc(others, func(a, b wire.Keeper) int { return cmp.Compare(b.Room, a.Room) })
+	if len(others) == 0 || slices.ContainsFunc(others, func(node wire.Keeper) bool { return s.mayHaveRoom(node, keys) }) {
+		return nil
+	}
+	return errcode.New(errcode.NoSpace, "no other machine can keep a second copy of these files; %s has the most room, %s",
+		others[0].Addr, humanize.IBytes(uint64(max(others[0].Room, 0))))
+}
+
+// mayHaveRoom reports whether a node could keep some files. It needs no room for those of the releases that it keeps.
+func (s *Service) mayHaveRoom(node wire.Keeper, keys []source.Key) bool {
+	lacking := map[source.Key]bool{}
+	for _, key := range keys {
+		lacking[key] = true
+	}
+	fits := func() bool {
+		var bytes int64
+		for key := range lacking {
+			bytes += key.Size
+		}
+		return bytes <= max(node.Room, 0)
+	}
+	if fits() {
+		return true
+	}
+	bindings := map[uint64]wire.Binding{}
+	s.read(func(t *registry.Table) {
+		for _, b := range t.All() {
+			bindings[registry.Key(b)] = b
+		}
+	})
+	for _, c := range node.Copies {
+		files := s.host.Files(bindings[c.Key])
+		if files == nil { // They may be any.
+			return true
+		}
+		for _, e := range files {
+			delete(lacking, e.Key)
+		}
+	}
+	return fits()
 }
 
 // everyoneAnswered reports whether a reply has the keepers of every site, and of every member of this one.

@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,6 +20,7 @@ type Promise struct {
 	g      *Collector
 	bytes  int64
 	spared func() []source.Key
+	evicts bool
 }
 
 // Stored gives back the room of a file that now counts by itself.
@@ -27,6 +29,9 @@ func (p *Promise) Stored(size int64) {
 	p.bytes -= size
 	p.g.promised.Add(-size)
 }
+
+// Evicts reports whether the files will need an eviction to fit in the quota.
+func (p *Promise) Evicts() bool { return p.evicts }
 
 // End gives back the rest.
 func (p *Promise) End() { p.Stored(p.bytes) }
@@ -44,6 +49,45 @@ func (g *Collector) HasPromised() bool { return g.promised.Load() > 0 }
 // MeetQuota brings the store within its quota, and spares the given files. If it cannot, it evicts nothing.
 func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
 	return g.fitQuota(ctx, keys, nil)
+}
+
+// CheckDiskFor fails unless eviction could make the room on the disk to copy some files in, one by one, and to keep each
+// with an inode of its own. It evicts nothing, and reports whether that will be needed.
+func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key) (evicts bool, _ error) {
+	const ledgers = 2 * blockSize
+	var bytes, most int64
+	counted := map[source.Key]bool{}
+	for _, key := range keys {
+		size := blocksOf([]source.Key{key})
+		most = max(most, bytes+size) // The copy of a file that is stored already goes at once.
+		if !counted[key] && g.cfg.Store.Exposed(key) {
+			bytes += size + ledgers
+		}
+		counted[key] = true
+	}
+	most = max(most, bytes)
+	if short, err := g.shortage(); err != nil || short.Disk+most <= 0 {
+		return false, err
+	}
+	return true, g.onDuty(ctx, func() error {
+		if err := g.tidy(ctx); err != nil {
+			return err
+		}
+		files, traded, err := g.survey()
+		if err != nil {
+			return err
+		}
+		short, err := g.shortage()
+		if err != nil {
+			return err
+		}
+		refusal := errcode.New(errcode.NoSpace, "the disk that holds %s must take %s more, beside any --keep-free",
+			g.cfg.Data, humanize.IBytes(uint64(most)))
+		if soon, err := g.checkRoom(files, traded, peak{keys, evict.Room{Disk: short.Disk + most}}, refusal); !soon {
+			return err
+		}
+		return nil
+	})
 }
 
 // fitQuota evicts, unless it is given a promise to make.
@@ -78,12 +122,13 @@ func (g *Collector) fitQuota(ctx context.Context, keys []source.Key, promise *Pr
 			return err
 		}
 		if promise != nil { // A file that the survey found unused has been noted by now.
-			files = sparing(files, setOf(promise.spared()))
+			keys = slices.Concat(keys, promise.spared())
 		}
 		refusal := errcode.New(errcode.NoSpace, "these files would pass the --quota of %s", humanize.IBytes(uint64(g.quota.Load())))
 		if soon, err := g.checkRoom(files, traded, peak{keys, need}, refusal); err != nil && !soon {
 			return err
 		} else if promise != nil {
+			promise.evicts = true
 			return nil
 		}
 		chosen, err := g.choose(ctx, sparing(files, setOf(keys)), need) // The patrol takes what peers are still reading.
