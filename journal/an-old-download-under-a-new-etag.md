@@ -14,7 +14,7 @@ SHA-256. A sample would be cheaper, but would miss a small change.
 
 **The test.** `TestAnOldDownloadIsNotAddedAsItsURLsPresentVersion`.
 
-**Still open.** That copy is outside the site's bound, as `TestAdditionsOfAURLCostTheSiteOneCopy` shows. Pulling the file through the site cured that, and was undone: a tester found that
+[A site shares that copy](a-comparison-for-every-machine.md). Pulling the file through the site was tried first, and was undone: a tester found that
 an addition which was then refused had evicted another's only copy, that it needed room twice, and that it made a presigned file private.
 
 A last tester found that the comparison was one request, neither repeated nor resumed. It now goes on where it was, until ten tries in a row bring nothing.

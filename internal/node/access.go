@@ -238,6 +238,7 @@ func (n *Node) reportRefusal(ctx context.Context, q wire.Question, refusal error
 	}
 	listing, err := n.searchPins(ctx, q)
 	if err == nil {
+		n.gate.notePin(q.Target)
 		return listing, true, nil
 	}
 	// The lookup may have failed because no coordinator passed the report on, even to this node.
@@ -300,6 +301,9 @@ func (n *Node) confirm(ctx context.Context, listing source.Listing, token string
 	if listing.Private && len(commits) == 0 {
 		return source.Listing{}, false, errcode.New(errcode.Denied,
 			"the files are private, and their listing does not say from where; pull them by name")
+	}
+	if isRestricted(listing) {
+		return n.confirmRestricted(ctx, listing, token, waiting)
 	}
 	for _, commit := range commits {
 		current, fromMemory, err := n.resolveRepo(ctx, commit, token, waiting)

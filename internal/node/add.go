@@ -249,14 +249,15 @@ func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, h
 			secret = append(secret, e.Key)
 		}
 	}
-	credentials, commits, restricted := n.resolver.catalog.Readers(bound, secret...)
-	if restricted && len(credentials) == 0 {
+	credentials, commits, private := n.resolver.catalog.Readers(bound, secret...)
+	if private && len(credentials) == 0 {
 		return errcode.New(errcode.Denied, "some of these files are known as private, so they get no identifier that anyone "+
 			"could pull; use `kettle add --private` to offer them to the pulls that their origin allows")
 	}
 	listing.Requires = commits
-	listing.Private = restricted
-	if !listing.Private {
+	if listing.Private = private; private {
+		listing.Realm = n.gate.realmOfAddition(commits)
+	} else {
 		credentials = []catalog.Credential{{}}
 	}
 	for _, credential := range credentials {
@@ -332,7 +333,10 @@ func (n *Node) keysAt(ctx context.Context, f Addition) ([]source.Key, error) {
 	if info, err := f.File.Stat(); key.Kind != source.URL || err == nil && info.Size() != key.Size {
 		return keys, nil
 	}
-	sum, err := n.hashOrigin(ctx, listing.Locate(listing.Files[0]), address.Presigned)
+	sum, err := sha256Of(ctx, io.NewSectionReader(f.File, 0, key.Size))
+	if err == nil {
+		sum, err = n.hashForSite(ctx, listing.Locate(listing.Files[0]), address.Presigned, keys[0], sum)
+	}
 	return append(keys, source.Key{Kind: source.SHA256, Digest: sum, Size: key.Size}), err
 }
 

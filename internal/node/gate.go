@@ -44,8 +44,10 @@ type gate struct {
 	unchanged recent
 	// closed has the whole files that were public here until lately, by digest.
 	closed recent
-	realms *realms
-	store  *storage.Store
+	// announced has when each pin was last heard of.
+	announced *ttlcache.Cache[access.Caller, time.Time]
+	realms    *realms
+	store     *storage.Store
 }
 
 func openGate(data string, store *storage.Store, listings *catalog.Catalog, log *slog.Logger) (*gate, error) {
@@ -67,6 +69,7 @@ func openGate(data string, store *storage.Store, listings *catalog.Catalog, log 
 		ledger: ledger, catalog: listings, log: log,
 		permissions: newRecent(), refusals: newRecent(), pinsUsed: newRecent(), throttles: newRecent(),
 		closed: newRecent(), recalled: newRecent(), unchanged: newRecent(), realms: newRealms(), store: store,
+		announced: ttlcache.New(ttlcache.WithCapacity[access.Caller, time.Time](maxAnnounced)),
 	}
 	// Content that is private under one key is also private under any other key that names the same bytes.
 	store.OnTwin = func(key, twin source.Key) error {
@@ -199,6 +202,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 	}
 	if q.Refusal == wire.PinMade {
 		g.notePin(q.Target)
+		g.announced.Set(pinMark(q.Target), time.Now(), ttlcache.NoTTL)
 		memory.Aliases = g.aliasesOf(q.Target)
 		return memory
 	}
@@ -296,7 +300,7 @@ func anyCallerOf(target source.Target) access.Caller {
 
 // offers reports whether a remembered listing may answer a question.
 func (g *gate) offers(item catalog.Item, q wire.Question) bool {
-	if !item.Allows(q.Credential) {
+	if !item.Allows(q.Credential) && (q.Target.ID.IsZero() || !opensToReaders(item.Listing)) {
 		return false
 	}
 	if q.Target.ID.IsZero() {
@@ -308,7 +312,12 @@ func (g *gate) offers(item catalog.Item, q wire.Question) bool {
 	if item.Private && len(commits) == 0 {
 		return false
 	}
-	return !slices.ContainsFunc(commits, func(c source.Target) bool { return g.refusals.has(c, q.Credential, passOverTime) })
+	return !slices.ContainsFunc(commits, func(c source.Target) bool {
+		if isRestricted(item.Listing) && g.ledger.Verdict(anyCallerOf(c)).Refused { // It outlives a commit that is gone.
+			c.Revision = source.DefaultRevision
+		}
+		return g.refusals.has(c, q.Credential, passOverTime)
+	})
 }
 
 // admits reports whether the hub's last word, as far as this node knows, lets a caller have a listing. If the ledger

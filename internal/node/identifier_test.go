@@ -19,7 +19,6 @@ import (
 	"github.com/kettle-swarm/kettle/internal/node"
 	"github.com/kettle-swarm/kettle/internal/storage"
 	"github.com/kettle-swarm/kettle/lab/hub"
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 var bare = hub.BareFile{Path: "w.bin", Size: 2 * mib}
@@ -169,11 +168,32 @@ func TestAdditionsOfAURLCostTheSiteOneCopy(t *testing.T) {
 	for _, n := range s.nodes {
 		must(n.Add(t.Context(), []node.Addition{{Path: bare.Path, File: n.write("w", data), URL: url}}, false))
 	}
-	var bug error
 	if sent := s.hub.Sent(siteName); float64(sent) > 1.3*float64(len(data)) {
-		bug = fmt.Errorf("the origin sent %d bytes of %d", sent, len(data))
+		t.Errorf("the origin sent %d bytes of %d", sent, len(data))
 	}
-	knownissue.Expect(t, bug)
+	data[0]++ // The match of one file vouches for no other.
+	if _, err := s.nodes[1].Add(t.Context(), []node.Addition{{Path: bare.Path, File: s.nodes[1].write("x", data), URL: url}}, false); err == nil {
+		t.Error("other bytes were added")
+	}
+}
+
+func TestAFileThatIsOverwrittenAsItIsComparedIsNotAdded(t *testing.T) {
+	t.Parallel()
+	n := startSite(t, repo(config), 1).nodes[0]
+	data := bytes.Repeat([]byte{1}, mib)
+	var overwritten atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%v"`, overwritten.Load()))
+		if r.Header.Get("Range") == fmt.Sprintf("bytes=0-%d", mib-1) {
+			overwritten.Store(true) // The headers are those of the old version.
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}))
+	t.Cleanup(server.Close)
+	_, err := n.Add(t.Context(), []node.Addition{{Path: "w.bin", File: n.write("w", data), URL: server.URL + "/w.bin"}}, false)
+	if !errcode.Is(err, errcode.Changed) {
+		t.Errorf("the addition ended with %v", err)
+	}
 }
 
 func TestAnAdditionOfAURLOutlastsAHiccup(t *testing.T) {

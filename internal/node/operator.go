@@ -19,7 +19,7 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 		n.awaitCheckpoint(ctx)
 	}
 	if r.Action == inventory.Pin && caller.Operator {
-		ctx, cancel := context.WithTimeout(ctx, pinSearchTime) // What is left over is announced at the next start.
+		ctx, cancel := context.WithTimeout(ctx, pinSearchTime) // What is left over is announced later.
 		defer cancel()
 		n.announcePins(ctx, true)
 	}

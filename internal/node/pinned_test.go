@@ -292,3 +292,18 @@ func TestARevisionThatIsPulledAfterItsPinIsAnnounced(t *testing.T) {
 	n.StallCatalog()()
 	eventually(t, "the pin is known to answer for the tag", func() bool { return n.HeardOfPin(must(source.ParseTarget(model + "@v1"))) })
 }
+
+func TestAMachineThatJoinsAfterAPinHearsOfIt(t *testing.T) {
+	t.Parallel()
+	s, target := startSite(t, repo(weights), 2), must(source.ParseTarget(model))
+	holder := s.nodes[1]
+	holder.pull(model, 1)
+	holder.StallCatalog()() // The listing is saved.
+	must(holder.Manage(t.Context(), inventory.Request{Action: inventory.Pin, Names: []string{model}}, inventory.Caller{Operator: true}))
+	eventually(t, "the pin has been announced", func() bool { return holder.HeardOfPin(target) })
+	newcomer := s.add()
+	s.awaitMembers(3)
+	holder.stop()
+	holder.start() // This saves the wait for its next round.
+	eventually(t, "the newcomer has heard of the pin", func() bool { return newcomer.HeardOfPin(target) })
+}

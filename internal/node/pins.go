@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,10 @@ const (
 	pinRetry = 2 * time.Second
 	// pinPatience is how long that goes on. The machine may have gone for good, and the pin long before it.
 	pinPatience = 45 * time.Second
+	// minPinPeriod is the least time after which a pin is announced again.
+	minPinPeriod = 30 * time.Second
+	// maxAnnounced bounds the announcements whose times are kept.
+	maxAnnounced = 1 << 14
 	// pinsAtOnce is how many pins are announced at a time.
 	pinsAtOnce = 16
 )
@@ -77,8 +82,9 @@ func pinMark(target source.Target) access.Caller {
 }
 
 func (g *gate) notePin(target source.Target) {
-	mark := pinMark(target)
-	g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{mark: true}, mark))
+	if mark := pinMark(target); !g.heardOfPin(target) {
+		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{mark: true}, mark))
+	}
 }
 
 func (g *gate) heardOfPin(target source.Target) bool {
@@ -135,7 +141,29 @@ func (n *Node) searchPins(ctx context.Context, q wire.Question) (source.Listing,
 	return listing, err
 }
 
-// announcePins tells the fleet of this node's public pins, unless it has heard of them itself. With fresh, it also asks for
+// repeatPins announces the pins now and then, for the machines and sites that are new or were away. Nodes with the same pin
+// take turns, since each hears the others.
+func (n *Node) repeatPins(ctx context.Context) {
+	for ctx.Err() == nil {
+		n.announcePins(ctx, false)
+		period := n.pinPeriod()
+		_ = sleep(ctx, period+rand.N(period))
+	}
+}
+
+// pinPeriod returns the time after which a pin is announced again. It grows with the site, since all its members reply.
+func (n *Node) pinPeriod() time.Duration {
+	var members int
+	_ = n.loop.Call(func() { members = n.core.View().Members })
+	return max(minPinPeriod, time.Duration(members)*time.Second)
+}
+
+func (n *Node) heardOfPinLately(target source.Target) bool {
+	last := n.gate.announced.Get(pinMark(target))
+	return last != nil && time.Since(last.Value()) < n.pinPeriod()
+}
+
+// announcePins tells the fleet of this node's public pins, unless it has lately heard of them itself. With fresh, it also asks for
 // the names of those that it knows by none.
 func (n *Node) announcePins(ctx context.Context, fresh bool) {
 	pins, _ := n.gate.pins() // `kettle ls` reports a file of pins that cannot be read.
@@ -152,7 +180,7 @@ func (n *Node) announcePins(ctx context.Context, fresh bool) {
 		}
 		target.Revision = pin.Version
 		group.Go(func() error {
-			if !n.gate.heardOfPin(target) || fresh && len(n.gate.aliasesOf(target)) == 0 {
+			if !n.heardOfPinLately(target) || fresh && len(n.gate.aliasesOf(target)) == 0 {
 				n.announceCommit(ctx, target)
 			}
 			return nil
@@ -169,9 +197,9 @@ func (n *Node) announcePins(ctx context.Context, fresh bool) {
 	_ = group.Wait()
 }
 
-// announcePin tells the fleet that a pin answers for a revision, unless this node has heard so itself.
+// announcePin tells the fleet that a pin answers for a revision, unless this node has lately heard so itself.
 func (n *Node) announcePin(ctx context.Context, target source.Target, revision string) {
-	if target.Revision = revision; !n.gate.heardOfPin(target) {
+	if target.Revision = revision; !n.heardOfPinLately(target) {
 		_, _, _ = n.lookUp(ctx, wire.Question{Target: target, Refusal: wire.PinMade}, "", func(string) {})
 	}
 }

@@ -110,6 +110,9 @@ func (p *pull) awaitProof(ctx context.Context, g grant, waiting func(string)) er
 		} else if !why.Passing() || mismatches == proofTries {
 			query.Outcome = wire.ProofFailed
 			n.loop.Post(func() { n.core.Send(&query) })
+			if why.Kind == errcode.RevisionNotFound || why.Kind == errcode.Changed && loc.Key.ByAddress() {
+				return err // That takes no access away, and the pull can start over.
+			}
 			return unproven(err)
 		}
 		waiting("the file is private elsewhere, so this source has to serve a sample of it: " + why.Message)

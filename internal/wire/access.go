@@ -83,6 +83,8 @@ const (
 	ProofFailed
 	// ProofAbandoned means that a helper could not find out.
 	ProofAbandoned
+	// ProofUnderWay is no end. It renews the turn of a member that has a whole file to read.
+	ProofUnderWay
 )
 
 // ProofReply answers a ProofQuery. With no flag set, another member is at work and this one asks again shortly.

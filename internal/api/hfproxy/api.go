@@ -14,6 +14,7 @@ import (
 	"github.com/kettle-swarm/kettle/internal/api"
 	"github.com/kettle-swarm/kettle/internal/api/hfcache"
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
 
@@ -70,7 +71,42 @@ func (x *exchange) serveAPI(p place) error {
 	case err != nil:
 		return err
 	}
+	if (p.verb == "tree" || p.verb == "paths-info") && x.usedMemory() && x.node.Throttled(p.repo, x.token()) {
+		if listing, err = x.agreeWithResolver(p, listing); err != nil {
+			return err
+		}
+	}
 	return x.serveListing(p, listing)
+}
+
+// agreeWithResolver keeps a branch from meaning two commits while the API's quota is spent. Files are then looked up at the
+// hub's resolver, and a client would store them under the digests and sizes of a remembered listing. So if the branch has
+// moved, the resolver describes a single file, and any other question has to wait for the quota.
+func (x *exchange) agreeWithResolver(p place, remembered source.Listing) (source.Listing, error) {
+	revision, _ := p.revision()
+	target, err := parseTarget(p.repo, revision)
+	if err != nil || target.NamesCommit() || len(remembered.Files) == 0 {
+		return remembered, err
+	}
+	var asked pathsAsked
+	if p.verb == "paths-info" {
+		if asked, err = x.readPaths(); err != nil {
+			return remembered, err
+		}
+	}
+	file, single := remembered.Files[0].Path, len(asked.Paths) == 1 && manifest.CheckPath(asked.Paths[0]) == nil
+	if single {
+		file = asked.Paths[0]
+	}
+	current, err := x.ask(question{target: target, token: x.token(), file: file})
+	switch {
+	case !isFinal(err), err == nil && current.Commit == remembered.Commit:
+		return remembered, nil
+	case err != nil, single && len(current.Files) > 0:
+		return current, err
+	}
+	return current, errcode.New(errcode.Throttled, "the hub's API quota is spent, and %s has moved since it was last listed; "+
+		"try again later, or download single files", target)
 }
 
 func (x *exchange) serveListing(p place, listing source.Listing) error {
@@ -135,7 +171,7 @@ func (x *exchange) serveRefs(p place) error {
 }
 
 func (x *exchange) serveTree(p place, listing source.Listing) error {
-	folder := p.rest[1:]
+	_, folder := p.revision()
 	query := x.r.URL.Query()
 	recursive, _ := strconv.ParseBool(query.Get("recursive"))
 	expand, _ := strconv.ParseBool(query.Get("expand"))
@@ -168,18 +204,21 @@ func (x *exchange) serveTree(p place, listing source.Listing) error {
 	return nil
 }
 
-// servePaths takes a form, as Python sends, or JSON, as JavaScript does.
-func (x *exchange) servePaths(p place, listing source.Listing) error {
+// pathsAsked is the body of a request for paths-info.
+type pathsAsked struct {
+	Paths  []string
+	Expand bool
+	isJSON bool
+}
+
+// readPaths takes a form, as Python sends, or JSON, as JavaScript does.
+func (x *exchange) readPaths() (asked pathsAsked, _ error) {
 	body, err := x.readBody()
 	if err != nil {
-		return err
+		return asked, err
 	}
-	var asked struct {
-		Paths  []string
-		Expand bool
-	}
-	isJSON := strings.HasPrefix(x.r.Header.Get("Content-Type"), "application/json")
-	if isJSON {
+	asked.isJSON = strings.HasPrefix(x.r.Header.Get("Content-Type"), "application/json")
+	if asked.isJSON {
 		err = json.Unmarshal(body, &asked)
 	} else {
 		var form url.Values
@@ -188,11 +227,19 @@ func (x *exchange) servePaths(p place, listing source.Listing) error {
 		asked.Expand, _ = strconv.ParseBool(form.Get("expand"))
 	}
 	if err != nil {
-		return refusal{status: http.StatusBadRequest, message: "post the paths as a form or as JSON: " + err.Error()}
+		return asked, refusal{status: http.StatusBadRequest, message: "post the paths as a form or as JSON: " + err.Error()}
+	}
+	return asked, nil
+}
+
+func (x *exchange) servePaths(p place, listing source.Listing) error {
+	asked, err := x.readPaths()
+	if err != nil {
+		return err
 	}
 	// JavaScript asks for the last commit of each file that it downloads, only to name a folder. Relaying that would cost
 	// the hub a request for each file on each machine.
-	if asked.Expand && isJSON {
+	if asked.Expand && asked.isJSON {
 		x.set(incompleteHeader, "true")
 	} else if asked.Expand && x.relayForDetail(p) {
 		return nil

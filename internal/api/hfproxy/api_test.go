@@ -61,6 +61,16 @@ func TestPagesStayWithTheirCommit(t *testing.T) {
 	}
 }
 
+func TestATreesRevisionMayHaveBareSlashes(t *testing.T) {
+	w := newWorld(t)
+	_, err := w.hub.Commit("org/model", "refs/pr/1", []hub.File{{Path: "new/file", Size: 1}})
+	w.must(err)
+	if got := w.paths(w.do("GET /api/models/org/model/tree/refs/pr/1/new")); fmt.Sprint(got) != "[new/file]" {
+		t.Errorf("got %v", got)
+	}
+	w.expectRefusal(w.do("GET /api/models/org/model/tree/refs/pr/1"), 200, "")
+}
+
 func TestErrorCodes(t *testing.T) {
 	w := newWorld(t)
 	const good, bad = "Authorization: Bearer good", "Authorization: Bearer bad"

@@ -43,6 +43,21 @@ func TestTheResolverOutranksMemory(t *testing.T) {
 	w.expect(w.do("GET "+branchURL), 200, content)
 }
 
+func TestABranchHasOneMeaningWhileTheAPIQuotaIsSpent(t *testing.T) {
+	const tree, paths = "GET /api/models/org/model/tree/main", "POST /api/models/org/model/paths-info/main"
+	w := newWorld(t, func(_ *hub.Config, timing *timing) { timing.lookup = time.Hour })
+	w.do("GET " + branchURL)
+	w.spendAPIQuota()
+	w.restart()
+	w.expectRefusal(w.do(tree), 200, "")
+	w.moveBranch()
+	_, sum := w.content(shard)
+	if got := w.do(paths, "Body: paths="+shard); !strings.Contains(got.body, sum) {
+		t.Errorf("the file is described as %s, but its download would be %s", got.body, sum)
+	}
+	w.expectRefusal(w.do(tree), 503, "")
+}
+
 func TestOneFileIsNeverRememberedAsItsCommit(t *testing.T) {
 	w := newWorld(t, func(_ *hub.Config, timing *timing) { timing.lookup = 3 * time.Second })
 	w.spendAPIQuota()

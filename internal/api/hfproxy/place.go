@@ -87,7 +87,7 @@ func (p place) revision() (revision string, path []string) {
 		return source.DefaultRevision, nil
 	case p.api && p.verb != "tree":
 		length = len(p.rest)
-	case !p.api && p.rest[0] == "refs" && len(p.rest) > 3:
+	case p.rest[0] == "refs" && (len(p.rest) > 3 || p.api && len(p.rest) == 3):
 		length = 3
 	}
 	return strings.Join(p.rest[:length], "/"), p.rest[length:]

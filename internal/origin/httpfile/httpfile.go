@@ -96,13 +96,29 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 
 // probe asks for a file's first byte, which unlike HEAD shows whether ranges work and is allowed by links signed for GET.
 // The key of an unversioned file has at most a size.
+//
+// Many servers make their ETag of a file's size and its time in seconds, so a second write in the same second keeps it.
+// A file that has just been written is therefore asked for again once that second is over.
 func (c *Client) probe(ctx context.Context, r httpclient.Request, address string) (source.Entry, error) {
+	const mostPauses = 3
+	file, fresh, err := c.probeOnce(ctx, r, address)
+	for pauses := 0; err == nil && fresh && pauses < mostPauses; pauses++ {
+		pause(ctx, time.Second)
+		before := file.ETag
+		file, fresh, err = c.probeOnce(ctx, r, address)
+		fresh = fresh && file.ETag != before
+	}
+	return file, err
+}
+
+// probeOnce sets fresh if the key rests on an ETag alone, and the file has just been written.
+func (c *Client) probeOnce(ctx context.Context, r httpclient.Request, address string) (_ source.Entry, fresh bool, _ error) {
 	r.Range = httpclient.FirstByte
 	resp, stated := c.glance(ctx, r)
 	if resp == nil {
 		var err error
 		if resp, err = c.http.Send(ctx, r); err != nil {
-			return source.Entry{}, err
+			return source.Entry{}, false, err
 		}
 		httpclient.Discard(resp)
 		// The answer to a HEAD may have a checksum that a range's lacks, and a hiccup must not give the file another key.
@@ -112,6 +128,14 @@ func (c *Client) probe(ctx context.Context, r httpclient.Request, address string
 		}
 	}
 
+	file, err := describeProbed(r, resp, address, stated)
+	modified, undated := http.ParseTime(resp.Header.Get("Last-Modified"))
+	fresh = undated == nil && httpclient.ServerTime(resp.Header).Sub(modified).Abs() <= time.Second
+	return file, fresh && file.Key.Kind == source.URL && !r.Presigned, err
+}
+
+// describeProbed reads the answer to a probe.
+func describeProbed(r httpclient.Request, resp *http.Response, address string, stated int64) (source.Entry, error) {
 	file := source.Entry{Path: fileName(r.URL)}
 	size, err := probedSize(r, resp)
 	if err != nil {

@@ -63,6 +63,11 @@ func (t *Table) Query(now time.Time, q *wire.ProofQuery, route Route) *wire.Proo
 	case q.Outcome == wire.ProofPassed:
 		t.entries[s] = entry{proven: true}
 		return nil
+	case q.Outcome == wire.ProofUnderWay:
+		if !e.proven && (e.turn == q.ID || !now.Before(e.turnEnds)) { // A new coordinator has given nobody the turn.
+			t.entries[s] = entry{turn: q.ID, turnEnds: now.Add(turnLength)}
+		}
+		return nil
 	case q.Outcome != 0:
 		if !e.proven && e.turn == q.ID {
 			t.endTurn(now, s, q.Outcome)

@@ -9,6 +9,24 @@ import (
 	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 )
 
+func TestATurnLastsWhileItsMemberReads(t *testing.T) {
+	var table possession.Table
+	now := time.Unix(1e9, 0)
+	query := func(id uint64, outcome wire.ProofOutcome) *wire.ProofReply {
+		return table.Query(now, &wire.ProofQuery{ID: id, Key: wiretest.Key(1, 8), Outcome: outcome}, possession.Route{})
+	}
+	query(1, 0)
+	for range 60 {
+		now = now.Add(time.Second)
+		if query(1, wire.ProofUnderWay); query(2, 0).YourTurn {
+			t.Fatal("a second member is sent to the origin")
+		}
+	}
+	if now = now.Add(time.Minute); !query(2, 0).YourTurn {
+		t.Error("a member that has fallen silent keeps its turn")
+	}
+}
+
 func TestMembersTakeTurnsUntilOneHasTheProof(t *testing.T) {
 	var table possession.Table
 	now := time.Unix(1e9, 0)

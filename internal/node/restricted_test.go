@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node"
+	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/lab/hub"
+)
+
+// dropCommit has a hub say that it no longer has a commit, except while its branch is being listed.
+func (d *detour) dropCommit(commit string) {
+	d.set(func(w http.ResponseWriter, r *http.Request) bool {
+		gone := strings.Contains(r.URL.Path, commit) && !strings.Contains(r.URL.Path, "/tree/")
+		if gone {
+			w.Header().Set("X-Error-Code", "RevisionNotFound")
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return gone
+	})
+}
+
+func TestAnAdditionWithAPrivateFileIsForThatRepositorysReaders(t *testing.T) {
+	t.Parallel()
+	for _, identifiers := range []bool{true, false} {
+		var d detour
+		owned := privateRepo(model)
+		owned.Tokens = []string{"guest", "colleague"}
+		s := startSite(t, hub.Config{Repos: []hub.Repo{owned}, Identifiers: identifiers}, 1, d.option(t))
+		n := s.nodes[0]
+		base := must(n.tryPull(t.Context(), model, "guest")).listing
+		frozen, _ := s.content("model.bin")
+		id := must(n.Add(t.Context(), []node.Addition{
+			{Path: "frozen", File: n.write("frozen", frozen)}, {Path: "tuned", File: n.write("tuned", []byte("tuned"))},
+		}, true)).String()
+		if _, err := n.tryPull(t.Context(), id, "colleague"); (err == nil) != identifiers {
+			t.Errorf("with identifiers %v, a reader's pull ended with %v", identifiers, err)
+		}
+		if _, err := n.tryPull(t.Context(), id, "stranger"); err == nil || strings.Contains(err.Error(), model) {
+			t.Errorf("a stranger's pull ended with %v", err)
+		}
+		d.dropCommit(base.Commit)
+		n.stop() // The site forgets the hub's last answer.
+		n.start()
+		for range 2 {
+			if _, err := n.tryPull(t.Context(), id, "guest"); err != nil {
+				t.Errorf("after a squash: %v", err)
+			}
+		}
+	}
+}
+
+func TestASquashDuringAProofIsNoLossOfAccess(t *testing.T) {
+	t.Parallel()
+	var d detour
+	base, tuned := privateRepo("org/base"), privateRepo(model)
+	base.Files[0].Content, tuned.Files[0].Content = "frozen", "frozen"
+	n := startSite(t, hub.Config{Repos: []hub.Repo{base, tuned}, Identifiers: true}, 1, d.option(t)).nodes[0]
+	must(n.tryPull(t.Context(), base.Name, "guest"))
+	listing, _, err := n.Resolve(t.Context(), must(source.ParseTarget(model)), "guest", func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.dropCommit("/resolve/" + listing.Commit)
+	if err := n.fetchAll(listing, "guest"); !errcode.Is(err, errcode.RevisionNotFound) {
+		t.Errorf("the pull ended with %v", err)
+	}
+}
