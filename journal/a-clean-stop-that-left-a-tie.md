@@ -9,7 +9,7 @@ nobody wins a tie, and the other five had no vote.
 
 **Fix.** A goodbye leaves the survivors a strict majority, as the coordinator's own already did.
 
-**What is left.** A member counts as present for 1.1 s after it is lost, so goodbyes in that time leave it its vote. `TestASiteThatIsStoppedJustAfterALossStartsAgain` is expected to fail. No cure has been tried.
+**What is left.** A member counts as present for 1.1 s after it is lost, so goodbyes in that time leave it its vote. That was [cured later](a-deciding-vote-for-a-lost-machine.md).
 
 **Cost.** None. The absent member votes again when it is back.
 

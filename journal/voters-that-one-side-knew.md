@@ -9,8 +9,7 @@ Found by: a tester of the fixes to the core, on real daemons
 **Fix.** Heartbeats, reminders and the roster on disk mark them as unconfirmed until the site has heard of them. Any coordinator that starts from such a roster needs both quorums. A first boot marks nobody, since it has no agreed roster.
 
 **What is left.** The marks do not say in which order the voters came, so a successor can skip a roster that the other side has. A cure would count the absent unconfirmed voters first. And a first boot lasts until
-every seed has answered or is dead, so with a silent seed nobody is marked for a minute. A tester showed both, and neither cure has been tried: `TestVotersThatJoinedInTwoStepsMakeNoSecondMajority` and
-`TestVotersThatJoinDuringAFirstBootMakeNoSecondMajority` are expected to fail.
+every seed has answered or is dead, so with a silent seed nobody is marked for a minute. A tester showed both, and they were [cured later](every-change-of-votes-is-joint.md).
 
 **Cost.** A field in `Heartbeat` and `Remind`, a line in the roster file, and one more write of that file whenever machines join. If the coordinator and most earlier voters are lost within a second of others joining, the rest wait for `kettle give-up`.
 

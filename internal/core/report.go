@@ -40,7 +40,9 @@ func (n *Node) report() {
 	r := &n.reporter
 	term := n.election.Term()
 	// The coordinator holds leases back until a quorum has acknowledged its term, so a new term is reported at once.
-	r.urgent = r.urgent || term != r.term
+	// So is a new node's first roster, which decides a tie at a site's first boot.
+	stamp := n.election.Stamp()
+	r.urgent = r.urgent || term != r.term || (r.stamp == 0 && stamp != 0)
 	now := n.clock.host(n.now)
 	if r.session == nil || (!r.first && !r.urgent && now.Sub(r.sent) < n.election.Interval()-busyTick/2) {
 		return
@@ -57,7 +59,6 @@ func (n *Node) report() {
 	if term != r.term {
 		report.Term = term
 	}
-	stamp := n.election.Stamp()
 	if stamp != r.stamp {
 		report.Roster = stamp
 	}

@@ -36,7 +36,7 @@ type Remind struct {
 	Roster   []Addr  `cbor:"1,keyasint,omitempty"`
 	Voteless []Addr  `cbor:"2,keyasint,omitempty"`
 	Edition  Edition `cbor:"3,keyasint,omitzero"`
-	// Unconfirmed is as in Heartbeat, for Roster.
+	// Unconfirmed is as in Heartbeat.
 	Unconfirmed []Addr `cbor:"4,keyasint,omitempty"`
 }
 
@@ -69,6 +69,9 @@ type Join struct {
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
 	// Moved is set if it has ever changed its address.
 	Moved Move `cbor:"40,keyasint,omitzero"`
+	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
+	Voteless bool `cbor:"9,keyasint,omitzero"`
+	Leaving  bool `cbor:"10,keyasint,omitzero"`
 	// SteppedDown is set if the member has lately stopped coordinating because its uplink was too slow.
 	SteppedDown bool `cbor:"27,keyasint,omitzero"`
 }
@@ -76,7 +79,7 @@ type Join struct {
 // Goodbye says that a member is leaving, and gives up its vote. In answer to a Join it says that the node does not
 // coordinate.
 type Goodbye struct {
-	// Heard is set in the coordinator's answer to a Goodbye.
+	// Heard is set in the coordinator's answer to a Goodbye, which the member sends back to acknowledge it.
 	Heard bool `cbor:"1,keyasint,omitzero"`
 	// Retired is set if the member has been drained, and has nothing that only it could tell of.
 	Retired bool `cbor:"40,keyasint,omitzero"`
@@ -106,8 +109,10 @@ type Heartbeat struct {
 	Presumed []Addr `cbor:"12,keyasint,omitempty"`
 	// Voteless are members that have been added without a vote, or have lost it.
 	Voteless []Addr `cbor:"13,keyasint,omitempty"`
-	// Unconfirmed are those of Joined that the rest of the site may not have heard of yet.
-	Unconfirmed []Addr `cbor:"18,keyasint,omitempty"`
+	// Unconfirmed lists the changes of votes that the rest of the site may not have heard of yet, oldest first. Each is the
+	// address that gained or lost a vote. It is sent whole, when it has changed. Confirmed says that it has become empty.
+	Unconfirmed []Addr `cbor:"19,keyasint,omitempty"`
+	Confirmed   bool   `cbor:"21,keyasint,omitzero"`
 	// Edition is sent when it has changed.
 	Edition *Edition `cbor:"14,keyasint,omitzero"`
 	// Away, if set, stands in place of the machines that Edition would name. It changes the session's last list.

@@ -21,3 +21,17 @@ func TestASeedOutlivesThePauseOfItsOnlyNewcomer(t *testing.T) {
 		wantWithin(t, story{nodes: 2, pulls: map[int]float64{0: 3}, faults: faults}.scenario(0), 20*time.Second)
 	}
 }
+
+// The second seed coordinates, because the first starts a moment later.
+func TestANewSiteSurvivesTheLossOfOneOfTwoSeeds(t *testing.T) {
+	for lost := range 2 {
+		for at := 0.5; at < 1.5; at += 0.1 {
+			faults := []sim.Fault{fault(sim.Kill, 0, 0.05, 0), fault(sim.Kill, 0, 0.3, 2, 3), fault(sim.Kill, at, forGood, lost)}
+			s := story{nodes: 4, seeds: 2, pulls: map[int]float64{3: 3}, faults: faults}.scenario(0)
+			s.SplitWait = time.Hour
+			if r := sim.Run(s, nil); r.Err != nil || r.Longest > 15*time.Second {
+				t.Errorf("without seed %d from %.1f s on, the pull took %s; error: %v", lost, at, r.Longest, r.Err)
+			}
+		}
+	}
+}

@@ -173,6 +173,10 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		return
 	}
 	c.now = now
+	if from.Leaving() {
+		c.receiveFromLeaver(from, m)
+		return
+	}
 	switch m := m.(type) {
 	case *wire.Report:
 		c.report(from, m)

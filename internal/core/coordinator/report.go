@@ -84,7 +84,29 @@ func (c *Coordinator) goodbye(from *membership.Entry) {
 	c.table.MarkDead(m)
 	c.tracker.Leave(m)
 	c.forgetSession(m)
-	c.roster.Left(c.now, from)
+	c.workAround(m)
+	c.roster.Goodbye(c.now, from)
+}
+
+// receiveFromLeaver takes a message from a member that has said goodbye. It votes until that is answered, but does no work.
+func (c *Coordinator) receiveFromLeaver(from *membership.Entry, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Report:
+		c.roster.Reported(c.now, from, m)
+	case *wire.ReplicateAck:
+		c.replicas.confirm(c.now, from.Link, m.Round)
+	case *wire.Goodbye:
+		c.roster.Goodbye(c.now, from)
+	}
+}
+
+// workAround stops counting on a member that may still be alive.
+func (c *Coordinator) workAround(m *availability.Member) {
+	c.tracker.SetPresent(m, false)
+	c.table.Lapse(c.now, m)
+	c.lookups.Silent(m.Addr)
+	c.hub.Silent(m.Addr)
+	c.urgent = true
 }
 
 // forgetSession drops what a member asked, and was asked, in a session that is over.
@@ -102,11 +124,7 @@ func (c *Coordinator) applyRosterChanges() {
 			c.tracker.SetPresent(m, true)
 			c.lookups.Returned(c.now, m.Addr)
 		case membership.Silent:
-			c.tracker.SetPresent(m, false)
-			c.table.Lapse(c.now, m)
-			c.lookups.Silent(m.Addr)
-			c.hub.Silent(m.Addr)
-			c.urgent = true
+			c.workAround(m)
 		case membership.Dormant, membership.Dead:
 			c.table.MarkDead(m)
 			if change.Presence == membership.Dead {

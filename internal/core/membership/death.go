@@ -89,12 +89,15 @@ func (r *Roster) judgeSilences(now time.Time) {
 	silentAfter := silenceTimeout(r.interval())
 	var dead []wire.Addr
 	for _, m := range slices.Collect(r.all) {
+		m.departing = m.departing && now.Sub(m.heard) <= silentAfter
 		switch {
 		case r.isDormant(now, m):
-			r.hangUp(m)
+			if m.presence != Dormant { // Or else it has just joined again, and its first report may be a long one.
+				r.hangUp(m)
+			}
 			r.setPresence(m, Dormant)
 			if m.role != voteless {
-				r.addToLine(m, voteless)
+				r.takeVote(now, m, wire.Addr{})
 				r.recount(now)
 			}
 		case now.Sub(m.heard) <= silentAfter && !m.exited():
@@ -180,6 +183,9 @@ func (r *Roster) markDead(now time.Time, addr wire.Addr) {
 		r.edition.Away.Add(machine)
 	}
 	r.hangUp(m)
+	if m.role == voter {
+		r.takeVote(now, m, wire.Addr{})
+	}
 	r.remove(m)
 	r.coverage.forget(addr)
 	r.probes.forget(r.tombstones.add(addr))

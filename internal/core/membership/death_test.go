@@ -185,3 +185,16 @@ func TestAPausedMemberWithAFullQueueOutlivesTheLossOfItsProbe(t *testing.T) {
 	}
 	knownissue.Expect(t, bug)
 }
+
+// Its first report takes a few ticks to arrive.
+func TestADormantMemberCanJoinAgainOverASlowLink(t *testing.T) {
+	o := running(t, 3)
+	o.pass(3*time.Second, 0, 1)
+	o.dialer.To(everyone[2]).TCP = wire.Delivery{Accepted: true}
+	o.pass((strayPatience+1)*o.cfg.DeadAfter, 0, 1)
+	link := wiretest.NewLink(everyone[2], "a", wire.ForSite)
+	o.Roster.join(o.now, link, &wire.Join{Member: everyone[2], Term: lastTerm})
+	if o.pass(4*step, 0, 1); link.Closed {
+		t.Error("the coordinator has hung up")
+	}
+}

@@ -101,6 +101,7 @@ func (e *Election) fromCoordinator(now time.Time, m wire.Message) bool {
 	case *wire.Goodbye:
 		if m.Heard && e.leaving != staying {
 			e.leaving = left
+			e.session.link.Send(m)
 		}
 		e.loseSession(now)
 	case *wire.CoordinatorInfo:
@@ -151,7 +152,9 @@ func (e *Election) Tick(now time.Time) {
 	switch {
 	case e.roster != nil:
 		e.roster.tick(now)
-		if e.roster.reviewUplinks(now) {
+		if e.roster.hasLeft {
+			e.loseSession(now)
+		} else if e.roster.reviewUplinks(now) {
 			e.stepDown(now)
 		}
 	case e.search != nil || e.session.silent(now):
@@ -219,11 +222,13 @@ func (e *Election) advance(now time.Time) {
 
 func (e *Election) follow(now time.Time, link wire.Link, theirs *wire.CoordinatorInfo) {
 	e.session.open(now, link, theirs, replyTimeout(e.memory.line.size()))
+	known := e.knownLine()
+	_, listed := known.place(e.cfg.Self)
 	link.Send(&wire.Join{
 		Member: e.cfg.Self, Rack: e.cfg.Rack, Digest: e.memory.line.digest,
 		Term: e.memory.term, Behind: e.memory.trust != caughtUp,
 		SteppedDown: now.Sub(e.steppedDown) < stepDownFor, Edition: e.memory.edition.Number,
-		Formerly: e.formerly(), Moved: e.memory.moved,
+		Formerly: e.formerly(), Moved: e.memory.moved, Voteless: listed && !known.votes(e.cfg.Self), Leaving: e.leaving != staying,
 	})
 	e.endSearch()
 }
@@ -243,7 +248,7 @@ func (e *Election) resign() {
 	e.roster.dissolve()
 	e.session.close()
 	e.session.coordinator = wire.Addr{}
-	e.memory.line = e.roster.line
+	e.memory.line, e.memory.informant = e.roster.line, wire.Addr{}
 	e.memory.edition = e.roster.edition.Edition
 	e.memory.presumed = e.roster.presumed()
 	e.roster = nil

@@ -30,22 +30,17 @@ type Change struct {
 
 // role is how a member counts toward a quorum; quorum.go gives the reasons. It changes only as follows:
 //
-//	nonVoter      → newVoter  when the coordinator has a majority
-//	nonVoter      → voter     when another node's roster gives it a vote
+//	nonVoter      → voter     when the coordinator has a majority, or another node's roster gives it a vote
 //	nonVoter      → voteless  when the coordinator goes on without a majority
-//	newVoter      → voter     when the rest of the site has heard of it, or must have
 //	presumedVoter → voter     when another node's roster gives it a vote, or it joins at a first boot
 //	presumedVoter → voteless  when it joins later
 //	any voter     → voteless  when it says goodbye, or a later roster gives it no vote
-//	voteless      → newVoter  when it is present, and the coordinator has a majority
-//	voteless      → voter     when a later roster gives it a vote
+//	voteless      → voter     when it is present and the coordinator has a majority, or a later roster gives it a vote
 type role uint8
 
 const (
 	// A nonVoter has joined a coordinator that has no quorum. It is served, but is not in the line of succession.
 	nonVoter role = iota
-	// A newVoter is in the line, but other members' copies of the roster may not list it yet.
-	newVoter
 	// A presumedVoter is the address of a seed, where there may never have been a node.
 	presumedVoter
 	voter
@@ -65,7 +60,7 @@ type Entry struct {
 	role     role
 	formerly wire.Addr // as in wire.Join
 	moved    wire.Move // likewise
-	promoted time.Time // when it became a newVoter; zero if it never was one
+	newcomer bool      // it has its vote from this coordinator
 
 	presence Presence
 	heard    time.Time
@@ -76,8 +71,12 @@ type Entry struct {
 	refusals            refusals
 	// older is set if it has answered with an earlier version of the protocol; see upgrade.go.
 	older bool
-	// left is set from its goodbye to this coordinator until it joins again.
-	left bool
+	// goodbye is when it said goodbye, until that is answered. From then on left is set, until it joins again. Departing
+	// is set while it is expected to acknowledge the answer.
+	goodbye         time.Time
+	left, departing bool
+	// visiting is set if it has joined only to say goodbye, and so is not to be given its vote back.
+	visiting bool
 	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.
 	accounted bool
 	// waived is set while a minority goes on without it; see Config.SplitWait. It stays in the roster, with its vote.
@@ -91,6 +90,7 @@ type Entry struct {
 	arrivedWith uint64
 	stamp       uint64 // of the roster that it has, as it last reported
 	cursor      int    // how much of the changelog it has been sent
+	revision    int    // of the unconfirmed changes, as they were last sent
 }
 
 // Present reports whether the member can be reached.
@@ -110,12 +110,14 @@ func (m *Entry) Edition() uint64 { return m.arrivedWith }
 // Left reports whether the member has said goodbye, and may still be restarting.
 func (m *Entry) Left() bool { return m.left }
 
+// Leaving reports whether the member has said goodbye in its present session, answered or not.
+func (m *Entry) Leaving() bool { return m.left || !m.goodbye.IsZero() }
+
 // memberSet holds the members that are not dead. Each is either in the line of succession or a non-voter.
 type memberSet struct {
 	members   map[wire.Addr]*Entry
 	line      line
 	nonVoters []*Entry
-	newVoters []*Entry // oldest first
 	movers    []*Entry // those that have ever changed their addresses
 	present   int
 	// stretch is added to the report interval on thin links, or under starvation; see fitInterval.
@@ -175,9 +177,6 @@ func (ms *memberSet) addToLine(m *Entry, as role) {
 	ms.nonVoters = without(ms.nonVoters, m)
 	ms.line.add(m.Addr)
 	ms.line.setVoteless(as == voteless, m.Addr)
-	if as == voteless {
-		ms.newVoters = without(ms.newVoters, m)
-	}
 	ms.log.add(m.Addr)
 }
 
@@ -185,7 +184,6 @@ func (ms *memberSet) remove(m *Entry) {
 	ms.setPresence(m, Dead)
 	delete(ms.members, m.Addr)
 	ms.nonVoters = without(ms.nonVoters, m)
-	ms.newVoters = without(ms.newVoters, m)
 	ms.movers = without(ms.movers, m)
 	ms.line.remove(m.Addr)
 	ms.log.add(m.Addr)

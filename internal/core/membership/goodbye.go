@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
@@ -13,6 +15,10 @@ import (
 // leaving stays in the election until a coordinator has answered it. It does not coordinate meanwhile, so when many
 // leave at once, the role falls to one that stays. The answer comes with the roster, and so the leaver's own disk says
 // that it has no vote: it cannot restart and use it on the other side of a split.
+//
+// The answer may be lost, so the leaver acknowledges it. Until then the change is unconfirmed like any other. And a machine
+// that has just failed still counts as present, and must not be left with the deciding vote. So the answer waits until the
+// survivors have been heard again. The coordinator's own goodbye waits likewise, before it resigns.
 
 // giveUpAdvice names the operator's way out of a wait for members that will not return.
 const giveUpAdvice = "if they are gone for good, run `kettle give-up`"
@@ -31,7 +37,9 @@ func (e *Election) Leave(now time.Time) {
 	e.leaving = sayingGoodbye
 	if e.roster != nil {
 		e.roster.members[e.cfg.Self].Retiring = e.retiring
-		e.roster.leave(now)
+		if e.roster.leave(now); !e.roster.hasLeft {
+			return
+		}
 		e.resign()
 	}
 	if e.search != nil { // It has asked only the nodes that are ahead of this one.
@@ -54,10 +62,47 @@ func (e *Election) SayGoodbye() {
 // Left reports whether a coordinator has answered the goodbye, or no node that could is in reach.
 func (e *Election) Left() bool { return e.leaving == left }
 
-// Left records that a member said goodbye, and answers it. The member stays in the roster for Config.RestartGrace,
-// because it may be restarting with all that it holds.
+// Goodbye takes a member's goodbye, or its acknowledgement of the answer.
+func (r *Roster) Goodbye(now time.Time, m *Entry) {
+	if m.left {
+		r.confirmGoodbye(m)
+		r.hangUp(m)
+		r.review(now)
+		return
+	}
+	m.goodbye = cmp.Or(m.goodbye, now)
+	r.answerGoodbye(now, m)
+}
+
+// leave begins the coordinator's own goodbye.
+func (r *Roster) leave(now time.Time) {
+	r.leaving = now
+	r.resignIfDue(now)
+}
+
+func (r *Roster) answerGoodbyes(now time.Time) {
+	for _, m := range slices.Collect(r.all) {
+		if !m.goodbye.IsZero() {
+			r.answerGoodbye(now, m)
+		}
+	}
+	if !r.leaving.IsZero() {
+		r.resignIfDue(now)
+	}
+}
+
+// answerGoodbye does so if it is time. A coordinator that is leaving takes no votes, or a site that is stopped all at once
+// could start again only with the last of them.
+func (r *Roster) answerGoodbye(now time.Time, m *Entry) {
+	if m.Addr != r.cfg.Self && (!m.hasVote() || r.leaving.IsZero()) && r.mayDepart(now, m, m.goodbye) {
+		r.Left(now, m)
+	}
+}
+
+// Left records that a member has left, and tells it so. The member stays in the roster for Config.RestartGrace, because it
+// may be restarting with all that it holds.
 func (r *Roster) Left(now time.Time, m *Entry) {
-	m.accounted = r.coverage.hasReported(m)
+	m.accounted, m.goodbye, m.departing = r.coverage.hasReported(m), time.Time{}, true
 	if m.role != nonVoter {
 		r.depart(now, m)
 	}
@@ -65,43 +110,102 @@ func (r *Roster) Left(now time.Time, m *Entry) {
 		r.sendHeartbeat(m)
 		m.Link.Send(&wire.Goodbye{Heard: true})
 	}
-	if r.hangUp(m); m.role == nonVoter {
+	if m.role == nonVoter {
 		r.noteGoodbye(m)
 		r.markDead(now, m.Addr)
 	}
 }
 
-// leave is the coordinator's own goodbye. With nobody to hear it, it keeps its vote.
-func (r *Roster) leave(now time.Time) {
+// resignIfDue ends the coordinator's own goodbye, if it is time. With nobody to hear it, it keeps its vote. It then takes
+// those of the absent, because it would not win a tie after a restart.
+func (r *Roster) resignIfDue(now time.Time) {
 	self := r.members[r.cfg.Self]
-	if r.count(func(m *Entry) bool { return m != self && m.Present() && m.role != nonVoter }) > 0 {
-		r.depart(now, self)
+	unacknowledged := r.count(func(m *Entry) bool { return m.departing }) > 0 && now.Sub(r.leaving) < goodbyeWait
+	if r.hasLeft || unacknowledged || !r.mayDepart(now, self, r.leaving) {
+		return
 	}
+	r.hasLeft = true
+	if r.count(func(m *Entry) bool { return m != self && m.Present() && m.role != nonVoter }) > 0 && !r.isLastVoter(self) {
+		r.depart(now, self)
+	} else if r.agreed() && r.majorityPresent() {
+		r.secureMajority(now, self.Addr)
+	}
+	r.confirmGoodbye(self)
+	r.review(now)
 }
 
-// depart takes a leaver's vote. A goodbye must not cost the site its majority, so that majority first takes the votes
-// of as many absent members as the survivors need. Those stay alive, and vote again once they are back. A tie is not
-// enough, because the coordinator may be the next to stop, and would not win it after a restart.
+// mayDepart reports whether it is clear who will be left to vote, after a goodbye that was said at some time. The earlier
+// changes must be confirmed, since the leaver is about to stop counting toward that.
+func (r *Roster) mayDepart(now time.Time, leaver *Entry, said time.Time) bool {
+	if !leaver.hasVote() || !r.hasMajority || now.Sub(said) >= goodbyeWait {
+		return true
+	}
+	var voters, heard, unsure int
+	for _, m := range r.members {
+		if m == leaver || !m.hasVote() {
+			continue
+		}
+		if voters++; m.Present() && (m.heard.After(said) || m.Addr == r.cfg.Self) {
+			heard++
+		} else if m.Present() {
+			unsure++
+		}
+	}
+	confirmed := !slices.ContainsFunc(r.line.changes, func(c voteChange) bool { return !c.leaver.IsValid() })
+	return confirmed && (unsure == 0 || 2*heard > voters)
+}
+
+// depart takes a leaver's vote. A goodbye must not cost the site its majority.
 func (r *Roster) depart(now time.Time, leaver *Entry) {
 	hadMajority := r.majorityPresent()
-	r.addToLine(leaver, voteless)
+	if r.isLastVoter(leaver) { // Every node is a majority of a roster without voters, so the vote must pass to one.
+		r.giveVote(now, r.members[r.cfg.Self])
+	}
+	r.takeVote(now, leaver, leaver.Addr)
 	r.setPresence(leaver, Silent)
 	leaver.left, leaver.heard = true, now
 	r.noteGoodbye(leaver)
-	present, voters := r.presentVoters(), r.count((*Entry).hasVote)
-	// The survivors also need a majority of the roster without those of them whose votes are unconfirmed.
-	unconfirmed := r.count(func(m *Entry) bool { return m.role == newVoter && m.Present() && r.line.isUnconfirmed(m.Addr) })
-	for _, addr := range r.line.addrs() {
-		if !hadMajority || present == 0 || 2*(present-unconfirmed) > voters-unconfirmed {
-			break
-		}
-		if m := r.members[addr]; m.hasVote() && !m.Present() {
-			r.addToLine(m, voteless)
-			voters--
-		}
+	if hadMajority {
+		r.secureMajority(now, leaver.Addr)
 	}
 	r.reviewEdition()
 	r.review(now)
+}
+
+func (r *Roster) isLastVoter(m *Entry) bool { return m.hasVote() && r.count((*Entry).hasVote) == 1 }
+
+// secureMajority has a majority take the votes of as many absent members as the survivors of a goodbye need. Those stay
+// alive, and vote again once they are back. A tie is not enough, because the coordinator may be the next to stop.
+func (r *Roster) secureMajority(now time.Time, leaver wire.Addr) {
+	present, voters := r.presentVoters(), r.count((*Entry).hasVote)
+	// The survivors also need a majority of the roster without those of them whose votes are unconfirmed.
+	unconfirmed := 0
+	for _, c := range r.line.changes {
+		if !c.lost && r.isPresent(c.addr) {
+			unconfirmed++
+		}
+	}
+	for _, addr := range r.line.addrs() {
+		if present == 0 || 2*present > voters+unconfirmed {
+			break
+		}
+		if m := r.members[addr]; m.hasVote() && !m.Present() {
+			r.takeVote(now, m, leaver)
+			voters--
+		}
+	}
+}
+
+// confirmGoodbye strikes a leaver from the earlier rosters, now that it has the later one, and the absent members that lost
+// their votes with it. The survivors and the leaver were a majority, and the new one still takes as many as they are.
+func (r *Roster) confirmGoodbye(leaver *Entry) {
+	struck := map[wire.Addr]bool{}
+	for _, c := range r.line.changes {
+		if c.leaver == leaver.Addr && !r.line.votes(c.addr) {
+			struck[c.addr] = true
+		}
+	}
+	r.line.confirm(func(c voteChange) bool { return struck[c.addr] })
 }
 
 // GiveUp declares dead every member that does not answer, on the operator's word. One that is alive after all can join
@@ -117,6 +221,7 @@ func (r *Roster) GiveUp(now time.Time) {
 	for _, addr := range gone {
 		r.markDead(now, addr)
 	}
+	r.line.confirm(func(c voteChange) bool { return r.members[c.addr] == nil })
 	clear(r.vanished)
 	r.edition.Away = wire.Away{}
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)

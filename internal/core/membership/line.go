@@ -23,20 +23,14 @@ type ranked struct {
 	rank uint64
 	// voteless is set for a member that has a place in line, but no vote.
 	voteless bool
-	// unconfirmed is set for a voter that other members' rosters may lack; see quorum.go.
-	unconfirmed bool
 }
 
 // mark is the entry's part in a line's digest.
 func (r ranked) mark() uint64 {
-	switch {
-	case r.voteless:
+	if r.voteless {
 		return bits.RotateLeft64(r.rank, 1)
-	case r.unconfirmed:
-		return bits.RotateLeft64(r.rank, 2)
-	default:
-		return r.rank
 	}
+	return r.rank
 }
 
 func compareRanks(a, b ranked) int {
@@ -45,8 +39,12 @@ func compareRanks(a, b ranked) int {
 
 // line is a set of addresses in order of succession.
 type line struct {
-	order  []ranked
-	digest uint64 // the XOR of all marks
+	order []ranked
+	// changes led up to the votes in order, oldest first. Other nodes may not have heard of them; see unconfirmed.go.
+	changes []voteChange
+	// revision counts the times that changes has been altered.
+	revision int
+	digest   uint64 // the XOR of all marks
 }
 
 func (l *line) find(addr wire.Addr) (r ranked, at int, found bool) {
@@ -81,39 +79,21 @@ func (l *line) remove(addrs ...wire.Addr) {
 	}
 }
 
-// setVoteless takes the vote from those of some addresses that are in line, or gives it back, confirmed.
+// setVoteless takes the vote from those of some addresses that are in line, or gives it back.
 func (l *line) setVoteless(voteless bool, addrs ...wire.Addr) {
-	l.change(addrs, func(r *ranked) { r.voteless, r.unconfirmed = voteless, false })
-}
-
-// setUnconfirmed marks those of some addresses that are voters.
-func (l *line) setUnconfirmed(addrs ...wire.Addr) {
-	l.change(addrs, func(r *ranked) { r.unconfirmed = !r.voteless })
-}
-
-// unconfirmed returns the voters that are so marked.
-func (l *line) unconfirmed() (addrs []wire.Addr) {
-	for _, r := range l.order {
-		if r.unconfirmed {
-			addrs = append(addrs, r.addr)
-		}
-	}
-	return addrs
-}
-
-func (l *line) isUnconfirmed(addr wire.Addr) bool {
-	at, listed := l.place(addr)
-	return listed && l.order[at].unconfirmed
-}
-
-func (l *line) change(addrs []wire.Addr, edit func(*ranked)) {
 	for _, addr := range addrs {
 		if _, at, found := l.find(addr); found {
 			l.digest ^= l.order[at].mark()
-			edit(&l.order[at])
+			l.order[at].voteless = voteless
 			l.digest ^= l.order[at].mark()
 		}
 	}
+}
+
+// votes reports whether an address is in line, with a vote.
+func (l *line) votes(addr wire.Addr) bool {
+	at, listed := l.place(addr)
+	return listed && !l.order[at].voteless
 }
 
 // byVote returns the addresses that have a vote, and those that have none.
@@ -140,7 +120,7 @@ func (l *line) except(addrs []wire.Addr) *line {
 	if len(addrs) == 0 {
 		return l
 	}
-	rest := &line{order: slices.Clone(l.order), digest: l.digest}
+	rest := &line{order: slices.Clone(l.order), changes: l.changes, digest: l.digest}
 	rest.remove(addrs...)
 	return rest
 }

@@ -13,7 +13,7 @@ type Record struct {
 	// Members are the voters, and Voteless the other members.
 	Members, Voteless []wire.Addr
 	Edition           wire.Edition
-	// Unconfirmed are those of Members that other nodes' rosters may lack.
+	// Unconfirmed is as in wire.Heartbeat.
 	Unconfirmed []wire.Addr
 	// Self is the address that the node had, or the one before while that has yet to be replaced; see move.go.
 	Self wire.Addr
@@ -40,7 +40,7 @@ func (r Record) Listed() []wire.Addr {
 // wait for itself. In a larger site, only a majority may replace a voter.
 func (r Record) MovedTo(addr wire.Addr) Record {
 	if r.Self != addr && slices.Equal(r.Members, []wire.Addr{r.Self}) {
-		r.Members = []wire.Addr{addr}
+		r.Members, r.Unconfirmed = []wire.Addr{addr}, renameAll(r.Unconfirmed, r.Self, addr)
 		r.Voteless = without(slices.Clone(r.Voteless), addr)
 		r.Edition.Number += editionsPerCoordinator
 	}
@@ -65,6 +65,7 @@ const (
 type memory struct {
 	line       line        // the roster, as last heard
 	presumed   []wire.Addr // as in wire.Heartbeat
+	informant  wire.Addr   // the coordinator from which it was heard, if any
 	tombstones tombstones
 	self       wire.Addr // as last saved
 	moved      wire.Move
@@ -84,7 +85,7 @@ type summary struct {
 
 func (m *memory) load(record Record) {
 	m.line.addAll(record.Members, record.Voteless)
-	m.line.setUnconfirmed(record.Unconfirmed...)
+	m.line.setUnconfirmed(record.Unconfirmed)
 	m.edition, m.self = record.Edition, record.Self
 	for _, addr := range record.Dead {
 		m.tombstones.add(addr)
@@ -104,9 +105,12 @@ func (m *memory) hear(heartbeat *wire.Heartbeat) {
 	m.line.addAll(heartbeat.Joined[:min(len(heartbeat.Joined), room)], heartbeat.Voteless[:min(len(heartbeat.Voteless), room)])
 	m.line.setVoteless(false, heartbeat.Joined...)
 	m.line.setVoteless(true, heartbeat.Voteless...)
-	m.line.setUnconfirmed(heartbeat.Unconfirmed...)
 	m.hearEdition(heartbeat)
 	m.line.remove(heartbeat.Gone...)
+	if len(heartbeat.Unconfirmed) > 0 || heartbeat.Confirmed {
+		m.line.setUnconfirmed(heartbeat.Unconfirmed)
+	}
+	m.informant = heartbeat.From
 	m.presumed = heartbeat.Presumed
 	for _, addr := range heartbeat.Gone {
 		m.tombstones.add(addr)

@@ -59,7 +59,7 @@ func (r *Roster) followMoves(now time.Time) {
 			votes++
 		}
 	}
-	if votes == 0 || 2*(r.presentVoters()-len(r.newVoters)+votes) <= r.count((*Entry).hasVote) {
+	if votes == 0 || 2*(r.presentVoters()+votes) <= r.count((*Entry).hasVote) {
 		return
 	}
 	for _, move := range moves {
@@ -72,6 +72,7 @@ func (r *Roster) followMoves(now time.Time) {
 		r.probes.forget(old.Addr)
 		r.moved[old.Addr] = m.Addr
 	}
+	r.adoptChanges(now, r.renamed(r.line.unconfirmed()))
 	r.recount(now)
 }
 
@@ -80,6 +81,17 @@ func (r *Roster) renamed(addrs []wire.Addr) []wire.Addr {
 	addrs = slices.Clone(addrs)
 	for i, addr := range addrs {
 		if to, moved := r.moved[addr]; moved && r.members[addr] == nil {
+			addrs[i] = to
+		}
+	}
+	return addrs
+}
+
+// renameAll returns some addresses with one of them replaced.
+func renameAll(addrs []wire.Addr, from, to wire.Addr) []wire.Addr {
+	addrs = slices.Clone(addrs)
+	for i, addr := range addrs {
+		if addr == from {
 			addrs[i] = to
 		}
 	}

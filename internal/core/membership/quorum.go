@@ -16,10 +16,7 @@ import (
 // of a split could fill up until each had a majority. At a first boot they would, because the roster then starts as the
 // seeds, and every other node is new.
 //
-// A coordinator may also be cut off and not have noticed yet, and then the other side never hears of the voters that
-// it adds. So a quorum must hold both in the roster with those new voters and in the roster without them, until such a
-// quorum has reported that it has the new roster, or for as long as it takes to notice a cut. Until then every copy of the roster
-// marks them as unconfirmed, so that this also holds for a successor, and after a restart.
+// The other side of a split may not have heard of the latest changes; see unconfirmed.go.
 
 // authority is how a coordinator stands with its voters. It changes only as follows:
 //
@@ -61,7 +58,14 @@ func (r *Roster) majorityPresent() bool {
 		return false
 	}
 	all := r.count((*Entry).hasVote)
-	return all == r.voters() || 2*(r.presentVoters()-len(r.newVoters)) > all
+	waived := all != r.voters() || slices.ContainsFunc(r.line.changes, func(c voteChange) bool { return c.waived })
+	return !waived || r.outnumber(r.presentVoters(), all)
+}
+
+// outnumber reports whether some votes are more than half of some voters, even if every unconfirmed change is undone
+// in the worst way.
+func (r *Roster) outnumber(votes, voters int) bool {
+	return 2*votes > voters+len(r.line.changes)
 }
 
 // agreed reports whether the coordinator speaks for its site: it has a majority, and has waited to be found.
@@ -71,12 +75,19 @@ func (r *Roster) agreed() bool { return r.hasMajority && !r.phase.starting() }
 func (r *Roster) Majority() bool { return r.agreed() }
 
 // quorumPresent reports whether the present members are a quorum.
-func (r *Roster) quorumPresent() bool { return r.isQuorum(r.presentVoters(), (*Entry).Present) }
+func (r *Roster) quorumPresent() bool { return r.hasQuorum(func(*Entry) bool { return true }) }
 
-// hasQuorum reports whether the present members that agree to something are a quorum.
+// hasQuorum reports whether the present members that agree to something are a quorum in each roster that a member may have.
 func (r *Roster) hasQuorum(agrees func(*Entry) bool) bool {
-	voted := func(m *Entry) bool { return m.mayVote() && m.Present() && agrees(m) }
-	return r.isQuorum(r.count(voted), voted)
+	if r.older.IsValid() {
+		return false
+	}
+	votes := r.count(func(m *Entry) bool { return m.mayVote() && m.Present() && agrees(m) })
+	if r.outnumber(votes, r.line.size()) { // The usual case needs no more counts.
+		return true
+	}
+	voters := r.voters()
+	return r.enough(votes, voters) && r.holdsInEarlierRosters(votes, voters, agrees)
 }
 
 // quorumHeardLately stops being true a little before the quorum counts as silent. A coordinator that has stopped
@@ -88,53 +99,23 @@ func (r *Roster) quorumHeardLately(now time.Time) bool {
 	return r.hasQuorum(func(m *Entry) bool { return m.heard.After(since) })
 }
 
-// isQuorum reports whether some votes are a quorum in each roster that a member may have: the current one, and the
-// one from before each new voter was added.
-func (r *Roster) isQuorum(votes int, voted func(*Entry) bool) bool {
-	if r.older.IsValid() {
-		return false
-	}
-	if 2*(votes-len(r.newVoters)) > r.line.size()-len(r.newVoters) { // The usual case needs no count.
-		return true
-	}
-	voters := r.voters()
-	if !r.enough(votes, voters) {
-		return false
-	}
-	for _, m := range slices.Backward(r.newVoters) {
-		if voted(m) {
-			votes--
-		}
-		if m.mayVote() {
-			voters--
-		}
-		// Half of an earlier roster will do, since the other half was following this coordinator and is no incumbent.
-		if !r.enough(votes, voters) && (2*votes != voters || r.phase.firstBoot()) {
-			return false
-		}
-	}
-	return true
-}
-
 func (r *Roster) enough(votes, voters int) bool {
 	return voters == 0 || 2*votes > voters || (2*votes == voters && r.winsTies())
 }
 
 // winsTies is true of at most one coordinator: the incumbent. At a first boot there is none yet, and the side with the
-// first seed in line wins, provided that another node has joined it. A seed that is alone may have lost its disk.
+// first seed in line wins, provided that another node has joined it. A seed that is alone may have lost its disk. A seed
+// that has taken a roster is past its first boot, so any seed may be the winner if all the others have taken its own.
 func (r *Roster) winsTies() bool {
 	if r.authority == incumbent {
 		return true
 	}
-	if !r.phase.firstBoot() || len(r.nonVoters)+len(r.newVoters) == 0 {
+	if !r.phase.firstBoot() || len(r.nonVoters)+len(r.line.changes) == 0 {
 		return false
 	}
-	for m := range r.all {
-		if m.promoted.IsZero() {
-			return m.Present()
-		}
-	}
-	return false
+	seeds := slices.DeleteFunc(slices.Collect(r.all), func(m *Entry) bool { return m.newcomer || m.role == nonVoter })
+	mayBootstrap := func(m *Entry) bool { return m.Addr != r.cfg.Self && m.stamp == 0 }
+	return len(seeds) > 0 && (seeds[0].Present() || !slices.ContainsFunc(seeds, mayBootstrap))
 }
 
 // recount notes the loss and the return of the quorum.
@@ -154,8 +135,8 @@ func (r *Roster) recount(now time.Time) {
 	r.lackedQuorum = now
 }
 
-// promote turns new voters into voters, and the present members without a vote into new voters, if there is a majority
-// to do it. A minority that uses the origin lists its newcomers without a vote, since they may come to hold pieces.
+// promote gives a vote to the present members that have none, if there is a majority to do it. A minority that
+// uses the origin lists its newcomers without a vote, since they may come to hold pieces.
 func (r *Roster) promote(now time.Time) {
 	if !r.hasMajority {
 		for len(r.nonVoters) > 0 && r.authority != minority {
@@ -163,43 +144,14 @@ func (r *Roster) promote(now time.Time) {
 		}
 		return
 	}
-	// A member that gets no heartbeats stops reporting after one timeout, and is missed after another.
-	noticeCut := 2*silenceTimeout(r.interval()) + r.interval()
-	current := stamp(&r.line, r.edition.Edition, r.coverage.latest)
-	// It must be the incumbent first, or at a first boot it would lose the tie that it wins beside new voters.
-	known := len(r.newVoters) > 0 && r.agreed() && r.authority == incumbent &&
-		r.hasQuorum(func(m *Entry) bool { return m.stamp == current })
-	for len(r.newVoters) > 0 && (known || now.Sub(r.newVoters[0].promoted) > noticeCut) {
-		r.confirm(r.newVoters[0])
-	}
 	joined := r.nonVoters
 	r.nonVoters = nil
 	for _, entry := range r.line.order {
-		if entry.voteless && r.isPresent(entry.addr) {
+		if entry.voteless && r.isPresent(entry.addr) && !r.members[entry.addr].visiting {
 			joined = append(joined, r.members[entry.addr])
 		}
 	}
 	for _, m := range joined {
-		r.addNewVoter(now, m)
-	}
-}
-
-// addNewVoter gives a member a vote that the rest of the site may not know of. At a first boot that is not passed on, since
-// no roster has been agreed, and a successor would wait for seeds that may never run again.
-func (r *Roster) addNewVoter(now time.Time, m *Entry) {
-	if m.role != newVoter {
-		r.newVoters = append(r.newVoters, m)
-	}
-	m.promoted = now
-	if r.addToLine(m, newVoter); !r.phase.firstBoot() {
-		r.line.setUnconfirmed(m.Addr)
-	}
-}
-
-func (r *Roster) confirm(m *Entry) {
-	m.role = voter
-	r.newVoters = without(r.newVoters, m)
-	if r.line.isUnconfirmed(m.Addr) {
-		r.addToLine(m, voter)
+		r.giveVote(now, m)
 	}
 }

@@ -78,7 +78,7 @@ func (e *Election) hearRemind(now time.Time, m *wire.Remind) {
 		return
 	case e.mayBootstrap():
 		e.memory.line.addAll(m.Roster, m.Voteless)
-		e.memory.line.setUnconfirmed(m.Unconfirmed...)
+		e.memory.line.setUnconfirmed(m.Unconfirmed)
 		e.memory.edition = m.Edition
 	case r != nil && (r.phase.syncing() || (!r.hasMajority && m.Edition.Number >= r.edition.Number)):
 		r.reconcile(now, m)
@@ -94,22 +94,19 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 	later, earlier := theirs.Edition.Number > r.edition.Number, theirs.Edition.Number < r.edition.Number
 	var votes line
 	votes.add(r.renamed(theirs.Roster)...)
-	votes.setUnconfirmed(r.renamed(theirs.Unconfirmed)...)
+	adopted := map[wire.Addr]bool{} // those that have a vote, or none, only on the other node's word
 	for _, addr := range r.renamed(slices.Concat(theirs.Roster, theirs.Voteless)) {
 		m := r.findOrAdd(now, addr)
 		_, hasVote := votes.place(addr)
+		had := m.role
 		switch unlisted := m.role == nonVoter || m.role == presumedVoter; {
 		case earlier && !unlisted:
 		case earlier || !hasVote:
 			r.addToLine(m, voteless)
 		case later || m.role != voteless:
 			r.addVoter(now, addr)
-			if unconfirmed := votes.isUnconfirmed(addr); unconfirmed && (later || unlisted) {
-				r.addNewVoter(now, m)
-			} else if later && m.role == newVoter {
-				r.confirm(m)
-			}
 		}
+		adopted[addr] = !earlier && m.role != had
 	}
 	if later {
 		for _, addr := range r.line.addrs() {
@@ -121,6 +118,12 @@ func (r *Roster) reconcile(now time.Time, theirs *wire.Remind) {
 		r.authority = min(r.authority, majority)
 	} else if !earlier {
 		r.mergeGoodbyes(theirs.Edition.Away)
+	}
+	// The history of each vote comes from the roster that has decided it.
+	ours := slices.DeleteFunc(r.line.unconfirmed(), func(addr wire.Addr) bool { return later || adopted[addr] })
+	others := slices.DeleteFunc(r.renamed(theirs.Unconfirmed), func(addr wire.Addr) bool { return !later && !adopted[addr] })
+	if len(others) > 0 || len(ours) < len(r.line.changes) {
+		r.adoptChanges(now, append(ours, others...))
 	}
 	r.phase = r.phase.afterFirstBoot()
 	r.recount(now)

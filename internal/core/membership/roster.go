@@ -22,6 +22,7 @@ type Roster struct {
 
 	began       time.Time
 	predecessor wire.Addr // the coordinator that this node followed last, if any
+	informant   wire.Addr // the one from which it had the roster, if any
 	phase       phase
 
 	authority    authority
@@ -43,6 +44,9 @@ type Roster struct {
 	vanished  map[wire.Addr]time.Time
 	rival     rival
 	rejection rejection
+	// leaving is when the coordinator began its own goodbye. Once hasLeft is set, it is to resign.
+	leaving time.Time
+	hasLeft bool
 	// older is findOlder as of the last recount.
 	older wire.Addr
 }
@@ -51,7 +55,7 @@ type Roster struct {
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
-		began: now, predecessor: last.coordinator, phase: firstPhase(now, cfg, known, last),
+		began: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
 	}
@@ -63,11 +67,12 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		switch m := r.addVoter(now, entry.addr); {
 		case entry.voteless:
 			r.addToLine(m, voteless)
-		case entry.unconfirmed:
-			r.addNewVoter(now, m)
 		case slices.Contains(known.presumed, m.Addr) && m.Addr != cfg.Self:
 			m.role = presumedVoter
 		}
+	}
+	for _, c := range known.line.changes {
+		r.line.addChange(voteChange{addr: c.addr, lost: c.lost, at: now, inherited: true})
 	}
 	r.coverage.openGap(last.leaderlessSince(now))
 	if r.phase != takingOver {
@@ -173,7 +178,9 @@ func (r *Roster) tick(now time.Time) {
 	r.noteHandshakes(now)
 	r.noteArrivals(now)
 	r.judgeSilences(now)
+	r.waiveChanges(now)
 	r.review(now)
+	r.answerGoodbyes(now)
 	r.probeAbsent(now)
 }
 
@@ -181,11 +188,13 @@ func (r *Roster) tick(now time.Time) {
 func (r *Roster) review(now time.Time) {
 	r.recount(now)
 	r.followMoves(now)
+	r.confirmVotes(now)
 	r.promote(now)
 	if r.phase.starting() && r.waitIsOver(now) {
 		r.phase = r.phase.afterWait()
 	}
 	r.reviewEdition()
+	r.spreadChanges()
 }
 
 // woke takes a pause of the coordinator's, during which its members may have turned to another.

@@ -26,7 +26,11 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	} else if m.role == presumedVoter {
 		m.role = voter
 	}
-	m.left, m.accounted, m.waived = false, false, false
+	if join.Voteless && m.role == voter && join.Edition >= r.edition.Number { // It has handed its vote to another coordinator.
+		r.addToLine(m, voteless)
+		r.line.confirm(func(c voteChange) bool { return c.addr == m.Addr })
+	}
+	m.left, m.accounted, m.waived, m.visiting = false, false, false, join.Leaving
 	m.older = false
 	m.arrivedWith = join.Edition
 	r.hearEdition(join.Edition)
@@ -57,6 +61,9 @@ func (r *Roster) Sender(link wire.Link) *Entry { return r.sessions[link] }
 // Reported takes a member's report, and answers with a heartbeat if one is due. It returns whether
 // the report is the first of its session, which replaces all that is known of the member.
 func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first bool) {
+	if m.left {
+		return false
+	}
 	first = m.nextHeartbeat.IsZero()
 	m.mayBeRunning()
 	m.heard, m.reported = now, now
@@ -114,7 +121,10 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 	if !complete {
 		heartbeat.Reset = true
 		heartbeat.Joined, heartbeat.Voteless = r.line.byVote()
-		heartbeat.Unconfirmed = r.line.unconfirmed()
+	}
+	if !complete || m.nextHeartbeat.IsZero() || m.revision != r.line.revision {
+		m.revision = r.line.revision
+		heartbeat.Unconfirmed, heartbeat.Confirmed = r.line.unconfirmed(), complete && len(r.line.changes) == 0
 	}
 	for _, addr := range changed {
 		switch other := r.members[addr]; {
@@ -124,9 +134,6 @@ func (r *Roster) addRosterChanges(heartbeat *wire.Heartbeat, m *Entry) {
 			heartbeat.Voteless = append(heartbeat.Voteless, addr)
 		default:
 			heartbeat.Joined = append(heartbeat.Joined, addr)
-			if other.role == newVoter && r.line.isUnconfirmed(addr) {
-				heartbeat.Unconfirmed = append(heartbeat.Unconfirmed, addr)
-			}
 		}
 	}
 	// A node that has just joined may be the next coordinator, which has to go on probing the dead.
@@ -164,6 +171,7 @@ func (r *Roster) hangUp(m *Entry) {
 		delete(r.sessions, m.Link)
 		m.Link = nil
 	}
+	m.goodbye, m.departing = time.Time{}, false
 	r.setPresence(m, Silent)
 }
 

@@ -37,6 +37,7 @@ type node struct {
 	disk       membership.Record
 	exited     bool
 	cannotDial bool
+	stopBy     time.Time // when it gives up its goodbye
 }
 
 // pipe is one direction of a link.
@@ -134,7 +135,7 @@ func (n *node) receive(link wire.Link, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Goodbye:
 		n.Roster().Sender(link).Retiring = m.Retired
-		n.Roster().Left(n.net.now, n.Roster().Sender(link))
+		n.Roster().Goodbye(n.net.now, n.Roster().Sender(link))
 	case *wire.Report:
 		n.Roster().Reported(n.net.now, n.Roster().Sender(link), m)
 	}

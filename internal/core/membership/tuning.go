@@ -25,6 +25,8 @@ const (
 	probeTimeout = time.Second
 	// acceptedProbeTimeout replaces it once the other machine has accepted the connection, unless its daemon seems paused.
 	acceptedProbeTimeout = 10 * time.Second
+	// goodbyeWait is the longest that the answer to a goodbye is held back. A small site misses a member within it.
+	goodbyeWait = 1500 * time.Millisecond
 	// maxLag bounds what a node concludes about its own link from answers that came late.
 	maxLag = 3 * time.Second
 )
@@ -39,6 +41,8 @@ const (
 	// maxTombstones is how many dead members are still probed. Reaching any one of them is enough to join two sides
 	// of a split that have declared each other dead.
 	maxTombstones = 16
+	// smallSite is the most members that are all sent a change of votes at once, and not in their next heartbeats.
+	smallSite = 8
 	// strayPatience is how many times Config.DeadAfter a member that answers probes has to join. Its link may be slow.
 	strayPatience = 3
 	// maxDoublings limits how many silent candidates a search waits for at once: 1 at first, and 64 in the end.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 // twoQuorums returns an error if more than one coordinator may use the origin.
@@ -39,7 +37,9 @@ func TestVotersThatJoinedInTwoStepsMakeNoSecondMajority(t *testing.T) {
 		net.pass(settle)
 		bug = errors.Join(bug, net.twoQuorums())
 	}
-	knownissue.Expect(t, bug)
+	if bug != nil {
+		t.Error(bug)
+	}
 }
 
 // Seed 8 is off, so the first boot has not ended when the coordinator is cut off and four more join it.
@@ -55,7 +55,9 @@ func TestVotersThatJoinDuringAFirstBootMakeNoSecondMajority(t *testing.T) {
 	net.kill(0)
 	net.start(0)
 	net.pass(settle)
-	knownissue.Expect(t, net.twoQuorums())
+	if err := net.twoQuorums(); err != nil {
+		t.Error(err)
+	}
 }
 
 // The rest are stopped before anybody has missed node 4.
@@ -65,9 +67,33 @@ func TestASiteThatIsStoppedJustAfterALossStartsAgain(t *testing.T) {
 	net.stop(t, 2, 3, 2, 1, 0)
 	net.start(0, 1, 2, 3)
 	net.pass(deadAfter + settle)
-	var bug error
 	if !net.nodes[0].Majority() {
-		bug = errors.New("four machines of five have no majority")
+		t.Error("four machines of five have no majority")
 	}
-	knownissue.Expect(t, bug)
+}
+
+// The coordinator is cut off just as it declares node 2 dead, which then returns on the other side.
+func TestADeathThatOnlyOneSideKnowsMakesNoSecondMajority(t *testing.T) {
+	for ticks := range 30 {
+		net := settled(3, 0)
+		net.kill(2)
+		net.pass(net.nodes[0].cfg.RestartGrace - time.Second + time.Duration(ticks)*tick)
+		net.split(0)
+		net.pass(2 * time.Second)
+		net.start(2)
+		net.pass(settle)
+		if err := net.twoQuorums(); err != nil {
+			t.Errorf("after %d ticks, %v", ticks, err)
+		}
+	}
+}
+
+// These once ended with two quorums. In the first, a coordinator gives up its vote and is counted by another. In the others,
+// the only voter says goodbye to a node that has none, and later starts with a roster without voters.
+func TestAVoteThatWasHandedOverIsNotCastAgain(t *testing.T) {
+	for _, seed := range []uint64{9471, 5050, 13383, 25543, 29745} {
+		if err := newHistory(seed).run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }

@@ -1,0 +1,152 @@
+package membership_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kettle-swarm/kettle/internal/core/membership"
+)
+
+var (
+	firstHistory = flag.Uint64("first", 0, "the seed of the first random history")
+	histories    = flag.Uint64("histories", 50, "how many random histories to try")
+)
+
+// Each history is a few starts, stops, crashes and cuts in a small site. They come in bursts, and just as members are given up.
+func TestNoRandomHistoryMakesTwoQuorums(t *testing.T) {
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		h := newHistory(seed)
+		if err := h.run(); err != nil {
+			t.Errorf("seed %d: %v, after %s", seed, err, strings.Join(h.log, "; "))
+		}
+	}
+}
+
+type history struct {
+	*network
+	rand *rand.Rand
+	log  []string
+	// twice is how long there have been two quorums.
+	twice time.Duration
+}
+
+const shortGrace, shortDeadAfter = 4 * time.Second, 8 * time.Second
+
+func newHistory(seed uint64) *history {
+	h := &history{rand: rand.New(rand.NewPCG(seed, 0))}
+	size := 3 + h.rand.IntN(5)
+	order := h.rand.Perm(size)
+	running := 1 + h.rand.IntN(size)
+	seeds := order[:1+h.rand.IntN(min(running, 3))]
+	h.network = boot(size, seeds...)
+	for i, n := range h.nodes {
+		n.cfg.SplitWait, n.cfg.RestartGrace, n.cfg.DeadAfter = membership.DefaultSplitWait, shortGrace, shortDeadAfter
+		h.start(i)
+	}
+	h.kill(order[running:]...)
+	h.note("boot %v of %d with seeds %v", order[:running], size, seeds)
+	return h
+}
+
+func (h *history) note(format string, args ...any) {
+	h.log = append(h.log, fmt.Sprintf(format, args...))
+}
+
+func (h *history) run() error {
+	if err := h.wait(4 * time.Second); err != nil {
+		return err
+	}
+	for range 3 + h.rand.IntN(8) {
+		h.strike()
+		if err := h.wait(h.pause()); err != nil {
+			return err
+		}
+	}
+	if err := h.wait(shortDeadAfter); err != nil {
+		return err
+	}
+	h.split()
+	for i, n := range h.nodes {
+		if n.exited {
+			h.start(i)
+		}
+	}
+	if err := h.wait(shortDeadAfter); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(h.nodes, func(n *node) bool { return n.exited || !n.Majority() }); i >= 0 {
+		return fmt.Errorf("node %d has no majority once all are back: %s", i, h.nodes[i].Isolated())
+	}
+	return nil
+}
+
+func (h *history) pause() time.Duration {
+	around := []time.Duration{0, 0, 0, time.Second, shortGrace - time.Second/2, shortDeadAfter - time.Second/2}
+	return around[h.rand.IntN(len(around))] + time.Duration(h.rand.IntN(1+h.rand.IntN(20)))*tick
+}
+
+func (h *history) strike() {
+	some := h.rand.Perm(len(h.nodes))[:1+h.rand.IntN(1+h.rand.IntN(len(h.nodes)-1))]
+	within := func(n *node) bool { return slices.Contains(some, slices.Index(h.nodes, n)) }
+	switch h.rand.IntN(9) {
+	case 0, 1:
+		h.note("cut %v", some)
+		h.split(some...)
+	case 2:
+		h.note("deafen %v", some)
+		h.cut = func(from, to *node) bool { return within(to) && !within(from) }
+	case 3:
+		h.note("kill %v", some)
+		h.kill(some...)
+	case 4, 5:
+		h.note("stop %v", some)
+		for _, i := range some {
+			if !h.nodes[i].exited {
+				h.nodes[i].Leave(h.now)
+				h.nodes[i].stopBy = h.now.Add(4 * time.Second)
+			}
+		}
+	case 6:
+		h.note("restart %v", some)
+		h.restart(some...)
+	default:
+		some = slices.DeleteFunc(h.rand.Perm(len(h.nodes)), func(i int) bool { return !h.nodes[i].exited || h.rand.IntN(3) == 0 })
+		h.note("start %v", some)
+		h.restart(some...)
+	}
+}
+
+func (h *history) restart(nodes ...int) {
+	for _, i := range nodes {
+		h.nodes[i].stopBy = time.Time{}
+		h.start(i)
+	}
+}
+
+// wait lets time pass. Two quorums may overlap for as long as it takes to notice a cut, and terms keep their leases apart.
+func (h *history) wait(d time.Duration) error {
+	h.note("%v", d)
+	for range d / tick {
+		h.pass(tick)
+		for _, n := range h.nodes {
+			if !n.stopBy.IsZero() && h.now.After(n.stopBy) {
+				n.exited, n.stopBy = true, time.Time{}
+			}
+			if n.exited {
+				n.stopBy = time.Time{}
+			}
+		}
+		err := h.twoQuorums()
+		if h.twice += tick; err == nil {
+			h.twice = 0
+		} else if h.twice > 3*time.Second {
+			return err
+		}
+	}
+	return nil
+}
