@@ -91,10 +91,10 @@ func (s *savings) onTrial(h *availability.Holding) bool {
 	return len(record.tried) < maxTried && (begun || len(s.importers) < uplink.MinSlots)
 }
 
-// chooseSupplier returns the node of another site from which a member takes a lease. Suppliers that have sent deltas
-// come first, and until there are any, those that the member has not tried. Then it keeps to its partner, unless the
+// chooseSupplier returns the node of another site from which a member takes a lease. Those that have just failed others come last. Suppliers that
+// have sent deltas come first, and until there are any, those that the member has not tried. Then it keeps to its partner, unless the
 // two are at work already: a new connection costs four round trips, and one that has idled starts slowly.
-func (p *plan) chooseSupplier(to *availability.Member, all []federation.Supplier, s *savings) federation.Supplier {
+func (p *plan) chooseSupplier(link *importLink, to *availability.Member, all []federation.Supplier, s *savings) federation.Supplier {
 	record := s.importers[to.Addr]
 	based := map[wire.Addr]bool{}
 	for _, other := range s.importers {
@@ -108,6 +108,7 @@ func (p *plan) chooseSupplier(to *availability.Member, all []federation.Supplier
 	for _, supplier := range all {
 		working := p.leases.running(func(l *lease) bool { return l.to == to && l.From == supplier.Addr })
 		cost := []int{
+			flag(supplier.Addr != record.partner && link.paths.failedLately(p.now, supplier.Addr)),
 			flag(!based[supplier.Addr]),
 			flag(searching && slices.Contains(record.tried, supplier.Addr)),
 			flag(supplier.Addr != record.partner || working > 0),
@@ -122,18 +123,18 @@ func (p *plan) chooseSupplier(to *availability.Member, all []federation.Supplier
 }
 
 // chooseImporter returns the member to take a lease from another site: if possible, one that has a base and is fit.
-func (p *plan) chooseImporter(n *need, s *savings) *availability.Member {
+func (p *plan) chooseImporter(n *need, s *savings, able func(*availability.Holding) bool) *availability.Member {
 	for _, preferred := range []func(*availability.Holding) bool{s.hasBase, s.onTrial} {
 		to := p.choose(n, n.tally.Wanters, func(h *availability.Holding) bool {
 			m := h.Member
 			fit := !p.fetchers.deprioritised(p.now, m) && !slow(m)
-			return fit && filling(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, n, len(n.tally.Wanters)))
+			return fit && able(h) && preferred(h) && (s.hasBase(h) || !p.spares(m, n, len(n.tally.Wanters)))
 		})
 		if to != nil {
 			return to
 		}
 	}
-	return p.choose(n, n.tally.Wanters, filling)
+	return p.choose(n, n.tally.Wanters, able)
 }
 
 // linkBytes returns how many bytes the lease was expected to take on its link.

@@ -43,9 +43,7 @@ func (p *plan) grantImports() {
 func (p *plan) grantImport(site *federation.Site) bool {
 	link := p.importLink(site.Name)
 	link.bucket.Refill(p.now)
-	running := p.leases.running(func(l *lease) bool { return l.Site == site.Name })
-	full := p.importLoad(site.Name) > float64(link.Slots())-minImportShare/importsPerSlot
-	if full || !link.health.Allows(p.now, running) {
+	if p.importLoad(site.Name) > float64(link.Slots())-minImportShare/importsPerSlot {
 		return false
 	}
 	n, pieces, urgent := p.nextImport(site, func(n *need) *bitset.BitSet { return n.lacking })
@@ -75,8 +73,11 @@ func (p *plan) grantImport(site *federation.Site) bool {
 	suppliers := slices.DeleteFunc(slices.Clone(theirs.Suppliers), func(s federation.Supplier) bool {
 		return !s.Held.Test(first)
 	})
-	to := p.chooseImporter(n, coded)
-	supplier := p.chooseSupplier(to, suppliers, coded)
+	_, best := p.obtainable(site.Name, n, theirs, n.Run(int(first), 1))
+	to := p.chooseImporter(n, coded, func(h *availability.Holding) bool {
+		return filling(h) && (len(link.paths) == 0 || len(p.within(best, site.Name, h.Member, suppliers)) > 0)
+	})
+	supplier := p.chooseSupplier(link, to, p.within(best, site.Name, to, suppliers), coded)
 	w := n.firstRun(pieces.Intersection(supplier.Held), first, limit)
 	w.From = supplier.Addr
 	w.Site = site.Name
@@ -106,6 +107,9 @@ func (p *plan) importLoad(site string) (load float64) {
 			continue
 		}
 		share := min(max(float64(l.Bytes())/manifest.MinPieceLength, minImportShare), 1)
+		if link.paths.failing(l.path()) { // It only finds out whether the path is back.
+			share = minImportShare
+		}
 		if link.Throughput() == 0 || link.Delivers(l.onLink(l.Key.Layout().PieceLength), quickPiece) {
 			share /= importsPerSlot
 		}
@@ -125,11 +129,14 @@ func (p *plan) nextImport(
 			continue
 		}
 		theirs := site.Availability(n.Key)
-		if theirs == nil || !p.mayImport(n) || n.proving() || p.shuns(site, n) ||
-			sought(n).IntersectionCardinality(theirs.Held) == 0 || !p.hasImporter(n) {
+		if theirs == nil || !p.mayImport(n) || n.proving() || p.shuns(site, n) || sought(n).IntersectionCardinality(theirs.Held) == 0 {
 			continue
 		}
-		first, u := p.preferred(n, theirs, sought(n).Intersection(theirs.Held))
+		offered, _ := p.obtainable(site.Name, n, theirs, sought(n))
+		if offered.None() {
+			continue
+		}
+		first, u := p.preferred(n, theirs, offered)
 		cost := []int64{p.importLink(site.Name).turns.rank(n.release, p.remaining), int64(u), n.Bytes(n.lacking)}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
 			best = n
@@ -139,12 +146,6 @@ func (p *plan) nextImport(
 		}
 	}
 	return best, pieces, urgent
-}
-
-// hasImporter reports whether any member can be given an import of the file. A file without one must be skipped, or it
-// would be chosen every time, since it has no lease running, and would hold up the other files.
-func (p *plan) hasImporter(n *need) bool {
-	return slices.ContainsFunc(n.tally.Wanters, filling)
 }
 
 func filling(h *availability.Holding) bool { return h.State == wire.Partial && !h.Opening }

@@ -53,7 +53,9 @@ func fromHub(key source.Key, want wire.Want) bool { return !key.ByAddress() && !
 type importLink struct {
 	*uplink.Route
 	bucket uplink.Bucket
+	// health is that of all its paths together.
 	health uplink.Health
+	paths  paths
 	turns  turns
 	// shunned is until when the site is distrusted, because it sent wrong pieces.
 	shunned time.Time
@@ -64,7 +66,7 @@ type importLink struct {
 func (t *Table) importLink(site string) *importLink {
 	if t.imports[site] == nil {
 		t.imports[site] = &importLink{
-			Route: uplink.New(), bucket: uplink.Bucket{Rate: t.cfg.WANRate}, savings: map[uint64]*savings{},
+			Route: uplink.New(), bucket: uplink.Bucket{Rate: t.cfg.WANRate}, savings: map[uint64]*savings{}, paths: paths{},
 		}
 	}
 	return t.imports[site]

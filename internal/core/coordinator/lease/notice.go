@@ -94,6 +94,8 @@ func (p *plan) obstacle(n *need) string {
 		why = "the coordinator is asking which nodes store the file"
 	case n.proving():
 		why = fmt.Sprintf("%s is checking its copy", n.tally.Unproven[0].Member.Addr)
+	case remote && p.originFails(n) && p.importTrouble(n, absent) != nil:
+		why = "another site has them, but " + p.importTrouble(n, absent).Message + "; check the network between the sites"
 	case importing || (remote && p.mayImport(n)):
 		return ""
 	case n.origin == nil && !n.MayBeStored() && n.All().Difference(n.tally.Paid).Any():

@@ -122,6 +122,7 @@ func (p *plan) forgetReleases() {
 	p.origin.turns.expire(over)
 	for _, link := range p.imports {
 		link.turns.expire(over)
+		link.paths.expire(p.now)
 		maps.DeleteFunc(link.savings, func(release uint64, _ *savings) bool { return over(release) })
 	}
 }

@@ -7,7 +7,7 @@
 //     stuck on a slow fetcher (unreplicated.go) or with a holder that is out of reach (withheld.go);
 //   - it revokes the leases that are late (review.go);
 //   - it fills the links from other sites (import.go, pool.go, relay.go, sharing.go), except from those that send
-//     wrong pieces (provenance.go);
+//     wrong pieces (provenance.go), and over the paths that work (paths.go);
 //   - it fills the origin link, choosing the file (origin.go), the pieces (offer.go), and then the fetcher (fetcher.go,
 //     uploaders.go);
 //   - it has a file with the wrong digest compared with the origin (audit.go);
@@ -260,6 +260,7 @@ func (t *Table) end(now time.Time, l *lease, ret wire.Return) {
 	}
 	if l.imports() {
 		t.importLink(l.Site).health.Record(now, l.granted, l.Lease, ret)
+		t.importLink(l.Site).paths.record(now, l, ret)
 		t.imported(l, ret)
 	} else {
 		t.fetched(now, l, ret)
