@@ -13,11 +13,9 @@ A record that is too old would make pulls wait for a machine that no longer has 
 a member that has reported or that a copy in memory covers, and [from a node whose roster is not the latest](an-old-record-of-a-pause.md).
 
 **What is left.** It takes about two seconds to find that a member is paused, and a fault within that time has the old effect: `TestAHolderThatIsPausedAsItsSiteRestartsIsRemembered` is
-expected to fail. Saving every holder all the time would close that, but every download and every `rm` would then have to wait for four disks. Of two paused holders of a file only one is named,
-which `TestTheSecondOfTwoPausedHoldersIsRemembered` shows.
+expected to fail. Saving every holder all the time would close that, but every download and every `rm` would then have to wait for four disks.
 
-The record is also of no use while all four of its machines are away: `TestAPausedHolderIsRememberedWhileTheCoordinatorAndItsReplicasAreAway`. Sending it to every member
-would cure that, at up to a megabyte for each, and has not been tried.
+The record has since [gone to every member](every-member-remembers-a-pause.md), and names every paused holder.
 
 **Cost.** Two fields of `ReplicateBudget`, and a write on four machines when a holder is paused or wakes.
 

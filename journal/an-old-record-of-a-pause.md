@@ -8,7 +8,7 @@ Found by: a tester of the fix for forgotten holders, on real daemons
 
 **Fix.** Each such credit remembers the edition of the roster that came with it. It is withdrawn when the coordinator hears that another has made a later one, or gets a copy in memory that covers the member.
 
-**Cost.** If every node with the latest roster that is back lacks the record, the holder is forgotten, as it was before there was a record. A crash in two steps does that:
-`TestAPausedHolderIsRememberedThroughACrashInTwoSteps` is expected to fail. Sending the record to every member would cure it, and has not been tried.
+**Cost.** If every node with the latest roster that is back lacks the record, the holder is forgotten, as it was before there was a record. A crash in two steps did that, until
+[every member kept the record](every-member-remembers-a-pause.md).
 
 **Test.** `TestAnOldRecordOfAPausedHolderHoldsNobodyUp`.

@@ -105,7 +105,7 @@ type Node struct {
 	probes    unanswered
 	reporter  reporter
 	receipts  receipts
-	paused    pausedFiles
+	paused    *wire.ReplicateBudget // or nil; see keepPaused
 	// inTouch is when the node last had a coordinator with a quorum, or no leases.
 	inTouch time.Time
 	// lentRecords has the pieces that the node has fetched for other sites.
@@ -119,7 +119,7 @@ type Node struct {
 func New(now time.Time, cfg Config, host Host) *Node {
 	n := &Node{cfg: cfg, host: host, now: now, hostNow: now, nextTick: now, holdings: map[source.Key]*holding{}}
 	n.receipts = newReceipts(cfg.Receipts)
-	n.paused = pausedFiles{record: cfg.Paused, unsure: now}
+	n.paused = cfg.Paused
 	n.lentRecords = map[source.Key]*lentRecord{}
 	n.restoreLent(cfg.Loans)
 	n.swarm = swarm.New(swarm.Config{
@@ -165,7 +165,6 @@ func (n *Node) Flush() time.Time {
 	if n.coordinator != nil {
 		n.coordinator.Flush(n.now)
 	}
-	n.savePaused()
 	if soon := n.now.Add(busyTick); n.nextTick.After(soon) && n.busy() {
 		n.nextTick = soon
 	}
@@ -246,7 +245,7 @@ func (n *Node) reconcile() {
 		n.coordinator = coordinator.New(n.now, coordinator.Config{
 			Self: n.cfg.Site.Self, Site: n.cfg.Site.Name, Remotes: n.cfg.Remotes, WANRate: n.cfg.WANRate,
 			Dialer: n.host, Rand: n.cfg.Rand, OriginRate: n.cfg.OriginRate, NoLending: n.cfg.NoLending,
-			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names, Paused: n.paused.record,
+			DeadAfter: n.cfg.Site.DeadAfter, Directory: n.names,
 			WallTime: func(t time.Time) time.Time { return n.clock.host(t) },
 		}, roster, n.replica)
 	}
@@ -259,8 +258,8 @@ func (n *Node) reconcile() {
 				}
 				session.Send(handover)
 			}
-			if n.paused.record != nil && n.coordinator == nil {
-				session.Send(n.paused.record)
+			if n.paused != nil {
+				session.Send(n.paused)
 			}
 			n.replica = budget.Copy{}
 		}
@@ -297,6 +296,10 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.ProofReply, *wire.ProofQuery:
 		n.proof(msg)
 	case *wire.ReplicateBudget:
+		if msg.Saved {
+			n.keepPaused(msg)
+			break
+		}
 		n.replicate(msg)
 		if msg.Round != 0 {
 			n.reporter.session.Send(&wire.ReplicateAck{Round: msg.Round})

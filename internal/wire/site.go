@@ -345,7 +345,8 @@ type ReplicateBudget struct {
 	Accounts []Account `cbor:"3,keyasint,omitempty"`
 	// Round, if set, asks for a ReplicateAck. Leases are waiting for it.
 	Round uint64 `cbor:"4,keyasint,omitzero"`
-	// Saved is set on a part of a copy that has been kept on disk. It says only what paused members hold.
+	// Saved is set on the record of what paused members hold, which every member keeps on disk. It is no part of a replica's
+	// copy, and may list a file once for each holder. One without Stored ends the record.
 	Saved bool `cbor:"5,keyasint,omitzero"`
 	// Stored is set if the stored files, or the members that they cover, have changed.
 	Stored *StoredFiles `cbor:"30,keyasint,omitzero"`

@@ -12,7 +12,8 @@
 //   - jobs runs prefetch orders, and collects the status of the site.
 //
 // This package introduces peers to each other (mesh.go), has stored files hashed again (prover.go), says who must keep
-// a file (keeper.go), compares the copies of files that have no digest (identifier.go), and probes the hub (hub.go).
+// a file (keeper.go), compares the copies of files that have no digest (identifier.go), tells the site what
+// paused members hold (paused.go), and probes the hub (hub.go).
 //
 // A new coordinator rebuilds most of this from reports. The budget cannot be rebuilt, so it is copied to the next
 // members in the line of succession before any lease is sent (replicate.go). Package membership elects the coordinator,
@@ -55,9 +56,6 @@ type Config struct {
 	// Directory is what earlier coordinators told this node of the machines' names.
 	Directory jobs.Directory
 
-	// Paused is what this node has saved of the paused members' files, or nil.
-	Paused *wire.ReplicateBudget
-
 	Dialer wire.Dialer
 	Rand   *rand.Rand
 	// WallTime, if set, converts the coordinator's time to the time of day.
@@ -77,6 +75,7 @@ type Coordinator struct {
 	table    *lease.Table
 	coverage *membership.Coverage
 	replicas replicas
+	paused   pauseRecord
 	mesh     mesh
 	prover   prover
 	lookups  *lookup.Broker
@@ -106,9 +105,7 @@ func New(now time.Time, cfg Config, roster *membership.Roster, inherited budget.
 	if handover := inherited.Handover(); handover != nil {
 		c.inherit(handover)
 	}
-	if cfg.Paused != nil {
-		c.creditSaved(cfg.Paused, roster.ForeignEdition())
-	}
+	c.paused.kept = map[wire.Link]*wire.ReplicateBudget{}
 	c.mesh = mesh{rand: cfg.Rand, send: c.send}
 	c.prover = prover{send: c.send, asked: map[proveRequest]time.Time{}}
 	c.lookups = lookup.New(lookupSite{c}, &c.hub)
@@ -126,23 +123,12 @@ func (c *Coordinator) inherit(replica *wire.ReplicateBudget) {
 	c.tracker.Credit(replica, c.members())
 }
 
-// creditSaved takes what a node has kept on disk of the paused members' files. A node whose roster is not the latest has been
-// away, and may have missed the end of a pause.
-func (c *Coordinator) creditSaved(saved *wire.ReplicateBudget, edition uint64) {
-	if c.tracker.DropSavedBefore(c.roster.ForeignEdition()); edition >= c.roster.ForeignEdition() {
-		c.tracker.CreditSaved(saved, edition, c.members())
-	}
-}
-
 func (c *Coordinator) members() (addrs []wire.Addr) {
 	for m := range c.roster.All() {
 		addrs = append(addrs, m.Addr)
 	}
 	return addrs
 }
-
-// Copy returns the budget as the replicas have been sent it.
-func (c *Coordinator) Copy() *budget.Copy { return &c.replicas.sent }
 
 // Reconfigure gives the other sites new seeds, and the links new rates.
 func (c *Coordinator) Reconfigure(remotes map[string][]wire.Addr, originRate, wanRate int64) {
@@ -184,7 +170,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		if !m.Saved {
 			c.inherit(m)
 		} else {
-			c.creditSaved(m, from.Edition())
+			c.creditSaved(link, m, from.Edition())
 		}
 	case *wire.ReplicateAck:
 		c.replicas.confirm(now, link, m.Round)
@@ -236,12 +222,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 func (c *Coordinator) Tick(now time.Time) {
 	c.now = now
 	c.urgent = true
-	c.tracker.DropSavedBefore(c.roster.ForeignEdition())
-	for m := range c.roster.All() {
-		if m.Paused() {
-			c.tracker.SetPaused(c.tracker.Member(m.Addr))
-		}
-	}
+	c.reviewPaused(now)
 	c.probe(now)
 	c.lookups.SetRegrouping(c.regrouping(now))
 	c.lookups.Tick(now)

@@ -49,6 +49,13 @@ func (r *Roster) reviewEdition() {
 	e.Peak = max(e.Peak, r.present)
 }
 
+// NewEdition gives the roster a new number although it is the same, to outdate what nodes have saved along with it.
+func (r *Roster) NewEdition() {
+	if r.edition.own {
+		r.edition.Number++
+	}
+}
+
 // hearEdition takes the number of another node's roster.
 func (r *Roster) hearEdition(number uint64) {
 	if e := &r.edition; e.firstOwn == 0 || number < e.firstOwn || number > e.Number {

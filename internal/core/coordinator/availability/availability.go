@@ -56,6 +56,8 @@ type Tracker struct {
 	earlier map[wire.Fingerprint]bool
 	// paused are the members that seem to be paused.
 	paused []*Member
+	// pausedChanged is set if OfPaused may have something new to return.
+	pausedChanged bool
 	// saved has those that are credited with files on the word of a disk, and the edition of that disk's roster.
 	saved map[*Member]uint64
 	// hearsayTerm is the term of the copy from which members that have yet to report are credited with files, or zero.
@@ -201,6 +203,7 @@ func (t *Tracker) SetPresent(m *Member, present bool) {
 
 // Clear forgets all that a member holds.
 func (t *Tracker) Clear(m *Member) {
+	t.pausedChanged = t.pausedChanged || m.stored.paused
 	for _, h := range m.holdings {
 		t.remove(h)
 	}

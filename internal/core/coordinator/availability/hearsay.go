@@ -1,8 +1,10 @@
 package availability
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -13,8 +15,11 @@ import (
 // Only the copy of the latest term is believed. An older one may name a member that has since evicted the file, and
 // pulls would wait for that member in vain.
 //
-// A member that is known to be paused is named before any other. The replicas also keep on disk what it holds, since
-// it cannot speak for itself if they all restart.
+// A member that is known to be paused is named before any other. The whole site also keeps on disk all that it holds,
+// since it cannot speak for itself if the replicas are lost; see OfPaused.
+
+// maxOfPaused bounds the files in the record of paused members, so that it fits in one message.
+const maxOfPaused = 1 << 20
 
 // SetPaused says that a silent member seems to be paused. That lasts until it is present or dead.
 func (t *Tracker) SetPaused(m *Member) {
@@ -23,7 +28,7 @@ func (t *Tracker) SetPaused(m *Member) {
 	}
 	m.stored.paused = true
 	t.paused = append(t.paused, m)
-	t.coverageChanged = true
+	t.coverageChanged, t.pausedChanged = true, true
 	t.touchAll(m)
 	for slot := range m.stored.slots() {
 		t.index.name(slot, m.stored.tag)
@@ -38,7 +43,7 @@ func (t *Tracker) unpause(m *Member) {
 	m.stored.paused = false
 	delete(t.saved, m)
 	t.paused = slices.DeleteFunc(t.paused, func(other *Member) bool { return other == m })
-	t.coverageChanged = true
+	t.coverageChanged, t.pausedChanged = true, true
 	for _, other := range t.paused {
 		for slot := range other.stored.slots() {
 			if named := t.index.entries[slot].named; named == 0 || named == m.stored.tag {
@@ -95,16 +100,15 @@ func (t *Tracker) Credit(replica *wire.ReplicateBudget, members []wire.Addr) {
 	}
 	t.dropHearsayBefore(replica.Term)
 	t.hearsayTerm = replica.Term
-	t.dropSaved(t.covered) // A copy in memory knows better.
 	t.credit(replica, members)
 }
 
 // CreditSaved is Credit for what a node has kept on disk. Terms start again with a site, so it goes by the edition of that
-// node's roster. It is believed of the members for which no copy in memory speaks.
+// node's roster, which rises whenever a pause ends.
 func (t *Tracker) CreditSaved(saved *wire.ReplicateBudget, edition uint64, members []wire.Addr) {
 	members = slices.DeleteFunc(members, func(addr wire.Addr) bool {
 		m := t.Member(addr)
-		return t.covered(m) || !m.Reported.IsZero() || saved.Stored == nil || !slices.Contains(saved.Stored.Paused, m.stored.tag)
+		return !m.Reported.IsZero() || saved.Stored == nil || !slices.Contains(saved.Stored.Paused, m.stored.tag)
 	})
 	for _, addr := range members {
 		t.saved[t.Member(addr)] = max(t.saved[t.Member(addr)], edition)
@@ -114,19 +118,54 @@ func (t *Tracker) CreditSaved(saved *wire.ReplicateBudget, edition uint64, membe
 
 // DropSavedBefore forgets what members were credited with on the word of a disk with an earlier edition of the roster.
 func (t *Tracker) DropSavedBefore(edition uint64) {
-	t.dropSaved(func(m *Member) bool { return t.saved[m] < edition })
-}
-
-func (t *Tracker) dropSaved(outdated func(*Member) bool) {
 	for _, m := range t.paused {
-		if _, saved := t.saved[m]; saved && outdated(m) {
+		if from, saved := t.saved[m]; saved && from < edition {
 			delete(t.saved, m)
 			t.Clear(m)
 		}
 	}
 }
 
+// OfPaused returns the record of all that paused members hold, or nil if they hold nothing. It does so only if that may have
+// changed since the last call.
+func (t *Tracker) OfPaused() (record *wire.ReplicateBudget, changed bool) {
+	if changed, t.pausedChanged = t.pausedChanged, false; !changed {
+		return nil, false
+	}
+	record = &wire.ReplicateBudget{Saved: true, Stored: &wire.StoredFiles{}}
+	files := 0
+	for _, m := range t.paused {
+		before, whole := files, wire.StoredFile{Whole: true, Holder: m.stored.tag}
+		for _, key := range slices.SortedFunc(maps.Keys(m.holdings), source.Key.Compare) {
+			h := m.holdings[key]
+			switch {
+			case files == maxOfPaused || h.Helping == wire.Cached:
+			case h.State == wire.Sealed:
+				record.Stored.Add(h.file.fingerprint, whole)
+				files++
+			case h.State == wire.Partial && h.held.Any() && len(record.Accounts) < maxWants:
+				record.Accounts = append(record.Accounts, wire.Account{Key: key, Holder: m.stored.tag, Held: wire.Pack(h.held)})
+				files++
+			}
+		}
+		for slot := range m.stored.slots() {
+			if files < maxOfPaused {
+				record.Stored.Add(t.index.entries[slot].fingerprint, whole)
+				files++
+			}
+		}
+		if files > before {
+			record.Stored.Paused = append(record.Stored.Paused, m.stored.tag)
+		}
+	}
+	if files == 0 {
+		return nil, true
+	}
+	return record, true
+}
+
 func (t *Tracker) credit(replica *wire.ReplicateBudget, members []wire.Addr) {
+	t.pausedChanged = true
 	unheard := map[wire.Tag]*Member{}
 	for _, addr := range members {
 		if m := t.Member(addr); m.Reported.IsZero() && m.stored.tag != 0 {
@@ -166,7 +205,7 @@ func (t *Tracker) dropHearsayBefore(term uint64) {
 	}
 	t.hearsayTerm = 0
 	for _, m := range t.order {
-		if m.Reported.IsZero() {
+		if _, saved := t.saved[m]; m.Reported.IsZero() && !saved {
 			t.Clear(m)
 		}
 	}

@@ -25,23 +25,18 @@ type Copy struct {
 	stored             map[wire.Fingerprint]wire.StoredFile
 	covered, uncovered []wire.Addr
 	paused             []wire.Tag
-	// pausedChanged is set if OfPaused has something new to return.
-	pausedChanged bool
 }
 
 // Update applies the coordinator's latest changes.
 func (c *Copy) Update(m *wire.ReplicateBudget) {
 	if m.Reset || c.accounts == nil {
-		*c = Copy{accounts: map[source.Key]wire.Account{}, stored: map[wire.Fingerprint]wire.StoredFile{}, pausedChanged: true}
+		*c = Copy{accounts: map[source.Key]wire.Account{}, stored: map[wire.Fingerprint]wire.StoredFile{}}
 	}
 	if m.Stored != nil {
 		c.updateStored(m.Stored)
 	}
 	c.term = m.Term
 	for _, a := range m.Accounts {
-		if old := c.accounts[a.Key]; old.Holder != a.Holder || !slices.Equal(old.Held, a.Held) {
-			c.noteHolders(old.Holder, a.Holder)
-		}
 		c.words -= words(c.accounts[a.Key])
 		delete(c.accounts, a.Key)
 		open := a.Paid != nil || a.Spent != 0
@@ -55,54 +50,17 @@ func (c *Copy) Update(m *wire.ReplicateBudget) {
 func words(a wire.Account) int { return len(a.Paid) + len(a.Held) }
 
 func (c *Copy) updateStored(update *wire.StoredFiles) {
-	c.pausedChanged = c.pausedChanged || !slices.Equal(c.paused, update.Paused)
 	c.paused = update.Paused
 	for f := range update.Removed.All() {
-		c.noteHolders(c.stored[f].Holder, 0)
 		delete(c.stored, f)
 	}
 	for f, file := range update.All() {
 		if _, known := c.stored[f]; known || len(c.stored) < maxStored {
-			c.noteHolders(c.stored[f].Holder, file.Holder)
 			c.stored[f] = file
 		}
 	}
 	c.covered = update.Covered
 	c.uncovered = update.Uncovered
-}
-
-// noteHolders takes a change to what the copy says of a file's holder.
-func (c *Copy) noteHolders(before, after wire.Tag) {
-	c.pausedChanged = c.pausedChanged || slices.Contains(c.paused, before) || slices.Contains(c.paused, after)
-}
-
-// OfPaused returns the part of the copy that says what paused members hold, or nil if there is none. It does so only if
-// that may have changed since the last call.
-func (c *Copy) OfPaused() (part *wire.ReplicateBudget, changed bool) {
-	changed, c.pausedChanged = c.pausedChanged, false
-	if !changed || len(c.paused) == 0 {
-		return nil, changed
-	}
-	part = &wire.ReplicateBudget{Saved: true, Stored: &wire.StoredFiles{Paused: c.paused}}
-	for _, a := range c.List() {
-		if slices.Contains(c.paused, a.Holder) {
-			part.Accounts = append(part.Accounts, wire.Account{Key: a.Key, Holder: a.Holder, Held: a.Held})
-		}
-	}
-	var theirs []wire.Fingerprint
-	for f, file := range c.stored {
-		if slices.Contains(c.paused, file.Holder) {
-			theirs = append(theirs, f)
-		}
-	}
-	slices.Sort(theirs)
-	for _, f := range theirs {
-		part.Stored.Add(f, c.stored[f])
-	}
-	if len(part.Accounts)+len(theirs) == 0 {
-		return nil, true
-	}
-	return part, true
 }
 
 // Stored returns the copy's stored files.
@@ -133,9 +91,6 @@ func (c *Copy) Handover() *wire.ReplicateBudget {
 	}
 	return &wire.ReplicateBudget{Term: c.term, Accounts: c.List(), Stored: c.Stored()}
 }
-
-// Exists reports whether the copy has had any update.
-func (c *Copy) Exists() bool { return c.accounts != nil }
 
 // Term returns the latest term whose leases the copy accounts for.
 func (c *Copy) Term() uint64 { return c.term }
