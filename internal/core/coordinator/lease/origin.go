@@ -98,7 +98,8 @@ func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*avai
 // that is taking too long does not count, since the fault may be its fetcher's own.
 func (p *plan) testing(release uint64) int {
 	return p.leases.running(func(l *lease) bool {
-		return l.fetches() && l.release == release && !p.route(l).Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0
+		timely := l.draft() || (!p.route(l).Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0)
+		return l.fetches() && l.release == release && timely
 	})
 }
 
