@@ -47,6 +47,7 @@ func (n *Node) Majority() bool { return n.election.Majority() }
 // absent any more, and the site has a majority. Repeat it until then.
 func (n *Node) GiveUp() (done bool) {
 	if !n.election.Seeking() {
+		n.gaveUp = n.hostNow
 		n.Send(&wire.GiveUp{})
 	}
 	return n.election.Majority() && n.election.Absent() == 0

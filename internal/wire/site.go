@@ -86,7 +86,15 @@ type Goodbye struct {
 }
 
 // GiveUp is the operator's word that the members which do not answer are gone for good.
-type GiveUp struct{}
+//
+// The request may wait in a socket for longer than the operator does. So the coordinator answers it with a Ticket, and obeys
+// only if that comes back within GiveUpLife.
+type GiveUp struct {
+	Ticket time.Duration `cbor:"1,keyasint,omitzero"`
+}
+
+// GiveUpLife is how long each step of a GiveUp may take.
+const GiveUpLife = 5 * time.Second
 
 // Heartbeat is the coordinator's sign of life, with the changes to the roster.
 type Heartbeat struct {

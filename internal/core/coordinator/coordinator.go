@@ -67,6 +67,7 @@ type Config struct {
 type Coordinator struct {
 	cfg     Config
 	began   time.Time
+	slept   time.Duration // in all the pauses since then
 	roster  *membership.Roster
 	tracker *availability.Tracker
 	sites   federation.Sites
@@ -178,8 +179,7 @@ func (c *Coordinator) Receive(now time.Time, link wire.Link, m wire.Message) {
 		from.Retiring = m.Retired
 		c.goodbye(from)
 	case *wire.GiveUp:
-		c.roster.GiveUp(now)
-		c.tracker.GiveUpSuspects()
+		c.giveUp(link, m)
 	case *wire.UsesHub:
 		c.usesHub(from.Addr, m)
 	case *wire.Source:
@@ -240,7 +240,10 @@ func (c *Coordinator) Tick(now time.Time) {
 }
 
 // Woke says that the process was paused, and its clock with it.
-func (c *Coordinator) Woke(pause time.Duration) { c.lookups.Woke(pause) }
+func (c *Coordinator) Woke(pause time.Duration) {
+	c.slept += pause
+	c.lookups.Woke(pause)
+}
 
 // Flush acts on the inputs since the last call.
 func (c *Coordinator) Flush(now time.Time) {

@@ -109,6 +109,17 @@ func (c *Coordinator) workAround(m *availability.Member) {
 	c.urgent = true
 }
 
+// giveUp takes the operator's word, once it is shown to be recent. A ticket is the coordinator's age, pauses included.
+func (c *Coordinator) giveUp(link wire.Link, m *wire.GiveUp) {
+	switch age := c.now.Sub(c.began) + c.slept + 1; {
+	case m.Ticket == 0:
+		link.Send(&wire.GiveUp{Ticket: age})
+	case age-m.Ticket < wire.GiveUpLife:
+		c.roster.GiveUp(c.now)
+		c.tracker.GiveUpSuspects()
+	}
+}
+
 // forgetSession drops what a member asked, and was asked, in a session that is over.
 func (c *Coordinator) forgetSession(m *availability.Member) {
 	c.lookups.Forget(m.Addr)

@@ -198,3 +198,14 @@ func TestADormantMemberCanJoinAgainOverASlowLink(t *testing.T) {
 		t.Error("the coordinator has hung up")
 	}
 }
+
+func TestACoordinatorThatHasJustWokenGivesNobodyUp(t *testing.T) {
+	o := running(t, 3)
+	o.woke(o.now, 3*time.Second)
+	o.closed(o.now, o.links[2], wire.Broken)
+	o.GiveUp(o.now)
+	o.wantAlive("before it has had the time to come back", 2, true)
+	o.pass(2*time.Second, 0, 1)
+	o.GiveUp(o.now)
+	o.wantAlive("after that", 2, false)
+}

@@ -21,6 +21,7 @@ type Roster struct {
 	sessions map[wire.Link]*Entry
 
 	began       time.Time
+	awake       time.Time // when it began, or its last pause ended that was long enough for members to look elsewhere
 	predecessor wire.Addr // the coordinator that this node followed last, if any
 	informant   wire.Addr // the one from which it had the roster, if any
 	phase       phase
@@ -55,7 +56,7 @@ type Roster struct {
 func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, last *session) *Roster {
 	r := &Roster{
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
-		began: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
+		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
 		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
 	}
@@ -200,6 +201,9 @@ func (r *Roster) review(now time.Time) {
 // woke takes a pause of the coordinator's, during which its members may have turned to another.
 func (r *Roster) woke(now time.Time, pause time.Duration) {
 	r.coverage.woke(now, pause)
+	if pause > silenceTimeout(r.interval())/2 {
+		r.awake = now
+	}
 	r.notePause(now, pause)
 	if pause > r.cfg.DeadAfter {
 		r.startAgain(now)

@@ -76,8 +76,10 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 		for _, addr := range record.Dead {
 			if !slices.Contains(record.Members, addr) {
 				record.Edition.Away.Add(wire.Absentee{Addr: addr})
+				record.Edition.Peak++
 			}
 		}
+		record.Edition.Peak += len(record.Members)
 	}
 	if !whole { // It must not overrule another node's roster.
 		record.Edition.Number = 0

@@ -48,6 +48,18 @@ func TestARosterOfTheFirstVersionIsRead(t *testing.T) {
 	}
 }
 
+func TestASiteThatShrankUnderTheFirstVersionHasBeenLarger(t *testing.T) {
+	data := t.TempDir()
+	text := "kettle roster 1 \"oslo\"\n"
+	for _, line := range []string{"10.0.0.1:7400", "10.0.0.2:7400", dead + "10.0.0.2:7400", dead + "10.0.0.3:7400"} {
+		text += checked(line) + "\n"
+	}
+	check(t, os.WriteFile(filepath.Join(data, rosterFile), []byte(text), 0o600))
+	if peak := ReadRoster(data, "oslo").Edition.Peak; peak != 3 {
+		t.Errorf("it has had %d members", peak)
+	}
+}
+
 func TestARosterThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
 	data := t.TempDir()
 	if _, err := LoadRoster(data, "oslo"); err != nil {
