@@ -8,9 +8,8 @@ Found by: the simulation.
 **Cause.** Drafts piled up while the replica confirmed none, and 25 were sent together. Each ignored range wasted a piece. That spent the
 slack, which was needed for the pieces on the slow machine.
 
-**Fix.** One ignored range, and not three failures, limits the release to one lease at a time. A draft counts as that lease, however long it
-has waited.
+**Fix.** Once a range has been ignored, and until one is served, a release has one draft at a time.
 
-**Cost.** A single ignored range slows the release until the next range is served.
+**Cost.** Its slots then fill at one lease for each round trip to the replicas.
 
 **Tests.** `TestAHubFailureDoesNotHideABadUploader`, whose schedule this became when a message changed its size. None of 60 more is late.

@@ -30,11 +30,16 @@ func wantNearTheFloor(t *testing.T, scenario func(seed int) sim.Scenario) {
 	}
 }
 
+// Any change to a message draws the schedules afresh, so this judges their spread. One in five is late, so over 17 of 48 are
+// late in one draw of 200. The median is 1.23 times the floor, give or take 0.012.
 func TestAWeakSeedGetsIntoItsSite(t *testing.T) {
-	wantNearTheFloor(t, func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) })
+	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
+	floor := scenario(0).Floor()
+	limit := floor * 13 / 10
+	_ = misses(t, spread{seeds: 48, late: 17, limit: limit, median: floor * 127 / 100, most: limit * 5 / 4}, scenario)
 }
 
-// The same on more seeds. One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
+// One schedule in five is late, so over 11 of 24 are late once in a thousand draws.
 func TestAWeakSeedMakesNoScheduleLate(t *testing.T) {
 	scenario := func(seed int) sim.Scenario { return weakHead(uint64(seed), 30) }
 	limit := scenario(0).Floor() * 13 / 10

@@ -98,9 +98,13 @@ func (p *plan) originLoad(route *uplink.Route) (load float64, laggards map[*avai
 // that is taking too long does not count, since the fault may be its fetcher's own.
 func (p *plan) testing(release uint64) int {
 	return p.leases.running(func(l *lease) bool {
-		timely := l.draft() || (!p.route(l).Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0)
-		return l.fetches() && l.release == release && timely
+		return l.fetches() && l.release == release && !p.route(l).Drags(l.Bytes(), p.now.Sub(l.granted)) && p.lateness(l) <= 0
 	})
+}
+
+// hasDraft reports whether a lease on the origin has yet to be sent. Those that pile up behind it would all start together.
+func (p *plan) hasDraft(release uint64) bool {
+	return slices.ContainsFunc(p.leases, func(l *lease) bool { return l.draft() && l.fetches() && l.release == release })
 }
 
 // throttle reports whether the origin rate allows a lease now, and shortens the
@@ -198,7 +202,7 @@ func (p *plan) bestOffer(queues []*queue, full bool) (*queue, *offer) {
 		var bestBid bid
 		for _, q := range queues {
 			newcomer := p.origin.turns.served[q.release] == 0 || q.testing == 0 && p.origin.unmeasured(q.release)
-			if (full && !newcomer) || !q.health.Allows(p.now, q.testing) {
+			if (full && !newcomer) || !q.health.Allows(p.now, q.testing) || (q.health.Wastes() && p.hasDraft(q.release)) {
 				continue
 			}
 			for _, n := range q.unranked {

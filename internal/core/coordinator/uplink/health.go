@@ -92,9 +92,8 @@ func (h *Health) Silent() bool { return h.silent }
 // Failing reports whether the source's last few leases all failed.
 func (h *Health) Failing() bool { return h.failures >= FailingAfter }
 
-// Wary reports whether the source should have one lease at a time. One response that ignores Range is enough for that,
-// since each such try costs the file some of its slack.
-func (h *Health) Wary() bool { return h.Failing() || (h.failures > 0 && !h.unrangedSince.IsZero()) }
+// Wastes reports whether the source has ignored Range since it last delivered. Each such try costs a file some of its slack.
+func (h *Health) Wastes() bool { return h.failures > 0 && !h.unrangedSince.IsZero() }
 
 // Down reports whether the source cannot be counted on for some time to come.
 func (h *Health) Down(now time.Time) bool {
@@ -106,7 +105,7 @@ func (h *Health) Crawling() bool { return h.crawling }
 
 // Allows reports whether the source may have another lease beside those running.
 func (h *Health) Allows(now time.Time, running int) bool {
-	return !now.Before(h.until) && (!h.Wary() || running == 0)
+	return !now.Before(h.until) && (!h.Failing() || running == 0)
 }
 
 // Obstacle returns the error because of which the source gets few or no leases, or nil.
