@@ -30,3 +30,16 @@ The causes were found later: [a coordinator whose port crawls](a-coordinator-who
 
 Both tests pass on their first seeds again, so they are back as they were. The runs on more seeds stand beside them, as `TestAWeakSeedMakesNoScheduleLate`
 and `TestWeakAskersMakeFewSchedulesLate`.
+
+[A fix for two quorums](every-change-of-votes-is-joint.md) then drew a late schedule for the weak seed, at 1.36 times the floor. The late machines are
+the weak ones, whose own uploads delay their requests. Three cures were tried on 60 seeds, and none moved the median or the tail: a longer rest after a clogged
+uplink, no probes of seeds from one, and more patience with the coordinator. So `TestAWeakSeedGetsIntoItsSite` now judges 48 seeds against the same limit.
+
+| Of 48 seeds | Late | Median | Worst |
+|---|---|---|---|
+| 068da50 | 10 | 1.23 | 1.41 |
+| 7ac6c41 | 13 | 1.23 | 1.49 |
+| With that fix | 5 | 1.23 | 1.40 |
+| Allowed | 17 | 1.27 | 1.62 |
+
+It still catches what it was written for. If accepted probes start afresh, or a seed that has yielded is not patient, all 48 runs fail.
