@@ -106,8 +106,7 @@ type Node struct {
 	reporter  reporter
 	receipts  receipts
 	paused    *wire.ReplicateBudget // or nil; see keepPaused
-	// gaveUp is when the operator last asked to give members up, by the host's time.
-	gaveUp time.Time
+	giveUp    giveUp
 	// inTouch is when the node last had a coordinator with a quorum, or no leases.
 	inTouch time.Time
 	// lentRecords has the pieces that the node has fetched for other sites.
@@ -274,9 +273,7 @@ func (n *Node) receiveFromCoordinator(msg wire.Message) {
 	case *wire.Lease:
 		n.accept(*msg)
 	case *wire.GiveUp:
-		if n.hostNow.Sub(n.gaveUp) < wire.GiveUpLife {
-			n.Send(msg)
-		}
+		n.hearGiveUp(msg)
 	case *wire.Revoke:
 		n.revoke(msg.ID)
 	case *wire.Introduce:

@@ -43,16 +43,6 @@ func (n *Node) Coordinator() (_ wire.Addr, isolated bool) {
 // Majority is [membership.Election.Majority].
 func (n *Node) Majority() bool { return n.election.Majority() }
 
-// GiveUp asks the coordinator to give up the members that do not answer, or send nothing. It reports whether none is
-// absent any more, and the site has a majority. Repeat it until then.
-func (n *Node) GiveUp() (done bool) {
-	if !n.election.Seeking() {
-		n.gaveUp = n.hostNow
-		n.Send(&wire.GiveUp{})
-	}
-	return n.election.Majority() && n.election.Absent() == 0
-}
-
 // CutOff reports whether the node seems to have lost its network.
 func (n *Node) CutOff() bool { return n.election.Unanswered(n.now) }
 

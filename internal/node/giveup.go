@@ -18,14 +18,14 @@ func (n *Node) GiveUp(ctx context.Context, waiting func(reason string)) (gone []
 		var why string
 		var listed []wire.Addr
 		if err := n.loop.CallWithin(ctx, func() {
-			done, why, listed = n.core.GiveUp(), n.core.WhyNoCoordinator(), n.roster.listed
+			done, why, listed = n.core.GiveUp(first), n.core.WhyNoCoordinator(), n.roster.listed
 		}); err != nil {
 			return nil, err
 		}
 		if first {
 			gone = slices.Clone(listed)
 		}
-		if done && !first { // The first look may have been at a heartbeat from before a member fell silent.
+		if done {
 			n.names.GiveUp(ctx)
 			return slices.DeleteFunc(gone, func(addr wire.Addr) bool { return slices.Contains(listed, addr) }), nil
 		}

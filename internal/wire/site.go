@@ -91,6 +91,10 @@ type Goodbye struct {
 // only if that comes back within GiveUpLife.
 type GiveUp struct {
 	Ticket time.Duration `cbor:"1,keyasint,omitzero"`
+	// Waited is how long the operator has been asking. Done is the coordinator's word that it has a majority, and has heard
+	// every member that is left in that time.
+	Waited time.Duration `cbor:"2,keyasint,omitzero"`
+	Done   bool          `cbor:"3,keyasint,omitzero"`
 }
 
 // GiveUpLife is how long each step of a GiveUp may take.

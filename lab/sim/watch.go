@@ -61,7 +61,7 @@ func (w *world) giveUp() {
 			}
 		}
 		if p := m.process; 2*lost >= len(m.disk.roster.Members) {
-			p.post(func() { p.core.GiveUp() })
+			p.post(func() { p.core.GiveUp(true) })
 		}
 	}
 }

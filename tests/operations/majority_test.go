@@ -77,3 +77,22 @@ func TestASiteOfOneGoesOnUnderAnotherAddress(t *testing.T) {
 	n.start()
 	n.pull("org/model")()
 }
+
+// At first the others have not missed it yet, whether it is the coordinator or a member.
+func TestGiveUpJustAfterAPauseGivesThatMachineUp(t *testing.T) {
+	for _, role := range []string{"coordinator", "member"} {
+		t.Run(role, func(t *testing.T) {
+			s := newSite(t, 4, nil)
+			s.awaitRosters(s.nodes...)
+			silent, others := s.coordinatorAndOthers()
+			if role == "member" {
+				silent = others[1]
+			}
+			s.check(silent.daemon.cmd.Process.Signal(syscall.SIGSTOP))
+			defer func() { s.check(silent.daemon.cmd.Process.Signal(syscall.SIGCONT)) }()
+			if out := others[0].run(0, "give-up"); !strings.Contains(out, silent.listen) {
+				t.Errorf("it says %q", out)
+			}
+		})
+	}
+}

@@ -117,6 +117,9 @@ func (c *Coordinator) giveUp(link wire.Link, m *wire.GiveUp) {
 	case age-m.Ticket < wire.GiveUpLife:
 		c.roster.GiveUp(c.now)
 		c.tracker.GiveUpSuspects()
+		if c.roster.AllHeardSince(c.now.Add(-m.Waited)) {
+			link.Send(&wire.GiveUp{Done: true})
+		}
 	}
 }
 

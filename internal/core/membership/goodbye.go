@@ -227,3 +227,10 @@ func (r *Roster) GiveUp(now time.Time) {
 	r.edition.Peak = max(r.edition.Peak, r.cfg.BootstrapExpect)
 	r.review(now)
 }
+
+// AllHeardSince reports whether the coordinator speaks for its site, and has heard from every other member after some time.
+// One that has just failed is still present.
+func (r *Roster) AllHeardSince(since time.Time) bool {
+	unheard := func(m *Entry) bool { return m.Addr != r.cfg.Self && (!m.Present() || !m.heard.After(since)) }
+	return r.agreed() && r.count(unheard) == 0
+}
