@@ -59,6 +59,9 @@ func (n *Node) Add(ctx context.Context, files []Addition, folder bool) (id manif
 		return id, err
 	}
 	defer admitted.End()
+	if err := n.checkRoom(ctx, files, false, func([]source.Key, bool) error { return nil }); err != nil {
+		return id, err
+	}
 	listing := source.Listing{Taken: time.Now()}
 	ids := map[string]manifest.Hash{}
 	had := map[manifest.Hash]bool{} // by root
@@ -170,6 +173,49 @@ func (n *Node) admitAdditions(ctx context.Context, files []Addition) (admission,
 			return a, err
 		}
 	}
+}
+
+// checkRoom fails if storing some files would evict others, and the disk then be too small all the same. Kept says that each
+// needs an inode of its own. It also fails if also does, which is told whether the disk calls for an eviction.
+func (n *Node) checkRoom(ctx context.Context, files []Addition, kept bool, also func(keys []source.Key, evicts bool) error) error {
+	keys, err := guessKeys(files)
+	if err != nil {
+		return err
+	}
+	var shared []bool // whether each file can be taken in with no copy
+	check := func() error {
+		copied := slices.Clone(keys)
+		for i := range shared {
+			if shared[i] {
+				copied[i] = source.Key{}
+			}
+		}
+		evicts, err := n.collector.CheckDiskFor(ctx, slices.DeleteFunc(copied, func(key source.Key) bool { return !key.Valid() }), kept)
+		if err != nil {
+			return err
+		}
+		return also(keys, evicts)
+	}
+	if err := check(); !errcode.Is(err, errcode.NoSpace) {
+		return err
+	}
+	shared = make([]bool, len(files))
+	for i, f := range files {
+		err := f.use(func(f Addition) error {
+			shared[i] = n.openFiles.store.CanShare(f.File, !kept)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := check(); !errcode.Is(err, errcode.NoSpace) {
+		return err
+	}
+	if err := hashKeys(ctx, files, keys); err != nil {
+		return err
+	}
+	return check()
 }
 
 // guessKeys returns a key of the right size for each file, as if it were new.
@@ -304,7 +350,18 @@ func (n *Node) addFile(ctx context.Context, f Addition) (storage.Record, error) 
 	if f.Private {
 		ctx = n.gate.importing(ctx, access.Added)
 	}
-	records, err := n.openFiles.store.ImportFile(ctx, f.File, keys...)
+	info, err := f.File.Stat()
+	if err != nil {
+		return storage.Record{}, vfs.Problem(err)
+	}
+	var records []storage.Record
+	err = n.collector.WithRoomFor(ctx, info.Size(), func() (err error) {
+		records, err = n.openFiles.store.ImportFile(ctx, f.File, keys...)
+		if errcode.Is(err, errcode.NoSpace) && len(keys) > 0 { // No room is made for a file that will be refused.
+			return cmp.Or(storage.CheckKeys(ctx, f.File, info.Size(), keys), err)
+		}
+		return err
+	})
 	if err != nil {
 		return storage.Record{}, err
 	}

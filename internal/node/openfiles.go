@@ -78,6 +78,9 @@ func (s *openFiles) reportStored() {
 			state = wire.Sealed
 		}
 		s.loop.core.Stored(r.Key, state, r.ID)
+		if !r.Sealed && s.store.MayBeWhole(r.Key) {
+			s.retryLater(r.Key, nil)
+		}
 	}
 }
 

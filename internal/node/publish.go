@@ -87,7 +87,13 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	defer admitted.End()
-	if err := n.checkRoomToPublish(ctx, files, admitted.Evicts(), waiting); err != nil {
+	secondKeeper := func(keys []source.Key, evicts bool) error {
+		if !evicts && !admitted.Evicts() {
+			return nil
+		}
+		return n.names.CheckRoom(ctx, keys, waiting)
+	}
+	if err := n.checkRoom(ctx, files, true, secondKeeper); err != nil {
 		return names.Outcome{}, err
 	}
 	var listing source.Listing
@@ -123,40 +129,6 @@ func (n *Node) Publish(ctx context.Context, target source.Target, files []Additi
 		return names.Outcome{}, err
 	}
 	return n.names.Publish(ctx, target, id, listing.Files, waiting)
-}
-
-// checkRoomToPublish fails if storing some files would evict others, and the publish then fail for lack of room, here or
-// on every other machine. OverQuota says that the quota calls for an eviction.
-func (n *Node) checkRoomToPublish(ctx context.Context, files []Addition, overQuota bool, waiting func(reason string)) error {
-	keys, err := guessKeys(files)
-	if err != nil {
-		return err
-	}
-	var reflinks bool
-	err = files[0].use(func(f Addition) error {
-		reflinks = n.openFiles.store.CanReflink(f.File)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	check := func() (err error) {
-		var full bool
-		if !reflinks {
-			full, err = n.collector.CheckDiskFor(ctx, keys)
-		}
-		if err != nil || !full && !overQuota {
-			return err
-		}
-		return n.names.CheckRoom(ctx, keys, waiting)
-	}
-	if err := check(); !errcode.Is(err, errcode.NoSpace) {
-		return err
-	}
-	if err := hashKeys(ctx, files, keys); err != nil {
-		return err
-	}
-	return check()
 }
 
 // checkOriginals fails unless the files are still what was stored of them. It compares the bytes, because a write

@@ -1,12 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -20,6 +25,22 @@ import (
 
 // irreplaceable reports whether the node has promised to keep a file.
 func (s *Store) irreplaceable(key source.Key) bool { return s.Kept(key) || s.Pinned(key) }
+
+// MayBeWhole reports whether a file that is not sealed may have all its bytes nonetheless, so that it is no abandoned download.
+func (s *Store) MayBeWhole(key source.Key) bool {
+	for _, suffix := range []string{sealedSuffix, spareSuffix} {
+		if _, err := s.fs.Stat(s.path(key, suffix)); !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	file, err := s.fs.Open(s.path(key, ledgerSuffix), vfs.Read)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	defer file.Close()
+	claims, _, err := ledger{file}.readClaims(key.Layout().Pieces())
+	return err != nil || !slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
+}
 
 // readError returns why some piece could not be read, or nil if all could.
 func (failed faults) readError() error {
@@ -61,10 +82,13 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 		pieces := slices.Sorted(maps.Keys(f.aside))
 		f.mu.Unlock()
 		claims, _, claimsErr := f.ledger.readClaims(f.layout.Pieces())
+		if claimsErr == nil {
+			claimsErr = f.recoverClaims(ctx, pieces, claims)
+		}
 		failed := faults{}
 		for _, piece := range pieces {
-			fault := claimsErr
-			if !claims[piece].Hash.IsZero() || claimsErr == nil {
+			fault := cmp.Or(claimsErr, ErrChanged)
+			if !claims[piece].Hash.IsZero() {
 				fault = f.rereadPiece(ctx, piece, claims[piece])
 			}
 			if gained = gained || fault == nil; fault != nil {
@@ -84,6 +108,51 @@ func (f *File) Reread(ctx context.Context) (gained bool, err error) {
 		return nil
 	})
 	return gained, err
+}
+
+// recoverClaims fills in the lost claims of some pieces, if those pieces and the held ones together match the file's digest.
+// They do as soon as the bad ones among them have been fetched again. The caller holds changing.
+func (f *File) recoverClaims(ctx context.Context, pieces []int, claims []Claim) error {
+	pieces = slices.DeleteFunc(slices.Clone(pieces), func(piece int) bool { return !claims[piece].Hash.IsZero() })
+	if len(pieces) == 0 || !f.store.irreplaceable(f.key) {
+		return nil
+	}
+	whole := patchwork{f.layout, f.Held(), f.data, f.data}
+	if spare, err := f.store.fs.Open(f.store.path(f.key, spareSuffix), vfs.Read); err == nil {
+		defer spare.Close()
+		whole.rest = spare
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	t, err := f.salvage(ctx, watched{f, whole}, header{})
+	if t == nil {
+		return err
+	}
+	for _, piece := range pieces {
+		claims[piece] = t.proofs[piece].Claim
+		_ = f.ledger.putClaim(piece, claims[piece]) // If that fails, they are recovered again.
+	}
+	return nil
+}
+
+// patchwork reads the held pieces of a file from one place, and the rest from another.
+type patchwork struct {
+	layout     manifest.Layout
+	held       *bitset.BitSet
+	data, rest io.ReaderAt
+}
+
+func (p patchwork) ReadAt(b []byte, offset int64) (read int, err error) {
+	for read < len(b) && err == nil {
+		at, from := offset+int64(read), p.rest
+		if p.held.Test(uint(at / p.layout.PieceLength)) {
+			from = p.data
+		}
+		var n int
+		n, err = from.ReadAt(b[read:][:min(int64(len(b)-read), p.layout.PieceLength-at%p.layout.PieceLength)], at)
+		read += n
+	}
+	return read, err
 }
 
 // rereadPiece holds a piece if the data or the spare has it. The caller holds changing.

@@ -297,3 +297,23 @@ func TestADamagedFileOnAFullDiskServesItsGoodPiecesUntilThereIsRoom(t *testing.T
 	check(t, f.Admit())
 	s.finish(t, f)
 }
+
+func TestAFileThatCannotBeReadIsNoAbandonedDownload(t *testing.T) {
+	fake := vfstest.New()
+	store := openStore(t, fake, dataDir)
+	f := openFile(t, store, small.key)
+	small.write(t, f, 0)
+	if store.MayBeWhole(small.key) {
+		t.Error("half of a download may be whole")
+	}
+	small.finish(t, f)
+	check(t, f.Close())
+	fake.SetFree(0) // A repair then has to be made in place.
+	failReads(fake, sealedSuffix, partSuffix)
+	if f, err := store.Open(t.Context(), small.key); err == nil {
+		check(t, f.Close())
+	}
+	if record, _ := store.Record(small.key); record.Sealed || !store.MayBeWhole(small.key) {
+		t.Errorf("the file is taken for a download, or its record is %+v", record)
+	}
+}

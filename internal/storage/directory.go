@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -141,6 +142,7 @@ func (s *Store) readRecord(key source.Key, sealed bool) Record {
 	if !sealed {
 		return Record{Key: key, Used: h.used}
 	}
+	h.used = cmp.Or(h.used, now()) // Without a header it is not known to be old.
 	record := h.record(key)
 	info, err := s.fs.Stat(s.path(key, sealedSuffix))
 	record.Proven = err == nil && h.showsUnchanged(info, key)

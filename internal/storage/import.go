@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -213,6 +214,16 @@ func (s *Store) closedFirst(keys []source.Key) (ordered []source.Key) {
 		}
 	}
 	return ordered
+}
+
+// CheckKeys fails as ImportFile would, if a file does not match its extra keys.
+func CheckKeys(ctx context.Context, data io.ReaderAt, size int64, extra []source.Key) error {
+	sum := sha256.New()
+	if err := stream(ctx, sum, data, 0, size); err != nil {
+		return classify(err)
+	}
+	_, err := importKeys(ctx, data, source.Key{Kind: source.SHA256, Digest: manifest.Hash(sum.Sum(nil)), Size: size}, extra)
+	return classify(err)
 }
 
 // importKeys returns every key for the data that own, its SHA256 key, names.

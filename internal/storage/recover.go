@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,6 +31,7 @@ func (f *File) recover(ctx context.Context, serving bool) error {
 	if err != nil {
 		return err
 	}
+	h.used = cmp.Or(h.used, now())
 	_, closedToUs := f.data.(refused)
 	switch {
 	case f.frozen && f.table.complete() && f.stamp.Size == f.key.Size && !closedToUs:
@@ -59,7 +61,7 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 	unclaimed := slices.ContainsFunc(claims, func(c Claim) bool { return c.Hash.IsZero() })
 	if unclaimed && (f.frozen || (!headed || !intact) && f.stamp.Allocated >= f.key.Size) {
 		var err error
-		if f.table, err = f.salvage(ctx, h); err != nil {
+		if f.table, err = f.salvage(ctx, watched{f, f.data}, h); err != nil {
 			return h, err
 		}
 		if f.table == nil && headerErr != nil && f.frozen && f.key.Kind == source.URL {
@@ -72,9 +74,12 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 		return h, f.ledger.putClaims(f.table.claims())
 	}
 	t, failed, err := prove(ctx, watched{f, f.data}, f.layout, claims)
+	// The bytes of an irreplaceable file may be good although their claims are lost; see recoverClaims.
+	unproven := unclaimed && len(claims) > 1 && f.key.Kind != source.URL && f.store.irreplaceable(f.key) &&
+		(f.frozen || f.stamp.Allocated >= f.key.Size || f.mayHaveSpare())
 	for piece, claim := range claims {
-		if claim.Hash.IsZero() && claimsErr != nil {
-			failed[piece] = claimsErr
+		if claim.Hash.IsZero() && (claimsErr != nil || unproven) {
+			failed[piece] = cmp.Or(claimsErr, ErrChanged)
 		}
 	}
 	f.table, f.aside = t, failed
@@ -86,14 +91,14 @@ func (f *File) rebuild(ctx context.Context) (header, error) {
 
 // salvage hashes data whose claims have been lost. It returns a complete table if the data matches the file's digest,
 // and nil if it does not. A URL key has no digest, so the one that was saved when it was sealed is used.
-func (f *File) salvage(ctx context.Context, h header) (*table, error) {
+func (f *File) salvage(ctx context.Context, data io.ReaderAt, h header) (*table, error) {
 	if f.key.Kind == source.URL && h.sum.IsZero() {
 		return nil, nil
 	}
-	t, err := survey(ctx, watched{f, f.data}, f.layout)
+	t, err := survey(ctx, data, f.layout)
 	sum, _ := t.sum()
 	if err == nil {
-		err = checkDigest(ctx, f.key, watched{f, f.data}, sum)
+		err = checkDigest(ctx, f.key, data, sum)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, ErrDigest) || err == nil && f.key.Kind == source.URL && sum != h.sum {
 		return nil, nil

@@ -227,12 +227,12 @@ func (s *Store) HasReflinks() bool {
 		return false
 	}
 	defer file.Close()
-	return s.CanReflink(file)
+	return s.CanShare(file, false)
 }
 
-// CanReflink reports whether a copy of a file in the store can share its blocks. It tries.
-func (s *Store) CanReflink(file io.ReaderAt) bool {
+// CanShare reports whether the store can take in a file by reflink or, if mayLink is set, by hard link. It tries.
+func (s *Store) CanShare(file io.ReaderAt, mayLink bool) bool {
 	clone := s.tempPath()
 	defer func() { _ = s.unlink(clone) }()
-	return s.fs.Share(file, clone, false) == nil
+	return s.fs.Share(file, clone, mayLink) == nil
 }

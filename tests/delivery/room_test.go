@@ -313,3 +313,14 @@ func TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsWhileItSends(t *testing
 	}
 	knownissue.Expect(t, bug)
 }
+
+func TestAnAdditionEvictsForTheDiskButNotInVain(t *testing.T) {
+	m, _ := newTightMachine(t, hub.Repo{Name: "org/old", Files: []hub.File{{Path: shard, Size: 16 << 20}}})
+	root := m.user(0)
+	root.Run(0, "kettle", "pull", "org/old")
+	root.Run(0, "sh", "-c", "mkdir all; for name in a b c; do head -c 10M /dev/urandom >all/$name; done")
+	root.Run(6, "kettle", "add", "all")
+	root.Run(0, "kettle", "pin", "org/old") // That fails unless it is whole.
+	root.Run(0, "kettle", "unpin", "org/old")
+	root.Run(0, "kettle", "pull", root.Run(0, "kettle", "add", "all/a").Stdout, "--to", "got")
+}

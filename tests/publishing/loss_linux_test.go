@@ -1,9 +1,12 @@
 package publishing
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -209,4 +212,29 @@ func TestAnotherUsersLinkLeadsOnlyToThatUsersFiles(t *testing.T) {
 	own := f.Me().Home
 	f.Must(os.Symlink(filepath.Join(user.Home, "blob"), filepath.Join(own, "config.json")))
 	f.kettle(0, n, "publish", own, "team/policy@v2")
+}
+
+func TestAKeeperThatHasLostItsLedgerStillHasItsGoodPieces(t *testing.T) {
+	for _, linked := range []bool{false, true} { // A link makes the keeper repair a copy, and not the file itself.
+		t.Run(fmt.Sprint(linked), func(t *testing.T) {
+			f := start(t, 2, 0)
+			id := f.publish(f.here[0], "one", "team/policy@v1")
+			f.awaitTwo(id, f.here)
+			weights := checkpoint("one")["shards/model.safetensors"]
+			stem := fmt.Sprintf("store/content/sha256-%x-%d", sha256.Sum256(weights), len(weights))
+			each(f.here, (*cluster.Node).Kill)
+			for i, n := range f.here {
+				path, decayed := filepath.Join(n.Data, stem+".sealed"), slices.Clone(weights)
+				decayed[i*(len(weights)-1)] ^= 1
+				f.Must(errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, decayed, 0), os.Chmod(path, 0o444)))
+				if linked {
+					f.Must(os.Link(path, filepath.Join(n.Home, "link")))
+				}
+			}
+			f.Must(os.Remove(filepath.Join(f.here[0].Data, stem+".ledger")))
+			each(f.here, (*cluster.Node).Boot)
+			f.expect(f.here[1], "team/policy@v1", "one")
+			f.awaitTwo(id, f.here)
+		})
+	}
 }

@@ -103,3 +103,20 @@ func unpublishAnAddition(t *testing.T, afterAdding func(*fleet, *cluster.Node)) 
 	})
 	f.expect(f.here[0], id, "one")
 }
+
+func TestGCKeepsAFileWhoseLedgerHasDecayed(t *testing.T) {
+	f := start(t, 1, 0)
+	n := f.here[0]
+	id := f.kettle(0, n, "add", f.write(checkpoint("one"))).Stdout
+	n.Stop()
+	ledgers, _ := filepath.Glob(filepath.Join(n.Data, "store", "content", "*.ledger"))
+	for _, path := range ledgers {
+		ledger, err := os.ReadFile(path)
+		f.Must(err)
+		ledger[66] ^= 1 // in the time of its last use
+		f.Must(os.WriteFile(path, ledger, 0))
+	}
+	n.Boot()
+	f.kettle(0, n, "gc", "--unused-for", "1h")
+	f.expect(n, id, "one")
+}

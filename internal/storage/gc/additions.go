@@ -51,22 +51,22 @@ func (g *Collector) MeetQuota(ctx context.Context, keys []source.Key) error {
 	return g.fitQuota(ctx, keys, nil)
 }
 
-// CheckDiskFor fails unless eviction could make the room on the disk to copy some files in, one by one, and to keep each
-// with an inode of its own. It evicts nothing, and reports whether that will be needed.
-func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key) (evicts bool, _ error) {
+// CheckDiskFor fails unless eviction could make the room on the disk to copy some files in, one by one. Kept says that each
+// needs an inode of its own. It evicts nothing, and reports whether that will be needed.
+func (g *Collector) CheckDiskFor(ctx context.Context, keys []source.Key, kept bool) (evicts bool, _ error) {
 	const ledgers = 2 * blockSize
 	var bytes, most int64
 	counted := map[source.Key]bool{}
 	for _, key := range keys {
 		size := blocksOf([]source.Key{key})
 		most = max(most, bytes+size) // The copy of a file that is stored already goes at once.
-		if !counted[key] && g.cfg.Store.Exposed(key) {
+		if !counted[key] && (!g.cfg.Store.Has(key) || kept && g.cfg.Store.Exposed(key)) {
 			bytes += size + ledgers
 		}
 		counted[key] = true
 	}
 	most = max(most, bytes)
-	if short, err := g.shortage(); err != nil || short.Disk+most <= 0 {
+	if short, err := g.shortage(); err != nil || most == 0 || short.Disk+most <= 0 {
 		return false, err
 	}
 	return true, g.onDuty(ctx, func() error {

@@ -228,7 +228,7 @@ func (c *chore) collect(ctx context.Context) error {
 	var rest []evict.File
 	for _, f := range c.filesOf(c.chosen) {
 		old := c.request.UnusedFor > 0 && time.Since(f.Used) > c.request.UnusedFor
-		if f.Sealed && !old {
+		if !old && (f.Sealed || c.cfg.Store.MayBeWhole(f.Key)) {
 			rest = append(rest, f.File)
 		} else if err := c.remove(ctx, f.File); err != nil {
 			return err

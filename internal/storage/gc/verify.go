@@ -19,14 +19,15 @@ func (c *chore) verify(ctx context.Context) error {
 	maps.Copy(needed, inventory.Keys(slices.DeleteFunc(slices.Clone(c.chosen), func(r inventory.Release) bool { return !r.Promised })))
 	for _, key := range slices.SortedFunc(maps.Keys(inventory.Keys(c.chosen)), source.Key.Compare) {
 		f, stored := c.snapshot.Files[key]
-		if !f.Sealed && !f.Published && !needed[key] {
+		whole := f.Sealed || stored && c.cfg.Store.MayBeWhole(key)
+		if !whole && !f.Published && !needed[key] {
 			continue
 		}
 		health, err := c.host.Verify(ctx, key)
 		if err != nil {
 			return err
 		}
-		if health == Unfinished && !f.Sealed && !needed[key] {
+		if health == Unfinished && !whole && !needed[key] {
 			continue // A new keeper is still fetching it.
 		}
 		if health != Whole {
