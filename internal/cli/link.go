@@ -32,6 +32,11 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 		if err := client.Reach(context.WithoutCancel(ctx)); err != nil {
 			return err
 		}
+		if _, inSite := settings.InSite(); !inSite {
+			if err := awaitResumed(ctx, client, waiting); err != nil {
+				return err
+			}
+		}
 		return use(client)
 	}
 	for {
@@ -50,6 +55,17 @@ func withNode(ctx context.Context, settings config.Settings, waiting func(reason
 			return err
 		}
 	}
+}
+
+// awaitResumed names a command that has the node inside it, for as long as that is suspended.
+func awaitResumed(ctx context.Context, client local.Client, waiting func(reason string)) error {
+	pid := client.Suspended(ctx)
+	if pid == 0 {
+		return nil
+	}
+	waiting(fmt.Sprintf("process %d is using %s, and is suspended; resume it or end it", pid, client.Data))
+	_, err := client.Hub(ctx)
+	return err
 }
 
 // embed runs a node without peers for as long as use takes. Other commands with

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/kettle-swarm/kettle/internal/manifest"
 	"github.com/kettle-swarm/kettle/internal/origin"
 	"github.com/kettle-swarm/kettle/internal/source"
 	"github.com/kettle-swarm/kettle/internal/storage/hold"
@@ -28,6 +29,12 @@ func (n *Node) Manage(ctx context.Context, r inventory.Request, caller inventory
 
 // Holds returns the folders that the node keeps for its users.
 func (n *Node) Holds() *hold.Set { return n.collector.Holds() }
+
+// Root returns the root of a file that is stored and sealed, or zero.
+func (n *Node) Root(key source.Key) manifest.Hash {
+	record, _ := n.openFiles.store.Record(key)
+	return record.Root
+}
 
 // WillCopy is [storage.Store.WillCopy].
 func (n *Node) WillCopy(key source.Key) bool { return n.openFiles.store.WillCopy(key) }

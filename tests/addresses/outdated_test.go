@@ -135,6 +135,37 @@ func TestABitThatFlipsWithoutAChecksumIsNoticed(t *testing.T) {
 	knownissue.Expect(t, bug)
 }
 
+func TestAWrongDeliveryIsReplacedOnceTheNodeHasTheRightFile(t *testing.T) {
+	c := cluster.New(t, 0)
+	var wrong atomic.Bool
+	wrong.Store(true)
+	right := make([]byte, 2<<20)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		content := bytes.Clone(right)
+		if wrong.Load() {
+			content[4] ^= 1
+		}
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+	}))
+	t.Cleanup(server.Close)
+	n, address := c.Serve(1)[0], server.URL+"/model.bin"
+	pull := func(args ...string) (isRight bool) {
+		got, err := os.ReadFile(n.Run(0, "kettle", append([]string{"pull", "--data", n.Data, address}, args...)...).Stdout)
+		c.Must(err)
+		return bytes.Equal(got, right)
+	}
+	pull("--to", "first")
+	pull("--to", "second", "--copy")
+	time.Sleep(2 * time.Second) // Only a file that has been left alone gets a stamp.
+	pull("--to", "second", "--copy")
+	wrong.Store(false)
+	n.Run(0, "kettle", "rm", "--data", n.Data, address)
+	if !pull("--to", "first", "--force-download") || !pull("--to", "second", "--copy") {
+		t.Error("a wrong file is still there")
+	}
+}
+
 // frontOf serves the cluster's hub, except for the requests that intercept says it has answered.
 func frontOf(c *cluster.Cluster, intercept func(http.ResponseWriter, *http.Request) bool) string {
 	behind, err := url.Parse(c.Hub.URL(cluster.Site))

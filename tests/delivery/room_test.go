@@ -153,7 +153,7 @@ func TestAPullThatHasNoSourceEvictsNothing(t *testing.T) {
 	stored := filepath.Join(n.Data, "store", "content", fmt.Sprintf("sha256-%x-%d.sealed", sha256.Sum256(bytes.Repeat([]byte("b"), 3<<20)), 3<<20))
 	_, err := os.Stat(stored)
 	c.Must(err)
-	finish := awaitsSupply(c, me, "pull", evicted, "--to", "got")
+	finish := startUntilItSays(c, me, "last copy", "pull", evicted, "--to", "got")
 	_, err = os.Stat(stored)
 	c.Must(err)
 
@@ -163,15 +163,15 @@ func TestAPullThatHasNoSourceEvictsNothing(t *testing.T) {
 	finish()
 }
 
-// awaitsSupply starts a command, and returns once that says that it spares a last copy. It must exit 0 in the end.
-func awaitsSupply(c *cluster.Cluster, u cluster.User, args ...string) (finish func()) {
+// startUntilItSays starts a command, and returns once that has said something. It must exit 0 in the end.
+func startUntilItSays(c *cluster.Cluster, u cluster.User, text string, args ...string) (finish func()) {
 	c.Helper()
 	wait := u.Start("sh", append([]string{"-c", `exec "$0" "$@" 2>said`, u.Command("kettle").Path}, args...)...)
 	said := func() string {
-		text, _ := os.ReadFile(filepath.Join(u.Home, "said"))
-		return string(text)
+		all, _ := os.ReadFile(filepath.Join(u.Home, "said"))
+		return string(all)
 	}
-	c.Await("the command waits for a holder", func() bool { return strings.Contains(said(), "last copy") })
+	c.Await("the command says "+text, func() bool { return strings.Contains(said(), text) })
 	return func() {
 		c.Helper()
 		if r := wait(); r.Code != 0 {
@@ -272,7 +272,7 @@ func TestRoomIsMadeForACopyOfTheStoredPartOfAnAddition(t *testing.T) {
 
 func TestRoomIsMadeForACopyWhileTheRestOfItsAdditionIsAwaited(t *testing.T) {
 	c, root, id, to := halfLostAddition(t)
-	finish := awaitsSupply(c, root, "pull", id, "--copy", "--to", to)
+	finish := startUntilItSays(c, root, "last copy", "pull", id, "--copy", "--to", to)
 	root.Run(0, "kettle", "ls", "org/old")
 	root.Run(0, "kettle", "add", "two/b")
 	finish()
@@ -287,7 +287,7 @@ func TestNoLastCopyIsEvictedForAnAdditionWhoseHolderFailsAfterTheLookup(t *testi
 	lost := me.Run(0, "kettle", "add", "--data", holder.Data, "lost").Stdout
 	last := me.Run(0, "kettle", "add", "--data", full.Data, "last").Stdout
 	me.Run(0, "sh", "-c", `rm "$0"/store/content/*.sealed`, holder.Data) // It has yet to notice.
-	finish := awaitsSupply(c, me, "pull", "--data", full.Data, lost, "--to", "got")
+	finish := startUntilItSays(c, me, "last copy", "pull", "--data", full.Data, lost, "--to", "got")
 	me.Run(0, "kettle", "pull", "--data", full.Data, last, "--to", "kept")
 	me.Run(0, "kettle", "add", "--data", holder.Data, "lost")
 	finish()

@@ -213,3 +213,21 @@ func TestKettleItselfHasNoGRPC(t *testing.T) {
 		t.Errorf("kettle links gRPC, or its imports cannot be listed: %v", err)
 	}
 }
+
+func TestAccessThatEndsBetweenTwoCallsMountsNothing(t *testing.T) {
+	k, n := newMachine(t, gated)
+	r := k.request("pod", gated.Name)
+	r.Secrets = map[string]string{"token": token}
+	lift := k.Inject(hub.Fault{Kind: hub.Stall, Path: shard})
+	k.publishBriefly(r, "this machine has")
+	lift()
+	k.Await("the download has ended", func() bool { return strings.Contains(list(n), "for 1 volume") })
+	k.Hub.SetAccess(gated.Name, hub.Gated, "hf_somebodyElse")
+	k.Await("a new pod is refused", func() bool {
+		probe := k.request("probe", gated.Name)
+		defer k.unpublish(probe)
+		probe.Secrets = r.Secrets
+		return k.tryPublish(k.Context(), probe).Code() == codes.PermissionDenied
+	})
+	k.publish(r, codes.PermissionDenied)
+}

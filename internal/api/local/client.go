@@ -32,6 +32,19 @@ func (c Client) Reach(ctx context.Context) error {
 	return err
 }
 
+// Suspended returns the ID of the node's process if that is known to be suspended, or else zero.
+func (c Client) Suspended(ctx context.Context) (pid int) {
+	conn, err := dial(ctx, c.Data)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = conn.Close() }() // nothing was sent
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { pid = suspendedPeer(int(fd)) })
+	}
+	return pid
+}
+
 // Status asks a daemon to describe itself.
 func (c Client) Status(ctx context.Context) (status.Node, error) {
 	r, err := c.ask(ctx, request{Status: true})

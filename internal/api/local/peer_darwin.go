@@ -9,3 +9,5 @@ func peerUser(fd int) (int, error) {
 	}
 	return int(peer.Uid), nil
 }
+
+func suspendedPeer(int) int { return 0 }

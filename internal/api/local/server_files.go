@@ -24,6 +24,8 @@ type Recorder interface {
 	// MakeRoomForCopies makes room for some files, and for copies of some of them on the node's own disk.
 	MakeRoomForCopies(ctx context.Context, target source.Target, l source.Listing, files, copies []source.Entry, token string,
 		update func(status.File)) error
+	// Root returns the root of a file that is stored and sealed, or zero.
+	Root(key source.Key) manifest.Hash
 	// WillCopy reports whether a delivery of a file would get no hard link just now.
 	WillCopy(key source.Key) bool
 	// NoteRelease records that some files of a listing were pulled together, although not all were fetched.
@@ -70,7 +72,7 @@ func (x *exchange) pull(ctx context.Context, target source.Target, token string,
 		return err
 	}
 	defer release()
-	x.tellListing(ctx, &Resolved{listing, remembered})
+	x.tellListing(ctx, &Resolved{x.withRoots(listing), remembered})
 	r, err := x.next(ctx)
 	closeIfAny(r.file)
 	if err != nil {
@@ -141,6 +143,23 @@ func (x *exchange) unlinked(l source.Listing, indexes []int, links *handoff) ([]
 	return slices.DeleteFunc(files, func(e source.Entry) bool {
 		return records && links != nil && IsWeights(e) && (!recorder.WillCopy(e.Key) || links.carrier(e.Key) != "")
 	}), err
+}
+
+// withRoots adds to a listing the roots of the stored files whose keys do not fix their content. A copy that the caller has
+// from before may have been a wrong one, which has since been removed and fetched again.
+func (x *exchange) withRoots(l source.Listing) source.Listing {
+	recorder, records := x.node.(Recorder)
+	unfixed := func(e source.Entry) bool { return e.Key.Kind == source.URL && e.Root.IsZero() }
+	if !records || !slices.ContainsFunc(l.Files, unfixed) {
+		return l
+	}
+	l.Files = slices.Clone(l.Files)
+	for i, e := range l.Files {
+		if unfixed(e) {
+			l.Files[i].Root = recorder.Root(e.Key)
+		}
+	}
+	return l
 }
 
 // tellListing sends a listing, once the user's other callers have read enough of theirs.

@@ -26,6 +26,8 @@ const (
 	redial = 200 * time.Millisecond
 	// replyTime is how long before a call's deadline the driver answers that a volume is not ready.
 	replyTime = 2 * time.Second
+
+	noDaemon = "the Kettle daemon on this machine does not answer in "
 )
 
 // download has the daemon get and hold one volume's files. It is that pull's observer.
@@ -40,6 +42,7 @@ type download struct {
 	done   chan struct{}
 	result pull.Result
 	err    error
+	pull   *pull.Pull
 
 	mu      sync.Mutex // guards the rest
 	waiting string
@@ -61,20 +64,19 @@ func startDownload(daemon local.Client, path string, v volume, log *slog.Logger)
 
 // run outlasts restarts of the daemon, and keeps to the commit that it began with.
 func (d *download) run(ctx context.Context, daemon local.Client, path string) (pull.Result, error) {
-	var p *pull.Pull
 	for {
 		var result pull.Result
 		hub, err := daemon.Hub(ctx)
-		if err == nil && p == nil {
-			p, err = d.newPull(ctx, daemon, hub, path)
+		if err == nil && d.pull == nil {
+			d.pull, err = d.newPull(ctx, daemon, hub, path)
 		}
 		if err == nil {
-			result, err = holdVolume(ctx, daemon, p, path)
+			result, err = holdVolume(ctx, daemon, d.pull, path)
 		}
 		if !errors.Is(err, local.ErrUnreachable) {
 			return result, err
 		}
-		d.Waiting("the Kettle daemon on this machine does not answer in " + daemon.Data)
+		d.Waiting(noDaemon + daemon.Data)
 		select {
 		case <-ctx.Done():
 			return result, ctx.Err()
@@ -123,22 +125,38 @@ func (v volume) request(hub, path string) pull.Request {
 	return request
 }
 
-// wait reports whether the download has ended. It gives up a little before ctx does, so that the caller's answer
-// still reaches the kubelet.
+// wait reports whether the download has ended.
 func (d *download) wait(ctx context.Context) (ended bool) {
 	defer func() { d.lastAsked = time.Now() }()
-	var nearlyOver <-chan time.Time
-	if deadline, ok := ctx.Deadline(); ok {
-		left := time.Until(deadline)
-		nearlyOver = time.After(left - min(left/4, replyTime))
-	}
 	select {
 	case <-d.done:
 		return true
-	case <-nearlyOver:
 	case <-ctx.Done():
+		return false
 	}
-	return false
+}
+
+// confirm checks again that the volume's token has access to a download that has succeeded, and fails the download if not.
+// It reports whether that is known. It does not hash the files again, which might outlast every call.
+func (d *download) confirm(ctx context.Context, daemon local.Client) (known bool) {
+	err := d.pull.Confirm(ctx, daemon)
+	if errors.Is(err, local.ErrUnreachable) {
+		d.Waiting(noDaemon + daemon.Data)
+		return false
+	} else if err != nil && ctx.Err() != nil {
+		return false
+	}
+	d.err = err
+	return true
+}
+
+// inTimeToReply returns a context that ends a little before a call's, so that the answer still reaches the kubelet.
+func inTimeToReply(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/4, replyTime)))
 }
 
 func (d *download) stop() {

@@ -76,7 +76,11 @@ func (d *driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolum
 		return &spec.NodePublishVolumeResponse{}, internal(err)
 	}
 	download := d.download(path, wanted)
-	if !download.wait(ctx) {
+	ctx, cancel := inTimeToReply(ctx)
+	defer cancel()
+	// A download that an earlier call began may have ended minutes ago.
+	earlier := !download.lastAsked.IsZero()
+	if !download.wait(ctx) || earlier && download.err == nil && !download.confirm(ctx, d.daemon) {
 		return nil, status.Errorf(codes.Unavailable, "%s is not ready yet: %s", wanted.address.Target, download.describe())
 	}
 	d.endDownload(path)

@@ -32,7 +32,7 @@ type cacheBefore struct {
 
 // lookAtCache must be called before the lookup. What cannot be read counts as having come later.
 func (r Request) lookAtCache() (before cacheBefore) {
-	if root, err := r.cacheRoot(); err == nil && r.goesToCache() && r.Hold == nil {
+	if root, err := r.cacheRoot(); err == nil && r.mayGoToCache() && r.Hold == nil {
 		repo := hfcache.Repository(root, r.Target.Repo)
 		before.ref, _ = repo.Ref(r.Target.Revision)
 		before.snapshots, _ = repo.Snapshots()
@@ -107,9 +107,10 @@ func (r Request) stillMeans(ctx context.Context, node local.Client, commit strin
 }
 
 // goesToCache reports whether the files are for the Hugging Face cache, and not for a plain folder.
-func (r Request) goesToCache() bool {
-	return r.To == "" && r.Target.Origin() == source.HubOrigin && !r.namesFile()
-}
+func (r Request) goesToCache() bool { return r.mayGoToCache() && !r.namesFile() }
+
+// mayGoToCache is goesToCache before the listing has shown whether a path is that of a file or of a folder.
+func (r Request) mayGoToCache() bool { return r.To == "" && r.Target.Origin() == source.HubOrigin }
 
 func (r Request) cacheRoot() (string, error) {
 	if r.Cache != "" {

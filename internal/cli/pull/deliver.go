@@ -293,7 +293,7 @@ func (f parent) keep(ctx context.Context, src Source, name string) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	if stamp, ok := f.readStamp(src, name, file, before); ok && stamp.proof {
+	if stamp, ok := f.readStamp(src, name, file, before); ok && stamp.proof && stamp.root == src.Root {
 		return true
 	}
 	settled := time.Since(before.ModTime()) >= clockTick

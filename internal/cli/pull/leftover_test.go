@@ -1,15 +1,19 @@
 package pull_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kettle-swarm/kettle/internal/api/local/localtest"
 	"github.com/kettle-swarm/kettle/internal/cli/pull"
 	"github.com/kettle-swarm/kettle/internal/source"
+	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
 var nextCommit = strings.Repeat("c1", 20)
@@ -142,4 +146,54 @@ func TestPruneLeavesAFileThatAnotherRepositoryHasDeliveredToo(t *testing.T) {
 	pullNotes(t, r, commit, map[string]string{"tokenizer": "same", "card": "mine", "adapter": "1"})
 	pullNotes(t, r, nextCommit, map[string]string{"adapter": "2"}, `earlier revision: "card"`, `which --prune leaves: "tokenizer"`)
 	wantFiles(t, r.To, map[string]string{"tokenizer": "same", "adapter": "2"})
+}
+
+func TestPruneLeavesWhatWasAlsoPulledSinglyOrIntoAnotherFolder(t *testing.T) {
+	top := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	other := source.Target{Repo: "org/other", Revision: "main"}
+	below := pull.Request{Target: other, To: filepath.Join(top.To, "vae"), Prune: true}
+	both := map[string]string{"tokenizer": "same", "vae/x": "same", "vae/y": "same", "vae/z": "same"}
+	pullNotes(t, top, commit, both)
+	pullNotes(t, pull.Request{Target: other, Path: "tokenizer", To: top.To}, commit, both)
+	pullNotes(t, pull.Request{Target: other, Path: "vae/z", To: below.To}, commit, both)
+	pullNotes(t, below, commit, map[string]string{"x": "same", "y": "same"}, `which --prune leaves: "z"`)
+	pullNotes(t, below, nextCommit, map[string]string{"x": "same"}, `which --prune leaves: "y", "z"`)
+	pullNotes(t, top, nextCommit, map[string]string{"new": "1"}, `which --prune leaves: "tokenizer", "vae/x", "vae/y", "vae/z"`)
+}
+
+func TestAFolderOfARepositoryPrunesTheCache(t *testing.T) {
+	t.Setenv("HF_HUB_CACHE", t.TempDir())
+	r := pull.Request{Target: repo, Path: "sub", Prune: true}
+	old := pullNotes(t, r, commit, map[string]string{"sub/a": "1"})
+	_, err := run(t, pull.New(r, new(notes)), &localtest.Node{Commit: nextCommit, Files: map[string]string{"sub/a": "2"}})
+	must(t, err)
+	if _, err := os.Stat(old.Path); err == nil {
+		t.Error("the old snapshot is still there")
+	}
+}
+
+func TestAnotherHomePrunesAFolderOfManyFiles(t *testing.T) {
+	r := pull.Request{Target: repo, To: t.TempDir(), Prune: true}
+	many := map[string]string{}
+	for i := range 150 {
+		many[fmt.Sprintf("file-%03d", i)] = fmt.Sprint(i)
+	}
+	if unix.Setxattr(r.To, "user.probe", make([]byte, 8<<10), 0) == nil {
+		t.Skip("this filesystem has room for large attributes")
+	}
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	pullNotes(t, r, commit, many)
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	delete(many, "file-000")
+	heard := new(notes)
+	_, err := run(t, pull.New(r, heard), &localtest.Node{Commit: nextCommit, Files: many})
+	must(t, err)
+	var bug error
+	if _, err := os.Stat(filepath.Join(r.To, "file-000")); err == nil {
+		bug = errors.New("a file of the earlier revision is left")
+		if !strings.Contains(heard.text, "file-000") {
+			t.Errorf("it is not even named: %s", heard.text)
+		}
+	}
+	knownissue.Expect(t, bug)
 }

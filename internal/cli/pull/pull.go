@@ -140,6 +140,15 @@ func (p *Pull) Run(ctx context.Context, node local.Client) (Result, error) {
 	}
 }
 
+// Confirm fails unless the caller could still have what a pull has brought, as its origin may have taken access away since.
+func (p *Pull) Confirm(ctx context.Context, node local.Client) error {
+	remote, err := p.resolve(ctx, node)
+	if err == nil {
+		remote.Close()
+	}
+	return err
+}
+
 // isDropped reports whether an error says that the planned commit is gone, while the target may still mean another. The hub
 // drops a commit when a branch is squashed, and the fleet when its tag is unpublished.
 func (p *Pull) isDropped(err error) bool {
@@ -299,8 +308,7 @@ func (p *Pull) isPlaced(ctx context.Context, e source.Entry, private bool) (bool
 	d := p.destination
 	root, id, stamped := findStamped(ctx, p.source(e, private), d.contentDir(), d.contentPath(e))
 	s := local.Sealed{Entry: e, ID: id, Root: root}
-	// In a pull by identifier, each file must have the root that its listing gives. If that is in doubt, the node is
-	// asked for the file.
+	// Each file must have the root that its listing gives, if any. If that is in doubt, the node is asked for the file.
 	if !stamped || !e.Root.IsZero() && e.Root != root || p.request.checkDigest(s) != nil {
 		return false, nil
 	}

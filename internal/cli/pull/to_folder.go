@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -30,16 +31,21 @@ type folder struct {
 	prepare func() error
 	// single is set for a pull of one file by URL or identifier. That is no revision of anything.
 	single bool
+	// recorded is false if the pull needs no record: it is of a single file, which no other pull could prune.
+	recorded bool
 }
 
 func newFolder(dir string, r Request, listing source.Listing, files []source.Entry, o Observer) *folder {
-	f := &folder{
-		path: dir, prune: r.Prune, observer: o, own: newRecord(sourceName(r.Target), files),
-		listed: map[string]source.Key{}, chosen: map[string]bool{},
-	}
+	f := &folder{path: dir, prune: r.Prune, observer: o, listed: map[string]source.Key{}, chosen: map[string]bool{}}
 	f.prepare = sync.OnceValue(f.saveRecord)
 	f.single = r.namesFile() ||
 		r.Target.Origin() == source.NoOrigin && len(listing.Files) == 1 && !isRelease(listing, r.Target.ID)
+	if f.single {
+		f.own = newRecord(singles, files)
+		f.recorded = recordedKeys{}.claims(filepath.Join(f.resolved(), files[0].Path), "", files[0].Key)
+	} else {
+		f.own, f.recorded = newRecord(sourceName(r.Target), files), true
+	}
 	for _, e := range listing.Files {
 		f.listed[e.Path] = e.Key
 	}
@@ -124,7 +130,7 @@ func (f *folder) clearWay(ctx context.Context) error {
 }
 
 func (f *folder) place(_ source.Entry, put func() (Method, error)) (Method, error) {
-	if !f.single {
+	if f.recorded {
 		if err := f.prepare(); err != nil {
 			return "", err
 		}
@@ -156,7 +162,7 @@ func (f *folder) remember(placed map[string]local.Sealed) {
 	for _, s := range placed {
 		files = append(files, recordedFile{s.Entry.Path, s.Entry.Key, s.ID})
 	}
-	if !f.single && f.own.learn(files) {
+	if f.recorded && f.own.learn(files) {
 		_ = f.saveRecord() // The pull's last check looks at the folder.
 	}
 }
@@ -218,8 +224,11 @@ func (f *folder) leftovers(records []record) (earlier []leftover, foreign []stri
 			}
 		}
 	}
+	elsewhere, dir := recordedKeys{}, f.resolved()
 	for p, l := range ours {
-		if !others[p] {
+		if others[p] || elsewhere.claims(filepath.Join(dir, p), dir, l.keys...) {
+			others[p] = true
+		} else {
 			earlier = append(earlier, l)
 		}
 	}

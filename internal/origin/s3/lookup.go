@@ -147,7 +147,8 @@ func (b bucket) list(ctx context.Context, r httpclient.Request, prefix string) (
 			if err != nil || !within {
 				return nil, r.Garbled("a key that is not under the prefix")
 			}
-			if !strings.HasSuffix(key, "/") { // Consoles make such objects to stand for folders.
+			// Consoles make objects that stand for folders, and the hub's client leaves its notes in what it downloads.
+			if !strings.HasSuffix(key, "/") && !strings.Contains("/"+path, "/.cache/huggingface/") {
 				files = append(files, source.Entry{Path: path})
 				pathBytes += len(path)
 			}
