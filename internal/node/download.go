@@ -76,16 +76,26 @@ func (r *resolver) roomForMore(ctx context.Context, size int64) error {
 	return r.openFiles.collector.WithRoomFor(ctx, roomStep, func() error { return store.Spare(roomStep) })
 }
 
-// fitQuota makes room within the quota for a file, unless the store has it already.
-func (r *resolver) fitQuota(ctx context.Context, key source.Key) error {
+// fitQuota makes room within the quota for a file, unless the store has it already. Another pull may take that room first,
+// so it goes on for as long as evictions succeed.
+func (r *resolver) fitQuota(ctx context.Context, key source.Key) (err error) {
+	const mostTries = 100
 	store := r.openFiles.store
-	return r.openFiles.collector.WithRoomFor(ctx, key.Size, func() error {
-		over, _, err := store.Shortage(key)
-		if err == nil && over > 0 && !store.Has(key) {
-			return errcode.New(errcode.NoSpace, "the file would take the store %s over its --quota", humanize.IBytes(uint64(over)))
+	for range mostTries {
+		looks := 0
+		err = r.openFiles.collector.WithRoomFor(ctx, key.Size, func() error {
+			looks++
+			over, _, err := store.Shortage(key)
+			if err == nil && over > 0 && !store.Has(key) {
+				return errcode.New(errcode.NoSpace, "the file would take the store %s over its --quota", humanize.IBytes(uint64(over)))
+			}
+			return err
+		})
+		if looks < 2 || !errcode.Is(err, errcode.NoSpace) {
+			break
 		}
-		return err
-	})
+	}
+	return err
 }
 
 // watched is a body that ends cleanly only if admit takes the key of its content. Whenever its size

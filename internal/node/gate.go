@@ -206,6 +206,7 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Aliases = g.aliasesOf(q.Target)
 		return memory
 	}
+	failures := g.catalog.Failures()
 	if q.Refusal != 0 {
 		g.refused(q)
 		memory.PinHeard, memory.Aliases = g.heardOfPin(q.Target), g.pinnedAlias(q.Target)
@@ -216,7 +217,13 @@ func (g *gate) recall(q wire.Question) *wire.Memory {
 		memory.Listing = &pinned
 		memory.Pinned = true
 	}
-	if !q.Target.ID.IsZero() && memory.Listing != nil {
+	if memory.Listing == nil { // What it cannot read may have been the answer.
+		_, unread := g.pins()
+		if memory.Partial = g.catalog.Failures() != failures || unread != nil && q.Refusal != 0; memory.Partial {
+			g.log.Warn("cannot read all listings and pins, so a search of the fleet has no final answer; check the disk")
+		}
+	}
+	if (!q.Target.ID.IsZero() || q.Refusal != 0) && memory.Listing != nil {
 		memory.Lacks = wire.LacksOf(memory.Listing.Files, func(e source.Entry) bool { return g.lacks(e) || g.store.Vanished(e.Key) })
 	}
 	if q.Target.Origin() != source.NoOrigin && q.Refusal == 0 {
@@ -353,6 +360,39 @@ func (g *gate) refused(q wire.Question) {
 		g.warn(g.ledger.Record(time.Now(), map[access.Caller]bool{anyCallerOf(q.Target): true}))
 		return
 	}
+	for _, name := range g.otherNames(q.Target) {
+		former := q
+		former.Target = source.Target{Repo: name, Revision: q.Target.Revision}
+		g.closeTo(former)
+	}
+	g.closeTo(q)
+}
+
+// otherNames returns the names that a repository has had besides a target's, as far as the hub's identifier shows.
+func (g *gate) otherNames(target source.Target) []string {
+	if target.Origin() != source.HubOrigin {
+		return nil
+	}
+	realm := g.realmOf(target.Repo)
+	if realm == "" || strings.HasPrefix(realm, byHistory) {
+		return nil
+	}
+	return slices.DeleteFunc(g.catalog.NamesOf(realm), func(name string) bool { return name == target.Repo || g.realmOf(name) != realm })
+}
+
+// realmOf returns the realm of the newest listing under a name.
+func (g *gate) realmOf(repo string) string {
+	var latest source.Listing
+	for item := range g.catalog.Named(source.Target{Repo: repo}) {
+		if item.Taken.After(latest.Taken) {
+			latest = item.Listing
+		}
+	}
+	return latest.Realm
+}
+
+// closeTo records the refusal of a repository or a URL under one name.
+func (g *gate) closeTo(q wire.Question) {
 	repo := ledgerName(q.Target)
 	refused := map[access.Caller]bool{{Repo: repo, Credential: q.Credential}: true}
 	if q.Refusal == wire.RepoRefused {
@@ -386,9 +426,15 @@ func (g *gate) pinned(target source.Target) (source.Listing, bool) {
 	if len(pins) == 0 {
 		return source.Listing{}, false
 	}
-	listing, ok := g.catalog.Search(target, func(item catalog.Item) bool {
+	isPinned := func(item catalog.Item) bool {
 		return slices.ContainsFunc(pins, func(pin inventory.Release) bool { return !pin.Private && isOf(item, pin) })
-	})
+	}
+	listing, ok := g.catalog.Search(target, isPinned)
+	if ok && g.lacksSome(listing.Files) { // The origin will not give the rest, so an older commit that is whole serves better.
+		if whole, found := g.catalog.Search(target, func(item catalog.Item) bool { return isPinned(item) && !g.lacksSome(item.Files) }); found {
+			listing = whole
+		}
+	}
 	listing.Private = false
 	return listing, ok
 }

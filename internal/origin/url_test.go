@@ -97,6 +97,19 @@ func TestARedirectThatMovesIsAnotherVersion(t *testing.T) {
 	}
 }
 
+func TestServersWithAnETagEachGiveTheirFileWhole(t *testing.T) {
+	var requests atomic.Int32
+	c := newClient(t, "")
+	url := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%d"`, requests.Add(1)%2))
+		serveDated(w, r, time.Unix(1e9, 0))
+	}) + "/m.bin"
+	_, err := fetchURL(t, c, url)
+	wantKind(t, err, errcode.Changed)
+	_, err = fetchURL(t, c, url) // The pull starts over.
+	must(t, err)
+}
+
 func TestARedirectThatKeepsMovingIsDownloadedWhole(t *testing.T) {
 	for _, lasting := range []int32{1, 3} { // requests, of which a lookup makes three
 		var requests atomic.Int32

@@ -99,7 +99,7 @@ type Memory struct {
 	Listing  *source.Listing `cbor:"2,keyasint,omitzero"`
 	// Members is set in a reply to another site. It is how many members use the hub that the listing came from.
 	Members int `cbor:"3,keyasint,omitzero"`
-	// Partial is set in a reply to another site if some members did not answer.
+	// Partial is set in a reply to another site if some members did not answer, and by a member that could not read its records.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Lacks has those of an identifier's files that the sender does not have whole.
 	Lacks Lacks `cbor:"62,keyasint,omitempty"`

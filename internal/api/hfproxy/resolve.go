@@ -1,6 +1,7 @@
 package hfproxy
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -119,7 +120,7 @@ func (t *transfer) record(part Part, resumes bool, location string) error {
 	}
 	var err error
 	if admitted {
-		admitted, err = t.ledger.admit(t.ledgerName(), s)
+		admitted, err = t.admitIn(t.r.Context(), t.ledger, t.ledgerName(), s)
 	}
 	if err != nil && inJob && (asked || !resumes) {
 		return nil // A job's user need not have a folder to write to.
@@ -128,6 +129,18 @@ func (t *transfer) record(part Part, resumes bool, location string) error {
 		return mixed(location)
 	}
 	return err
+}
+
+// admitIn is [Ledger.admit], for which a daemon makes room if its disk is full.
+func (m *Mirror) admitIn(ctx context.Context, l *Ledger, name string, s sending) (admitted bool, err error) {
+	if m.node == nil {
+		return l.admit(name, s)
+	}
+	err = m.node.WithRoom(ctx, func() (err error) {
+		admitted, err = l.admit(name, s)
+		return err
+	})
+	return admitted, err
 }
 
 // ledgerName returns the name of a download by a branch in the endpoint's own ledger.

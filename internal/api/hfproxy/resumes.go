@@ -109,7 +109,7 @@ func (m *Mirror) admitSending(ctx context.Context, s sending) bool {
 	if other := (s.Resumes || s.Peek) && m.machine.SentOther(s.Name, s.Version); other || s.Peek {
 		return !other
 	}
-	admitted, err := m.machine.admit(s.Name, s)
+	admitted, err := m.admitIn(ctx, m.machine, s.Name, s)
 	return admitted || err != nil && !s.Resumes
 }
 

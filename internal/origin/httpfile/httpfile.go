@@ -87,6 +87,9 @@ func (c *Client) Lookup(ctx context.Context, target source.Target, token string,
 			file.Key = source.Key{Size: again.Key.Size}
 		}
 	}
+	if file.Key.Valid() && c.wavers(ctx, r, address, file) {
+		file.Key = source.Key{Size: file.Key.Size}
+	}
 	if !file.Key.Valid() {
 		listing.Files[0] = source.Entry{Path: file.Path}
 		return listing, UnversionedError{file.Key.Size}

@@ -49,9 +49,11 @@ func (c *Client) Open(ctx context.Context, loc source.Location, token string, of
 		body, err = sniff(r, resp, body)
 	}
 	if err != nil || r.Presigned || loc.Key.Kind == source.Checked { // A store replaces an object in one step.
-		return body, err
+		return body, c.wanderers.noteChange(loc, err)
 	}
-	confirm := func() error { return c.confirmVersion(ctx, r, loc.ETag, resp.StatusCode == http.StatusPartialContent) }
+	confirm := func() error {
+		return c.wanderers.noteChange(loc, c.confirmVersion(ctx, r, loc.ETag, resp.StatusCode == http.StatusPartialContent))
+	}
 	return &confirmed{ReadCloser: body, left: length, confirm: confirm}, nil
 }
 

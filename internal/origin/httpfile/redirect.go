@@ -1,6 +1,7 @@
 package httpfile
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/jellydator/ttlcache/v3"
 
+	"github.com/kettle-swarm/kettle/internal/errcode"
 	"github.com/kettle-swarm/kettle/internal/origin/httpclient"
 	"github.com/kettle-swarm/kettle/internal/source"
 )
@@ -62,14 +64,19 @@ func place(u *url.URL, uniqueETag bool) string {
 // of one can be trusted, so it is downloaded whole. It is safe for concurrent use.
 type wanderers struct {
 	left *ttlcache.Cache[string, string] // by URL: the Via that it last moved away from, or keepsMoving
+	// changed has, by URL, the ETag that a read has lately found to be out of date.
+	changed *ttlcache.Cache[string, string]
 }
 
 const keepsMoving = "*"
 
 func newWanderers() wanderers {
 	const memory, most = 10 * time.Minute, 1024
-	return wanderers{ttlcache.New(ttlcache.WithTTL[string, string](memory), ttlcache.WithCapacity[string, string](most),
-		ttlcache.WithDisableTouchOnHit[string, string]())}
+	newCache := func() *ttlcache.Cache[string, string] {
+		return ttlcache.New(ttlcache.WithTTL[string, string](memory), ttlcache.WithCapacity[string, string](most),
+			ttlcache.WithDisableTouchOnHit[string, string]())
+	}
+	return wanderers{newCache(), newCache()}
 }
 
 // moved notes that a file's URL no longer leads where it did when it was listed.
@@ -77,6 +84,32 @@ func (w wanderers) moved(loc source.Location) {
 	if last, known := w.left.GetOrSet(loc.URL, loc.Via); known && last.Value() != loc.Via {
 		w.left.Set(loc.URL, keepsMoving, ttlcache.DefaultTTL)
 	}
+}
+
+// noteChange takes the result of a read.
+func (w wanderers) noteChange(loc source.Location, err error) error {
+	if errcode.Is(err, errcode.Changed) && loc.ETag != "" {
+		w.changed.Set(loc.URL, loc.ETag, ttlcache.DefaultTTL)
+	}
+	return err
+}
+
+// wavers reports whether a URL goes back to an ETag that it had left, as it does if several servers answer for it that have
+// an ETag each. Such a file is downloaded whole too.
+func (c *Client) wavers(ctx context.Context, r httpclient.Request, address string, file source.Entry) bool {
+	const probes = 8
+	left := c.wanderers.changed.Get(address)
+	if left == nil || !file.Key.ByAddress() {
+		return false
+	}
+	var err error
+	for i := 0; i < probes && err == nil && file.ETag != left.Value(); i++ {
+		file, _, err = c.probeOnce(ctx, r, address)
+	}
+	if err == nil && file.ETag != left.Value() { // It has simply changed.
+		c.wanderers.changed.Delete(address)
+	}
+	return file.ETag == left.Value()
 }
 
 func (w wanderers) has(address string) bool {

@@ -200,3 +200,20 @@ func TestTheCredentialChain(t *testing.T) {
 		})
 	}
 }
+
+func TestAnInstanceWhoseServiceIsBusyHasNotLostItsRole(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "60")
+			fmt.Fprint(w, "token")
+		} else {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	defer server.Close()
+	home(t)
+	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", server.URL)
+	if _, err := Token(t.Context()); !errcode.Is(err, errcode.Unavailable) {
+		t.Errorf("got %v", err)
+	}
+}

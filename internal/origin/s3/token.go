@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,6 +89,13 @@ func kindOf(err error) errcode.Kind {
 	return errcode.Denied
 }
 
+// isFailingService reports whether a service of credentials has answered, and said that it cannot serve now.
+func isFailingService(err error) bool {
+	var response interface{ HTTPStatusCode() int }
+	return errors.As(err, &response) && slices.Contains(
+		[]int{http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable}, response.HTTPStatusCode())
+}
+
 // loadSettings has the SDK read the settings, and choose the source of credentials.
 func loadSettings(ctx context.Context, keysFile, configFile string) (aws.Config, error) {
 	// The services of a container and an instance are on the machine's own link. Their keys must not pass a proxy.
@@ -127,7 +135,7 @@ func retrieve(ctx context.Context, provider aws.CredentialsProvider, profile str
 	if _, fromProgram := errors.AsType[*processcreds.ProviderError](err); fromProgram {
 		// The SDK's message may quote what the program printed.
 		return keys, errors.New("the profile's credential_process gave none; run that by hand to see why")
-	} else if err != nil && lastResort {
+	} else if err != nil && lastResort && !isFailingService(err) {
 		return aws.Credentials{}, nil
 	}
 	return keys, err

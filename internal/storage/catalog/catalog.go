@@ -35,6 +35,8 @@ type Catalog struct {
 	writing  sync.Mutex
 	unsynced map[string]bool // see resync
 
+	failures atomic.Uint64 // see Failures
+
 	// whole is set once every group has been read.
 	whole atomic.Bool
 	kept  atomic.Pointer[[]keptRecord] // see Keep

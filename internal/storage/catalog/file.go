@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
 )
@@ -30,6 +31,7 @@ func (c *Catalog) load(at address) (_ record, found bool, _ error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return record{}, false, nil
 	} else if err != nil {
+		c.failures.Add(1)
 		return record{}, false, err
 	}
 	r, err := decode(file)
@@ -40,6 +42,18 @@ func (c *Catalog) load(at address) (_ record, found bool, _ error) {
 		_ = c.remove(at) // if it stays, it is refused again
 	}
 	return record{}, false, nil
+}
+
+// Failures counts the reads that the disk has failed. A search that finds nothing proves nothing if this has changed meanwhile.
+func (c *Catalog) Failures() uint64 { return c.failures.Load() }
+
+// list lists a folder of the catalog, which need not exist.
+func (c *Catalog) list(dir string) ([]string, error) {
+	names, err := c.fs.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		c.failures.Add(1)
+	}
+	return names, err
 }
 
 // remove deletes a record. c.mu is held.

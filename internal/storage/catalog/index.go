@@ -56,16 +56,18 @@ func (r record) address() address {
 // summary is the part of a record that stays in memory: enough to choose which
 // records to read, at four bytes a file.
 type summary struct {
-	private   string // the repository, if the listing is private
-	commit    string
-	sum       manifest.Hash // of the file list
-	taken     time.Time
-	revisions map[string]time.Time
-	prefixes  []uint32 // of every identifier within the record
+	private     string // the repository, if the listing is private
+	repo, realm string
+	commit      string
+	sum         manifest.Hash // of the file list
+	taken       time.Time
+	revisions   map[string]time.Time
+	prefixes    []uint32 // of every identifier within the record
 }
 
 func summarise(r record) summary {
 	s := summary{commit: r.Listing.Commit, sum: r.Listing.Sum(), taken: r.Listing.Taken, revisions: r.Revisions}
+	s.repo, s.realm = r.Listing.Repo, r.Listing.Realm
 	if r.Listing.Private {
 		s.private = r.Listing.Repo
 	}
@@ -115,7 +117,7 @@ func (c *Catalog) group(name string) map[address]summary {
 	if known && !c.unread[name] {
 		return group
 	}
-	files, err := c.fs.List(filepath.Join(c.dir, name))
+	files, err := c.list(filepath.Join(c.dir, name))
 	if err != nil {
 		return group
 	}
@@ -144,7 +146,7 @@ func (c *Catalog) readGroups() {
 	if c.whole.Load() {
 		return
 	}
-	folders, err := c.fs.List(c.dir)
+	folders, err := c.list(c.dir)
 	whole := err == nil
 	for _, folder := range folders {
 		c.mu.Lock()

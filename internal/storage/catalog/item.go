@@ -100,6 +100,17 @@ func (c *Catalog) LastPrivate(repo string) (Item, bool) {
 	return Item{}, false
 }
 
+// NamesOf returns the names under which a repository has been listed, given its realm.
+func (c *Catalog) NamesOf(realm string) (names []string) {
+	c.matching(func(s summary) bool {
+		if s.realm == realm && s.repo != "" && !slices.Contains(names, s.repo) {
+			names = append(names, s.repo)
+		}
+		return false
+	})
+	return names
+}
+
 func (c *Catalog) everything() []match { return c.matching(func(summary) bool { return true }) }
 
 func (c *Catalog) matching(accept func(summary) bool) []match {

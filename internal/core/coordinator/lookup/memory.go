@@ -15,6 +15,8 @@ type memory struct {
 	listing *source.Listing
 	remote  bool
 	pinned  bool
+	// partial is set for a pin that lacks some of its files, which the origin now refuses.
+	partial bool
 	// trusted is set if a single member with a wrong hub cannot be behind the listing.
 	trusted bool
 	// taken is when the origin gave the listing. It is zero if that is in the future, and so unknown.
@@ -27,7 +29,7 @@ func (b *Broker) judge(now time.Time, r *recall, from wire.Addr, m *wire.Memory,
 	if m.Listing == nil || !m.Listing.Answers(target) {
 		return memory{}, false
 	}
-	offered := memory{listing: m.Listing, remote: remote, pinned: m.Pinned}
+	offered := memory{listing: m.Listing, remote: remote, pinned: m.Pinned, partial: m.Pinned && m.Lacks.Any()}
 	if m.Listing.Taken.Before(b.site.WallTime(now).Add(clockSlack)) {
 		offered.taken = m.Listing.Taken
 	}
@@ -72,6 +74,8 @@ func (m memory) outranks(other memory) bool {
 		return true
 	case m.trusted != other.trusted:
 		return m.trusted
+	case m.pinned && other.pinned && m.partial != other.partial:
+		return other.partial
 	case m.remote != other.remote && m.listing.Commit != "" && m.listing.Commit == other.listing.Commit:
 		return other.remote // For the same commit, prefer what this site's own hub said.
 	case m.taken.Equal(other.taken):

@@ -1,0 +1,14 @@
+# A former name
+
+Found by: a tester of the clients, on real daemons.
+
+**How it showed.** A private repository was renamed, and a token was later refused under the new name. In an outage it got the weights by the old one.
+
+**The cause.** Verdicts were kept by name alone.
+
+**The fix.** A machine that has listings of several names with one `_id` records a refusal under them all, and any one such machine's word counts in a search.
+
+**The cost.** In an outage, a name stays closed to that token until the hub has let it in by that name again. If no machine has listed both names, nothing links them, and the old one has simply not
+been refused: that is the known issue of access that is taken away unheard.
+
+**The test.** `TestARefusalCountsUnderARepositorysFormerName`.
