@@ -1,6 +1,6 @@
 # A copy of a data folder
 
-Found by: testers of names, on real daemons. The author of the fix found that it also held after a site's first namespace.
+Found by: testers of names, on real daemons. A tester of operations showed that a cold backup of a whole site does the same after a site's first namespace.
 
 2027-01-06
 
@@ -14,12 +14,14 @@ But that argument covers only the bytes. A copy of a file is a new inode, with i
 - What it says of machines that are away is marked. They may have come back since. A site with no majority of runs waits for them, as it does for its voters.
 - If its daemon had not stopped, it stands for no voter at a new address, and strikes out no absent machine. A copy from after a clean stop does both, so a site can move to new disks.
 
+An earlier build's file has no such line, and counts as a copy if it is older than its inode, as after `cp -a`, `rsync -a` or `tar`.
 Renaming the folder, changing its owner, and mounting its disk on another machine make no copy.
 
 **The cost.** A whole site that starts from copies waits for machines that it had lost or stopped earlier, until `kettle give-up`. So does one that crashes, and has most folders copied to new addresses.
-`status` says so. The earlier guard, by `--bootstrap-expect`, has gone. It stopped sites that had shrunk, and caught snapshots only before the first namespace.
+`status` says so. The earlier guard, by which a first publish waits for machines that said goodbye while the site is smaller than `--bootstrap-expect`, stopped sites that had shrunk. It stays only for
+goodbyes that come from the disk of a daemon that had not stopped, which may be a snapshot. So it takes a crash of the whole site, and a machine that was not drained.
 
-**Tests.** `TestACopyOfARosterIsKnownForOne`, `TestWhatACopyOfADiskSaysOfThoseThatAreAwayIsMarked`, `TestAnOldGoodbyeHidesNoTag`, `TestBackupsFromAnAbsenceHideNoLaterTag` and
+**Tests.** `TestACopyOfARosterIsKnownForOne`, `TestWhatACopyOfADiskSaysOfThoseThatAreAwayIsMarked`, `TestAnOldGoodbyeHidesNoTag`, `TestBackupsFromAnAbsenceHideNoLaterTag`, `TestBackupsFromAColdSiteHideNoLaterTag` and
 `TestACopyOfARunningMachinesDiskDoesNotStandInForIt`.
 
 ## What has no fix
@@ -28,5 +30,5 @@ A snapshot of a whole filesystem keeps inodes too. Take two histories. In the fi
 is taken at that moment, the machine goes on, and the snapshot is started after all who know of that have gone silent. Everything that the running nodes can read or hear is the same, and the first must recover by itself.
 A number from the hardware does not help, since it changes in both. The same goes for a site that has shrunk, and one that is rolled back to when it was as small.
 
-A filesystem without times of birth, and a folder of an earlier build, are treated as originals. Otherwise every restart there, and every upgrade, would wait for retired machines.
+On a filesystem without times of birth, every folder is treated as an original. Otherwise every restart there would wait for retired machines.
 A backup from before a machine first joined does not name it, so there is nobody to wait for. To wait for the operator after every copy would stop a site that has only moved to new disks.

@@ -12,9 +12,9 @@ while it was away, if it had first pulled the tag after the pin.
 **The fix.** Nodes reply with the names that they have for pinned commits. The pinning node saves them, so they outlast the machine that is handing over. A refusal that no pin answers by name is tried
 again under the commit, which covers a name that another machine learns later. A node announces each name that it learns for a pin of its own.
 
-A test of this showed that such a pin was of no use to a machine that lacked the files, on a mirror without `_id`. The roots had been saved only under the identifier. They now go to the commit's listing too.
+A test of this showed that such a pin was of no use to a machine that lacked the files, on a mirror without `_id`. The roots had been saved only under the identifier. That has [its own entry](a-pin-by-identifier-without-proof.md).
 
-**The cost.** A second search, of up to 2.5 s, for a refused name that once meant a pinned commit. A pull of a hub's release by identifier writes two records.
+**The cost.** A second search, of up to 2.5 s, for a refused name that once meant a pinned commit.
 
 **Tests.** `TestAPinThatWasHandedOverByIdentifierAnswersForItsBranch`, `TestAPinAnswersForItsBranchWhenTheNodeThatPulledThatHasGone`,
 `TestAPinAnswersForATagThatAnotherNodeFirstPullsLater` and `TestARevisionThatIsPulledAfterItsPinIsAnnounced`.

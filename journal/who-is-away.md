@@ -15,13 +15,13 @@ coordinator's memory until the machine was dead. A move was judged by who had jo
 - It names up to 2,048 machines. Heartbeats carry only the changes of a long one.
 - A machine is listed from its goodbye, or from the first edition that it misses, with the last edition that it was sent. So every later coordinator knows how it left.
 - A node says, in every session, from where it last moved, and what its disk was then. It strikes out that address if the disk had that edition, and was either stopped in good
-  order or is the original of a machine that crashed. An image from an earlier time fails one of those tests.
+  order or is the original of a machine that crashed. An image from an earlier time fails one of those tests. An `add` makes a new edition, at most every five seconds, so that no snapshot from before it passes.
 - A drained machine with no addition and no pin says so in its goodbye, and is forgotten. One that merely has no addition still counts: it may be the only one that knows the
   identifier of a release from the hub, and nobody has said that it will stay off.
 - An old goodbye is known by [the copy of the folder](a-copy-of-a-data-folder.md) that it comes from.
 
 **The cost.** About 30 bytes for each absent machine in a session's first heartbeat, and a line in the roster file. That file is also written at each start and stop.
-A snapshot of a whole filesystem can now strike out a machine that crashed long before, and not only one that crashed a moment ago. That is a known issue. A site that
+A snapshot of a whole filesystem can strike out a machine that has crashed, if the site has heard of no addition and no change of members since it was taken. That is a known issue. A site that
 is upgraded keeps an overflow of the old list until `kettle give-up`.
 
 **Tests.** `internal/core/membership/away_test.go`, `TestNobodyIsAwayOnceARackIsBack`, `TestAMachineThatReturnsLateAtANewAddressIsNotAway`,

@@ -113,6 +113,8 @@ type Node struct {
 	lentRecords map[source.Key]*lentRecord
 	lentUnsaved bool
 	lentSaved   time.Time
+
+	added bool // as in wire.Report
 }
 
 // New returns a node that has begun to look for its site's coordinator. Call Stored for each file on the disk before

@@ -53,7 +53,7 @@ func (n *Node) report() {
 		return
 	}
 	report := &wire.Report{
-		Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(),
+		Added: n.added, Returns: r.returns, Neighbours: n.swarm.Neighbours(), Uplink: n.swarm.Uplink(),
 	}
 	report.Banned, report.Suspects = n.swarm.Charges()
 	if term != r.term {
@@ -87,6 +87,7 @@ func (n *Node) report() {
 		}
 	}
 	r.session.Send(report)
+	n.added = false
 	if r.first {
 		r.session.Send(&wire.UsesHub{Address: n.cfg.Hub, Cache: n.cfg.HelperCache, Lends: !n.cfg.NoLending})
 		for _, q := range n.questions {
@@ -146,6 +147,9 @@ func (n *Node) describe(h *holding) wire.Holding {
 	}
 	return d
 }
+
+// Added tells the coordinator that files have been added on this node.
+func (n *Node) Added() { n.added, n.reporter.urgent = true, true }
 
 // Checkpoint asks to be told, through Config.Checkpointed, once the coordinator's replicas know what the node now holds.
 // The answer may never come, so call it again from time to time.

@@ -311,6 +311,7 @@ func (n *Node) saveAdded(listing source.Listing, ids map[string]manifest.Hash, h
 			return fmt.Errorf("cannot save the list of files, without which nobody could pull them: %w", err)
 		}
 	}
+	n.loop.Post(n.core.Added)
 	return nil
 }
 

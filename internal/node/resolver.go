@@ -192,32 +192,4 @@ func (r *resolver) store(q wire.Question, listing source.Listing, ids map[string
 		return
 	}
 	r.saved(q.Target)
-	if !q.Target.ID.IsZero() && listing.Origin() == source.HubOrigin && len(ids) > 0 {
-		r.storeUnderCommit(q, listing, ids)
-	}
-}
-
-// storeUnderCommit gives the roots of files that were delivered by identifier to the whole listing of their commit. A pin answers
-// with that, and once the hub has closed the repository, only roots show that the files belong to it.
-func (r *resolver) storeUnderCommit(q wire.Question, part source.Listing, ids map[string]manifest.Hash) {
-	q.Target = source.Target{Repo: part.Repo, Revision: part.Commit}
-	whole, known := r.catalog.Search(q.Target, func(item catalog.Item) bool { return item.Realm == part.Realm && item.Allows(q.Credential) })
-	if !known {
-		return
-	}
-	delivered := map[string]source.Entry{}
-	for _, e := range part.Files {
-		if !ids[e.Path].IsZero() {
-			delivered[e.Path] = e
-		}
-	}
-	sealed := map[string]deliveredFile{}
-	for _, e := range whole.Files {
-		if file, ok := delivered[e.Path]; ok && file.Key == e.Key && e.Root.IsZero() {
-			sealed[e.Path] = deliveredFile{root: file.Root, id: ids[e.Path]}
-		}
-	}
-	if whole, ids = withRoots(whole, sealed); len(ids) > 0 {
-		r.store(q, whole, ids, r.catalog.SaveFiles)
-	}
 }

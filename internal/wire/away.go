@@ -25,6 +25,8 @@ type Absentee struct {
 	Retired bool `cbor:"4,keyasint,omitzero"`
 	// Restored is set if this is known only from a copy of a data folder. The machine may have been back since that was made.
 	Restored bool `cbor:"5,keyasint,omitzero"`
+	// Doubtful is set if it is known only from the disk of a daemon that had not stopped. That has crashed, or is a snapshot.
+	Doubtful bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Move describes a node's disk as it was when it last changed its address.

@@ -175,6 +175,8 @@ type Report struct {
 	Inventory *Inventory `cbor:"30,keyasint,omitzero"`
 	// Lent lists, in a session's first report, what the member has lately fetched for other sites.
 	Lent []LentPieces `cbor:"40,keyasint,omitempty"`
+	// Added is set if files have been added on the member since its last report.
+	Added bool `cbor:"45,keyasint,omitzero"`
 	// Roster stands for the member's roster, its edition and its term, if the session has not reported that before.
 	Roster uint64 `cbor:"9,keyasint,omitzero"`
 	// Receipts lists, in a session's first report, the member's receipts for files that it does not have.

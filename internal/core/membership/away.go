@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
@@ -15,8 +16,12 @@ import (
 //   - It has said that it takes nothing with it, and the roster has dropped it.
 //   - The operator gives it up.
 
-// maxResent is the longest list that a heartbeat repeats. Of a longer one it has only the change.
-const maxResent = 8
+const (
+	// maxResent is the longest list that a heartbeat repeats. Of a longer one it has only the change.
+	maxResent = 8
+	// additionPause is the least time between two editions that are made for additions.
+	additionPause = 5 * time.Second
+)
 
 // Retire has this node's goodbye say that the site need not remember it. Call it before Leave.
 func (e *Election) Retire() { e.retiring = true }
@@ -33,7 +38,9 @@ func (r *Roster) absentee(addr wire.Addr) (wire.Absentee, bool) {
 	return wire.Absentee{Addr: addr, Vanished: !m.left, Edition: r.lastEdition(m)}, true
 }
 
-func (r *Roster) lastEdition(m *Entry) uint64 { return cmp.Or(m.edition.Number, r.edition.foreign) }
+func (r *Roster) lastEdition(m *Entry) uint64 {
+	return max(cmp.Or(m.edition.Number, r.edition.foreign), m.addedBefore)
+}
 
 // noteAway lists a member. Only one that is dead may overflow the list, since that lasts until the operator gives up.
 func (r *Roster) noteAway(machine wire.Absentee) {
@@ -68,7 +75,7 @@ func (r *Roster) reviewAway() {
 			continue
 		}
 		if machine, known := r.absentee(m.moved.From); known && !machine.Retired && sameDisk(m.moved, machine) {
-			machine.Retired, machine.Restored = true, false
+			machine.Retired, machine.Restored, machine.Doubtful = true, false, false
 			r.noteAway(machine)
 		}
 	}
@@ -136,16 +143,26 @@ func (r Record) lastMove(self wire.Addr) wire.Move {
 	return r.Moved
 }
 
-// trustedAway returns the machines that a record has as away, and marks them if it is a copy.
+// trustedAway returns the machines that a record has as away, and marks them if it is a copy, or may be one.
 func (r Record) trustedAway() wire.Away {
 	away := r.Edition.Away
-	if r.Copied {
-		var marked []wire.Absentee
-		for _, machine := range away.List() {
-			machine.Restored = !machine.Retired
+	var marked []wire.Absentee
+	for _, machine := range away.List() {
+		if !machine.Retired {
+			machine.Restored, machine.Doubtful = machine.Restored || r.Copied, machine.Doubtful || r.Interrupted
 			marked = append(marked, machine)
 		}
-		away.Add(marked...)
 	}
+	away.Add(marked...)
 	return away
+}
+
+// noteAddition takes the news that a member has files which no earlier image of its disk has. The next edition tells the two apart.
+func (r *Roster) noteAddition(m *Entry) { m.addedBefore, r.edition.wanted = r.edition.Number+1, true }
+
+// reviewAdditions asks for that edition. Every member saves it, so a run of additions shares one.
+func (r *Roster) reviewAdditions(now time.Time) {
+	if e := &r.edition; e.wanted && now.Sub(e.asked) >= additionPause {
+		e.wanted, e.due, e.asked = false, true, now
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
@@ -130,9 +131,30 @@ func TestAMachineMayReturnAtANewAddressAsItsSiteRestarts(t *testing.T) {
 	}
 }
 
+func TestASnapshotFromBeforeAnAdditionDoesNotPassForAMachineThatHasCrashed(t *testing.T) {
+	for _, lives := range []time.Duration{tick, settle} {
+		for _, alone := range []bool{true, false} {
+			net := withSpareAddress()
+			for range 2 { // The second comes too soon for an edition of its own.
+				net.nodes[4].disk = net.nodes[3].disk
+				net.nodes[3].Session().Send(&wire.Report{Added: true})
+				net.pass(lives)
+			}
+			if net.kill(3); !alone && lives == settle {
+				net.stop(t, 0, 0)
+				net.start(0)
+			}
+			net.start(4)
+			net.pass(2 * splitWait)
+			net.wantAway(t, fmt.Sprint("after ", lives), 3)
+		}
+	}
+}
+
 func TestASnapshotOfAFilesystemDoesNotPassForAMachineThatHasCrashed(t *testing.T) {
 	net := withSpareAddress()
-	net.pass(settle) // Meanwhile the original may add files, which changes no roster.
+	net.split(3) // Meanwhile it may add files, of which nobody hears.
+	net.pass(settle)
 	net.kill(3)
 	net.start(4)
 	net.pass(2 * splitWait)
@@ -148,10 +170,11 @@ func TestWhatACopyOfADiskSaysOfThoseThatAreAwayIsMarked(t *testing.T) {
 	net.stop(t, 0, 2)
 	net.kill(0, 1)
 	net.nodes[0].disk.Copied, net.nodes[1].disk.Copied = true, true
+	net.nodes[0].disk.Interrupted, net.nodes[1].disk.Interrupted = true, true
 	for range 2 { // By the second start, both have saved rosters of their own.
 		net.start(0, 1)
 		net.pass(3 * settle)
-		if _, list := net.away(t); len(list) != 1 || !list[0].Restored {
+		if _, list := net.away(t); len(list) != 1 || !list[0].Restored || !list[0].Doubtful {
 			t.Fatalf("away are %+v", list)
 		}
 	}

@@ -86,6 +86,8 @@ type Entry struct {
 	progress      int64        // its link's, at the last tick
 	nextHeartbeat time.Time    // the earliest time for the next one; zero until the session's first report
 	edition       wire.Edition // as it was last sent
+	// addedBefore is the first edition after its latest addition.
+	addedBefore uint64
 	// arrivedWith is the edition of the roster that it had when its session began.
 	arrivedWith uint64
 	stamp       uint64 // of the roster that it has, as it last reported

@@ -22,6 +22,8 @@ type Record struct {
 	// Stopped is set once the node has begun to shut down. Copied is set if the record was read from a copy of the file
 	// that was saved, as in a backup or a clone.
 	Stopped, Copied bool
+	// Interrupted is set if it was read from a file that would say so if its node had stopped, and does not.
+	Interrupted bool
 	// Guess is set while the node is alone at a first boot. Such a record is not to be saved, or the node would wait
 	// after a restart for seeds that may never have run.
 	Guess bool

@@ -194,6 +194,7 @@ func (r *Roster) review(now time.Time) {
 	if r.phase.starting() && r.waitIsOver(now) {
 		r.phase = r.phase.afterWait()
 	}
+	r.reviewAdditions(now)
 	r.reviewEdition()
 	r.spreadChanges()
 }

@@ -70,7 +70,10 @@ func (r *Roster) Reported(now time.Time, m *Entry, report *wire.Report) (first b
 	m.uplink.reported, m.stamp = report.Uplink, cmp.Or(report.Roster, m.stamp)
 	r.coverage.hearReport(m, report.Term, first)
 	r.setPresence(m, Present)
-	if first {
+	if report.Added {
+		r.noteAddition(m)
+	}
+	if first || report.Added {
 		r.review(now)
 	}
 	if !now.Before(m.nextHeartbeat) {

@@ -200,6 +200,30 @@ func TestAnOldGoodbyeHidesNoTag(t *testing.T) {
 	}
 }
 
+func TestAnOldGoodbyeDoesNotCountInASiteThatIsSmallerThanExpected(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		f.wipe(site[:2]...)
+		f.kill(site[2])
+		f.startWithout(site[:2], wire.Absentee{Addr: site[2].config.Self, Doubtful: true}, 3)
+		f.wantNoVoice(site[1])
+	})
+}
+
+func TestBackupsFromAColdSiteHideNoLaterTag(t *testing.T) {
+	onSite(t, 3, func(f *fleet, site []*machine) {
+		for _, m := range site {
+			f.stop(m)
+		}
+		backup := f.copyDisk(site[2])
+		f.boot(site...)
+		f.mustPublish(site[0], "v2")
+		f.kill(site...)
+		site[2].config.Data = backup
+		f.startWithout(site[2:], wire.Absentee{Addr: site[0].config.Self, Restored: true}, 1)
+		f.wantNoVoice(site[2])
+	})
+}
+
 func TestBackupsFromAnAbsenceHideNoLaterTag(t *testing.T) {
 	onSite(t, 3, func(f *fleet, site []*machine) {
 		back := site[:2]

@@ -28,7 +28,7 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 	if len(heard) == 1 && r.cfg.BootstrapExpect != 1 {
 		return doubt + "start another machine, or set --bootstrap-expect 1 if this is the only one"
 	}
-	if missing := r.missingMember(); missing != "" { // The others' disks may be from before it voted.
+	if missing := r.missingMember(len(heard)); missing != "" { // The others' disks may be from before it voted.
 		return fmt.Sprintf(doubt+"bring back %s, or run `%s` if that has no names to tell of", missing, giveUpCommand)
 	}
 	if r.knowsNames() { // Names without an electorate are an older build's.
@@ -41,11 +41,13 @@ func (r *registrar) doubtFirstStart(heard []wire.Voter, sites []*poller) (troubl
 }
 
 // missingMember names a machine that is not polled, and has not left in good order. It is empty if there is none.
-func (s *Service) missingMember() string {
+// A goodbye that may be from a snapshot counts only while the site is as large as the operator expects.
+func (s *Service) missingMember(present int) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, machine := range s.site.Away.List() {
-		if machine.Vanished && !machine.Retired && !slices.Contains(s.site.Roster, machine.Addr) {
+		unsure := machine.Vanished || machine.Doubtful && present < s.cfg.BootstrapExpect
+		if unsure && !machine.Retired && !slices.Contains(s.site.Roster, machine.Addr) {
 			return machine.Addr.String()
 		}
 	}

@@ -36,7 +36,7 @@ const (
 	voteless      = "voteless "
 	unconfirmed   = "unconfirmed "
 	self          = "self "
-	absentLine    = "absent %s %d vanished=%t retired=%t restored=%t"
+	absentLine    = "absent %s %d vanished=%t retired=%t restored=%t doubtful=%t"
 	movedLine     = "moved %s %d stopped=%t copied=%t"
 	stopped       = "stopped"
 	inode         = "inode "
@@ -61,16 +61,21 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 	if version != 1 && lines[0] != checked(heading) {
 		return "", record, nil
 	}
-	whole := true
+	whole, mark := true, ""
 	for _, line := range lines[1:] {
 		if entry, _, _ := strings.Cut(line, "\t"); line == checked(entry) {
 			readEntry(entry, &record)
 			if written, ok := strings.CutPrefix(entry, inode); ok {
-				record.Copied = written != vfs.Birthmark(filepath.Join(data, rosterFile))
+				mark = written
 			}
 		} else if line != "" {
 			whole = false
 		}
+	}
+	if path := filepath.Join(data, rosterFile); mark != "" {
+		record.Copied, record.Interrupted = mark != vfs.Birthmark(path), !record.Stopped
+	} else { // It is an earlier build's.
+		record.Copied = vfs.OlderThanItsInode(path)
 	}
 	if version == 1 { // It says only who has died, and some of those have joined again.
 		for _, addr := range record.Dead {
@@ -105,7 +110,8 @@ func readEntry(entry string, record *membership.Record) {
 	}
 	var address string
 	var machine wire.Absentee
-	if _, err := fmt.Sscanf(entry, absentLine, &address, &machine.Edition, &machine.Vanished, &machine.Retired, &machine.Restored); err == nil {
+	if _, err := fmt.Sscanf(entry, absentLine, &address, &machine.Edition, &machine.Vanished, &machine.Retired, &machine.Restored,
+		&machine.Doubtful); err == nil {
 		machine.Addr, _ = netip.ParseAddrPort(address)
 		record.Edition.Away.Add(machine)
 		return
@@ -177,7 +183,7 @@ func WriteRoster(data, siteName string, record membership.Record) error {
 	write(unconfirmed, record.Unconfirmed)
 	write(dead, record.Dead)
 	for _, machine := range record.Edition.Away.List() {
-		line(fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored))
+		line(fmt.Sprintf(absentLine, machine.Addr, machine.Edition, machine.Vanished, machine.Retired, machine.Restored, machine.Doubtful))
 	}
 	if record.Edition.Away.Unnamed {
 		line(moreAway)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kettle-swarm/kettle/internal/core/membership"
 	"github.com/kettle-swarm/kettle/internal/storage/vfs"
@@ -31,7 +32,7 @@ func TestARosterIsReadOnlyForItsOwnSite(t *testing.T) {
 
 func TestARosterKeepsItsEditionAndItsMembersWithoutAVote(t *testing.T) {
 	data := t.TempDir()
-	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9}}
+	record := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 1 << 40, Peak: 9}, Stopped: true}
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %v, want %v", got, record)
@@ -104,7 +105,7 @@ func TestARosterKeepsWhoIsAwayAndHowItsNodeMoved(t *testing.T) {
 	data := t.TempDir()
 	record := membership.Record{Members: members, Stopped: true, Moved: wire.Move{From: members[1], Edition: 7, Copied: true}}
 	record.Edition.Away.Add(
-		wire.Absentee{Addr: members[0], Edition: 1 << 40, Vanished: true, Restored: true}, wire.Absentee{Addr: members[1], Retired: true})
+		wire.Absentee{Addr: members[0], Edition: 1 << 40, Vanished: true, Restored: true, Doubtful: true}, wire.Absentee{Addr: members[1], Retired: true})
 	check(t, WriteRoster(data, "oslo", record))
 	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, record) {
 		t.Errorf("got %+v, want %+v", got, record)
@@ -127,11 +128,31 @@ func TestACopyOfARosterIsKnownForOne(t *testing.T) {
 		t.Errorf("the original counts as a copy: %t; the backup does: %t", original, copied)
 	}
 
+	if !ReadRoster(data, "oslo").Interrupted {
+		t.Error("its node counts as having stopped")
+	}
+
 	save()
 	text, err := os.ReadFile(filepath.Join(backup, rosterFile))
 	check(t, err)
 	check(t, os.WriteFile(filepath.Join(data, rosterFile), text, 0o600))
 	if !ReadRoster(data, "oslo").Copied {
 		t.Error("a backup that was written over the file counts as the original")
+	}
+}
+
+func TestACopyOfAnEarlierBuildsRosterIsKnownByItsTimes(t *testing.T) {
+	data := t.TempDir()
+	if vfs.Birthmark(data) == "" {
+		t.Skip("this filesystem does not say when files were made")
+	}
+	path := filepath.Join(data, rosterFile)
+	check(t, os.WriteFile(path, []byte("kettle roster 1 \"oslo\"\n"+checked(members[0].String())+"\n"), 0o600))
+	if got := ReadRoster(data, "oslo"); got.Copied || got.Interrupted {
+		t.Errorf("the original is read as %+v", got)
+	}
+	check(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+	if !ReadRoster(data, "oslo").Copied {
+		t.Error("the copy counts as the original")
 	}
 }
