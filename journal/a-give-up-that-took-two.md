@@ -10,6 +10,9 @@ Found by: a tester of the core, on real daemons.
 
 **The fix.** It waits for a new count.
 
+A tester of operations found the opposite too. Just after the coordinator had fallen silent, any failure to ask made it empty the electorate, and a healthy majority then waited for every member.
+It now does that only if the registrar says that all have answered, and that it is still stuck (`TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheElectorate`).
+
 **The cost.** A quarter of a second.
 
 **Test.** `TestOneGiveUpIsEnoughAfterMostSeedsAreLost`.

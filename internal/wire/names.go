@@ -168,6 +168,8 @@ type KeepCopy struct {
 type TrimCopy struct {
 	Key    uint64   `cbor:"1,keyasint"`
 	Others []Keeper `cbor:"2,keyasint,omitempty"`
+	// Stalled, in place of Others, ends a copy that is making no progress and was never whole, so that another node may try.
+	Stalled bool `cbor:"3,keyasint,omitzero"`
 }
 
 // NameReply answers the NameRequest with the same ID.
@@ -188,6 +190,8 @@ type NameReply struct {
 	Informed bool `cbor:"11,keyasint,omitzero"`
 	// MissingSeeds has one seed of each site within reach that answers, and lacks enough machines to make a second site.
 	MissingSeeds []Seed `cbor:"12,keyasint,omitempty"`
+	// Stuck is set if every member of the sender's site has answered, and it still waits for machines that have left.
+	Stuck bool `cbor:"13,keyasint,omitzero"`
 }
 
 // Seed is one of the addresses by which nodes join a site.

@@ -374,6 +374,17 @@ func (c *copies) trim(ctx context.Context, order wire.TrimCopy) error {
 	if !bound {
 		return nil
 	}
+	if order.Stalled {
+		c.giveUp(order.Key, func(k *keptCopy) bool {
+			// One that has been asked about lately may be a publisher's or a drain's.
+			yields := !k.relied && c.state(k) == wire.CopyStalled && time.Since(k.renewed) > callTimeout
+			if yields {
+				c.refused[order.Key] = failure{time.Now(), errStalled}
+			}
+			return yields
+		})
+		return nil
+	}
 	began := time.Now()
 	since := c.spareSince(order.Key)
 	confirmed := map[wire.Addr]wire.Keeper{}

@@ -41,6 +41,7 @@ func (r *registrar) refresh(ctx context.Context, ask wire.NameSync) wire.NameRep
 		reply.Unanswered = append(reply.Unanswered, r.cfg.Site)
 		slices.Sort(reply.Unanswered)
 	}
+	reply.Stuck = r.lastCount().trouble != ""
 	if seed := r.lastCount().missingSeed; seed.IsValid() {
 		reply.MissingSeeds = append(reply.MissingSeeds, wire.Seed{Site: r.cfg.Site, Addr: seed})
 	}

@@ -25,6 +25,8 @@ type lack struct {
 	// asked has, for each node that was told to keep it, how many had been told by then.
 	asked  map[wire.Addr]int
 	orders int
+	// yielded counts how often each has been told to give way since then.
+	yielded map[wire.Addr]int
 }
 
 // repair makes one round of keeping every published release at two copies. It counts only the nodes that answer. It
@@ -57,7 +59,7 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 		}
 		short := r.lacking[key]
 		if short == nil {
-			short = &lack{since: time.Now(), asked: map[wire.Addr]int{}}
+			short = &lack{since: time.Now(), asked: map[wire.Addr]int{}, yielded: map[wire.Addr]int{}}
 		}
 		lacking[key] = short
 		if time.Now().After(until) {
@@ -78,9 +80,13 @@ func (r *registrar) repair(index *registry.CopyIndex) {
 			}
 			short.orders++
 			short.asked[node.Addr] = short.orders
+			delete(short.yielded, node.Addr)
 			r.cfg.Log.Info("restoring a copy of a published release", "name", b, "on", node.Addr)
 			index.Note(key, node, wire.CopyFilling)
 			orders = append(orders, order{node, wire.NameRequest{Keep: &wire.KeepCopy{Binding: b}}})
+		} else if node, ok := index.Obstacle(key, r.cfg.Site, short.asked, short.yielded); ok {
+			short.yielded[node.Addr]++
+			orders = append(orders, order{node, wire.NameRequest{Trim: &wire.TrimCopy{Key: key, Stalled: true}}})
 		}
 	}
 	r.lacking, r.fresh = lacking, fresh

@@ -230,3 +230,40 @@ func TestAMachineThatCannotKeepAReleaseIsStillItsSource(t *testing.T) {
 func noRoom(context.Context, []source.Entry, func()) error {
 	return errcode.New(errcode.NoSpace, "there is no room for a copy of its own")
 }
+
+func TestALostCopyIsReplacedHoweverManyBetterMachinesStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, first, second, spare := crowded(t, 10, time.Hour)
+		f.mustPublish(first, "v1")
+		f.kill(second)
+		for range 12 {
+			time.Sleep(stallTime)
+			if n := len(slices.DeleteFunc(slices.Clone(f.machines[2:]), func(m *machine) bool { return !m.copies.has(registry.Key(release)) })); n > 3 {
+				t.Fatalf("%d machines hold room for one copy", n)
+			}
+		}
+		if !spare.copies.has(registry.Key(release)) {
+			t.Error("the only machine that can get a copy has none")
+		}
+	})
+}
+
+func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		site := f.addSite("here", 8)
+		site[1].room *= 2
+		for _, m := range site[2:] {
+			m.secure = func(ctx context.Context, _ []source.Entry, _ func()) error {
+				pause(ctx, 10*stallTime, nil)
+				return ctx.Err()
+			}
+		}
+		f.boot(site...)
+		f.mustPublish(site[0], "v1")
+		f.kill(site[1])
+		if time.Sleep(12 * stallTime); len(site[0].Warnings()) > 0 {
+			t.Errorf("the warnings are %q", site[0].Warnings())
+		}
+	})
+}

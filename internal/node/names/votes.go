@@ -163,13 +163,20 @@ func (s *Service) GiveUp(ctx context.Context) {
 		return
 	}
 	ask := wire.NameSync{Reach: wire.ReachSite}
-	heard, err := s.refresh(ctx, ask, 0)
-	if err != nil || slices.Contains(heard.Unanswered, s.cfg.Site) {
-		s.changeElectorate(registry.Dissolve)
-		if !pause(ctx, headCountLife, nil) { // The count that has just failed would answer again, and names no seed.
+	var heard wire.NameReply
+	// Each pause outlasts the last head count. A site that is only changing its coordinator must keep its electorate.
+	for deadline, dissolved := time.Now().Add(2*callTimeout), false; time.Now().Before(deadline); {
+		var err error
+		if heard, err = s.refresh(ctx, ask, 0); err == nil && !slices.Contains(heard.Unanswered, s.cfg.Site) {
+			break
+		}
+		if heard.Stuck && !dissolved {
+			s.changeElectorate(registry.Dissolve)
+			dissolved = true
+		}
+		if !pause(ctx, headCountLife, nil) {
 			return
 		}
-		heard, _ = s.refresh(ctx, ask, 0)
 	}
 	// An electorate that the registrar makes meanwhile may undo this, or may be the first without those seeds.
 	for deadline := time.Now().Add(callTimeout); len(heard.MissingSeeds) > 0 && time.Now().Before(deadline); {

@@ -620,3 +620,13 @@ func TestAnUnpublishSucceedsOnAMachineThatCannotSaveIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAGiveUpWhileTheCoordinatorIsSilentKeepsTheElectorate(t *testing.T) {
+	onSite(t, 5, func(f *fleet, site []*machine) {
+		f.move(1, site[0])
+		site[2].Observe(Site{Roster: addrsOf(site)})
+		site[2].GiveUp(f.t.Context())
+		f.agree(site, site[1:]...)
+		f.mustPublish(site[2], "v2")
+	})
+}

@@ -120,13 +120,39 @@ func (c *CopyIndex) Recruit(key uint64, site string, asked map[wire.Addr]int) (_
 		return first, first.Site == site
 	}
 	candidates := c.Candidates(key, first)
-	slices.SortStableFunc(candidates, func(a, b wire.Keeper) int { return cmp.Compare(asked[a.Addr], asked[b.Addr]) })
+	stalled := c.Having(key, wire.CopyStalled)
+	suspect := func(node wire.Keeper) int64 { // The link from its rack may be the cause.
+		return count(slices.ContainsFunc(stalled, func(other wire.Keeper) bool { return sameRack(node, other) }))
+	}
+	slices.SortStableFunc(candidates, func(a, b wire.Keeper) int {
+		return cmp.Or(cmp.Compare(asked[a.Addr], asked[b.Addr]), cmp.Compare(suspect(a), suspect(b)))
+	})
 	for _, node := range candidates {
 		if fit(node) {
 			return node, true
 		}
 	}
 	return wire.Keeper{}, false
+}
+
+// Obstacle returns a stalled node that should give up its copy, if the stalled ones leave no place for another to try. It is the one
+// that was asked last, unless that has been told so in vain. The earlier ones go on, since they may only be in a long step that shows no progress.
+func (c *CopyIndex) Obstacle(key uint64, site string, asked, yielded map[wire.Addr]int) (_ wire.Keeper, ok bool) {
+	stalled := c.Having(key, wire.CopyStalled)
+	others := NewCopyIndex(nil)
+	others.nodes = c.nodes
+	for _, h := range c.copies[key] {
+		if h.state == wire.CopyStalled {
+			h.state = wire.CopyRefused
+		}
+		others.Note(key, h.Keeper, h.state)
+	}
+	if _, wanted := others.Recruit(key, site, asked); !wanted || len(stalled) == 0 {
+		return wire.Keeper{}, false
+	}
+	return slices.MaxFunc(stalled, func(a, b wire.Keeper) int {
+		return cmp.Or(cmp.Compare(yielded[b.Addr], yielded[a.Addr]), cmp.Compare(asked[a.Addr], asked[b.Addr]), a.Addr.Compare(b.Addr))
+	}), true
 }
 
 // Surplus returns the keepers that a binding can do without, and the whole ones that it then relies on. Those are the
