@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -381,6 +382,11 @@ func (n namesHost) Files(b wire.Binding) (files []source.Entry) {
 // Discard implements names.Host.
 func (n namesHost) Discard(ctx context.Context, b wire.Binding) {
 	request := inventory.Request{Action: inventory.Remove, Names: []string{b.Name + "@" + b.Commit()}}
+	for _, title := range n.names.Titles(b.Sum) { // Names that have all ended must not spare each other's files.
+		if len(title.Revisions) == 0 && !strings.EqualFold(title.Name, b.Name) {
+			request.Names = append(request.Names, title.Name+"@"+title.Version)
+		}
+	}
 	if _, err := n.collector.Manage(ctx, request, inventory.Caller{Operator: true}); err != nil {
 		n.cfg.Log.Debug("leaving an unpublished release to eviction", "name", b, "reason", err)
 	}

@@ -162,6 +162,8 @@ type KeepCopy struct {
 	// HashedWithin, if set, makes a copy whole only by a hash that is no older. It is how long the asker has been at a task that
 	// relies on the copy, so each task costs one hash.
 	HashedWithin time.Duration `cbor:"3,keyasint,omitzero"`
+	// Withdrawn says that the proposal will not be bound after all.
+	Withdrawn bool `cbor:"4,keyasint,omitzero"`
 }
 
 // TrimCopy tells a keeper that two others have a binding's files. It asks them itself before it gives its copy up.

@@ -28,3 +28,17 @@ func TestOnlyADrainedMachineWithNoAdditionIsForgotten(t *testing.T) {
 	f.kettle(0, asker, "pull", id, "--to", f.Me().Home, "--timeout", "1m")
 	f.kettle(3, asker, "pull", strings.Repeat("ab", 32), "--to", f.Me().Home, "--timeout", "1m")
 }
+
+func TestFilesThatHadTwoNamesGoWithTheLastUnpublish(t *testing.T) {
+	f := start(t, 2, 0)
+	names := []string{"team/run@v1", "team/prod@v1"}
+	for _, name := range names {
+		f.publish(f.here[0], "one", name)
+	}
+	for _, name := range names {
+		f.kettle(0, f.here[0], "unpublish", name)
+	}
+	for _, keeper := range f.here {
+		f.Await("the files have gone", func() bool { return !strings.Contains(f.kettle(0, keeper, "ls").Stdout, "team/") })
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/errcode"
+	"github.com/kettle-swarm/kettle/internal/node/names/registry"
 	"github.com/kettle-swarm/kettle/internal/wire"
 )
 
@@ -265,6 +266,9 @@ func (s *Service) serve(ctx context.Context, r wire.NameRequest) (reply wire.Nam
 		return s.search(ctx, *r.Search, r.Hops), nil
 	case r.Bind != nil:
 		return s.bindInSite(ctx, *r.Bind, r.Hops)
+	case r.Keep != nil && r.Keep.Withdrawn:
+		s.copies.withdraw(registry.Key(r.Keep.Binding))
+		return reply, nil
 	case r.Keep != nil:
 		reply.Copy, err = s.copies.keep(*r.Keep)
 		return reply, err

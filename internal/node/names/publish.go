@@ -64,6 +64,7 @@ func (s *Service) Publish(ctx context.Context, target source.Target, id manifest
 	p := &publication{s.newRecruiter(proposal, files, waiting)}
 	defer s.copies.withdraw(registry.Key(proposal))
 	if err := p.secure(ctx); err != nil {
+		p.release()
 		return Outcome{}, err
 	}
 	if err := p.bind(ctx); err != nil {
@@ -148,6 +149,14 @@ func (p *publication) secure(ctx context.Context) error {
 		own, err := p.copies.keep(*request)
 		return own == wire.CopyWhole, err
 	})
+}
+
+// release frees the room that other nodes hold for a proposal. If they do not hear of it, that takes proposalLife.
+func (p *publication) release() {
+	request := wire.NameRequest{Keep: &wire.KeepCopy{Binding: p.binding, Withdrawn: true}}
+	for _, node := range p.asked {
+		p.spawn(func() { _, _ = p.ask(p.ctx, peerOf(node), request, memberTimeout) })
+	}
 }
 
 // confirm makes a binding safe. A registrar that was paused or cut off may have bound the tag as well, and nobody may have

@@ -35,6 +35,10 @@ type recruiter struct {
 	// slow are the first that have stalled. They may only be in a step that shows no progress, such as a long sync, and
 	// then every other node would stall too.
 	slow []wire.Keeper
+	// asked are all that have ever been chosen, with what they had then.
+	asked map[wire.Addr]wire.Keeper
+	// crowded is when a node first lacked room while it held some for another publish.
+	crowded time.Time
 }
 
 // failure is why a node did not become a keeper.
@@ -46,7 +50,7 @@ type failure struct {
 func (s *Service) newRecruiter(b wire.Binding, files []source.Entry, waiting func(reason string)) *recruiter {
 	return &recruiter{
 		Service: s, binding: b, files: files, waiting: waiting, began: time.Now(),
-		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{},
+		told: map[wire.Addr]bool{}, failed: map[wire.Addr]failure{}, asked: map[wire.Addr]wire.Keeper{},
 	}
 }
 
@@ -148,7 +152,7 @@ func (r *recruiter) choose(ctx context.Context, count int) error {
 		if i < 0 {
 			return r.explain(candidates, heard)
 		}
-		r.chosen = append(r.chosen, candidates[i])
+		r.chosen, r.asked[candidates[i].Addr] = append(r.chosen, candidates[i]), candidates[i]
 		r.waiting(fmt.Sprintf("making a copy of %s on %s", r.binding, candidates[i].Addr))
 	}
 	return nil
@@ -164,7 +168,7 @@ func (r *recruiter) explain(candidates []wire.Keeper, heard wire.NameReply) erro
 	for _, node := range candidates {
 		err := r.failed[node.Addr].err
 		reason = fmt.Sprintf("no other machine can keep a second copy of %s; on %s: %v", r.binding, node.Addr, err)
-		if errcode.Is(err, errcode.NoSpace) {
+		if errcode.Is(err, errcode.NoSpace) && !r.awaitsRoom(node) {
 			full++
 		}
 	}
@@ -176,6 +180,23 @@ func (r *recruiter) explain(candidates []wire.Keeper, heard wire.NameReply) erro
 	}
 	r.waiting(reason)
 	return nil
+}
+
+// awaitsRoom reports whether a node that is full should be asked again, because it holds room for a publish that may have been
+// abandoned. Two that wait for each other's room give up in the end.
+func (r *recruiter) awaitsRoom(node wire.Keeper) bool {
+	proposed := slices.ContainsFunc(slices.Concat(r.asked[node.Addr].Copies, node.Copies), func(c wire.Copy) bool {
+		known, bound := r.Service.binding(c.Key)
+		return c.State >= wire.CopyStalled && c.Key != registry.Key(r.binding) && (!bound || !known.Live())
+	})
+	if !proposed {
+		return false
+	}
+	if r.crowded = cmp.Or(r.crowded, time.Now()); time.Since(r.crowded) > proposalLife+2*checkPause {
+		return false
+	}
+	delete(r.failed, node.Addr)
+	return true
 }
 
 // CheckRoom fails if it is certain already that no other machine has the room to keep some files.

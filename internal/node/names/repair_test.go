@@ -267,3 +267,37 @@ func TestACopyThatShowsNoProgressForLongStillEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbandonedPublishDoesNotFailTheNextForLackOfRoom(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			site := f.addSite("here", 2)
+			keeper := site[1]
+			keeper.secure = func(ctx context.Context, wanted []source.Entry, _ func()) error {
+				if wanted[0].Key == files[0].Key {
+					<-ctx.Done()
+					return ctx.Err()
+				} else if keeper.copies.has(registry.Key(release)) {
+					return noRoom(ctx, nil, nil)
+				}
+				return nil
+			}
+			f.boot(site...)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if heard {
+				_, _ = site[0].Publish(ctx, target, release.ID, files, func(string) {})
+			} else { // Its publisher has crashed.
+				proposal := release
+				proposal.Sequence = 0
+				_, _ = keeper.copies.keep(wire.KeepCopy{Binding: proposal, Files: files})
+			}
+			time.Sleep(retryPause)
+			began := time.Now()
+			if err := f.publishOther(site[0], "v2"); err != nil || heard && time.Since(began) > callTimeout {
+				t.Errorf("if the keeper has heard is %t, and the next publish ends after %s with %v", heard, time.Since(began), err)
+			}
+		})
+	}
+}
