@@ -9,6 +9,10 @@ restarted. It then waited for ever for the other two.
 
 **Fix.** All three are written again every second until that works, and once more when the daemon stops.
 
-**What is left.** A node whose disk is still full when it stops has an old roster, like one that was restored from a backup.
+A node whose disk is still full when it stops has an old roster. A tester of operations showed how bad that can be. The machine that had stopped last kept "all others have left" on its full disk. After
+a power cut it took itself for the whole site, denied confirmed tags and used the origin. So if a roster with new voters cannot be saved, the old file loses its last line break, which takes no room. It then counts as
+[a copy](a-copy-of-a-data-folder.md), gives all its members a vote, yields to any other roster, and does not vouch for `--bootstrap-expect` (`TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted`).
+
+**What is left.** A disk that takes no change at all is like a snapshot of a filesystem, which is a known issue.
 
 **Test.** `TestASaveThatFailsIsTriedAgain`.

@@ -8,6 +8,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -85,6 +86,10 @@ func readRoster(data string) (siteName string, record membership.Record, _ error
 			}
 		}
 		record.Edition.Peak += len(record.Members)
+	}
+	if !bytes.HasSuffix(text, []byte("\n")) { // See markOutdated. Any member may have a vote by now, and there may be more.
+		record.Members, record.Voteless, record.Unconfirmed = record.Listed(), nil, nil
+		record.Copied, record.Edition.Peak, whole = true, 0, false
 	}
 	if !whole { // It must not overrule another node's roster.
 		record.Edition.Number = 0
@@ -165,8 +170,35 @@ func LoadRoster(data, siteName string) (none membership.Record, _ error) {
 		"move the machine to another site, delete %s", siteName, of, filepath.Join(data, rosterFile))
 }
 
-// WriteRoster replaces the roster in a data folder.
+// WriteRoster replaces the roster in a data folder. If it cannot, it keeps the old one from being trusted too far.
 func WriteRoster(data, siteName string, record membership.Record) error {
+	err := replaceRoster(data, siteName, record)
+	if err != nil {
+		saved := ReadRoster(data, siteName).Members
+		if slices.ContainsFunc(record.Members, func(voter wire.Addr) bool { return !slices.Contains(saved, voter) }) {
+			err = errors.Join(err, markOutdated(filepath.Join(data, rosterFile)))
+		}
+	}
+	return err
+}
+
+// markOutdated cuts off the last line break of a roster that lacks voters, and cannot be replaced. That takes no room. After a
+// restart, the node would otherwise take those that the file lists for the whole site.
+func markOutdated(path string) error {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || !bytes.HasSuffix(text, []byte("\n")) {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Truncate(int64(len(text)-1)), f.Sync(), f.Close())
+}
+
+func replaceRoster(data, siteName string, record membership.Record) error {
 	text := fmt.Appendln(nil, checked(fmt.Sprintf(rosterHeading, rosterVersion, siteName)))
 	text = fmt.Appendln(text, checked(fmt.Sprintf(editionLine, record.Edition.Number, record.Edition.Peak)))
 	line := func(entry string) { text = fmt.Appendln(text, checked(entry)) }

@@ -156,3 +156,25 @@ func TestACopyOfAnEarlierBuildsRosterIsKnownByItsTimes(t *testing.T) {
 		t.Error("the copy counts as the original")
 	}
 }
+
+func TestARosterThatCannotBeGivenItsNewVotersIsNotTrusted(t *testing.T) {
+	data := t.TempDir()
+	last := membership.Record{Members: members[:1], Voteless: members[1:], Edition: wire.Edition{Number: 7, Peak: 2}, Stopped: true}
+	check(t, WriteRoster(data, "oslo", last))
+	draft := filepath.Join(data, rosterFile+".new")
+	check(t, os.Mkdir(draft, 0o700)) // No new file can be written.
+	if WriteRoster(data, "oslo", membership.Record{Members: members[:1]}) == nil || !reflect.DeepEqual(ReadRoster(data, "oslo"), last) {
+		t.Errorf("after it has missed only a departure, it is %+v", ReadRoster(data, "oslo"))
+	}
+	for range 2 {
+		_ = WriteRoster(data, "oslo", membership.Record{Members: members})
+		if got := ReadRoster(data, "oslo"); len(got.Members) != 2 || !got.Copied || got.Edition != (wire.Edition{}) {
+			t.Errorf("after it has missed a return, it is %+v", got)
+		}
+	}
+	check(t, os.Remove(draft))
+	check(t, WriteRoster(data, "oslo", last))
+	if got := ReadRoster(data, "oslo"); !reflect.DeepEqual(got, last) {
+		t.Errorf("once the disk works, it is %+v", got)
+	}
+}
