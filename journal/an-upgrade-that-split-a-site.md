@@ -15,8 +15,13 @@ At first the wait ended after `--dead-after` of silence, and a tester then split
 **What is left.** A coordinator that has never heard the old machines cannot tell them from machines that are off, and gives them up. To stop again whenever a dead member answers with the old protocol
 would let one machine with an old image stop a whole site, so that was not done. `TestTheUpgradedSideWaitsForOlderMachinesThatItHasNeverHeard` is expected to fail.
 
-A firewall that refuses looks like a daemon that has stopped, and ends the wait too: `TestTheUpgradedSideWaitsThroughAFirewallThatRefuses`. And since the wait now lasts through silence, it outlasts a machine
-that comes back upgraded at another address: `TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved`. Both are expected to fail, and no cure has been tried.
+A firewall that refuses looks like a daemon that has stopped, and ends the wait too. The two sites used to outlast it. Now a voter that has once answered with the older protocol stops the
+upgraded side whenever it does so again, even after its death, until it joins or is given up: `TestTheUpgradedSideWaitsThroughAFirewallThatRefuses`. While the firewall lasts, nothing tells it
+from old machines that are retired in the upgrade, and to wait for those would stall that plain use. `TestTheUpgradedSideWaitsWhileAFirewallRefuses` is expected to fail.
+
+Since the wait lasts through silence, it also outlasted a machine that came back upgraded at another address, as a tester found. An old disk does not say which address it had, but its roster lacks the new one,
+and `Join` now says so. The wait ends after `--dead-after` if there are as many such disks as addresses that have gone: `TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved`. If some
+other machine is missing too, or has died lately, it could be that one's disk, and the site still waits for `kettle give-up`.
 
 **Cost.** Upgraded machines are not ready, and neither use the origin nor publish, until the last old daemon of their roster has been upgraded or stopped. One that loses power meanwhile needs `kettle give-up`. A seed that comes back with the old build stops a site that is starting.
 

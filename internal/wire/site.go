@@ -69,6 +69,8 @@ type Join struct {
 	Formerly Addr `cbor:"8,keyasint,omitzero"`
 	// Moved is set if it has ever changed its address.
 	Moved Move `cbor:"40,keyasint,omitzero"`
+	// Unnamed is set if it has moved too, but its disk is of a release that did not record its address.
+	Unnamed bool `cbor:"11,keyasint,omitzero"`
 	// Voteless is set if that roster lists the member without a vote, and Leaving if it has come only to say goodbye.
 	Voteless bool `cbor:"9,keyasint,omitzero"`
 	Leaving  bool `cbor:"10,keyasint,omitzero"`

@@ -50,6 +50,8 @@ type Roster struct {
 	hasLeft bool
 	// older is findOlder as of the last recount.
 	older wire.Addr
+	// ranOlder has the voters that have answered with an older protocol, and have neither joined nor been given up since.
+	ranOlder map[wire.Addr]bool
 }
 
 // newRoster starts to coordinate, with what the node remembers and the session that it has lost.
@@ -58,7 +60,7 @@ func newRoster(now time.Time, cfg Config, dialer wire.Dialer, known *memory, las
 		cfg: cfg, memberSet: memberSet{members: map[wire.Addr]*Entry{}}, sessions: map[wire.Link]*Entry{},
 		began: now, awake: now, predecessor: last.coordinator, informant: known.informant, phase: firstPhase(now, cfg, known, last),
 		probes: newProbes(cfg, dialer), edition: edition{Edition: known.edition, foreign: known.edition.Number}, lackedMajority: now,
-		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{},
+		moved: map[wire.Addr]wire.Addr{}, vanished: map[wire.Addr]time.Time{}, ranOlder: map[wire.Addr]bool{},
 	}
 	r.stretch = max(0, last.heartbeat.Interval-reportInterval(last.heartbeat.Members))
 	r.stretch = min(r.stretch, maxStretch*reportInterval(known.line.size()))
@@ -180,6 +182,7 @@ func (r *Roster) tick(now time.Time) {
 	r.noteArrivals(now)
 	r.judgeSilences(now)
 	r.waiveChanges(now)
+	r.followUpgradedMoves(now)
 	r.review(now)
 	r.answerGoodbyes(now)
 	r.probeAbsent(now)

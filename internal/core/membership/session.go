@@ -31,7 +31,8 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 		r.line.confirm(func(c voteChange) bool { return c.addr == m.Addr })
 	}
 	m.left, m.accounted, m.waived, m.visiting = false, false, false, join.Leaving
-	m.older = false
+	m.older, m.unnamed = false, m.unnamed || join.Unnamed
+	delete(r.ranOlder, m.Addr)
 	m.arrivedWith = join.Edition
 	r.hearEdition(join.Edition)
 	r.edition.heard = max(r.edition.heard, join.Edition)

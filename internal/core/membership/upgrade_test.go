@@ -2,11 +2,13 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kettle-swarm/kettle/internal/wire"
+	"github.com/kettle-swarm/kettle/internal/wire/wiretest"
 	"github.com/kettle-swarm/kettle/tests/knownissue"
 )
 
@@ -78,6 +80,21 @@ func TestTheUpgradedSideWaitsThroughAFirewallThatRefuses(t *testing.T) {
 	o.refusing = nil
 	o.pass(time.Second, 0, 1, 2)
 	o.closed(o.now, o.dialer.To(everyone[4]), wire.Older)
+	if o.Majority() {
+		t.Error("both sides go on as the site")
+	}
+	o.GiveUp(o.now)
+	o.pass(time.Second, 0, 1, 2)
+	o.closed(o.now, o.dialer.To(everyone[4]), wire.Older)
+	o.pass(2*time.Second, 0, 1, 2)
+	o.wantLeasing("once it is given up", true)
+}
+
+// That looks just like older daemons that have been stopped for good.
+func TestTheUpgradedSideWaitsWhileAFirewallRefuses(t *testing.T) {
+	o := besideOlder(t)
+	o.refusing = []int{3, 4}
+	o.pass(o.cfg.DeadAfter, 0, 1, 2)
 	var bug error
 	if o.Majority() {
 		bug = errors.New("both sides go on as the site")
@@ -87,12 +104,13 @@ func TestTheUpgradedSideWaitsThroughAFirewallThatRefuses(t *testing.T) {
 
 // The last older machine falls silent as it stops, and comes back upgraded as node 5. Its old roster does not say who it was.
 func TestTheUpgradedSideStopsWaitingForAMachineThatHasMoved(t *testing.T) {
-	o := besideOlder(t)
-	o.join(lastTerm, 3, 5)
-	o.pass(2*o.cfg.DeadAfter, 0, 1, 2, 3, 5)
-	var bug error
-	if why := o.Blocked(o.now); why != "" {
-		bug = errors.New(why)
+	for disk, moved := range map[*Record]bool{{Members: addrs(0, 1, 2, 3, 4)}: true, {}: false} {
+		o := besideOlder(t)
+		o.join(lastTerm, 3)
+		o.links[5] = wiretest.NewLink(everyone[5], "a", wire.ForSite)
+		NewElection(o.now, config(5, 0), &wiretest.Dialer{}, *disk).follow(o.now, o.links[5], o.info())
+		o.Roster.join(o.now, o.links[5], wiretest.Take[wire.Join](o.links[5])[0])
+		o.pass(2*o.cfg.DeadAfter, 0, 1, 2, 3, 5)
+		o.wantLeasing(fmt.Sprint("beside a newcomer with the roster ", disk.Members), moved)
 	}
-	knownissue.Expect(t, bug)
 }
