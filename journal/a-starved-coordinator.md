@@ -12,9 +12,10 @@ of such pauses, but not the cliff.
 **Fix.** After two such pauses close together, the coordinator raises the interval of reports to the length of its pauses. All timeouts follow
 the interval, at both ends, so those pauses stop being gaps. The same test then seals 1,400 files in its first minute.
 
-**Cost.** A coordinator that fails within about twenty seconds of being starved is replaced later: after twice its longest pause, and at most 21 s, instead of 1.1 s.
-The interval is at most 10 s, and a third of `--dead-after`, so that a member is silent before it is dead. Constant pauses that are longer still stop a site for as long as they last.
+**Cost.** A coordinator that fails within about twenty seconds of being starved is replaced later: after twice its longest pause, and at most 81 s, instead of 1.1 s.
+The interval is at most 40 s, and two thirds of `--dead-after`. A member drops its session after a longer pause, since it may be dead. Constant pauses that are longer still stop a site for as long as they last.
 At first the limits were 3 s and an eighth, and pauses of 4 s stopped a site for all of five minutes. That pull now takes 64 s.
+They were then 10 s and a third, and pauses of half of `--dead-after` did the same: `TestASiteWhosePausesAreHalfOfDeadAfterGoesOn`.
 
 **Tests.** `TestASiteThatIsStarvedOfProcessorTimeGoesOn` and `TestASiteThatIsBadlyStarvedGoesOn`.
 
@@ -31,5 +32,5 @@ Three brakes were tried on a node that finds itself starved: waiting for handsha
 two probes at a time. Together they kept the coordinators to six, but agreement still took 61 and 70 s. That did not seem worth slower takeovers, and
 they were dropped. Cheaper handshakes would help more.
 
-`TestASiteWhosePausesAreHalfOfDeadAfterGoesOn` is expected to fail: with such pauses, a pull ends only when they do. The storm
+`TestASiteWhosePausesAreAlmostDeadAfterGoesOn` is expected to fail: with such pauses, a pull ends only when they do. A machine cannot tell after one whether its leases have gone to others. The storm
 of handshakes itself has no test. The simulation charges no processor time, and real daemons show it only by racing the machine for minutes.

@@ -31,7 +31,9 @@ func TestASiteThatIsBadlyStarvedGoesOn(t *testing.T) {
 	}
 }
 
-func TestASiteWhosePausesAreHalfOfDeadAfterGoesOn(t *testing.T) { knownissue.Expect(t, starve(t, 8)) }
+func TestASiteWhosePausesAreHalfOfDeadAfterGoesOn(t *testing.T) { wantNone(t, starve(t, 8)) }
+
+func TestASiteWhosePausesAreAlmostDeadAfterGoesOn(t *testing.T) { knownissue.Expect(t, starve(t, 13)) }
 
 // starve lets every machine run for 0.3 s after each pause, for five minutes. The pull needs half a second of the origin.
 func starve(t *testing.T, pause float64) (bug error) {

@@ -170,7 +170,7 @@ func (e *Election) Woke(now time.Time, pause time.Duration) {
 	e.session.woke(now, pause)
 	if e.roster != nil {
 		e.roster.woke(now, pause)
-	} else if e.session.link != nil && pause > e.cfg.DeadAfter/2 {
+	} else if e.session.link != nil && pause > e.cfg.longPause() {
 		// This node may have been declared dead, and the leases that wait in its session given to others.
 		e.loseSession(now)
 	}

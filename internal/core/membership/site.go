@@ -55,3 +55,6 @@ type Config struct {
 }
 
 func (c *Config) isSeed(addr wire.Addr) bool { return slices.Contains(c.Seeds, addr) }
+
+// longPause is the longest pause after which a member is sure not to have been declared dead, with room for a report to be late.
+func (c *Config) longPause() time.Duration { return c.DeadAfter * 2 / 3 }
