@@ -18,3 +18,6 @@ If the wrong piece is among those that it takes back, it pays for an audit inste
 
 **Tests.** `TestALenderTakesBackWhatItLent`, `TestALenderTakesBackItsPiecesFromASpoiltCopy`, `TestALenderRepairsAWrongPieceThatItTakesBack`,
 `TestLoansSurviveARestart`, `TestAGuideInAnotherSiteIsNotBannedForACut`.
+
+**What is left.** The recorded check found that a loan is forgotten if its fetchers lose their disks and the coordinator restarts: `TestALoanIsRememberedThoughItsFetchersLoseTheirDisks` is expected
+to fail. Keeping loans on the replicas was considered, and not built. In that test the site has no disk left, and only the borrower knows. It is silent just then.

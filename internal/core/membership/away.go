@@ -74,7 +74,14 @@ func (r *Roster) reviewAway() {
 		if !m.Present() || r.isPresent(m.moved.From) {
 			continue
 		}
-		if machine, known := r.absentee(m.moved.From); known && !machine.Retired && sameDisk(m.moved, machine) {
+		machine, known := r.absentee(m.moved.From)
+		if !known || !sameDisk(m.moved, machine) {
+			continue
+		}
+		if old := r.members[machine.Addr]; old != nil { // What it held is reported from the new address.
+			old.accounted = true
+		}
+		if !machine.Retired {
 			machine.Retired, machine.Restored, machine.Doubtful = true, false, false
 			r.noteAway(machine)
 		}

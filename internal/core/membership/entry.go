@@ -80,6 +80,7 @@ type Entry struct {
 	// visiting is set if it has joined only to say goodbye, and so is not to be given its vote back.
 	visiting bool
 	// accounted is set if it reported all that it holds before that goodbye, and no other coordinator has been heard of since.
+	// It is also set while its disk is present at another address.
 	accounted bool
 	// waived is set while a minority goes on without it; see Config.SplitWait. It stays in the roster, with its vote.
 	waived bool
@@ -99,6 +100,9 @@ type Entry struct {
 
 // Present reports whether the member can be reached.
 func (m *Entry) Present() bool { return m.presence == Present }
+
+// joining reports whether the member has begun a session, and has yet to report in it.
+func (m *Entry) joining() bool { return m.Link != nil && m.nextHeartbeat.IsZero() }
 
 // Paused reports whether the member is silent although its machine has held a connection open since it last reported.
 func (m *Entry) Paused() bool {

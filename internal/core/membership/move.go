@@ -29,7 +29,7 @@ func (e *Election) formerly() wire.Addr {
 // vacated returns the address whose place a member can take: its old one, or that of whoever has moved there. It may be nil.
 func (r *Roster) vacated(m *Entry) *Entry {
 	for range r.present {
-		if m = r.members[m.formerly]; m == nil || m.Link == nil {
+		if m = r.members[m.formerly]; m == nil || (!m.Present() && !m.joining()) {
 			return m
 		}
 		if !m.Present() || !m.hasVote() { // It may yet take that place itself.
@@ -67,6 +67,7 @@ func (r *Roster) followMoves(now time.Time) {
 		if old.hasVote() {
 			r.addToLine(m, voter)
 		}
+		r.hangUp(old)
 		r.remove(old)
 		r.coverage.forget(old.Addr)
 		r.probes.forget(old.Addr)

@@ -87,3 +87,19 @@ func TestAMachineMayMoveToAnothersOldAddress(t *testing.T) {
 		t.Error("both disks are present, and may not use the origin")
 	}
 }
+
+// They lose power, so the coordinator's sessions with their old addresses stay open.
+func TestMostOfASiteMayMoveWhileItsCoordinatorStays(t *testing.T) {
+	net := settled(7, 0)
+	net.split(3, 4, 5, 6)
+	net.pass(settle)
+	net.kill(3, 4, 5, 6)
+	for _, i := range net.move(3, 4, 5, 6) {
+		net.nodes[i].cfg.Seeds = net.nodes[0].cfg.Seeds
+		net.start(i)
+	}
+	net.pass(settle)
+	if leaders := net.leaders(); len(leaders) != 1 || !leaders[0].Coverage().Current() {
+		t.Error("all seven disks are present, and may not use the origin")
+	}
+}
