@@ -8,7 +8,7 @@ given up its vote was counted by the other side.
 **Cause.** The only voter had said goodbye to a node without a vote. Its disk then listed no voters, and any node is a majority of none. In
 the second case, a coordinator that has a majority ignores other rosters, and so did not learn of the goodbye.
 
-**Fix.** The last voter's vote passes to the coordinator before it is taken. `Join` says if the member's own roster gives it no vote.
+**Fix.** The last voter's vote passes to the coordinator before it is taken, in a new edition. `Join` says if the member's own roster gives it no vote.
 
 **Cost.** Two flags in `Join`.
 

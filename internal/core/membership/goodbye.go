@@ -160,6 +160,9 @@ func (r *Roster) depart(now time.Time, leaver *Entry) {
 	hadMajority := r.majorityPresent()
 	if r.isLastVoter(leaver) { // Every node is a majority of a roster without voters, so the vote must pass to one.
 		r.giveVote(now, r.members[r.cfg.Self])
+		if r.edition.Number != 0 { // Or else the two rosters could be merged into one without voters.
+			r.edition.Number++
+		}
 	}
 	r.takeVote(now, leaver, leaver.Addr)
 	r.setPresence(leaver, Silent)
