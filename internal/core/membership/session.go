@@ -26,7 +26,8 @@ func (r *Roster) join(now time.Time, link wire.Link, join *wire.Join) {
 	} else if m.role == presumedVoter {
 		m.role = voter
 	}
-	if join.Voteless && m.role == voter && join.Edition >= r.edition.Number { // It has handed its vote to another coordinator.
+	// It may have handed its vote to another coordinator. That makes no new edition in a minority, so ours proves nothing.
+	if join.Voteless && m.role == voter && !r.isLastVoter(m) {
 		r.addToLine(m, voteless)
 		r.line.confirm(func(c voteChange) bool { return c.addr == m.Addr })
 	}
